@@ -118,7 +118,7 @@ func (v *volunteer) read(id client.ItemID) int {
 }
 
 func (v *volunteer) takesUploads() {
-	for i, name := range slices.Concat(fitNames, unfitNames, []string{"twin", "TWIN"}) {
+	for i, name := range slices.Concat(fitNames, unfitNames, []string{"twin", "TWIN", "twins/a", "TWINS/a"}) {
 		data := bytes.Repeat([]byte(rand.Text()), 200_000>>i)
 		if v.write("files/"+name, data); i == 0 {
 			v.film = content.ID(data)
@@ -163,13 +163,13 @@ func (v *volunteer) servesTheWindowsGateway() {
 }
 
 func (v *volunteer) restoresOnlyTheNamesThatWindowsCanHold() {
-	refused := fmt.Sprintf("%d paths were not restored", len(unfitNames)+1) // and one of the twins
+	refused := fmt.Sprintf("%d paths were not restored", len(unfitNames)+3) // and twin, twins and twins/a
 	v.expect(1, refused, v.windows("restore %s restored --parallel 1", v.path("files")))
 	v.expect(1, refused, v.windows("restore %s restored --overwrite", v.path("files")))
-	for _, name := range append(fitNames, "TWIN") {
+	for _, name := range append(fitNames, "TWIN", "TWINS/a") {
 		v.expectSame("restored/"+name, "files/"+name)
 	}
-	if entries, err := os.ReadDir(v.path("restored")); len(entries) != len(fitNames)+1 {
+	if entries, err := os.ReadDir(v.path("restored")); len(entries) != len(fitNames)+2 {
 		v.t.Errorf("the target has %v: %v", entries, err)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // A targetTree opens the folders of a restore's target, making those that are
@@ -19,6 +21,8 @@ type targetTree struct {
 	root    *os.Root
 	path    []TargetFolder // from the target down
 	entered map[string]bool
+	// spellings lists the entered paths by their form without case.
+	spellings map[string][]string
 }
 
 // A TargetFolder is an open folder of the target.
@@ -37,7 +41,7 @@ func openTarget(path string) (*targetTree, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &targetTree{root: root, entered: map[string]bool{}}
+	t := &targetTree{root: root, entered: map[string]bool{}, spellings: map[string][]string{}}
 	t.push(root, ".", ".")
 	return t, nil
 }
@@ -82,12 +86,29 @@ func (t *targetTree) enter(path string, perm fs.FileMode) (TargetFolder, error) 
 		}
 		soFar := strings.Join(names[:i+1], "/")
 		dir, err := openFolder(t.path[i].Root, name, mode)
+		if err == nil && !t.entered[soFar] && !t.claim(dir, soFar) {
+			err = errors.Join(ErrAlias, dir.Close())
+		}
 		if err != nil {
 			return TargetFolder{}, fmt.Errorf("%s: %w", filepath.Join(t.root.Name(), soFar), err)
 		}
 		t.push(dir, name, soFar)
 	}
 	return t.path[len(names)], nil
+}
+
+// claim notes a folder's path, and reports false if the folder was entered under another spelling.
+// The files of two folders would then mix, and replace each other.
+func (t *targetTree) claim(dir *os.Root, path string) bool {
+	folded := strings.ToUpper(norm.NFD.String(path))
+	for _, other := range t.spellings[folded] {
+		first, errFirst := t.root.Stat(other)
+		if own, err := dir.Stat("."); errors.Join(errFirst, err) == nil && os.SameFile(first, own) {
+			return false
+		}
+	}
+	t.spellings[folded] = append(t.spellings[folded], path)
+	return true
 }
 
 // borrow is enter for a folder that the caller closes.
