@@ -41,7 +41,7 @@ func (o *jobOutput) deliver(w io.Writer, result *JobResult) error {
 }
 
 // timedOutput runs the timer of one attempt. Output that arrives earns more time, though
-// there is never more left than at the start. So a slow line can finish, and a stalled one cannot.
+// there is never more left than its patience. So a slow line can finish, and a stalled one cannot.
 type timedOutput struct {
 	output   io.Writer
 	timer    *time.Timer
@@ -49,8 +49,9 @@ type timedOutput struct {
 	deadline time.Time
 }
 
-func newTimedOutput(output io.Writer, patience time.Duration, expire func()) *timedOutput {
-	return &timedOutput{output, time.AfterFunc(patience, expire), patience, time.Now().Add(patience)}
+// newTimedOutput allows for a job that is queued for so long before it begins.
+func newTimedOutput(output io.Writer, queued, patience time.Duration, expire func()) *timedOutput {
+	return &timedOutput{output, time.AfterFunc(queued+patience, expire), patience, time.Now().Add(queued + patience)}
 }
 
 func (t *timedOutput) Write(p []byte) (int, error) {

@@ -212,7 +212,7 @@ func (c *Client) epochIn(slots time.Duration) Epoch {
 func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Job, module []byte, params mesh.Params, output io.Writer) (JobResult, JobRecord, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timed := newTimedOutput(output, order.Patience(params), func() { cancel(context.DeadlineExceeded) })
+	timed := newTimedOutput(output, job.LongestWait(params), order.Patience(params), func() { cancel(context.DeadlineExceeded) })
 	defer timed.timer.Stop()
 	return job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module, timed)
 }

@@ -39,7 +39,8 @@ follow those after "--", and an item runs once with each list of arguments.
 
 Each job adds a line to --out as it ends. An output of over 1 MiB goes to a file in
 the folder FILE.outputs. Run the same command again to go on: it skips the jobs that
-have a result there, and tries those that gave none.
+have a result there, and tries those that gave none. A job that failed runs again
+if --input-file, --memory or --max-output has changed.
 
 The exit code is 3 if any job gave no result, or did not exit with 0.`,
 		Example: "  auditmesh job batch count.wasm items.txt --out counts.jsonl --key client.key",
@@ -85,6 +86,7 @@ type jobBatch struct {
 	parallel int
 	retries  uint8
 	progress func(string)
+	tries    batchTries
 
 	mu      sync.Mutex
 	results *jobResults
@@ -155,19 +157,24 @@ func (b *jobBatch) remind(ctx context.Context) {
 
 // run tries one job until it has a result that auditors will hear of.
 func (b *jobBatch) run(ctx context.Context, j listedJob) (*batchRun, error) {
-	ended := b.ended()
+	results := b.tries.results()
 	for tries, pause := uint8(0), firstRetryPause; ; {
 		if delay := time.Until(b.client.JobsResume()); delay > 0 {
 			b.progress(client.ErrFull.Error())
 			wait.For(ctx, delay)
 		}
+		end := b.tries.begin()
 		run, err := b.try(ctx, j)
+		end(err == nil)
+		if errors.Is(err, client.ErrBusy) && tries == b.retries {
+			b.tries.awaitResult(results) // one job can outlast all of another's tries
+		}
 		switch {
 		case err == nil || ctx.Err() != nil || lasting(err):
 			return run, err
 		case errors.Is(err, client.ErrFull):
-		case errors.Is(err, client.ErrBusy) && b.ended() > ended: // it waits behind the batch's own jobs
-			tries, pause, ended = 0, firstRetryPause, b.ended()
+		case errors.Is(err, client.ErrBusy) && b.tries.results() > results: // it waits behind the batch's own jobs
+			tries, pause, results = 0, firstRetryPause, b.tries.results()
 		case tries == b.retries:
 			return run, err
 		default:
@@ -175,13 +182,6 @@ func (b *jobBatch) run(ctx context.Context, j listedJob) (*batchRun, error) {
 			tries, pause = tries+1, min(2*pause, time.Minute)
 		}
 	}
-}
-
-// ended returns how many jobs have a result.
-func (b *jobBatch) ended() int {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.succeeded + b.failed
 }
 
 // lasting reports whether another try would meet the same error.

@@ -119,3 +119,27 @@ func TestNoResultIsWrittenBehindOneThatFailed(t *testing.T) {
 		t.Errorf("the writes gave %v and %v, and the file has %q", first, second, written)
 	}
 }
+
+func TestAFailedJobRunsAgainOnceItsSettingsChange(t *testing.T) {
+	failed, succeeded := listedJob{Input: client.ItemID{1}}, listedJob{Input: client.ItemID{2}}
+	exit := func(code uint32) *batchRun {
+		return &batchRun{JobRun: &client.JobRun{Result: client.JobResult{ExitCode: code}, Attempts: make([]client.Attempt, 1)}}
+	}
+	settings := []client.Job{{}, {InputFile: true}, {MemoryBytes: 1 << 28}, {OutputBytes: 1 << 29}}
+	for i, first := range settings {
+		path := filepath.Join(t.TempDir(), "results")
+		r, err := openJobResults(path, first)
+		if err != nil || errors.Join(r.add(failed, exit(1), nil), r.add(succeeded, exit(0), nil), r.close()) != nil {
+			t.Fatal("cannot write the results:", err)
+		}
+		for k, then := range settings {
+			if r, err = openJobResults(path, then); err != nil || r.close() != nil {
+				t.Fatal(err)
+			}
+			_, skipsFailed := r.earlier[failed.name()]
+			if _, skipsOther := r.earlier[succeeded.name()]; !skipsOther || skipsFailed != (i == k) {
+				t.Errorf("with settings %d after %d, it skips %v", k, i, r.earlier)
+			}
+		}
+	}
+}

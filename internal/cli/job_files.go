@@ -28,6 +28,7 @@ type jobLine struct {
 	Args     []string      `json:"args,omitempty"`
 	LineArgs []string      `json:"line_args,omitempty"`
 	Error    string        `json:"error,omitempty"`
+	jobSettings
 
 	Status       string       `json:"status,omitempty"`
 	ExitCode     *uint32      `json:"exit_code,omitempty"`
@@ -40,11 +41,19 @@ type jobLine struct {
 	Due          client.Epoch `json:"due,omitempty"`
 }
 
+// jobSettings are the flags that can make a module fail. Zero stands for a flag that was not given.
+type jobSettings struct {
+	InputFile bool   `json:"input_file,omitzero"`
+	Memory    uint64 `json:"memory,omitzero"`
+	MaxOutput uint64 `json:"max_output,omitzero"`
+}
+
 // jobResults is a batch's file of results, which only grows.
 type jobResults struct {
 	file    *os.File
 	program jobLine // what all lines share
 	// earlier has the names of the jobs that had a result at the start, and whether each failed.
+	// It leaves out those that failed with other settings, so they run again.
 	earlier map[string]bool
 	// misses counts the lines that said, at the start, that a job gave no result.
 	misses map[string]int
@@ -55,6 +64,7 @@ type jobResults struct {
 // openJobResults makes or continues the results of j's module and arguments.
 func openJobResults(path string, j client.Job) (_ *jobResults, err error) {
 	r := &jobResults{program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, earlier: map[string]bool{}, misses: map[string]int{}}
+	r.program.jobSettings = jobSettings{j.InputFile, j.MemoryBytes, j.OutputBytes}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s: %w, and a batch reads its results back to go on", path, durable.ErrNotRegular)
 	}
@@ -139,8 +149,8 @@ func (r *jobResults) remember(line jobLine) error {
 	name := listedJob{line.Input, line.LineArgs}.name()
 	if line.ExitCode == nil {
 		r.misses[name]++
-	} else {
-		r.earlier[name] = line.Status != client.JobExited.String() || *line.ExitCode != 0
+	} else if failed := line.Status != client.JobExited.String() || *line.ExitCode != 0; !failed || line.jobSettings == r.program.jobSettings {
+		r.earlier[name] = failed
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// jobWait is how long a job may wait for its turn, and maxWaiting how many may.
-	jobWait    = 10 * time.Second
+	jobWait    = job.QueueTime
 	maxWaiting = 256
 	// claimGap is how long a job waits for a place to come free before it claims one.
 	claimGap = time.Second

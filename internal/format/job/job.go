@@ -127,6 +127,15 @@ func (j Job) Patience(params mesh.Params) time.Duration {
 	return time.Duration(params.JobMillis)*time.Millisecond + compileTime + time.Duration(j.InputSize/leastInputRate)*time.Second
 }
 
+// QueueTime is how long a job may wait for a place at its provider. A place is not taken
+// away until its job has run that much over its time.
+const QueueTime = 10 * time.Second
+
+// LongestWait returns how long a job may wait if its client has no other running: a whole turn more.
+func LongestWait(params mesh.Params) time.Duration {
+	return time.Duration(params.JobMillis)*time.Millisecond + 2*QueueTime
+}
+
 // Check returns the reason, if any, why j may not run under params.
 func (j Job) Check(params mesh.Params) error {
 	if unknown := j.Features &^ knownFeatures; unknown != 0 {
