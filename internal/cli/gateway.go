@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/gateway"
+	"github.com/auditmesh/auditmesh/internal/system/port"
 )
 
 type gatewayFlags struct {
@@ -82,20 +83,20 @@ func (f *gatewayFlags) serve(cmd *cobra.Command, _ []string) error {
 	g := gateway.New(gateway.Config{Source: source, CacheBytes: int64(min(f.cache, math.MaxInt64)), Hosts: f.hosts, Log: log})
 
 	handlers := map[net.Listener]http.Handler{}
-	for _, port := range []struct {
+	for _, service := range []struct {
 		flag, address, serves string
 		handler               http.Handler
 	}{{"--listen", f.listen, "HTTP", g.HTTP()}, {"--s3-listen", f.s3Listen, "S3", g.S3()}, {"--metrics", f.metrics, "metrics", g.Admin()}} {
-		if port.address == "" {
+		if service.address == "" {
 			continue
 		}
-		listener, err := net.Listen("tcp", port.address)
+		listener, err := port.Listen(service.address)
 		if err != nil {
-			return fmt.Errorf("%s: %w", port.flag, err)
+			return fmt.Errorf("%s: %w", service.flag, err)
 		}
 		defer listener.Close()
-		handlers[listener] = port.handler
-		log.Info("serving "+port.serves, "url", "http://"+listener.Addr().String())
+		handlers[listener] = service.handler
+		log.Info("serving "+service.serves, "url", "http://"+listener.Addr().String())
 	}
 
 	var following sync.WaitGroup

@@ -22,6 +22,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/port"
 )
 
 func newProviderCommand() *cobra.Command {
@@ -164,7 +165,7 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	}
 	listen := net.ListenConfig{KeepAlive: -1} // the server's own limits end dead connections
 	listen.SetMultipathTCP(false)
-	public, err := listen.Listen(ctx, "tcp", f.listen)
+	public, err := port.ListenWith(ctx, listen, f.listen)
 	if err != nil {
 		return err
 	}
@@ -177,7 +178,7 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	defer public.Close()
 	var admin net.Listener
 	if f.admin != "" {
-		if admin, err = listen.Listen(ctx, "tcp", f.admin); err != nil {
+		if admin, err = port.ListenWith(ctx, listen, f.admin); err != nil {
 			return err
 		}
 	}

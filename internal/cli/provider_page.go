@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
+	"github.com/auditmesh/auditmesh/internal/system/port"
 	"github.com/auditmesh/auditmesh/internal/upkeep/page"
 	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
 )
@@ -28,9 +29,9 @@ func (f *providerServeFlags) listenForPage() (net.Listener, error) {
 	if chosen == noPage || chosen == "" && f.member == nil {
 		return nil, nil
 	}
-	l, err := net.Listen("tcp", cmp.Or(chosen, page.DefaultAddress))
+	l, err := port.Listen(cmp.Or(chosen, page.DefaultAddress))
 	if err != nil && chosen == "" { // another daemon on this machine may have the usual port
-		l, err = net.Listen("tcp", "127.0.0.1:0")
+		l, err = port.Listen("127.0.0.1:0")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--page: %w", err)

@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/relay"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/port"
 )
 
 type relayFlags struct {
@@ -67,14 +68,14 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	public, err := net.Listen("tcp", f.listen)
+	public, err := port.Listen(f.listen)
 	if err != nil {
 		return err
 	}
 	defer public.Close()
 	var admin net.Listener
 	if f.admin != "" {
-		if admin, err = net.Listen("tcp", f.admin); err != nil {
+		if admin, err = port.Listen(f.admin); err != nil {
 			return err
 		}
 	}

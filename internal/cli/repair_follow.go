@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/archive/service"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/port"
 )
 
 // follow runs the service. It returns an error only if that cannot start.
@@ -99,7 +100,7 @@ func (f *repairFlags) listenForMetrics() (net.Listener, error) {
 	if !f.copies.DryRun && mayBePublic(address) {
 		return nil, usageError(errors.New("this process holds the archive's key, so --metrics needs a loopback or private address, such as 127.0.0.1:7602; one with --dry-run holds no key, and may listen anywhere"))
 	}
-	listener, err := net.Listen("tcp", address.String())
+	listener, err := port.Listen(address.String())
 	if err != nil {
 		return nil, fmt.Errorf("--metrics: %w", err)
 	}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"net"
 	"syscall"
-
-	"github.com/auditmesh/auditmesh/internal/system/oserr"
 )
 
 // Listen returns a listener whose open connections share a Room of limit places.
@@ -19,9 +17,6 @@ type listener struct {
 
 func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	for oserr.Is(err, syscall.ENOTCONN) { // under Wine, a caller that has already hung up; it must not end the server
-		conn, err = l.Listener.Accept()
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package crowd
+package port
 
 import (
 	"errors"
@@ -18,7 +18,7 @@ func (l *failingListener) Accept() (_ net.Conn, err error) {
 }
 
 func TestACallerThatHangsUpBeforeItIsAcceptedDoesNotEndTheServer(t *testing.T) {
-	_, err := Listen(&failingListener{failures: []error{syscall.ENOTCONN, net.ErrClosed}}, 1).Accept()
+	_, err := listener{&failingListener{failures: []error{syscall.ENOTCONN, net.ErrClosed}}}.Accept()
 	if !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Accept gave %v", err)
 	}
