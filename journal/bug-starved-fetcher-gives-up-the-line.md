@@ -27,4 +27,4 @@ All auditors then fetched jobs that were claimed unserved, which starved the hel
 | with the second fix | 67 | 14 | 21 |
 | epochs of 90 s, with the second fix | 14 | 11 | 12 |
 
-**What is left.** The test's runs still differ by chance, so a rarer failure is possible.
+**What is left.** The test's runs still differ by chance, so a rarer failure is possible. Superseded in this by [seeded-steady-jobs.md](seeded-steady-jobs.md).

@@ -120,8 +120,7 @@ func (r *rig) startAll() {
 	}
 }
 
-// start starts an auditor, with all that its disk would hold.
-func (r *rig) start(seat int) {
+func (r *rig) config(seat int) Config {
 	config := Config{
 		Setup: setup(r.Mesh, seat), Publish: r.publish, Peers: &rigPeers{cut: r.cut.Load, roundTrip: 20 * time.Millisecond}, Seams: Seams{Now: r.now},
 		Transport: probing(func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
@@ -134,7 +133,12 @@ func (r *rig) start(seat int) {
 		Rerun: func(context.Context, View, *job.Record) (job.Digest, error) { return job.Digest{1}, nil },
 	}
 	r.adjust(seat, &config)
-	runner := NewRunner(config)
+	return config
+}
+
+// start starts an auditor, with all that its disk would hold.
+func (r *rig) start(seat int) {
+	runner := NewRunner(r.config(seat))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	runner.Learn(r.table)

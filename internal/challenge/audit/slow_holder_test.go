@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"flag"
 	"math"
 	"slices"
 	"sync"
@@ -21,8 +22,9 @@ import (
 
 // holderLine is the uplink of the only holder of jobs' inputs. Each job has an input of its own.
 type holderLine struct {
-	seconds   float64 // that an input takes with all of the line
-	oneReader bool    // fetches that overlap all bring nothing; otherwise they share it equally
+	seconds   float64   // that an input takes with all of the line
+	oneReader bool      // fetches that overlap all bring nothing; otherwise they share it equally
+	steps     *lockstep // if the rig runs so
 
 	mu      sync.Mutex
 	readers int
@@ -61,9 +63,9 @@ func (l *holderLine) fetchAt(seat int) fetchFunc {
 		l.readers++
 		l.began++
 		had, crowded, began := l.got[own], l.readers > 1, l.began
-		for ; turn > 0 && l.got[own] < l.seconds && ctx.Err() == nil; turn -= time.Second {
+		for going := ctx.Err() == nil; turn > 0 && l.got[own] < l.seconds && going; turn -= time.Second {
 			l.mu.Unlock()
-			wait.For(ctx, time.Second)
+			going = l.sleep(ctx, time.Second)
 			if l.mu.Lock(); !l.oneReader {
 				l.got[own] += 1 / float64(l.readers)
 			} else if crowded || l.began != began {
@@ -75,6 +77,13 @@ func (l *holderLine) fetchAt(seat int) fetchFunc {
 		l.readers--
 		return l.outcome(own, had)
 	}
+}
+
+func (l *holderLine) sleep(ctx context.Context, d time.Duration) bool {
+	if l.steps != nil {
+		return l.steps.sleep(d)
+	}
+	return wait.For(ctx, d)
 }
 
 // outcome ends a fetch that began with so many seconds of its input.
@@ -102,6 +111,7 @@ func refusing(refuses func(*job.Record) bool) fetchFunc {
 
 // steadyJobs is 20 jobs an epoch at provider 0, of which each auditor samples three or four.
 type steadyJobs struct {
+	seed   uint64
 	epoch  time.Duration
 	result job.Digest
 	line   *holderLine
@@ -128,13 +138,15 @@ func (s steadyJobs) reaches(t *testing.T, verdicts int, wanted func(*rig) bool) 
 				}
 			}
 		}
-		r.startAll()
+		s.line.steps = r.inLockstep(s.seed)
+		firstJob := 20 * int(s.seed) // so that verdicts, and their draws, differ by seed
 		for ; verdicts > 0 && !reached; verdicts-- {
-			r.until(r.table.Epoch+1, 0.5)
+			s.line.steps.runUntil(r.at(r.table.Epoch+1, 0.5))
 			for n := range 20 {
-				r.carry(r.jobOnItem(0, n, s.result), n%7)
+				r.carry(r.jobOnItem(0, firstJob+n, s.result), n%7)
 			}
-			first.Store(new(r.jobOnItem(0, 0, s.result)))
+			first.Store(new(r.jobOnItem(0, firstJob, s.result)))
+			s.line.steps.runUntil(r.schedule.Cutoff(r.table.Epoch + 1))
 			r.verdict()
 			reached = wanted(r)
 		}
@@ -148,6 +160,19 @@ func forfeits(r *rig) bool { return must(r.table.JobPays())[0].Forfeits }
 
 func callUnserved(rec *job.Record) batch.Claim { return batch.ClaimOnJob(batch.Unserved, rec) }
 
+var steadySeed = flag.Uint64("steady-seed", 0, "the seed of the steady jobs on a narrow line")
+
+func TestASeedFixesARunOfSteadyJobs(t *testing.T) {
+	var roots [3]mesh.Hash
+	for i, seed := range []uint64{1, 1, 2} {
+		s := steadyJobs{seed: seed, epoch: 80 * time.Second, result: job.Digest{1}, line: narrowLine()}
+		s.reaches(t, 6, func(r *rig) bool { roots[i] = r.table.Root(); return false })
+	}
+	if roots[0] != roots[1] || roots[0] == roots[2] {
+		t.Errorf("the last verdicts are %v", roots)
+	}
+}
+
 func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPay(t *testing.T) {
 	for name, s := range map[string]steadyJobs{
 		"it feeds one at a time": {line: narrowLine()},
@@ -155,14 +180,17 @@ func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPay(t *testing.T) {
 		"it is shared":           {line: sharedLine()},
 		"liars call it unserved": {line: sharedLine(), lie: callUnserved},
 	} {
-		s.epoch, s.result = cmp.Or(s.epoch, 90*time.Second), job.Digest{1}
+		s.seed, s.epoch, s.result = *steadySeed, cmp.Or(s.epoch, 90*time.Second), job.Digest{1}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var lastPaid mesh.Epoch
+			var lastPaid, longestWait mesh.Epoch
+			var root mesh.Hash
+			defer func() { t.Logf("pay waits for up to %d epochs; the last verdict is %s", longestWait, root.Short()) }()
 			if s.reaches(t, 40, func(r *rig) bool {
 				if len(r.state.HeldJobs) == 0 {
 					lastPaid = r.table.Epoch
 				}
+				longestWait, root = max(longestWait, r.table.Epoch-lastPaid), r.table.Root()
 				return forfeits(r) || isBarred(r) || r.table.Epoch > lastPaid+24
 			}) {
 				t.Error("the provider loses its pay, or waits a day for it")
