@@ -131,8 +131,9 @@ func TestNoOrderOfPrunesUploadsAndCrashesDeletesTheLastCopy(t *testing.T) {
 			if p.pruner != nil {
 				p.step("crash")
 			}
+			p.awaitHealthCheck() // or health could share one that began before the crash
 			check(t, p.health(t.Context()))
-			// The daemon's own health check may have taken the lock first, and still be putting the copy back.
+			// The other daemon of a shared folder may have taken the lock first, and still be putting the copy back.
 			after := osfile.FolderLock(p.folder.path(aside.LockDir))
 			check(t, errors.Join(after.Lock(), after.Unlock()))
 			if p.serves(data) == mesh.Pass {
