@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,7 +28,7 @@ type farm struct {
 	*world.World
 	meshID  mesh.Hash
 	params  mesh.Params
-	numbers map[uint64]uint32 // by the first bytes of the ID
+	numbers []map[uint64]uint32 // in parts, by the first bytes of the ID
 	daemon  *provider.Server
 	sandbox *sandbox.Sandbox
 	ledger  *ledger
@@ -49,18 +50,30 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *r
 	return f.serve(ctx, w.Farm(index))
 }
 
+// leastPart keeps a catalog of full scale in one map, where a look-up is fastest.
+const leastPart = 20_000_000
+
 // heldBy numbers the items that a farm's providers hold. A table of all items
 // took a gigabyte, and touching fresh memory is slow on a virtual machine.
-func heldBy(w *world.World, farm int) map[uint64]uint32 {
-	numbers, holders := map[uint64]uint32{}, []mesh.ProviderID(nil)
-	for n := range w.Items {
-		holders = w.Holders(holders[:0], n)
-		if slices.ContainsFunc(holders, func(p mesh.ProviderID) bool { return w.FarmOf(p) == farm }) {
-			id := w.Content.ID(n)
-			numbers[binary.LittleEndian.Uint64(id[:])] = uint32(n)
-		}
+// Each core makes one part, since a million items take it a second.
+func heldBy(w *world.World, farm int) []map[uint64]uint32 {
+	parts := make([]map[uint64]uint32, min(1+w.Items/leastPart, runtime.GOMAXPROCS(0)))
+	var making sync.WaitGroup
+	for i := range parts {
+		making.Go(func() {
+			parts[i] = map[uint64]uint32{}
+			var holders []mesh.ProviderID
+			for n := i; n < w.Items; n += len(parts) {
+				holders = w.Holders(holders[:0], n)
+				if slices.ContainsFunc(holders, func(p mesh.ProviderID) bool { return w.FarmOf(p) == farm }) {
+					id := w.Content.ID(n)
+					parts[i][binary.LittleEndian.Uint64(id[:])] = uint32(n)
+				}
+			}
+		})
 	}
-	return numbers
+	making.Wait()
+	return parts
 }
 
 // patience is longer than any caller waits for a challenge.
@@ -75,8 +88,12 @@ func (f *farm) provider(path string) (p mesh.ProviderID, rest string, ok bool) {
 }
 
 func (f *farm) number(id mesh.ItemID) (int, bool) {
-	n, ok := f.numbers[binary.LittleEndian.Uint64(id[:])]
-	return int(n), ok
+	for _, part := range f.numbers {
+		if n, ok := part[binary.LittleEndian.Uint64(id[:])]; ok {
+			return int(n), true
+		}
+	}
+	return 0, false
 }
 
 func (f *farm) stored(id mesh.ItemID) (content.Item, error) {

@@ -3,7 +3,6 @@ package run
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -32,7 +31,7 @@ func prepare(w *world.World, work string) (catalogs, error) {
 	if err := commit(c.founding, draft); err != nil {
 		return c, err
 	}
-	if err := linkTree(c.founding, c.complete); err != nil {
+	if err := world.LinkTree(c.founding, c.complete); err != nil {
 		return c, err
 	}
 	if len(w.ActsOf(scenario.Join, scenario.Leave)) > 0 {
@@ -49,20 +48,6 @@ func commit(dir string, draft catalog.Draft) error {
 		_, err = store.Commit(world.ArchiveKey(), draft)
 	}
 	return err
-}
-
-// linkTree hard-links a folder of immutable files, so that hundreds of
-// processes share one copy on disk and in memory.
-func linkTree(from, to string) error {
-	return fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return err
-		case entry.IsDir():
-			return os.MkdirAll(filepath.Join(to, path), 0o755)
-		}
-		return os.Link(filepath.Join(from, path), filepath.Join(to, path))
-	})
 }
 
 // foundSimulated builds the catalogs, and returns the genesis.

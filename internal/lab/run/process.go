@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/lab/rig"
+	"github.com/auditmesh/auditmesh/internal/lab/world"
 )
 
 // Role is a kind of process.
@@ -109,7 +110,7 @@ func (p *process) giveCatalog() error {
 	if _, err := os.Stat(to); p.catalog == "" || err == nil {
 		return nil
 	}
-	return linkTree(p.catalog, to)
+	return world.LinkTree(p.catalog, to)
 }
 
 // pid returns the number of its current life, or 0.

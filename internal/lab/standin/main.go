@@ -13,6 +13,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -45,14 +46,14 @@ func calmScenario() string {
 auditors: 300
 providers: %d
 items: %d
-large_percent: 0.05
+large_percent: %v
 epochs: 1
 epoch: %v
 farms: 1
 params: {placements_per_run: %d, batch_providers: %d}
 provider_groups: {shy: %d, holed: %d, dead: %d, flaky: %d, giant: 1}
 largest: giant
-`, n, *items, *length, perRun, n, n*5/100, n*2/100, n*3/100, n/5)
+`, n, *items, *large, *length, perRun, n, n*5/100, n*2/100, n*3/100, n/5)
 }
 
 const badActs = `acts:
@@ -62,9 +63,6 @@ const badActs = `acts:
   - {do: drop, providers: flaky, percent: 1}
   - {do: drop, providers: giant}
 `
-
-// warmUp is the time for the farm to start and the chorus to connect.
-const warmUp = 12 * time.Second
 
 var days = map[string]day.Day{
 	"calm":   {Jobs: 21_000},
@@ -81,6 +79,9 @@ var (
 	profile   = flag.String("profile", "", "profile the auditor: close, epoch or heap")
 	providers = flag.Int("providers", 40_000, "providers in the catalog")
 	items     = flag.Int("items", 1_620_000, "items in the catalog, with three copies each")
+	large     = flag.Float64("large", 0.05, "percent of the items that are large, and so have long proofs")
+	jobs      = flag.Int("jobs", 0, "new jobs in each epoch, if not as many as the day has")
+	warmUp    = flag.Duration("warm-up", 12*time.Second, "time for the chorus to connect, and for the farm to number its items: a million take a core a second")
 	length    = flag.Duration("epoch", time.Minute, "length of an epoch")
 	hourly    = flag.Bool("hourly", false, "make real challenges at the rate of hourly epochs, and generate passes for the rest")
 	part      = flag.String("role", "", "for the processes that this one starts")
@@ -106,6 +107,7 @@ func supervise(ctx context.Context) error {
 	if !known {
 		return fmt.Errorf("no day is named %q", *dayName)
 	}
+	d.Jobs = cmp.Or(*jobs, d.Jobs)
 	w, founding, err := found(d)
 	if err != nil {
 		return err
@@ -165,10 +167,10 @@ func found(d day.Day) (*world.World, *catalog.Version, error) {
 			return nil, nil, errors.Join(invalid, err)
 		}
 	}
-	if err := os.CopyFS(filepath.Join(runDir(), "data", auditor.CatalogDir), os.DirFS(kept)); err != nil {
+	if err := world.LinkTree(kept, filepath.Join(runDir(), "data", auditor.CatalogDir)); err != nil {
 		return nil, nil, err
 	}
-	plan.Start = time.Now().Add(warmUp)
+	plan.Start = time.Now().Add(*warmUp)
 	return world.New(s, plan.Hosts, plan.Start), founding, plan.Save(runDir(), []byte(text))
 }
 

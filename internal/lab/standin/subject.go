@@ -39,6 +39,7 @@ type subject struct {
 	peak         uint64
 	cpu          float64 // at the last verdict, as are the counts
 	made, unmade uint64
+	line         line
 }
 
 func runSubject(ctx context.Context, w *world.World, g *mesh.Genesis) error {
@@ -72,7 +73,7 @@ func thinChallenges(c *audit.Config) {
 func (s *subject) started(h auditor.Handle) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.handle = h
+	s.handle, s.line = h, readLine(s.self, h.Traffic())
 }
 
 // sample keeps the peak of resident memory, apart from mapped files.
@@ -100,6 +101,9 @@ func (s *subject) observe(e auditor.Event) {
 		made := counts.Passed + counts.NoAnswer + counts.BadData
 		fmt.Printf("epoch %d: %sfinal %.2f s after cutoff; %.1f s of processor; %d challenges, %d not made; peak %d MB\n",
 			e.Epoch, s.steps, after, stat.CPUTime()-s.cpu, made-s.made, counts.NotAsked-s.unmade, s.peak/1e6)
+		now := readLine(s.self, s.handle.Traffic())
+		fmt.Printf("epoch %d: %s\n", e.Epoch, now.since(s.line))
+		s.line = now
 		s.steps, s.peak, s.cpu, s.made, s.unmade = "", 0, stat.CPUTime(), made, counts.NotAsked
 		if int(e.Epoch) == *epochs {
 			pprof.StopCPUProfile()

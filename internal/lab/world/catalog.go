@@ -3,7 +3,10 @@ package world
 import (
 	"cmp"
 	"encoding/json"
+	"io/fs"
 	"iter"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -123,4 +126,18 @@ func (w *World) Genesis(founding *catalog.Version) *mesh.Genesis {
 		Catalog:  founding.Ref(),
 		Charter:  founding.Charter(),
 	}
+}
+
+// LinkTree hard-links a folder of immutable files, so that hundreds of
+// processes share one copy on disk and in memory.
+func LinkTree(from, to string) error {
+	return fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(filepath.Join(to, path), 0o755)
+		}
+		return os.Link(filepath.Join(from, path), filepath.Join(to, path))
+	})
 }
