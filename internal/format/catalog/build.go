@@ -41,6 +41,8 @@ func (st *staging) build(prev *Version, h *Header) error {
 	defer runtime.KeepAlive(prev)
 	b := &build{prev: prev, tempDir: filepath.Dir(st.tree.Name())}
 	b.transition = transition{h, prev.charter, prev.index.NextAuditor, prev.Providers(), prev.Totals()}
+	b.moves.released = map[mesh.ProviderID]bool{}
+	defer b.moves.close()
 	trees, err := b.writeTrees(st)
 	if err != nil {
 		return err
@@ -74,6 +76,11 @@ func (b *build) writeTrees(st *staging) (*pack.Writer, error) {
 		return nil, err
 	}
 	b.chooseLayout(edits)
+	if !b.whole {
+		if err := b.moves.keepEdits(b.tempDir, edits); err != nil {
+			return nil, err
+		}
+	}
 
 	out := pack.NewWriter(st.tree, b.number)
 	update := trie.Update{Source: b.prev.trees, Out: out, Rewrite: b.whole, Edits: providers}
@@ -101,7 +108,6 @@ func (b *build) chooseLayout(edits int) {
 		b.tree.Base = seq
 	}
 	b.number = int(seq - b.tree.Base)
-	b.moves = newMoves(!b.whole)
 }
 
 // observe checks one item's edit, and notes what it means for the index.

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
@@ -13,15 +12,22 @@ import (
 // moves collects what a change does to each provider's placements.
 type moves struct {
 	released map[mesh.ProviderID]bool
-	edits    map[mesh.ProviderID][]holdings.Edit // nil if the index is built whole
+	edits    *holdings.Sorter[holdings.Edit] // nil if the index is built whole
 }
 
-func newMoves(keepEdits bool) moves {
-	m := moves{released: map[mesh.ProviderID]bool{}}
-	if keepEdits {
-		m.edits = map[mesh.ProviderID][]holdings.Edit{}
+// editsPerItem is a generous guess at how many placements an edit of one item adds or removes.
+const editsPerItem = 6
+
+// keepEdits prepares for a change to so many items, with temporary files in dir.
+func (m *moves) keepEdits(dir string, items int) (err error) {
+	m.edits, err = holdings.NewEditSorter(dir, editsPerItem*uint64(items))
+	return err
+}
+
+func (m *moves) close() {
+	if m.edits != nil {
+		_ = m.edits.Close() // the files have no names, and are not read again
 	}
-	return m
 }
 
 // note records that next replaces old. Either may be nil.
@@ -50,7 +56,7 @@ func (m moves) addEdits(it, other Item, remove bool) {
 	for _, h := range it.Holders {
 		if it.Size > 0 && !slices.Contains(other.Holders, h) {
 			entry := holdings.Entry{Due: uint64(h.Due), Size: it.Size}
-			m.edits[h.Provider] = append(m.edits[h.Provider], holdings.Edit{Entry: entry, Key: key, Remove: remove})
+			m.edits.Add(uint32(h.Provider), holdings.Edit{Entry: entry, Key: key, Remove: remove})
 		}
 	}
 }
@@ -137,21 +143,16 @@ func (b *build) checkRetired(items pack.Source, row func(mesh.ProviderID) holdin
 
 // updateHoldings edits the trees of the providers that the change touches.
 func (b *build) updateHoldings(builder *holdings.Builder, setTree func(mesh.ProviderID, holdings.Tree)) error {
-	for _, p := range slices.Sorted(maps.Keys(b.moves.edits)) {
-		edits := b.moves.edits[p]
+	return b.moves.edits.ByProvider(func(p uint32, edits []holdings.Edit) (err error) {
 		for i := range edits {
-			var err error
 			if _, edits[i].Item, err = trie.Get(builder.Items, b.tree.Items, edits[i].Key); err != nil {
 				return err
 			}
 		}
-		t, err := builder.Update(b.prev.directory.Row(uint32(p)).Tree, edits)
-		if err != nil {
-			return err
-		}
-		setTree(p, t)
-	}
-	return nil
+		t, err := builder.Update(b.prev.directory.Row(p).Tree, edits)
+		setTree(mesh.ProviderID(p), t)
+		return err
+	})
 }
 
 // buildHoldings writes every provider's tree from one scan of the items.
@@ -172,5 +173,8 @@ func (b *build) buildHoldings(builder *holdings.Builder, setTree func(mesh.Provi
 	if err != nil {
 		return err
 	}
-	return sorter.ByProvider(func(p uint32, entries []holdings.Entry) { setTree(mesh.ProviderID(p), builder.Build(entries)) })
+	return sorter.ByProvider(func(p uint32, entries []holdings.Entry) error {
+		setTree(mesh.ProviderID(p), builder.Build(entries))
+		return nil
+	})
 }

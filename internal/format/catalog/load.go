@@ -50,9 +50,17 @@ func (s *Store) load(seq uint64) (*Version, error) {
 		v.providers, err = s.providersOf(v)
 	}
 	if err == nil {
-		v.directory, err = holdings.LoadDirectory(v.indexes, v.index.Directory)
+		v.directory, err = holdings.LoadDirectory(v.indexes, v.index.Directory, s.lastDirectory())
 	}
 	return v, err
+}
+
+// lastDirectory returns the directory of the version that was used last, or an empty one.
+func (s *Store) lastDirectory() holdings.Directory {
+	if len(s.recent) == 0 {
+		return holdings.Directory{}
+	}
+	return s.recent[0].directory
 }
 
 // lacks returns the error for version seq, a file of whose generation is absent.

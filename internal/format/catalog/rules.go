@@ -79,6 +79,7 @@ func (t *transition) setProviders(edits []byte) error {
 		return nil
 	}
 	t.providers = slices.Clone(t.providers)
+	editedNames := map[string]bool{} // any other name is known to be unique
 	for r, rest, ok := trie.CutRecord(edits); ok; r, rest, ok = trie.CutRecord(rest) {
 		p, err := decodeProvider(r.Key, r.Value)
 		if err == nil {
@@ -94,9 +95,13 @@ func (t *transition) setProviders(edits []byte) error {
 		default:
 			t.providers[p.ID] = p
 		}
+		editedNames[p.Name] = true
 	}
-	named := make(map[string]mesh.ProviderID, len(t.providers))
+	named := make(map[string]mesh.ProviderID, len(editedNames))
 	for _, p := range t.providers {
+		if !editedNames[p.Name] {
+			continue
+		}
 		if other, taken := named[p.Name]; taken {
 			return refuse("providers %d and %d are both named %q", other, p.ID, p.Name)
 		}

@@ -1,6 +1,7 @@
 package holdings
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -29,7 +30,8 @@ type Directory struct {
 }
 
 // LoadDirectory reads and checks the directory that Write stored at ref.
-func LoadDirectory(src pack.Source, ref pack.Ref) (Directory, error) {
+// It shares the pages that are the same in a similar directory, which may be empty.
+func LoadDirectory(src pack.Source, ref pack.Ref, similar Directory) (Directory, error) {
 	top, err := src.Node(ref)
 	if err != nil {
 		return Directory{}, err
@@ -44,8 +46,13 @@ func LoadDirectory(src pack.Source, ref pack.Ref) (Directory, error) {
 		if err != nil {
 			return Directory{}, err
 		}
-		if d.pages[i] = slices.Clone(page); len(page) != pageRows*rowSize {
+		if len(page) != pageRows*rowSize {
 			return Directory{}, pack.Damaged(d.refs[i], "not a directory page")
+		}
+		if i < len(similar.pages) && bytes.Equal(page, similar.pages[i]) {
+			d.pages[i] = similar.pages[i]
+		} else {
+			d.pages[i] = slices.Clone(page)
 		}
 	}
 	return d, nil
