@@ -1,6 +1,9 @@
 package batch
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // A Series reads one author's batches of an epoch, in order of slot. Results
 // mean what a Series says, since a batch need not list the runs that ended in
@@ -34,6 +37,17 @@ type Listed struct {
 
 // Reset readies s for another author, and keeps its memory.
 func (s *Series) Reset() { s.plans = s.plans[:0] }
+
+// Resume readies s for an author whose batches so far all follow one plan. Ended has
+// a bit for each run that failed in them, and may be nil.
+func (s *Series) Resume(catalog uint64, runs int, ended []uint64) {
+	s.Reset()
+	e := s.ended(catalog, runs)
+	copy(e.bitmap, ended)
+	for _, word := range ended {
+		e.total += bits.OnesCount64(word)
+	}
+}
 
 func (s *Series) ended(catalog uint64, runs int) *endedRuns {
 	i := slices.IndexFunc(s.plans, func(e endedRuns) bool { return e.catalog == catalog && e.runs == runs })

@@ -86,21 +86,43 @@ func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, 
 	a.away = isBreak || slot.passed == 0
 }
 
-// SilentOnReturn counts the providers that were silent to a seat while it was away,
-// among those that counts accepts.
-func (s *Hearing) SilentOnReturn(seat int, counts []bool) (providers int) {
+// A ProviderSet is some of a hearing's providers, in a form that lets 64 runs be tested at once.
+type ProviderSet struct {
+	last   plane // the last run of every provider
+	chosen plane // the last run of each one in the set
+}
+
+// ProviderSet returns the set of the providers that has accepts, by ID.
+func (s *Hearing) ProviderSet(has []bool) ProviderSet {
+	set := ProviderSet{make(plane, s.tiles), make(plane, s.tiles)}
+	for p, chosen := range has[:s.Layout.Providers()] {
+		if last := s.Layout[p+1] - 1; last >= s.Layout[p] {
+			set.last[last/tileRuns] |= 1 << (last % tileRuns)
+			if chosen {
+				set.chosen[last/tileRuns] |= 1 << (last % tileRuns)
+			}
+		}
+	}
+	return set
+}
+
+// SilentOnReturn counts those of some providers that were silent to a seat while it was away.
+func (s *Hearing) SilentOnReturn(seat int, among ProviderSet) (providers int) {
 	silent := s.testimonies[seat].silent
 	if silent == nil || !s.Returned(seat) {
 		return 0
 	}
-	for p, counted := range counts[:s.Layout.Providers()] {
-		if first, end := s.Layout[p], s.Layout[p+1]; counted {
-			var found uint64
-			for run := uint(first); run < uint(end); run++ {
-				found |= silent[run/tileRuns] >> (run % tileRuns) & 1
-			}
-			providers += int(found)
-		}
+	return among.countWithAny(silent)
+}
+
+// countWithAny counts the set's providers that have any of some runs. If ones are added
+// to all but a provider's last run, any of those that is set carries into the last.
+func (set ProviderSet) countWithAny(runs plane) (providers int) {
+	var sum, carry uint64
+	for tile, word := range runs {
+		earlier := ^set.last[tile]
+		sum, carry = bits.Add64(word&earlier, earlier, carry)
+		providers += bits.OnesCount64((sum | word) & set.chosen[tile])
 	}
 	return providers
 }

@@ -31,9 +31,10 @@ func NewDraft(setup Setup) *Draft {
 // Next returns the slot after that of a seat's last report.
 func (d *Draft) Next(seat int) int { return d.authors[seat].next }
 
-// Add takes a seat's report for slot Next or later. The report follows the draft's layout.
+// Add takes a seat's report for slot Next or later. All reports name one version of the catalog, and follow the draft's layout.
 func (d *Draft) Add(seat int, r *Report) {
 	a := &d.authors[seat]
+	d.series.Resume(r.Catalog, d.Layout.Total(), a.closed)
 	d.add(&a.testimony, r)
 	a.read = append(a.read, r.Batch)
 }

@@ -71,9 +71,8 @@ type Hearing struct {
 	recorder
 	attendance
 	maxPasses int
-	series    batch.Series // which Record lends to one testimony after another
-	columns   []column     // by run
-	unusual   plane        // the runs that, for any seat, did not always have the usual result
+	columns   []column // by run
+	unusual   plane    // the runs that, for any seat, did not always have the usual result
 
 	// By seat.
 	testimonies []*testimony
@@ -111,11 +110,9 @@ func (s *Hearing) MayExcuse(p mesh.ProviderID) {
 func (s *Hearing) Record(seat int, reports []Report) {
 	s.series.Reset()
 	t := new(s.blank(seat))
-	t.series = s.series
 	for i := range reports {
 		s.add(t, &reports[i])
 	}
-	s.series, t.series = t.series, batch.Series{}
 	s.enter(seat, t)
 }
 

@@ -9,17 +9,69 @@ import (
 // challenge, which is the first challenge of a slot.
 type plannedFailures struct {
 	failed plane
-	slot   counter // of that failure
+
+	// The slots of those failures, but for slot 0, are in lists while they are few. After that all are in the counter.
+	lists  [][]lateFailure // by block
+	listed int
+	slot   counter
 }
+
+// A lateFailure is a slot times blockRuns, plus a run's place in its block.
+type lateFailure uint16
+
+const (
+	blockRuns = blockTiles * tileRuns
+	// listedPerTile is how many failures the lists may have on average, before a counter could be as small.
+	listedPerTile = 8
+
+	_ = lateFailure(mesh.MaxSlots*blockRuns - 1) // does not compile if the type is too narrow
+)
 
 // add takes the runs that failed a slot's planned challenge.
 func (f *plannedFailures) add(tiles int, runs []batch.Word, slot mesh.Slot) {
 	for _, w := range runs {
-		if w.Bits &^= f.failed.at(w.Index); w.Bits != 0 {
-			f.failed.set(tiles, w)
+		if w.Bits &^= f.failed.at(w.Index); w.Bits == 0 {
+			continue
+		}
+		f.failed.set(tiles, w)
+		if f.slot != nil {
 			f.slot.add(tiles, []batch.Word{w}, int(slot))
+		} else if slot > 0 {
+			f.list(tiles, w, slot)
 		}
 	}
+}
+
+func (f *plannedFailures) list(tiles int, w batch.Word, slot mesh.Slot) {
+	if f.lists == nil {
+		f.lists = make([][]lateFailure, (tiles+blockTiles-1)/blockTiles)
+	}
+	list := &f.lists[w.Index/blockTiles]
+	for run := range w.All() {
+		*list = append(*list, lateFailure(int(slot)*blockRuns+run%blockRuns))
+		f.listed++
+	}
+	if f.listed > listedPerTile*tiles {
+		f.moveToCounter(tiles)
+	}
+}
+
+func (f *plannedFailures) moveToCounter(tiles int) {
+	for block, list := range f.lists {
+		for _, late := range list {
+			w := batch.Word{Index: block*blockTiles + int(late%blockRuns/tileRuns), Bits: 1 << (late % tileRuns)}
+			f.slot.add(tiles, []batch.Word{w}, int(late/blockRuns))
+		}
+	}
+	f.lists = nil
+}
+
+// listOf returns the failures of a block whose slots the counter lacks.
+func (f *plannedFailures) listOf(block int) []lateFailure {
+	if f.lists == nil {
+		return nil
+	}
+	return f.lists[block]
 }
 
 // ScanPlanned returns a scanner of all seats that sees the epoch as it was planned. It

@@ -85,6 +85,7 @@ type Scanner struct {
 	cellMarks [256]Mark
 	ranked    []Mark     // the distinct cellMarks, rising
 	ranks     [256]uint8 // by cell: the place of its mark in ranked
+	seats     rankCounts // of the run last counted
 
 	quiet map[int]summary // of a provider with no unusual run, by its number of runs
 	summarizer
@@ -131,13 +132,18 @@ func (c *Scanner) unpack(block int) {
 	c.unpacked = block
 	var sliced cellBits
 	for place, seat := range c.chosen {
+		var late []lateFailure
 		if t := c.testimonies[seat]; c.planned {
+			late = t.planned.listOf(block)
 			sliced.load(block*blockTiles, t.planned.slot, t.planned.failed, nil)
 		} else {
 			sliced.load(block*blockTiles, t.passes, t.closed, t.excused)
 		}
 		for i := range min(blockTiles, c.tiles-block*blockTiles) {
 			sliced.unpack(&c.block[i][place], i)
+		}
+		for _, f := range late {
+			c.block[f%blockRuns/tileRuns][place][placeOf(int(f%tileRuns))] |= uint8(f / blockRuns)
 		}
 	}
 }

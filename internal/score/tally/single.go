@@ -16,16 +16,29 @@ func (c *Scanner) rankCells() {
 	}
 }
 
-// countMarks adds to seats, by rank, how many have each mark for a run. It sets the accusers.
-func (c *Scanner) countMarks(run int, seats *[256]uint16) {
-	tiles, place := c.tilesOf(run), placeOf(run)
+// rankCounts has the seats with each rank of mark, as the sum of four counts. Most seats
+// have the same mark, and each addition to a single count would wait for the one before.
+type rankCounts [256][4]uint16
+
+// countMarks fills in c.seats for a run. It sets the accusers.
+func (c *Scanner) countMarks(run int) {
+	tiles, place, seats, ranks := c.tilesOf(run), placeOf(run), &c.seats, &c.ranks
+	clear(seats[:len(c.ranked)])
 	for i := range c.accusers {
 		var accusers uint64
-		group := tiles[64*i : min(64*i+64, len(tiles))]
-		for k := len(group) - 1; k >= 0; k-- {
+		group, at := tiles[64*i:min(64*i+64, len(tiles))], uint(0)
+		for ; len(group) >= 4; group, at = group[4:], at+4 {
+			w, x, y, z := group[0][place], group[1][place], group[2][place], group[3][place]
+			seats[ranks[w]][0]++
+			seats[ranks[x]][1]++
+			seats[ranks[y]][2]++
+			seats[ranks[z]][3]++
+			accusers |= uint64(w>>failedBit|x>>failedBit<<1|y>>failedBit<<2|z>>failedBit<<3) << (at % 64)
+		}
+		for k := range group {
 			cell := group[k][place]
-			seats[c.ranks[cell]]++
-			accusers = accusers<<1 | uint64(cell>>failedBit)
+			seats[ranks[cell]][0]++
+			accusers |= uint64(cell>>failedBit) << (at + uint(k))
 		}
 		c.accusers[i] = accusers
 	}
@@ -33,14 +46,14 @@ func (c *Scanner) countMarks(run int, seats *[256]uint16) {
 
 // summarizeRun is summarize for a provider whose only run is the given one.
 func (c *Scanner) summarizeRun(run int) (s summary) {
-	var seats [256]uint16
-	c.countMarks(run, &seats)
+	c.countMarks(run)
 	toDisbelieve := int64(mesh.Faulty(c.Seats))
 	for rank, mark := range c.ranked {
-		n := int64(seats[rank])
-		if n == 0 || mark == 0 {
+		counts := &c.seats[rank]
+		if *counts == [4]uint16{} || mark == 0 {
 			continue
 		}
+		n := int64(counts[0] + counts[1] + counts[2] + counts[3])
 		failures, passes := mark.Failures(), mark.Passes()
 		s.reporters, s.accusers = s.reporters+int(n), s.accusers+int(n*failures)
 		s.all = Tally{s.all.Challenges + n*(passes+failures), s.all.Failures + n*failures}

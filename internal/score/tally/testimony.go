@@ -6,9 +6,8 @@ import (
 )
 
 // A testimony is one auditor's reports so far, added up run by run. It depends on
-// no other auditor's, and takes from 6 to 24 bits a run whatever they say.
+// no other auditor's, and takes from 5 to 23 bits a run whatever they say.
 type testimony struct {
-	series  batch.Series
 	reports int
 	next    int // the slot after the last report's
 	usual   int // the passes of a run that has always had the usual result
@@ -32,7 +31,7 @@ type recorder struct {
 	tiles     int
 	excusable plane
 
-	scratch      *batch.Scratch
+	series       batch.Series            // of the seat in hand
 	translations map[uint64]*translation // by catalog version
 	unlisted     []batch.Word
 	slot         slotSum      // of the report in hand
@@ -49,7 +48,7 @@ func newRecorder(setup Setup) recorder {
 	tiles := (setup.Layout.Total() + tileRuns - 1) / tileRuns
 	return recorder{
 		Setup: setup, tiles: tiles,
-		scratch: new(batch.Scratch), translations: map[uint64]*translation{}, unlisted: make([]batch.Word, tiles),
+		translations: map[uint64]*translation{}, unlisted: make([]batch.Word, tiles),
 	}
 }
 
@@ -57,7 +56,7 @@ func newRecorder(setup Setup) recorder {
 func (l Layout) runsIn(tile int) uint64 { return runsBelow(tile, l.Total()) }
 
 // add takes a report for a later slot than t has had. It costs a step for every 64
-// runs, beside unpacking the report.
+// runs, beside unpacking the report. The recorder's series must be that of t's reports.
 func (c *recorder) add(t *testimony, r *Report) {
 	for i := range c.unlisted {
 		c.unlisted[i] = batch.Word{Index: i, Bits: c.Layout.runsIn(i) &^ t.closed.at(i)}
@@ -65,8 +64,7 @@ func (c *recorder) add(t *testimony, r *Report) {
 	t.missed.add(c.tiles, c.unlisted, int(r.Slot)-t.next)
 
 	c.slot, c.silent = slotSum{}, c.silent[:0]
-	t.series.Scratch = c.scratch
-	usual, groups := t.series.Next(r.Catalog, r.Results)
+	usual, groups := c.series.Next(r.Catalog, r.Results)
 	plan := c.translation(r)
 	for _, g := range groups {
 		runs := plan.onHearing(g.Runs)

@@ -172,9 +172,10 @@ func (c *reach) dispute() (cutOff []int) {
 	if !c.witnessed {
 		up = c.expected
 	}
+	among := c.hearing.ProviderSet(up.has)
 	for seat, accused := range c.accused {
 		// Nearly always there are too few silent runs, let alone providers.
-		deaf := tooMany(c.hearing.SilentRuns(seat), up.size, returnPercent) && tooMany(c.hearing.SilentOnReturn(seat, up.has), up.size, returnPercent)
+		deaf := tooMany(c.hearing.SilentRuns(seat), up.size, returnPercent) && tooMany(c.hearing.SilentOnReturn(seat, among), up.size, returnPercent)
 		if deaf || tooMany(accused, c.reached.size, cutOffPercent) {
 			cutOff = append(cutOff, seat)
 			discounted[seat/64] |= 1 << (seat % 64)
