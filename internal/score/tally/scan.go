@@ -81,7 +81,8 @@ type Scanner struct {
 	chosen    []int
 	block     [blockTiles][]tile // by place in chosen, as are marks
 	marks     []Mark
-	unpacked  int // the index of block
+	warmed    uint64 // keeps the compiler from dropping warm's loads
+	unpacked  int    // the index of block
 	cellMarks [256]Mark
 	ranked    []Mark     // the distinct cellMarks, rising
 	ranks     [256]uint8 // by cell: the place of its mark in ranked
@@ -130,6 +131,7 @@ func (c *Scanner) tilesOf(run int) []tile {
 
 func (c *Scanner) unpack(block int) {
 	c.unpacked = block
+	c.warm(block)
 	var sliced cellBits
 	for place, seat := range c.chosen {
 		var late []lateFailure
@@ -146,6 +148,26 @@ func (c *Scanner) unpack(block int) {
 			c.block[f%blockRuns/tileRuns][place][placeOf(int(f%tileRuns))] |= uint8(f / blockRuns)
 		}
 	}
+}
+
+// warm loads a block of each plane that unpack needs. Each is at another place in
+// memory, and in a loop of their own the loads overlap.
+func (c *Scanner) warm(block int) {
+	const lineTiles = 8 // in a cache line
+	first, second := block*blockTiles, min(block*blockTiles+lineTiles, c.tiles-1)
+	var sum uint64
+	for _, seat := range c.chosen {
+		t := c.testimonies[seat]
+		numbers, failed := t.passes, t.closed
+		if c.planned {
+			numbers, failed = t.planned.slot, t.planned.failed
+		}
+		for _, p := range numbers {
+			sum += p[first] + p[second]
+		}
+		sum += failed.at(first) + failed.at(second)
+	}
+	c.warmed = sum
 }
 
 // addCells takes four at a time, since the loop would cost as much as its body.
