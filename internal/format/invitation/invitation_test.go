@@ -59,3 +59,15 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func FuzzAPassAdmitsOnlyItsProvider(f *testing.F) {
+	inv, invited, other := issued(), meshtest.Key("invited").Public().Sign, meshtest.Key("other").Public().Sign
+	clear(inv.seed[:]) // so that every fuzzing process has the same invitation
+	key := inv.secret().Public().Sign
+	f.Add(inv.Pass(invited))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if pass, err := OpenPass(data, other); err == nil && pass.Invitation == key {
+			t.Fatal("the pass admits another provider")
+		}
+	})
+}

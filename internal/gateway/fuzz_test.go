@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"encoding/xml"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"testing"
+)
+
+func FuzzAnyTokenGivesTheRestOfItsListingOrAnError(f *testing.F) {
+	source := newSource()
+	for _, path := range []string{"a/x1", "b/w", "b/x1", "b/x2", "b/y", "c/x1"} {
+		source.publish(path, nil)
+	}
+	s3, whole := newGateway(source, 0).S3(), []string{"x1", "x2"}
+	for _, seed := range []string{"", "1:b/x1", "1:a/", "99:b/x", "-1:b/x"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		for _, token := range []string{text, base64.RawURLEncoding.EncodeToString([]byte(text))} {
+			got := httptest.NewRecorder()
+			s3.ServeHTTP(got, httptest.NewRequest(http.MethodGet, "http://localhost/b?list-type=2&prefix=x&continuation-token="+url.QueryEscape(token), nil))
+			var list parsedList
+			must(0, xml.Unmarshal(got.Body.Bytes(), &list))
+			refused := token != "" && (got.Code == http.StatusBadRequest || got.Code == http.StatusServiceUnavailable)
+			rest := got.Code == http.StatusOK && slices.Equal(list.Keys, whole[max(0, len(whole)-len(list.Keys)):])
+			if !refused && !rest {
+				t.Fatalf("%q gave %d: %s", token, got.Code, got.Body)
+			}
+		}
+	})
+}
