@@ -60,6 +60,8 @@ func (o *ownVerdicts) Latest(ctx context.Context) (provider.Duty, bool) {
 	return o.duty, true
 }
 
+// Placements returns the copies that the provider should hold, by the verdict that Latest last chose. It also
+// saves them in o.listing, for pruning. Before the first verdict it reads the genesis catalog, and sets o.id from that.
 func (o *ownVerdicts) Placements(ctx context.Context) (placements []client.Placement, err error) {
 	add := func(p client.Placement) error {
 		placements = append(placements, p)

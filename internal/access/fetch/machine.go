@@ -17,6 +17,7 @@ var systemHasAuthorities = sync.OnceValue(func() bool {
 	return err == nil && !pool.Equal(x509.NewCertPool())
 })
 
+// hasAuthorities reports whether there are CA certificates to verify https servers with.
 func (c Config) hasAuthorities() bool {
 	return c.TLS != nil && c.TLS.RootCAs != nil || systemHasAuthorities()
 }

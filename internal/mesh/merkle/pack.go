@@ -30,7 +30,7 @@ func Pieces(parts, last [][]byte) [][]byte {
 	return slices.Concat([][]byte{binary.BigEndian.AppendUint64(front, uint64(size))}, parts, last)
 }
 
-// OpenPack finds the parts of the pack in r. Errors call it what.
+// OpenPack finds the parts of the pack in r. what names the file in errors.
 func OpenPack(what string, r io.ReaderAt, size int64) ([]*io.SectionReader, error) {
 	front, err := ReadPart(io.NewSectionReader(r, 0, min(size, maxPackFront)), maxPackFront)
 	if err != nil {

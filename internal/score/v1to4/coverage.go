@@ -8,11 +8,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score/tally"
 )
 
-// coverage sums up what judged rows rest on, apart from the pay that is held.
+// coverage counts the providers that were audited and verified, and the challenges planned and made.
+// The caller fills in the held pay.
 //
-// A provider with nothing to draw goes unverified whatever the auditors do. If it made a
-// verdict thin, it would hold up the very repair that ends that. So it is left out, unless
-// no provider is verified: nothing then shows that the auditors were at work.
+// A provider whose copies are all lost or unavailable cannot be challenged, so it is never verified. Counting it could
+// make the verdict thin, which would delay its repair. So it is left out, unless no provider at all is verified.
 func coverage(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cutOff []int) verdict.Coverage {
 	c := verdict.Coverage{Planned: uint64(s.Layout.Total() * s.Seats * s.Slots), Made: s.Made()}
 	var undrawn uint64
