@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"math"
 	"net"
 	"net/http"
@@ -65,12 +63,7 @@ func (f *gatewayFlags) serve(cmd *cobra.Command, _ []string) error {
 	if err := f.check(); err != nil {
 		return usageError(err)
 	}
-	log, flush := startLog(cmd.ErrOrStderr(), func(out io.Writer, options *slog.HandlerOptions) slog.Handler {
-		if wantsJSON(cmd) {
-			return slog.NewJSONHandler(out, options)
-		}
-		return slog.NewTextHandler(out, options)
-	}, nil)
+	log, flush := startTextLog(cmd)
 	defer flush()
 	f.mesh.options.Progress = func(string) {}
 	f.mesh.options.Unrecorded = func(err error) { log.Warn("the state folder cannot be written", "error", err) }

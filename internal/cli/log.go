@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/spf13/cobra"
 )
 
 const (
@@ -37,6 +39,14 @@ func startLog[H slog.Handler](out io.Writer, handler func(io.Writer, *slog.Handl
 		}
 	}()
 	return logger, l.flush
+}
+
+// startTextLog is startLog for a service that logs text to standard error, or JSON with --json.
+func startTextLog(cmd *cobra.Command) (log *slog.Logger, flush func()) {
+	if wantsJSON(cmd) {
+		return startLog(cmd.ErrOrStderr(), slog.NewJSONHandler, nil)
+	}
+	return startLog(cmd.ErrOrStderr(), slog.NewTextHandler, nil)
 }
 
 func (l *serviceLog) Write(line []byte) (int, error) {

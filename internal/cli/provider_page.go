@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
+	"github.com/auditmesh/auditmesh/internal/system/httpd"
 	"github.com/auditmesh/auditmesh/internal/system/port"
 	"github.com/auditmesh/auditmesh/internal/upkeep/page"
 	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
@@ -45,8 +46,7 @@ func (f *providerServeFlags) listenForPage() (net.Listener, error) {
 func (f *providerServeFlags) servePage(ctx context.Context, l net.Listener, server *provider.Server, keeper *prune.Keeper) {
 	config := page.Config{Daemon: shownDaemon{server, f}, Genesis: f.verdicts.client.Genesis(), Keeper: keeper}
 	web := &http.Server{Handler: page.New(ctx, config), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
-	context.AfterFunc(ctx, func() { _ = web.Close() })
-	if err := web.Serve(l); ctx.Err() == nil {
+	if err := httpd.Serve(ctx, web, l, 0); err != nil {
 		f.config.Log.Warn("this provider's page has stopped", "error", err)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -31,12 +30,7 @@ func (f *repairFlags) follow(cmd *cobra.Command) error {
 	} else if listener != nil {
 		defer listener.Close()
 	}
-	log, flush := startLog(cmd.ErrOrStderr(), func(out io.Writer, options *slog.HandlerOptions) slog.Handler {
-		if wantsJSON(cmd) {
-			return slog.NewJSONHandler(out, options)
-		}
-		return slog.NewTextHandler(out, options)
-	}, nil)
+	log, flush := startTextLog(cmd)
 	defer flush()
 	a, unopened := f.archive.open(cmd)
 	if unopened != nil {

@@ -6,7 +6,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
+	"github.com/auditmesh/auditmesh/internal/system/httpd"
 )
 
 const (
@@ -77,17 +77,7 @@ func (g *Gateway) Serve(ctx context.Context, handlers map[net.Listener]http.Hand
 			Handler: handler, MaxHeaderBytes: maxHeaderBytes, ReadTimeout: requestTimeout, WriteTimeout: stallTimeout,
 			ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelWarn),
 		}
-		servers.Go(func() error { return server.Serve(crowd.Listen(listener, maxConnections)) })
-		servers.Go(func() error {
-			<-ctx.Done()
-			draining, cancel := context.WithTimeout(context.Background(), drainTimeout)
-			defer cancel()
-			_ = server.Shutdown(draining) // Close breaks off the answers that remain
-			return server.Close()
-		})
+		servers.Go(func() error { return httpd.Serve(ctx, server, crowd.Listen(listener, maxConnections), drainTimeout) })
 	}
-	if err := servers.Wait(); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return servers.Wait()
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/system/httpd"
 )
 
 // probeTimeout is how long /readyz and /metrics wait for a verdict.
@@ -62,10 +62,8 @@ func (m *metrics) count(protocol string, w *answer, began time.Time) {
 
 // Admin returns the handler for /metrics, /healthz and /readyz.
 func (g *Gateway) Admin() http.Handler {
-	routes, scrape := http.NewServeMux(), promhttp.HandlerFor(g.metrics.registry, promhttp.HandlerOpts{})
-	routes.HandleFunc("GET /healthz", serveHealth)
-	routes.HandleFunc("GET /readyz", g.serveReadiness)
-	routes.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+	scrape := promhttp.HandlerFor(g.metrics.registry, promhttp.HandlerOpts{})
+	return httpd.AdminRoutes(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		v, err := g.probe(r.Context())
 		g.metrics.epoch.Set(float64(v.Epoch))
 		if err == nil {
@@ -74,8 +72,7 @@ func (g *Gateway) Admin() http.Handler {
 			g.metrics.ready.Set(0)
 		}
 		scrape.ServeHTTP(w, r)
-	})
-	return routes
+	}), g.ready)
 }
 
 func (g *Gateway) probe(ctx context.Context) (client.Summary, error) {
@@ -84,12 +81,7 @@ func (g *Gateway) probe(ctx context.Context) (client.Summary, error) {
 	return g.source.Current(ctx)
 }
 
-func serveHealth(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") }
-
-func (g *Gateway) serveReadiness(w http.ResponseWriter, r *http.Request) {
-	if _, err := g.probe(r.Context()); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(w, "ready")
+func (g *Gateway) ready(ctx context.Context) error {
+	_, err := g.probe(ctx)
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/system/httpd"
 )
 
 const (
@@ -32,9 +33,9 @@ func (g *Gateway) servePlain(w *answer, r *http.Request, query url.Values) error
 	case "/", "/files":
 		http.Redirect(w, r, filesRoute, http.StatusFound)
 	case "/healthz":
-		serveHealth(w, r)
+		httpd.Health(w, r)
 	case "/readyz":
-		g.serveReadiness(w, r)
+		httpd.Readiness(g.ready)(w, r)
 	default:
 		return refuse(http.StatusNotFound, "", "this port serves %sID and %sPATH; S3 has a port of its own", itemsRoute, filesRoute)
 	}

@@ -1,13 +1,16 @@
 package relay
 
 import (
-	"fmt"
+	"context"
+	"errors"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/auditmesh/auditmesh/internal/system/httpd"
 )
 
 type metrics struct {
@@ -35,17 +38,10 @@ func newMetrics(r *Relay) *metrics {
 }
 
 func (r *Relay) adminRoutes() http.Handler {
-	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(r.metrics.registry, promhttp.HandlerOpts{}))
-	routes.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+	return httpd.AdminRoutes(promhttp.HandlerFor(r.metrics.registry, promhttp.HandlerOpts{}), func(context.Context) error {
 		if _, _, known := r.tenants.count(); !known {
-			http.Error(w, "the relay has yet to learn the mesh's providers", http.StatusServiceUnavailable)
-		} else if err := r.traffic.check(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		} else {
-			fmt.Fprintln(w, "ok")
+			return errors.New("the relay has yet to learn the mesh's providers")
 		}
+		return r.traffic.check()
 	})
-	return routes
 }

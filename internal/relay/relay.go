@@ -5,7 +5,6 @@ package relay
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -20,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
+	"github.com/auditmesh/auditmesh/internal/system/httpd"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -88,8 +88,7 @@ func (r *Relay) Serve(ctx context.Context, public, admin net.Listener) error {
 		server.MaxHeaderBytes, server.ReadHeaderTimeout, server.IdleTimeout = maxHeader, headerLimit, headerLimit
 		server.ReadTimeout, server.WriteTimeout = stallLimit, stallLimit
 		server.ErrorLog = slog.NewLogLogger(r.config.Log.Handler(), slog.LevelWarn)
-		context.AfterFunc(ctx, func() { _ = server.Close() })
-		tasks.Go(func() error { return server.Serve(l) })
+		tasks.Go(func() error { return httpd.Serve(ctx, server, l, 0) })
 	}
 	serve(public, &http.Server{Handler: http.HandlerFunc(r.route), ConnState: r.seat})
 	if admin != nil {
@@ -98,7 +97,7 @@ func (r *Relay) Serve(ctx context.Context, public, admin net.Listener) error {
 	for wait.For(ctx, tendEvery) {
 		r.tend()
 	}
-	if err := tasks.Wait(); !errors.Is(err, http.ErrServerClosed) {
+	if err := tasks.Wait(); err != nil {
 		return err
 	}
 	return r.traffic.save()

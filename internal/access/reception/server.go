@@ -23,6 +23,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
+	"github.com/auditmesh/auditmesh/internal/system/httpd"
 )
 
 const (
@@ -90,11 +91,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.routes.Se
 // Serve answers on l until ctx ends.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	server := &http.Server{Handler: s, MaxHeaderBytes: maxRequestBytes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second, ReadTimeout: 3 * hold, WriteTimeout: 3 * hold}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(crowd.Listen(l, maxConnections)); ctx.Err() == nil {
-		return err
-	}
-	return nil
+	return httpd.Serve(ctx, server, crowd.Listen(l, maxConnections), 0)
 }
 
 func (s *Server) route(pattern string, handle func(r *http.Request, from netip.Addr) (reply any, err error)) {
