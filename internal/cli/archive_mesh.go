@@ -72,7 +72,7 @@ submit' gives them the catalog.`,
 	cmd.Flags().DurationVar(&founding.Epoch, "epoch", time.Hour, "length of an epoch")
 	cmd.Flags().DurationVar(&founding.Grace, "grace", 0, "time from an epoch's end to its cutoff (default: 6s, or a fifth of a short epoch)")
 	cmd.Flags().IntVar(&founding.Slots, "slots", mesh.StandardSlots, "slots in an epoch")
-	cmd.Flags().StringSliceVar(&params, "param", nil, "set a parameter, as `name=value`")
+	wordListVar(cmd.Flags(), &params, "param", "set a parameter, as `name=value`")
 	cmd.Flags().BoolVar(&founding.Test, "test", false, "found a test mesh, which may have short epochs and times to answer")
 	cmd.Flags().BoolVar(&founding.Anew, "anew", false, "replace a mesh that cannot go on; epochs keep their length, and continue upwards")
 	cmd.Flags().Uint64Var((*uint64)(&founding.First), "first-epoch", 0, "`number` of the first epoch (default: the lowest allowed)")

@@ -29,7 +29,7 @@ func (f *archiveFlags) policyCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&next.Reception, "reception", "", "public `URL` of 'auditmesh reception'")
-	flags.StringSliceVar(&next.Relays, "relays", nil, "`host:port` of every relay to suggest to providers")
+	wordListVar(flags, &next.Relays, "relays", "`host:port` of every relay to suggest to providers")
 	flags.Uint32Var(&next.PerPayee, "per-payee", next.PerPayee, "most providers with one payee")
 	flags.Uint32Var(&next.PerNetwork, "per-network", next.PerNetwork, "most providers in one /24 network")
 	flags.Var((*model.Duration)(&next.LongestAbsence), "longest-absence", "longest absence that a provider may announce")

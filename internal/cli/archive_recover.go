@@ -28,8 +28,8 @@ It signs nothing, removes only names that were dropped, and can be interrupted a
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&reach.genesis, "genesis", "", "the mesh's genesis `file` (default: the archive's own)")
-	flags.StringSliceVar(&reach.options.Servers, "server", nil, "`URL` of an auditor or mirror, if the founding auditors have all left")
-	flags.StringSliceVar(&reach.allow, "allow", nil, "loopback or private `network` that providers may be in")
+	wordListVar(flags, &reach.options.Servers, "server", "`URL` of an auditor or mirror, if the founding auditors have all left")
+	wordListVar(flags, &reach.allow, "allow", "loopback or private `network` that providers may be in")
 	return cmd
 }
 

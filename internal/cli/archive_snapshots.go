@@ -21,7 +21,7 @@ type namesReader struct {
 
 func (r *namesReader) add(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().BoolVar(&r.stale, "stale", false, "list what the folder knows, even if the mesh has newer changes")
-	cmd.Flags().StringSliceVar(&r.reach.allow, "allow", nil, "loopback or private `network` of providers, for names that the folder lacks")
+	wordListVar(cmd.Flags(), &r.reach.allow, "allow", "loopback or private `network` of providers, for names that the folder lacks")
 	return cmd
 }
 

@@ -72,7 +72,7 @@ key was missing.`,
 		},
 	}
 	cmd.Flags().Uint64Var((*uint64)(&final), "epoch", 0, "the `epoch` of the mesh's last verdict")
-	cmd.Flags().StringSliceVar(&mirrors, "server", nil, "`URL` of a mirror to ask for a later verdict too")
+	wordListVar(cmd.Flags(), &mirrors, "server", "`URL` of a mirror to ask for a later verdict too")
 	_ = cmd.MarkFlagRequired("epoch")
 	addStartWaitFlag(cmd, &patience)
 	return cmd

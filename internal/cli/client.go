@@ -27,9 +27,9 @@ func (f *clientFlags) add(cmd *cobra.Command) *cobra.Command {
 	addGenesisFlag(cmd, &f.genesis)
 	flags := cmd.PersistentFlags()
 	flags.StringVar(&f.options.StateDir, "state", "", "`folder` that records the highest epoch seen (default: under ~/.local/state/auditmesh)")
-	flags.StringSliceVar(&f.options.Servers, "server", nil, "`URL` of an auditor or mirror to try before the mesh's own list")
+	wordListVar(flags, &f.options.Servers, "server", "`URL` of an auditor or mirror to try before the mesh's own list")
 	flags.BoolVar(&f.options.OnlyServers, "only", false, "ask no server but those given with --server")
-	flags.StringSliceVar(&f.allow, "allow", nil, "loopback or private `network` that auditors and providers may be in, such as 10.0.0.0/8")
+	wordListVar(flags, &f.allow, "allow", "loopback or private `network` that auditors and providers may be in, such as 10.0.0.0/8")
 	return cmd
 }
 

@@ -42,7 +42,7 @@ published folder is a bucket, and any credentials will do.`,
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7900", "`address` for plain HTTP, or \"\" for none")
 	flags.StringVar(&f.s3Listen, "s3-listen", "127.0.0.1:7901", "`address` for S3, or \"\" for none")
 	flags.StringVar(&f.metrics, "metrics", "", "`address` for /metrics, /healthz and /readyz (default: off)")
-	flags.StringSliceVar(&f.hosts, "host", nil, "host `name` that requests may use, besides localhost and IP addresses")
+	wordListVar(flags, &f.hosts, "host", "host `name` that requests may use, besides localhost and IP addresses")
 	flags.Var(&f.cache, "cache", "memory for items that are read often")
 	return f.mesh.add(cmd)
 }

@@ -106,6 +106,8 @@ func whyNoID(fields []string, atTop bool, cause error) error {
 		return err == nil || atTop && isIDHeading(field)
 	}
 	switch {
+	case atTop && fields[0][0] == '[':
+		return errors.New("the list is a JSON array; write one job on each line, as `jq -c '.[]'` does")
 	case slices.ContainsFunc(fields, isID):
 		return fmt.Errorf("it begins with %.70q, and has the item's ID in a later column; make that column the first", fields[0])
 	case atTop:

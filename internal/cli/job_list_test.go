@@ -20,6 +20,7 @@ func TestAJobListIsReadAsItWasSavedOrRefusedWithTheCause(t *testing.T) {
 		"Items of May\nhash,size\n%s,1\n%s,2\n":  `"Items of May" is a title`,
 		"size,hash\n1,%s\n2,%s\n":                "line 1: it begins with \"size\", and has the item's ID in a later column",
 		"1,%s\n2,%s\n":                           "a later column",
+		`[{"input":"%s"},{"input":"%s"}]`:        "a JSON array",
 		"hash,size\r\n%s,1\r\n%s,2\r\ntotal,3\n": "line 4: ",
 	} {
 		path := filepath.Join(t.TempDir(), "list")

@@ -16,7 +16,7 @@ import (
 type reachFlags struct{ config reach.Config }
 
 func (f *reachFlags) add(cmd *cobra.Command) {
-	cmd.Flags().StringSliceVar(&f.config.Pinned, "relay", nil, "`host:port` of a relay to be reached through; give two or three, run by different parties")
+	wordListVar(cmd.Flags(), &f.config.Pinned, "relay", "`host:port` of a relay to be reached through; give two or three, run by different parties")
 	cmd.Flags().BoolVar(&f.config.MapPort, "map-port", false, "ask the router to forward the port, with NAT-PMP or UPnP (default: on for a provider that joins by invitation)")
 }
 

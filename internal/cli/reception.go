@@ -51,7 +51,7 @@ It has no key, and stores nothing. Give its URL to 'archive policy --reception'.
 		},
 	}
 	cmd.Flags().StringVar(&listen, "listen", ":7800", "`address` for providers and the archive's service")
-	cmd.Flags().StringSliceVar(&proxies, "proxy", nil, "`network` of a reverse proxy whose X-Forwarded-For is believed")
+	wordListVar(cmd.Flags(), &proxies, "proxy", "`network` of a reverse proxy whose X-Forwarded-For is believed")
 	return f.add(cmd)
 }
 
