@@ -3,27 +3,29 @@ package httpd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Serve runs server on l until ctx ends or l fails, and returns only the listener's error.
 // Requests in flight then have the time in drain to finish, before their connections are closed.
-func Serve(ctx context.Context, server *http.Server, l net.Listener, drain time.Duration) (err error) {
-	stopped := make(chan error, 1)
-	go func() { stopped <- server.Serve(l) }()
-	select {
-	case err = <-stopped:
-	case <-ctx.Done():
-		defer func() { <-stopped }() // l is closed by then
-	}
+func Serve(ctx context.Context, server *http.Server, l net.Listener, drain time.Duration) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return server.Serve(l) })
+	<-ctx.Done()
 	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drain)
 	defer cancel()
 	_ = server.Shutdown(draining) // Close breaks off the requests that remain
 	_ = server.Close()
-	return err
+	if err := tasks.Wait(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
 }
 
 // AdminRoutes serves /metrics, /healthz and /readyz. While ready returns an error, /readyz answers 503 with its text.
