@@ -1,10 +1,14 @@
 package proof_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"reflect"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 // Whatever is done to a proof, it gives the true answer or none.
@@ -44,6 +48,22 @@ func FuzzCheck(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if checked, err := proof.Check(genesis, file); err == nil && checked.Head.Root() != (site{}).head(checked.Head.Epoch).Root() {
 			t.Fatal("a false verdict was accepted")
+		}
+	})
+}
+
+func FuzzStatement(f *testing.F) {
+	file, root := must(site{}.read(layout.Table(eventful))), site{}.head(eventful).Root()
+	entry := must(proof.BuildEntry(must(verdict.OpenFile(bytes.NewReader(file), int64(len(file)))), 1))
+	whole := proof.BuildStatement([][]byte{entry})
+	want := must(proof.VerifyStatement(whole, 1, 1, root))
+	f.Add(entry)
+	f.Add(whole)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, statement := range [][]byte{data, proof.BuildStatement([][]byte{data})} {
+			if got, err := proof.VerifyStatement(statement, 1, 1, root); err == nil && !reflect.DeepEqual(got, want) {
+				t.Fatalf("proved %+v", got)
+			}
 		}
 	})
 }

@@ -46,6 +46,7 @@ type Content struct {
 	filler     func() *filler
 }
 
+// A filler is the fixed random bytes that all generated items share, with their BLAKE3 subtree hashes.
 type filler struct {
 	bytes []byte
 	// subtree[h][i] is the hash of chunks i<<h up to (i+1)<<h.
@@ -61,6 +62,7 @@ func New(seed uint64, largeShare float64) *Content {
 	return &Content{seed, largeShare, sync.OnceValue(func() *filler { return newFiller(groups) })}
 }
 
+// newFiller computes the hashes for items of up to this many groups of chunks. The bytes repeat every maxChunks chunks.
 func newFiller(groups int) *filler {
 	f := &filler{bytes: make([]byte, maxChunks*guts.ChunkSize)}
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(f.bytes)
