@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -200,7 +202,35 @@ func (p *Run) noneServesFromHere(ctx context.Context, item *client.Item) error {
 			if _, err := p.fetcher.Read(ctx, io.Discard, from, item.ID, item.Size, 0, min(item.Size, 1)); err != nil {
 				return fmt.Errorf("holder %q did not serve it: %w", holder.Provider.Name, err)
 			}
+			if err := p.lacksCopySetAside(ctx, from, item); err != nil {
+				return fmt.Errorf("holder %q may be serving this folder: %w", holder.Provider.Name, err)
+			}
 		}
+	}
+	return nil
+}
+
+// lacksCopySetAside asks a stock server for the file that has just been set aside. A web server
+// that keeps files open goes on serving a renamed one, so only the new name shows that it shares this folder.
+func (p *Run) lacksCopySetAside(ctx context.Context, from fetch.Source, item *client.Item) error {
+	if !from.Stock {
+		return nil
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, strings.TrimSuffix(from.URL, "/")+"/"+aside.Name(item.ID), nil)
+	if err != nil {
+		return err
+	}
+	request.Close = true
+	answer, err := p.fetcher.HTTPClient().Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	switch status := answer.StatusCode; {
+	case status == http.StatusOK && (answer.ContentLength < 0 || uint64(answer.ContentLength) == item.Size):
+		return errors.New("it has the file that was set aside")
+	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError:
+		return fmt.Errorf("it answered with status %d", status)
 	}
 	return nil
 }
