@@ -12,7 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-var measure = flag.Bool("capacity", false, "find how many job records a roster of 16 carries in an epoch")
+var measure = flag.Bool("capacity", false, "find how many job records a mesh carries in an epoch")
 
 // badDay is the job records of an epoch at three times the archive's 500,000 jobs a day.
 const badDay = 63_000
@@ -76,6 +76,18 @@ func TestSixteenAuditorsCarryABadDay(t *testing.T) {
 
 func TestSixteenAuditorsCarryAUsualDayWithFiveDown(t *testing.T) {
 	if err := carrySteadily(charter(16), 11, badDay/3); err != nil {
+		t.Error(err)
+	}
+}
+
+// The archive raises batch_providers by itself as providers join.
+func TestAMeshOfTenTimesTheProvidersCarriesTenTimesTheJobs(t *testing.T) {
+	if !*measure {
+		t.Skip("needs -capacity")
+	}
+	c := charter(300)
+	c.Params.BatchProviders = 400_000
+	if err := carrySteadily(c, c.Roster.Quorum(), 210_000); err != nil {
 		t.Error(err)
 	}
 }
