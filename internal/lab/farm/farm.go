@@ -55,7 +55,7 @@ const leastPart = 20_000_000
 
 // heldBy numbers the items that a farm's providers hold. A table of all items
 // took a gigabyte, and touching fresh memory is slow on a virtual machine.
-// Each core makes one part, since a million items take it a second.
+// Each core makes one part, since a million items take it up to 3.5 s.
 func heldBy(w *world.World, farm int) []map[uint64]uint32 {
 	parts := make([]map[uint64]uint32, min(1+w.Items/leastPart, runtime.GOMAXPROCS(0)))
 	var making sync.WaitGroup

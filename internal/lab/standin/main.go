@@ -7,6 +7,7 @@
 //	go run ./internal/lab/standin -day bad -dir /tmp/standin -core 0
 //
 // For ten times the scale, add -hourly -epoch 2m -providers 400000 -items 6700000.
+// With -items 120000000 it needs -warm-up 4m, 25 GB of disk and 15 GB of memory.
 //
 // It leaves out rounds of agreement after the first, clients, re-runs of jobs, and
 // what a network costs the kernel beyond loopback.
@@ -81,7 +82,7 @@ var (
 	items     = flag.Int("items", 1_620_000, "items in the catalog, with three copies each")
 	large     = flag.Float64("large", 0.05, "percent of the items that are large, and so have long proofs")
 	jobs      = flag.Int("jobs", 0, "new jobs in each epoch, if not as many as the day has")
-	warmUp    = flag.Duration("warm-up", 12*time.Second, "time for the chorus to connect, and for the farm to number its items: a million take a core a second")
+	warmUp    = flag.Duration("warm-up", 12*time.Second, "time for the chorus to connect, and for the farm to number its items: a million take a core up to 3.5 s")
 	length    = flag.Duration("epoch", time.Minute, "length of an epoch")
 	hourly    = flag.Bool("hourly", false, "make real challenges at the rate of hourly epochs, and generate passes for the rest")
 	part      = flag.String("role", "", "for the processes that this one starts")
