@@ -18,17 +18,12 @@ const (
 	leastGCPercent = 15
 	mostGCPercent  = 50
 	heapCheckEvery = time.Second
-
-	// In a large mesh the least percentage would be over 100 MB. There these two apply instead.
-	largeHeapRoom  = 56 << 20
-	largeGCPercent = 8
 )
 
 // gcPercent takes the live bytes, of which some are spilled.
 func gcPercent(live, spilled uint64) int {
 	inMemory := max(live-min(spilled, live), 1)
 	percent := min(max(100*heapRoom/inMemory, leastGCPercent), mostGCPercent)
-	percent = min(percent, max(100*largeHeapRoom/inMemory, largeGCPercent))
 	return int(max(percent*inMemory/max(live, 1), 1))
 }
 
