@@ -10,6 +10,11 @@ So, by the code, one such provider let any stranger keep a tunnel with a listed 
 |---|---|
 | refuse small-order keys in `SignKey.Verify` | It changes which signatures the released formats accept. |
 | leave the zero key out of the relay's list | The handshake would still report a key as proved that anyone can sign for. |
-| refuse small-order keys in the handshake | chosen |
+| refuse small-order keys in the handshake | The first fix. Three other checks had the same mistake. |
+| refuse them in one new function, `SignKey.Authenticates` | chosen |
 
-The archive's service, admissions and job records already pass over the zero key.
+The three were a relayed daemon's signed answer, the proof of a key in a dial-back, and signed requests. A unit test showed each accepting zeros.
+No harm was shown on a running mesh: for example, the reception and the service also leave the zero key out of their lists.
+
+`Verify` stays as it is, because a charter may list any key for a client or the archive, and old verdicts must recompute.
+Admissions and job records count in verdicts too. They keep their own test, which refuses the zero key.

@@ -70,7 +70,7 @@ func askProof(ctx context.Context, client *http.Client, way string, key keys.Sig
 		return fmt.Errorf("the server there answers with status %d", resp.StatusCode)
 	}
 	var signature keys.Signature
-	if _, err := io.ReadFull(resp.Body, signature[:]); err != nil || !key.Verify(proofDigest(nonce), signature) {
+	if _, err := io.ReadFull(resp.Body, signature[:]); err != nil || !key.Authenticates(proofDigest(nonce), signature) {
 		return errors.New("the server there does not have this provider's key")
 	}
 	return nil

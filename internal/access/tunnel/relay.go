@@ -61,14 +61,10 @@ func (h *Hub) Accept(conn net.Conn, admit func(keys.SignKey) error) (*Tunnel, er
 	if err != nil {
 		return nil, err
 	}
-	switch {
-	case (keys.Public{Sign: daemon.Key, VRF: keys.VRFKey(daemon.Key)}).CheckCurve() != nil:
-		// One such key is all zeros, which the catalog lists for every provider that has none.
-		err = errors.New("this key is not valid, or anyone can sign for it")
-	case !daemon.Key.Verify(loginDigest(h.Address, hello.Nonce), daemon.Signature):
-		err = fmt.Errorf("this relay must be dialled as %s", h.Address)
-	default:
+	if daemon.Key.Authenticates(loginDigest(h.Address, hello.Nonce), daemon.Signature) {
 		err = admit(daemon.Key)
+	} else {
+		err = fmt.Errorf("this relay must be dialled as %s", h.Address)
 	}
 	if err != nil {
 		return nil, errors.Join(err, send(conn, decision{Refused: err.Error()}))

@@ -66,7 +66,7 @@ func (a *Answer) Sign(secret *keys.Secret) {
 // SignedBy reports whether the AnswerHeader has key's signature.
 func (a *Answer) SignedBy(key keys.SignKey) bool {
 	var signature keys.Signature
-	return signature.UnmarshalText([]byte(a.Header.Get(AnswerHeader))) == nil && key.Verify(a.digest(), signature)
+	return signature.UnmarshalText([]byte(a.Header.Get(AnswerHeader))) == nil && key.Authenticates(a.digest(), signature)
 }
 
 func (a *Answer) digest() mesh.Hash {

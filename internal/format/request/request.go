@@ -159,7 +159,7 @@ func (s Signed[M]) ID(meshID mesh.Hash) mesh.Hash {
 // Open returns the message, if s.Key signed it for this mesh. It refuses fields that it does not know,
 // so that no part of a request is ignored. The caller must decide whether it trusts s.Key.
 func (s Signed[M]) Open(meshID mesh.Hash) (message M, err error) {
-	if !s.Key.Verify(s.ID(meshID), s.Signature) {
+	if !s.Key.Authenticates(s.ID(meshID), s.Signature) {
 		return message, errors.New("the signature is wrong, or is for another mesh")
 	}
 	if err := wire.DecodeJSON(s.Body, &message); err != nil {

@@ -87,11 +87,16 @@ func (p Public) Check() error {
 // of small order, for which anyone can sign.
 func (p Public) CheckCurve() error {
 	for _, key := range []curve.CompressedEdwardsY{curve.CompressedEdwardsY(p.Sign), curve.CompressedEdwardsY(p.VRF)} {
-		if point, err := curve.NewEdwardsPoint().SetCompressedY(&key); err != nil || point.IsSmallOrder() {
+		if !hasLargeOrder(key) {
 			return fmt.Errorf("key %x is invalid or of small order; make keys with \"auditmesh keys\"", key[:])
 		}
 	}
 	return nil
+}
+
+func hasLargeOrder(key curve.CompressedEdwardsY) bool {
+	point, err := curve.NewEdwardsPoint().SetCompressedY(&key)
+	return err == nil && !point.IsSmallOrder()
 }
 
 // Write appends the keys to w.
@@ -129,9 +134,16 @@ var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 // Sign signs a digest, which must come from a hash with its own domain.
 func (s *Secret) Sign(digest [32]byte) Signature { return Signature(voi.Sign(s.sign, digest[:])) }
 
-// Verify reports whether k signed digest.
+// Verify reports whether sig is valid for digest under k, as the released formats define it.
+// Anyone can sign for a key of small order, so use Authenticates for a provider's key or a stranger's.
 func (k SignKey) Verify(digest [32]byte, sig Signature) bool {
 	return voi.VerifyWithOptions(k[:], digest[:], sig[:], zip215)
+}
+
+// Authenticates is Verify, but refuses every key of small order.
+// One of those is all zeros, which the catalog lists for a provider that has no key.
+func (k SignKey) Authenticates(digest [32]byte, sig Signature) bool {
+	return hasLargeOrder(curve.CompressedEdwardsY(k)) && k.Verify(digest, sig)
 }
 
 // A Check asks whether Key signed Digest.
