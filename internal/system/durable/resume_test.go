@@ -118,3 +118,14 @@ func TestAPipeIsNotOpenedAsARegularFile(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFileThatLosesItsNameToAnotherSpellingLeavesNoPart(t *testing.T) {
+	r := resumable(t)
+	err := r.Write(func(*os.File) error { return r.Dir.WriteFile("FILM", nil, 0o600) })
+	if !errors.Is(err, fs.ErrExist) { // which only a disk that ignores case gives
+		check(t, err)
+	}
+	if parts, _ := fs.Glob(r.Dir.FS(), "*.part"); len(parts) > 0 {
+		t.Errorf("%v are left: %v", parts, err)
+	}
+}
