@@ -37,6 +37,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -120,6 +121,7 @@ type node struct {
 	network *peer.Network
 	pool    *remote.Pool
 	heads   *headInbox
+	proof   atomic.Pointer[verdict.Certificate] // the machine's Proof
 	// pastPool also has the auditors that have left, who may be the only ones with old verdicts.
 	pastPool   *remote.Pool
 	rosterHTTP *http.Client

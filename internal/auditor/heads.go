@@ -26,11 +26,13 @@ func newHeadInbox() *headInbox {
 }
 
 // Offered implements remote.Observer.
-func (in *headInbox) Offered(s remote.Server, head *verdict.Head) {
+func (in *headInbox) Offered(s remote.Server, head *verdict.Head) { in.offer(s.URL, &head.Certificate) }
+
+func (in *headInbox) offer(url string, c *verdict.Certificate) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if kept := in.offered[s.URL]; kept == nil || head.Certificate.Epoch >= kept.Epoch {
-		in.offered[s.URL], in.unread[s.URL] = &head.Certificate, true
+	if kept := in.offered[url]; kept == nil || c.Epoch >= kept.Epoch {
+		in.offered[url], in.unread[url] = c, true
 		wait.Signal(in.arrived)
 	}
 }

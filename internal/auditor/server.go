@@ -107,7 +107,7 @@ func (n *node) publicRoutes() http.Handler {
 
 	mux := n.healthRoutes()
 	mux.Handle("/", published)
-	mux.Handle("GET /"+layout.Latest, n.whenReady(published))
+	mux.Handle("GET /"+layout.Latest, n.withProof(n.whenReady(published)))
 	mux.Handle("GET /"+layout.Epochs+"/", n.whenReady(published))
 	mux.HandleFunc("GET /v1/receipts/{epoch}/{slot}", n.serveReceipt)
 	n.intakeRoutes(mux)

@@ -62,6 +62,9 @@ func (m *Machine) examine(c *verdict.Certificate) {
 	}
 }
 
+// Proof returns the certificate of the latest verdict that is known and not held, or nil.
+func (m *Machine) Proof() *verdict.Certificate { return m.proof }
+
 // Current reports whether the host may stop searching for later verdicts.
 func (m *Machine) Current() bool { return m.current }
 

@@ -1,0 +1,51 @@
+package auditor
+
+import (
+	"encoding/hex"
+	"net/http"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// proofHeader goes with the latest head. It has, in hex, the certificate of a later verdict that the auditor lacks.
+const proofHeader = "Auditmesh-Later-Certificate"
+
+// withProof adds the proofHeader. Without it, the older head would tell a searching auditor that there is nothing later.
+func (n *node) withProof(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := n.proof.Load(); c != nil {
+			var encoded wire.Writer
+			c.Write(&encoded)
+			w.Header().Set(proofHeader, hex.EncodeToString(encoded.Buf))
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// reading returns a client that gives the inbox the certificate in each proofHeader.
+func (in *headInbox) reading(client *http.Client) *http.Client {
+	reader := *client
+	reader.Transport = proofReader{client.Transport, in}
+	return &reader
+}
+
+type proofReader struct {
+	next  http.RoundTripper
+	inbox *headInbox
+}
+
+func (p proofReader) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := p.next.RoundTrip(req)
+	if err != nil || !strings.HasSuffix(req.URL.Path, "/"+layout.Latest) {
+		return resp, err
+	}
+	encoded, _ := hex.DecodeString(resp.Header.Get(proofHeader)) // a malformed one fails below, or in the machine
+	r := wire.NewReader("certificate", encoded)
+	if c := verdict.ReadCertificate(r); r.Close() == nil {
+		p.inbox.offer(req.URL.Host+req.URL.Path, &c)
+	}
+	return resp, nil
+}
