@@ -24,6 +24,8 @@ const (
 	readersPerAlarm = 8
 	mostReaders     = 32
 	sampleReads     = 2
+	// pacedReaders of them together read no faster than auditors take turns at a provider that answers.
+	pacedReaders = 30
 
 	// A ration pays for a provider that has had k needless trials lately only if that leaves k/(k+halfKept)
 	// of it. So providers that provoke false alarms cannot use up what the others need.
@@ -33,16 +35,16 @@ const (
 	failedTrials = 4
 )
 
-// raise sends an alarm, unless this auditor has sent it lately.
+// raise sends an alarm, unless this auditor has sent it lately and has not denied it since.
 func (m *Machine) raise(w *watch, reason bulletin.Reason, kind Kind) {
 	p := &m.providers[w.id]
 	if p.failed && p.trials >= failedTrials {
 		return
 	}
-	t := m.note(p, reason, m.self)
-	if t == nil {
+	if t := p.tally(reason); t != nil && t.upheld(m.place(p, m.self)) {
 		return
 	}
+	t := m.note(p, reason, m.self)
 	m.stats.Raised++
 	m.send(Alarm{Provider: w.id, Reason: reason, Kind: kind})
 	if reason == bulletin.Flaky {
@@ -52,7 +54,9 @@ func (m *Machine) raise(w *watch, reason bulletin.Reason, kind Kind) {
 
 // deny tells the peers that a read showed the opposite of an alarm.
 func (m *Machine) deny(w *watch, reason bulletin.Reason) {
-	if t := m.providers[w.id].tally(reason); t != nil && m.now >= t.pausedUntil {
+	p := &m.providers[w.id]
+	if t := p.tally(reason); t != nil && m.now >= t.pausedUntil {
+		t.denied.Set(m.place(p, m.self))
 		m.send(Alarm{Provider: w.id, Reason: reason, Kind: Denial})
 	}
 }
@@ -124,6 +128,7 @@ func (m *Machine) hearDown(seat int, a Alarm, t *tally) {
 		t.confirmed = true
 		if m.pay(everybody, p, 1, 0) {
 			w := m.watch(a.Provider)
+			w.crowded = m.now + m.fastRound(p) + m.answer
 			m.cancelTrial(w)
 			m.beginTrial(w, trialRead{
 				at: m.nextTurn(p, m.now, m.fastRound(p)), payer: everybody,
@@ -131,6 +136,9 @@ func (m *Machine) hearDown(seat int, a Alarm, t *tally) {
 			})
 			return
 		}
+	}
+	if a.Kind == Echo && t.streak.length == 0 && m.now < t.streak.withdrawnUntil {
+		return // the stopped sample's own reads may have made that one late
 	}
 	t.streak.add(m.place(p, seat), m.now)
 	stride := tempo.stride
@@ -190,6 +198,7 @@ func (m *Machine) cancelTrial(w *watch) {
 
 // hearDenial stops a trial in which every auditor was to read, once the denials lead.
 // The provider is then not as the alarm said, or it has no room for the trial.
+// It stops a sample once all the seats that asked for it have taken their alarms back.
 func (m *Machine) hearDenial(seat int, a Alarm) {
 	p := &m.providers[a.Provider]
 	t, w := p.tally(a.Reason), p.watch
@@ -197,13 +206,23 @@ func (m *Machine) hearDenial(seat int, a Alarm) {
 		return
 	}
 	t.denied.Set(m.place(p, seat))
-	t.streak.remove(m.place(p, seat))
+	emptied := t.streak.remove(m.place(p, seat))
 	p.noteStrain(t, &t.denied)
-	if a.Reason == bulletin.Down && !t.confirmed || !leads(&t.denied, nil, m.auditors) {
+	switch {
+	case a.Reason == bulletin.Down && !t.confirmed:
+		if !emptied || int(t.raised.Count()) > m.faulty {
+			return
+		}
+		t.streak = streak{withdrawnUntil: m.now + m.answer}
+		if w != nil && w.trial.payer == nobody {
+			return
+		}
+	case leads(&t.denied, nil, m.auditors):
+		t.pausedUntil = m.now + 2*m.answer
+		t.denied.ClearAll()
+	default:
 		return
 	}
-	t.pausedUntil = m.now + 2*m.answer
-	t.denied.ClearAll()
 	if w != nil {
 		m.cancelTrial(w)
 		m.review(w)

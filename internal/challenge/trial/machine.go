@@ -124,11 +124,10 @@ func (m *Machine) Follow(t Terms) {
 				rations[seat] = m.rations[old]
 			}
 		}
-		m.roster, m.rations = t.Roster, rations
-		m.orders = t.Orders
 		for id := range m.providers {
-			m.providers[id].tallies = nil
+			m.providers[id].tallies = m.carryTally(id, &t)
 		}
+		m.roster, m.rations, m.orders = t.Roster, rations, t.Orders
 	}
 	m.self, _ = slices.BinarySearch(t.Roster, t.Self)
 	m.grow(len(t.Providers))

@@ -252,12 +252,99 @@ func TestAnAuditorWhoseLineIsDownRaisesNoAlarm(t *testing.T) {
 }
 
 func TestOneFailedChallengeAccusesNobody(t *testing.T) {
-	r := newRig(1, 4, 2)
+	for _, auditors := range []int{1, 4, 300} {
+		r := newRig(1, auditors, 2)
+		r.reply = silent
+		r.patrol(0, 1)
+		r.reply = passing
+		// A lone auditor confirms its own Flaky alarm, and so makes a whole series of reads.
+		if r.run(time.Hour); len(r.said) > 0 || auditors > 1 && len(r.reads) > 1 {
+			t.Errorf("%d auditors: findings %v, alarms %v, %d reads", auditors, r.said, r.alarms, len(r.reads))
+		}
+	}
+}
+
+func TestAnAlarmIsTakenBackWhenTheSecondReadPassesAndCanBeRaisedAgain(t *testing.T) {
+	r := newRig(1, 300, 2)
+	busy := func(d time.Duration) {
+		for range d / tick {
+			r.patrol(1)
+			r.step()
+		}
+	}
 	r.reply = silent
-	r.patrol(0, 1)
+	r.patrol(0)
 	r.reply = passing
-	if r.run(time.Hour); len(r.said) > 0 || len(r.reads) > 1 {
-		t.Errorf("findings %v, alarms %v, %d reads", r.said, r.alarms, len(r.reads))
+	if busy(1500 * time.Millisecond); !slices.Equal(r.alarms, []Alarm{{0, bulletin.Down, Notice}, {0, bulletin.Down, Denial}}) {
+		t.Fatalf("after one lost read the alarms are %v", r.alarms)
+	}
+	r.run(time.Minute)
+	r.reply, r.alarms = silent, nil
+	r.patrol(0)
+	if busy(3 * time.Second); !slices.Equal(r.alarms, []Alarm{{0, bulletin.Down, Notice}}) {
+		t.Errorf("after the provider's death the alarms are %v", r.alarms)
+	}
+}
+
+// Seats raise an alarm and take it back in a random order. The auditor's read is dropped only if none upholds it.
+func TestASampleStopsOnlyWhenEveryAlarmIsTakenBack(t *testing.T) {
+	for seed := range uint64(500) {
+		r, dice := newRig(seed, 10, 1), rand.New(rand.NewPCG(seed, 2)) // so few that each has a turn in any sample
+		upheld := map[int]bool{}
+		for range 1 + dice.IntN(6) {
+			from := 1 + dice.IntN(3)
+			if _, raised := upheld[from]; !raised && dice.IntN(3) > 0 {
+				r.alarm(from, 0, bulletin.Down)
+				upheld[from] = true
+			} else if r.Hear(mesh.AuditorID(from), []Alarm{{0, bulletin.Down, Denial}}); raised {
+				upheld[from] = false
+			}
+		}
+		if r.run(10 * time.Second); (len(r.reads) > 0) != (upheld[1] || upheld[2] || upheld[3]) {
+			t.Fatalf("seed %d: %d reads for the alarms %v", seed, len(r.reads), upheld)
+		}
+	}
+}
+
+func TestASampleKeepsItsAlarmsWhenAnEpochBegins(t *testing.T) {
+	r := newRig(1, 300, 1)
+	for from := 1; from <= 10; from++ {
+		r.alarm(from, 0, bulletin.Down)
+	}
+	r.Hear(4, []Alarm{{0, bulletin.Down, Denial}})
+	r.terms.Roster = slices.Delete(slices.Clone(r.terms.Roster), 2, 3)
+	r.terms.Orders, r.terms.Providers[0].Home = NewOrders(2, 299), 77
+	r.Follow(r.terms)
+	var kept []mesh.AuditorID
+	for seat, id := range r.terms.Roster {
+		if p := &r.providers[0]; p.tallies != nil && p.tallies.upheld(r.place(p, seat)) {
+			kept = append(kept, id)
+		}
+	}
+	if want := []mesh.AuditorID{1, 3, 5, 6, 7, 8, 9, 10}; !slices.Equal(kept, want) {
+		t.Errorf("the alarms of %v were kept, want %v", kept, want)
+	}
+}
+
+// A liar's earlier alarms must neither delay a true trial, nor make the auditors read together.
+func TestATrialAfterALiarsAlarmsIsStillSpread(t *testing.T) {
+	for bytes, round := range map[uint32]time.Duration{DaemonBytes: 3 * time.Second, StockBytes: 27 * time.Second} {
+		var waits []time.Duration
+		for seed := range uint64(20) {
+			r := newRig(seed, 300, 100)
+			r.terms.Providers[0].Bytes = bytes
+			r.Follow(r.terms)
+			for p := range mesh.ProviderID(100) {
+				r.alarm(1, 99-p, bulletin.Down)
+			}
+			r.run(time.Minute)
+			r.reply = silent
+			r.confirm(bulletin.Down)
+			waits = append(waits, r.until(t, bulletin.Down)-answer)
+		}
+		if slices.Max(waits)-slices.Min(waits) < round*2/3 || slices.Max(waits) > round+tick {
+			t.Errorf("reads of %d bytes began after %v", bytes, waits)
+		}
 	}
 }
 
@@ -360,7 +447,7 @@ func TestAnOutageLeavesNoDropsAtAnAuditorThatWasLateToFindIt(t *testing.T) {
 	r.reply = silent
 	r.list(bulletin.Down)
 	r.run(time.Minute)
-	if took := r.comeBack(t); took > r.calmRound(&r.providers[0])+time.Second {
+	if took := r.comeBack(t); took > 61*time.Second {
 		t.Errorf("it stayed accused for %v", took)
 	}
 }
@@ -391,12 +478,14 @@ func TestAFlappingProviderWaitsLongerEachTime(t *testing.T) {
 }
 
 func TestAProviderThatSleepsAtNightNeverWaits(t *testing.T) {
-	r := newRig(1, 300, 1)
-	for range 3 {
-		if waited := r.outage(t, 8*time.Hour); waited > r.calmRound(&r.providers[0])+time.Second {
-			t.Errorf("it waited %v", waited)
+	for auditors, most := range map[int]time.Duration{30: 7 * time.Second, 300: 61 * time.Second} {
+		r := newRig(1, auditors, 1)
+		for range 3 {
+			if waited := r.outage(t, 8*time.Hour); waited > most {
+				t.Errorf("with %d auditors it waited %v", auditors, waited)
+			}
+			r.run(16 * time.Hour)
 		}
-		r.run(16 * time.Hour)
 	}
 }
 

@@ -17,15 +17,16 @@ const (
 type Orders struct {
 	seed   uint64
 	places [orderCount][]uint16 // by seat
+	seats  [orderCount][]uint16 // by place
 }
 
 // NewOrders returns the orders for a roster's size. All auditors must use the same seed, and a new one in each epoch.
 func NewOrders(seed uint64, seats int) *Orders {
 	o, r := &Orders{seed: seed}, rand.New(rand.NewPCG(seed, uint64(seats)))
 	for i := range o.places {
-		o.places[i] = make([]uint16, seats)
+		o.places[i], o.seats[i] = make([]uint16, seats), make([]uint16, seats)
 		for seat, place := range r.Perm(seats) {
-			o.places[i][seat] = uint16(place)
+			o.places[i][seat], o.seats[i][place] = uint16(place), uint16(seat)
 		}
 	}
 	return o
@@ -36,6 +37,14 @@ func (o *Orders) Place(home uint64, seat int) uint {
 	hash := rand.NewPCG(home, o.seed).Uint64()
 	places := o.places[hash%orderCount]
 	return uint((uint64(places[seat]) + hash/orderCount) % uint64(len(places)))
+}
+
+// seat is the inverse of Place.
+func (o *Orders) seat(home uint64, place uint) int {
+	hash := rand.NewPCG(home, o.seed).Uint64()
+	seats := o.seats[hash%orderCount]
+	n := uint64(len(seats))
+	return int(seats[(uint64(place)+n-hash/orderCount%n)%n])
 }
 
 func (m *Machine) place(p *provider, seat int) uint { return m.orders.Place(p.Home, seat) }

@@ -43,7 +43,8 @@ func (m *Machine) pace(w *watch) time.Duration {
 	pace := max(m.gap(p.Provider), m.leastPace)
 	switch {
 	case w.series > 0 && w.sampling:
-		return max(pace, time.Duration(min(m.auditors, panelSeats))*p.tempo().turn)
+		panel, readers := time.Duration(min(m.auditors, panelSeats)), time.Duration(min(m.auditors, pacedReaders))
+		return max(pace, panel*p.tempo().turn, readers*p.tempo().calmTurn)
 	case p.stock(), m.auditors < smallRoster:
 		return max(pace, m.calmRound(p))
 	}

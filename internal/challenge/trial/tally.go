@@ -44,11 +44,16 @@ type tally struct {
 	unpaid bool
 }
 
+// upheld reports whether the seat at a place has raised the alarm, and has not denied it since.
+func (t *tally) upheld(place uint) bool { return t.raised.Test(place) && !t.denied.Test(place) }
+
 // streak is the Down alarms that have come with no long pause between them.
 type streak struct {
 	length int
 	first  [fullStreak]uint16 // the senders' places
 	ends   instant
+	// withdrawnUntil is set when all senders have taken their alarms back. Until then no echo begins a streak.
+	withdrawnUntil instant
 }
 
 func (s *streak) add(place uint, now instant) {
@@ -63,10 +68,13 @@ func (s *streak) add(place uint, now instant) {
 
 // remove takes back a seat's alarm, unless the streak is already full. A busy line
 // makes reads late too, but they are then answered, and must not speed the trial up.
-func (s *streak) remove(place uint) {
-	if s.length < fullStreak {
-		s.length = len(slices.DeleteFunc(s.first[:s.length], func(other uint16) bool { return uint(other) == place }))
+// It reports whether that was the streak's last alarm.
+func (s *streak) remove(place uint) bool {
+	if s.length == 0 || s.length >= fullStreak {
+		return false
 	}
+	s.length = len(slices.DeleteFunc(s.first[:s.length], func(other uint16) bool { return uint(other) == place }))
+	return s.length == 0
 }
 
 // tally returns p's tally for a reason, or nil.
@@ -88,6 +96,26 @@ func (p *provider) dropTallies(now instant) {
 			link = &t.next
 		}
 	}
+}
+
+// carryTally returns the tally that a provider keeps under new terms, or nil. Only a sample for a Down alarm
+// that is under way keeps its own. Its auditors do not read again, so they would leave gaps in the new order.
+func (m *Machine) carryTally(id int, next *Terms) *tally {
+	p := &m.providers[id]
+	old := p.tally(bulletin.Down)
+	if old == nil || old.confirmed || m.now > old.streak.ends || id >= len(next.Providers) {
+		return nil
+	}
+	t := &tally{reason: old.reason, ends: old.ends}
+	for place := range old.raised.EachSet() {
+		if seat, stays := slices.BinarySearch(next.Roster, m.roster[m.orders.seat(p.Home, place)]); stays && old.upheld(place) {
+			moved := next.Orders.Place(next.Providers[id].Home, seat)
+			t.raised.Set(moved)
+			t.streak.add(moved, m.now)
+			t.streak.ends = old.streak.ends
+		}
+	}
+	return t
 }
 
 // noteStrain marks p as thin if several seats' Down alarms have come to nothing. The trial's own reads may have caused them.

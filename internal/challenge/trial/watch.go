@@ -30,6 +30,8 @@ type watch struct {
 	down           bool    // by this auditor's own reads
 
 	drops uint64 // a bit for each of the latest reads, set if it was dropped under suspicion
+	// crowded is until when every auditor's read for a confirmed Down alarm may overload the provider.
+	crowded instant
 
 	returns   int // from suspensions, lately
 	returned  instant
@@ -115,7 +117,7 @@ func (m *Machine) failed(w *watch, f *flight, outcome mesh.Outcome) {
 	w.drops <<= 1
 	if w.series > 0 || p.listed == bulletin.Flaky {
 		w.drops |= 1
-	} else if f.purpose == patrol && w.passed > f.began { // so it was no outage
+	} else if f.purpose == patrol && w.passed > f.began && f.began > w.crowded { // so it was no outage, and no trial caused it
 		m.raise(w, bulletin.Flaky, Notice)
 		return
 	}
@@ -140,7 +142,7 @@ func (m *Machine) passed(w *watch, f *flight) {
 	if !w.down && !p.seemsUp() && f.purpose == patrol && (back || m.now >= w.heldUntil+m.answer) {
 		m.raise(w, bulletin.Answering, Notice)
 	}
-	if t := p.tally(bulletin.Down); f.purpose == confirmed || f.late && t != nil && t.raised.Test(m.place(p, m.self)) {
+	if t := p.tally(bulletin.Down); f.purpose == confirmed || (f.late || f.purpose == second) && t != nil && t.upheld(m.place(p, m.self)) {
 		m.deny(w, bulletin.Down)
 	}
 	m.counted(w, false)

@@ -28,6 +28,8 @@ type auditor struct {
 	id       mesh.AuditorID
 	rand     *rand.Rand
 	phase    time.Duration     // of its pings
+	skew     time.Duration     // of its clock
+	unheard  []message         // during the hush
 	round    []mesh.ProviderID // the slot's challenges, in order
 	made     int               // challenges since the start
 	outcomes [horizon][]outcome
@@ -50,6 +52,9 @@ type queuedRead struct {
 func newAuditor(w *World, terms trial.Terms) *auditor {
 	r := rand.New(rand.NewPCG(w.Seed, 1+uint64(terms.Self)))
 	a := &auditor{Machine: trial.New(r), world: w, id: terms.Self, rand: r, phase: time.Duration(r.Int64N(int64(pingBeat)))}
+	if int(a.id)-w.Liars < w.Skewed {
+		a.skew = (time.Duration(r.Int64N(int64(2*w.Skew))) - w.Skew).Truncate(tick)
+	}
 	a.Follow(terms)
 	for run := range len(w.Providers) * w.runs() {
 		a.round = append(a.round, mesh.ProviderID(run/w.runs()))
@@ -58,25 +63,53 @@ func newAuditor(w *World, terms trial.Terms) *auditor {
 }
 
 func (a *auditor) step(messages []message) {
-	now, due := time.Unix(0, 0).Add(a.world.Now), &a.outcomes[a.world.Now/tick%horizon]
+	now, due := time.Unix(0, 0).Add(a.world.Now+a.skew), &a.outcomes[a.world.Now/tick%horizon]
 	for _, o := range *due {
 		a.Ended(now, o.Read, o.Outcome)
 	}
 	*due = (*due)[:0]
+	room, hushed := readsPerStep, a.followEpoch()
 	for ; a.made < len(a.round)*int(a.world.Now/tick)/int(slot/tick); a.made++ {
 		rest := a.round[a.made%len(a.round):]
 		next := a.rand.IntN(len(rest))
 		rest[0], rest[next] = rest[next], rest[0]
-		a.read(a.Patrol(now, rest[0]), true)
+		if !hushed {
+			a.read(a.Patrol(now, rest[0]), true)
+		}
 	}
+	if hushed {
+		room, a.unheard = 0, append(a.unheard, messages...)
+	} else {
+		a.hear(a.unheard)
+		a.hear(messages)
+		a.unheard = nil
+	}
+	a.effects = *a.Step(now, room, func() bool { return true })
+	for _, r := range a.effects.Reads {
+		a.read(r, false)
+	}
+}
+
+// followEpoch begins the next epoch when the auditor's clock shows it. It reports whether the auditor is in the hush.
+func (a *auditor) followEpoch() bool {
+	w := a.world
+	if w.NextEpoch == 0 {
+		return false
+	}
+	since := w.Now + a.skew - w.NextEpoch
+	if since == 0 {
+		terms := w.next
+		terms.Self = a.id
+		a.Follow(terms)
+	}
+	return since >= grace && since < grace+w.Hush
+}
+
+func (a *auditor) hear(messages []message) {
 	for _, m := range messages {
 		if int(a.id)-a.world.Liars < m.reach {
 			a.Hear(m.from, m.alarms)
 		}
-	}
-	a.effects = *a.Step(now, readsPerStep, func() bool { return true })
-	for _, r := range a.effects.Reads {
-		a.read(r, false)
 	}
 }
 

@@ -2,6 +2,7 @@ package trialsim
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -224,5 +225,20 @@ func reportCauses(b *testing.B, w *World) {
 	}
 	for kind, count := range reads {
 		b.ReportMetric(100*float64(count)/w.planned(w.Now), "reads-"+kind+"-%-of-plan")
+	}
+}
+
+// BenchmarkDropping measures how long providers that drop reads stay listed while liars only cover for them.
+func BenchmarkDropping(b *testing.B) {
+	s := newScene(*seed, *auditors, Attack{})
+	groups := map[string][]int{}
+	for _, percent := range []int{10, 20} {
+		groups[fmt.Sprint("drops", percent)] = s.add(20, Provider{Drop: float64(percent) / 100}, 0)
+	}
+	s.add(4000, Provider{}, 0)
+	w := New(s.Config)
+	w.Run(7 * time.Minute)
+	for name, ids := range groups {
+		report(b, name, w.times(ids, true))
 	}
 }

@@ -60,7 +60,8 @@ func TestAThirdOfTheAuditorsCannotOverloadAProviderWithTheStatedRoom(t *testing.
 // This test is expected to fail, and is skipped when it does. See journal/sampled-trials.md.
 //
 // Known issue (harm): Several lying auditors together can keep a trial going whose reads make a provider on a very thin line fail challenges, and so the verdict.
-// One liar, or one lost read, can make a daemon with room for under 8 reads a second fail 1 to 2% of an epoch's challenges and be suspended for a while, once in six epochs.
+// One liar can make a daemon with room for under 8 reads a second fail 1 to 2% of an epoch's challenges and be suspended for a while, once in six epochs.
+// An outage of a few seconds can do the same, and so can one lost read if the room is under 4.
 // To avoid it: Leave a daemon room for 15 reads a second, which is 0.4 Mbit/s, and a stock server for 4, which is 8 requests and 0.7 Mbit/s.
 func TestKnownBugManyLiarsTrialsOverloadAVeryThinProvider(t *testing.T) {
 	if failed, _ := hound(99, 20*time.Second, time.Minute, Provider{Room: 5}); len(failed) == 0 {
@@ -99,4 +100,74 @@ func BenchmarkThin(b *testing.B) {
 			}
 		})
 	}
+}
+
+// Each kind loses about 20 reads. A few auditors read before an alarm is taken back, and rarely crowd out a challenge.
+func TestALostReadOverloadsNoThinProvider(t *testing.T) {
+	s := newScene(1, 300, Attack{})
+	s.Liars = 0
+	groups := map[Provider][]int{}
+	for _, p := range []Provider{{Room: 4}, {Room: 6}, {Room: 5, Refuses: true}} {
+		p.Drop = 0.002
+		groups[p] = s.add(40, p, 0)
+	}
+	s.add(1000, Provider{}, 0)
+	w := New(s.Config)
+	w.Run(5 * time.Minute)
+	for p, ids := range groups {
+		failed := 0
+		for _, id := range ids {
+			failed += w.Loads[id].FailedChallenges
+		}
+		if suspended := w.everSuspended(ids); failed > 2 || suspended > 0 {
+			t.Errorf("%+v: overload failed %d challenges and suspended %d providers", p, failed, suspended)
+		}
+	}
+}
+
+// The trial for the outage overloads the provider for a moment. Its drops must not begin a long trial for dropping.
+func TestATrialsOwnDropsBeginNoFurtherTrial(t *testing.T) {
+	for seed := range uint64(5) {
+		first, later := blip(seed, 32, time.Minute, []Provider{{Room: 5}, {Room: 8, Refuses: true}})
+		if failed := first[0] + first[1] + later[0] + later[1]; failed > 2*2*ofEachKind {
+			t.Errorf("seed %d: they failed %d challenges, which is over two each", seed, failed)
+		}
+	}
+}
+
+// BenchmarkBlip measures the challenges that thin daemons fail after an outage of 4 s, with no liars.
+// Each cell is a daemon's mean in the first 5 minutes, and in the next 10.
+func BenchmarkBlip(b *testing.B) {
+	kinds := []Provider{{Room: 3}, {Room: 5}, {Room: 8}, {Room: 15}, {Room: 3, Refuses: true}, {Room: 5, Refuses: true}, {Room: 8, Refuses: true}, {Room: 15, Refuses: true}}
+	for _, n := range []int{4, 7, 16, 32, 64, 100, 300} {
+		first, later := blip(*seed, n, 10*time.Minute, kinds)
+		line := ""
+		for i := range kinds {
+			line += fmt.Sprintf(" %4d+%-4d", first[i]/ofEachKind, later[i]/ofEachKind)
+		}
+		b.Logf("%3d auditors:%s", n, line)
+	}
+}
+
+// blip has a few of each kind of provider go silent for 4 s. It returns how many challenges
+// each kind fails for overload in the first 5 minutes, and in some more time.
+func blip(seed uint64, auditors int, more time.Duration, kinds []Provider) (first, later []int) {
+	s := newScene(seed, auditors, Attack{})
+	s.Liars = 0
+	for _, p := range kinds {
+		p.Drop, p.From, p.For = 1, 10*time.Second, 4*time.Second
+		s.add(ofEachKind, p, 10*time.Second)
+	}
+	s.add(max(50, 3*auditors), Provider{}, 0)
+	w := New(s.Config)
+	run := func(d time.Duration) []int {
+		w.Run(d)
+		failed := make([]int, len(kinds))
+		for id := range len(kinds) * ofEachKind {
+			failed[id/ofEachKind] += w.Loads[id].FailedChallenges
+			w.Loads[id].FailedChallenges = 0
+		}
+		return failed
+	}
+	return run(5 * time.Minute), run(more)
 }

@@ -19,6 +19,7 @@ import (
 const (
 	tick   = 100 * time.Millisecond // between steps; also an alarm's time on the way
 	answer = 5 * time.Second
+	grace  = 6 * time.Second // from an epoch's end to its cutoff
 	slots  = 10
 	slot   = time.Hour / slots
 	// lineBytesPerSecond is a home's uplink: 2 Mbit/s.
@@ -33,6 +34,13 @@ type Config struct {
 	Attack          Attack
 	// Agree has the real machines of bulletinsim agree on the bulletins, which is much slower.
 	Agree bool
+	// NextEpoch, if set, is when a new epoch begins by each auditor's clock.
+	NextEpoch time.Duration
+	// Hush is for how long the auditors start no reads and hear no alarms, from the cutoff that follows NextEpoch.
+	Hush time.Duration
+	// Skewed is how many honest auditors have a wrong clock. Each is off by up to Skew, either way.
+	Skewed int
+	Skew   time.Duration
 }
 
 // World is a running mesh.
@@ -51,6 +59,7 @@ type World struct {
 	LongestQueue time.Duration
 
 	rand   *rand.Rand
+	next   trial.Terms // from NextEpoch on
 	honest []*auditor
 	board  board
 	deaths map[time.Duration][]mesh.ProviderID // by tick
@@ -88,6 +97,8 @@ func New(c Config) *World {
 		a.LearnVerdict(failed)
 		w.honest = append(w.honest, a)
 	}
+	w.next = terms
+	w.next.Orders = trial.NewOrders(c.Seed+1, c.Auditors)
 	if w.board = newCount(w); c.Agree {
 		w.board = newAgreement(w)
 	}
