@@ -87,7 +87,7 @@ After those two changes we ran only 8,000 providers, with seed 505. False alarms
 
 **The slow start is a real trade-off.** With every sample beginning at 2 reads a second, one liar did no harm at a room of 4. But that costs every dead provider 2.3 s, which leaves too little of the 20 s for real networks.
 So a sample begins slowly only after an overload. A daemon with room for under 8 then has one overload in six epochs, which costs 1 to 2% of one epoch's challenges.
-A single lost read can start that one too, where the old design needed two in a row.
+A single lost read can start that one too, where the old design needed two in a row. That was [fixed later](bug-lost-read-overloads-thin-line.md).
 
 A return is read at 5 a second, since the provider then answers. It takes 53 s under slander, in place of 9. The target is 90.
 

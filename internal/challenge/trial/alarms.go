@@ -113,7 +113,7 @@ func (m *Machine) isNews(a Alarm) bool {
 	case bulletin.Down: // a trial's read that is already late needs no other
 		return w.up(p) && (w.tried <= w.passed || w.missed < w.tried)
 	case bulletin.Flaky:
-		return !p.failed && !p.suspended()
+		return !p.failed && !p.suspended() && m.now > w.crowded+m.answer
 	case bulletin.Answering:
 		return !w.up(p)
 	}

@@ -191,6 +191,9 @@ func (m *Machine) LearnBulletin(entries []bulletin.Entry) {
 func (m *Machine) relist(e bulletin.Entry) {
 	m.grow(int(e.Provider) + 1)
 	p := &m.providers[e.Provider]
+	if p.listed == bulletin.Down {
+		m.watch(e.Provider).crowded = m.now + m.answer
+	}
 	p.listed, p.tallies = e.Reason, nil
 	m.reconsider(e.Provider)
 }

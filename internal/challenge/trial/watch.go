@@ -30,7 +30,7 @@ type watch struct {
 	down           bool    // by this auditor's own reads
 
 	drops uint64 // a bit for each of the latest reads, set if it was dropped under suspicion
-	// crowded is until when every auditor's read for a confirmed Down alarm may overload the provider.
+	// crowded is until when all auditors' reads, for a confirmed Down alarm or for a return, may overload the provider.
 	crowded instant
 
 	returns   int // from suspensions, lately

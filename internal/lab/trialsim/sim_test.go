@@ -87,6 +87,21 @@ func TestOnABadDayTheDeadAreSuspendedAndThePerfectNever(t *testing.T) {
 	}
 }
 
+// This test is expected to fail, and is skipped when it does. See journal/bug-lost-read-overloads-thin-line.md.
+//
+// Known issue (delay): If over about 6% of the providers begin to drop part of their reads together, the rations for trials run out. The others then stay listed until the verdict.
+func TestKnownBugRationsRunOutWhenManyProvidersDropReads(t *testing.T) {
+	s := newScene(1, 32, Attack{})
+	s.Liars = 0
+	dropping := s.add(200, Provider{Drop: 0.2}, 0)
+	s.add(300, Provider{}, 0)
+	w := New(s.Config)
+	if w.Run(10 * time.Minute); w.everSuspended(dropping) == len(dropping) {
+		t.Fatal("the known bug did not show")
+	}
+	t.Skipf("known bug: %d of %d were suspended in 10 minutes", w.everSuspended(dropping), len(dropping))
+}
+
 const fullScale = 40_000
 
 func report(b *testing.B, name string, times [3]time.Duration) {
