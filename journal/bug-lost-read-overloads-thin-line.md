@@ -35,6 +35,9 @@ In the simulator, with 300 auditors, 40 daemons of each room lose about 20 reads
 
 `BenchmarkKinds` gives the same times as before. Over six seeds `BenchmarkDropping` gives the same medians, within 4%. The denials take `BenchmarkFalseAlarms` from 44 messages a second to 52.
 
+`TestOneLiarOverloadsAVeryThinProviderOnlyOnce` then failed by one challenge, in minute 29. No trial read had come for 20 s: a chance burst of challenges had filled the queue.
+The simulator now counts a failure only if a trial read has come since the queue was last empty.
+
 We also tried ignoring any drop near the auditor's own trial read. That protected thin lines as well, but some providers that drop half of their reads were then never suspended.
 
 ## An epoch's start
