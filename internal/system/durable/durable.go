@@ -74,7 +74,7 @@ func Replace(path string, perm os.FileMode, write func(*os.File) error) error {
 // Nameless returns a temporary file in dir that lasts until it is closed, so
 // that a crash does not leave it behind.
 func Nameless(dir string) (*os.File, error) {
-	f, err := osfile.CreateTemp(dir, "nameless-")
+	f, err := osfile.CreateTemp(dir, "auditmesh-*.part") // if a crash leaves it, the stores sweep this pattern
 	if err != nil {
 		return nil, err
 	}
