@@ -163,7 +163,7 @@ func (c *Client) Recent(ctx context.Context) (*Verdict, error) { return c.recent
 func (c *Client) Confirmed(ctx context.Context) (*Verdict, error) {
 	v, err := c.recent(ctx)
 	for err == nil && v.Overdue() {
-		doubt := c.pool.ConfirmLatest(ctx, &v.head.Header, v.charter.Roster)
+		doubt := v.confirmLatest(ctx)
 		if doubt == nil {
 			break
 		}
@@ -173,6 +173,15 @@ func (c *Client) Confirmed(ctx context.Context) (*Verdict, error) {
 		}
 	}
 	return v, err
+}
+
+// confirmLatest asks the auditors that would sign the next verdict. They may differ from those that signed v.
+func (v *Verdict) confirmLatest(ctx context.Context) error {
+	next, err := v.announcedCharter(ctx, v.head.Next.Charter)
+	if err != nil {
+		return err
+	}
+	return v.client.pool.ConfirmLatest(ctx, &v.head.Header, next.Roster)
 }
 
 func (c *Client) recent(ctx context.Context) (*Verdict, error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -101,5 +102,27 @@ func TestADamagedCharterOnRecordIsFetchedAgain(t *testing.T) {
 	options.OnlyServers = true
 	if v, err := w.open(options, stale).Latest(t.Context()); err != nil || v.Epoch != w.Last.Epoch {
 		t.Errorf("got %+v, %v", v, err)
+	}
+}
+
+func TestAuditorsThatHaveHandedOverCannotConfirmTheirLastVerdict(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	old := w.auditors
+	w.reseatBeside()
+	last := w.offering(must(w.Published.Head(w.Last.Terms.CharterSince - 1)))
+	w.skew.Store(int64(2 * time.Hour))
+	for _, auditor := range slices.Concat(old, w.auditors) {
+		auditor.serve(*last.handler.Load())
+	}
+	c := w.open(client.Options{})
+	if _, err := c.Confirmed(t.Context()); err != nil {
+		t.Errorf("the new roster's word was not enough: %v", err)
+	}
+	for _, auditor := range w.auditors {
+		auditor.stop()
+	}
+	if v, err := c.Confirmed(t.Context()); err == nil {
+		t.Errorf("the old roster confirmed verdict %d of %d", v.Epoch, w.Last.Epoch)
 	}
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// ConfirmLatest returns nil once a quorum of the roster has said that it has no verdict after trusted.
+// ConfirmLatest returns nil once a quorum of the next epoch's roster has said that it has no verdict after trusted.
 //
 // Latest settles for the servers that it can reach, and those may be cut off too. A quorum shares an
-// honest auditor with the signers of any later verdict. Mirrors sign nothing, so their word does not count.
+// honest auditor with the signers of the next verdict. Mirrors sign nothing, so their word does not count.
 func (p *Pool) ConfirmLatest(ctx context.Context, trusted *verdict.Header, roster mesh.Roster) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
