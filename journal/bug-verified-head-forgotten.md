@@ -26,6 +26,8 @@ The first handover of a path is always signed by a roster that the last verdict 
 **A later find.** An auditor with only the certificate still answered a search with its older head, so a restored quorum that reached only its HTTP port signed again.
 That answer now carries the certificate in a header. It cannot serve the later head itself, since a peer's report gives only the certificate. The test is `TestARestoredQuorumLearnsOfAPeersCertificateOverHTTP`.
 
+[Two more finds](bug-certificates-lost-across-a-handover.md) needed a change of roster.
+
 **Left.** A head whose signers cannot be checked yet is kept only in memory, and examined again after each fetched verdict.
 Once an auditor has seen a new verdict become final, it checks a peer's certificate only against its own root, and otherwise asks that peer's server.
 

@@ -37,7 +37,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -121,7 +120,7 @@ type node struct {
 	network *peer.Network
 	pool    *remote.Pool
 	heads   *headInbox
-	proof   atomic.Pointer[verdict.Certificate] // the machine's Proof
+	proofs  atomic.Value // the machine's Proofs
 	// pastPool also has the auditors that have left, who may be the only ones with old verdicts.
 	pastPool   *remote.Pool
 	rosterHTTP *http.Client

@@ -28,6 +28,11 @@ func newHeadInbox() *headInbox {
 // Offered implements remote.Observer.
 func (in *headInbox) Offered(s remote.Server, head *verdict.Head) { in.offer(s.URL, &head.Certificate) }
 
+// OfferedHandover implements remote.Observer. The handover is kept beside the server's latest head, which would displace it.
+func (in *headInbox) OfferedHandover(s remote.Server, head *verdict.Head) {
+	in.offer(s.URL+"#handover", &head.Certificate)
+}
+
 func (in *headInbox) offer(url string, c *verdict.Certificate) {
 	in.mu.Lock()
 	defer in.mu.Unlock()

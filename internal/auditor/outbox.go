@@ -75,7 +75,7 @@ func (s *session) apply(effects replica.Effects) {
 		s.wakeAt = effects.Wake
 		s.wake.Reset(effects.Wake - time.Since(s.began))
 	}
-	s.proof.Store(s.machine.Proof())
+	s.proofs.Store(s.machine.Proofs(maxProofs))
 	st := step{Effects: effects}
 	if effects.Final != nil {
 		st.final = s.computed.certified(effects.Final.Certificate)

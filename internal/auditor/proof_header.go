@@ -3,6 +3,7 @@ package auditor
 import (
 	"encoding/hex"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -10,16 +11,20 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// proofHeader goes with the latest head. It has, in hex, the certificate of a later verdict that the auditor lacks.
+// proofHeader goes with the latest head. Each value is, in hex, the certificate of a later verdict that the auditor lacks.
 const proofHeader = "Auditmesh-Later-Certificate"
+
+// maxProofs bounds the values that are sent or read. Eight take 6 KiB with the largest roster.
+const maxProofs = 8
 
 // withProof adds the proofHeader. Without it, the older head would tell a searching auditor that there is nothing later.
 func (n *node) withProof(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c := n.proof.Load(); c != nil {
+		proofs, _ := n.proofs.Load().([]*verdict.Certificate)
+		for _, c := range proofs {
 			var encoded wire.Writer
 			c.Write(&encoded)
-			w.Header().Set(proofHeader, hex.EncodeToString(encoded.Buf))
+			w.Header().Add(proofHeader, hex.EncodeToString(encoded.Buf))
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -42,10 +47,13 @@ func (p proofReader) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil || !strings.HasSuffix(req.URL.Path, "/"+layout.Latest) {
 		return resp, err
 	}
-	encoded, _ := hex.DecodeString(resp.Header.Get(proofHeader)) // a malformed one fails below, or in the machine
-	r := wire.NewReader("certificate", encoded)
-	if c := verdict.ReadCertificate(r); r.Close() == nil {
-		p.inbox.offer(req.URL.Host+req.URL.Path, &c)
+	values := resp.Header.Values(proofHeader)
+	for i, value := range values[:min(len(values), maxProofs)] {
+		encoded, _ := hex.DecodeString(value) // a malformed one fails below, or in the machine
+		r := wire.NewReader("certificate", encoded)
+		if c := verdict.ReadCertificate(r); r.Close() == nil {
+			p.inbox.offer(req.URL.Host+req.URL.Path+"#"+strconv.Itoa(i), &c)
+		}
 	}
 	return resp, nil
 }

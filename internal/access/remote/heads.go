@@ -58,7 +58,7 @@ func (p *Pool) ask(ctx context.Context, s Server, name string, trusted *verdict.
 	if err != nil {
 		return nil, err
 	}
-	found, err := p.check(trusted, offered.Head, source{ctx, s})
+	found, err := p.check(trusted, offered.Head, p.observed(ctx, s, trusted))
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +129,28 @@ func (y yielding) Charter(hash mesh.Hash) ([]byte, error) {
 	y.turn.Unlock()
 	defer y.turn.Lock()
 	return y.Source.Charter(hash)
+}
+
+// observedSource tells the observer of handovers as they arrive, since the rest of the walk may fail.
+type observedSource struct {
+	source
+	trusted  *verdict.Header
+	observer Observer
+}
+
+func (p *Pool) observed(ctx context.Context, s Server, trusted *verdict.Header) verdict.Source {
+	return observedSource{source{ctx, s}, trusted, p.options.Observer}
+}
+
+func (o observedSource) Head(e mesh.Epoch) ([]byte, error) {
+	data, err := o.source.Head(e)
+	if err != nil {
+		return nil, err
+	}
+	if head, err := verdict.DecodeHead(data); err == nil && head.Terms.CharterSince <= o.trusted.Epoch+notice {
+		o.observer.OfferedHandover(o.Server, head)
+	}
+	return data, nil
 }
 
 // spareHandovers is how many more a walk may have than epochs have passed, since the clock may be slow.

@@ -37,14 +37,17 @@ type Options struct {
 type Observer interface {
 	// Offered gives a server's latest head, which is not verified.
 	Offered(Server, *verdict.Head)
+	// OfferedHandover gives a handover that a server has sent. It is not verified, but claims a charter that the trusted verdict names.
+	OfferedHandover(Server, *verdict.Head)
 	// Verified gives a head that has been followed from a trusted one.
 	Verified(*Found)
 }
 
 type noObserver struct{}
 
-func (noObserver) Offered(Server, *verdict.Head) {}
-func (noObserver) Verified(*Found)               {}
+func (noObserver) Offered(Server, *verdict.Head)         {}
+func (noObserver) OfferedHandover(Server, *verdict.Head) {}
+func (noObserver) Verified(*Found)                       {}
 
 // Pool is the servers of one mesh, ranked by how they have behaved. It is safe
 // for concurrent use.

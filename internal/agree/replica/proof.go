@@ -62,8 +62,21 @@ func (m *Machine) examine(c *verdict.Certificate) {
 	}
 }
 
-// Proof returns the certificate of the latest verdict that is known and not held, or nil.
-func (m *Machine) Proof() *verdict.Certificate { return m.proof }
+// Proofs returns at most limit certificates of verdicts that are known and not held. The first is the latest
+// that counts here. The rest are later, latest first: they count for a peer whose last verdict names their signers.
+func (m *Machine) Proofs(limit int) []*verdict.Certificate {
+	if m.proof == nil {
+		return nil
+	}
+	proofs := []*verdict.Certificate{m.proof}
+	for _, c := range slices.Backward(m.certified) {
+		if c.Epoch <= m.proof.Epoch || len(proofs) >= limit {
+			break
+		}
+		proofs = append(proofs, c)
+	}
+	return proofs
+}
 
 // Current reports whether the host may stop searching for later verdicts.
 func (m *Machine) Current() bool { return m.current }
