@@ -34,11 +34,12 @@ func deadAreNotSpared(h *History, r *Result) {
 }
 
 // deadIn returns the test of whether a provider with copies to keep was asked in an epoch, and served nobody.
+// Where outcomes were generated, the record does not show what a provider served.
 func (h *History) deadIn(v *verdict) func(provider int) bool {
 	of := h.conductsIn(v.Epoch)
 	return func(provider int) bool {
 		c := of(provider)
-		return c.served == 0 && c.refused > 0 && provider < len(v.table.Providers) && v.table.Providers[provider].Runs > 0 && h.keeps(v, provider)
+		return !h.run.Generated && c.served == 0 && c.refused > 0 && provider < len(v.table.Providers) && v.table.Providers[provider].Runs > 0 && h.keeps(v, provider)
 	}
 }
 
