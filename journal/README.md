@@ -46,6 +46,9 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [large-losses](large-losses.md): Acting on a large loss.
 - [ping-cost](ping-cost.md): What pings and probes cost.
 - [small-roster-jobs](small-roster-jobs.md): A batch carries up to 1,024 job records.
+- [job-files-and-outputs](job-files-and-outputs.md): Input files and large outputs need no new record format.
+- [job-modules](job-modules.md): A module is sent once, and starts in under a millisecond.
+- [sampled-trials](sampled-trials.md): A sample confirms an alarm before all auditors read.
 
 ## Exchange
 
@@ -61,6 +64,8 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [bounded-memory](bounded-memory.md): Batches and the last table are mapped from files over the heap.
 - [peer-transport](peer-transport.md): Each pair of auditors has one TLS connection, with two lanes.
 - [drafts-before-cutoff](drafts-before-cutoff.md): Comparing holdings before cutoff.
+- [waiting-for-clean-seals](waiting-for-clean-seals.md): Waiting for a quorum of seals without a forker's.
+- [yielding-to-the-close](yielding-to-the-close.md): Auditing makes way for a slow close.
 
 ## Agree
 
@@ -74,6 +79,8 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [recovery-and-clocks](recovery-and-clocks.md): What an auditor believes at start-up, and about its clock.
 - [roster-and-rivals](roster-and-rivals.md): A roster waits until a quorum of it is ready, and of two rival changes the adopted one wins.
 - [bulletin-agreement](bulletin-agreement.md): Bulletins: sign any list that the reports permit.
+- [bulletin-table-cost](bulletin-table-cost.md): What bulletins cost an auditor's processor.
+- [round-timers](round-timers.md): Timers against the slowest attacks on agreement.
 
 ## Score
 
@@ -88,6 +95,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [scoring-review](scoring-review.md): The fast paths match slow ones. The faults were in reading a batch under terms that its author had not known.
 - [rules-5](rules-5.md): Rules 5 stand beside frozen rules 1 to 4.
 - [rules-need-a-quorum](rules-need-a-quorum.md): Rules are signed only if a quorum says that it knows them.
+- [tenfold](tenfold.md): Ten times the providers, with the same signed rows.
 
 ## Publish
 
@@ -102,6 +110,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [explorer-first-view](explorer-first-view.md): The explorer's first view needs one certificate and one row.
 - [bulletins-at-the-client](bulletins-at-the-client.md): How a client gets the newest bulletin.
 - [mirror-again](mirror-again.md): Running a mirror again.
+- [gateway](gateway.md): A gateway for HTTP and S3.
 
 ## Archive and providers
 
@@ -131,6 +140,14 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [scrubbing](scrubbing.md): The daemon reads its whole store once a month.
 - [snapshots](snapshots.md): Names as snapshots.
 - [the-archives-service](the-archives-service.md): One service runs the archive.
+- [provider-page](provider-page.md): The daemon's page, and earnings and good copies in the explorer.
+- [providers-ask-for-themselves](providers-ask-for-themselves.md): Providers join, move and leave by signed requests.
+- [relays-reading](relays-reading.md): Reading a provider through relays that nobody trusts.
+- [relays-tunnel](relays-tunnel.md): One tunnel for challenges, and a connection for each transfer.
+- [seeded-steady-jobs](seeded-steady-jobs.md): The tests of steady jobs run in lockstep.
+- [unattended-pruning](unattended-pruning.md): The daemon prunes by itself, from proofs.
+- [vanished-providers](vanished-providers.md): Retiring providers that vanish, and moving the reception.
+- [windows](windows.md): The port to Windows.
 
 ## The auditor as a program
 
@@ -162,6 +179,8 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [reliable-tests](reliable-tests.md): Scenarios stretch time on a small machine, and each flaky test had a cause.
 - [quick-tests](quick-tests.md): A quick check, and a shorter CI.
 - [time-listed](time-listed.md): Measuring time listed at the hourly rate.
+- [bulletins-on-real-machines](bulletins-on-real-machines.md): Time listed and verdict wait with 300 auditors on real machines.
+- [second-and-third-version-runs](second-and-third-version-runs.md): Figures of the second and third versions.
 
 ## Bugs
 
@@ -175,6 +194,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [an-older-snapshot-stood-in-for-a-newer](bug-an-older-snapshot-stood-in-for-a-newer.md): An older snapshot stood in for a newer one.
 - [anew-drops-schedule](bug-anew-drops-schedule.md): `found --anew` called off scheduled parameters without a word.
 - [announced-charter-not-retried](bug-announced-charter-not-retried.md): A client did not ask again for an announced charter.
+- [any-edit-restarts-probation](bug-any-edit-restarts-probation.md): Any edit of an item restarted the 7 days of all its copies.
 - [archive-clock-ahead](bug-archive-clock-ahead.md): A change signed under a fast clock waited, while `submit` said that it was coming.
 - [archive-live-backup](bug-archive-live-backup.md): `recover` could neither open nor mend a damaged catalog.
 - [archive-stranded-by-own-roster](bug-archive-stranded-by-own-roster.md): The archive's commands could not find the roster that they had signed.
@@ -182,6 +202,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [backfill-stops-at-gap](bug-backfill-stops-at-gap.md): History had holes: behind a gap of 8 epochs, or after `--keep` was raised again.
 - [backup-before-anew](bug-backup-before-anew.md): `recover` confirmed a backup from before `found --anew`, and left it on the dead mesh.
 - [batch-full-disk](bug-batch-full-disk.md): After a full disk, `job batch` could never resume.
+- [batch-ignores-new-limits](bug-batch-ignores-new-limits.md): A resumed batch ignored its new limits.
 - [batch-pipe](bug-batch-pipe.md): `job batch` hung when its output was a pipe.
 - [batch-power-cut](bug-batch-power-cut.md): After a power cut, `job batch` could not resume.
 - [batch-stuck](bug-batch-stuck.md): `job batch` never got past 20 unrunnable items at the start of its list.
@@ -220,6 +241,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [disputed-false-reason](bug-disputed-false-reason.md): `explain` and the explorer gave a false reason for a dispute.
 - [done-never-admitted](bug-done-never-admitted.md): After `archive done`, a daemon admitted no loss among those copies.
 - [dotdot-through-link](bug-dotdot-through-link.md): With `..` after a link, `get -o` replaced another file and `provider hash` published another folder.
+- [draft-of-a-delta-stayed](bug-draft-of-a-delta-stayed.md): A crash left the draft of a delta behind.
 - [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.
 - [drop-dotdot](bug-drop-dotdot.md): `drop ../x` dropped another file, in a folder entered through a link.
 - [drop-pays-held-cheat](bug-drop-pays-held-cheat.md): A held cheat was paid once the archive dropped the input that it withheld.
@@ -258,6 +280,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [full-disk-charter](bug-full-disk-charter.md): With a full or read-only store, the daemon stopped following the mesh.
 - [full-disk-exit](bug-full-disk-exit.md): An auditor exited at its start if its disk had filled just after a verdict's head was written.
 - [gap-hides-tied-history](bug-gap-hides-tied-history.md): A change of charter in a gap hid a replaced roster's verdicts, and `job results` failed at a handover.
+- [gateway-asks-the-old-roster](bug-gateway-asks-the-old-roster.md): A gateway let the old roster confirm its last verdict.
+- [gateway-stale-auditor](bug-gateway-stale-auditor.md): A gateway took one stale auditor's word that its verdict was the latest.
 - [get-after-failed-sync](bug-get-after-failed-sync.md): After a failed sync, a second `get -o` or `restore` called a corrupt file verified.
 - [get-decimal-range](bug-get-decimal-range.md): `--offset 8.2MB` and `--length 8.2MB` were a byte off.
 - [get-ignores-signals](bug-get-ignores-signals.md): `get` ignored SIGINT and SIGTERM while its pipe was full.
@@ -298,6 +322,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [job-commands-omit](bug-job-commands-omit.md): `export` omitted held job pay, and `job batch` did not warn of a late verdict.
 - [job-inputs-fill-the-disk](bug-job-inputs-fill-the-disk.md): Job inputs filled the disks of all auditors, and stopped the mesh.
 - [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
+- [job-process-of-another-release](bug-job-process-of-another-release.md): A job's process could be of another release than its daemon.
 - [job-process-unconfined](bug-job-process-unconfined.md): A job's process could read its parent's key.
 - [job-replayed-after-restart](bug-job-replayed-after-restart.md): A provider forgot the job requests that it had taken when it restarted.
 - [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
@@ -315,6 +340,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [late-moves-interfere](bug-late-moves-interfere.md): Other commands between the two runs of a late `move` upset it.
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
 - [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
+- [liar-leaves-out-drawn-jobs](bug-liar-leaves-out-drawn-jobs.md): A liar could leave out the records that would be drawn.
 - [liar-picks-plan](bug-liar-picks-plan.md): One liar picked the plan while the honest auditors were down.
 - [liar-steers-job-draw](bug-liar-steers-job-draw.md): One liar could steer the draw of held jobs.
 - [liars-fill-one-providers-rechecks](bug-liars-fill-one-providers-rechecks.md): Liars could keep one provider's losses from being marked.
@@ -322,10 +348,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [load-on-arrival](bug-load-on-arrival.md): More than three times a provider's plan could arrive in one slot.
 - [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
 - [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
+- [long-jobs-outlast-their-waits](bug-long-jobs-outlast-their-waits.md): Long jobs outlasted two waits that were sized for short ones.
 - [loss-in-move-stays-unavailable](bug-loss-in-move-stays-unavailable.md): A copy that was deleted during a move stayed unavailable.
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
 - [lost-and-released-copies-read](bug-lost-and-released-copies-read.md): An auditor that came back read copies that were lost and released.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
+- [lost-read-overloads-thin-line](bug-lost-read-overloads-thin-line.md): One lost read overloaded a thin line.
 - [lowered-module-limit](bug-lowered-module-limit.md): Lowering `job_module_bytes` freed a cheat.
 - [make-ups-overload](bug-make-ups-overload.md): After a break of the auditors, their make-ups failed a faultless provider.
 - [many-handovers](bug-many-handovers.md): After many changes of charter, a new provider never followed the mesh.
@@ -374,6 +402,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [packed-files-refused](bug-packed-files-refused.md): The search for keys refuses two kinds of harmless file.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
 - [passed-over-change-unlisted](bug-passed-over-change-unlisted.md): `status` saw no problem while verdicts passed over a change.
+- [patrol-forgot-missing-copies](bug-patrol-forgot-missing-copies.md): Reads for bulletins met missing copies, and forgot them.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
 - [place-beside-move](bug-place-beside-move.md): `place` beside `move` left items a copy short, and exited with 0.
 - [place-breaks-unread-names](bug-place-breaks-unread-names.md): `place` destroyed stored names that it could not read.
@@ -392,7 +421,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [proxy-503-counts](bug-proxy-503-counts.md): A proxy's 503 counted as an auditor's answer.
 - [prune-after-hash](bug-prune-after-hash.md): `prune` deleted what `provider hash` had just listed.
 - [prune-second-archive](bug-prune-second-archive.md): `prune` deleted the only copies of a second archive that shared the folder.
+- [prune-test-shares-a-health-check](bug-prune-test-shares-a-health-check.md): The test of pruning could share a health check that began too early.
 - [prune-trusts-cache](bug-prune-trusts-cache.md): `prune` deleted a last copy because a cache answered for the other holder.
+- [prune-trusts-open-file](bug-prune-trusts-open-file.md): The daemon deleted last copies that nginx still had open.
 - [prune-undone-drop](bug-prune-undone-drop.md): `prune` deleted copies that a change on its way had listed.
 - [raise-holds-changes](bug-raise-holds-changes.md): The automatic raise held back every later change.
 - [raise-lost-in-a-kill](bug-raise-lost-in-a-kill.md): A kill while a raise was signed again left the old rules.
@@ -415,6 +446,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [recovered-folder-guesses-copies](bug-recovered-folder-guesses-copies.md): A recovered folder guessed the number of copies.
 - [rekey-twice](bug-rekey-twice.md): An auditor that lacked its new key counted as ready, and the next change stopped the mesh.
 - [rekeyed-never-admits](bug-rekeyed-never-admits.md): After a change of key, a daemon admitted nothing for an hour.
+- [relay-spoils-upload](bug-relay-spoils-upload.md): One relay made the archive give up on a provider.
+- [relays-before-rules-5](bug-relays-before-rules-5.md): One relay could fail a provider while the auditors were old.
 - [release-before-new-start](bug-release-before-new-start.md): Between `found --anew` and its start, `release` gave up only copies.
 - [release-beside-move](bug-release-beside-move.md): Beside a move, release called a spare copy the only one.
 - [release-by-late-verdict](bug-release-by-late-verdict.md): `release` gave up the last real copy by a verdict that it knew to be late.
@@ -423,16 +456,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [release-unadopted-assign](bug-release-unadopted-assign.md): `release` counted on an assignment that no verdict had adopted.
 - [released-losses-forgotten](bug-released-losses-forgotten.md): Restarted auditors failed a provider on copies that were lost and released.
 - [repair-hung-original](bug-repair-hung-original.md): One imported file on a hung disk stopped all repair.
+- [repair-refilled-an-emptied-provider](bug-repair-refilled-an-emptied-provider.md): Repair refilled a provider that a move had just emptied.
 - [repairs-late](bug-repairs-late.md): Copies that were put back stayed lost for many epochs.
 - [replaced-stays-lost](bug-replaced-stays-lost.md): Lost copies that were released and placed again stayed lost.
 - [replay-takes-room](bug-replay-takes-room.md): Replayed job records took half of an epoch's room.
+- [requests-of-providers](bug-requests-of-providers.md): Bugs in granting providers' requests.
 - [rerun-leaves-unsent](bug-rerun-leaves-unsent.md): `add`, `remove` and `drop`, run again after a kill, hid their unsent change.
 - [resent-record](bug-resent-record.md): Anyone who resent one job record filled an auditor's disk.
+- [reset-before-accept](bug-reset-before-accept.md): A caller's reset could end a server under Wine.
 - [restarts-prolong-lost-state](bug-restarts-prolong-lost-state.md): Restarts prolonged lost state.
 - [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
 - [restore-beside-change](bug-restore-beside-change.md): `restore` failed if another command signed a large change as it began.
 - [restore-is-not-the-import](bug-restore-is-not-the-import.md): `restore` gave a folder that never existed, or nothing.
 - [restore-mixes-deleted-folder](bug-restore-mixes-deleted-folder.md): `restore` of a deleted folder mixed old files into a newer subfolder.
+- [restore-mixes-folders-by-case](bug-restore-mixes-folders-by-case.md): Restore mixed two folders whose names differ only in case.
 - [restore-modes-and-times](bug-restore-modes-and-times.md): `restore` dropped the sticky bit, widened a file with an ACL, and wrapped far dates.
 - [restore-over-new-file](bug-restore-over-new-file.md): `restore` overwrote files without `--overwrite`.
 - [restore-part-file](bug-restore-part-file.md): `restore` gave a truncated file if an unfinished read of it had been imported.
@@ -459,6 +496,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
 - [service-starts-empty](bug-service-starts-empty.md): The manual had each auditor throw its state away.
+- [service-waited-with-an-old-folder](bug-service-waited-with-an-old-folder.md): A service with an old folder never ended a long outage.
 - [settings-misread](bug-settings-misread.md): Settings that were read in another way than they were meant.
 - [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
 - [short-of-processor](bug-short-of-processor.md): A mesh that was short of processor time stopped finalizing.
@@ -476,6 +514,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [stale-folder-answers](bug-stale-folder-answers.md): Commands that only read an out-of-date folder gave wrong answers in silence.
 - [stalled-body](bug-stalled-body.md): A stalled upload that an auditor meant to refuse was never answered or cut.
 - [start-again-phantom-copies](bug-start-again-phantom-copies.md): Starting again turned assigned copies into finished ones.
+- [starved-fetcher-gives-up-the-line](bug-starved-fetcher-gives-up-the-line.md): A fetcher that won a narrow line gave it up after one turn.
 - [steady-jobs-swamp-a-holder](bug-steady-jobs-swamp-a-holder.md): Steady jobs on a slow sole holder swamp its line with re-runs.
 - [stock-other-size](bug-stock-other-size.md): A stock copy of the wrong size passed.
 - [store-on-two-file-systems](bug-store-on-two-file-systems.md): Uploads failed if `v1/items` or `v1/trees` was another file system.
@@ -483,6 +522,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
+- [the-service-forgot-what-was-wanted](bug-the-service-forgot-what-was-wanted.md): The service forgot what the archive wanted.
 - [three-hundred-auditors](bug-three-hundred-auditors.md): With 300 auditors, good providers and jobs failed.
 - [torn-tail](bug-torn-tail.md): A plain power cut stopped a mesh with a bare quorum.
 - [trial-stops-line](bug-trial-stops-line.md): A slow read held the whole line.
@@ -505,9 +545,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [update-replaces-record](bug-update-replaces-record.md): An update dropped the terms that its record left out.
 - [upgraded-folder-becomes-link](bug-upgraded-folder-becomes-link.md): A folder that the second version had imported kept its old files once it became a link.
 - [v1-kind-change](bug-v1-kind-change.md): After an upgrade from the first version, `restore` left out the newest files in silence.
+- [verified-head-forgotten](bug-verified-head-forgotten.md): A restored auditor forgot a head that it had verified.
 - [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
 - [void-claim-delays-loss](bug-void-claim-delays-loss.md): One liar delayed a loss by four epochs.
 - [void-votes-delay-losses](bug-void-votes-delay-losses.md): Votes in void batches left deleted copies unmarked for epochs.
 - [whole-copy-stays-lost-at-daemon](bug-whole-copy-stays-lost-at-daemon.md): A whole copy stayed lost at a daemon that does not withdraw.
 - [wiped-called-outage](bug-wiped-called-outage.md): A wiped provider looked like an outage.
 - [wiped-stays-failed](bug-wiped-stays-failed.md): A wiped provider that owned up stayed failed, and never got its copies back.
+- [zero-key-at-a-relay](bug-zero-key-at-a-relay.md): A relay admitted a login with no key.

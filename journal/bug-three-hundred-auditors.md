@@ -4,7 +4,7 @@
 
 **Cause.** Providers' machines were overloaded, and resent datagrams [kept them so](overload.md). Auditors now [send none](bug-reaching-providers.md), and a read is never repeated. The jobs' failures were not traced then.
 
-**Run again** with 300 auditors on one machine, at a rate that its providers could carry: [no good provider and no job failed](../docs/performance.md#300-auditors-on-one-machine), in a calm epoch and two of the bad day.
+**Run again** with 300 auditors on one machine, at a rate that its providers could carry: [no good provider and no job failed](second-and-third-version-runs.md#300-auditors-on-one-machine), in a calm epoch and two of the bad day.
 The verdicts were 22 to 31 s late, with a tenth of a core for each auditor and 40 of them flooding. We did not trace that further. The full rate needs more machines, and was not run.
 
 A first try ended in its third epoch, when one of the laboratory's liars took another's forged batch for real, and crashed on its author's number. Honest auditors were not affected.

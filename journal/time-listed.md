@@ -57,6 +57,6 @@ A socket's own count of drops is no count of overflows. It showed 46,824 while t
 
 ## The first full-size runs
 
-[Performance](../docs/performance.md#how-long-a-bad-provider-stays-listed) has three runs of `listed.yaml`. Three earlier runs came before the last changes to the queues of trials and to the end of a series.
+[The earlier figures](second-and-third-version-runs.md) have three runs of `listed.yaml`. Three earlier runs came before the last changes to the queues of trials and to the end of a series.
 They took 21.7 to 24.0 s at 99% for a dead provider, and 79 to 86 s at the median for one that drops 20%, with trial reads at 142 to 146% of the plan.
 Single reads still tried a dead provider first up to 73 s after it died. That fits the one client in 729 that hears only liars, but we did not confirm it.

@@ -46,6 +46,6 @@ Scoring again had a small part of the core: its mean was 0.24 s of processor. Fi
 
 ## Result
 
-These three changes have not been measured on real machines, and **the stand-in shows no gain.** With `-day bad -hourly -epoch 100s` and a busy loop on its core, three epochs were final after
+On [real machines](bulletins-on-real-machines.md), scoring still took 2.0 to 2.2 s with these three changes, in a longer attack. **The stand-in shows no gain either.** With `-day bad -hourly -epoch 100s` and a busy loop on its core, three epochs were final after
 2.19, 2.00 and 1.72 s without them, and 2.03, 2.16 and 1.83 s with them. The pause left out up to 144 challenges.
 Its close ends within about a second of the hush, and its profile has almost no reads in that time, so it has little for these changes to remove.
