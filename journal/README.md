@@ -218,6 +218,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [called-off-raise-freezes](bug-called-off-raise-freezes.md): Calling off a premature raise freed nothing, and silenced the warning.
 - [catalog-claimed](bug-catalog-claimed.md): `verify --catalog` deleted a mirror's files.
 - [catalog-wipes-tmp](bug-catalog-wipes-tmp.md): `verify --catalog` and `mirror` deleted other programs' files in `tmp`.
+- [certificates-lost-across-a-handover](bug-certificates-lost-across-a-handover.md): Restored auditors lost certificates across a change of roster.
 - [changed-file-strikes-providers](bug-changed-file-strikes-providers.md): Files that changed during `place` made it give up on sound providers.
 - [cheat-never-convicted](bug-cheat-never-convicted.md): With one liar, a provider that signed only wrong results was not convicted.
 - [cheat-withholds-input](bug-cheat-withholds-input.md): A cheat that withholds a job's input is paid.
