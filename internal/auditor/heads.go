@@ -11,7 +11,7 @@ import (
 )
 
 // headInbox carries the heads that servers send to the machine, however the search or glance that
-// asked for them ends. It keeps each server's latest, for the next verdict may name its signers.
+// asked for them ends. It keeps each server's highest and its last, for the next verdict may name their signers.
 type headInbox struct {
 	arrived chan struct{}
 
@@ -36,10 +36,11 @@ func (in *headInbox) OfferedHandover(s remote.Server, head *verdict.Head) {
 func (in *headInbox) offer(url string, c *verdict.Certificate) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if kept := in.offered[url]; kept == nil || c.Epoch >= kept.Epoch {
-		in.offered[url], in.unread[url] = c, true
-		wait.Signal(in.arrived)
+	if kept := in.offered[url]; kept != nil && c.Epoch < kept.Epoch {
+		url += "#lower" // either may be the true one, so both are kept
 	}
+	in.offered[url], in.unread[url] = c, true
+	wait.Signal(in.arrived)
 }
 
 // Verified implements remote.Observer.

@@ -78,6 +78,20 @@ func (m *Machine) Proofs(limit int) []*verdict.Certificate {
 	return proofs
 }
 
+// laterProof returns a certificate for a peer that already has the verdict of m.proof, or nil.
+// It is the first after the peer's last verdict, since the peer cannot check one beyond the next handover.
+func (m *Machine) laterProof(final mesh.Epoch) *verdict.Certificate {
+	if m.proof == nil || m.proof.Epoch > final {
+		return nil
+	}
+	for _, c := range m.certified {
+		if c.Epoch > final {
+			return c
+		}
+	}
+	return nil
+}
+
 // Current reports whether the host may stop searching for later verdicts.
 func (m *Machine) Current() bool { return m.current }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
@@ -119,8 +120,10 @@ func (m *Machine) hearReport(from mesh.AuditorID, final mesh.Epoch, r *Report) {
 			m.compareProgress(e, seat, p)
 		}
 	}
-	if behind := final < m.final.Epoch; (behind || r.Probe != 0) && m.now.Mono >= p.toldAt+answerGap {
+	behind, later := final < m.final.Epoch, m.laterProof(final)
+	if (behind || later != nil || r.Probe != 0) && m.now.Mono >= p.toldAt+answerGap {
 		reply := m.report(behind)
+		reply.Certificate = cmp.Or(later, reply.Certificate)
 		reply.Probed, p.toldAt = r.Probe, m.now.Mono
 		m.send([]mesh.AuditorID{from}, m.final.Epoch, reply)
 	}
