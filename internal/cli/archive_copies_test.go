@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 )
 
 func TestPlaceAnswersForWhatItDidNotDoItself(t *testing.T) {
@@ -49,7 +51,7 @@ func TestPlaceAnswersForWhatItDidNotDoItself(t *testing.T) {
 		t.Fatal("it was sent unasked")
 	}
 	down.Store(true)
-	run(exitFailure, "too few auditors have it", "archive place")
+	run(exit.Failure, "too few auditors have it", "archive place")
 	down.Store(false)
 	if run(0, "unchanged", "archive place"); changes.Load() < 4 {
 		t.Fatalf("%d changes were sent", changes.Load())
@@ -59,5 +61,5 @@ func TestPlaceAnswersForWhatItDidNotDoItself(t *testing.T) {
 		t.Fatal(err)
 	}
 	run(0, "", "archive import film --no-submit")
-	run(exitNegative, "because of --max-bytes", "archive place --copies 1 --max-bytes 5 --no-submit")
+	run(exit.Negative, "because of --max-bytes", "archive place --copies 1 --max-bytes 5 --no-submit")
 }

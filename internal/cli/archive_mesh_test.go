@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -21,7 +22,7 @@ func TestFoundingAnewKeepsTheScheduleAndARefusedTrialNamesItsFlag(t *testing.T) 
 		run(0, "", fmt.Sprintf("keys auditor --name a%d --out a%[1]d --peer 127.0.0.1:740%[1]d --url http://127.0.0.1:750%[1]d", i))
 	}
 	run(0, "", "archive init a0.json a1.json a2.json a3.json")
-	run(exitFailure, "needs --test", "archive found --name m --epoch 10s")
+	run(exit.Failure, "needs --test", "archive found --name m --epoch 10s")
 	run(0, "", "archive found --name m --epoch 10m --grace 20s --slots 12 --test")
 	run(0, "", "archive found --name m --anew --test")
 	g, err := mesh.LoadGenesis("archive/genesis.json")

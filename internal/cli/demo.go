@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/cli/demo"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -27,16 +29,16 @@ All files go into a new folder under $TMPDIR, which is deleted at the end. With
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if info, err := os.Stat(options.From); options.From != "" && (err != nil || !info.IsDir()) {
-				return usageError(fmt.Errorf("--from %q is not a folder", options.From))
+				return exit.UsageError(fmt.Errorf("--from %q is not a folder", options.From))
 			}
 			if options.Program, err = os.Executable(); err != nil {
 				return err
 			}
 			options.Out = cmd.OutOrStdout()
-			if wantsJSON(cmd) {
+			if display.WantsJSON(cmd) {
 				options.Out = cmd.ErrOrStderr()
 			}
-			options.Shown = func(s demo.Summary) error { return show(cmd, s, func(io.Writer) {}) }
+			options.Shown = func(s demo.Summary) error { return display.Show(cmd, s, func(io.Writer) {}) }
 			// A closed pipe must also stop the processes.
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGPIPE)
 			defer stop()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -43,7 +44,7 @@ func TestCommandsFollowAThinVerdictUntilItsPayIsSettled(t *testing.T) {
 
 	m.Close(publishtest.Epoch{})
 	m.Close(publishtest.Epoch{Silent: []mesh.AuditorID{4, 5, 6}, Outcome: silence(0, 2)})
-	expect(exitNegative, "verdict", "THIN", "verifies under half")
+	expect(exit.Negative, "verdict", "THIN", "verifies under half")
 	expect(0, "show coverage", "0 of 3 verified", `held +80%`)
 	expect(0, "show account provider-0", `held +26\.6`, `copies +1\n`)
 	expect(0, "show item "+items[0].ID.String(), "2 of its 3 copies pass", `provider-0 +disputed`)
@@ -57,5 +58,5 @@ func TestCommandsFollowAThinVerdictUntilItsPayIsSettled(t *testing.T) {
 	expect(0, rewards, `80 +provider-0\n80 +provider-2\n\n.*nobody earned 140`)
 	expect(0, rewards+" --provider provider-0", `PAYEE\n80 +provider-0\n\n`)
 	expect(0, rewards+" --provider 1 --csv", `^payee,amount\r\n$`)
-	expect(exitNegative, rewards+" --provider nobody", `provider "nobody"`)
+	expect(exit.Negative, rewards+" --provider nobody", `provider "nobody"`)
 }

@@ -1,11 +1,12 @@
-// Package cli holds the commands of the auditmesh program. They parse flags,
-// call one package, and print.
+// Package cli puts the commands of the auditmesh program together, and runs one. Each role's commands are
+// in a package of their own, such as archivecmd.
 package cli
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -13,14 +14,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/internal/cli/archivecmd"
+	"github.com/auditmesh/auditmesh/internal/cli/auditorcmd"
+	"github.com/auditmesh/auditmesh/internal/cli/clientcmd"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/cli/keyscmd"
+	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/cli/providercmd"
+	"github.com/auditmesh/auditmesh/internal/cli/relaycmd"
+	"github.com/auditmesh/auditmesh/internal/cli/streams"
 	"github.com/auditmesh/auditmesh/internal/system/winservice"
-)
-
-// Exit codes, besides 0 for success.
-const (
-	exitFailure  = 1 // the work could not be done
-	exitUsage    = 2 // the command line was wrong
-	exitNegative = 3 // the answer is no: absent, failed, late, or a mismatch
 )
 
 // release is set when a release is built.
@@ -38,27 +41,27 @@ func commands() []*cobra.Command {
 	return []*cobra.Command{
 		// One line for each top-level command.
 		newDemoCommand(),
-		newAuditorCommand(),
-		newStatusCommand(),
-		newKeysCommand(),
-		newArchiveCommand(),
-		newRepairCommand(),
-		newReceptionCommand(),
-		newRestoreCommand(),
-		newRewardsCommand(),
-		newProviderCommand(),
-		newRelayCommand(),
-		newVerdictCommand(),
-		newShowCommand(),
-		newCheckCommand(),
-		newGetCommand(),
-		newLsCommand(),
-		newGatewayCommand(),
-		newJobCommand(),
-		newExplainCommand(),
-		newVerifyCommand(),
-		newExportCommand(),
-		newMirrorCommand(),
+		auditorcmd.NewCommand(),
+		auditorcmd.NewStatusCommand(),
+		keyscmd.NewCommand(),
+		archivecmd.NewCommand(),
+		archivecmd.NewRepairCommand(),
+		archivecmd.NewReceptionCommand(),
+		archivecmd.NewRestoreCommand(),
+		archivecmd.NewRewardsCommand(),
+		providercmd.NewCommand(),
+		relaycmd.NewCommand(),
+		clientcmd.NewVerdictCommand(),
+		clientcmd.NewShowCommand(),
+		clientcmd.NewCheckCommand(),
+		clientcmd.NewGetCommand(),
+		clientcmd.NewLsCommand(),
+		clientcmd.NewGatewayCommand(),
+		clientcmd.NewJobCommand(),
+		clientcmd.NewExplainCommand(),
+		clientcmd.NewVerifyCommand(),
+		clientcmd.NewExportCommand(),
+		clientcmd.NewMirrorCommand(),
 	}
 }
 
@@ -67,7 +70,7 @@ func Main() int {
 	if len(os.Args) > 1 && os.Args[1] == winservice.Marker {
 		return runAsService(os.Args[2:])
 	}
-	ctx, stop := interruptible()
+	ctx, stop := streams.Interruptible()
 	defer stop()
 	return execute(ctx, newRoot())
 }
@@ -102,7 +105,7 @@ Exit codes: 0 success, 1 failure, 2 wrong usage, 3 the answer is no.`,
 // refuseOnWindows hides a command, and makes it and its subcommands fail before they do anything.
 func refuseOnWindows(cmd *cobra.Command) {
 	refuse := func(cmd *cobra.Command, _ []string) error {
-		return codedError{fmt.Errorf("'%s' does not run on Windows; use Linux or macOS for it. Providers and clients do run here", cmd.CommandPath()), exitFailure}
+		return exit.WithCode(fmt.Errorf("'%s' does not run on Windows; use Linux or macOS for it. Providers and clients do run here", cmd.CommandPath()), exit.Failure)
 	}
 	cmd.Hidden, cmd.Args, cmd.RunE = true, refuse, refuse
 	for _, sub := range cmd.Commands() {
@@ -115,7 +118,7 @@ func refuseOnWindows(cmd *cobra.Command) {
 func execute(ctx context.Context, root *cobra.Command) int {
 	began := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		if err := applySettings(cmd); err != nil {
+		if err := option.ApplySettings(cmd); err != nil {
 			return err
 		}
 		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
@@ -123,9 +126,9 @@ func execute(ctx context.Context, root *cobra.Command) int {
 		return err
 	}
 	refuseUnknownSubcommands(root)
-	root.SetIn(&interruptibleReader{ctx: ctx, r: root.InOrStdin()})
-	root.SetOut(newInterruptibleWriter(ctx, root.OutOrStdout()))
-	root.SetErr(newInterruptibleWriter(ctx, root.ErrOrStderr()))
+	root.SetIn(streams.NewInterruptibleReader(ctx, root.InOrStdin()))
+	root.SetOut(streams.NewInterruptibleWriter(ctx, root.OutOrStdout()))
+	root.SetErr(streams.NewInterruptibleWriter(ctx, root.ErrOrStderr()))
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
@@ -135,13 +138,13 @@ func execute(ctx context.Context, root *cobra.Command) int {
 		message = strings.ReplaceAll(message, context.Canceled.Error(), "interrupted")
 	}
 	fmt.Fprintf(root.ErrOrStderr(), "auditmesh: %s\n", message)
-	code := exitFailure
-	if coded, ok := errors.AsType[codedError](err); ok {
-		code = coded.code
+	code := exit.Failure
+	if coded, ok := exit.CodeOf(err); ok {
+		code = coded
 	} else if !began {
-		code = exitUsage
+		code = exit.Usage
 	}
-	if code == exitUsage {
+	if code == exit.Usage {
 		fmt.Fprintf(root.ErrOrStderr(), "See '%s --help'.\n", cmd.CommandPath())
 	}
 	return code
@@ -159,20 +162,13 @@ func refuseUnknownSubcommands(parent *cobra.Command) {
 	}
 }
 
-// offer lets shells complete a flag's value.
-func offer(cmd *cobra.Command, flag string, values ...string) {
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+// runAsService is Main for a program that Windows has started as a service.
+func runAsService(args []string) int {
+	return winservice.Run(func(ctx context.Context, log io.Writer) int {
+		root := newRoot()
+		root.SetArgs(args)
+		root.SetOut(log)
+		root.SetErr(log)
+		return execute(ctx, root)
+	})
 }
-
-type codedError struct {
-	error
-	code int
-}
-
-func (e codedError) Unwrap() error { return e.error }
-
-// usageError marks err as a mistake on the command line.
-func usageError(err error) error { return codedError{err, exitUsage} }
-
-// negative marks err as a sound answer of "no", as opposed to a failure to answer.
-func negative(err error) error { return codedError{err, exitNegative} }

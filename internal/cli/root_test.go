@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 )
 
 func try(t *testing.T, args ...string) (code int, output string) {
@@ -31,7 +33,7 @@ func TestEveryCommandHasAnExampleAndRefusesAnUnknownFlag(t *testing.T) {
 		if code, help := try(t, append(path, "--help")...); code != 0 || !strings.Contains(help, "Examples:") || !strings.Contains(help, "--json") {
 			t.Errorf("%v exits with %d, and its help is:\n%s", path, code, help)
 		}
-		if code, out := try(t, append(path, "--no-such-flag")...); code != exitUsage || !strings.Contains(out, "no-such-flag") {
+		if code, out := try(t, append(path, "--no-such-flag")...); code != exit.Usage || !strings.Contains(out, "no-such-flag") {
 			t.Errorf("%v answers an unknown flag with %d and %q", path, code, out)
 		}
 	})
@@ -79,7 +81,7 @@ func TestAnInterruptedCommandSaysSo(t *testing.T) {
 	var out strings.Builder
 	root.SetArgs([]string{"work"})
 	root.SetErr(&out)
-	if code := execute(ctx, root); code != exitFailure || out.String() != "auditmesh: item 7: interrupted; 5 bytes are kept\n" {
+	if code := execute(ctx, root); code != exit.Failure || out.String() != "auditmesh: item 7: interrupted; 5 bytes are kept\n" {
 		t.Errorf("exit code %d, and %q", code, out.String())
 	}
 }

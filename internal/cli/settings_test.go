@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/cli/clientcmd"
+	"github.com/auditmesh/auditmesh/internal/cli/option"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -20,7 +22,7 @@ func settled(t *testing.T, config, line, flag string) (string, error) {
 		t.Fatal(err)
 	}
 	if err = cmd.ParseFlags(append(args, "--config", path)); err == nil {
-		err = applySettings(cmd)
+		err = option.ApplySettings(cmd)
 	}
 	return cmd.Flag(flag).Value.String(), err
 }
@@ -98,14 +100,14 @@ func TestASettingMayNameAPathInTheHomeFolder(t *testing.T) {
 // Backup programs read 1m as a month.
 func TestAKeepThatCouldBeMinutesOrMonthsIsRefused(t *testing.T) {
 	for keep, refused := range map[string]bool{"1m": true, "12m": true, "1y6m": true, "1h30m": false, "60s": false, "5ms": false, "30d": false} {
-		cmd := newMirrorCommand()
+		cmd := clientcmd.NewMirrorCommand()
 		if err := cmd.Flags().Set("keep", keep); err != nil {
 			t.Fatal(err)
 		}
-		if err := checkKeep(cmd, new(mesh.Genesis)); (err != nil) != refused {
+		if err := option.CheckKeep(cmd, new(mesh.Genesis)); (err != nil) != refused {
 			t.Errorf("%s gives %v", keep, err)
 		}
-		if err := checkKeep(cmd, &mesh.Genesis{Test: true}); err != nil {
+		if err := option.CheckKeep(cmd, &mesh.Genesis{Test: true}); err != nil {
 			t.Errorf("in a test mesh %s gives %v", keep, err)
 		}
 	}

@@ -2,34 +2,15 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/spf13/cobra"
-)
 
-func TestAnInterruptEndsAWriteThatNobodyReads(t *testing.T) {
-	ctx, interrupt := context.WithCancel(t.Context())
-	reader, writer := io.Pipe()
-	defer reader.Close()
-	cmd := new(cobra.Command)
-	cmd.SetContext(ctx)
-	cmd.SetOut(writer)
-	go func() {
-		_, _ = reader.Read(make([]byte, 1)) // the write has begun
-		interrupt()
-	}()
-	err := writeOutput(cmd, "-", func(w io.Writer) error {
-		_, err := w.Write([]byte("more than is read"))
-		return err
-	})
-	if !errors.Is(err, context.Canceled) {
-		t.Error(err)
-	}
-}
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+)
 
 func TestAnInterruptEndsACommandOnAnyBlockedStream(t *testing.T) {
 	for name, use := range map[string]func(*cobra.Command) (int, error){
@@ -59,7 +40,7 @@ func TestAnInterruptEndsACommandOnAnyBlockedStream(t *testing.T) {
 			go func() { ended <- execute(ctx, root) }()
 			select {
 			case code := <-ended:
-				if code != exitFailure || ctx.Err() == nil {
+				if code != exit.Failure || ctx.Err() == nil {
 					t.Errorf("%s: exit code %d, with interrupt %v", name, code, ctx.Err())
 				}
 			case <-time.After(time.Minute + 3*time.Second):

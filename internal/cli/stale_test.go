@@ -15,6 +15,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -79,7 +80,7 @@ func (m *servedMesh) want(code int, text, folder string, args ...string) {
 func TestNoCopyIsReleasedByALateVerdict(t *testing.T) {
 	late, timely := serveMesh(t, 9.5), serveMesh(t, 1.5)
 	release, folder := []string{"archive", "release", "provider-0", "--all", "--no-submit"}, late.folder()
-	late.want(exitFailure, "may not be the latest", folder, release...)
+	late.want(exit.Failure, "may not be the latest", folder, release...)
 	late.want(0, "Signed change 2", folder, append(release, "--force")...)
 	timely.want(0, "Signed change 2", timely.folder(), release...)
 }
@@ -98,10 +99,10 @@ func TestAFolderThatIsOutOfDateGivesNoAnswers(t *testing.T) {
 		{"archive", "place", "--copies", "1", "--dry-run"}, {"archive", "move", "provider-0", "--all", "--dry-run"},
 	} {
 		for _, folder := range []string{behind, rival} {
-			m.want(exitFailure, deliver.ErrStale.Error(), folder, args...)
+			m.want(exit.Failure, deliver.ErrStale.Error(), folder, args...)
 		}
 	}
-	m.want(exitFailure, deliver.ErrStale.Error(), rival, "get", file)
+	m.want(exit.Failure, deliver.ErrStale.Error(), rival, "get", file)
 	m.want(0, "warning", rival, "get", file, "--stale")
 	m.want(0, m.item.String(), behind, "archive", "export", "--stale")
 	m.want(0, file, rival, "archive", "files", "--stale")

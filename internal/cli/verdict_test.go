@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -38,7 +39,7 @@ func TestALateVerdictIsNeverASuccess(t *testing.T) {
 		m.Handler().ServeHTTP(w, r)
 	})
 	for _, command := range [][]string{{"verdict"}, {"mirror", t.TempDir()}, {"verdict", "--wait"}} {
-		if code, out := try(t, slices.Concat(command, flags)...); code != exitNegative || !strings.Contains(out, "is late") {
+		if code, out := try(t, slices.Concat(command, flags)...); code != exit.Negative || !strings.Contains(out, "is late") {
 			t.Errorf("%v exits with %d:\n%s", command, code, out)
 		}
 	}

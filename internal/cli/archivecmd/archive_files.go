@@ -1,0 +1,71 @@
+package archivecmd
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+)
+
+func (f *archiveFlags) filesCommand() *cobra.Command {
+	var all bool
+	var at snapshotFlag
+	reader := namesReader{archive: f}
+	cmd := reader.add(&cobra.Command{
+		Use:     "files [FOLDER]",
+		Short:   "List the imported files with their item IDs, or those under one folder",
+		Example: "  auditmesh archive files | grep trailer\n  auditmesh archive files /data/films/2019 --at 2026-03-31",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a, err := reader.open(cmd)
+			if err != nil {
+				return err
+			}
+			folder, errFolder := names.Absolute(append(args, "/")[0])
+			snapshot, errSnapshot := at.choose(cmd, a)
+			if err := cmp.Or(errFolder, errSnapshot); err != nil {
+				return err
+			}
+			found := len(args) == 0
+			err = names.Read(a, snapshot, func(v names.View) error {
+				return display.ShowEach(cmd, func(visit func(names.Line) error) error {
+					return v.Under(folder, func(file names.File) error {
+						if found = true; !all && (file.Earlier || !file.IsRegular()) {
+							return nil
+						}
+						return visit(file.Line())
+					})
+				}, describeFile)
+			})
+			if err == nil && !found {
+				err = exit.NegativeError(fmt.Errorf("nothing was imported under %s", display.Printable(folder)))
+			}
+			return err
+		},
+	})
+	cmd.Flags().BoolVar(&all, "all", false, "list earlier versions, links and folders too")
+	at.add(cmd)
+	return cmd
+}
+
+func describeFile(file names.Line) string {
+	id, name := file.ID.String(), display.QuoteIfOdd(file.Path)
+	if !file.IsRegular() {
+		id = ""
+	}
+	if file.Link != "" {
+		name += " -> " + strconv.Quote(file.Link)
+	}
+	if file.Earlier {
+		name += "  (earlier version, modified " + file.ModTime().UTC().Format(time.RFC3339) + ")"
+	} else if file.Deleted != 0 {
+		name += "  (deleted by " + time.Unix(0, file.Deleted).UTC().Format(time.RFC3339) + ")"
+	}
+	return fmt.Sprintf("%64s  %12d  %s", id, file.Size, name)
+}

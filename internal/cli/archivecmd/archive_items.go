@@ -1,0 +1,236 @@
+package archivecmd
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/cli/connect"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/streams"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const itemsHelp = "An ITEM is an ID, or the path of an imported file."
+
+func (f *archiveFlags) inventoryCommand() *cobra.Command {
+	var how archive.Inventory
+	keeper := nameKeeper{archive: f}
+	cmd := &cobra.Command{
+		Use:   "inventory FILE",
+		Short: "List copies that providers already have, from CSV or JSON Lines",
+		Long: `Each row has a hash (BLAKE3, as b3sum prints it), a size in bytes and a provider's
+name. Nothing is imported if any line is wrong. FILE may be - for standard input.`,
+		Example: "  auditmesh archive inventory all.csv\n  auditmesh archive inventory attic.jsonl --provider attic",
+		Args:    cobra.ExactArgs(1),
+		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			if err := keeper.copies.prepare(cmd, a); err != nil {
+				return outcome{}, err
+			}
+			in := cmd.InOrStdin()
+			if args[0] != "-" {
+				file, err := streams.OpenInput(cmd.Context(), args[0])
+				if err != nil {
+					return outcome{}, err
+				}
+				defer file.Close()
+				in = file
+			}
+			var got *archive.Listed
+			var marked bool
+			err := place.FollowInventory(a, func() (err error) {
+				got, marked, err = names.ImportInventory(cmd.Context(), a, in, how)
+				return err
+			})
+			if err != nil && !errors.Is(err, archive.ErrNoChange) {
+				return outcome{}, fmt.Errorf("%s: %w", args[0], err)
+			}
+			if marked {
+				keeper.store(cmd, a)
+			}
+			if wanted, _ := place.StoredCopies(a); wanted.Inferred && got.NewPlacements > 0 {
+				a.Warn(fmt.Sprintf("repair keeps each item at %d copies, a number that nobody has stated; state it with 'archive place --copies N'", wanted.Copies))
+			}
+			return outcome{details: got, text: func(w io.Writer) {
+				fmt.Fprintf(w, "%d rows give %d new items and %d new copies (%s).\n", got.Rows, got.NewItems, got.NewPlacements, humanize.IBytes(got.NewBytes))
+				if got.Due > 0 {
+					fmt.Fprintf(w, "They are audited from epoch %d.\n", got.Due)
+				}
+			}}, nil
+		}),
+	}
+	cmd.Flags().StringVar(&how.Provider, "provider", "", "the `provider` that the file is from; rows may name no other")
+	cmd.Flags().BoolVar(&how.Copying, "copying", false, "the copies are still to be made: leave time for that, unpaid")
+	cmd.Flags().BoolVar(&how.DryRun, "dry-run", false, "check and count, but change nothing")
+	return keeper.add(cmd)
+}
+
+func (f *archiveFlags) exportCommand() *cobra.Command {
+	var stale bool
+	cmd := &cobra.Command{
+		Use:     "export",
+		Short:   "Print every copy in the catalog as an inventory in CSV, or JSON Lines with --json",
+		Example: "  auditmesh archive export > inventory.csv",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			a, err := f.open(cmd)
+			if err != nil {
+				return err
+			}
+			if err := RefuseStale(cmd, checkCurrent(cmd, a, true), stale); err != nil {
+				return err
+			}
+			return a.ExportInventory(cmd.OutOrStdout(), display.WantsJSON(cmd))
+		},
+	}
+	cmd.Flags().BoolVar(&stale, "stale", false, "print what the folder knows, even if the mesh has newer changes")
+	return cmd
+}
+
+// takeProviderAndItems gives cmd the arguments PROVIDER ITEM..., or PROVIDER
+// and --all, so that an empty shell variable never means every item.
+func takeProviderAndItems(cmd *cobra.Command) *cobra.Command {
+	all := cmd.Flags().Bool("all", false, "every item that the provider holds")
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if len(args) == 0 || (len(args) == 1) != *all {
+			return errors.New("name a provider, and then either items or --all")
+		}
+		return nil
+	}
+	return cmd
+}
+
+func (f *archiveFlags) assignCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "assign PROVIDER ITEM...",
+		Short:   "Place items on a provider that will copy them by other means",
+		Long:    "They are neither audited nor paid for until the time for copying ends, or 'archive done'.\n" + itemsHelp,
+		Example: "  auditmesh archive assign bucket /data/films/trailer.mkv",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: f.changing(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			ids, err := names.Resolve(a, args[1:]...)
+			if err != nil {
+				return outcome{}, err
+			}
+			due, err := a.Assign(args[0], ids)
+			if err != nil {
+				return outcome{}, err
+			}
+			return outcome{details: map[string]mesh.Epoch{"due": due}, text: func(w io.Writer) {
+				fmt.Fprintf(w, "The copies are audited from epoch %d.\n", due)
+			}}, nil
+		}),
+	}
+}
+
+func (f *archiveFlags) doneCommand() *cobra.Command {
+	return takeProviderAndItems(&cobra.Command{
+		Use:     "done PROVIDER ITEM...|--all",
+		Short:   "Mark assigned copies as finished, so that audits and pay begin",
+		Long:    itemsHelp,
+		Example: "  auditmesh archive done bucket --all",
+		RunE: f.simply(func(a *archive.Archive, args []string) error {
+			ids, err := names.Resolve(a, args[1:]...)
+			if err != nil {
+				return err
+			}
+			return a.MarkDone(args[0], ids)
+		}),
+	})
+}
+
+func (f *archiveFlags) releaseCommand() *cobra.Command {
+	var force bool
+	var reach connect.ArchiveFlags
+	reach.Options.HTTPClient = deliver.AuditorClient // the auditors that get the change, wherever they are
+	cmd := takeProviderAndItems(&cobra.Command{
+		Use:   "release PROVIDER ITEM...|--all",
+		Short: "Free a provider of copies, without replacing them",
+		Long: `The provider may delete them once the change has taken force. Each item must keep a
+copy at a provider that the latest verdict has verified. Unless that copy has been
+audited for a week, it is first read whole.
+` + itemsHelp,
+		Example: "  auditmesh archive release attic /data/films/trailer.mkv",
+		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			ids, err := names.Resolve(a, args[1:]...)
+			if err != nil {
+				return outcome{}, err
+			}
+			if force {
+				return outcome{}, place.ForceRelease(a, args[0], ids)
+			}
+			watch := watchVerdicts(cmd, &reach, a)
+			if place.VerdictIsDue(a) {
+				if _, err = watch.latest(); errors.Is(err, deliver.ErrStale) {
+					return outcome{}, err
+				} else if err != nil {
+					return outcome{}, fmt.Errorf("cannot tell whether the other copies are good: %w; --force releases without that", err)
+				}
+			}
+			fetcher, err := reach.Fetcher(a)
+			if err != nil {
+				return outcome{}, err
+			}
+			return outcome{}, place.Release(cmd.Context(), a, args[0], ids, transfer.Copying{Fetcher: fetcher, Verdict: watch.latestOrLate})
+		}),
+	})
+	reach.Add(cmd)
+	cmd.Flags().BoolVar(&force, "force", false, "release even an item's last good copy")
+	return cmd
+}
+
+func (f *archiveFlags) dropCommand() *cobra.Command {
+	var recursive bool
+	paths := nameKeeper{archive: f}
+	cmd := paths.add(&cobra.Command{
+		Use:   "drop ITEM...",
+		Short: "Give up files or items, releasing all their copies",
+		Long: `The path of an imported file gives up that name. Its item goes too, unless another
+file has the same bytes or an inventory listed it. An ID gives up the item, with all
+its names. Older snapshots still list the names, but cannot restore a dropped item.
+The names in the mesh are brought up to date; if that fails, the exit code is 3.`,
+		Example: "  auditmesh archive drop /data/films/draft.mkv\n  auditmesh archive drop --recursive /data/films/scratch",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			if err := paths.prepare(cmd, a); err != nil {
+				return outcome{}, err
+			}
+			drop := names.Drop
+			if recursive {
+				drop = names.DropFolders
+			}
+			got, err := drop(cmd.Context(), a, args...)
+			if errors.Is(err, names.ErrUnreadNames) {
+				return outcome{}, fmt.Errorf("nothing was dropped: %w", cmp.Or(paths.behind, err))
+			} else if err != nil {
+				return outcome{}, err
+			}
+			if got.Names.Count > 0 || paths.behind != nil {
+				got.NamesKept = paths.store(cmd, a)
+			}
+			return outcome{details: got, shortfall: paths.shortfall(got.NamesKept), text: func(w io.Writer) {
+				printFirst(w, got.Names, func(path string) string { return "dropped " + strconv.Quote(path) })
+				printFirst(w, got.Kept, func(file names.File) string { return "kept " + describeFile(file.Line()) })
+				printFirst(w, got.Inventoried, func(id mesh.ItemID) string {
+					return fmt.Sprintf("kept %s, which an inventory listed; drop that ID to give it up", id)
+				})
+				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
+				if got.Gaps > 0 {
+					fmt.Fprintln(w, "Some names could not be read, and are lost or as an older snapshot had them. Import their folders again.")
+				}
+			}}, nil
+		}),
+	})
+	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "give up all that is under a path, earlier versions too")
+	return cmd
+}

@@ -1,0 +1,81 @@
+package archivecmd
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
+	"github.com/auditmesh/auditmesh/internal/cli/connect"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+func (f *archiveFlags) recoverCommand() *cobra.Command {
+	var reach connect.ArchiveFlags
+	cmd := &cobra.Command{
+		Use:   "recover",
+		Short: "Rebuild the archive's folder from the mesh, or bring it up to date",
+		Long: `Fetches the catalog from the auditors, and the names from the providers. It needs only
+the archive's key and the genesis. Run it also on a folder that is damaged, or restored from a backup.
+It signs nothing, removes only names that were dropped, and can be interrupted and run again.`,
+		Example: "  auditmesh archive recover --genesis genesis.json --archive-secret archive.key",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.recover(cmd, &reach) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&reach.Genesis, "genesis", "", "the mesh's genesis `file` (default: the archive's own)")
+	option.WordListVar(flags, &reach.Options.Servers, "server", "`URL` of an auditor or mirror, if the founding auditors have all left")
+	option.WordListVar(flags, &reach.Allow, "allow", "loopback or private `network` that providers may be in")
+	return cmd
+}
+
+func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags) error {
+	for _, url := range reach.Options.Servers {
+		if err := mesh.CheckURL(url); err != nil {
+			return exit.UsageError(fmt.Errorf("--server: %w", err))
+		}
+	}
+	genesis, err := mesh.LoadGenesis(cmp.Or(reach.Genesis, filepath.Join(f.dir, archive.GenesisFile)))
+	if err != nil {
+		return fmt.Errorf("%w; --genesis names the mesh", err)
+	}
+	a, err := recovery.Adopt(cmd.Context(), f.dir, f.key, genesis, reach.Options.Servers...)
+	if err != nil {
+		return err
+	}
+	defer f.connect(cmd, a).Close()
+	fetcher, err := reach.Fetcher(a)
+	if err != nil {
+		return err
+	}
+	got, err := recovery.Recover(cmd.Context(), a, recovery.Recovery{Servers: reach.Options.Servers, Fetcher: fetcher})
+	if got == nil {
+		return err
+	}
+	if !got.Confirmed {
+		cmd.PrintErrln("warning: too few auditors answered to be sure that there is no later change")
+	}
+	return errors.Join(err, display.Show(cmd, got, func(w io.Writer) {
+		fmt.Fprintf(w, "%s is at change %d (root %s), and has the names of %d files.\n", f.dir, got.Catalog.Seq, got.Catalog.Root.Short(), got.Files)
+		if got.SetAside {
+			fmt.Fprintln(w, "It had signed changes that the mesh does not have. They are set aside in catalog/rivals. The names that they imported are kept, and 'archive place' lists them; run their other commands again.")
+		}
+		if got.Unsalvaged {
+			fmt.Fprintf(w, "Its damaged catalog, now %s, has changes that the mesh does not have; run their commands again.\n", archive.DamagedDir)
+		}
+		if got.DamagedManifest != "" {
+			fmt.Fprintf(w, "Its manifest was damaged, and is kept as %s. Repeat any import or drop whose names were not stored in the mesh.\n", got.DamagedManifest)
+		}
+		if got.Manifests == 0 && err == nil {
+			fmt.Fprintln(w, "The mesh holds no names; 'archive place' stores them.")
+		}
+	}))
+}

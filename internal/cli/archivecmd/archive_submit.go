@@ -1,0 +1,137 @@
+package archivecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const (
+	// defaultStartWait is how long submit and vouch wait for auditors that are still starting.
+	defaultStartWait = 10 * time.Second
+	startRetry       = 250 * time.Millisecond
+)
+
+func (f *archiveFlags) submitCommand() *cobra.Command {
+	var patience time.Duration
+	cmd := &cobra.Command{
+		Use:   "submit",
+		Short: "Send each auditor the changes that it lacks",
+		Long: `Safe to repeat. It fails unless a quorum of auditors ends up with the newest change.
+
+Auditors that start late, or after a long outage of the whole mesh, wait for the
+archive's word. This command gives it to a new mesh, and later if every auditor
+answers. Only then does it need the key. Otherwise see 'archive vouch'.`,
+		Example: "  auditmesh archive submit",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return f.submit(cmd, patience, func(ctx context.Context, a *archive.Archive) (*deliver.Vouching, error) {
+				return deliver.Vouch(ctx, a, 0)
+			})
+		},
+	}
+	addStartWaitFlag(cmd, &patience)
+	return cmd
+}
+
+func (f *archiveFlags) vouchCommand() *cobra.Command {
+	var patience time.Duration
+	var final mesh.Epoch
+	var mirrors []string
+	cmd := &cobra.Command{
+		Use:   "vouch --epoch N",
+		Short: "Let auditors go on after a long outage, on your word that verdict N is the last",
+		Long: `Auditors cannot tell a long outage from being restored from old backups, so they
+wait. 'archive submit' ends the wait if every auditor answers. Use this command if
+some do not, once you know that none of those has a later verdict: ask their
+operators, and look at the mirrors. A wrong word gives an epoch two roots.
+
+It refuses if an auditor or a --server proves a later verdict, or if a --server
+shows none. For a mesh with no verdict, N is one less than its first epoch. With
+--no-submit it only signs the requests that 'archive submit' has saved where the
+key was missing.`,
+		Example: "  auditmesh archive vouch --epoch 8760 --server https://mirror.example.org",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if f.noSubmit {
+				return f.signWords(cmd, final)
+			}
+			return f.submit(cmd, patience, func(ctx context.Context, a *archive.Archive) (*deliver.Vouching, error) {
+				return deliver.VouchFor(ctx, a, final, mirrors)
+			})
+		},
+	}
+	cmd.Flags().Uint64Var((*uint64)(&final), "epoch", 0, "the `epoch` of the mesh's last verdict")
+	option.WordListVar(cmd.Flags(), &mirrors, "server", "`URL` of a mirror to ask for a later verdict too")
+	_ = cmd.MarkFlagRequired("epoch")
+	addStartWaitFlag(cmd, &patience)
+	return cmd
+}
+
+func addStartWaitFlag(cmd *cobra.Command, patience *time.Duration) {
+	cmd.Flags().DurationVar(patience, "wait", defaultStartWait, "how long to wait for auditors that are still starting")
+}
+
+// submit delivers the changes and then the word, and tries again while auditors may still be starting.
+func (f *archiveFlags) submit(cmd *cobra.Command, patience time.Duration, vouch func(context.Context, *archive.Archive) (*deliver.Vouching, error)) error {
+	a, err := f.open(cmd)
+	if err != nil {
+		return err
+	}
+	var result struct {
+		*deliver.Delivery
+		Word *deliver.Vouching `json:"word,omitempty"`
+	}
+	for deadline := time.Now().Add(patience); ; {
+		if result.Delivery, err = submitChanges(cmd, a); result.Delivery == nil {
+			return errors.Unwrap(err)
+		}
+		if err == nil {
+			var word *deliver.Vouching
+			if word, err = vouch(cmd.Context(), a); word != nil && word.Given > 0 {
+				if result.Word != nil {
+					word.Given += result.Word.Given
+				}
+				result.Word = word
+			}
+		}
+		mayPass := !result.Enough || errors.Is(err, deliver.ErrMeshWaits)
+		if !mayPass || time.Now().After(deadline) || !wait.For(cmd.Context(), startRetry) {
+			break
+		}
+	}
+	return errors.Join(display.Show(cmd, result, func(w io.Writer) {
+		if printDelivery(w, a, result.Delivery); result.Word != nil {
+			fmt.Fprintf(w, "%d auditors have the archive's word to go on from epoch %d.\n", result.Word.Given, result.Word.Epoch+1)
+		}
+	}), err, recovery.ReportSetAside(a))
+}
+
+func (f *archiveFlags) signWords(cmd *cobra.Command, final mesh.Epoch) error {
+	a, err := f.open(cmd)
+	if err != nil {
+		return err
+	}
+	if a.Genesis == nil {
+		return errors.New("the mesh is not founded yet")
+	}
+	signed, err := deliver.SignWords(a, final)
+	if err != nil {
+		return err
+	}
+	return display.Show(cmd, map[string]int{"signed": signed}, func(w io.Writer) {
+		fmt.Fprintf(w, "Signed the word for %d auditors; 'archive submit' sends it.\n", signed)
+	})
+}

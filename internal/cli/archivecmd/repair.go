@@ -1,0 +1,152 @@
+package archivecmd
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+type repairFlags struct {
+	archive   archiveFlags
+	copies    copyFlags
+	policy    health.Policy
+	following bool
+	metrics   string
+}
+
+// NewRepairCommand returns the command 'auditmesh repair'.
+func NewRepairCommand() *cobra.Command {
+	f := new(repairFlags)
+	cmd := &cobra.Command{
+		Use:   "repair",
+		Short: "Copy the items that have too few good copies, and update the catalog",
+		Long: `A copy is gone if the latest verdict confirms it lost, or if its provider has failed
+for several epochs in a row. The fewer good copies an item has, the sooner it gets
+another. A provider that has room and does not fail fetches it from the other holders.
+A lost copy is released once others cover it. An absent provider's copies stay listed
+for three weeks, and count again if it returns. The command also finishes moves, and
+trims extra copies where room is short. It is safe to interrupt and to repeat.
+
+With --follow it is the archive's service, and does all this by itself. Other commands
+can change the archive meanwhile. Given --genesis and the key, it takes over on a machine
+that has no archive folder. With --dry-run it needs no key, and only keeps --metrics.`,
+		Example: "  auditmesh repair status\n  auditmesh repair --dry-run\n  auditmesh repair --max-bytes 500GB\n  auditmesh repair --follow --metrics 127.0.0.1:7602",
+		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
+		RunE: f.copies.copying(&f.archive, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
+			watch := f.watch(cmd, a)
+			h, err := watch.latest()
+			if err != nil {
+				return nil, err
+			}
+			if f.copies.Verdict = watch.latestOrLate; !f.copies.TrimAll {
+				f.copies.MayRead = place.ReadAllowance()
+			}
+			return place.Repair(cmd.Context(), a, h, f.policy, f.copies.Copying)
+		}),
+	}
+	once := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if f.following {
+			return f.follow(cmd)
+		}
+		return once(cmd, args)
+	}
+	cmd.Flags().BoolVar(&f.following, "follow", false, "keep running as the archive's service; --max-bytes is then for each verdict")
+	cmd.Flags().StringVar(&f.metrics, "metrics", "", "`address` for /metrics, with --follow (default: off)")
+	f.archive.add(cmd.PersistentFlags())
+	f.copies.add(cmd)
+	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, copiesHelp)
+	cmd.PersistentFlags().Uint32Var(&f.policy.Patience, "patience", 0, fmt.Sprintf(
+		"`epochs` in a row that a provider must fail before its copies are replaced (default: %d, or %d while an item has three others)", health.DefaultPatience, health.DefaultLongPatience))
+	cmd.Flags().BoolVar(&f.copies.TrimAll, "trim", false, "release every extra copy, even where there is room for it")
+	cmd.AddCommand(f.statusCommand(), f.riskCommand(), &cobra.Command{
+		Use:     "list",
+		Short:   "List the items that have too few good copies, worst first",
+		Long:    "Exits with 3 if there are any.",
+		Example: "  auditmesh repair list --copies 3",
+		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
+		RunE:    f.list,
+	})
+	return cmd
+}
+
+func (f *repairFlags) check(cmd *cobra.Command, _ []string) error {
+	if f.policy.Patience == 0 && cmd.Flags().Changed("patience") || f.policy.Copies < 0 || f.policy.Copies > catalog.MaxHolders/2 {
+		return fmt.Errorf("--patience must be 1 or more, and --copies at most %d", catalog.MaxHolders/2)
+	}
+	return nil
+}
+
+func (f *repairFlags) watch(cmd *cobra.Command, a *archive.Archive) *verdictWatch {
+	w := watchVerdicts(cmd, &f.copies.mesh, a)
+	w.patience = cmp.Or(f.policy.Patience, health.DefaultPatience)
+	return w
+}
+
+// judge opens the archive, and judges its copies by the latest verdict and bulletin.
+func (f *repairFlags) judge(cmd *cobra.Command) (*archive.Archive, *health.Judge, error) {
+	a, err := f.archive.open(cmd)
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := f.watch(cmd, a).latest()
+	if err != nil {
+		return nil, nil, err
+	}
+	policy, err := place.PolicyToJudge(a, f.policy)
+	return a, state.Judge(policy), err
+}
+
+func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
+	a, judge, err := f.judge(cmd)
+	if err != nil {
+		return err
+	}
+	state := judge.Health
+	needs, err := health.RepairList(a.Version, state, judge.Policy)
+	if err != nil {
+		return err
+	}
+	err = display.Show(cmd, map[string]any{"epoch": state.Epoch, "items": needs}, func(w io.Writer) {
+		if len(needs) == 0 {
+			fmt.Fprintf(w, "By the verdict of epoch %d, nothing needs repair.\n", state.Epoch)
+			return
+		}
+		fmt.Fprintln(w, "ITEM\tSIZE\tGOOD\tMISSING\tWHY")
+		for _, need := range needs {
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", need.Item.ID, humanize.IBytes(need.Item.Size), need.Good, need.Missing, whyShort(need, a.Version.Providers()))
+		}
+	})
+	if err == nil && len(needs) > 0 {
+		err = exit.NegativeError(fmt.Errorf("by the verdict of epoch %d, %d items need repair", state.Epoch, len(needs)))
+	}
+	return err
+}
+
+func whyShort(need health.Need, providers []catalog.Provider) string {
+	var why []string
+	say := func(ids []mesh.ProviderID, what string) {
+		for _, id := range ids {
+			why = append(why, providers[id].Name+what)
+		}
+	}
+	say(need.Lost, " lost it")
+	say(need.Failed, " keeps failing")
+	say(need.Lapsed, " is not being audited")
+	if len(why) < need.Missing {
+		why = append(why, "too few were placed")
+	}
+	return strings.Join(why, "; ")
+}

@@ -1,0 +1,190 @@
+package archivecmd
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/archive/year"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+type copiesStatus struct {
+	Epoch   mesh.Epoch         `json:"epoch"`
+	Copies  int                `json:"copies"`
+	Folders place.FolderCopies `json:"folders,omitempty"`
+	health.Counts
+	// Moving counts, by provider, the copies that recorded moves have yet to release.
+	Moving map[string]int `json:"moving,omitempty"`
+	// Unreadable and LastCopy have the items with no good copy, and with one where more are wanted.
+	Unreadable archive.Listing[itemCopies] `json:"no_good_copy"`
+	LastCopy   archive.Listing[itemCopies] `json:"one_good_copy"`
+}
+
+type itemCopies struct {
+	ID     mesh.ItemID       `json:"id"`
+	Size   uint64            `json:"size"`
+	Copies map[string]string `json:"copies"` // the state of each, by provider
+}
+
+func (f *repairFlags) statusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Count the items by their good copies, and list those that are down to one",
+		Long: `A copy is good here if the latest verdict and bulletin have nothing against it.
+Exits with 3 if an item has none, or has one while the archive wants more.`,
+		Example: "  auditmesh repair status",
+		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			a, judge, err := f.judge(cmd)
+			if err != nil {
+				return err
+			}
+			s, err := statusOf(a, judge)
+			if err == nil {
+				err = display.Show(cmd, s, s.print)
+			}
+			if err == nil && s.Unreadable.Count+s.LastCopy.Count > 0 {
+				err = exit.NegativeError(fmt.Errorf("%d items have no good copy, and %d are down to one", s.Unreadable.Count, s.LastCopy.Count))
+			}
+			return err
+		},
+	}
+}
+
+func statusOf(a *archive.Archive, judge *health.Judge) (*copiesStatus, error) {
+	s, providers := &copiesStatus{Epoch: judge.Health.Epoch, Copies: judge.Policy.Copies, Moving: map[string]int{}}, a.Version.Providers()
+	s.Folders, _ = place.LoadFolderCopies(a) // a folder without the key cannot read them
+	wanted, err := place.ReadSettings(a.Version)
+	if err == nil {
+		err = place.EachMoving(a.Version, wanted, func(p mesh.ProviderID, _ mesh.ItemID) { s.Moving[providers[p].Name]++ })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, a.Version.Items(func(it catalog.Item) error {
+		good, counted := s.Count(judge, it)
+		if !counted || good > 1 || good >= judge.Policy.Wanted(it) {
+			return nil
+		}
+		entry := itemCopies{it.ID, it.Size, map[string]string{}}
+		for _, c := range judge.AppendCopies(nil, it) {
+			entry.Copies[providers[c.Provider].Name] = c.State.String()
+		}
+		if good == 0 {
+			s.Unreadable.Add(entry)
+		} else {
+			s.LastCopy.Add(entry)
+		}
+		return nil
+	})
+}
+
+func (s *copiesStatus) print(w io.Writer) {
+	fmt.Fprintf(w, "The archive wants %d copies of each item. By the verdict of epoch %d, %d items need repair.\n", s.Copies, s.Epoch, s.ToRepair)
+	for _, line := range slices.Concat(sortedLines(s.Folders, "The files in %q are to have %d."), sortedLines(s.Moving, "Provider %q is to give up %d more copies.")) {
+		fmt.Fprintln(w, line)
+	}
+	fmt.Fprint(w, "\nGOOD COPIES\tITEMS\n")
+	for good, items := range s.ByGood {
+		fmt.Fprintf(w, "%s\t%d\n", s.Label(good), items)
+	}
+	if s.Unreadable.Count+s.LastCopy.Count > 0 {
+		fmt.Fprint(w, "\nITEM\tSIZE\tCOPIES\n")
+	}
+	for _, list := range []archive.Listing[itemCopies]{s.Unreadable, s.LastCopy} {
+		printFirst(w, list, func(it itemCopies) string {
+			return fmt.Sprintf("%s\t%s\t%s", it.ID, humanize.IBytes(it.Size), strings.Join(sortedLines(it.Copies, "%s is %s"), "; "))
+		})
+	}
+}
+
+func sortedLines[V any](entries map[string]V, format string) (lines []string) {
+	for key, value := range entries {
+		lines = append(lines, fmt.Sprintf(format, key, value))
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+const (
+	// Beyond so many providers, more of them hardly change what a year costs.
+	mostSimulatedProviders = 2000
+	// fewCloseCalls is below how many of them an estimate of losses is rough.
+	fewCloseCalls = 10
+)
+
+func (f *repairFlags) riskCommand() *cobra.Command {
+	s := year.Scenario{Volunteers: year.Messy}
+	cmd := &cobra.Command{
+		Use:   "risk",
+		Short: "Simulate a year of the archive's own settings",
+		Long: `Runs the planner through a year of simulated volunteers, with the archive's number of
+copies, patience, items and providers. --copies and --patience try other settings, and
+store nothing. It assumes that the service runs, and that providers have room.`,
+		Example: "  auditmesh repair risk\n  auditmesh repair risk --copies 3 --leaving 0.1",
+		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.risk(cmd, s) },
+	}
+	cmd.Flags().Float64Var(&s.Volunteers.Leaving, "leaving", s.Volunteers.Leaving, "`share` of providers that leaves for good each month")
+	cmd.Flags().Float64Var(&s.Volunteers.Sleeping, "sleeping", s.Volunteers.Sleeping, "`share` of providers that is off for eight hours each night")
+	cmd.Flags().IntVar(&s.Items, "sample", 20_000, "`items` to simulate; each thousand takes about a second")
+	return cmd
+}
+
+func (f *repairFlags) risk(cmd *cobra.Command, s year.Scenario) error {
+	isShare := func(x float64) bool { return x >= 0 && x <= 1 }
+	if !isShare(s.Volunteers.Leaving) || !isShare(s.Volunteers.Sleeping) || s.Items < 1 || s.Items > 50_000_000 {
+		return exit.UsageError(errors.New("--leaving and --sleeping must be from 0 to 1, and --sample from 1 to 50,000,000"))
+	}
+	a, err := f.archive.open(cmd)
+	if err != nil {
+		return err
+	}
+	own, err := place.PolicyToJudge(a, f.policy)
+	if err != nil {
+		return err
+	}
+	stored, err := settings.Read(a.Version)
+	if err != nil {
+		return err
+	}
+	s.Policy = health.Policy{Copies: cmp.Or(f.policy.Copies, own.Copies, place.DefaultCopies), Patience: cmp.Or(own.Patience, stored.Patience)}
+	for _, p := range a.Version.Providers() {
+		if !p.Retired && s.Providers < mostSimulatedProviders {
+			s.Providers++
+		}
+	}
+	if s.Providers < s.Policy.Copies {
+		return fmt.Errorf("%d providers cannot hold %d copies of an item", s.Providers, s.Policy.Copies)
+	}
+	out, err := year.Run(cmd.Context(), s)
+	if err != nil {
+		return err
+	}
+	items := a.Totals().Items
+	result := map[string]any{"items": items, "copies": s.Policy.Copies, "sample": s.Items, "volunteers": s.Volunteers, "outcome": out, "items_lost": out.Lost * float64(items)}
+	return display.Show(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "A simulated year with %d copies, if %.3g%% of providers leave each month and %.3g%% sleep at night:\n\n", s.Policy.Copies, 100*s.Volunteers.Leaving, 100*s.Volunteers.Sleeping)
+		fmt.Fprintf(w, "items lost, expected\t%.2g of %d\n", out.Lost*float64(items), items)
+		fmt.Fprintf(w, "copied each month\t%.1f%% of the wanted copies\n", 100*out.Traffic)
+		fmt.Fprintf(w, "space at the end\t%.2f copies of each item\n", out.Space)
+		fmt.Fprintf(w, "an item is unreadable for\t%.2g hours\n", out.UnreadableHours)
+		if out.CloseCalls < fewCloseCalls && s.Policy.Copies > 1 {
+			fmt.Fprintf(w, "\nOnly %d of the %d simulated items came down to one copy, so the losses are rough, and may be too low. A larger --sample helps.\n", out.CloseCalls, s.Items)
+		}
+	})
+}

@@ -1,0 +1,197 @@
+// Package clientcmd has the commands that use a mesh: they read items, run jobs, and show, check and
+// mirror verdicts.
+package clientcmd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/cli/archivecmd"
+	"github.com/auditmesh/auditmesh/internal/cli/connect"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/cli/streams"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+type getFlags struct {
+	mesh             connect.ArchiveFlags
+	folder           string
+	stale, published bool
+	out              string
+	offset, length   option.ByteCount
+}
+
+// NewGetCommand returns the command 'auditmesh get'.
+func NewGetCommand() *cobra.Command {
+	f := new(getFlags)
+	cmd := &cobra.Command{
+		Use:   "get ID|PATH",
+		Short: "Read an item, verified, from its best holders",
+		Long: `Read an item from the holders that the latest verdict passes, leaving any that is
+slow or fails. The other holders are tried last, with a warning. Every byte is
+checked against the ID before it is written. If a read into a file is interrupted,
+the same command goes on from where it stopped.
+
+A PATH is one that the archive has published, as 'auditmesh ls' lists them. Where the
+archive's folder is, it is that of an imported file, and the folder must be up to date.
+
+The exit code is 3 if the item or published path is not listed, or if no holder passes and no other serves it.`,
+		Example: `  auditmesh get $ID -o report.pdf
+  auditmesh get $ID | tar x
+  auditmesh get /data/films/trailer.mkv --offset 1MiB --length 512 | xxd`,
+		Args: cobra.ExactArgs(1),
+		RunE: f.get,
+	}
+	cmd.Flags().StringVarP(&f.out, "output", "o", "", "`file` to write, which appears only when complete (default: standard output)")
+	cmd.Flags().Var(&f.offset, "offset", "first byte to read, counting from 0")
+	cmd.Flags().Var(&f.length, "length", "read at most this much (default: to the end)")
+	archivecmd.AddFolderFlag(cmd.Flags(), &f.folder)
+	cmd.Flags().BoolVar(&f.stale, "stale", false, "look up a PATH even if the archive's folder is out of date")
+	cmd.Flags().BoolVar(&f.published, "published", false, "look up a PATH in the published names, even where the archive's folder is")
+	return f.mesh.Flags.Add(cmd)
+}
+
+func (f *getFlags) get(cmd *cobra.Command, args []string) error {
+	if display.WantsJSON(cmd) && streams.ToStdout(f.out) {
+		return exit.UsageError(errors.New("--json needs --output, since the item would go to standard output too"))
+	}
+	c, id, err := f.resolve(cmd, args[0])
+	if err != nil {
+		return err
+	}
+	if !cmd.Flags().Changed("length") {
+		f.length = client.ToEnd
+	}
+	transfer, err := f.read(cmd, c, id)
+	if err != nil {
+		return connect.AsAnswer(err)
+	}
+	warnOfRouting(cmd, transfer.Routing)
+	if warnOfAttempts(cmd, transfer.Attempts); streams.ToStdout(f.out) {
+		return nil
+	}
+	return display.Show(cmd, transfer, func(w io.Writer) {
+		written := min(transfer.Size-uint64(f.offset), uint64(f.length))
+		fmt.Fprintf(w, "Wrote %d verified bytes to %s, by the verdict of epoch %d.\n", written, f.out, transfer.Epoch)
+		for _, a := range transfer.Attempts {
+			fmt.Fprintf(w, "  %s\t%d bytes\n", a.Name, a.Bytes)
+		}
+	})
+}
+
+// resolve returns a client, and the item that an ID or a path names. An imported path brings its archive's genesis.
+func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, id client.ItemID, err error) {
+	var a *archive.Archive
+	id, notID := client.ParseItemID(name)
+	published := notID != nil && f.isPublished(cmd, name)
+	if notID != nil && !published {
+		if a, err = archivecmd.OpenFolder(cmd, f.folder); err != nil {
+			return nil, id, exit.UsageError(fmt.Errorf("%w; to read by path, give --archive: %w", notID, err))
+		}
+		if !cmd.Flags().Changed("genesis") {
+			f.mesh.Genesis = a.Path(archive.GenesisFile)
+		}
+	}
+	if c, err = f.mesh.Open(cmd); err != nil {
+		return nil, id, err
+	}
+	c.PrefetchBulletin()
+	v, err := f.mesh.Choose(cmd, c) // the read goes by that verdict, so it must warn of a late one
+	if err == nil && a != nil {
+		id, err = f.lookUp(cmd, a, v, name)
+	}
+	if err != nil || !published {
+		return c, id, err
+	}
+	file, err := c.Lookup(cmd.Context(), publicPath(name))
+	if err != nil {
+		return nil, id, connect.AsAnswer(err)
+	}
+	return c, file.ID, nil
+}
+
+// isPublished reports whether a path is to be looked up in the published names.
+// Those paths are relative and have a folder, which tells them from imported paths and mistyped IDs.
+func (f *getFlags) isPublished(cmd *cobra.Command, path string) bool {
+	_, err := os.Stat(filepath.Join(f.folder, archive.CatalogDir))
+	noArchive := err != nil && !cmd.Flags().Changed("archive")
+	return f.published || noArchive && strings.Index(path, "/") > 0
+}
+
+// lookUp returns the item at a path. A folder that is behind v may have only an earlier version.
+func (f *getFlags) lookUp(cmd *cobra.Command, a *archive.Archive, v *client.Verdict, path string) (id client.ItemID, err error) {
+	fetcher, err := f.mesh.Fetcher(a)
+	if err != nil {
+		return id, err
+	}
+	if err = connect.CheckAdopted(a, v); err == nil {
+		err = names.CatchUp(cmd.Context(), a, fetcher)
+	}
+	if err := archivecmd.RefuseStale(cmd, err, f.stale); err != nil {
+		return id, err
+	}
+	ids, err := names.Resolve(a, path)
+	if err != nil {
+		return id, err
+	}
+	return ids[0], nil
+}
+
+func (f *getFlags) read(cmd *cobra.Command, c *client.Client, id client.ItemID) (transfer *client.Transfer, err error) {
+	out, err := streams.FindOutput(f.out)
+	if err != nil {
+		return nil, err
+	}
+	if out.IsStream() || f.offset != 0 || f.length != client.ToEnd {
+		var done *client.Transfer
+		err = streams.WriteOutput(cmd, f.out, func(w io.Writer) (err error) {
+			done, err = c.GetRange(cmd.Context(), id, uint64(f.offset), uint64(f.length), w)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		return done, nil
+	}
+	folder, err := os.OpenRoot(filepath.Dir(out.Path))
+	if err != nil {
+		return nil, streams.CannotWrite(f.out, err)
+	}
+	defer folder.Close()
+	file := durable.Resumable{Dir: folder, Name: filepath.Base(out.Path), Version: id[:], Perm: 0o666, Replace: true}
+	if out.Old != nil {
+		file.Perm = out.Old.Mode().Perm() | 0o600
+	}
+	err = file.Write(func(part *os.File) (err error) {
+		if transfer, err = c.Resume(cmd.Context(), id, part); err == nil && out.Old != nil {
+			err = part.Chmod(out.Old.Mode().Perm())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return transfer, durable.SyncDir(filepath.Dir(out.Path))
+}
+
+func warnOfAttempts(cmd *cobra.Command, attempts []client.Attempt) {
+	for _, a := range attempts {
+		if a.Error != "" {
+			cmd.PrintErrf("warning: moved on from %s: %s\n", a.Name, display.Printable(a.Error))
+		}
+		if a.Status != "" && a.Status != client.CopyPassing && a.Status != client.CopySuspect && a.Bytes > 0 {
+			cmd.PrintErrf("warning: no passing holder served it, so %d bytes came from %s (%s); they are verified all the same\n", a.Bytes, a.Name, a.Status)
+		}
+	}
+}

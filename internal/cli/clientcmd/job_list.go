@@ -1,0 +1,118 @@
+package clientcmd
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/cli/streams"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
+)
+
+// A listedJob is one line of a batch's list.
+type listedJob struct {
+	Input client.ItemID `json:"input"`
+	Args  []string      `json:"args"` // these follow the batch's own
+}
+
+// name tells a batch's jobs apart, and names the file of a large output.
+func (j listedJob) name() string {
+	if len(j.Args) == 0 {
+		return j.Input.String()
+	}
+	var w wire.Writer
+	for _, arg := range j.Args {
+		w.Text(arg)
+	}
+	sum := mesh.Sum("job arguments", w.Buf)
+	return fmt.Sprintf("%s-%x", j.Input, sum[:16])
+}
+
+// readJobList returns the jobs of a file's lines, each once. It passes over empty lines,
+// comments, the header that "archive export" writes, and the sep= line that spreadsheets put above it.
+func readJobList(ctx context.Context, path string) (jobs []listedJob, err error) {
+	file, err := streams.OpenInput(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	lines, listed, number := bufio.NewScanner(userfile.Text(file)), map[string]bool{}, 1
+	lines.Split(scanAnyLines)
+	for ; lines.Scan(); number++ {
+		fields := strings.FieldsFunc(lines.Text(), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) })
+		if len(fields) == 0 || fields[0][0] == '#' || len(jobs) == 0 && (isIDHeading(fields[0]) || strings.HasPrefix(fields[0], "sep=")) {
+			continue
+		}
+		j, err := parseListedJob(lines.Text(), fields, len(jobs) == 0)
+		if err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
+		}
+		if name := j.name(); !listed[name] {
+			listed[name] = true
+			jobs = append(jobs, j)
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
+	}
+	if len(jobs) == 0 {
+		return nil, fmt.Errorf("%s lists no item", path)
+	}
+	return jobs, nil
+}
+
+// parseListedJob reads a line that begins with an ID, or is a JSON object.
+func parseListedJob(line string, fields []string, atTop bool) (j listedJob, err error) {
+	if fields[0][0] != '{' {
+		if j.Input, err = client.ParseItemID(fields[0]); err != nil {
+			return j, whyNoID(fields, atTop, err)
+		}
+		return j, nil
+	}
+	const form = `write one {"input": "ID", "args": ["A", "B"]} on a line`
+	object := json.NewDecoder(strings.NewReader(line))
+	object.DisallowUnknownFields()
+	if err := object.Decode(&j); err != nil {
+		return j, fmt.Errorf("%w; %s", err, form)
+	}
+	if j.Input == (client.ItemID{}) || strings.TrimSpace(line[object.InputOffset():]) != "" {
+		return j, errors.New(form)
+	}
+	return j, nil
+}
+
+// scanAnyLines is bufio.ScanLines for which a carriage return alone ends a line too.
+func scanAnyLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && i+1 < len(data) && data[i] == '\r' && data[i+1] != '\n' {
+		return i + 1, data[:i], nil
+	}
+	return bufio.ScanLines(data, atEOF)
+}
+
+func isIDHeading(field string) bool { return strings.EqualFold(field, "hash") }
+
+// whyNoID explains a line whose first field is not an ID.
+func whyNoID(fields []string, atTop bool, cause error) error {
+	isID := func(field string) bool {
+		_, err := client.ParseItemID(field)
+		return err == nil || atTop && isIDHeading(field)
+	}
+	switch {
+	case atTop && fields[0][0] == '[':
+		return errors.New("the list is a JSON array; write one job on each line, as `jq -c '.[]'` does")
+	case slices.ContainsFunc(fields, isID):
+		return fmt.Errorf("it begins with %.70q, and has the item's ID in a later column; make that column the first", fields[0])
+	case atTop:
+		return fmt.Errorf("%w; if %.70q is a title or a header, delete the line or begin it with #", cause, strings.Join(fields, " "))
+	}
+	return cause
+}

@@ -1,0 +1,55 @@
+package clientcmd
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/client"
+)
+
+func TestAJobListIsReadAsItWasSavedOrRefusedWithTheCause(t *testing.T) {
+	want := []client.ItemID{{1}, {2}}
+	for form, cause := range map[string]string{
+		"hash,size\n%s,1\n%s,2\n":                "",
+		"hash,size\r%s,1\r%s,2\r":                "",
+		"sep=;\r\nhash;size\r\n%s;1\r\n%s;2":     "",
+		"Items of May\nhash,size\n%s,1\n%s,2\n":  `"Items of May" is a title`,
+		"size,hash\n1,%s\n2,%s\n":                "line 1: it begins with \"size\", and has the item's ID in a later column",
+		"1,%s\n2,%s\n":                           "a later column",
+		`[{"input":"%s"},{"input":"%s"}]`:        "a JSON array",
+		"hash,size\r\n%s,1\r\n%s,2\r\ntotal,3\n": "line 4: ",
+	} {
+		path := filepath.Join(t.TempDir(), "list")
+		if err := os.WriteFile(path, fmt.Appendf(nil, form, want[0], want[1]), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		got, err := readJobList(t.Context(), path)
+		if cause == "" && !reflect.DeepEqual(got, []listedJob{{Input: want[0]}, {Input: want[1]}}) || cause != "" && !strings.Contains(fmt.Sprint(err), cause) {
+			t.Errorf("%q gave %v, %v", form, got, err)
+		}
+	}
+}
+
+func TestALineOfAJobListMayHaveItsOwnArguments(t *testing.T) {
+	id := client.ItemID{1}
+	read := func(lines ...string) ([]listedJob, error) {
+		path := filepath.Join(t.TempDir(), "list")
+		if err := os.WriteFile(path, []byte(strings.ReplaceAll(strings.Join(lines, "\n"), "ID", id.String())), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return readJobList(t.Context(), path)
+	}
+	got, err := read("ID", `{"input":"ID"}`, `{"input":"ID","args":["a b"]}`, ` {"args":["a","b"],"input":"ID"}`, `{"input":"ID","args":["a b"]}`, `{"input":"ID","args":[""]}`)
+	if want := []listedJob{{id, nil}, {id, []string{"a b"}}, {id, []string{"a", "b"}}, {id, []string{""}}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %q, %v", got, err)
+	}
+	for _, bad := range []string{`{"input":"ID","arg":["a"]}`, `{"args":["a"]}`, `{"input":"ID","args":[1]}`, `{"input":"ID"} x`, `{"input":"ID"`} {
+		if _, err := read("ID", bad); !strings.Contains(fmt.Sprint(err), "line 2") {
+			t.Errorf("%s gave %v", bad, err)
+		}
+	}
+}

@@ -1,0 +1,228 @@
+package providercmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/cli/connect"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/member"
+	"github.com/auditmesh/auditmesh/internal/provider/reach"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
+)
+
+// addressPatience is how long join looks for an address, before it ends and says why it has none.
+const addressPatience = 30 * time.Second
+
+// recallMember gives the daemon the key, the genesis and the flags that join has left in its store, if it has.
+func (f *providerServeFlags) recallMember(cmd *cobra.Command) error {
+	if f.store.dir == "" || f.archiveKey != "" {
+		return nil
+	}
+	note := f.joinedNote() // before the saved flags, which are gone with the disk
+	folder, err := member.Open(f.store.dir)
+	if errors.Is(err, member.ErrNotJoined) {
+		// With no key the daemon would take an empty mount point for a new store, and call every copy lost.
+		if _, absent := os.Stat(note); absent == nil && f.key == "" {
+			return fmt.Errorf("%s had a provider's key and has none now; mount its disk, or delete %s to serve it without one", f.store.dir, note)
+		}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if f.key = cmp.Or(f.key, folder.Path(member.KeyFile)); !cmd.Flag("genesis").Changed || f.joining {
+		f.mesh.Genesis = folder.Path(member.GenesisFile)
+	}
+	if folder.Secret, err = keys.Load(f.key); err != nil {
+		return err
+	}
+	if folder.Genesis, err = mesh.LoadGenesis(f.mesh.Genesis); err != nil {
+		return err
+	}
+	if f.member = folder; note != "" {
+		if err := durable.Ensure(note, nil); err != nil {
+			cmd.PrintErrf("warning: cannot note that this store has a key; give --state a folder on another disk: %v\n", err)
+		}
+	}
+	return applyMemberSettings(cmd, folder)
+}
+
+// joinedNote returns the path of a file outside the store that says that the store has a key, or "" if there is no such place.
+func (f *providerServeFlags) joinedNote() string {
+	home, _ := durable.StateHome()
+	base := cmp.Or(f.mesh.Options.StateDir, home)
+	store, err := filepath.Abs(f.store.dir)
+	if base == "" || err != nil {
+		return ""
+	}
+	return filepath.Join(base, "joined-"+mesh.Sum("joined store", []byte(osfile.Fold(store))).Short())
+}
+
+func applyMemberSettings(cmd *cobra.Command, folder *member.Folder) error {
+	if _, err := os.Stat(folder.Path(member.SettingsFile)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return option.ApplySettingsFrom(cmd, folder.Path(member.SettingsFile))
+}
+
+// prepareMember makes the agent. Unless the user has fixed the address, it also has the daemon search for ways to be reached.
+func (f *providerServeFlags) prepareMember(cmd *cobra.Command) {
+	f.agent = &member.Agent{Sender: member.Sender{Folder: f.member, HTTP: receptionHTTP(), ArchiveKey: f.newestArchiveKey}, Log: f.config.Log}
+	f.config.Offered = func() uint64 {
+		state, _ := f.member.State() // the agent reports a folder that fails
+		return state.Capacity
+	}
+	state, err := f.member.State()
+	if err != nil {
+		f.config.Log.Warn("cannot read the record of requests to the archive", "error", err)
+	}
+	if state.HasFixedURL() {
+		return
+	}
+	search := &f.reach.config
+	search.Listed, search.PublicIP, search.Test = state.URL, f.agent.PublicIP, f.agent.Test
+	search.Patience = max(f.member.Genesis.Schedule.EpochLength()/12, 10*time.Second)
+	search.Relays = f.agent.Relays
+	if !cmd.Flag("map-port").Changed {
+		search.MapPort = !archive.IsPrivateURL(state.Reception) // a mesh on this network needs no port on the router
+	}
+}
+
+// serveAsMember serves, while it keeps the daemon's address listed and repeats its requests.
+func (f *providerServeFlags) serveAsMember(cmd *cobra.Command, server *provider.Server, public, admin net.Listener) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, stop := context.WithCancelCause(cmd.Context())
+	defer stop(nil)
+
+	news := &memberNews{providerServeFlags: f, cmd: cmd, stop: stop}
+	f.agent.Watch = func(s member.State) { news.watch(ctx, s) }
+	background.Go(func() { f.agent.Run(ctx) })
+	if ways, searching := public.(*reach.Listener); searching {
+		background.Go(func() { f.followAddress(ctx, stop, ways) })
+	}
+	if err := server.Serve(ctx, public, admin); err != nil || cmd.Context().Err() != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func (f *providerServeFlags) newestArchiveKey(ctx context.Context) keys.SignKey {
+	if v := f.verdicts.newest.Load(); v != nil {
+		return connect.ArchiveKeyBy(ctx, v.Verdict)
+	}
+	return f.member.Genesis.Charter.Archive
+}
+
+// followAddress tells the agent of each new address. It ends a join that finds none.
+func (f *providerServeFlags) followAddress(ctx context.Context, stop context.CancelCauseFunc, ways *reach.Listener) {
+	if f.joining {
+		limited, cancel := context.WithTimeout(ctx, addressPatience)
+		defer cancel()
+		if _, err := ways.Next(limited, ""); err != nil {
+			_, port, _ := net.SplitHostPort(ways.Addr().String())
+			stop(fmt.Errorf("not joined: %w\nForward TCP port %s to this machine, or ask the archive to suggest relays. Then run this command again", err, port))
+			return
+		}
+	}
+	for url, err := ways.Next(ctx, ""); err == nil; url, err = ways.Next(ctx, url) {
+		f.agent.FoundAt(url)
+	}
+}
+
+// memberNews tells the user when the provider has joined, and when it has left.
+type memberNews struct {
+	*providerServeFlags
+	cmd  *cobra.Command
+	stop context.CancelCauseFunc
+
+	told     member.Request // what was last said of the join
+	checked  *ownVerdict    // the last that was searched for the reception and a retirement
+	retired  bool
+	compared sync.Once
+}
+
+func (n *memberNews) watch(ctx context.Context, state member.State) {
+	n.watchJoin(state)
+	v := n.verdicts.newest.Load()
+	if v == nil {
+		return
+	}
+	if v.row != nil && v.CatalogVersion() >= state.URLIn {
+		// A folder from a backup may be wrong about the listed address. Two daemons with one key must not keep taking turns, so this is done once.
+		n.compared.Do(func() { _, _ = n.member.Update(func(s *member.State) { s.URL = v.row.URL }) })
+	}
+	if v == n.checked || state.Name == "" {
+		return
+	}
+	n.checked = v
+	n.followReception(ctx, v.Verdict)
+	if v.row == nil && !n.retired {
+		n.watchRetirement(ctx, v.Verdict, state)
+	}
+}
+
+// followReception takes the reception's URL from a verdict's catalog. If that fails, the next verdict is tried.
+func (n *memberNews) followReception(ctx context.Context, v *client.Verdict) {
+	url, err := settings.FindReception(func(id mesh.ItemID) (mesh.ItemID, error) {
+		answer, err := v.Ask(ctx, client.Question{Kind: client.AskItem, Item: id})
+		if err != nil {
+			return id, err
+		}
+		return answer.Nearest, nil
+	})
+	if err == nil && url != "" {
+		_, _ = n.member.Update(func(s *member.State) { s.ReceptionIn(v.CatalogVersion(), url) }) // the agent reports a folder that fails
+	}
+}
+
+// watchRetirement tells a retired provider that it may switch off, or asks to return if it did not want to leave.
+func (n *memberNews) watchRetirement(ctx context.Context, v *client.Verdict, state member.State) {
+	switch row, _ := listedRow(ctx, v, n.member, state); {
+	case row == nil || row.Standing != client.Retired:
+	case !state.Leaving():
+		_, _ = n.member.Update(func(s *member.State) { s.RetiredIn(v.CatalogVersion(), time.Now()) })
+	case isRetired(row):
+		n.retired = true
+		n.config.Log.Info(maySwitchOff)
+		tell(n.cmd, maySwitchOff)
+	}
+}
+
+func (n *memberNews) watchJoin(state member.State) {
+	if join := state.Last(member.Join); n.joining && join != nil && (join.Outcome != n.told.Outcome || join.Reason != n.told.Reason) {
+		switch n.told = *join; {
+		case join.Outcome == request.Refused || join.Rejected:
+			n.stop(exit.NegativeError(fmt.Errorf("not joined: %s", display.Printable(join.Reason))))
+		case join.Outcome == request.Done:
+			tell(n.cmd, "Joined as %s, at %s. Leave this running; copies will come by themselves.", state.Name, state.URL)
+			tell(n.cmd, "To start again later: auditmesh provider serve --dir %s", n.store.dir)
+			if n.care.pageURL != "" {
+				tell(n.cmd, "To see how it is doing, open %s", n.care.pageURL)
+			}
+			n.logLevel.Set(slog.LevelInfo)
+		default:
+			tell(n.cmd, "Not joined yet: %s. This daemon keeps asking.", join.Reason)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package providercmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/provider/member"
+)
+
+const maySwitchOff = "This provider is retired, and no copy depends on it. You may switch it off, and delete its store."
+
+// memberStatus is what a provider has asked for, and what the latest verdict says of it.
+type memberStatus struct {
+	member.State
+	Epoch client.Epoch `json:"epoch"`
+	// Row is nil until a verdict lists the provider.
+	Row          *client.Provider `json:"row"`
+	Copies       uint64           `json:"copies"`
+	MaySwitchOff bool             `json:"may_switch_off"`
+}
+
+func newProviderStatusCommand() *cobra.Command {
+	var f memberFlags
+	return f.command(&cobra.Command{
+		Use:     "status",
+		Short:   "Show this provider's standing, and the answers to its requests",
+		Example: "  auditmesh provider status --dir /srv/items",
+		Args:    cobra.NoArgs,
+	}, func(cmd *cobra.Command, _ []string) error {
+		status, err := f.status(cmd.Context())
+		if status == nil {
+			return err
+		}
+		return errors.Join(display.Show(cmd, status, status.print), err)
+	})
+}
+
+// status returns what the folder has even if no verdict can be read, together with that error.
+func (f *memberFlags) status(ctx context.Context) (*memberStatus, error) {
+	state, err := f.sender.State()
+	if err != nil {
+		return nil, err
+	}
+	s := &memberStatus{State: state}
+	if s.Name == "" {
+		return s, nil
+	}
+	v, err := f.client.Latest(ctx)
+	if err != nil {
+		return s, err
+	}
+	if s.Row, err = listedRow(ctx, v, f.sender.Folder, state); err != nil {
+		return s, err
+	}
+	if s.Epoch, s.MaySwitchOff = v.Epoch, isRetired(s.Row); s.Row == nil {
+		return s, nil
+	}
+	account, err := v.Account(ctx, s.Row.ID)
+	if account != nil {
+		s.Copies = account.Copies
+	}
+	return s, err
+}
+
+// listedRow returns a member's row in a verdict, or nil if the verdict is from before it joined.
+func listedRow(ctx context.Context, v *client.Verdict, folder *member.Folder, state member.State) (*client.Provider, error) {
+	if v.CatalogVersion() < state.JoinedIn {
+		return nil, nil // any row is from an earlier stay
+	}
+	row, err := v.ProviderNamed(ctx, state.Name)
+	if err == nil && row.Key != folder.Secret.Public().Sign {
+		return nil, fmt.Errorf("the archive lists another key for %q than the one in %s", state.Name, folder.Path(member.KeyFile))
+	}
+	return row, err
+}
+
+// isRetired also waits for the last audits, which settle any pay that is held.
+func isRetired(row *client.Provider) bool {
+	return row != nil && row.Standing == client.Retired && row.Runs == 0
+}
+
+func (s *memberStatus) print(w io.Writer) {
+	fmt.Fprintf(w, "name\t%s\n", cmp.Or(s.Name, "none, since it has not joined"))
+	if s.Row != nil {
+		fmt.Fprintf(w, "standing\t%s, in epoch %d\naddress\t%s\npayee\t%s\ncopies\t%d\n", s.Row.Standing, s.Epoch, s.Row.URL, cmp.Or(s.Row.Payee, s.Name), s.Copies)
+	} else if s.Epoch > 0 {
+		fmt.Fprintf(w, "standing\tnot in the verdict of epoch %d; the next one should have it\n", s.Epoch)
+	}
+	fmt.Fprintln(w, "\nRequests:")
+	printRequests(w, s.Requests)
+	if s.MaySwitchOff {
+		fmt.Fprintf(w, "\n%s\n", maySwitchOff)
+	} else if s.Leaving() {
+		fmt.Fprintln(w, "\nThis provider is leaving. Keep it running while its copies move to others.")
+	}
+}
