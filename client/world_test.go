@@ -23,6 +23,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
@@ -97,9 +99,9 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) daemon(id mesh.ProviderID) http.Handler {
-	store := must(provider.OpenFolder(w.t.TempDir()))
+	store := must(folderstore.Open(w.t.TempDir()))
 	for _, data := range [][]byte{w.data, w.small} {
-		must(0, provider.Put(w.t.Context(), store, content.ID(data), uint64(len(data)), bytes.NewReader(data)))
+		must(0, storage.Put(w.t.Context(), store, content.ID(data), uint64(len(data)), bytes.NewReader(data)))
 	}
 	return provider.NewServer(provider.Config{
 		Store: store, Secret: catalogtest.ProviderKey(id), Authority: provider.NewAuthority(w.Genesis), Jobs: 1, Log: slog.New(slog.DiscardHandler),

@@ -25,7 +25,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
-	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 const bothRelays = "--relay " + relay1 + " --relay " + relay2
@@ -64,9 +65,9 @@ func serve(internet, home *machine, name, flags string) string {
 
 func storeFilm(home *machine, name string) {
 	home.shell("mkdir %s", name)
-	store, err := provider.OpenFolder(filepath.Join(home.dir, name))
+	store, err := folderstore.Open(filepath.Join(home.dir, name))
 	home.check(err)
-	home.check(provider.Put(home.Context(), store, filmID, uint64(len(film)), bytes.NewReader(film)))
+	home.check(storage.Put(home.Context(), store, filmID, uint64(len(film)), bytes.NewReader(film)))
 }
 
 func challenge(internet *machine, url string) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -190,7 +191,7 @@ func (a *admitter) list(ctx context.Context, duty Duty) error {
 func (a *admitter) holdsAll(ctx context.Context, epoch mesh.Epoch) bool {
 	for id, p := range a.placed {
 		if p.Due <= epoch {
-			_, release, err := a.server.config.Store.open(ctx, id, content.Range{Length: min(p.Size, 1)})
+			_, release, err := a.server.config.Store.Open(ctx, id, content.Range{Length: min(p.Size, 1)})
 			if err != nil {
 				return false
 			}
@@ -211,7 +212,7 @@ func (a *admitter) check(ctx context.Context, items iter.Seq[mesh.ItemID], epoch
 			continue
 		}
 		lost, doubt := a.server.Lost(ctx, id, p.Size)
-		if errors.Is(doubt, errAbsentFromPool) { // so that auditors are told, and the daemon is not ready
+		if errors.Is(doubt, folderstore.ErrAbsentFromPool) { // so that auditors are told, and the daemon is not ready
 			a.server.suspects.noteUnserved(id, content.Range{Length: 1})
 		}
 		if lost {

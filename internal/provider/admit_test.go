@@ -15,6 +15,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // fakeVerdicts is a mesh that notes what is admitted to it.
@@ -84,7 +87,7 @@ func startOwning(t *testing.T) *owning {
 
 func (o *owning) id(i int) mesh.ItemID { return content.ID(o.data[i]) }
 
-func (o *owning) remove(i int) { check(o.t, os.Remove(o.folder.path(content.ItemPath(o.id(i))))) }
+func (o *owning) remove(i int) { check(o.t, os.Remove(o.inStore(content.ItemPath(o.id(i))))) }
 
 // nextEpoch has a verdict list some copies as lost, and lets all waits run out.
 func (o *owning) nextEpoch(marked ...mesh.ItemID) {
@@ -126,7 +129,7 @@ func TestOneReadThatMeetsALossHasAllLossesAdmittedUntilTheyAreMarked(t *testing.
 
 func TestNothingIsAdmittedThatIsUnmountedReleasedOrNotDue(t *testing.T) {
 	o := startOwning(t)
-	items := o.folder.path(itemsDir)
+	items := o.inStore(storage.ItemsDir)
 	check(t, os.Rename(items, items+".away"))
 	o.nextEpoch()
 	o.expectAdmitted("while the disk is away")
@@ -203,7 +206,7 @@ func TestManyCopiesThatAreBackAreWithdrawnOnceReadWhole(t *testing.T) {
 	o.remove(0)
 	damaged := slices.Clone(o.data[1])
 	damaged[30_000]++
-	check(t, errors.Join(os.Chmod(o.folder.path(content.ItemPath(o.id(1))), 0o600), os.WriteFile(o.folder.path(content.ItemPath(o.id(1))), damaged, 0)))
+	check(t, errors.Join(os.Chmod(o.inStore(content.ItemPath(o.id(1))), 0o600), os.WriteFile(o.inStore(content.ItemPath(o.id(1))), damaged, 0)))
 	for range 2 { // until a verdict has them
 		o.nextEpoch(all...)
 		o.withdrawn = nil
@@ -219,10 +222,10 @@ func (o *owning) crash() {
 	folder, config := o.folder, o.config
 	config.Notes = o.t.TempDir()
 	notes, err := os.ReadDir(o.config.Notes)
-	check(o.t, ignoreMissing(err))
+	check(o.t, fault.IgnoreMissing(err))
 	for _, note := range notes {
 		data, err := os.ReadFile(filepath.Join(o.config.Notes, note.Name()))
-		if check(o.t, ignoreMissing(err)); err == nil { // a temporary file may have gone
+		if check(o.t, fault.IgnoreMissing(err)); err == nil { // a temporary file may have gone
 			check(o.t, os.WriteFile(filepath.Join(config.Notes, note.Name()), data, 0o600))
 		}
 	}
@@ -267,7 +270,7 @@ func TestAStoreThatIsBegunLateIsTakenOnceItHasEveryCopy(t *testing.T) {
 	a := d.newAdmitter(listed, mesh.NewSchedule(time.Now().Add(-90*time.Minute), time.Hour), slog.New(slog.DiscardHandler))
 	for i, name := range []string{"first", "second"} {
 		writeFiles(t, films, map[string][]byte{name: data[i]})
-		_, err := Hash(t.Context(), d.hashConfig(films))
+		_, err := hashing.Run(t.Context(), d.hashConfig(films))
 		check(t, errors.Join(err, a.step(t.Context())))
 		if err := d.identify(t.Context()); (err == nil) != (name == "second") || len(listed.admitted) > 0 {
 			t.Errorf("with the %s copy: %v, and %d admitted", name, err, len(listed.admitted))

@@ -18,7 +18,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
@@ -66,7 +68,7 @@ func (s *Server) stopAssignments() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), healthLimit)
 	defer cancel()
-	_, _ = orGiveUp(ctx, func() (any, error) { s.pulls.Close(); return nil, nil })
+	_, _ = storage.OrGiveUp(ctx, func() (any, error) { s.pulls.Close(); return nil, nil })
 }
 
 // takeOrder answers a signed order with the status of its item.
@@ -74,25 +76,25 @@ func (s *Server) takeOrder(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set(assign.Header, strconv.Itoa(assign.Version))
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, assign.MaxOrder))
 	if err != nil {
-		return refuse(http.StatusBadRequest, "reading the order: %w", err)
+		return fault.Refuse(http.StatusBadRequest, "reading the order: %w", err)
 	}
 	order, err := assign.Decode(body)
 	if err != nil {
-		return refusal{http.StatusBadRequest, err}
+		return fault.WithStatus(http.StatusBadRequest, err)
 	}
 	if _, err := s.config.Authority.admit(order.Key); err != nil {
 		return err
 	}
 	own := s.config.Secret.Public().Sign
 	if !order.SignedFor(own) {
-		return refuse(http.StatusForbidden, "the order is not signed for this provider, whose key is %x", own)
+		return fault.Refuse(http.StatusForbidden, "the order is not signed for this provider, whose key is %x", own)
 	}
 	if order.Expires < uint64(time.Now().Unix()) {
-		return refuse(http.StatusForbidden, "the order has expired; check both clocks")
+		return fault.Refuse(http.StatusForbidden, "the order has expired; check both clocks")
 	}
 	status, err := s.pulls.Take(order, order.Digest(own))
 	if err != nil {
-		return refusal{http.StatusServiceUnavailable, err}
+		return fault.WithStatus(http.StatusServiceUnavailable, err)
 	}
 	w.Header().Set("Content-Type", "application/json")
 	return json.NewEncoder(w).Encode(status)
@@ -102,11 +104,11 @@ func (s *Server) takeOrder(w http.ResponseWriter, r *http.Request) error {
 type assignedStore struct{ server *Server }
 
 func (a assignedStore) draftPath(name string) string {
-	return filepath.Join(a.server.config.Store.scratch(), draftPrefix+name)
+	return filepath.Join(a.server.config.Store.Scratch(), draftPrefix+name)
 }
 
-func sweepDrafts(store Store) {
-	durable.RemoveStale(store.scratch(), draftPrefix+"*", draftAbandonedAfter)
+func sweepDrafts(store storage.Store) {
+	durable.RemoveStale(store.Scratch(), draftPrefix+"*", draftAbandonedAfter)
 }
 
 func (a assignedStore) Discard(name string) {
@@ -137,10 +139,10 @@ func (a assignedStore) Begin(ctx context.Context, order assign.Assignment, name 
 // explain turns an error of the store into one that package pull knows, if there is such.
 func (a assignedStore) explain(ctx context.Context, err error) error {
 	a.server.noteFailedWrite(ctx, err)
-	switch status, _, message := explain(err); {
+	switch status, _, message := fault.Explain(err); {
 	case status == http.StatusInsufficientStorage:
 		return fmt.Errorf("%w: %s", upload.ErrNoRoom, message)
-	case status == http.StatusServiceUnavailable && errors.As(err, new(refusal)):
+	case status == http.StatusServiceUnavailable && errors.As(err, new(fault.RefusalError)):
 		return upload.ErrBusy
 	}
 	return err
@@ -150,7 +152,7 @@ func (a assignedStore) ReadOwn(ctx context.Context, w io.Writer, id mesh.ItemID,
 	var written byteCounter
 	for uint64(written) < length {
 		r := content.Range{Offset: offset + uint64(written), Length: min(length-uint64(written), content.MaxRead)}
-		item, release, err := a.server.config.Store.open(ctx, id, r)
+		item, release, err := a.server.config.Store.Open(ctx, id, r)
 		if err != nil {
 			return uint64(written), err
 		}
@@ -179,8 +181,8 @@ func (d *draft) Kept() uint64 { return d.kept }
 
 func (d *draft) Finish(ctx context.Context, rest io.Reader) error {
 	s, kept := d.store.server, int64(d.kept)
-	whole := io.MultiReader(interruptible{ctx, io.NewSectionReader(d.file, 0, kept)}, io.TeeReader(rest, io.NewOffsetWriter(d.file, kept)))
-	err := installVerified(ctx, s.config.Store, d.id, d.size, d.file, whole)
+	whole := io.MultiReader(storage.Interruptible(ctx, io.NewSectionReader(d.file, 0, kept)), io.TeeReader(rest, io.NewOffsetWriter(d.file, kept)))
+	err := storage.InstallVerified(ctx, s.config.Store, d.id, d.size, d.file, whole)
 	if err == nil {
 		err = s.confirmStored(ctx, d.incoming, d.room)
 	}

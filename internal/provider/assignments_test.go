@@ -45,7 +45,7 @@ func (d *daemon) assign(a assign.Assignment) assign.Status {
 
 func TestAnAssignedItemIsCopiedFromADaemonOrAStockServer(t *testing.T) {
 	holder := start(t, nil)
-	web := httptest.NewServer(http.FileServer(http.Dir(holder.folder.root)))
+	web := httptest.NewServer(http.FileServer(http.Dir(holder.folder.String())))
 	defer web.Close()
 	for _, from := range []fetch.Source{holder.source, {URL: web.URL, Stock: true}} {
 		target := start(t, takingAssignments)
@@ -89,7 +89,7 @@ func TestAnAssignmentKeepsToTheLimitsOfAnUpload(t *testing.T) {
 	} {
 		a := assignmentOf(data, holder.source)
 		target := start(t, func(config *Config) { takingAssignments(config); c.limit(config, &a) })
-		if got := target.assign(a); got.Cause != c.want || got.Bytes > 0 || strings.Contains(got.Detail, target.folder.root) {
+		if got := target.assign(a); got.Cause != c.want || got.Bytes > 0 || strings.Contains(got.Detail, target.folder.String()) {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}

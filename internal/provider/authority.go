@@ -14,6 +14,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -92,7 +94,7 @@ func ArchiveOnly(archive keys.SignKey) *Authority {
 // Update replaces the charter with a later one that has been verified.
 func (a *Authority) Update(charter *mesh.Charter) { a.charter.Store(mesh.Unchanging(charter)) }
 
-var errNoCharter = refuse(http.StatusServiceUnavailable, "this provider has seen no verdict yet, so it cannot tell who is authorized")
+var errNoCharter = fault.Refuse(http.StatusServiceUnavailable, "this provider has seen no verdict yet, so it cannot tell who is authorized")
 
 // health returns why the daemon cannot tell who is authorized, if it needs to and cannot.
 func (a *Authority) health() error {
@@ -115,16 +117,16 @@ func (a *Authority) basis() upload.Basis {
 	return upload.Basis{}
 }
 
-var errAudited error = noStore{unavailable("the store is empty, and the mesh audits copies here")}
+var errAudited = fault.NoStore(fault.Unavailable("the store is empty, and the mesh audits copies here"))
 
 // expectsNothing returns an error unless an empty store may be all that the
 // mesh expects of this provider.
 func (a *Authority) expectsNothing() error {
 	switch standing := a.standing.Load(); {
 	case standing == nil && a.charter.Load() == nil:
-		return unavailable("the store is empty, and no verdict has said yet whether it should be")
+		return fault.Unavailable("the store is empty, and no verdict has said yet whether it should be")
 	case standing != nil && standing.Row != nil && standing.Row.Runs > 0:
-		return fmt.Errorf("%w in verdict %d: %s", errAudited, standing.Epoch, acceptHint)
+		return fmt.Errorf("%w in verdict %d: %s", errAudited, standing.Epoch, storage.AcceptHint)
 	}
 	return nil
 }
@@ -139,7 +141,7 @@ func (a *Authority) authorizes(key keys.SignKey) (authorized, known bool) {
 // A client that has yet to learn of a lower limit is held to the one before.
 func (a *Authority) admit(key keys.SignKey) (*mesh.Params, error) {
 	if a == nil {
-		return nil, refuse(http.StatusForbidden, "this provider is read-only")
+		return nil, fault.Refuse(http.StatusForbidden, "this provider is read-only")
 	}
 	charters := a.charter.Load()
 	if charters == nil {
@@ -151,7 +153,7 @@ func (a *Authority) admit(key keys.SignKey) (*mesh.Params, error) {
 	}
 	charter := charters.For(running)
 	if !charter.Authorizes(key) {
-		return nil, refuse(http.StatusForbidden, "the archive has not authorized key %x", key)
+		return nil, fault.Refuse(http.StatusForbidden, "the archive has not authorized key %x", key)
 	}
 	earlier := charters.Own
 	if running > charters.Epoch+1 {

@@ -2,12 +2,9 @@ package provider
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -16,7 +13,9 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 const s3Error = `<?xml version="1.0"?><Error><Code>InternalError</Code></Error>`
@@ -64,7 +63,7 @@ func TestNoOtherPageMakesABucketsCopyLost(t *testing.T) {
 			"the item":          func(r *http.Request) bool { return r.URL.Path == item },
 			"the item's length": func(r *http.Request) bool { return r.URL.Path == item && r.Method == http.MethodHead },
 			"the item's bytes":  func(r *http.Request) bool { return r.URL.Path == item && r.Method == http.MethodGet },
-			"tree files":        func(r *http.Request) bool { return strings.Contains(r.URL.Path, treesDir) },
+			"tree files":        func(r *http.Request) bool { return strings.Contains(r.URL.Path, storage.TreesDir) },
 		} {
 			s3.meddle(pageFor(page, asked))
 			chunk, err := d.challenge(data, uint64(size-1)/content.ChunkSize)
@@ -108,9 +107,9 @@ func TestABucketIsServedThroughWhateverHTTPAllows(t *testing.T) {
 func TestAnEmptiedBucketComesBackOnceThatIsAccepted(t *testing.T) {
 	data := randomBytes(1, 100)
 	s3, d := startBucket(t, data)
-	bucket := d.config.Store.(*Bucket)
+	bucket := d.config.Store.(*bucketstore.Bucket)
 	s3.set(content.ItemPath(content.ID(data)), nil)
-	s3.set(bucket.identityKey(), nil)
+	s3.set(storage.ItemsDir+"/"+storage.IdentityFile, nil)
 	d.expect("emptied", data, mesh.NoAnswer, "unknown", false)
 	d.refusesUploads("emptied")
 	check(t, bucket.AcceptLoss(t.Context()))
@@ -118,17 +117,19 @@ func TestAnEmptiedBucketComesBackOnceThatIsAccepted(t *testing.T) {
 	d.add(data)
 }
 
-func (d *daemon) hashBucket(under string) (HashTotals, error) {
+func (d *daemon) hashBucket(under string) (hashing.Totals, error) {
 	config := d.hashConfig(under)
 	config.Store, config.ProgressFile, config.Failed = d.config.Store, filepath.Join(d.t.TempDir(), "progress"), func(string, error) {}
-	return Hash(d.t.Context(), config)
+	return hashing.Run(d.t.Context(), config)
 }
 
 func TestCopyingMendsADamagedCopyOfTheRightSize(t *testing.T) {
 	s3, d := startBucket(t, randomBytes(9, 100))
 	config, film := d.hashConfig("films/1"), randomBytes(1, 100)
-	config.Store, config.ProgressFile = d.config.Store, filepath.Join(t.TempDir(), "progress")
-	config.Store.(*Bucket).copy = true
+	s3.config.Copy = true
+	copying, err := bucketstore.Open(t.Context(), s3.config)
+	check(t, err)
+	config.Store, config.ProgressFile = copying, filepath.Join(t.TempDir(), "progress")
 	key := content.ItemPath(content.ID(film))
 	var touched atomic.Int32
 	s3.meddle(func(_ http.ResponseWriter, r *http.Request) bool {
@@ -139,7 +140,7 @@ func TestCopyingMendsADamagedCopyOfTheRightSize(t *testing.T) {
 	})
 	hash := func() {
 		touched.Store(0)
-		_, err := Hash(t.Context(), config)
+		_, err := hashing.Run(t.Context(), config)
 		check(t, err)
 	}
 	hash()
@@ -168,7 +169,7 @@ func TestOnlyTheStoresUnfinishedUploadsAreAborted(t *testing.T) {
 		}
 		return true
 	})
-	check(t, d.config.Store.(*Bucket).AbortUploads(t.Context()))
+	check(t, d.config.Store.(*bucketstore.Bucket).AbortUploads(t.Context()))
 	if len(aborted) != 1 || <-aborted != "ours" {
 		t.Error("not just the store's own upload was aborted")
 	}
@@ -202,28 +203,6 @@ func TestHashingGoesOnWhereABucketsAnswerBrokeOff(t *testing.T) {
 	if got, err := d.hashBucket("long/"); err != nil || got.Items != 1 || d.serves(data) != mesh.Pass {
 		t.Errorf("got %+v, %v", got, err)
 	}
-}
-
-// stallingBucket sends long answers whose bodies bring nothing.
-type stallingBucket struct{}
-
-func (stallingBucket) RoundTrip(r *http.Request) (*http.Response, error) {
-	body, feed := io.Pipe()
-	context.AfterFunc(r.Context(), func() { feed.CloseWithError(r.Context().Err()) })
-	return &http.Response{StatusCode: http.StatusOK, ContentLength: 2 * wholeAnswer, Header: http.Header{}, Body: body}, nil
-}
-
-func TestAStalledBodyEndsButASlowReaderIsWaitedFor(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		resp, err := newBucketTransport(stallingBucket{}).RoundTrip(httptest.NewRequest(http.MethodGet, "/data/film", nil))
-		check(t, err)
-		defer resp.Body.Close()
-		time.Sleep(2 * stallLimit)
-		began := time.Now()
-		if _, err := io.ReadAll(resp.Body); !errors.Is(err, context.Canceled) || time.Since(began) != stallLimit {
-			t.Errorf("after %v: %v", time.Since(began), err)
-		}
-	})
 }
 
 func TestHashingABucketsFolderLeavesOutThoseThatBeginAlike(t *testing.T) {

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 )
 
 // s3Refusal answers some requests with an error of S3.
@@ -57,11 +59,11 @@ func TestKeysThatAreLimitedToAPrefixAndRenewedInAFileOpenTheBucket(t *testing.T)
 	}
 	t.Setenv("AWS_PROFILE", "")
 	give(sessionToken)
-	bucket, err := OpenBucket(t.Context(), BucketConfig{URL: server.URL + "/data/team", Region: "test", CredentialsFile: file})
+	bucket, err := bucketstore.Open(t.Context(), bucketstore.Config{URL: server.URL + "/data/team", Region: "test", CredentialsFile: file})
 	check(t, err)
 	for _, token := range []string{"expired", sessionToken} {
-		if give(token); (bucket.health(t.Context()) == nil) != (token == sessionToken) {
-			t.Errorf("with the token %q: %v", token, bucket.health(t.Context()))
+		if give(token); (bucket.Health(t.Context()) == nil) != (token == sessionToken) {
+			t.Errorf("with the token %q: %v", token, bucket.Health(t.Context()))
 		}
 	}
 }
@@ -75,13 +77,13 @@ func TestHashingListsOnlyWhatABucketStillGivesAsItIsListed(t *testing.T) {
 		name, class string
 		day         int
 		given       []byte // nil if it is archived
-		want        HashTotals
+		want        hashing.Totals
 	}{
-		{"at first", "STANDARD", 1, randomBytes(1, 100), HashTotals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100}},
-		{"in another class", "STANDARD_IA", 1, randomBytes(1, 100), HashTotals{Files: 1, Items: 1, Bytes: 100}},
-		{"archived", "DEEP_ARCHIVE", 1, nil, HashTotals{Failed: 1}},
-		{"replaced, with no ETag", "STANDARD", 2, randomBytes(2, 100), HashTotals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100}},
-		{"unpacked on the way", "STANDARD", 3, randomBytes(3, 400), HashTotals{Failed: 1}},
+		{"at first", "STANDARD", 1, randomBytes(1, 100), hashing.Totals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100}},
+		{"in another class", "STANDARD_IA", 1, randomBytes(1, 100), hashing.Totals{Files: 1, Items: 1, Bytes: 100}},
+		{"archived", "DEEP_ARCHIVE", 1, nil, hashing.Totals{Failed: 1}},
+		{"replaced, with no ETag", "STANDARD", 2, randomBytes(2, 100), hashing.Totals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100}},
+		{"unpacked on the way", "STANDARD", 3, randomBytes(3, 400), hashing.Totals{Failed: 1}},
 	} {
 		modified := time.Date(2020, 1, step.day, 0, 0, 0, 0, time.UTC)
 		s3.meddle(func(w http.ResponseWriter, r *http.Request) bool {
@@ -99,7 +101,7 @@ func TestHashingListsOnlyWhatABucketStillGivesAsItIsListed(t *testing.T) {
 			}
 			return true
 		})
-		if got, err := Hash(t.Context(), config); err != nil || got != step.want {
+		if got, err := hashing.Run(t.Context(), config); err != nil || got != step.want {
 			t.Errorf("%s: got %+v, %v; want %+v", step.name, got, err, step.want)
 		}
 	}
@@ -122,7 +124,7 @@ func TestHashingFindsAKeyInsideALargeBackup(t *testing.T) {
 	writeFiles(t, dir, map[string][]byte{"backup": backup.Bytes()})
 	config := d.hashConfig(dir)
 	config.Failed = func(string, error) {}
-	if got, err := Hash(t.Context(), config); err != nil || got != (HashTotals{SecretKeys: 1}) || d.serves(backup.Bytes()) == mesh.Pass {
+	if got, err := hashing.Run(t.Context(), config); err != nil || got != (hashing.Totals{SecretKeys: 1}) || d.serves(backup.Bytes()) == mesh.Pass {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

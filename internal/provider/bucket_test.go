@@ -17,6 +17,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 
 // fakeS3 is a bucket "data" that wants a session token, and marks every object as expired.
 type fakeS3 struct {
+	config  bucketstore.Config // that opens it
 	mu      sync.Mutex
 	objects map[string][]byte
 	meddler func(http.ResponseWriter, *http.Request) (answered bool)
@@ -115,7 +118,8 @@ func startBucket(t *testing.T, data []byte) (*fakeS3, *daemon) {
 	}
 	server := httptest.NewServer(s3)
 	t.Cleanup(server.Close)
-	bucket, err := OpenBucket(t.Context(), BucketConfig{URL: server.URL + "/data", Region: "test", AccessKey: "a", SecretKey: "s", SessionToken: sessionToken})
+	s3.config = bucketstore.Config{URL: server.URL + "/data", Region: "test", AccessKey: "a", SecretKey: "s", SessionToken: sessionToken}
+	bucket, err := bucketstore.Open(t.Context(), s3.config)
 	check(t, err)
 	d := start(t, func(c *Config) { c.Store = bucket })
 	check(t, d.identify(t.Context()))
@@ -173,7 +177,7 @@ func TestAFailedPageOfAListingFailsTheHashing(t *testing.T) {
 	s3, d := startBucket(t, randomBytes(1, 100_000))
 	config := d.hashConfig("films/")
 	config.Store, config.ProgressFile = d.config.Store, filepath.Join(t.TempDir(), "progress")
-	if got, err := Hash(t.Context(), config); err != nil || got.Items != 7 {
+	if got, err := hashing.Run(t.Context(), config); err != nil || got.Items != 7 {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	s3.meddle(func(w http.ResponseWriter, r *http.Request) bool {
@@ -182,6 +186,6 @@ func TestAFailedPageOfAListingFailsTheHashing(t *testing.T) {
 		}
 		return r.URL.Query().Has("continuation-token")
 	})
-	_, err := Hash(t.Context(), config)
+	_, err := hashing.Run(t.Context(), config)
 	wantError(t, err, "listing")
 }

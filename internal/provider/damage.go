@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *suspects) note(id mesh.ItemID, r content.Range, err error) {
 	defer s.mu.Unlock()
 	if errors.Is(err, content.ErrMismatch) && len(s.damaged) < maxDamaged {
 		s.damaged[id] = r
-	} else if isMissing(err) && len(s.missed) < maxMissed {
+	} else if fault.IsMissing(err) && len(s.missed) < maxMissed {
 		s.missed[id] = struct{}{}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
@@ -24,20 +25,20 @@ func writeFiles(t *testing.T, dir string, files map[string][]byte) {
 	}
 }
 
-func (d *daemon) hashConfig(under string) HashConfig {
-	return HashConfig{
+func (d *daemon) hashConfig(under string) hashing.Config {
+	return hashing.Config{
 		Store: d.folder, Under: under, ProgressFile: filepath.Join(under, "progress"),
 		Item:     func(mesh.ItemID, uint64) error { return nil },
 		Failed:   func(name string, err error) { d.t.Errorf("%s: %v", name, err) },
-		Progress: func(HashTotals) {},
+		Progress: func(hashing.Totals) {},
 	}
 }
 
-func (d *daemon) hash(under string, want HashTotals) {
+func (d *daemon) hash(under string, want hashing.Totals) {
 	d.t.Helper()
 	config := d.hashConfig(under)
 	config.Workers = 3
-	if got, err := Hash(d.t.Context(), config); err != nil || got != want {
+	if got, err := hashing.Run(d.t.Context(), config); err != nil || got != want {
 		d.t.Fatalf("got %+v, %v; want %+v", got, err, want)
 	}
 }
@@ -51,18 +52,18 @@ func TestExistingFilesAreServedWhereTheyLie(t *testing.T) {
 	files := map[string][]byte{"empty": {}, "a/b/big": big, "copy": big, odd: []byte("12345")}
 	writeFiles(t, dir, files)
 	check(t, errors.Join(os.Symlink(dir, filepath.Join(dir, "loop")), os.Symlink("absent", filepath.Join(dir, "dangling"))))
-	d.hash(dir, HashTotals{Files: 4, Items: 3, Bytes: 100_005, BytesHashed: 200_005})
+	d.hash(dir, hashing.Totals{Files: 4, Items: 3, Bytes: 100_005, BytesHashed: 200_005})
 	for name, data := range files {
 		if d.serves(data) != mesh.Pass {
 			t.Errorf("%q is not served", name)
 		}
 	}
-	d.hash(dir, HashTotals{Files: 4, Items: 3, Bytes: 100_005})
+	d.hash(dir, hashing.Totals{Files: 4, Items: 3, Bytes: 100_005})
 
 	// Change whichever duplicate the link leads to, and lose a tree.
-	linked, err := symlink.Read(d.folder.path(content.ItemPath(content.ID(big))))
-	check(t, errors.Join(err, os.WriteFile(linked, []byte("new"), 0o644), os.Remove(d.folder.path(content.TreePath(content.ID(big))))))
-	d.hash(dir, HashTotals{Files: 4, Items: 4, Bytes: 100_008, BytesHashed: 100_003})
+	linked, err := symlink.Read(d.inStore(content.ItemPath(content.ID(big))))
+	check(t, errors.Join(err, os.WriteFile(linked, []byte("new"), 0o644), os.Remove(d.inStore(content.TreePath(content.ID(big))))))
+	d.hash(dir, hashing.Totals{Files: 4, Items: 4, Bytes: 100_008, BytesHashed: 100_003})
 	if d.serves(big) != mesh.Pass || d.serves([]byte("new")) != mesh.Pass {
 		t.Error("the changes were not followed")
 	}
@@ -74,18 +75,18 @@ func TestHashingResumes(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	config := d.hashConfig(dir)
-	config.Progress = func(HashTotals) { interrupt() }
-	_, err := Hash(ctx, config)
+	config.Progress = func(hashing.Totals) { interrupt() }
+	_, err := hashing.Run(ctx, config)
 	wantError(t, err, "interrupted")
-	d.hash(dir, HashTotals{Files: 2, Items: 2, Bytes: 120_000, BytesHashed: 70_000})
+	d.hash(dir, hashing.Totals{Files: 2, Items: 2, Bytes: 120_000, BytesHashed: 70_000})
 }
 
 func TestHashingAndUploadsNeverHarmEachOthersFiles(t *testing.T) {
 	d, uploaded, existing := start(t, nil), randomBytes(1, 50_000), randomBytes(2, 50_000)
 	d.add(uploaded)
-	dir := d.folder.root // the store lies inside the folder that is hashed
+	dir := d.folder.String() // the store lies inside the folder that is hashed
 	writeFiles(t, dir, map[string][]byte{"same": uploaded, "mine": existing})
-	d.hash(dir, HashTotals{Files: 2, Items: 2, Bytes: 100_000, BytesHashed: 100_000})
+	d.hash(dir, hashing.Totals{Files: 2, Items: 2, Bytes: 100_000, BytesHashed: 100_000})
 	if check(t, os.Remove(filepath.Join(dir, "same"))); d.serves(uploaded) != mesh.Pass {
 		t.Error("a stored copy was replaced by a link")
 	}
@@ -99,7 +100,7 @@ func TestHashingAndUploadsNeverHarmEachOthersFiles(t *testing.T) {
 func TestHashingNoticesWhatItsNotesCannotShow(t *testing.T) {
 	d, dir := start(t, nil), t.TempDir()
 	old, replaced := randomBytes(1, 3<<20), randomBytes(2, 3<<20)
-	path, read := filepath.Join(dir, "film"), HashTotals{Files: 1, Items: 1, Bytes: 3 << 20, BytesHashed: 3 << 20}
+	path, read := filepath.Join(dir, "film"), hashing.Totals{Files: 1, Items: 1, Bytes: 3 << 20, BytesHashed: 3 << 20}
 	var ids []mesh.ItemID
 	for _, data := range [][]byte{old, replaced} {
 		writeFiles(t, dir, map[string][]byte{"film": data})
@@ -124,7 +125,7 @@ func TestADamagedProgressFileCostsOnlyTime(t *testing.T) {
 		files[string('a'+i)] = randomBytes(i, 100)
 	}
 	writeFiles(t, dir, files)
-	d.hash(dir, HashTotals{Files: 5, Items: 5, Bytes: 500, BytesHashed: 500})
+	d.hash(dir, hashing.Totals{Files: 5, Items: 5, Bytes: 500, BytesHashed: 500})
 	config := d.hashConfig(dir)
 	intact, err := os.ReadFile(config.ProgressFile)
 	check(t, err)
@@ -139,10 +140,10 @@ func TestADamagedProgressFileCostsOnlyTime(t *testing.T) {
 				}
 				return nil
 			}
-			if got, err := Hash(t.Context(), config); err != nil || got.Items != 5 {
+			if got, err := hashing.Run(t.Context(), config); err != nil || got.Items != 5 {
 				t.Fatalf("damage at byte %d: %+v, %v", at, got, err)
 			}
 		}
 	}
-	d.hash(dir, HashTotals{Files: 5, Items: 5, Bytes: 500})
+	d.hash(dir, hashing.Totals{Files: 5, Items: 5, Bytes: 500})
 }

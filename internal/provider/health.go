@@ -8,6 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -21,7 +25,7 @@ const (
 )
 
 // probePath is what the daemon writes to see whether its store takes uploads.
-const probePath = scratchDir + "/probe"
+const probePath = storage.ScratchDir + "/probe"
 
 // healthCheck is the key under which callers share one check.
 const healthCheck = "health"
@@ -39,13 +43,13 @@ func (s *Server) health(ctx context.Context) error {
 	result := s.checking.DoChan(healthCheck, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), healthLimit)
 		defer cancel()
-		if err := s.config.Store.health(ctx); err != nil {
+		if err := s.config.Store.Health(ctx); err != nil {
 			return nil, err
 		}
-		if free, err := durable.FreeBytes(s.config.Store.scratch()); err == nil {
+		if free, err := durable.FreeBytes(s.config.Store.Scratch()); err == nil {
 			s.metrics.free.Set(float64(free))
 		}
-		if err := s.identify(ctx); err != nil && !errors.Is(err, errNewStore) { // a new one is ready for its first upload
+		if err := s.identify(ctx); err != nil && !errors.Is(err, storage.ErrNewStore) { // a new one is ready for its first upload
 			return nil, err
 		}
 		return nil, cmp.Or(s.config.Authority.health(), s.checkWrites(ctx), s.checkReads(ctx))
@@ -54,7 +58,7 @@ func (s *Server) health(ctx context.Context) error {
 	case r := <-result:
 		return r.Err
 	case <-time.After(healthLimit):
-		return unavailable("the store has not answered for %v", healthLimit)
+		return fault.Unavailable("the store has not answered for %v", healthLimit)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -73,11 +77,11 @@ func (s *Server) checkWrites(ctx context.Context) (err error) {
 	if s.config.Authority == nil {
 		return nil
 	}
-	if folder, ok := s.config.Store.(*Folder); ok {
-		err = folder.checkAccess(ctx)
+	if folder, ok := s.config.Store.(*folderstore.Folder); ok {
+		err = folder.CheckAccess(ctx)
 	}
 	if err == nil && s.readiness.doubtsWrites.Swap(false) {
-		if _, err = orGiveUp(ctx, func() (any, error) { return nil, s.writeProbe(ctx) }); err != nil {
+		if _, err = storage.OrGiveUp(ctx, func() (any, error) { return nil, s.writeProbe(ctx) }); err != nil {
 			s.readiness.doubtsWrites.Store(true)
 		}
 	}
@@ -88,16 +92,16 @@ func (s *Server) checkWrites(ctx context.Context) (err error) {
 }
 
 func (s *Server) writeProbe(ctx context.Context) error {
-	probe, err := newScratch(s.config.Store)
+	probe, err := storage.NewScratch(s.config.Store)
 	if err != nil {
 		return err
 	}
-	defer probe.discard()
+	defer probe.Discard()
 	size, err := probe.WriteString("The daemon wrote this to test the store.\n")
 	if err != nil {
 		return err
 	}
-	return s.config.Store.install(ctx, probePath, probe.File, uint64(size))
+	return s.config.Store.Install(ctx, probePath, probe.File, uint64(size))
 }
 
 // checkReads returns an error while some range that a read failed on still cannot be served.
@@ -123,7 +127,7 @@ func (s *Server) checkReads(ctx context.Context) error {
 // watch logs each change in the daemon's health and does its chores, until ctx ends.
 func (s *Server) watch(ctx context.Context) {
 	every := folderHealthEvery
-	if _, remote := s.config.Store.(*Bucket); remote {
+	if _, remote := s.config.Store.(*bucketstore.Bucket); remote {
 		every = bucketHealthEvery
 	}
 	s.own.awaitedSince.Store(new(time.Now()))

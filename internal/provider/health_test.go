@@ -12,15 +12,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
@@ -69,9 +68,9 @@ func TestAStoreOnAnUnmountedDiskIsNotReadyAndHasLostNothing(t *testing.T) {
 		if d.send(d.Archive, content.ID(data), len(data), bytes.NewReader(data)) == nil {
 			t.Errorf("%s, and an upload went to the wrong disk", name)
 		}
-		link, knowsCharter := d.folder.path(itemsDir), name != "no verdict has been seen"
-		check(t, os.Symlink(mounted.folder.path(itemsDir), link))
-		check(t, os.Symlink(mounted.folder.path(treesDir), d.folder.path(treesDir)))
+		link, knowsCharter := d.inStore(storage.ItemsDir), name != "no verdict has been seen"
+		check(t, os.Symlink(mounted.inStore(storage.ItemsDir), link))
+		check(t, os.Symlink(mounted.inStore(storage.TreesDir), d.inStore(storage.TreesDir)))
 		d.expect(name+", and it is mounted", data, mesh.Pass, "intact", knowsCharter)
 		check(t, os.Remove(link))
 		d.expect(name+", and it is unmounted again", data, mesh.NoAnswer, "unknown", false)
@@ -85,7 +84,7 @@ func TestLinksIntoAnUnmountedDiskAreNotLosses(t *testing.T) {
 	d, disk := start(t, nil), filepath.Join(t.TempDir(), "disk")
 	deleted, away, uploaded := randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 100)
 	writeFiles(t, disk, map[string][]byte{"films/deleted": deleted, "films/away": away})
-	d.hash(disk, HashTotals{Files: 2, Items: 2, Bytes: 100_000, BytesHashed: 100_000})
+	d.hash(disk, hashing.Totals{Files: 2, Items: 2, Bytes: 100_000, BytesHashed: 100_000})
 	d.add(uploaded)
 	check(t, os.Remove(filepath.Join(disk, "films/deleted")))
 	d.expect("a file is deleted", deleted, mesh.BadData, "lost", true)
@@ -107,65 +106,6 @@ func TestLinksIntoAnUnmountedDiskAreNotLosses(t *testing.T) {
 	d.expect("another loss is accepted", uploaded, mesh.Pass, "intact", true)
 }
 
-func TestAHungDiskIsNoticedAndTakesFewThreads(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		disk, back := newDisk("/"), make(chan struct{})
-		var inDisk, refused atomic.Int32
-		var readers sync.WaitGroup
-		for i := range 1000 {
-			readers.Go(func() {
-				lane := disk.laneFor(content.Range{Length: uint64(i) * 32})
-				if err := lane.do(context.Background(), func() error { inDisk.Add(1); <-back; return nil }); errors.Is(err, errUnavailable) {
-					refused.Add(1)
-				}
-			})
-		}
-		time.Sleep(hungAfter / 2)
-		check(t, disk.hung())
-		time.Sleep(stallLimit)
-		wantError(t, disk.hung(), "has not answered")
-		if want := int32(smallAtOnce + downloadAtOnce); inDisk.Load() != want || refused.Load() != 1000-want {
-			t.Errorf("%d readers are in the disk, and %d were refused", inDisk.Load(), refused.Load())
-		}
-		close(back)
-		readers.Wait()
-		check(t, disk.hung())
-	})
-}
-
-// fifoDisk serves one read at a time, as a hard disk does.
-type fifoDisk chan struct{}
-
-func (d fifoDisk) ReadAt(p []byte, _ int64) (int, error) {
-	d <- struct{}{}
-	time.Sleep(8*time.Millisecond + time.Duration(len(p))*time.Second/150e6)
-	<-d
-	return len(p), nil
-}
-
-func TestDownloadsLeaveRoomOnTheDisk(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		disks, disk, hardDisk := newDisks(systemMounts), newDisk("/"), make(fifoDisk, 1)
-		ctx, stop := context.WithCancel(t.Context())
-		defer func() { stop(); time.Sleep(time.Second) }()
-		for range 500 {
-			go func() {
-				file, release := disks.readAhead(queuedFile{ctx, disk.downloads, hardDisk}, 1<<30)
-				defer release()
-				_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.NewSectionReader(file, 0, 1<<30), make([]byte, content.GroupSize))
-			}()
-		}
-		synctest.Wait()
-		for range 20 {
-			began := time.Now()
-			_, err := queuedFile{ctx, disk.small, hardDisk}.ReadAt(make([]byte, content.GroupSize), 0)
-			if check(t, err); time.Since(began) > 50*time.Millisecond {
-				t.Fatalf("a small read took %v beside 500 downloads", time.Since(began))
-			}
-		}
-	})
-}
-
 func TestEveryKindOfReadReportsTheDamageThatItMeets(t *testing.T) {
 	data := randomBytes(1, 1<<20)
 	const damagedChunk = 700
@@ -185,11 +125,11 @@ func TestEveryKindOfReadReportsTheDamageThatItMeets(t *testing.T) {
 		if read(d); !slices.Equal(d.Suspects(), []mesh.ItemID{id}) || d.lost(data) != "lost" {
 			t.Errorf("%s: the damage went unnoticed", name)
 		}
-		check(t, os.WriteFile(d.folder.path(content.ItemPath(id)), data, 0o644)) // restored from a backup
+		check(t, os.WriteFile(d.inStore(content.ItemPath(id)), data, 0o644)) // restored from a backup
 		if d.lost(data) != "intact" || len(d.Suspects()) > 0 {
 			t.Errorf("%s: a mended copy is still suspected", name)
 		}
-		if check(t, os.Truncate(d.folder.path(content.ItemPath(id)), 100)); d.lost(data) != "lost" {
+		if check(t, os.Truncate(d.inStore(content.ItemPath(id)), 100)); d.lost(data) != "lost" {
 			t.Errorf("%s: a short copy is not lost", name)
 		}
 	}
@@ -217,4 +157,15 @@ func TestMetricsShowTheProvidersOwnStanding(t *testing.T) {
 			t.Errorf("an alert names %s, which is not exported", name)
 		}
 	}
+}
+
+func TestTheDaemonsOwnRoundsGetPastACallThatHangs(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		back := make(chan struct{})
+		defer close(back)
+		server := NewServer(Config{Store: storage.Lent(func(mesh.ItemID) (content.Item, error) { <-back; return content.Item{}, context.Canceled })})
+		if lost, err := server.Lost(t.Context(), mesh.ItemID{}, 1); lost || !errors.Is(err, fault.ErrUnavailable) {
+			t.Errorf("lost is %v: %v", lost, err)
+		}
+	})
 }

@@ -3,8 +3,6 @@ package provider
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // A path or a bucket's name may lead to a bare mount point, or to another store. So a
@@ -21,68 +22,13 @@ import (
 // no upload, and calls no copy missing or damaged, unless the two agree.
 
 const (
-	// identityFile lies among a store's items, so that it comes and goes with them.
-	identityFile    = "identity"
-	identityVersion = 1
-	maxIdentity     = 1 << 10 // bytes
 	// identityNote, in Config.Notes, holds the ID of the daemon's store. usedNote says
 	// only that the store has held items, and is for one that has no identity.
 	identityNote = "identity.json"
 	usedNote     = "used"
 	// markEvery is how often the daemon tries to give an identity to a store that it cannot write.
 	markEvery = time.Minute
-
-	// acceptHint ends each message about a disk that may not be mounted.
-	acceptHint = "mount the right disk, or if it is gone for good run `auditmesh provider accept-loss`"
 )
-
-// errNewStore means that the store is empty, and that nothing shows it to have held items.
-var errNewStore = unavailable("the store is empty")
-
-type identity struct {
-	Version int    `json:"version"`
-	ID      string `json:"id"`
-	// BeganEmpty is false for a store that had items before it had an identity.
-	BeganEmpty bool      `json:"began_empty,omitempty"`
-	Made       time.Time `json:"made,omitzero"`
-	// Accepted is the operator's word that this store takes the place of any other.
-	// The daemon that takes the word clears it.
-	Accepted bool `json:"accepted,omitempty"`
-}
-
-func newIdentity(beganEmpty bool) identity {
-	return identity{Version: identityVersion, ID: rand.Text(), BeganEmpty: beganEmpty, Made: time.Now().UTC()}
-}
-
-func (i identity) encode() []byte {
-	data, _ := json.Marshal(i) // it has only plain fields
-	return append(data, '\n')
-}
-
-func decodeIdentity(name string, data []byte) (i identity, err error) {
-	if err := json.Unmarshal(data, &i); err != nil || i.ID == "" || i.Version != identityVersion {
-		return identity{}, unavailable("%s is not a store's identity of version %d: %s", name, identityVersion, acceptHint)
-	}
-	return i, nil
-}
-
-// claim returns a store's identity, and first gives it one if it has none. It returns
-// errNewStore for an empty store, unless that may be taken for a new one.
-func claim(ctx context.Context, store Store, mayBeNew bool) (identity, error) {
-	if found, err := store.identity(ctx); !isMissing(err) {
-		return found, err
-	}
-	used, err := store.used(ctx)
-	if err != nil {
-		return identity{}, err
-	} else if !used && !mayBeNew {
-		return identity{}, errNewStore
-	}
-	if err := store.mark(ctx, newIdentity(!used), false); err != nil {
-		return identity{}, unavailable("cannot give the store an identity: %v", err)
-	}
-	return store.identity(ctx)
-}
 
 // ownStore is what the daemon knows of its store.
 type ownStore struct {
@@ -98,7 +44,7 @@ type ownStore struct {
 }
 
 // predates reports whether the daemon's store had items before another was begun.
-func (o *ownStore) predates(other identity) bool {
+func (o *ownStore) predates(other storage.Identity) bool {
 	missed := o.missedAt.Load()
 	return other.BeganEmpty && (o.wasUsed.Load() || missed != nil && other.Made.After(*missed))
 }
@@ -132,11 +78,11 @@ func (s *Server) recallStore() {
 // identify returns nil if the store has just proved to be the daemon's own.
 func (s *Server) identify(ctx context.Context) error {
 	known := s.own.id.Load() // before the store is read, since a first upload may be setting both
-	found, err := s.config.Store.identity(ctx)
+	found, err := s.config.Store.Identity(ctx)
 	switch {
-	case isMissing(err) && known != nil:
-		return noStore{unavailable("the store has no identity, and had one before: %s", acceptHint)}
-	case isMissing(err):
+	case fault.IsMissing(err) && known != nil:
+		return fault.NoStore(fault.Unavailable("the store has no identity, and had one before: %s", storage.AcceptHint))
+	case fault.IsMissing(err):
 		return s.identifyByItems(ctx)
 	case err != nil:
 		return err
@@ -147,19 +93,19 @@ func (s *Server) identify(ctx context.Context) error {
 }
 
 // adopt makes a store the daemon's own, unless it knows of another.
-func (s *Server) adopt(ctx context.Context, found identity) error {
+func (s *Server) adopt(ctx context.Context, found storage.Identity) error {
 	s.own.changing.Lock()
 	defer s.own.changing.Unlock()
 	if known := s.own.id.Load(); known == nil || *known != found.ID {
 		if !found.Accepted && (known != nil || s.own.predates(found)) {
-			return unavailable("the store is another than the one that was served here before: %s", acceptHint)
+			return fault.Unavailable("the store is another than the one that was served here before: %s", storage.AcceptHint)
 		}
 		s.own.id.Store(&found.ID)
 		s.noteStore(identityNote, found.ID)
 	}
 	if found.Accepted {
 		found.Accepted = false
-		if err := s.config.Store.mark(ctx, found, true); err == nil {
+		if err := s.config.Store.Mark(ctx, found, true); err == nil {
 			s.own.newlyAccepted.Store(true)
 		} else if s.logRate.Allow() {
 			s.config.Log.Warn("cannot write the store's identity", "error", err)
@@ -177,7 +123,7 @@ func (s *Server) noteStore(name string, value any) {
 // identifyByItems is identify for a store with no identity: a new one, or one that an
 // earlier release filled. That gains one if its items are there, and if it can be written.
 func (s *Server) identifyByItems(ctx context.Context) error {
-	used, err := s.config.Store.used(ctx)
+	used, err := s.config.Store.Used(ctx)
 	switch {
 	case err != nil:
 		return err
@@ -190,20 +136,20 @@ func (s *Server) identifyByItems(ctx context.Context) error {
 		})
 		return nil
 	case s.own.wasUsed.Load():
-		return noStore{unavailable("the store is empty, and held items before: %s", acceptHint)}
+		return fault.NoStore(fault.Unavailable("the store is empty, and held items before: %s", storage.AcceptHint))
 	case s.config.Authority == nil:
-		return unavailable("the store is empty, and takes no uploads: mount its disk, or fill it with `auditmesh provider hash`")
+		return fault.Unavailable("the store is empty, and takes no uploads: mount its disk, or fill it with `auditmesh provider hash`")
 	}
 	err = s.config.Authority.expectsNothing()
 	if now := time.Now(); errors.Is(err, errAudited) {
 		s.own.missedAt.CompareAndSwap(nil, &now)
 	}
-	return cmp.Or(err, errNewStore)
+	return cmp.Or(err, storage.ErrNewStore)
 }
 
 func (s *Server) claim(ctx context.Context, mayBeNew bool) error {
 	s.own.changing.Lock()
-	found, err := claim(ctx, s.config.Store, mayBeNew)
+	found, err := storage.Claim(ctx, s.config.Store, mayBeNew)
 	s.own.changing.Unlock()
 	if err != nil {
 		return err
@@ -216,10 +162,18 @@ func (s *Server) claim(ctx context.Context, mayBeNew bool) error {
 func (s *Server) identifyForUpload(ctx context.Context, holdsCopies bool) error {
 	err := s.identify(ctx)
 	switch {
-	case !errors.Is(err, errNewStore):
+	case !errors.Is(err, storage.ErrNewStore):
 		return err
 	case holdsCopies:
-		return fmt.Errorf("%w, and the archive lists copies here: %s", err, acceptHint)
+		return fmt.Errorf("%w, and the archive lists copies here: %s", err, storage.AcceptHint)
 	}
 	return s.claim(ctx, true)
+}
+
+// Identify returns nil if the store has just proved to be the daemon's own, or is a new and empty one.
+func (s *Server) Identify(ctx context.Context) error {
+	if err := s.identify(ctx); !errors.Is(err, storage.ErrNewStore) {
+		return err
+	}
+	return nil
 }

@@ -12,6 +12,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
@@ -27,7 +31,7 @@ func swap(t *testing.T, a, b string) {
 
 // serveAt starts a daemon on a folder, with notes in another.
 func serveAt(t *testing.T, dir, notes string) *daemon {
-	folder, err := OpenFolder(dir)
+	folder, err := folderstore.Open(dir)
 	check(t, err)
 	d := start(t, func(c *Config) { c.Store, c.Notes = folder, notes })
 	d.folder = folder
@@ -50,15 +54,15 @@ func (d *daemon) acceptLoss(gone ...string) int {
 
 // asEarlierRelease takes from a store what the releases without identities did not write.
 func (d *daemon) asEarlierRelease() {
-	for _, name := range []string{itemsDir + "/" + identityFile, treesDir + "/" + identityFile, sourcesDir} {
-		check(d.t, os.RemoveAll(d.folder.path(name)))
+	for _, name := range []string{storage.ItemsDir + "/" + storage.IdentityFile, storage.TreesDir + "/" + storage.IdentityFile, sourceNotes} {
+		check(d.t, os.RemoveAll(d.inStore(name)))
 	}
 }
 
 func TestADaemonSaysWhenItsWholeStoreIsGone(t *testing.T) {
 	for name, wipe := range map[string]func(*daemon){
-		"all of it": func(d *daemon) { unmount(t, filepath.Clean(d.folder.path(""))) },
-		"its items": func(d *daemon) { unmount(t, d.folder.path(itemsDir)) },
+		"all of it": func(d *daemon) { unmount(t, filepath.Clean(d.inStore(""))) },
+		"its items": func(d *daemon) { unmount(t, d.inStore(storage.ItemsDir)) },
 	} {
 		d, data := start(t, nil), randomBytes(1, 50_000)
 		id := d.add(data).ID
@@ -95,7 +99,7 @@ func TestADiskThatGoesDuringAnUploadLeavesNoStoreBehind(t *testing.T) {
 		d.add(old)
 		var mount func()
 		body := &atEnd{bytes.NewReader(data), func() { mount = unmount(t, dir) }}
-		if Put(t.Context(), d.folder, content.ID(data), uint64(size), struct{ io.Reader }{body}) == nil {
+		if storage.Put(t.Context(), d.folder, content.ID(data), uint64(size), struct{ io.Reader }{body}) == nil {
 			t.Error("the upload succeeded")
 		}
 		if left, _ := os.ReadDir(dir); len(left) > 0 {
@@ -115,14 +119,14 @@ func TestHashingMakesNoStoreOfABareMountPoint(t *testing.T) {
 		d := serveAt(t, dir, notes)
 		d.add(data)
 		writeFiles(t, films, map[string][]byte{"film": randomBytes(2, 100)})
-		totals := HashTotals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100}
+		totals := hashing.Totals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100}
 		d.hash(films, totals)
 		if unmount(t, dir); upgraded {
 			notes = t.TempDir()
 			writeFiles(t, notes, map[string][]byte{usedNote: {}})
 		}
 		d = serveAt(t, dir, notes)
-		_, err := Hash(t.Context(), d.hashConfig(films))
+		_, err := hashing.Run(t.Context(), d.hashConfig(films))
 		wantError(t, err, "an earlier run filled it")
 		check(t, os.Remove(d.hashConfig(films).ProgressFile))
 		d.hash(films, totals) // it cannot know, but the daemon can
@@ -141,9 +145,9 @@ func TestSwappedStoresAreNotEachOthersUntilThatIsAccepted(t *testing.T) {
 		daemons[i].acceptLoss() // an earlier acceptance must not count
 		daemons[i].expect("before", data[i], mesh.Pass, "intact", true)
 	}
-	swap(t, dirs[0]+"/"+treesDir, dirs[1]+"/"+treesDir)
+	swap(t, dirs[0]+"/"+storage.TreesDir, dirs[1]+"/"+storage.TreesDir)
 	daemons[0].expect("the tree files are swapped", data[0], mesh.NoAnswer, "unknown", false)
-	swap(t, dirs[0]+"/"+treesDir, dirs[1]+"/"+treesDir)
+	swap(t, dirs[0]+"/"+storage.TreesDir, dirs[1]+"/"+storage.TreesDir)
 	swap(t, dirs[0], dirs[1])
 	for _, d := range []*daemon{daemons[0], serveAt(t, dirs[0], notes[0])} {
 		d.expect("swapped", data[0], mesh.NoAnswer, "unknown", false)
@@ -161,13 +165,13 @@ func TestAStoreOfAnEarlierReleaseGainsAnIdentityOnlyWhereItsItemsAre(t *testing.
 	d.stop()
 	d.asEarlierRelease()
 	writeFiles(t, notes, map[string][]byte{usedNote: {}})
-	for _, part := range []string{".", itemsDir, treesDir} {
+	for _, part := range []string{".", storage.ItemsDir, storage.TreesDir} {
 		mount := unmount(t, filepath.Join(dir, part))
-		check(t, os.MkdirAll(filepath.Join(dir, itemsDir, "ab"), 0o755)) // as a failed upload left it
+		check(t, os.MkdirAll(filepath.Join(dir, storage.ItemsDir, "ab"), 0o755)) // as a failed upload left it
 		d = serveAt(t, dir, notes)
 		d.expect(part+" is unmounted", data, mesh.NoAnswer, "unknown", false)
 		d.refusesUploads(part + " is unmounted")
-		if _, err := d.folder.readIdentity(itemsDir); !isMissing(err) {
+		if _, err := d.readIdentity(storage.ItemsDir); !fault.IsMissing(err) {
 			t.Fatalf("%s is unmounted, and there is an identity: %v", part, err)
 		}
 		d.stop()
@@ -176,7 +180,7 @@ func TestAStoreOfAnEarlierReleaseGainsAnIdentityOnlyWhereItsItemsAre(t *testing.
 	d = serveAt(t, dir, notes)
 	d.expect("mounted", data, mesh.Pass, "intact", true)
 	d.expect("mounted", absent, mesh.BadData, "lost", true)
-	if _, err := d.folder.readIdentity(treesDir); err != nil {
+	if _, err := d.readIdentity(storage.TreesDir); err != nil {
 		t.Error(err)
 	}
 }
@@ -196,11 +200,11 @@ func TestAHashedDiskMustProveItself(t *testing.T) {
 		config := d.hashConfig(disk)
 		config.ProgressFile = filepath.Join(t.TempDir(), "progress")
 		hash := func() {
-			_, err := Hash(t.Context(), config)
+			_, err := hashing.Run(t.Context(), config)
 			check(t, err)
 		}
 		if hash(); upgraded {
-			check(t, os.RemoveAll(d.folder.path(sourcesDir)))
+			check(t, os.RemoveAll(d.inStore(sourceNotes)))
 		}
 		for name, files := range map[string]map[string][]byte{
 			"a stray file":                     {"NOT_MOUNTED": []byte("stray"), "empty": {}},
@@ -242,7 +246,7 @@ func TestSwappedDisksAreNotProvedByAFileThatBothHave(t *testing.T) {
 	for i, disk := range []string{root + "/one", root + "/two"} {
 		writeFiles(t, disk, map[string][]byte{"README": notice, filepath.Base(disk): films[i]})
 	}
-	d.hash(root, HashTotals{Files: 4, Items: 3, Bytes: 100_100, BytesHashed: 100_200})
+	d.hash(root, hashing.Totals{Files: 4, Items: 3, Bytes: 100_100, BytesHashed: 100_200})
 	swap(t, root+"/one", root+"/two")
 	for _, film := range films {
 		d.expect("the disks are swapped", film, mesh.NoAnswer, "unknown", false)
@@ -254,7 +258,7 @@ func TestAStoreThatIsBegunWhereTheMeshExpectsCopiesIsNotTheOne(t *testing.T) {
 	d.config.Authority.standing.Store(&Standing{Epoch: 1, Row: &verdict.ProviderRow{Runs: 1}})
 	d.expect("the mount point is bare", uploaded, mesh.NoAnswer, "unknown", false)
 	writeFiles(t, films, map[string][]byte{"film": randomBytes(2, 100)})
-	d.hash(films, HashTotals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100})
+	d.hash(films, hashing.Totals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100})
 	d.expect("hashing has begun a store there", uploaded, mesh.NoAnswer, "unknown", false)
 	d.refusesUploads("hashing has begun a store there")
 	d.acceptLoss()
@@ -264,7 +268,7 @@ func TestAStoreThatIsBegunWhereTheMeshExpectsCopiesIsNotTheOne(t *testing.T) {
 func TestADaemonWithoutNotesTakesItsStoreWhenTheDiskComesLate(t *testing.T) {
 	dir, films, film := t.TempDir(), t.TempDir(), randomBytes(1, 100)
 	writeFiles(t, films, map[string][]byte{"film": film})
-	serveAt(t, dir, "").hash(films, HashTotals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100})
+	serveAt(t, dir, "").hash(films, hashing.Totals{Files: 1, Items: 1, Bytes: 100, BytesHashed: 100})
 	mount := unmount(t, dir)
 	d := serveAt(t, dir, "")
 	d.config.Authority.standing.Store(&Standing{Epoch: 1, Row: &verdict.ProviderRow{Runs: 1}})
@@ -276,7 +280,7 @@ func TestADaemonWithoutNotesTakesItsStoreWhenTheDiskComesLate(t *testing.T) {
 func TestAcceptingOneDisksLossLeavesAnotherAlone(t *testing.T) {
 	d, root, dead, away := start(t, nil), t.TempDir(), randomBytes(1, 100), randomBytes(2, 100)
 	writeFiles(t, root, map[string][]byte{"one/films/a": dead, "two/films/a": away})
-	d.hash(root, HashTotals{Files: 2, Items: 2, Bytes: 200, BytesHashed: 200})
+	d.hash(root, hashing.Totals{Files: 2, Items: 2, Bytes: 200, BytesHashed: 200})
 	unmount(t, root+"/one")
 	mount := unmount(t, root+"/two")
 	_, err := d.folder.AcceptLoss(t.Context())
@@ -301,7 +305,7 @@ func TestFoldersThatRootMakesAreTheStoreOwners(t *testing.T) {
 	d := serveAt(t, dir, "")
 	d.acceptLoss()
 	writeFiles(t, films, map[string][]byte{"film": randomBytes(1, 50_000)})
-	d.hash(films, HashTotals{Files: 1, Items: 1, Bytes: 50_000, BytesHashed: 50_000})
+	d.hash(films, hashing.Totals{Files: 1, Items: 1, Bytes: 50_000, BytesHashed: 50_000})
 	check(t, filepath.Walk(dir, func(path string, info os.FileInfo, err error) error {
 		if err != nil {
 			return err
@@ -314,4 +318,14 @@ func TestFoldersThatRootMakesAreTheStoreOwners(t *testing.T) {
 	if d.admin("/readyz").Code != http.StatusOK {
 		t.Error("the daemon is not ready")
 	}
+}
+
+// readIdentity returns the identity in one of the store's folders.
+func (d *daemon) readIdentity(dir string) (storage.Identity, error) {
+	path := d.inStore(dir + "/" + storage.IdentityFile)
+	data, err := osfile.ReadFile(path)
+	if err != nil {
+		return storage.Identity{}, err
+	}
+	return storage.DecodeIdentity(path, data)
 }

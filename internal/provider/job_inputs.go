@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 const (
@@ -37,7 +38,7 @@ func (j *jobInputs) has(id mesh.ItemID, now time.Time) bool {
 // the limits on downloads stand against that.
 func (s *Server) oweInput(answer http.Header, asked job.Job, params mesh.Params) error {
 	if rate := s.config.DownloadRate; rate > 0 && asked.InputSize/rate > uint64(asked.Patience(params)/time.Second) {
-		return refuse(http.StatusForbidden, "at this provider's rate for downloads, auditors could not fetch the job's input in time")
+		return fault.Refuse(http.StatusForbidden, "at this provider's rate for downloads, auditors could not fetch the job's input in time")
 	}
 	now := time.Now()
 	if err := s.traffic.admit(answer, now); err != nil || s.traffic.limit == 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	moduleWait = 2 * time.Second
 )
 
-var errNoModule = refuse(job.StatusNoModule, "send the request again, with the module as its body")
+var errNoModule = fault.Refuse(job.StatusNoModule, "send the request again, with the module as its body")
 
 // moduleKey keeps clients apart, so that none can delay another's jobs by sending a module slowly.
 type moduleKey struct {

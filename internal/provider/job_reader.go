@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 // windowGrowth is by how much a window is longer than the one that it continues.
@@ -38,13 +39,13 @@ func (s *Server) openJobInput(ctx context.Context, asked job.Job) (*jobReader, e
 func (r *jobReader) open(window content.Range) error {
 	r.release()
 	r.release, r.window = func() {}, content.Range{}
-	item, release, err := r.server.config.Store.open(r.ctx, r.id, window)
+	item, release, err := r.server.config.Store.Open(r.ctx, r.id, window)
 	if err != nil {
 		return r.server.noteTrouble(r.ctx, r.id, window, err)
 	}
 	if item.Size != r.size {
 		release()
-		return refuse(http.StatusConflict, "the input has %d bytes here, not %d", item.Size, r.size)
+		return fault.Refuse(http.StatusConflict, "the input has %d bytes here, not %d", item.Size, r.size)
 	}
 	r.item, r.release, r.window, r.next = item, release, window, window.Offset
 	return nil

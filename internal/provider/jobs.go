@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/system/spool"
 )
 
@@ -47,7 +48,7 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer s.turns.end(turn)
-	if err = s.serveJob(turn, w, r, params, asked, module); err != nil && turn.ctx.Err() != nil && !errors.Is(err, errCutOff) {
+	if err = s.serveJob(turn, w, r, params, asked, module); err != nil && turn.ctx.Err() != nil && !errors.Is(err, fault.ErrCutOff) {
 		return context.Cause(turn.ctx)
 	}
 	return err
@@ -64,10 +65,10 @@ func (s *Server) serveJob(turn *turn, w http.ResponseWriter, r *http.Request, pa
 	defer detach()
 	if module == nil {
 		if module, err = s.receiveModule(ctx, r.Body, params, asked); err != nil {
-			return refusal{http.StatusBadRequest, err}
+			return fault.WithStatus(http.StatusBadRequest, err)
 		}
 	}
-	buffer := &spool.Buffer{Dir: s.config.Store.scratch(), MinFree: s.config.MinFree}
+	buffer := &spool.Buffer{Dir: s.config.Store.Scratch(), MinFree: s.config.MinFree}
 	defer buffer.Close()
 	outcome, err := s.run(ctx, params, asked, module, buffer)
 	if err != nil {
@@ -131,7 +132,7 @@ func (s *Server) sendResult(ctx context.Context, w http.ResponseWriter, asked jo
 	out := bufio.NewWriterSize(paced, int(min(length, replyPiece)))
 	_, err := out.ReadFrom(io.MultiReader(bytes.NewReader(head), outcome.Output))
 	if err = cmp.Or(err, out.Flush()); err != nil {
-		return fmt.Errorf("%w: %w", errCutOff, err)
+		return fmt.Errorf("%w: %w", fault.ErrCutOff, err)
 	}
 	return nil
 }
@@ -139,24 +140,24 @@ func (s *Server) sendResult(ctx context.Context, w http.ResponseWriter, asked jo
 func (s *Server) admitJob(header string) (asked job.Job, params mesh.Params, err error) {
 	authority := s.config.Authority
 	if s.config.Jobs <= 0 || authority == nil || authority.genesis == nil {
-		return asked, params, refuse(http.StatusForbidden, "this provider runs no jobs")
+		return asked, params, fault.Refuse(http.StatusForbidden, "this provider runs no jobs")
 	}
 	if err := sandbox.Available(); err != nil {
-		return asked, params, refuse(http.StatusForbidden, "this provider runs no jobs: %w", err)
+		return asked, params, fault.Refuse(http.StatusForbidden, "this provider runs no jobs: %w", err)
 	}
 	req, err := job.DecodeRequest(header)
 	if err != nil {
-		return asked, params, refuse(http.StatusUnauthorized, "header %s: %w", job.Header, err)
+		return asked, params, fault.Refuse(http.StatusUnauthorized, "header %s: %w", job.Header, err)
 	}
 	limits, err := authority.admit(req.Key)
 	if err != nil {
 		return asked, params, err
 	}
 	if own := s.config.Secret.Public().Sign; !req.Verify(authority.meshID, own) {
-		return asked, params, refuse(http.StatusForbidden, "the job is not signed for this mesh and this provider, whose key is %x", own)
+		return asked, params, fault.Refuse(http.StatusForbidden, "the job is not signed for this mesh and this provider, whose key is %x", own)
 	}
 	if err := req.Check(*limits); err != nil {
-		return asked, params, refusal{http.StatusBadRequest, err}
+		return asked, params, fault.WithStatus(http.StatusBadRequest, err)
 	}
 	return req.Job, *limits, checkEpoch(req.Epoch, authority.genesis.Schedule, time.Now())
 }
@@ -165,7 +166,7 @@ func checkEpoch(epoch mesh.Epoch, schedule mesh.Schedule, now time.Time) error {
 	first, _, _ := schedule.At(now.Add(-clockSlack))
 	last, _, _ := schedule.At(now.Add(clockSlack))
 	if epoch < first || epoch > max(last, schedule.First) {
-		return refuse(http.StatusForbidden, "the job is of epoch %d, and here it is epoch %d; check both clocks", epoch, last)
+		return fault.Refuse(http.StatusForbidden, "the job is of epoch %d, and here it is epoch %d; check both clocks", epoch, last)
 	}
 	return nil
 }
@@ -182,17 +183,17 @@ func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, mod
 	tooLong := errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack)
 	switch {
 	case errors.Is(err, sandbox.ErrUnconfined):
-		err = refusal{http.StatusForbidden, err}
+		err = fault.WithStatus(http.StatusForbidden, err)
 	case errors.Is(err, sandbox.ErrReplaced):
 		s.config.Log.Warn("a job gave no result", "error", err)
-		err = refusal{http.StatusServiceUnavailable, err}
+		err = fault.WithStatus(http.StatusServiceUnavailable, err)
 	case errors.Is(err, sandbox.ErrOutput):
 		s.config.Log.Warn("a job gave no result", "error", err)
-		err = refusal{http.StatusInsufficientStorage, sandbox.ErrOutput}
+		err = fault.WithStatus(http.StatusInsufficientStorage, sandbox.ErrOutput)
 	case tooLong && s.sandbox.Engine.Interprets():
-		err = refuse(http.StatusServiceUnavailable, "%w in this provider's interpreter", err)
+		err = fault.Refuse(http.StatusServiceUnavailable, "%w in this provider's interpreter", err)
 	case tooLong || errors.Is(err, sandbox.ErrModule) || errors.Is(err, sandbox.ErrMemory):
-		err = refusal{http.StatusUnprocessableEntity, err}
+		err = fault.WithStatus(http.StatusUnprocessableEntity, err)
 	}
 	return result, err
 }

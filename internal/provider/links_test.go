@@ -3,56 +3,28 @@ package provider
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
-	"github.com/auditmesh/auditmesh/internal/system/ostest"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 )
+
+// A store notes the stamp of each link's folder in sourceNotes, or unstamped if the folder has none.
+const sourceNotes, unstamped = "v1/sources", "none"
+
+func (d *daemon) sourceNote(id mesh.ItemID) string { return d.inStore(content.Path("sources", id)) }
 
 func TestHashingMendsADamagedUploadOfTheSameBytes(t *testing.T) {
 	data := randomBytes(1, 3000)
 	for _, damaged := range [][]byte{data[:5], make([]byte, len(data))} {
 		d, dir := start(t, nil), t.TempDir()
 		writeFiles(t, dir, map[string][]byte{"own": data})
-		check(t, os.WriteFile(d.folder.path(content.ItemPath(d.add(data).ID)), damaged, 0))
-		_, err := Hash(t.Context(), d.hashConfig(dir))
+		check(t, os.WriteFile(d.inStore(content.ItemPath(d.add(data).ID)), damaged, 0))
+		_, err := hashing.Run(t.Context(), d.hashConfig(dir))
 		if check(t, err); d.serves(data) != mesh.Pass {
 			t.Errorf("with an upload of %d wrong bytes, a read gives %v", len(damaged), d.serves(data))
-		}
-	}
-}
-
-func TestHashingEndsOnlyOnceItsLinksAreSynced(t *testing.T) {
-	d, dir, data, durableLinks := start(t, nil), t.TempDir(), []byte("own"), map[string]bool{}
-	writeFiles(t, dir, map[string][]byte{"own": data})
-	syncDir = func(dir string) error {
-		names, err := someNames(dir, -1)
-		for _, name := range names {
-			durableLinks[name] = true
-		}
-		return err
-	}
-	t.Cleanup(func() { syncDir = durable.SyncDir })
-	_, err := Hash(t.Context(), d.hashConfig(dir))
-	if check(t, err); !durableLinks[content.ID(data).String()] {
-		t.Error("a power cut could take the link")
-	}
-}
-
-func TestDotDotAfterALinkLeadsWhereTheSystemSays(t *testing.T) {
-	ostest.NeedUnix(t, "such meaning for two dots")
-	top := t.TempDir()
-	check(t, errors.Join(os.MkdirAll(top+"/releases/5", 0o700), os.Mkdir(top+"/releases/films", 0o700),
-		os.Mkdir(top+"/films", 0o700), os.Symlink("releases/5", top+"/current")))
-	t.Chdir(top + "/current")
-	want, err := filepath.EvalSymlinks(top + "/releases/films")
-	check(t, err)
-	for _, path := range []string{"../films", top + "/current/../films"} {
-		if got, err := realPath(path); got != want {
-			t.Errorf("%s is taken for %s: %v", path, got, err)
 		}
 	}
 }
@@ -61,10 +33,10 @@ func TestPruneMakesNoLinkToAnOriginalThatIsGone(t *testing.T) {
 	d, dir, data := start(t, nil), t.TempDir(), randomBytes(1, 3000)
 	d.add(data)
 	writeFiles(t, dir, map[string][]byte{"own": data})
-	_, err := Hash(t.Context(), d.hashConfig(dir))
+	_, err := hashing.Run(t.Context(), d.hashConfig(dir))
 	check(t, errors.Join(err, os.RemoveAll(dir)))
 	d.prune(data, func() bool { return true })
-	if _, err := os.Lstat(d.folder.path(content.ItemPath(content.ID(data)))); !isMissing(err) {
+	if _, err := os.Lstat(d.inStore(content.ItemPath(content.ID(data)))); !fault.IsMissing(err) {
 		t.Errorf("the store links to nothing: %v", err)
 	}
 }
@@ -75,7 +47,7 @@ func TestAStoreOfAnEarlierReleaseNeedsNoTreesForSmallItems(t *testing.T) {
 	d.add(small)
 	id := d.add(large).ID
 	d.asEarlierRelease()
-	check(t, errors.Join(os.Remove(d.folder.path(content.ItemPath(id))), os.Remove(d.folder.path(content.TreePath(id)))))
+	check(t, errors.Join(os.Remove(d.inStore(content.ItemPath(id))), os.Remove(d.inStore(content.TreePath(id)))))
 	upgraded := serveAt(t, dir, t.TempDir())
 	for range 2 { // before and after it gains its identity
 		check(t, upgraded.identify(t.Context()))
@@ -83,13 +55,13 @@ func TestAStoreOfAnEarlierReleaseNeedsNoTreesForSmallItems(t *testing.T) {
 }
 
 func TestAFolderWithoutAStampProvesNoLossUntilThatIsAccepted(t *testing.T) {
-	for _, note := range []string{"", noStamp, noStamp + " " + noStamp} {
+	for _, note := range []string{"", unstamped, unstamped + " " + unstamped} {
 		d, disk := start(t, nil), t.TempDir()
 		edited, deleted, sound := randomBytes(1, 3000), randomBytes(2, 50_000), randomBytes(3, 50_000)
 		writeFiles(t, disk, map[string][]byte{"edited": edited, "deleted": deleted, "sound": sound})
-		_, err := Hash(t.Context(), d.hashConfig(disk))
+		_, err := hashing.Run(t.Context(), d.hashConfig(disk))
 		for _, hashed := range [][]byte{edited, deleted, sound} {
-			check(t, errors.Join(err, os.WriteFile(d.folder.sourcePath(content.ID(hashed)), []byte(note), 0o644)))
+			check(t, errors.Join(err, os.WriteFile(d.sourceNote(content.ID(hashed)), []byte(note), 0o644)))
 		}
 		check(t, os.Rename(disk+"/deleted", disk+"/away"))
 		d.expect("a file is away", deleted, mesh.NoAnswer, "unknown", false)
@@ -107,12 +79,4 @@ func TestAFolderWithoutAStampProvesNoLossUntilThatIsAccepted(t *testing.T) {
 		d.expect("accepted", edited, mesh.BadData, "lost", true)
 		d.expect("accepted", sound, mesh.Pass, "intact", true)
 	}
-}
-
-func TestTheFolderNotesOfEarlierReleasesStillProveALoss(t *testing.T) {
-	d, data := start(t, nil), randomBytes(1, 3000)
-	path := d.hashBeside(data)
-	stamp, err := folderStamp(filepath.Dir(path))
-	check(t, errors.Join(err, os.WriteFile(d.folder.sourcePath(content.ID(data)), []byte("first "+stamp), 0o644), os.Remove(path)))
-	d.expect("deleted", data, mesh.BadData, "lost", true)
 }

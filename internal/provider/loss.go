@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // Right bytes prove themselves, so a read that succeeds asks nothing of the store. One that
@@ -17,24 +19,9 @@ import (
 // after the store and the copy's disk or bucket have proved themselves.
 // Only the copy's own bytes count: a tree file that is missing or wrong is built again.
 
-type opener func(context.Context, mesh.ItemID, content.Range) (content.Item, func(), error)
-
-// look returns the size of a copy, and verifies r of it unless r is empty.
-func look(ctx context.Context, open opener, id mesh.ItemID, r content.Range) (size uint64, err error) {
-	item, release, err := open(ctx, id, r)
-	if err != nil {
-		return 0, err
-	}
-	defer release()
-	if r != (content.Range{}) {
-		err = item.Copy(io.Discard, id, r)
-	}
-	return item.Size, err
-}
-
 // lookAgain is the second look.
 func (s *Server) lookAgain(ctx context.Context, id mesh.ItemID, r content.Range) (size uint64, err error) {
-	if size, err = s.lookInOwnStore(ctx, id, r); isMissing(err) {
+	if size, err = s.lookInOwnStore(ctx, id, r); fault.IsMissing(err) {
 		err = cmp.Or(s.proveAbsence(ctx, id), err)
 	}
 	return size, err
@@ -43,15 +30,15 @@ func (s *Server) lookAgain(ctx context.Context, id mesh.ItemID, r content.Range)
 // lookInOwnStore is look in a store that has just proved itself. It builds a wrong tree file again.
 func (s *Server) lookInOwnStore(ctx context.Context, id mesh.ItemID, r content.Range) (size uint64, err error) {
 	if err := s.identify(ctx); err != nil {
-		doubt := unavailable("cannot tell whether item %v is lost: %v", id, err)
+		doubt := fault.Unavailable("cannot tell whether item %v is lost: %v", id, err)
 		if errors.Is(err, content.ErrNoStore) && !s.mayBeMounting() {
-			doubt = noStore{doubt}
+			doubt = fault.NoStore(doubt)
 		}
 		return 0, doubt
 	}
-	size, err = look(ctx, s.config.Store.openProven, id, r)
-	if errors.As(err, new(absentDisk)) { // that proves no loss, but right bytes in the folder still get their tree file
-		if _, unproved := look(ctx, s.config.Store.open, id, r); mayBeItsTree(unproved) {
+	size, err = storage.Look(ctx, s.config.Store.OpenProven, id, r)
+	if errors.As(err, new(folderstore.AbsentDiskError)) { // that proves no loss, but right bytes in the folder still get their tree file
+		if _, unproved := storage.Look(ctx, s.config.Store.Open, id, r); mayBeItsTree(unproved) {
 			_, _ = s.rebuildTree(ctx, id)
 		}
 	}
@@ -61,8 +48,8 @@ func (s *Server) lookInOwnStore(ctx context.Context, id mesh.ItemID, r content.R
 	if size, err = s.rebuildTree(ctx, id); err != nil {
 		return size, err
 	}
-	if size, err = look(ctx, s.config.Store.openProven, id, r); mayBeItsTree(err) {
-		err = unavailable("item %v is whole, and yet: %v", id, err)
+	if size, err = storage.Look(ctx, s.config.Store.OpenProven, id, r); mayBeItsTree(err) {
+		err = fault.Unavailable("item %v is whole, and yet: %v", id, err)
 	}
 	return size, err
 }
@@ -71,16 +58,16 @@ func (s *Server) lookInOwnStore(ctx context.Context, id mesh.ItemID, r content.R
 // the ID down, so when it fails inside one group, the tree's hash for that group was right.
 func mayBeItsTree(err error) bool {
 	damage, located := errors.AsType[content.Damage](err)
-	return isLoss(err) && (!located || damage.End-damage.Start > content.GroupSize)
+	return fault.IsLoss(err) && (!located || damage.End-damage.Start > content.GroupSize)
 }
 
 // noteTrouble takes the error, if any, from reading r of an item, and returns what may be
 // said of it. It remembers a loss that it can confirm, and a range that it could not serve.
 func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Range, err error) error {
-	if errors.As(err, new(unreadable)) {
+	if errors.As(err, new(fault.UnreadableError)) {
 		s.suspects.noteUnserved(id, r)
 	}
-	if !isLoss(err) {
+	if !fault.IsLoss(err) {
 		return err
 	}
 	damage, located := errors.AsType[content.Damage](err)
@@ -92,8 +79,8 @@ func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Rang
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallLimit)
 	defer cancel()
 	if _, again := s.lookAgain(ctx, id, r); again == nil {
-		return unavailable("item %v is there at a second look, after: %v", id, err)
-	} else if !isLoss(again) {
+		return fault.Unavailable("item %v is there at a second look, after: %v", id, err)
+	} else if !fault.IsLoss(again) {
 		if located {
 			s.suspects.noteUnserved(id, r)
 		}
@@ -107,8 +94,8 @@ func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Rang
 func (s *Server) confirmSize(ctx context.Context, id mesh.ItemID, size uint64) error {
 	again, err := s.lookAgain(ctx, id, content.Range{})
 	if err == nil && again != size {
-		return unavailable("item %v had %d bytes, and has %d at a second look", id, size, again)
-	} else if err != nil && !isLoss(err) {
+		return fault.Unavailable("item %v had %d bytes, and has %d at a second look", id, size, again)
+	} else if err != nil && !fault.IsLoss(err) {
 		return err
 	}
 	s.suspects.note(id, content.Range{}, fs.ErrNotExist) // only the catalog knows whether it is cut short
@@ -122,14 +109,14 @@ func (s *Server) confirmSize(ctx context.Context, id mesh.ItemID, size uint64) e
 func (s *Server) Lost(ctx context.Context, id mesh.ItemID, size uint64) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallLimit)
 	defer cancel()
-	_, err := orGiveUp(ctx, func() (any, error) { return nil, s.checkCopy(ctx, id, size) })
-	if isLoss(err) {
+	_, err := storage.OrGiveUp(ctx, func() (any, error) { return nil, s.checkCopy(ctx, id, size) })
+	if fault.IsLoss(err) {
 		return true, nil
 	}
 	return false, err
 }
 
-// checkCopy makes the checks of Lost. The error for a lost copy satisfies isLoss.
+// checkCopy makes the checks of Lost. The error for a lost copy satisfies IsLoss.
 func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) error {
 	if err := s.hungUnder(ctx, id); err != nil {
 		return err
@@ -141,8 +128,8 @@ func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) err
 		return err
 	}
 	damage, _ := s.suspects.damage(id)
-	err := checkSize(look(ctx, s.config.Store.open, id, damage))
-	if isLoss(err) {
+	err := checkSize(storage.Look(ctx, s.config.Store.Open, id, damage))
+	if fault.IsLoss(err) {
 		err = checkSize(s.lookAgain(ctx, id, damage))
 	}
 	if err == nil {
@@ -151,10 +138,10 @@ func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) err
 	return err
 }
 
-// hungUnder returns an error if a copy is on a disk that is known to be hung.
+// HungUnder returns an error if a copy is on a disk that is known to be hung.
 func (s *Server) hungUnder(ctx context.Context, id mesh.ItemID) error {
-	if folder, ok := s.config.Store.(*Folder); ok {
-		return folder.hungUnder(ctx, id)
+	if folder, ok := s.config.Store.(*folderstore.Folder); ok {
+		return folder.HungUnder(ctx, id)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
@@ -35,7 +36,7 @@ func TestHashedDataIsStillServedOnceAnOldUploadOfItIsPruned(t *testing.T) {
 		d.add(data)
 		check(t, os.WriteFile(filepath.Join(dir, "own"), data, 0o600))
 		hash := func() bool {
-			_, err := Hash(t.Context(), d.hashConfig(dir))
+			_, err := hashing.Run(t.Context(), d.hashConfig(dir))
 			check(t, err)
 			return false
 		}
@@ -45,7 +46,7 @@ func TestHashedDataIsStillServedOnceAnOldUploadOfItIsPruned(t *testing.T) {
 			hash()
 		}
 		d.prune(data, func() bool { return true })
-		if _, err := symlink.Read(d.folder.path(content.ItemPath(content.ID(data)))); err != nil || d.serves(data) != mesh.Pass {
+		if _, err := symlink.Read(d.inStore(content.ItemPath(content.ID(data)))); err != nil || d.serves(data) != mesh.Pass {
 			t.Errorf("a read gives %v: %v", d.serves(data), err)
 		}
 	}

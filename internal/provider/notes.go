@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
@@ -19,7 +20,7 @@ func (s *Server) readNote(name string, value any) error {
 	if err == nil {
 		err = json.Unmarshal(data, value)
 	}
-	if ignoreMissing(err) != nil {
+	if fault.IgnoreMissing(err) != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

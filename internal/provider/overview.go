@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -49,7 +50,7 @@ type Space struct {
 // Space measures the store, unless it has been measured lately.
 func (s *Server) Space(ctx context.Context) (Space, error) {
 	u := &s.uploads
-	_, remote := s.config.Store.(*Bucket) // listing one costs money
+	_, remote := s.config.Store.(*bucketstore.Bucket) // listing one costs money
 	u.mu.Lock()
 	stale := time.Since(u.countedAt) > countFor || !remote && time.Now().After(u.recountAt)
 	u.mu.Unlock()
@@ -58,7 +59,7 @@ func (s *Server) Space(ctx context.Context) (Space, error) {
 			return Space{}, err
 		}
 	}
-	free, err := durable.FreeBytes(s.config.Store.scratch())
+	free, err := durable.FreeBytes(s.config.Store.Scratch())
 	space := Space{Capacity: s.capacityFor(0), Free: free}
 	u.mu.Lock()
 	defer u.mu.Unlock()

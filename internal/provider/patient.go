@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 // patientBody reads a request's body for as long as it keeps coming.
@@ -21,7 +23,7 @@ func (b patientBody) Read(p []byte) (int, error) {
 	_ = b.control.SetReadDeadline(time.Now().Add(stallLimit))
 	n, err := b.body.Read(p)
 	if err != nil && !errors.Is(err, io.EOF) {
-		err = refuse(http.StatusBadRequest, "reading the request: %w", err)
+		err = fault.Refuse(http.StatusBadRequest, "reading the request: %w", err)
 	}
 	return n, err
 }

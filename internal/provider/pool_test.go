@@ -2,16 +2,19 @@ package provider
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/volume"
 )
 
 // mountedAs makes the store's file system seem to be of a type.
 func (d *daemon) mountedAs(kind string) {
-	d.folder.wholeVolume = func(string) (bool, error) { return volume.WholeType(kind, d.folder.root), nil }
+	d.folder.WholeVolume = func(string) (bool, error) { return volume.WholeType(kind, d.folder.String()), nil }
 }
 
 func TestACopyThatIsAbsentFromAPoolIsLostOnlyOnceThatIsAccepted(t *testing.T) {
@@ -34,7 +37,7 @@ func TestACopyThatIsAbsentFromAPoolIsLostOnlyOnceThatIsAccepted(t *testing.T) {
 	check(t, o.health(t.Context()))
 
 	o.add(o.data[1])
-	check(t, os.WriteFile(o.folder.path(content.ItemPath(o.id(0))), o.data[0], 0o644))
+	check(t, os.WriteFile(o.inStore(content.ItemPath(o.id(0))), o.data[0], 0o644))
 	o.nextEpoch()
 	o.expectAdmitted("once both are back")
 	o.remove(0)
@@ -45,8 +48,10 @@ func TestACopyThatIsAbsentFromAPoolIsLostOnlyOnceThatIsAccepted(t *testing.T) {
 
 func TestAHashedFileThatIsAbsentFromAPoolIsLostOnlyOnceThatIsAccepted(t *testing.T) {
 	d, data := start(t, func(c *Config) {
-		store := c.Store.(*Folder)
-		store.wholeVolume = func(dir string) (bool, error) { return within(dir, store.path("v1")), nil }
+		store := c.Store.(*folderstore.Folder)
+		store.WholeVolume = func(dir string) (bool, error) {
+			return strings.HasPrefix(dir, filepath.Join(store.String(), "v1")), nil
+		}
 	}), randomBytes(1, 3000)
 	check(t, os.Remove(d.hashBeside(data)))
 	d.expect("absent", data, mesh.NoAnswer, "unknown", false)
@@ -62,7 +67,7 @@ func TestAbsenceProvesALossOnlyOnAFileSystemThatIsKnownToBeWhole(t *testing.T) {
 		for _, kind := range kinds {
 			o := startOwning(t)
 			o.mountedAs(kind)
-			check(t, os.Rename(o.folder.path(content.ItemPath(o.id(0))), t.TempDir()+"/unmounted"))
+			check(t, os.Rename(o.inStore(content.ItemPath(o.id(0))), t.TempDir()+"/unmounted"))
 			if got := o.lost(o.data[0]); got != want {
 				t.Errorf("a copy that is absent from %s is %s, want %s", kind, got, want)
 			}

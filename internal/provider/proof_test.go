@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // settle has a read meet any trouble with data, and waits for the tree files that are then built.
@@ -67,10 +71,10 @@ func startVolunteer(t *testing.T, seed uint64, stamps bool) *volunteer {
 		}
 		writeFiles(t, v.place(disk), files)
 	}
-	_, err := Hash(t.Context(), v.hashConfig(v.root))
+	_, err := hashing.Run(t.Context(), v.hashConfig(v.root))
 	check(t, err)
 	for i := uploaded; i < len(v.data) && !stamps; i++ {
-		check(t, os.WriteFile(v.folder.sourcePath(v.id(i)), []byte(noStamp), 0o644))
+		check(t, os.WriteFile(v.sourceNote(v.id(i)), []byte(unstamped), 0o644))
 	}
 	v.Duty.Catalog, v.Duty.Copies = 2, uint64(len(v.data))
 	return v
@@ -96,7 +100,7 @@ func (v *volunteer) mount(places []int) {
 		v.places = to
 		for disk := range v.places {
 			if from[disk] != v.diskPath(disk) {
-				check(v.t, errors.Join(ignoreMissing(os.Remove(v.diskPath(disk))), os.Rename(from[disk], v.diskPath(disk))))
+				check(v.t, errors.Join(fault.IgnoreMissing(os.Remove(v.diskPath(disk))), os.Rename(from[disk], v.diskPath(disk))))
 			}
 		}
 	}
@@ -109,7 +113,7 @@ func (v *volunteer) mount(places []int) {
 
 func (v *volunteer) file(i int) string {
 	if i < uploaded {
-		return v.folder.path(content.ItemPath(v.id(i)))
+		return v.inStore(content.ItemPath(v.id(i)))
 	}
 	return fmt.Sprint(v.diskPath((i-uploaded)/filesPerDisk), "/part-", (i-uploaded)%filesPerDisk)
 }
@@ -123,10 +127,10 @@ func (v *volunteer) intact(i int) bool {
 func (v *volunteer) disturb() string {
 	v.awaitRebuilds() // a tree file that is still being built would race with the change
 	i := v.random.IntN(len(v.data))
-	write := func(path string, data []byte) { check(v.t, ignoreMissing(os.WriteFile(path, data, 0o644))) }
-	switch tree := v.folder.path(content.TreePath(v.id(i))); v.random.IntN(9) {
+	write := func(path string, data []byte) { check(v.t, fault.IgnoreMissing(os.WriteFile(path, data, 0o644))) }
+	switch tree := v.inStore(content.TreePath(v.id(i))); v.random.IntN(9) {
 	case 0:
-		check(v.t, ignoreMissing(os.Remove(v.file(i))))
+		check(v.t, fault.IgnoreMissing(os.Remove(v.file(i))))
 		return fmt.Sprint("delete ", i)
 	case 1:
 		damaged := slices.Clone(v.data[i])
@@ -139,7 +143,7 @@ func (v *volunteer) disturb() string {
 	case 4:
 		v.rebuilds.reading.Lock() // a health check can begin a rebuild at any moment
 		defer v.rebuilds.reading.Unlock()
-		check(v.t, os.RemoveAll(v.folder.path(treesDir)))
+		check(v.t, os.RemoveAll(v.inStore(storage.TreesDir)))
 		return "delete the trees"
 	case 5:
 		if hashes, err := os.ReadFile(tree); err == nil {
@@ -218,9 +222,9 @@ func TestATreeFileThatIsGoneOrWrongIsBuiltAgain(t *testing.T) {
 	for name, damage := range map[string]func(*daemon){
 		"hash":      func(d *daemon) { d.overwrite(tree, 3000) },
 		"header":    func(d *daemon) { d.overwrite(tree, 8) },
-		"length":    func(d *daemon) { check(t, os.Truncate(d.folder.path(tree), 100)) },
-		"no file":   func(d *daemon) { check(t, os.Remove(d.folder.path(tree))) },
-		"no folder": func(d *daemon) { check(t, os.RemoveAll(d.folder.path(treesDir))) },
+		"length":    func(d *daemon) { check(t, os.Truncate(d.inStore(tree), 100)) },
+		"no file":   func(d *daemon) { check(t, os.Remove(d.inStore(tree))) },
+		"no folder": func(d *daemon) { check(t, os.RemoveAll(d.inStore(storage.TreesDir))) },
 	} {
 		d := start(t, nil)
 		d.add(data)
@@ -242,7 +246,7 @@ func TestALostCopyIsWithheldUntilItHasBeenReadWhole(t *testing.T) {
 	o.remove(0)
 	o.serves(o.data[0])
 	o.expectAdmitted("once it is deleted", o.id(0))
-	path, backup := o.folder.path(content.ItemPath(o.id(0))), slices.Clone(o.data[0])
+	path, backup := o.inStore(content.ItemPath(o.id(0))), slices.Clone(o.data[0])
 	backup[40_000]++
 	check(t, os.WriteFile(path, backup, 0o644))
 	for _, when := range []string{"back from a bad backup", "after a restart"} {
@@ -304,7 +308,7 @@ type badBlock struct {
 
 func (b badBlock) ReadAt(p []byte, offset int64) (int, error) {
 	if offset <= b.at && b.at < offset+int64(len(p)) {
-		return noFile.ReadAt(p, offset) // a real error from the system
+		return 0, fault.Unreadable(syscall.EBADF) // as a folder reports an error from the system
 	}
 	return b.ReaderAt.ReadAt(p, offset)
 }
@@ -315,7 +319,7 @@ func TestAnUnreadableBlockIsReportedAndNeverAdmitted(t *testing.T) {
 	id, item := content.InMemory(data)
 	item.Data = badBlock{item.Data, bad}
 	d := start(t, func(c *Config) {
-		c.Store = Lent(func(asked mesh.ItemID) (content.Item, error) {
+		c.Store = storage.Lent(func(asked mesh.ItemID) (content.Item, error) {
 			if asked != id {
 				return content.Item{}, fs.ErrNotExist
 			}

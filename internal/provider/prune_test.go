@@ -12,6 +12,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/aside"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
@@ -21,11 +23,11 @@ func TestPruningSparesLinksAndNewUploads(t *testing.T) {
 	own := filepath.Join(t.TempDir(), "own")
 	check(t, os.WriteFile(own, linked, 0o600))
 	d.add(recent)
-	check(t, d.folder.link(t.Context(), content.ID(linked), original{name: own}))
+	check(t, d.folder.Link(t.Context(), content.ID(linked), storage.Original{Name: own}))
 	old := time.Now().Add(-time.Hour).Truncate(time.Minute)
 	for _, data := range [][]byte{gone, again} {
 		id := d.add(data).ID
-		for _, path := range []string{d.folder.path(content.ItemPath(id)), d.folder.path(content.TreePath(id)), own} {
+		for _, path := range []string{d.inStore(content.ItemPath(id)), d.inStore(content.TreePath(id)), own} {
 			check(t, os.Chtimes(path, time.Time{}, old))
 		}
 	}
@@ -44,7 +46,7 @@ func TestPruningSparesLinksAndNewUploads(t *testing.T) {
 			t.Errorf("item %d: removed is %v, and a read gives %v", i, removed, d.serves(data))
 		}
 	}
-	if _, err := os.Stat(d.folder.path(content.TreePath(content.ID(gone)))); !isMissing(err) {
+	if _, err := os.Stat(d.inStore(content.TreePath(content.ID(gone)))); !fault.IsMissing(err) {
 		t.Errorf("the tree file is left: %v", err)
 	}
 }
@@ -134,7 +136,7 @@ func TestNoOrderOfPrunesUploadsAndCrashesDeletesTheLastCopy(t *testing.T) {
 			p.awaitHealthCheck() // or health could share one that began before the crash
 			check(t, p.health(t.Context()))
 			// The other daemon of a shared folder may have taken the lock first, and still be putting the copy back.
-			after := osfile.FolderLock(p.folder.path(aside.LockDir))
+			after := osfile.FolderLock(p.inStore(aside.LockDir))
 			check(t, errors.Join(after.Lock(), after.Unlock()))
 			if p.serves(data) == mesh.Pass {
 				left++

@@ -11,29 +11,23 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	_ "github.com/auditmesh/auditmesh/internal/format/content/simd" // for faster proofs
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/pace"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // answers buffer enough that a challenge is whole before its status is chosen, and whole turns of a download.
 var answers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 4*pace.Piece) }}
 
-// isDownload reports whether r is more than a small read. Only downloads
-// fall under the operator's limits, and nothing but the length decides.
-func isDownload(r content.Range) bool { return r.Length > content.GroupSize }
-
-// givesWay reports whether r is longer than any challenge, and so waits for those at the
-// disk and on the line. It goes by the range alone, since the daemon must not know who asks.
-func givesWay(r content.Range) bool { return r.Grouped || r.Length > batch.MaxChunks*batch.ChunkBytes }
-
 // read answers with a Bao slice, which it verifies on the way.
 func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	id, want, err := content.ParseRead(r.URL.Path, r.URL.RawQuery)
 	if err != nil {
-		return refusal{http.StatusBadRequest, err}
+		return fault.WithStatus(http.StatusBadRequest, err)
 	}
 	if s.isProbe(id) {
 		w.WriteHeader(http.StatusNoContent)
@@ -47,24 +41,24 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	}
 	patient := &patientWriter{w: w}
 	out := io.Writer(patient)
-	if isDownload(want) {
+	if storage.IsDownload(want) {
 		if now := time.Now(); !s.jobInputs.has(id, now) {
 			if err := s.traffic.admit(w.Header(), now); err != nil {
 				return err
 			}
 		}
 		out = s.uplink.Download(r.Context(), flushing{patient}, s.traffic.add)
-	} else if givesWay(want) {
+	} else if storage.GivesWay(want) {
 		out = s.uplink.Yielding(r.Context(), flushing{patient})
 	}
-	item, release, err := s.config.Store.open(r.Context(), id, want)
+	item, release, err := s.config.Store.Open(r.Context(), id, want)
 	if err != nil {
 		return s.noteTrouble(r.Context(), id, want, err)
 	}
 	release = sync.OnceFunc(release)
 	defer release()
 	if !want.Within(item.Size) {
-		return cmp.Or(s.confirmSize(r.Context(), id, item.Size), refuse(http.StatusRequestedRangeNotSatisfiable, "the item has %d bytes", item.Size))
+		return cmp.Or(s.confirmSize(r.Context(), id, item.Size), fault.Refuse(http.StatusRequestedRangeNotSatisfiable, "the item has %d bytes", item.Size))
 	}
 	describeSlice(w.Header(), content.SliceSize(item.Size, want))
 	if r.Method == http.MethodHead {
@@ -85,7 +79,7 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	s.metrics.sent.Add(float64(patient.sent))
 	if err != nil && patient.sent > 0 {
 		_ = http.NewResponseController(w).Flush()
-		return fmt.Errorf("%w: %w", errCutOff, err)
+		return fmt.Errorf("%w: %w", fault.ErrCutOff, err)
 	}
 	return err
 }
@@ -118,4 +112,17 @@ func (s *Server) readFromMemory(w http.ResponseWriter, id mesh.ItemID, r content
 	sent, _ := w.Write(slice) // it fits the connection's buffer
 	s.metrics.sent.Add(float64(sent))
 	return true
+}
+
+// ProveFromMemory returns an unverified proof and the item's size. It does not say why it
+// fails, since telling one trouble from another can take the disk too.
+func (s *Server) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, ok bool) {
+	err := content.ErrWouldBlock
+	switch store := s.config.Store.(type) {
+	case *folderstore.Folder:
+		proof, size, err = store.ProveFromMemory(dst, id, chunk)
+	case storage.Lent:
+		proof, size, err = store.ProveFromMemory(dst, id, chunk)
+	}
+	return proof, size, err == nil
 }

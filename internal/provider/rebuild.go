@@ -9,6 +9,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 )
 
 // errNoTree means that a copy's bytes are there, and cannot be judged until its tree file is.
-var errNoTree = unavailable("the copy's tree file is missing or wrong")
+var errNoTree = fault.Unavailable("the copy's tree file is missing or wrong")
 
 // rebuilds makes tree files again from their items, one at a time.
 type rebuilds struct {
@@ -46,12 +48,12 @@ func (r *rebuilds) close() {
 	r.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), healthLimit)
 	defer cancel()
-	_, _ = orGiveUp(ctx, func() (any, error) { r.running.Wait(); return nil, nil })
+	_, _ = storage.OrGiveUp(ctx, func() (any, error) { r.running.Wait(); return nil, nil })
 }
 
 // rebuild is one attempt. Its err and retryAt are set before done is closed.
 type rebuild struct {
-	data    original
+	data    storage.Original
 	done    chan struct{}
 	err     error
 	retryAt time.Time
@@ -60,13 +62,13 @@ type rebuild struct {
 // rebuildTree reads a copy whole, stores its tree file, and returns its size. The error is that of a loss if the
 // bytes are missing or not the item's, and errNoTree if there is no result yet. The work then goes on.
 func (s *Server) rebuildTree(ctx context.Context, id mesh.ItemID) (size uint64, err error) {
-	data, err := s.config.Store.describe(ctx, id)
+	data, err := s.config.Store.Describe(ctx, id)
 	if err != nil {
 		return 0, err
 	}
 	attempt, alone := s.startRebuild(id, data)
 	if attempt == nil {
-		return data.size, errNoTree
+		return data.Size, errNoTree
 	}
 	if alone {
 		select {
@@ -78,20 +80,20 @@ func (s *Server) rebuildTree(ctx context.Context, id mesh.ItemID) (size uint64, 
 	select {
 	case <-attempt.done:
 		if attempt.data == data {
-			return data.size, attempt.err
+			return data.Size, attempt.err
 		}
 	default:
 	}
-	return data.size, fmt.Errorf("%w, and is being built again", errNoTree)
+	return data.Size, fmt.Errorf("%w, and is being built again", errNoTree)
 }
 
 // startRebuild returns the attempt that counts for a copy, or nil if too many wait.
 // Bytes that were found wrong are not read again until their file changes.
-func (s *Server) startRebuild(id mesh.ItemID, data original) (_ *rebuild, alone bool) {
+func (s *Server) startRebuild(id mesh.ItemID, data storage.Original) (_ *rebuild, alone bool) {
 	r := s.rebuilds
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if last := r.failed[id]; last != nil && last.data == data && (isLoss(last.err) || time.Now().Before(last.retryAt)) {
+	if last := r.failed[id]; last != nil && last.data == data && (fault.IsLoss(last.err) || time.Now().Before(last.retryAt)) {
 		return last, true
 	}
 	if len(r.failed) >= maxRebuilds {
@@ -128,25 +130,25 @@ func (s *Server) runRebuild(ctx context.Context, id mesh.ItemID, attempt *rebuil
 	close(attempt.done)
 }
 
-func (s *Server) buildTree(ctx context.Context, id mesh.ItemID, data original) error {
+func (s *Server) buildTree(ctx context.Context, id mesh.ItemID, data storage.Original) error {
 	store := s.config.Store
 	failure := func(err error) error { return fmt.Errorf("%w, and cannot be built again: %s", errNoTree, err.Error()) }
 	if err := s.identify(ctx); err != nil { // the disk may have changed while this waited
 		return failure(err)
 	}
-	in, err := store.read(ctx, data)
+	in, err := store.Read(ctx, data)
 	if err != nil {
 		return failure(err)
 	}
-	found, tree, err := hashToScratch(store, content.Hash, interruptible{ctx, in}, data.size)
-	defer tree.discard()
+	found, tree, err := storage.HashToScratch(store, content.Hash, storage.Interruptible(ctx, in), data.Size)
+	defer tree.Discard()
 	if err = errors.Join(err, in.Close()); err != nil {
 		return failure(err)
 	}
 	if found != id {
 		return fmt.Errorf("%w: the copy hashes to %v", content.ErrMismatch, found)
 	}
-	if err := installTree(ctx, store, id, data.size, tree); err != nil {
+	if err := storage.InstallTree(ctx, store, id, data.Size, tree); err != nil {
 		return failure(err)
 	}
 	return nil

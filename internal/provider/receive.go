@@ -10,16 +10,19 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // upload stores an item that an authorized party sends.
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	id, err := mesh.ParseItemID(r.PathValue("id"))
 	if err != nil {
-		return refusal{http.StatusBadRequest, err}
+		return fault.WithStatus(http.StatusBadRequest, err)
 	}
 	if r.ContentLength < 0 || r.ContentLength > content.MaxSize {
-		return refuse(http.StatusLengthRequired, "an upload needs a Content-Length of at most %d", int64(content.MaxSize))
+		return fault.Refuse(http.StatusLengthRequired, "an upload needs a Content-Length of at most %d", int64(content.MaxSize))
 	}
 	size := uint64(r.ContentLength)
 	if err := s.checkPermit(r.Header.Get(upload.Header), id, size); err != nil {
@@ -50,12 +53,12 @@ func (in *incoming) readTerms(header http.Header) (err error) {
 	in.holds = header.Get(upload.HoldsHeader) != ""
 	if text := header.Get(upload.CapacityHeader); text != "" {
 		if in.capacity, err = strconv.ParseUint(text, 10, 64); err != nil {
-			return refuse(http.StatusBadRequest, "header %s: %w", upload.CapacityHeader, err)
+			return fault.Refuse(http.StatusBadRequest, "header %s: %w", upload.CapacityHeader, err)
 		}
 	}
 	if text := header.Get(upload.BasisHeader); text != "" {
 		if in.basis, err = upload.ParseBasis(text); err != nil {
-			return refuse(http.StatusBadRequest, "header %s: %w", upload.BasisHeader, err)
+			return fault.Refuse(http.StatusBadRequest, "header %s: %w", upload.BasisHeader, err)
 		}
 	}
 	return nil
@@ -63,7 +66,7 @@ func (in *incoming) readTerms(header http.Header) (err error) {
 
 // noteFailedWrite makes the next health check write to the store, if err may be the store's fault.
 func (s *Server) noteFailedWrite(ctx context.Context, err error) {
-	if err != nil && !errors.As(err, new(refusal)) && ctx.Err() == nil {
+	if err != nil && !errors.As(err, new(fault.RefusalError)) && ctx.Err() == nil {
 		s.readiness.doubtsWrites.Store(true)
 	}
 }
@@ -78,10 +81,10 @@ func (s *Server) receive(w http.ResponseWriter, r *http.Request, in incoming) er
 
 	body := newPatientBody(w, s.downlink.Receive(r.Context(), r.Body))
 	_ = body.control.SetWriteDeadline(time.Time{})
-	if err := put(r.Context(), s.config.Store, in.id, in.size, body); errors.Is(err, content.ErrMismatch) {
-		return refusal{http.StatusUnprocessableEntity, err}
-	} else if isMissing(err) {
-		return unavailable("the store vanished during an upload: %v", err)
+	if err := storage.PutIdentified(r.Context(), s.config.Store, in.id, in.size, body); errors.Is(err, content.ErrMismatch) {
+		return fault.WithStatus(http.StatusUnprocessableEntity, err)
+	} else if fault.IsMissing(err) {
+		return fault.Unavailable("the store vanished during an upload: %v", err)
 	} else if err != nil {
 		return err
 	}
@@ -101,7 +104,7 @@ func (s *Server) prepareFor(ctx context.Context, in incoming) (*room, error) {
 		return nil, err
 	}
 	s.sweeps.Do(func() {
-		sweepScratch(s.config.Store)
+		storage.SweepScratch(s.config.Store)
 		sweepDrafts(s.config.Store)
 	})
 	room, err := s.reserve(ctx, in)
@@ -127,9 +130,9 @@ func (s *Server) confirmStored(ctx context.Context, in incoming, room *room) err
 	return nil
 }
 
-// noteBasis keeps a copy's basis for prune. That works only on a folder.
+// NoteBasis keeps a copy's basis for prune. That works only on a folder.
 func (s *Server) noteBasis(id mesh.ItemID, basis upload.Basis) error {
-	folder, prunable := s.config.Store.(*Folder)
+	folder, prunable := s.config.Store.(*folderstore.Folder)
 	if !prunable {
 		return nil
 	}
@@ -138,32 +141,32 @@ func (s *Server) noteBasis(id mesh.ItemID, basis upload.Basis) error {
 			return nil
 		}
 	}
-	return folder.noteBasis(id, basis)
+	return folder.NoteBasis(id, basis)
 }
 
 func (s *Server) checkPermit(header string, id mesh.ItemID, size uint64) error {
 	p, err := upload.DecodePermit(header)
 	if err != nil {
-		return refuse(http.StatusUnauthorized, "header %s: %w", upload.Header, err)
+		return fault.Refuse(http.StatusUnauthorized, "header %s: %w", upload.Header, err)
 	}
 	if _, err := s.config.Authority.admit(p.Key); err != nil {
 		return err
 	}
 	own := s.config.Secret.Public().Sign
 	if !p.Key.Verify(p.Digest(own, id, size), p.Signature) {
-		return refuse(http.StatusForbidden, "the upload is not signed for this item and this provider, whose key is %x", own)
+		return fault.Refuse(http.StatusForbidden, "the upload is not signed for this item and this provider, whose key is %x", own)
 	}
 	if p.Expires < uint64(time.Now().Unix()) {
-		return refuse(http.StatusForbidden, "the upload's permit has expired; check both clocks")
+		return fault.Refuse(http.StatusForbidden, "the upload's permit has expired; check both clocks")
 	}
 	return nil
 }
 
-// makeScratch makes a folder's v1/scratch again, since cleaners of temporary files remove empty folders.
+// MakeScratch makes a folder's v1/scratch again, since cleaners of temporary files remove empty folders.
 func (s *Server) makeScratch() error {
-	if folder, ok := s.config.Store.(*Folder); ok {
-		if err := makeFolder(folder.scratch()); err != nil {
-			return unavailable("the store has no folder for uploads: %v", err)
+	if folder, ok := s.config.Store.(*folderstore.Folder); ok {
+		if err := folder.MakeScratch(); err != nil {
+			return fault.Unavailable("the store has no folder for uploads: %v", err)
 		}
 	}
 	return nil

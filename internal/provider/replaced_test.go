@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
@@ -18,7 +19,7 @@ import (
 func (d *daemon) hashBeside(data []byte) string {
 	dir, size := d.t.TempDir(), uint64(len(data))+100
 	writeFiles(d.t, dir, map[string][]byte{"file": data, "other": randomBytes(99, 100)})
-	d.hash(dir, HashTotals{Files: 2, Items: 2, Bytes: size, BytesHashed: size})
+	d.hash(dir, hashing.Totals{Files: 2, Items: 2, Bytes: size, BytesHashed: size})
 	return filepath.Join(dir, "file")
 }
 
@@ -74,7 +75,7 @@ func TestWhatIsNoFileIsALostCopyAndHangsNothing(t *testing.T) {
 			d := start(t, nil)
 			path := d.hashBeside(data)
 			if tree {
-				path = d.folder.path(content.TreePath(content.ID(data)))
+				path = d.inStore(content.TreePath(content.ID(data)))
 			}
 			check(t, errors.Join(os.Remove(path), put(path)))
 			if lost := d.lost(data) == "lost"; lost == tree || (d.serves(data) == mesh.BadData) != lost {

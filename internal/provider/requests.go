@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
@@ -88,7 +89,7 @@ func (l *requestLog) expire(now int64) {
 
 func (l *requestLog) eachFile(visit func(path string, until int64) error) {
 	files, err := os.ReadDir(l.dir)
-	l.warn(ignoreMissing(err))
+	l.warn(fault.IgnoreMissing(err))
 	for _, f := range files {
 		if until, err := strconv.ParseInt(f.Name(), 10, 64); err == nil {
 			l.warn(visit(filepath.Join(l.dir, f.Name()), until))

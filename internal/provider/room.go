@@ -3,7 +3,6 @@ package provider
 import (
 	"context"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -12,10 +11,10 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/provider/aside"
+	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
-	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // The catalog does not show what released copies and unlisted uploads still take. So the daemon
@@ -65,9 +64,9 @@ func (s *Server) capacityFor(listed uint64) uint64 {
 func (s *Server) reserve(ctx context.Context, in incoming) (*room, error) {
 	store, u := s.config.Store, &s.uploads
 	id, size, capacity := in.id, in.size, s.capacityFor(in.capacity)
-	if _, remote := store.(*Bucket); remote {
+	if _, remote := store.(*bucketstore.Bucket); remote {
 		if _, _, _, err := minio.OptimalPartInfo(int64(size), 0); err != nil {
-			return nil, refuse(http.StatusInsufficientStorage, "a bucket takes no object of %d bytes", size)
+			return nil, fault.Refuse(http.StatusInsufficientStorage, "a bucket takes no object of %d bytes", size)
 		}
 	}
 	r := &room{need: footprint(size) - in.kept, growth: footprint(size)}
@@ -75,14 +74,14 @@ func (s *Server) reserve(ctx context.Context, in incoming) (*room, error) {
 		r.drafts = s.pulls.IdleBytes()
 	}
 	if capacity > 0 {
-		r.growth -= min(r.growth, footprint(store.ownSize(ctx, id)))
+		r.growth -= min(r.growth, footprint(store.OwnSize(ctx, id)))
 		if u.needsCount(r, capacity) {
 			if err := u.count(ctx, store); err != nil {
 				return nil, err
 			}
 		}
 	}
-	free, err := durable.FreeBytes(store.scratch())
+	free, err := durable.FreeBytes(store.Scratch())
 	if err != nil {
 		return nil, err
 	}
@@ -90,11 +89,11 @@ func (s *Server) reserve(ctx context.Context, in incoming) (*room, error) {
 	defer u.mu.Unlock()
 	switch {
 	case u.running == upload.MaxAtOnce:
-		return nil, refuse(http.StatusServiceUnavailable, "%d uploads are already running", upload.MaxAtOnce)
+		return nil, fault.Refuse(http.StatusServiceUnavailable, "%d uploads are already running", upload.MaxAtOnce)
 	case free < s.config.MinFree || free-s.config.MinFree < u.promised+r.need:
-		return nil, refuse(http.StatusInsufficientStorage, "no room for %d more bytes", r.need)
+		return nil, fault.Refuse(http.StatusInsufficientStorage, "no room for %d more bytes", r.need)
 	case capacity > 0 && !u.fits(r, capacity):
-		return nil, refuse(http.StatusInsufficientStorage, "no room for %d more bytes: the provider offers %d, and holds %d", r.growth, capacity, u.used+u.growth+r.drafts)
+		return nil, fault.Refuse(http.StatusInsufficientStorage, "no room for %d more bytes: the provider offers %d, and holds %d", r.growth, capacity, u.used+u.growth+r.drafts)
 	}
 	u.running++
 	u.promised += r.need
@@ -114,14 +113,14 @@ func (u *uploads) needsCount(r *room, capacity uint64) bool {
 }
 
 // count measures the store. That may take long, so it goes on if ctx ends, for the next upload.
-func (u *uploads) count(ctx context.Context, store Store) error {
+func (u *uploads) count(ctx context.Context, store storage.Store) error {
 	counted := u.counting.DoChan("", func() (any, error) {
 		u.mu.Lock()
 		began, before := time.Now(), u.added
 		u.mu.Unlock()
-		used, err := store.usage(context.WithoutCancel(ctx))
+		used, err := store.Usage(context.WithoutCancel(ctx))
 		if err != nil {
-			return nil, unavailable("cannot count what the store holds: %v", err)
+			return nil, fault.Unavailable("cannot count what the store holds: %v", err)
 		}
 		u.mu.Lock()
 		defer u.mu.Unlock()
@@ -146,39 +145,4 @@ func (u *uploads) end(r *room) {
 		u.used += r.growth
 		u.added += r.growth
 	}
-}
-
-// usage leaves out links, whose files are the operator's own.
-func (f *Folder) usage(ctx context.Context) (total uint64, err error) {
-	items, err := f.fans(itemsDir)
-	if err != nil {
-		return 0, err
-	}
-	trees, err := f.fans(treesDir)
-	for _, fan := range append(append(items, f.path(aside.Dir)), trees...) {
-		var ids []mesh.ItemID
-		if err == nil {
-			err = f.disks.do(ctx, fan, func() (err error) { ids, err = itemsIn(fan, -1); return err })
-		}
-		for _, id := range ids {
-			total += f.regularSize(ctx, fan, fan+"/"+id.String())
-		}
-	}
-	return total, err
-}
-
-func (f *Folder) ownSize(ctx context.Context, id mesh.ItemID) uint64 {
-	path := f.path(content.ItemPath(id))
-	return f.regularSize(ctx, filepath.Dir(path), path)
-}
-
-// regularSize returns the size of a file in dir, or 0 if it is no regular file.
-func (f *Folder) regularSize(ctx context.Context, dir, path string) (size uint64) {
-	_ = f.disks.do(ctx, dir, func() error { // it fails only if the disk hangs, which then takes no upload either
-		if info, plain := symlink.Plain(path); plain {
-			size = uint64(info.Size())
-		}
-		return nil
-	})
-	return size
 }

@@ -22,7 +22,7 @@ func (d *daemon) sendWithin(capacity uint64, data []byte) error {
 
 // onDisk adds up the store's items and tree files.
 func (d *daemon) onDisk() (total uint64) {
-	check(d.t, filepath.Walk(d.folder.root, func(path string, info fs.FileInfo, err error) error {
+	check(d.t, filepath.Walk(d.folder.String(), func(path string, info fs.FileInfo, err error) error {
 		if _, notID := mesh.ParseItemID(filepath.Base(path)); err == nil && notID == nil {
 			total += uint64(info.Size())
 		}

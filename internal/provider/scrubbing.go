@@ -4,16 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
-	"path/filepath"
 	"time"
 
-	"github.com/minio/minio-go/v7"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // This file joins package scrub to the daemon. What a scrub finds takes the
@@ -58,9 +58,9 @@ type scrubbedStore struct {
 func (c scrubbedStore) List(ctx context.Context, first byte) ([]mesh.ItemID, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	return orGiveUp(ctx, func() ([]mesh.ItemID, error) {
-		ids, err := c.server.config.Store.fan(ctx, first)
-		if unproved := c.server.identify(ctx); !errors.Is(unproved, errNewStore) {
+	return storage.OrGiveUp(ctx, func() ([]mesh.ItemID, error) {
+		ids, err := c.server.config.Store.Fan(ctx, first)
+		if unproved := c.server.identify(ctx); !errors.Is(unproved, storage.ErrNewStore) {
 			err = errors.Join(err, unproved)
 		}
 		return ids, err
@@ -70,11 +70,11 @@ func (c scrubbedStore) List(ctx context.Context, first byte) ([]mesh.ItemID, err
 func (c scrubbedStore) Verify(ctx context.Context, id mesh.ItemID, offset uint64) (length uint64, more bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	size, err := orGiveUp(ctx, func() (uint64, error) { return c.verify(ctx, id, offset) })
+	size, err := storage.OrGiveUp(ctx, func() (uint64, error) { return c.verify(ctx, id, offset) })
 	switch {
-	case isMissing(err) || errors.Is(err, errAbsentFromPool):
+	case fault.IsMissing(err) || errors.Is(err, folderstore.ErrAbsentFromPool):
 		return 0, false, nil // it may have been pruned; OwnUp knows whether it should be here
-	case isLoss(err):
+	case fault.IsLoss(err):
 		return 0, false, fmt.Errorf("%w: %w", scrub.ErrLost, err)
 	case err != nil:
 		return 0, false, err
@@ -96,50 +96,14 @@ func (c scrubbedStore) verify(ctx context.Context, id mesh.ItemID, offset uint64
 	if err := s.hungUnder(ctx, id); err != nil {
 		return 0, err
 	}
-	data, err := s.config.Store.describe(ctx, id)
-	r := scrubRange(data.size, offset)
-	if folder, ok := s.config.Store.(*Folder); ok && err == nil {
-		folder.uncache(ctx, id, r)       // so that the disk is read, and not memory
-		defer folder.uncache(ctx, id, r) // so that the scrub does not crowd out the tree files that challenges need
+	data, err := s.config.Store.Describe(ctx, id)
+	r := scrubRange(data.Size, offset)
+	if folder, ok := s.config.Store.(*folderstore.Folder); ok && err == nil {
+		folder.Uncache(ctx, id, r)       // so that the disk is read, and not memory
+		defer folder.Uncache(ctx, id, r) // so that the scrub does not crowd out the tree files that challenges need
 	}
 	if err == nil {
-		_, err = look(ctx, s.config.Store.open, id, r)
+		_, err = storage.Look(ctx, s.config.Store.Open, id, r)
 	}
-	return data.size, s.noteTrouble(ctx, id, r, err)
-}
-
-// uncache asks the system to drop a range of a copy from memory.
-func (f *Folder) uncache(ctx context.Context, id mesh.ItemID, r content.Range) {
-	_, _ = f.openOnItsDisk(ctx, id, r, content.ItemPath(id), func(path string) error { // the read itself shows any trouble
-		opened, _, err := openFile(path, false)
-		if err == nil {
-			opened.uncache(int64(r.Offset), int64(r.Length))
-			opened.close()
-		}
-		return err
-	})
-}
-
-func (f *Folder) fan(ctx context.Context, first byte) (ids []mesh.ItemID, err error) {
-	dir := filepath.Dir(f.path(content.ItemPath(mesh.ItemID{first})))
-	if err := f.checkLink(ctx, dir); err != nil {
-		return nil, err
-	}
-	err = f.disks.do(ctx, dir, func() (err error) { ids, err = itemsIn(dir, -1); return err })
-	return ids, err
-}
-
-func (b *Bucket) fan(ctx context.Context, first byte) (ids []mesh.ItemID, err error) {
-	for _, key := range []string{b.prefix + content.ItemPath(mesh.ItemID{first}), b.linkKey(mesh.ItemID{first})} {
-		dir, _ := path.Split(key)
-		for o := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: dir, Recursive: true}) {
-			if o.Err != nil {
-				return nil, unavailable("cannot list %s: %v", dir, o.Err)
-			}
-			if id, err := mesh.ParseItemID(path.Base(o.Key)); err == nil {
-				ids = append(ids, id)
-			}
-		}
-	}
-	return ids, ctx.Err()
+	return data.Size, s.noteTrouble(ctx, id, r, err)
 }

@@ -60,7 +60,7 @@ func TestAScrubAdmitsRottenCopiesAndNoOthers(t *testing.T) {
 
 	o.rebuilds.running.Wait()
 	_, want := content.TreeOf(o.data[1])
-	if got, _ := os.ReadFile(o.folder.path(content.TreePath(o.id(1)))); !slices.Equal(got, want) {
+	if got, _ := os.ReadFile(o.inStore(content.TreePath(o.id(1)))); !slices.Equal(got, want) {
 		t.Error("the damaged tree file was not built again")
 	}
 }
@@ -80,9 +80,9 @@ func TestABucketCanBeScrubbed(t *testing.T) {
 	if got := d.scrubOnce(); got.Damaged+got.Unread > 0 {
 		t.Errorf("with nothing wrong: %+v", got)
 	}
-	copied, err := d.config.Store.describe(t.Context(), content.ID(data))
+	copied, err := d.config.Store.Describe(t.Context(), content.ID(data))
 	check(t, err)
-	s3.set(copied.name, slices.Concat(data[:70_000], make([]byte, 30_000)))
+	s3.set(copied.Name, slices.Concat(data[:70_000], make([]byte, 30_000)))
 	if got := d.scrubOnce(); got.Damaged != 1 || d.lost(data) != "lost" {
 		t.Errorf("%+v", got)
 	}

@@ -1,3 +1,5 @@
+// Package provider is the daemon: it serves items from a store, takes uploads, runs jobs, and admits the
+// copies that it has lost.
 package provider
 
 import (
@@ -23,10 +25,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/pace"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
@@ -35,17 +40,17 @@ const (
 	DefaultConnections = 2048
 	DefaultMinFree     = 1 << 30
 
-	maxHeader     = 8 << 10          // bytes in a request's header
-	stallLimit    = 30 * time.Second // for a request or answer that makes no progress
-	headerLimit   = 5 * time.Second  // for a request's header, or an idle connection
-	shutdownLimit = 15 * time.Second // for requests in flight
+	maxHeader     = 8 << 10            // bytes in a request's header
+	stallLimit    = storage.StallLimit // for a request or answer that makes no progress
+	headerLimit   = 5 * time.Second    // for a request's header, or an idle connection
+	shutdownLimit = 15 * time.Second   // for requests in flight
 
 	healthPath, healthAnswer = "/healthz", "ok\n"
 )
 
 // Config sets up a Server.
 type Config struct {
-	Store Store
+	Store storage.Store
 	// Secret is the provider's key, as the catalog lists it. It is needed only
 	// with an Authority.
 	Secret *keys.Secret
@@ -126,7 +131,7 @@ func NewServer(config Config) *Server {
 		rebuilds: newRebuilds(),
 	}
 	s.metrics = newMetrics(config.Authority, s.traffic)
-	_, remote := config.Store.(*Bucket)
+	_, remote := config.Store.(*bucketstore.Bucket)
 	s.readiness.doubtsWrites.Store(remote) // only a write shows whether its keys allow one
 	s.handler = s.routes
 	if config.Secret != nil {
@@ -231,7 +236,7 @@ func (s *Server) route(kind, pattern string, handle func(http.ResponseWriter, *h
 			return
 		}
 		status, message := s.failed(r.Context(), kind, err, "path", r.URL.Path, "from", r.RemoteAddr)
-		if errors.Is(err, errCutOff) {
+		if errors.Is(err, fault.ErrCutOff) {
 			panic(http.ErrAbortHandler)
 		}
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallLimit))
@@ -250,7 +255,7 @@ func (s *Server) route(kind, pattern string, handle func(http.ResponseWriter, *h
 
 // failed counts and logs a request's error, and returns what the caller is told.
 func (s *Server) failed(ctx context.Context, kind string, err error, details ...any) (status int, message string) {
-	status, result, message := explain(err)
+	status, result, message := fault.Explain(err)
 	if ctx.Err() != nil {
 		result = "abandoned"
 	} else if status != job.StatusNoModule && s.logRate.Allow() {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -24,6 +25,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
 
@@ -57,7 +60,7 @@ type daemon struct {
 	*Server
 	*meshtest.Mesh
 	t      *testing.T
-	folder *Folder
+	folder *folderstore.Folder
 	source fetch.Source
 	stop   func()
 }
@@ -68,7 +71,7 @@ func start(t *testing.T, change func(*Config)) *daemon {
 	d.Genesis.Charter.Clients = []mesh.Client{{Name: "client", Key: client.Public().Sign}}
 	d.Genesis.Charter.Params.JobMillis = 600_000
 	var err error
-	d.folder, err = OpenFolder(t.TempDir())
+	d.folder, err = folderstore.Open(t.TempDir())
 	check(t, err)
 	config := Config{Store: d.folder, Secret: own, Authority: NewAuthority(d.Genesis), Jobs: 1, Log: slog.New(slog.DiscardHandler)}
 	if change != nil {
@@ -102,8 +105,11 @@ func (d *daemon) serves(data []byte) mesh.Outcome {
 	return fetch.OutcomeOf(err)
 }
 
+// inStore returns the path of a file in the daemon's folder.
+func (d *daemon) inStore(name string) string { return filepath.Join(d.folder.String(), name) }
+
 func (d *daemon) overwrite(path string, at int64) {
-	f, err := os.OpenFile(d.folder.path(path), os.O_WRONLY, 0)
+	f, err := os.OpenFile(d.inStore(path), os.O_WRONLY, 0)
 	check(d.t, err)
 	_, err = f.WriteAt([]byte("damage"), at)
 	check(d.t, errors.Join(err, f.Close()))
@@ -125,8 +131,8 @@ func TestUploadedItemsAreServed(t *testing.T) {
 
 func TestWhatACrashLeftOfAnUploadGoesWithoutAnotherRestart(t *testing.T) {
 	d := start(t, nil) // restarted at once, while the files were still new
-	for age, kept := range map[time.Duration]bool{2 * abandonedAfter: false, time.Minute: true} {
-		left, err := newScratch(d.folder)
+	for age, kept := range map[time.Duration]bool{2 * storage.AbandonedAfter: false, time.Minute: true} {
+		left, err := storage.NewScratch(d.folder)
 		check(t, err)
 		check(t, errors.Join(left.Close(), os.Chtimes(left.Name(), time.Time{}, time.Now().Add(-age))))
 		defer func() {
@@ -165,18 +171,18 @@ func TestABadUploadLosesNothingAndAGoodOneRepairs(t *testing.T) {
 	item := d.add(data)
 	wantError(t, d.send(client, item.ID, len(data), bytes.NewReader(randomBytes(2, len(data)))), "do not match")
 	broken := io.MultiReader(bytes.NewReader(data[:100_000]), iotest.ErrReader(errors.New("unplugged")))
-	wantError(t, Put(t.Context(), d.folder, item.ID, item.Size, broken), "unplugged")
-	left, _ := os.ReadDir(d.folder.scratch())
+	wantError(t, storage.Put(t.Context(), d.folder, item.ID, item.Size, broken), "unplugged")
+	left, _ := os.ReadDir(d.folder.Scratch())
 	left = slices.DeleteFunc(left, func(e os.DirEntry) bool { return e.Name() == ".lock" }) // see osfile.FolderLock
 	if len(left) > 0 || d.serves(data) != mesh.Pass {
 		t.Fatalf("the item was harmed, or %v was left", left)
 	}
 	for name, damage := range map[string]func(){
 		"item":   func() { d.overwrite(content.ItemPath(item.ID), 150_000) },
-		"length": func() { check(t, os.Truncate(d.folder.path(content.ItemPath(item.ID)), 199_999)) },
+		"length": func() { check(t, os.Truncate(d.inStore(content.ItemPath(item.ID)), 199_999)) },
 		"item, and no tree": func() {
 			d.overwrite(content.ItemPath(item.ID), 150_000)
-			check(t, os.Remove(d.folder.path(content.TreePath(item.ID))))
+			check(t, os.Remove(d.inStore(content.TreePath(item.ID))))
 		},
 	} {
 		damage()
@@ -258,7 +264,7 @@ func TestShutdownLetsAnUploadFinish(t *testing.T) {
 	d.stop()
 	_, _ = feed.Write(data[100_000:])
 	check(t, <-done)
-	if stored, _ := os.ReadFile(d.folder.path(content.ItemPath(content.ID(data)))); !bytes.Equal(stored, data) {
+	if stored, _ := os.ReadFile(d.inStore(content.ItemPath(content.ID(data)))); !bytes.Equal(stored, data) {
 		t.Error("the item is not stored")
 	}
 }
@@ -346,4 +352,10 @@ func TestADaemonGoesByTheCharterOfTheRunningEpoch(t *testing.T) {
 			time.Sleep(time.Hour)
 		}
 	})
+}
+
+// challenge asks the daemon for one chunk of data, as an auditor does.
+func (d *daemon) challenge(data []byte, chunk uint64) (mesh.Outcome, error) {
+	_, outcome, err := fetcher.Challenge(d.t.Context(), d.source, content.ID(data), uint64(len(data)), chunk*content.ChunkSize, 1)
+	return outcome, err
 }

@@ -10,16 +10,18 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // BenchmarkCachedItem reads one item of the archive's typical size from the page cache.
 func BenchmarkCachedItem(b *testing.B) {
 	const size = 160_000_000
-	folder, err := OpenFolder(b.TempDir())
+	folder, err := folderstore.Open(b.TempDir())
 	check(b, err)
 	data := randomBytes(1, size)
 	id := content.ID(data)
-	check(b, Put(b.Context(), folder, id, size, bytes.NewReader(data)))
+	check(b, storage.Put(b.Context(), folder, id, size, bytes.NewReader(data)))
 	server := NewServer(Config{Store: folder, Log: slog.New(slog.DiscardHandler)})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(b, err)
@@ -29,7 +31,7 @@ func BenchmarkCachedItem(b *testing.B) {
 	b.Run("chunk proof", func(b *testing.B) {
 		proof := make([]byte, 0, content.MaxChunkProof)
 		for b.Loop() {
-			_, _, err := folder.proveFromMemory(proof, id, rand.N[uint64](size/content.ChunkSize))
+			_, _, err := folder.ProveFromMemory(proof, id, rand.N[uint64](size/content.ChunkSize))
 			check(b, err)
 		}
 	})

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 const (
@@ -55,7 +57,7 @@ func (t *traffic) admit(answer http.Header, now time.Time) error {
 	year, month, _ := now.UTC().Date()
 	next := time.Date(year, month+1, 1, 0, 0, 0, 0, time.UTC)
 	answer.Set("Retry-After", strconv.Itoa(int(next.Sub(now)/time.Second)+1))
-	return refuse(http.StatusTooManyRequests, "this provider has used up its traffic for downloads until %s", next.Format(time.DateOnly))
+	return fault.Refuse(http.StatusTooManyRequests, "this provider has used up its traffic for downloads until %s", next.Format(time.DateOnly))
 }
 
 // recallTraffic goes on from the count that the last run saved.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 const (
@@ -24,8 +25,8 @@ const (
 )
 
 var (
-	errBusy   = refuse(http.StatusServiceUnavailable, "busy with other jobs")
-	errOusted = refuse(http.StatusServiceUnavailable, "busy: the job was ended to give another client its turn")
+	errBusy   = fault.Refuse(http.StatusServiceUnavailable, "busy with other jobs")
+	errOusted = fault.Refuse(http.StatusServiceUnavailable, "busy: the job was ended to give another client its turn")
 )
 
 // turns lets a few jobs run at once, and each request only once. A place goes to
@@ -168,11 +169,11 @@ func (t *turns) join(asked job.Job, until time.Time) (*line, error) {
 	l, id := t.lineOf(asked.Client), asked.ID()
 	switch _, replayed := l.taken[id]; {
 	case replayed:
-		return nil, refuse(http.StatusConflict, "this request was taken before; sign one with a new nonce")
+		return nil, fault.Refuse(http.StatusConflict, "this request was taken before; sign one with a new nonce")
 	case len(l.taken) >= maxRemembered-t.remembered:
-		return nil, refuse(http.StatusServiceUnavailable, "too many jobs this epoch")
+		return nil, fault.Refuse(http.StatusServiceUnavailable, "too many jobs this epoch")
 	case l.waiting >= maxWaiting-t.waiting:
-		return nil, refuse(http.StatusServiceUnavailable, "busy: %d of this client's jobs are waiting", l.waiting)
+		return nil, fault.Refuse(http.StatusServiceUnavailable, "busy: %d of this client's jobs are waiting", l.waiting)
 	}
 	l.taken[id] = until.Unix()
 	l.waiting++

@@ -9,6 +9,9 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // A range that the daemon cannot serve may be a bad block, or lie on a disk that is only away.
@@ -44,12 +47,12 @@ func (s *suspects) clearUnserved(id mesh.ItemID) {
 func (s *Server) retryUnserved(ctx context.Context, id mesh.ItemID, r content.Range) (offset uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stallLimit)
 	defer cancel()
-	return orGiveUp(ctx, func() (uint64, error) {
+	return storage.OrGiveUp(ctx, func() (uint64, error) {
 		if err := s.hungUnder(ctx, id); err != nil {
 			return r.Offset, err
 		}
 		failed, err := s.firstFailure(ctx, id, r)
-		if err = s.noteTrouble(ctx, id, failed, err); err == nil || isLoss(err) {
+		if err = s.noteTrouble(ctx, id, failed, err); err == nil || fault.IsLoss(err) {
 			s.suspects.clearUnserved(id)
 			return 0, nil
 		}
@@ -61,7 +64,7 @@ func (s *Server) retryUnserved(ctx context.Context, id mesh.ItemID, r content.Ra
 // firstFailure reads r, and returns the first group of it that also fails by itself.
 // A long read alone would not tell, since the system may fail sound blocks with a bad one.
 func (s *Server) firstFailure(ctx context.Context, id mesh.ItemID, r content.Range) (content.Range, error) {
-	item, release, err := s.config.Store.open(ctx, id, r)
+	item, release, err := s.config.Store.Open(ctx, id, r)
 	if err != nil {
 		return r, err
 	}
@@ -74,9 +77,9 @@ func (s *Server) firstFailure(ctx context.Context, id mesh.ItemID, r content.Ran
 		return r, nil
 	}
 	start, end := r.Offset+uint64(right), r.Offset+max(r.Length, 1)
-	for at := start - start%content.GroupSize; at < min(end, start+downloadBlock) && ctx.Err() == nil; at += content.GroupSize {
+	for at := start - start%content.GroupSize; at < min(end, start+folderstore.DownloadBlock) && ctx.Err() == nil; at += content.GroupSize {
 		group := content.Range{Offset: at, Length: 1}
-		if _, err := look(ctx, s.config.Store.open, id, group); err != nil && ctx.Err() == nil {
+		if _, err := storage.Look(ctx, s.config.Store.Open, id, group); err != nil && ctx.Err() == nil {
 			return group, err
 		}
 	}

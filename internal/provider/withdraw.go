@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 const (
@@ -83,11 +84,11 @@ func (a *admitter) readOn(ctx context.Context, id mesh.ItemID, size uint64, unti
 func (s *Server) readsRight(ctx context.Context, id mesh.ItemID, size uint64, r content.Range) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	found, err := orGiveUp(ctx, func() (uint64, error) {
+	found, err := storage.OrGiveUp(ctx, func() (uint64, error) {
 		if err := s.hungUnder(ctx, id); err != nil {
 			return 0, err
 		}
-		found, err := look(ctx, s.config.Store.open, id, r)
+		found, err := storage.Look(ctx, s.config.Store.Open, id, r)
 		return found, s.noteTrouble(ctx, id, r, err)
 	})
 	return err == nil && found == size

@@ -7,6 +7,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // Auditors restore a lost copy after reading a few short ranges of it, which a copy from a
@@ -109,7 +111,7 @@ func (s *Server) refuseWithheld(ctx context.Context, id mesh.ItemID, r content.R
 	w.mu.RLock()
 	size, known := w.sizes[id]
 	w.mu.RUnlock()
-	if !known || givesWay(r) {
+	if !known || storage.GivesWay(r) {
 		return nil
 	}
 	if err := s.checkCopy(ctx, id, size); err != nil {
@@ -118,7 +120,7 @@ func (s *Server) refuseWithheld(ctx context.Context, id mesh.ItemID, r content.R
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.seen[id] = true
-	return unavailable("item %v was lost, and has not been read whole since", id)
+	return fault.Unavailable("item %v was lost, and has not been read whole since", id)
 }
 
 // recallWithheld starts from the copies that the last run withheld. Only OwnUp reads

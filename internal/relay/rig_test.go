@@ -19,7 +19,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 var (
@@ -81,9 +83,9 @@ func reachable(config reach.Config) *reach.Listener {
 	return reach.Start(config)
 }
 
-func folder(dir string) provider.Store { return must(provider.OpenFolder(dir)) }
+func folder(dir string) storage.Store { return must(folderstore.Open(dir)) }
 
-func startDaemon(t testing.TB, store provider.Store, config reach.Config) (*reach.Listener, fetch.Source) {
+func startDaemon(t testing.TB, store storage.Store, config reach.Config) (*reach.Listener, fetch.Source) {
 	server := provider.NewServer(provider.Config{
 		Store: store, Secret: daemonSecret, Log: silent,
 		Authority: provider.ArchiveOnly(archiveSecret.Public().Sign), Fetch: &fetch.Config{Allow: fetch.Loopback},

@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 func AuditorRecord(id mesh.AuditorID) archive.Record {
@@ -67,7 +68,7 @@ func NewFetching(t *testing.T, providers int, fetching *fetch.Config) *Fixture {
 	for i := range providers {
 		h, name := &host{dir: t.TempDir(), Authority: provider.ArchiveOnly(f.Version.Charter().Archive)}, fmt.Sprint("p", i)
 		daemon := provider.NewServer(provider.Config{
-			Store: must(provider.OpenFolder(h.dir)), Secret: meshtest.Key(name),
+			Store: must(folderstore.Open(h.dir)), Secret: meshtest.Key(name),
 			Fetch: fetching, Authority: h.Authority, Log: slog.New(slog.DiscardHandler),
 		})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

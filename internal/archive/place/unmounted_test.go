@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 func TestAnEmptyFolderGetsNoUploadsInThePlaceOfAStoreWithCopies(t *testing.T) {
@@ -24,7 +25,7 @@ func TestAnEmptyFolderGetsNoUploadsInThePlaceOfAStoreWithCopies(t *testing.T) {
 	f.How.Busy = time.Nanosecond
 	for i, dir := range []string{disk, t.TempDir(), disk} {
 		daemon.Store(provider.NewServer(provider.Config{ // with no notes, and no verdict
-			Store: must(provider.OpenFolder(dir)), Secret: key, Authority: provider.ArchiveOnly(f.Version.Charter().Archive), Log: slog.New(slog.DiscardHandler),
+			Store: must(folderstore.Open(dir)), Secret: key, Authority: provider.ArchiveOnly(f.Version.Charter().Archive), Log: slog.New(slog.DiscardHandler),
 		}))
 		t.Cleanup(daemon.Load().Close)
 		f.ImportFiles(i + 1)

@@ -11,6 +11,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // confirms reports whether an address confirms that items are lost, and that they are served.
@@ -29,8 +31,8 @@ func serving(t *testing.T, handler http.Handler) string {
 func TestOnlyAnAnswerAtTheAddressConfirmsALossOrAReturn(t *testing.T) {
 	data := []byte("a copy that is held")
 	held, gone := catalog.Item{ID: content.ID(data), Size: uint64(len(data))}, catalog.Item{ID: content.ID([]byte("gone")), Size: 4}
-	store := must(provider.OpenFolder(t.TempDir()))
-	if err := provider.Put(t.Context(), store, held.ID, held.Size, bytes.NewReader(data)); err != nil {
+	store := must(folderstore.Open(t.TempDir()))
+	if err := storage.Put(t.Context(), store, held.ID, held.Size, bytes.NewReader(data)); err != nil {
 		t.Fatal(err)
 	}
 	daemon := serving(t, provider.NewServer(provider.Config{Store: store}))

@@ -22,6 +22,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
@@ -31,9 +33,9 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 	providers := catalogtest.Providers(2)
 	var servers [2]*httptest.Server
 	for p := range providers { // provider 1 has lost its copy
-		store := must(provider.OpenFolder(t.TempDir()))
+		store := must(folderstore.Open(t.TempDir()))
 		held := [][]byte{data, []byte("another item")}[p] // an empty store may be an unmounted one
-		if err := provider.Put(t.Context(), store, content.ID(held), uint64(len(held)), bytes.NewReader(held)); err != nil {
+		if err := storage.Put(t.Context(), store, content.ID(held), uint64(len(held)), bytes.NewReader(held)); err != nil {
 			t.Fatal(err)
 		}
 		server := httptest.NewServer(provider.NewServer(provider.Config{Store: store}))

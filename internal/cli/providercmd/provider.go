@@ -24,8 +24,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 	"github.com/auditmesh/auditmesh/internal/system/port"
@@ -49,7 +52,7 @@ func NewCommand() *cobra.Command {
 // providerStoreFlags choose a folder or a bucket.
 type providerStoreFlags struct {
 	dir    string
-	bucket provider.BucketConfig
+	bucket bucketstore.Config
 }
 
 func (f *providerStoreFlags) add(cmd *cobra.Command) {
@@ -61,25 +64,25 @@ func (f *providerStoreFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("dir", "bucket")
 }
 
-func (f *providerStoreFlags) open(ctx context.Context) (provider.Store, error) {
+func (f *providerStoreFlags) open(ctx context.Context) (storage.Store, error) {
 	if f.bucket.URL == "" {
-		return provider.OpenFolder(f.dir)
+		return folderstore.Open(f.dir)
 	}
 	return f.openBucket(ctx)
 }
 
-func (f *providerStoreFlags) openBucket(ctx context.Context) (*provider.Bucket, error) {
+func (f *providerStoreFlags) openBucket(ctx context.Context) (*bucketstore.Bucket, error) {
 	f.bucket.AccessKey, f.bucket.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	f.bucket.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
 	if f.bucket.AccessKey == "" {
 		f.bucket.CredentialsFile = os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
 	}
-	return provider.OpenBucket(ctx, f.bucket)
+	return bucketstore.Open(ctx, f.bucket)
 }
 
 // abortUploads tidies a bucket after a writer that was killed. A folder's scratch files are swept as it is opened.
-func abortUploads(ctx context.Context, store provider.Store) error {
-	if bucket, ok := store.(*provider.Bucket); ok {
+func abortUploads(ctx context.Context, store storage.Store) error {
+	if bucket, ok := store.(*bucketstore.Bucket); ok {
 		return bucket.AbortUploads(ctx)
 	}
 	return nil
@@ -235,7 +238,7 @@ func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {
 		return err
 	}
 	key := f.config.Secret.Public().Sign
-	if err := errors.Join(f.findNotes(key), f.note(provider.KeyUser(key))); err != nil {
+	if err := errors.Join(f.findNotes(key), f.note(folderstore.KeyUser(key))); err != nil {
 		return err
 	}
 	if f.archiveKey == "" {
@@ -246,12 +249,12 @@ func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {
 		return exit.UsageError(fmt.Errorf("--archive-key: %w", err))
 	}
 	f.config.Authority = provider.ArchiveOnly(archive)
-	return f.note(provider.ArchiveUser(archive))
+	return f.note(folderstore.ArchiveUser(archive))
 }
 
 // note tells `provider prune` whom a folder is served for.
-func (f *providerServeFlags) note(user provider.User) error {
-	if folder, ok := f.config.Store.(*provider.Folder); ok {
+func (f *providerServeFlags) note(user folderstore.User) error {
+	if folder, ok := f.config.Store.(*folderstore.Folder); ok {
 		return folder.Note(user)
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
-	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 func newProviderAcceptLossCommand() *cobra.Command {
@@ -64,9 +64,9 @@ func acceptLoss(ctx context.Context, flags *providerStoreFlags, gone []string) (
 }
 
 // openExistingFolder opens a store, but does not make one at a mistyped path.
-func openExistingFolder(dir string) (*provider.Folder, error) {
+func openExistingFolder(dir string) (*folderstore.Folder, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, err
 	}
-	return provider.OpenFolder(dir)
+	return folderstore.Open(dir)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/cli/option"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 	"github.com/auditmesh/auditmesh/internal/upkeep/page"
 	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
@@ -82,7 +83,7 @@ func (f *providerServeFlags) startCare(cmd *cobra.Command, server *provider.Serv
 
 // newKeeper returns nil if the daemon does not prune.
 func (f *providerServeFlags) newKeeper(server *provider.Server) *prune.Keeper {
-	folder, prunable := f.config.Store.(*provider.Folder)
+	folder, prunable := f.config.Store.(*folderstore.Folder)
 	if !prunable || !f.care.prune {
 		return nil
 	}

@@ -15,11 +15,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 // follow makes the daemon learn from the mesh's verdicts who is authorized, and how it stands.
 func (f *providerServeFlags) follow(cmd *cobra.Command) error {
-	if folder, ok := f.config.Store.(*provider.Folder); ok && f.mesh.Options.StateDir == "" {
+	if folder, ok := f.config.Store.(*folderstore.Folder); ok && f.mesh.Options.StateDir == "" {
 		f.mesh.Options.StateDir = folder.StateDir()
 	}
 	// Stopping at an old verdict would be worse than returning to it after a restart.
@@ -33,7 +34,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	} else if err != nil {
 		return err
 	}
-	if err := f.note(provider.MeshUser(c.Genesis().Name)); err != nil {
+	if err := f.note(folderstore.MeshUser(c.Genesis().Name)); err != nil {
 		return err
 	}
 	f.config.Fetch.Allow = c.Allowed()

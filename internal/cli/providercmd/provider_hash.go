@@ -13,7 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
@@ -76,13 +76,13 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 		}
 	}
 	rows, progress := inventory.NewWriter(file, false), display.SlowProgress(cmd)
-	totals, err := provider.Hash(cmd.Context(), provider.HashConfig{
+	totals, err := hashing.Run(cmd.Context(), hashing.Config{
 		Store: store, Under: under, Workers: f.workers,
 		ProgressFile: f.inventory + ".progress",
 		Ignore:       []string{f.inventory, f.inventory + partialSuffix, file.Name()},
 		Item:         func(id mesh.ItemID, size uint64) error { return rows.Write(id, size, f.name) },
 		Failed:       func(name string, err error) { cmd.PrintErrf("left out %q: %v\n", name, err) },
-		Progress: func(t provider.HashTotals) {
+		Progress: func(t hashing.Totals) {
 			progress(fmt.Sprintf("%d files, %s", t.Files, humanize.IBytes(t.Bytes)))
 		},
 	})
@@ -115,7 +115,7 @@ const partialSuffix = ".partial"
 
 // destination keeps a run that could not see everything, or saw nothing as on
 // an unmounted disk, from replacing an earlier inventory.
-func (f *providerHashFlags) destination(totals provider.HashTotals) string {
+func (f *providerHashFlags) destination(totals hashing.Totals) string {
 	if _, err := os.Stat(f.inventory); err == nil && (totals.Failed > 0 || totals.Files == 0) {
 		return f.inventory + partialSuffix
 	}

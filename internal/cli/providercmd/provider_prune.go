@@ -21,7 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/option"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
 )
 
@@ -119,7 +119,7 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 }
 
 // oldCopies returns the store's own copies that were last written before a time.
-func oldCopies(store *provider.Folder, before time.Time) (copies []prune.Copy, _ error) {
+func oldCopies(store *folderstore.Folder, before time.Time) (copies []prune.Copy, _ error) {
 	files, err := store.Files()
 	for _, id := range slices.SortedFunc(maps.Keys(files), catalog.CompareIDs) {
 		if written := files[id].Written; written.Before(before) {
@@ -130,7 +130,7 @@ func oldCopies(store *provider.Folder, before time.Time) (copies []prune.Copy, _
 }
 
 // openStore opens the folder, if the key is this provider's.
-func (f *providerPruneFlags) openStore(row *client.Provider) (*provider.Folder, error) {
+func (f *providerPruneFlags) openStore(row *client.Provider) (*folderstore.Folder, error) {
 	secret, err := keys.Load(f.key)
 	if err != nil {
 		return nil, err

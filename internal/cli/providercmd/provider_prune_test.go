@@ -9,13 +9,13 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 func TestPruneConsidersOnlyCopiesOlderThanKeep(t *testing.T) {
 	dir, cutoff := t.TempDir(), time.Now().Add(-time.Hour)
 	old, recent := mesh.ItemID{1}, mesh.ItemID{2}
-	store, err := provider.OpenFolder(dir)
+	store, err := folderstore.Open(dir)
 	for id, written := range map[mesh.ItemID]time.Time{old: cutoff.Add(-time.Minute), recent: cutoff.Add(time.Minute)} {
 		path := filepath.Join(dir, content.ItemPath(id))
 		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("data"), 0o600), os.Chtimes(path, written, written))

@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -40,7 +41,7 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *r
 	f := &farm{World: w, meshID: g.ID(), params: g.Charter.Params, sandbox: sandbox.New(sandbox.Native), ledger: newLedger(w, index, log)}
 	f.numbers, f.homes = heldBy(w, index), newHomes(w)
 	defer f.homes.log(index, log)
-	f.daemon = provider.NewServer(provider.Config{Store: provider.Lent(f.stored), Log: slog.New(slog.DiscardHandler)})
+	f.daemon = provider.NewServer(provider.Config{Store: storage.Lent(f.stored), Log: slog.New(slog.DiscardHandler)})
 	defer f.daemon.Close()
 	var keeping sync.WaitGroup
 	defer keeping.Wait()

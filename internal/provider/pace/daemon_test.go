@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/pace"
 )
 
@@ -26,7 +27,7 @@ func check(t *testing.T, err error) {
 }
 
 func newDaemon(t *testing.T) *provider.Server {
-	folder, err := provider.OpenFolder(t.TempDir())
+	folder, err := folderstore.Open(t.TempDir())
 	check(t, err)
 	d := provider.NewServer(provider.Config{Store: folder, Secret: own, Authority: provider.ArchiveOnly(archive.Public().Sign)})
 	t.Cleanup(d.Close)

@@ -19,7 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
@@ -204,7 +204,7 @@ func TestNothingIsDeletedFromAFolderThatAnotherMayNeed(t *testing.T) {
 		w.Change(t, catalog.Draft{Providers: []catalog.Provider{p}, Items: catalog.Sorted(item(1, 1, 3))})
 	}
 	for name, trouble := range map[string]func(*world){
-		"another mesh":               func(w *world) { must(0, w.stores[0].Note(provider.MeshUser("other"))) },
+		"another mesh":               func(w *world) { must(0, w.stores[0].Note(folderstore.MeshUser("other"))) },
 		"another disk":               func(w *world) { w.keeper.Identify = func(context.Context) error { return errors.New("wrong") } },
 		"a server with no key":       func(w *world) { second(w, catalog.Provider{}) },
 		"a daemon run without a key": func(w *world) { second(w, catalog.Provider{Key: keys.Generate().Public().Sign}) },

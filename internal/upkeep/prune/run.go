@@ -17,8 +17,8 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/aside"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 // DefaultKeep is how long a copy is safe from pruning after it was written. An
@@ -28,7 +28,7 @@ const DefaultKeep = 7 * 24 * time.Hour
 // Config is what pruning works with.
 type Config struct {
 	Client *client.Client
-	Store  *provider.Folder
+	Store  *folderstore.Folder
 	// Fetcher reads from the other holders.
 	Fetcher *fetch.Fetcher
 }
@@ -58,7 +58,7 @@ type KeptCopy struct {
 // A Run deletes those of some copies that the mesh no longer needs.
 type Run struct {
 	client  *client.Client
-	store   *provider.Folder
+	store   *folderstore.Folder
 	release *client.Release
 	key     keys.SignKey
 	fetcher *fetch.Fetcher
@@ -81,9 +81,9 @@ func Begin(ctx context.Context, config Config, v *client.Verdict, row *client.Pr
 	if err != nil {
 		return nil, err
 	}
-	users := []provider.User{provider.KeyUser(row.Key), provider.MeshUser(c.Genesis().Name)}
+	users := []folderstore.User{folderstore.KeyUser(row.Key), folderstore.MeshUser(c.Genesis().Name)}
 	for _, key := range release.ArchiveKeys {
-		users = append(users, provider.ArchiveUser(key))
+		users = append(users, folderstore.ArchiveUser(key))
 	}
 	if err := store.OnlyFor(users...); err != nil {
 		return nil, err

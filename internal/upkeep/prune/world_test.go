@@ -24,6 +24,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
@@ -42,7 +44,7 @@ func must[T any](v T, err error) T {
 type world struct {
 	*publishtest.Mesh
 	t        testing.TB
-	stores   []*provider.Folder
+	stores   []*folderstore.Folder
 	listed   []catalog.Provider
 	state    string
 	mirrors  []string
@@ -68,7 +70,7 @@ func (w *world) serve(h http.Handler) string {
 	return server.URL
 }
 
-func (w *world) daemonFor(store *provider.Folder) string {
+func (w *world) daemonFor(store *folderstore.Folder) string {
 	daemon := provider.NewServer(provider.Config{Store: store, Log: quiet})
 	w.t.Cleanup(daemon.Close)
 	return w.serve(daemon)
@@ -102,7 +104,7 @@ func newWorld(t testing.TB, others ...catalog.Item) *world {
 		}))
 	}
 	for p := range w.listed {
-		w.stores = append(w.stores, must(provider.OpenFolder(t.TempDir())))
+		w.stores = append(w.stores, must(folderstore.Open(t.TempDir())))
 		w.listed[p].URL = w.daemonFor(w.stores[p])
 		w.upload(0, p)
 	}
@@ -114,7 +116,7 @@ func newWorld(t testing.TB, others ...catalog.Item) *world {
 
 func (w *world) upload(n int, to ...int) {
 	for _, p := range to {
-		must(0, provider.Put(w.t.Context(), w.stores[p], id(n), uint64(len(data(n))), bytes.NewReader(data(n))))
+		must(0, storage.Put(w.t.Context(), w.stores[p], id(n), uint64(len(data(n))), bytes.NewReader(data(n))))
 	}
 }
 

@@ -1,0 +1,344 @@
+// Package folderstore is the store in a local folder. It queues reads for each disk, and tells a lost file
+// from one on a disk that is not mounted.
+package folderstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/gofrs/flock"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/provider/volume"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
+)
+
+// Folder is a Store on a local disk. Data hashed in place is a symbolic link.
+// Files are readable by all, so a stock web server can serve the same folder.
+type Folder struct {
+	root  string
+	disks *disks
+	trees trees
+	// WholeVolume is volume.Whole. Tests replace it, since they cannot mount a share.
+	WholeVolume func(dir string) (bool, error)
+	// away is an item whose disk was absent, if one has been met.
+	away atomic.Pointer[mesh.ItemID]
+	// fromMemory counts the reads under way that go through no lane. See mostFromMemory.
+	fromMemory atomic.Int32
+	// mustWait is set once the system has shown that it cannot read without waiting.
+	mustWait atomic.Bool
+}
+
+// sourcesDir notes, for each link, what its folder was when it was hashed.
+const sourcesDir = "v1/sources"
+
+// Open opens the store in dir, creating it if need be.
+func Open(dir string) (*Folder, error) {
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, fmt.Errorf("opening the store: %w", err)
+	}
+	root, err := RealPath(dir)
+	if err == nil {
+		err = cmp.Or(makeFolder(root+"/v1"), makeFolder(root+"/v1/scratch"))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the store: %w", err)
+	}
+	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), WholeVolume: volume.Whole}
+	storage.SweepScratch(f)
+	_ = makeFolder(f.path(aside.LockDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
+	return f, nil
+}
+
+// RealPath returns an absolute path with no links. filepath.Abs would take a link before ".." for a folder.
+func RealPath(path string) (string, error) {
+	path, err := osfile.Resolve(path)
+	if err != nil || filepath.IsAbs(path) {
+		return path, err
+	}
+	dir, err := os.Getwd()
+	if err != nil {
+		return "", err
+	}
+	return osfile.Resolve(dir + osfile.Separator + path)
+}
+
+func (f *Folder) String() string { return f.root }
+
+func (f *Folder) path(name string) string { return asFolder(f.root) + filepath.FromSlash(name) }
+
+// asFolder returns a path with one separator at its end.
+func asFolder(dir string) string { return strings.TrimSuffix(dir, osfile.Separator) + osfile.Separator }
+
+// StateDir returns a folder in the store for the daemon's view of the mesh.
+func (f *Folder) StateDir() string { return f.path("v1/state") }
+
+func (f *Folder) Scratch() string { return f.path(storage.ScratchDir) }
+
+// lock is shared while a file is installed, and held alone while one is pruned.
+func (f *Folder) lock() *flock.Flock { return osfile.FolderLock(f.Scratch()) }
+
+func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(aside.Name(id)) }
+
+func (f *Folder) Open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
+	files := closedItem
+	dataDisk, err := f.openOnItsDisk(ctx, id, r, content.ItemPath(id), func(path string) error { return files.openData(path, false) })
+	treeDisk := dataDisk
+	if err == nil && files.needsTree() {
+		treeDisk, err = f.openOnItsDisk(ctx, id, r, content.TreePath(id), func(path string) error { return files.openTree(path, id, f.trees) })
+	}
+	if err != nil {
+		files.close()
+		return content.Item{}, nil, err
+	}
+	item := content.Item{Size: files.size, Data: queuedFile{ctx, dataDisk.laneFor(r), files.data}, Tree: queuedFile{ctx, treeDisk.laneFor(r), files.tree}, Top: files.top}
+	if !storage.IsDownload(r) {
+		return item, files.close, nil
+	}
+	data, release := f.disks.readAhead(item.Data, min(r.Offset+r.Length, files.size))
+	item.Data = data
+	endStream := dataDisk.stream(files.data)
+	return item, func() { endStream(); release(); files.close() }, nil
+}
+
+// openOnItsDisk opens one of an item's files, and returns the disk that holds it.
+func (f *Folder) openOnItsDisk(ctx context.Context, id mesh.ItemID, r content.Range, name string, open func(path string) error) (*disk, error) {
+	path := f.path(name)
+	holder, err := f.disks.holdingFor(ctx, path, r)
+	if err != nil {
+		return nil, err
+	}
+	return holder, holder.laneToOpen(r).do(ctx, func() error { return f.explainAbsence(id, open(path)) })
+}
+
+func (f *Folder) Describe(ctx context.Context, id mesh.ItemID) (data storage.Original, err error) {
+	_, err = f.openOnItsDisk(ctx, id, content.Range{}, content.ItemPath(id), func(path string) error {
+		opened, _, err := openFile(path, false)
+		if err != nil {
+			return err
+		}
+		opened.close()
+		if path, err = symlink.Follow(path); err == nil {
+			data, err = describe(path, func() (fs.FileInfo, error) { return os.Stat(path) })
+		}
+		return err
+	})
+	return data, err
+}
+
+// HungUnder returns an error if an item or its tree file is on a disk that is hung.
+func (f *Folder) HungUnder(ctx context.Context, id mesh.ItemID) error {
+	if f.disks.hung() == nil {
+		return nil
+	}
+	for _, path := range []string{content.ItemPath(id), content.TreePath(id)} {
+		holder, err := f.disks.holding(ctx, f.path(path))
+		if err == nil {
+			err = holder.hung()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Folder) OpenTree(_ context.Context, id mesh.ItemID) (io.ReadCloser, error) {
+	tree, _, err := durable.OpenRegular(osfile.OpenFile, f.path(content.TreePath(id)))
+	return tree, err
+}
+
+// Install renames over the old entry, so it never writes through a link into
+// the operator's own file. If the disk has gone meanwhile, it leaves nothing in its place.
+func (f *Folder) Install(_ context.Context, path string, file *os.File, _ uint64) error {
+	path = f.path(path)
+	if within(path, f.path(storage.TreesDir)) {
+		if err := f.makeTrees(); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(durable.Chmod(file, 0o644), file.Sync(), makeFolder(filepath.Dir(path))); err != nil {
+		return err
+	}
+	err := f.beside(func() error { return rename(file.Name(), path) })
+	if oserr.Is(err, syscall.EXDEV) {
+		err = f.copyInto(path, file)
+	}
+	if err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
+}
+
+// rename is replaced in tests, which have one file system.
+var rename = osfile.Rename
+
+// copyInto installs a scratch file on another file system, through a draft in v1/items or v1/trees.
+func (f *Folder) copyInto(path string, file *os.File) error {
+	top := filepath.Dir(filepath.Dir(path))
+	durable.RemoveStale(top, storage.ScratchPattern, storage.AbandonedAfter)
+	draft, err := osfile.CreateTemp(top, storage.ScratchPattern)
+	if err != nil {
+		return err
+	}
+	defer storage.ScratchFile{File: draft}.Discard()
+	if _, err := io.Copy(draft, io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
+		return err
+	}
+	if err := errors.Join(durable.Chmod(draft, 0o644), draft.Sync()); err != nil {
+		return err
+	}
+	return f.beside(func() error { return rename(draft.Name(), path) })
+}
+
+// Link leaves syncing to SyncLinks. A file of the store's own stays, if it is intact.
+func (f *Folder) Link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
+	path := f.path(content.ItemPath(id))
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	err := symlink.Make(o.Name, path)
+	if errors.Is(err, fs.ErrExist) {
+		switch linkTarget(path) {
+		case "":
+			if isIntact(ctx, path, id) || ctx.Err() != nil {
+				return cmp.Or(ctx.Err(), f.setMark(originalMark, id, o.Name))
+			}
+		case o.Name:
+			return f.noteSource(id, o.Name)
+		}
+		err = symlink.Replace(o.Name, path)
+	}
+	if err != nil {
+		return err
+	}
+	return f.noteSource(id, o.Name)
+}
+
+func isIntact(ctx context.Context, path string, id mesh.ItemID) bool {
+	file, info, err := durable.OpenRegular(osfile.OpenFile, path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	got, err := content.Hash(storage.Interruptible(ctx, file), uint64(info.Size()), nil)
+	return err == nil && got == id
+}
+
+// syncDir is replaced in tests, which cannot cut the power.
+var syncDir = durable.SyncDir
+
+// SyncLinks makes durable the links that have been made so far.
+func (f *Folder) SyncLinks() (err error) {
+	for first := range 256 {
+		folder := filepath.Dir(f.path(content.ItemPath(mesh.ItemID{byte(first)})))
+		err = errors.Join(err, fault.IgnoreMissing(syncDir(folder)))
+	}
+	return err
+}
+
+func (f *Folder) Unlink(_ context.Context, id mesh.ItemID) error {
+	return f.removeLink(f.path(content.ItemPath(id)))
+}
+
+// removeLink removes a link, but no upload that has taken its place.
+func (f *Folder) removeLink(path string) error {
+	return f.alone(func() error {
+		if linkTarget(path) == "" {
+			return nil
+		}
+		return osfile.Remove(path)
+	})
+}
+
+// Existing lists regular files. It follows no links below under, which could
+// lead to files that the operator did not mean to publish.
+func (f *Folder) Existing(_ context.Context, under string) iter.Seq2[storage.Original, error] {
+	return func(yield func(storage.Original, error) bool) {
+		root, err := RealPath(under)
+		if err != nil {
+			yield(storage.Original{Name: under}, err)
+			return
+		}
+		own := map[string]bool{f.path(storage.ItemsDir): true, f.path(storage.TreesDir): true, f.path(sourcesDir): true, f.path(aside.LockDir): true, f.Scratch(): true, f.StateDir(): true}
+		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			o := storage.Original{Name: path}
+			switch {
+			case err != nil:
+			case own[path]:
+				return fs.SkipDir
+			case !entry.Type().IsRegular():
+				return nil
+			default:
+				o, err = describe(path, func() (fs.FileInfo, error) { return os.Lstat(path) }) // on NTFS, entry.Info can be out of date
+			}
+			if !yield(o, err) {
+				return fs.SkipAll
+			}
+			return nil
+		})
+	}
+}
+
+func describe(path string, stat func() (fs.FileInfo, error)) (storage.Original, error) {
+	info, err := stat()
+	if err != nil {
+		return storage.Original{Name: path}, err
+	}
+	return storage.Original{Name: path, Size: uint64(info.Size()), Stamp: stamp.Of(path, info)}, nil
+}
+
+func (f *Folder) Read(_ context.Context, o storage.Original) (io.ReadCloser, error) {
+	file, _, err := durable.OpenRegular(osfile.OpenFile, o.Name)
+	if err != nil {
+		return nil, err
+	}
+	return unchangedFile{file, o}, nil
+}
+
+type unchangedFile struct {
+	*os.File
+	was storage.Original
+}
+
+func (u unchangedFile) Close() error {
+	now, err := describe(u.was.Name, u.Stat)
+	if err == nil && now != u.was {
+		err = storage.ErrChanged
+	}
+	return errors.Join(err, u.File.Close())
+}
+
+// Uncache asks the system to drop a range of a copy from memory.
+func (f *Folder) Uncache(ctx context.Context, id mesh.ItemID, r content.Range) {
+	_, _ = f.openOnItsDisk(ctx, id, r, content.ItemPath(id), func(path string) error { // the read itself shows any trouble
+		opened, _, err := openFile(path, false)
+		if err == nil {
+			opened.uncache(int64(r.Offset), int64(r.Length))
+			opened.close()
+		}
+		return err
+	})
+}
+
+// MakeScratch makes the scratch folder, if it is missing.
+func (f *Folder) MakeScratch() error { return makeFolder(f.Scratch()) }

@@ -1,0 +1,56 @@
+package folderstore
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
+)
+
+// Usage leaves out links, whose files are the operator's own.
+func (f *Folder) Usage(ctx context.Context) (total uint64, err error) {
+	items, err := f.fans(storage.ItemsDir)
+	if err != nil {
+		return 0, err
+	}
+	trees, err := f.fans(storage.TreesDir)
+	for _, fan := range append(append(items, f.path(aside.Dir)), trees...) {
+		var ids []mesh.ItemID
+		if err == nil {
+			err = f.disks.do(ctx, fan, func() (err error) { ids, err = itemsIn(fan, -1); return err })
+		}
+		for _, id := range ids {
+			total += f.regularSize(ctx, fan, fan+"/"+id.String())
+		}
+	}
+	return total, err
+}
+
+func (f *Folder) OwnSize(ctx context.Context, id mesh.ItemID) uint64 {
+	path := f.path(content.ItemPath(id))
+	return f.regularSize(ctx, filepath.Dir(path), path)
+}
+
+// regularSize returns the size of a file in dir, or 0 if it is no regular file.
+func (f *Folder) regularSize(ctx context.Context, dir, path string) (size uint64) {
+	_ = f.disks.do(ctx, dir, func() error { // it fails only if the disk hangs, which then takes no upload either
+		if info, plain := symlink.Plain(path); plain {
+			size = uint64(info.Size())
+		}
+		return nil
+	})
+	return size
+}
+
+func (f *Folder) Fan(ctx context.Context, first byte) (ids []mesh.ItemID, err error) {
+	dir := filepath.Dir(f.path(content.ItemPath(mesh.ItemID{first})))
+	if err := f.checkLink(ctx, dir); err != nil {
+		return nil, err
+	}
+	err = f.disks.do(ctx, dir, func() (err error) { ids, err = itemsIn(dir, -1); return err })
+	return ids, err
+}

@@ -1,0 +1,81 @@
+package folderstore
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
+)
+
+// This file joins package aside to a Folder. Package prune decides what to delete.
+
+// Files is aside.Files.
+func (f *Folder) Files() (map[mesh.ItemID]aside.File, error) { return aside.Files(prunedFolder{f}) }
+
+// Pruner is aside.Lock.
+func (f *Folder) Pruner(ctx context.Context) (*aside.Pruner, error) {
+	return aside.Lock(ctx, prunedFolder{f})
+}
+
+// prunedFolder is an aside.Folder.
+type prunedFolder struct{ *Folder }
+
+func (f prunedFolder) Path(name string) string { return f.path(name) }
+
+func (f prunedFolder) MakeFolder(name string) error { return makeFolder(f.path(name)) }
+
+func (f prunedFolder) ItemsIn(name string) ([]mesh.ItemID, error) { return itemsIn(f.path(name), -1) }
+
+func (f prunedFolder) Alone(change func() error) error { return f.alone(change) }
+
+func (f prunedFolder) BasisText(id mesh.ItemID) (string, error) { return f.readMark(basisMark, id) }
+
+func (f prunedFolder) ForgetBasis(id mesh.ItemID) error {
+	return fault.IgnoreMissing(osfile.Remove(f.markPath(basisMark, id)))
+}
+
+func (f prunedFolder) NoteOriginal(id mesh.ItemID, name string) error {
+	return f.setMark(originalMark, id, name)
+}
+
+// LinkOriginal serves an item that is set aside from the operator's own file, if
+// hashing found one while the store had a copy, and it is still intact.
+func (f prunedFolder) LinkOriginal(id mesh.ItemID) error {
+	name, err := f.readMark(originalMark, id)
+	if name == "" || !isIntact(context.Background(), name, id) {
+		return err
+	}
+	path := f.path(content.ItemPath(id))
+	if err := symlink.Make(name, path); errors.Is(err, fs.ErrExist) {
+		return nil // it has been uploaded or linked again
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(f.noteSource(id, name), durable.SyncDir(filepath.Dir(path)))
+}
+
+// alone runs change while no upload is being installed.
+func (f *Folder) alone(change func() error) error {
+	lock := f.lock()
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	return errors.Join(change(), lock.Unlock())
+}
+
+// beside runs change beside uploads, and while no copy is being set aside or put back.
+func (f *Folder) beside(change func() error) error {
+	lock := f.lock()
+	if err := lock.RLock(); err != nil {
+		return err
+	}
+	return errors.Join(change(), lock.Unlock())
+}
