@@ -116,7 +116,8 @@ With --key it also takes uploads and jobs, from the archive and the clients that
 it has authorized, which it learns from the mesh's verdicts. Before there is a
 genesis, --archive-key lets the archive upload. Without --key it is read-only.
 The archive can also assign it copies, which it fetches from other providers.
-It deletes the copies that the archive has released, after --keep.`,
+After 'provider join', or with --prune, it deletes the copies that the archive
+has released, once --keep has passed.`,
 		Example: `  auditmesh provider serve --dir /srv/items --key provider.key --genesis genesis.json --jobs 2
   auditmesh provider serve --bucket https://s3.example.org/items`,
 		Args: cobra.NoArgs,

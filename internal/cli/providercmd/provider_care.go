@@ -31,7 +31,7 @@ type careFlags struct {
 }
 
 func (f *careFlags) add(cmd *cobra.Command) {
-	cmd.Flags().BoolVar(&f.prune, "prune", true, "delete the copies that the archive has released from a folder")
+	cmd.Flags().BoolVar(&f.prune, "prune", false, "delete released copies from a folder that serves no other mesh (default: only from a private folder made by join)")
 	option.AddKeepFlag(cmd, &f.keep, prune.DefaultKeep, "keep released copies for this time; the environment and --config can only lengthen it")
 	cobra.CheckErr(cmd.Flags().SetAnnotation("keep", option.LeastSetting, nil))
 	cmd.Flags().StringVar(&f.page, "page", "", "loopback `address` for this provider's own web page, or "+noPage+" (default: "+page.DefaultAddress+" for a provider that joins by invitation)")
@@ -63,7 +63,7 @@ func (f *providerServeFlags) startCare(cmd *cobra.Command, server *provider.Serv
 	}
 	var tasks sync.WaitGroup
 	ctx, cancel := context.WithCancel(cmd.Context())
-	keeper := f.newKeeper(server)
+	keeper := f.newKeeper(cmd, server)
 	if keeper != nil {
 		tasks.Go(func() { f.keepPruning(ctx, keeper) })
 	}
@@ -82,15 +82,44 @@ func (f *providerServeFlags) startCare(cmd *cobra.Command, server *provider.Serv
 }
 
 // newKeeper returns nil if the daemon does not prune.
-func (f *providerServeFlags) newKeeper(server *provider.Server) *prune.Keeper {
+func (f *providerServeFlags) newKeeper(cmd *cobra.Command, server *provider.Server) *prune.Keeper {
 	folder, prunable := f.config.Store.(*folderstore.Folder)
-	if !prunable || !f.care.prune {
+	if !prunable {
 		return nil
+	}
+	mayPrune := f.pruneCheck(cmd, folder)
+	if mayPrune == nil {
+		return nil
+	}
+	identify := func(ctx context.Context) error {
+		if err := server.Identify(ctx); err != nil {
+			return err
+		}
+		return mayPrune()
 	}
 	return prune.NewKeeper(prune.KeeperConfig{
 		Config: prune.Config{Client: f.verdicts.client, Store: folder, Fetcher: server.NewFetcher()},
-		Key:    f.config.Secret.Public().Sign, Keep: f.care.keep, Identify: server.Identify, Notes: f.config.Notes, Log: f.config.Log,
+		Key:    f.config.Secret.Public().Sign, Keep: f.care.keep, Identify: identify, Notes: f.config.Notes, Log: f.config.Log,
 	})
+}
+
+// pruneCheck returns the check that comes before each pruning, or nil if pruning is off.
+//
+// The daemon cannot see a web server that serves its folder for another mesh. So unless the
+// operator has chosen, it prunes only a member's folder, and only while other accounts cannot read it.
+func (f *providerServeFlags) pruneCheck(cmd *cobra.Command, folder *folderstore.Folder) func() error {
+	switch {
+	case f.care.prune:
+		return func() error { return nil }
+	case cmd.Flag("prune").Changed || f.member == nil:
+		return nil
+	}
+	return func() error {
+		if err := folder.CheckPrivate(); err != nil {
+			return fmt.Errorf("%w; if none does, give --prune", err)
+		}
+		return nil
+	}
 }
 
 // carePause is the time between two looks for news.

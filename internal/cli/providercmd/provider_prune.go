@@ -46,7 +46,8 @@ been dropped, each is first taken out of service and downloaded whole from a
 passing holder, so the last copy is never deleted. A copy stays while a change
 that concerns it is on its way, so a quorum of the auditors must answer.
 
-The daemon does this by itself, a week after each release. It can keep running.
+A daemon that has joined, or has --prune, does this by itself a week after each
+release. It can keep running.
 Data that was hashed in place is never touched.
 It works on a folder, and not on a bucket.`,
 		Example: "  auditmesh provider prune north --dir /srv/items --key provider.key --genesis genesis.json --dry-run",

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -23,6 +25,15 @@ func (f *Folder) Files() (map[mesh.ItemID]aside.File, error) { return aside.File
 // Pruner is aside.Lock.
 func (f *Folder) Pruner(ctx context.Context) (*aside.Pruner, error) {
 	return aside.Lock(ctx, prunedFolder{f})
+}
+
+// ModifiedAside returns the time of modification of a copy that is set aside.
+func (f *Folder) ModifiedAside(id mesh.ItemID) (time.Time, error) {
+	info, err := os.Lstat(f.path(aside.Name(id)))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
 }
 
 // prunedFolder is an aside.Folder.

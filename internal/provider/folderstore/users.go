@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -41,4 +42,27 @@ func (f *Folder) OnlyFor(users ...User) error {
 		}
 	}
 	return fault.IgnoreMissing(err)
+}
+
+// MakePrivate begins a store in dir that other accounts, such as a web server's, cannot read.
+// It leaves an existing store as it is, since one may be serving that already.
+func MakePrivate(dir string) error {
+	top := asFolder(dir) + "v1"
+	if _, err := os.Lstat(top); !fault.IsMissing(err) {
+		return err
+	}
+	if err := makeFolder(top); err != nil {
+		return err
+	}
+	_ = os.Chmod(top, 0o700) // some file systems have no modes, which CheckPrivate reports
+	return nil
+}
+
+// CheckPrivate returns an error if other accounts may read the store. It checks nothing on Windows, which has no modes.
+func (f *Folder) CheckPrivate() error {
+	info, err := os.Stat(f.path("v1"))
+	if err == nil && runtime.GOOS != "windows" && info.Mode()&0o011 != 0 {
+		return fmt.Errorf("other accounts can read %s, so a web server may be serving it for another mesh", f.path("v1"))
+	}
+	return err
 }

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -190,7 +188,7 @@ func (p *Run) readElsewhere(ctx context.Context, id client.ItemID) error {
 }
 
 // noneServesFromHere returns an error if another holder may be serving this folder. One with no key
-// leaves no record of that, but it lacks the item while this copy is set aside.
+// leaves no record of that, but a daemon lacks the item while this copy is set aside. A stock server may not.
 func (p *Run) noneServesFromHere(ctx context.Context, item *client.Item) error {
 	for _, holder := range item.Holders {
 		if holder.Provider.Key == p.key {
@@ -202,35 +200,13 @@ func (p *Run) noneServesFromHere(ctx context.Context, item *client.Item) error {
 			if _, err := p.fetcher.Read(ctx, io.Discard, from, item.ID, item.Size, 0, min(item.Size, 1)); err != nil {
 				return fmt.Errorf("holder %q did not serve it: %w", holder.Provider.Name, err)
 			}
-			if err := p.lacksCopySetAside(ctx, from, item); err != nil {
+			if !from.Stock {
+				continue
+			}
+			if err := p.servesAnotherFile(ctx, from.URL, item.ID); err != nil {
 				return fmt.Errorf("holder %q may be serving this folder: %w", holder.Provider.Name, err)
 			}
 		}
-	}
-	return nil
-}
-
-// lacksCopySetAside asks a stock server for the file that has just been set aside. A web server
-// that keeps files open goes on serving a renamed one, so only the new name shows that it shares this folder.
-func (p *Run) lacksCopySetAside(ctx context.Context, from fetch.Source, item *client.Item) error {
-	if !from.Stock {
-		return nil
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, strings.TrimSuffix(from.URL, "/")+"/"+aside.Name(item.ID), nil)
-	if err != nil {
-		return err
-	}
-	request.Close = true
-	answer, err := p.fetcher.HTTPClient().Do(request)
-	if err != nil {
-		return err
-	}
-	defer answer.Body.Close()
-	switch status := answer.StatusCode; {
-	case status == http.StatusOK && (answer.ContentLength < 0 || uint64(answer.ContentLength) == item.Size):
-		return errors.New("it has the file that was set aside")
-	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError:
-		return fmt.Errorf("it answered with status %d", status)
 	}
 	return nil
 }
