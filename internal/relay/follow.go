@@ -19,9 +19,7 @@ const leastPause, eagerPause = 200 * time.Millisecond, 30 * time.Second
 
 // Follow keeps the relay's list of providers up to date, until ctx ends.
 func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remote.Options) {
-	pool := remote.New(genesis, options)
-	f := follower{pool: pool, options: options, head: pool.Origin()}
-	f.restart(genesis.Charter, mesh.CatalogRef{}, map[keys.SignKey]bool{})
+	f := newFollower(genesis, options)
 	slot := max(genesis.Schedule.SlotLength(), leastPause)
 	var succeeded time.Time
 	for first := true; first || wait.For(ctx, min(slot, eagerPause)); first = false {
@@ -43,8 +41,9 @@ func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remot
 	}
 }
 
-// follower takes providers from the latest verdict, and from the archive's changes since.
-// A new provider is challenged before any verdict has it, so the verdict alone would be too late.
+// follower takes the providers that the latest verdict has not retired, and all that a change names
+// which was not in force in that verdict's epoch. The verdict alone is not enough: auditors can
+// challenge a provider before any verdict has it, and for an epoch after a verdict has retired it.
 type follower struct {
 	pool     *remote.Pool
 	options  remote.Options
@@ -54,14 +53,17 @@ type follower struct {
 	keys     map[keys.SignKey]bool
 }
 
+func newFollower(genesis *mesh.Genesis, options remote.Options) *follower {
+	pool := remote.New(genesis, options)
+	f := &follower{pool: pool, options: options, head: pool.Origin()}
+	f.restart(genesis.Charter, mesh.CatalogRef{}, map[keys.SignKey]bool{})
+	return f
+}
+
 // restart begins anew from the providers of a catalog version.
 func (f *follower) restart(charter *mesh.Charter, version mesh.CatalogRef, providers map[keys.SignKey]bool) {
 	f.keys, f.pending = providers, remote.PendingAfterRef(version, charter.Archive)
-	f.pending.Listed = func(p catalog.Provider) {
-		if !p.Retired { // a key is dropped only by a verdict, since a change may not be in force yet
-			f.keys[p.Key] = true
-		}
-	}
+	f.pending.Listed = func(p catalog.Provider) { f.keys[p.Key] = true }
 	f.setRoster(charter.Roster)
 }
 

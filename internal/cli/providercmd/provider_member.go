@@ -202,7 +202,7 @@ func (n *memberNews) watchRetirement(ctx context.Context, v *client.Verdict, sta
 	case row == nil || row.Standing != client.Retired:
 	case !state.Leaving():
 		_, _ = n.member.Update(func(s *member.State) { s.RetiredIn(v.CatalogVersion(), time.Now()) })
-	case isRetired(row):
+	case hasLeft(ctx, n.verdicts.client, v, row):
 		n.retired = true
 		n.config.Log.Info(maySwitchOff)
 		tell(n.cmd, maySwitchOff)

@@ -82,7 +82,7 @@ func (d shownDaemon) Standing(ctx context.Context) (page.Standing, error) {
 		return page.Standing{}, err
 	}
 	reasons := explain.Reasons(v.row, v.RosterSize)
-	if isRetired(v.row) {
+	if hasLeft(ctx, d.verdicts.client, v.Verdict, v.row) {
 		reasons = []string{maySwitchOff}
 	}
 	return page.Standing{Epoch: v.Epoch, Late: v.Overdue(), Row: *v.row, Reasons: reasons}, nil

@@ -59,7 +59,7 @@ func (f *memberFlags) status(ctx context.Context) (*memberStatus, error) {
 	if s.Row, err = listedRow(ctx, v, f.sender.Folder, state); err != nil {
 		return s, err
 	}
-	if s.Epoch, s.MaySwitchOff = v.Epoch, isRetired(s.Row); s.Row == nil {
+	if s.Epoch, s.MaySwitchOff = v.Epoch, hasLeft(ctx, f.client, v, s.Row); s.Row == nil {
 		return s, nil
 	}
 	account, err := v.Account(ctx, s.Row.ID)
@@ -81,9 +81,20 @@ func listedRow(ctx context.Context, v *client.Verdict, folder *member.Folder, st
 	return row, err
 }
 
-// isRetired also waits for the last audits, which settle any pay that is held.
-func isRetired(row *client.Provider) bool {
-	return row != nil && row.Standing == client.Retired && row.Runs == 0
+// hasLeft reports whether a provider is retired, and is not challenged in v's epoch or any later one. row is from v, or nil.
+//
+// A retirement takes force two epochs after the verdict that adopts it, so the verdict before v must show it too.
+// If that one cannot be read, the answer is false.
+func hasLeft(ctx context.Context, c *client.Client, v *client.Verdict, row *client.Provider) bool {
+	if row == nil || row.Standing != client.Retired || row.Runs > 0 {
+		return false
+	}
+	before, err := c.At(ctx, v.Epoch-1)
+	if err != nil {
+		return false
+	}
+	earlier, err := before.Provider(ctx, row.ID)
+	return err == nil && earlier.Standing == client.Retired
 }
 
 func (s *memberStatus) print(w io.Writer) {

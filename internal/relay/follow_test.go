@@ -1,0 +1,63 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+)
+
+// A provider gets a copy, gives it up and is retired, with random pauses between these steps.
+func TestARelayKeepsARetiredProviderWhileItIsChallenged(t *testing.T) {
+	for seed := range uint64(8) {
+		random, founders := rand.New(rand.NewPCG(seed, 0)), meshtest.New(4)
+		founders.Genesis.Charter.Params.MinRuns = 8
+		var m *publishtest.Mesh
+		for i := range founders.Genesis.Charter.Roster {
+			auditor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.Handler().ServeHTTP(w, r) }))
+			t.Cleanup(auditor.Close)
+			founders.Genesis.Charter.Roster[i].URL = auditor.URL
+		}
+		providers := catalogtest.WithJobs(catalogtest.Providers(2))
+		without := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}}}
+		with := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
+		m = publishtest.New(t, catalogtest.Found(t, founders, providers, []catalog.Item{without}))
+		leaver := providers[1]
+		leaver.Retired = true
+
+		options := remote.Options{HTTP: http.DefaultClient, RosterHTTP: http.DefaultClient, Now: func() time.Time {
+			return m.Genesis.Schedule.Cutoff(m.Published.Latest().Epoch).Add(time.Second)
+		}}
+		forwards := func(f *follower) bool {
+			must(0, f.readVerdict(t.Context()))
+			must(0, f.pending.Read(t.Context(), f.auditors, func(mesh.ItemID) {}))
+			return f.keys[leaver.Key]
+		}
+		m.Close(publishtest.Epoch{})
+		running := newFollower(m.Genesis, options)
+		epochs := func(n int) {
+			for range n {
+				kept, keptAfterRestart := forwards(running), forwards(newFollower(m.Genesis, options))
+				m.Close(publishtest.Epoch{})
+				if must(m.Last.ProviderRows())[1].Runs > 0 && (!kept || !keptAfterRestart) {
+					t.Fatalf("seed %d: epoch %d challenged the provider; a relay forwards: %v, and after a restart: %v", seed, m.Last.Epoch, kept, keptAfterRestart)
+				}
+			}
+		}
+		for _, step := range []catalog.Draft{{Items: catalog.Sorted(with)}, {Items: catalog.Sorted(without)}, {Providers: []catalog.Provider{leaver}}} {
+			epochs(random.IntN(3))
+			m.Change(t, step)
+		}
+		if epochs(3); forwards(running) {
+			t.Errorf("seed %d: the relay still forwards after an epoch in which the retirement was in force", seed)
+		}
+	}
+}
