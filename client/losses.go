@@ -115,6 +115,9 @@ func baseURL(a mesh.Auditor) string { return strings.TrimRight(a.URL, "/") }
 // CatalogVersion returns the number of the newest catalog version that the verdict adopts.
 func (v *Verdict) CatalogVersion() uint64 { return v.head.After.Catalog.Seq }
 
+// AuditedVersion returns the version of the catalog under which most auditors challenged in the verdict's epoch.
+func (v *Verdict) AuditedVersion() uint64 { return v.head.Plan }
+
 // CatalogRoot returns the root of that version.
 func (v *Verdict) CatalogRoot() mesh.Hash { return v.head.After.Catalog.Root }
 

@@ -23,6 +23,15 @@ func (v *Verdict) Findings(ctx context.Context) ([]Finding, error) {
 	return verdict.FindFindings(table, nil)
 }
 
+// Passed returns the Passed of the verdict's Table, and downloads nothing else of it.
+func (v *Verdict) Passed(ctx context.Context) ([]uint64, error) {
+	table, err := v.client.sections(ctx, &v.head.Header, verdict.PassedSection)
+	if err != nil {
+		return nil, err
+	}
+	return table.PassedEpochs()
+}
+
 // ProviderWithKey returns the row of a provider that has a key and is not retired, or ErrNotFound.
 // It downloads all rows only if no server's hint leads to such a one.
 func (v *Verdict) ProviderWithKey(ctx context.Context, key keys.SignKey) (*Provider, error) {

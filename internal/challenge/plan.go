@@ -86,14 +86,14 @@ func RunsFor(placements uint64, c *mesh.Charter) uint64 {
 	seats := uint64(len(c.Roster))
 	fromAll := c.Params.MinRuns
 	if batch.VersionUnder(c) >= batch.V4 { // a small roster reads each copy as often as a large one
-		fromAll = max(fromAll, ceilDiv(fromAll*placements, max(c.Params.PlacementsPerRun, placementsPerMinRuns)))
+		fromAll = max(fromAll, ceilDiv(fromAll*placements, max(c.Params.PlacementsPerRun, PlacementsPerMinRuns)))
 	}
 	return max(ceilDiv(placements, c.Params.PlacementsPerRun), ceilDiv(fromAll, seats))
 }
 
-// placementsPerMinRuns is the least number of copies for which a provider gets min_runs from the
+// PlacementsPerMinRuns is the least number of copies for which a provider gets min_runs from the
 // whole mesh. It is fixed, so that lowering placements_per_run does not raise the load twice.
-const placementsPerMinRuns = 1800
+const PlacementsPerMinRuns = 1800
 
 func ceilDiv(a, b uint64) uint64 { return (a + b - 1) / b }
 

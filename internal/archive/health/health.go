@@ -21,7 +21,7 @@ const (
 	// DefaultGiveUp is how long a copy must go unserved before it is released.
 	DefaultGiveUp = 21 * 24 * time.Hour
 	// Probation is how long a provider must have passed to be established.
-	// It is also how long a copy must have been audited to need no reading.
+	// A copy that such a provider has held for as long needs no reading. See also [Audits].
 	Probation = 7 * 24 * time.Hour
 )
 
@@ -93,6 +93,8 @@ type Health struct {
 	Unreachable map[mesh.ProviderID]bool
 	// Settled is the newest change of the catalog that was adopted a Probation ago, or 0.
 	Settled uint64
+	// Audits shows which copies have been audited enough sooner than that.
+	Audits Audits
 	// Thin means that the auditors verified under half of the providers, and Late that
 	// there may be newer verdicts.
 	Thin, Late bool

@@ -83,6 +83,7 @@ type copier struct {
 	files    map[mesh.ItemID][]string          // of this round's items
 	outdated map[mesh.ItemID]bool              // of those, the ones that are only earlier versions
 	settled  map[mesh.ItemID][]mesh.ProviderID // see findSettled
+	audited  map[mesh.ItemID][]mesh.ProviderID // likewise
 	uploader upload.Uploader
 	probed   bool
 

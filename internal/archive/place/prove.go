@@ -25,30 +25,33 @@ func ReadAllowance() func(bytes uint64) bool {
 	return func(bytes uint64) bool { return bytes <= readsPerHour && limiter.AllowN(time.Now(), int(bytes)) }
 }
 
-// findSettled notes the holders that have been listed for the whole probation.
-// It looks only at those of some tasks' items that have a copy to give up.
-func (c *copier) findSettled(tasks []task) error {
-	c.settled = map[mesh.ItemID][]mesh.ProviderID{}
-	since := c.health.Load().Settled
+// findSettled notes the holders that have been listed for the whole probation, and those whose copies
+// have been audited enough. It looks only at those of some tasks' items that have a copy to give up.
+func (c *copier) findSettled(tasks []task) (err error) {
+	c.settled, c.audited = map[mesh.ItemID][]mesh.ProviderID{}, nil
+	h := c.health.Load()
 	var items []catalog.Item
 	for _, t := range tasks {
-		if since > 0 && slices.ContainsFunc(t.copies, plan.Copy.Unwanted) {
+		if slices.ContainsFunc(t.copies, plan.Copy.Unwanted) {
 			items = append(items, t.item)
 		}
 	}
 	if len(items) == 0 {
 		return nil
 	}
-	steady, err := c.archive.Store.HeldSince(since, items)
+	if c.audited, err = h.Audited(c.archive.Store, items); err != nil || h.Settled == 0 {
+		return err
+	}
+	steady, err := c.archive.Store.HeldSince(h.Settled, items)
 	for id, holders := range steady {
 		c.settled[id] = archive.HolderIDs(catalog.Item{Holders: holders})
 	}
 	return err
 }
 
-// prove returns the holders whose copies a release may rely on. A copy at an established
-// provider needs no reading if the command has just uploaded it, or if it has been audited
-// for the whole probation. Others are read whole, but only while that can lead to a release.
+// prove returns the holders whose copies a release may rely on. A copy needs no reading if it has been
+// audited enough. Nor does one at an established provider, if the command has just uploaded it or it has
+// been listed for the whole probation. Others are read whole, but only while that can lead to a release.
 // That includes a copy that its holder says it has fetched.
 //
 // It adds to those that are known already. The error is that of the last copy that could not be read.
@@ -56,7 +59,8 @@ func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded, kn
 	h, proved := c.health.Load(), slices.Clone(known)
 	for _, holder := range it.Holders {
 		longDue := holder.Due == 0 || h.Postponed.Due(holder.Due)+mesh.Epoch(h.Epochs(health.Probation)) <= h.Epoch
-		if h.Established(holder.Provider) && (slices.Contains(uploaded, holder.Provider) || slices.Contains(c.settled[it.ID], holder.Provider) && longDue) {
+		trusted := h.Established(holder.Provider) && (slices.Contains(uploaded, holder.Provider) || slices.Contains(c.settled[it.ID], holder.Provider) && longDue)
+		if trusted || slices.Contains(c.audited[it.ID], holder.Provider) {
 			proved = append(proved, holder.Provider)
 		}
 	}

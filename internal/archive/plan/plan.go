@@ -82,8 +82,8 @@ type Copy struct {
 	Announced bool
 	// Leaving marks a copy that a command was asked to give up.
 	Leaving bool
-	// Proved means that the archive has just read the copy whole, or that it has been
-	// listed for the probation at a holder that has passed for as long. Audits alone
+	// Proved means that the archive has just read the copy whole, or that its holder has
+	// passed for a set time while it was audited for the copy. Audits alone
 	// are no proof at first: they sample, and a sample can be borrowed.
 	Proved bool
 }

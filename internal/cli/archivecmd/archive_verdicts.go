@@ -160,6 +160,7 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 			h.Settled = old.CatalogVersion()
 		}
 	}
+	h.Audits = w.audits(v)
 	if disputed := w.longDisputed(h); len(disputed) > 0 {
 		fetcher, err := w.flags.Fetcher(w.archive)
 		if err != nil {
@@ -170,6 +171,27 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 		}
 	}
 	return h, nil
+}
+
+// audits reads the earlier verdicts that passed epochs are counted from. One that cannot be read only delays releases.
+func (w *verdictWatch) audits(v *client.Verdict) health.Audits {
+	ctx, schedule := w.cmd.Context(), w.archive.Genesis.Schedule
+	needed := health.AuditEpochs(&v.Charter().Params, schedule.Slots)
+	var audits health.Audits
+	for _, epoch := range health.LookBack(v.Epoch, schedule.First, needed) {
+		old, err := w.client.At(ctx, epoch)
+		if err != nil {
+			break
+		}
+		passed, errPassed := old.Passed(ctx)
+		postponed, errPostponed := old.Postponed(ctx)
+		if errPassed != nil || errPostponed != nil {
+			break
+		}
+		needed = max(needed, health.AuditEpochs(&old.Charter().Params, schedule.Slots))
+		audits = append(audits, health.AuditStart{Epoch: epoch, Change: old.AuditedVersion(), Passed: passed, Postponed: postponed, Needed: needed})
+	}
+	return audits
 }
 
 // longDisputed returns the providers whose failure is disputed, and that no verdict within the

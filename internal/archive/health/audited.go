@@ -1,0 +1,79 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// proofDeals is how often a copy must have been dealt to an auditor, on average, for a release to rely on it.
+	proofDeals = 10
+	// lookBacks is how many earlier verdicts passed epochs are counted from. Each is twice as old as
+	// the last, so that a provider that is off at night gets its epochs together too.
+	lookBacks = 4
+)
+
+// AuditEpochs returns for how many epochs a holder must pass, while it is audited for a copy, to prove that copy.
+// It is 12 with the default parameters, and never under proofDeals.
+func AuditEpochs(p *mesh.Params, slots int) uint64 {
+	// A provider gets at least MinRuns runs for so many copies, and a run is dealt one in every second slot.
+	copies := max(p.PlacementsPerRun, challenge.PlacementsPerMinRuns)
+	dealtInTwoEpochs := p.MinRuns * uint64(slots)
+	return max(proofDeals, (2*proofDeals*copies+dealtInTwoEpochs-1)/dealtInTwoEpochs)
+}
+
+// LookBack returns the epochs for the Audits of verdict now, newest first.
+func LookBack(now, first mesh.Epoch, needed uint64) (epochs []mesh.Epoch) {
+	for back := mesh.Epoch(needed); len(epochs) < lookBacks && first+back <= now; back *= 2 {
+		epochs = append(epochs, now-back)
+	}
+	return epochs
+}
+
+// Audits has some earlier verdicts, newest first.
+type Audits []AuditStart
+
+// An AuditStart is an earlier verdict, from which a holder's passed epochs are counted.
+type AuditStart struct {
+	Epoch mesh.Epoch
+	// Change is the version of the catalog that the auditors followed in that epoch.
+	Change uint64
+	// Passed and Postponed are that verdict's. A later one has forgotten the postponements that are over.
+	Passed    []uint64
+	Postponed verdict.Postponed
+	// Needed is how many more epochs a holder must have passed since.
+	Needed uint64
+}
+
+// Audited returns, for some items, the holders whose copies audits have proved. Such a copy has been
+// listed and due ever since one of h.Audits, its holder has passed the needed epochs since then,
+// and the verdict has nothing against it. An epoch that did not verify the holder does not count.
+func (h *Health) Audited(store *catalog.Store, items []catalog.Item) (map[mesh.ItemID][]mesh.ProviderID, error) {
+	proved := map[mesh.ItemID][]mesh.ProviderID{}
+	for _, start := range h.Audits {
+		held, err := store.HeldSince(start.Change, items)
+		if err != nil {
+			return nil, err
+		}
+		for id, holders := range held {
+			for _, holder := range holders {
+				if h.auditedSince(start, id, holder) && !slices.Contains(proved[id], holder.Provider) {
+					proved[id] = append(proved[id], holder.Provider)
+				}
+			}
+		}
+	}
+	return proved, nil
+}
+
+func (h *Health) auditedSince(start AuditStart, id mesh.ItemID, holder catalog.Holder) bool {
+	p, placed := holder.Provider, Placed{id, holder.Provider}
+	if int(p) >= len(start.Passed) || h.Lost[placed] || h.Claimed[placed] || h.Unavailable[placed] != 0 {
+		return false
+	}
+	return start.Postponed.Due(holder.Due) <= start.Epoch && uint64(h.Passed(p)) >= start.Passed[p]+start.Needed
+}
