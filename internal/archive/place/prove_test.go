@@ -80,6 +80,10 @@ func TestOnlyCopiesThatAuditsHaveNotProvedAreRead(t *testing.T) {
 		"all is established":  {func(*health.Health) {}, false, false},
 		"the holders are new": {func(h *health.Health) { h.PassedEpochs = nil }, true, true},
 		"the copy is new":     {func(h *health.Health) { h.Settled = 1 }, true, false},
+		"a new holder has passed enough audits of it": {func(h *health.Health) {
+			h.Audits = health.Audits{{Change: h.Settled, Passed: make([]uint64, 4), Needed: 12}}
+			h.PassedEpochs, h.Settled = []uint64{12, 12, 12, 12}, 0
+		}, false, true},
 	} {
 		f, id := withOneCopy(t)
 		must(Place(t.Context(), f.Archive, 2, f.How))

@@ -224,7 +224,7 @@ func newProviderLeaveCommand() *cobra.Command {
 		Use:   "leave",
 		Short: "Hand all copies to other providers, and leave the mesh",
 		Long: `Keep the daemon running until the archive has moved your copies and retired you,
-which takes about a week. 'auditmesh provider status' and the daemon's log then
+which takes a day or more. 'auditmesh provider status' and the daemon's log then
 say that you may switch off. You are paid for the copies that you still hold.`,
 		Example: "  auditmesh provider leave --dir /srv/items",
 		Args:    cobra.NoArgs,
