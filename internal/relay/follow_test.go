@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -15,10 +14,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
-// A provider gets a copy, gives it up and is retired, with random pauses between these steps.
+// A provider gets a copy, gives it up and is retired, with or without a verdict before each step.
 func TestARelayKeepsARetiredProviderWhileItIsChallenged(t *testing.T) {
-	for seed := range uint64(8) {
-		random, founders := rand.New(rand.NewPCG(seed, 0)), meshtest.New(4)
+	for pauses := range 8 {
+		founders := meshtest.New(4)
 		founders.Genesis.Charter.Params.MinRuns = 8
 		var m *publishtest.Mesh
 		for i := range founders.Genesis.Charter.Roster {
@@ -48,16 +47,16 @@ func TestARelayKeepsARetiredProviderWhileItIsChallenged(t *testing.T) {
 				kept, keptAfterRestart := forwards(running), forwards(newFollower(m.Genesis, options))
 				m.Close(publishtest.Epoch{})
 				if must(m.Last.ProviderRows())[1].Runs > 0 && (!kept || !keptAfterRestart) {
-					t.Fatalf("seed %d: epoch %d challenged the provider; a relay forwards: %v, and after a restart: %v", seed, m.Last.Epoch, kept, keptAfterRestart)
+					t.Fatalf("pauses %03b: epoch %d challenged the provider; a relay forwards: %v, and after a restart: %v", pauses, m.Last.Epoch, kept, keptAfterRestart)
 				}
 			}
 		}
-		for _, step := range []catalog.Draft{{Items: catalog.Sorted(with)}, {Items: catalog.Sorted(without)}, {Providers: []catalog.Provider{leaver}}} {
-			epochs(random.IntN(3))
+		for i, step := range []catalog.Draft{{Items: catalog.Sorted(with)}, {Items: catalog.Sorted(without)}, {Providers: []catalog.Provider{leaver}}} {
+			epochs(pauses >> i & 1)
 			m.Change(t, step)
 		}
 		if epochs(3); forwards(running) {
-			t.Errorf("seed %d: the relay still forwards after an epoch in which the retirement was in force", seed)
+			t.Errorf("pauses %03b: the relay still forwards after an epoch in which the retirement was in force", pauses)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package providercmd
 
 import (
-	"math/rand/v2"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -13,10 +12,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
-// A provider gets a copy, gives it up and is retired, with random pauses between these steps.
+// A provider gets a copy, gives it up and is retired, with or without a verdict before each step.
 func TestALeaverIsNotChallengedAfterItIsToldToSwitchOff(t *testing.T) {
-	for seed := range uint64(8) {
-		random, providers := rand.New(rand.NewPCG(seed, 0)), catalogtest.Providers(2)
+	for pauses := range 8 {
+		providers := catalogtest.Providers(2)
 		without := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}}}
 		with := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
 		m := publishtest.New(t, catalogtest.New(t, 4, providers, []catalog.Item{without}))
@@ -41,17 +40,17 @@ func TestALeaverIsNotChallengedAfterItIsToldToSwitchOff(t *testing.T) {
 				}
 				row, err := v.Provider(t.Context(), leaver.ID)
 				if err != nil || told && row.Runs > 0 {
-					t.Fatalf("seed %d: epoch %d challenged a provider that was told to switch off (%v)", seed, v.Epoch, err)
+					t.Fatalf("pauses %03b: epoch %d challenged a provider that was told to switch off (%v)", pauses, v.Epoch, err)
 				}
 				told = told || hasLeft(t.Context(), c, v, row)
 			}
 		}
-		for _, step := range []catalog.Draft{{Items: catalog.Sorted(with)}, {Items: catalog.Sorted(without)}, {Providers: []catalog.Provider{leaver}}} {
-			epochs(random.IntN(2))
+		for i, step := range []catalog.Draft{{Items: catalog.Sorted(with)}, {Items: catalog.Sorted(without)}, {Providers: []catalog.Provider{leaver}}} {
+			epochs(pauses >> i & 1)
 			m.Change(t, step)
 		}
 		if epochs(3); !told {
-			t.Errorf("seed %d: the provider is not told to switch off, although its retirement is in force", seed)
+			t.Errorf("pauses %03b: the provider is not told to switch off, although its retirement is in force", pauses)
 		}
 	}
 }
