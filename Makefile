@@ -12,7 +12,8 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 DIST ?= dist
 # What must compile for Windows, with its tests.
-ON_WINDOWS := ./cmd/auditmesh ./client/... ./internal/system/... ./internal/provider ./internal/provider/folderstore ./internal/provider/bucketstore
+ON_WINDOWS := ./cmd/auditmesh ./client/... ./internal/system/... ./internal/provider \
+	$(addprefix ./internal/provider/,folderstore bucketstore jobqueue modulecache)
 
 .PHONY: build release page quick test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
 

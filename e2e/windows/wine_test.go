@@ -88,7 +88,7 @@ func TestTheUnitTestsOfTheSystemPackagesAndTheDaemonPass(t *testing.T) {
 	}
 	out, err := tool("go", "test", "-trimpath", "-count=1", "-short", "-overlay", home+"/overlay.json", "-exec", "wine",
 		"-skip", skipped, "../../internal/system/...", "../../internal/provider",
-		"../../internal/provider/folderstore", "../../internal/provider/bucketstore",
+		"../../internal/provider/folderstore", "../../internal/provider/bucketstore", "../../internal/provider/jobqueue",
 		"../../internal/upkeep/page", "../../internal/upkeep/webhook").CombinedOutput()
 	if err != nil {
 		t.Errorf("%v\n%s", err, out)

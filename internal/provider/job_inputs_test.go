@@ -7,9 +7,10 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 )
 
-func (d *daemon) countWords(item Listed) error {
+func (d *daemon) countWords(item selfcheck.Listed) error {
 	j := job.NewProgram(client.Public().Sign, job.WordCount, d.Genesis.Charter.Params).On(1, 0, item.ID, item.Size)
 	caller := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: d.Genesis.ID(), Secret: client}
 	_, _, err := caller.Submit(d.t.Context(), d.source.URL, own.Public().Sign, j, job.WordCount, io.Discard)

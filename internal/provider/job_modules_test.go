@@ -9,18 +9,16 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/job/jobtest"
-	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/provider/modulecache"
+	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
-func (d *daemon) submit(url string, module []byte, item Listed, output io.Writer) error {
+func (d *daemon) submit(url string, module []byte, item selfcheck.Listed, output io.Writer) error {
 	j := job.NewProgram(client.Public().Sign, module, d.Genesis.Charter.Params).On(1, 0, item.ID, item.Size)
 	j.OutputBytes = job.DefaultStreamBytes
 	_, _, err := job.Caller{HTTP: fetcher.HTTPClient(), Mesh: d.Genesis.ID(), Secret: client}.Submit(d.t.Context(), url, own.Public().Sign, j, module, output)
@@ -55,55 +53,10 @@ func TestAModuleIsSentAgainOnlyIfTheDaemonLacksIt(t *testing.T) {
 	}
 	runThree("at first", 1)
 	runThree("later", 0)
-	d.modules.add(moduleKey{}, make([]byte, keptModuleBytes))
+	d.modules.Add(modulecache.Key{}, make([]byte, modulecache.MaxBytes))
 	runThree("after its eviction", 1)
 	old.Store(true)
 	runThree("at an old daemon", 3)
-}
-
-func TestKeptModulesAreBoundedAndAreEachClientsOwn(t *testing.T) {
-	r, all := rand.New(rand.NewPCG(1, 0)), make([]byte, 2*keptModuleBytes)
-	var m jobModules
-	for i := range 3000 {
-		key := moduleKey{hash: mesh.Hash{byte(i), byte(i >> 8)}}
-		module := all[:1+r.IntN(len(all)>>(i/150))]
-		m.add(key, module)
-		total := 0
-		for _, k := range m.kept {
-			total += len(k.bytes)
-		}
-		if len(m.kept) > keptModules || total > max(keptModuleBytes, len(module)) {
-			t.Fatalf("%d modules take %d bytes", len(m.kept), total)
-		}
-		if len(m.use(key)) != len(module) || m.use(moduleKey{job.ClientTag{1}, key.hash}) != nil {
-			t.Fatal("the newest module is gone, or another client has it")
-		}
-	}
-}
-
-func TestJobsThatBeginTogetherWaitForOneUploadButNotForOneThatNeverComes(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		for _, c := range []struct{ begins, arrives bool }{{true, true}, {true, false}, {false, false}} {
-			var m jobModules
-			if m.find(t.Context(), moduleKey{}) != nil {
-				t.Fatal("it has a module that nobody sent")
-			}
-			second := make(chan []byte)
-			go func() { second <- m.find(t.Context(), moduleKey{}) }()
-			synctest.Wait()
-			if c.begins {
-				end := m.arriving(moduleKey{})
-				time.Sleep(10 * moduleWait)
-				if c.arrives {
-					m.add(moduleKey{}, job.WordCount)
-				}
-				end()
-			}
-			if got := <-second; (got != nil) != c.arrives || len(m.awaited) > 0 {
-				t.Errorf("%+v: the second job got %d bytes, and %d modules are awaited", c, len(got), len(m.awaited))
-			}
-		}
-	})
 }
 
 func TestALargeOutputOnASlowLineKeepsNoOtherJobWaiting(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/jobqueue"
+	"github.com/auditmesh/auditmesh/internal/provider/modulecache"
 	"github.com/auditmesh/auditmesh/internal/system/spool"
 )
 
@@ -37,27 +40,27 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var module []byte
-	if key := (moduleKey{asked.Client, asked.Module}); r.ContentLength != 0 || asked.Module == job.ModuleHash(nil) {
-		defer s.modules.arriving(key)()
-	} else if module = s.modules.find(r.Context(), key); module == nil {
+	if key := (modulecache.Key{Client: asked.Client, Hash: asked.Module}); r.ContentLength != 0 || asked.Module == job.ModuleHash(nil) {
+		defer s.modules.Arriving(key)()
+	} else if module = s.modules.Find(r.Context(), key); module == nil {
 		return errNoModule
 	}
 	stale := s.config.Authority.genesis.Schedule.Start(asked.Epoch + 1).Add(clockSlack)
-	turn, err := s.turns.take(r.Context(), asked, time.Duration(params.JobMillis)*time.Millisecond, stale)
+	turn, err := s.turns.Take(r.Context(), asked, time.Duration(params.JobMillis)*time.Millisecond, stale)
 	if err != nil {
 		return err
 	}
-	defer s.turns.end(turn)
-	if err = s.serveJob(turn, w, r, params, asked, module); err != nil && turn.ctx.Err() != nil && !errors.Is(err, fault.ErrCutOff) {
-		return context.Cause(turn.ctx)
+	defer s.turns.End(turn)
+	if err = s.serveJob(turn, w, r, params, asked, module); err != nil && turn.Context().Err() != nil && !errors.Is(err, fault.ErrCutOff) {
+		return context.Cause(turn.Context())
 	}
 	return err
 }
 
 // serveJob reads the module if that is nil, runs it and answers. All three stop when the
 // turn is taken away, so a client cannot keep its place by sending or reading slowly.
-func (s *Server) serveJob(turn *turn, w http.ResponseWriter, r *http.Request, params mesh.Params, asked job.Job, module []byte) (err error) {
-	ctx, control := turn.ctx, http.NewResponseController(w)
+func (s *Server) serveJob(turn *jobqueue.Turn, w http.ResponseWriter, r *http.Request, params mesh.Params, asked job.Job, module []byte) (err error) {
+	ctx, control := turn.Context(), http.NewResponseController(w)
 	if module == nil {
 		_ = setDeadlines(control, stallLimit) // the wait for a turn was not the client's doing
 	}
@@ -78,7 +81,7 @@ func (s *Server) serveJob(turn *turn, w http.ResponseWriter, r *http.Request, pa
 	if outcome.Output.Size() > spool.InMemory && s.sending.TryAcquire(1) {
 		defer s.sending.Release(1)
 		detach()
-		s.turns.end(turn)
+		s.turns.End(turn)
 		ctx = r.Context()
 	}
 	return s.sendResult(ctx, w, asked, outcome)
@@ -110,7 +113,7 @@ func (s *Server) receiveModule(ctx context.Context, body io.Reader, params mesh.
 	if err := asked.CheckModule(module, params); err != nil {
 		return nil, err
 	}
-	s.modules.add(moduleKey{asked.Client, asked.Module}, module)
+	s.modules.Add(modulecache.Key{Client: asked.Client, Hash: asked.Module}, module)
 	return module, nil
 }
 
@@ -197,3 +200,15 @@ func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, mod
 	}
 	return result, err
 }
+
+// requestsFolder, in Config.Notes, has the job requests that were taken.
+const requestsFolder = "job-requests"
+
+// recallRequests keeps a restart from allowing a replay of earlier job requests.
+func (s *Server) recallRequests() {
+	if s.config.Notes != "" {
+		s.turns.Remember(filepath.Join(s.config.Notes, requestsFolder), s.config.Log)
+	}
+}
+
+var errNoModule = fault.Refuse(job.StatusNoModule, "send the request again, with the module as its body")

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
 
@@ -84,7 +85,7 @@ func TestCheckTestsTheAddressOfAProviderWithNoItems(t *testing.T) {
 		{URL: closed.URL}:              "refused",
 		{URL: closed.URL, Stock: true}: "refused",
 	} {
-		report, err := Check(t.Context(), CheckConfig{Fetcher: fetcher, Source: source}, func(context.Context, func(Listed) error) error { return nil })
+		report, err := selfcheck.Run(t.Context(), selfcheck.Config{Fetcher: fetcher, Source: source}, func(context.Context, func(selfcheck.Listed) error) error { return nil })
 		if err != nil || (report.Unreachable == "") != (cause == "") || !strings.Contains(report.Unreachable, cause) {
 			t.Errorf("%+v gives %+v, %v", source, report, err)
 		}

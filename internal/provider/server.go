@@ -27,6 +27,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/jobqueue"
+	"github.com/auditmesh/auditmesh/internal/provider/modulecache"
 	"github.com/auditmesh/auditmesh/internal/provider/pace"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
@@ -44,8 +46,6 @@ const (
 	stallLimit    = storage.StallLimit // for a request or answer that makes no progress
 	headerLimit   = 5 * time.Second    // for a request's header, or an idle connection
 	shutdownLimit = 15 * time.Second   // for requests in flight
-
-	healthPath, healthAnswer = "/healthz", "ok\n"
 )
 
 // Config sets up a Server.
@@ -93,9 +93,9 @@ type Server struct {
 	pulls     *pull.Queue     // nil if it takes no assignments
 	scrubber  *scrub.Scrubber // nil if it does not scrub
 	sweeps    rate.Sometimes  // of scratch files, which are too new to go at a prompt restart
-	turns     *turns
+	turns     *jobqueue.Queue
 	sandbox   sandbox.Pool
-	modules   jobModules
+	modules   modulecache.Cache
 	sending   *semaphore.Weighted // large outputs of jobs whose turns have ended
 
 	uplink    *pace.Uplink
@@ -120,7 +120,7 @@ func NewServer(config Config) *Server {
 		routes:  http.NewServeMux(),
 		logRate: rate.NewLimiter(1, 20),
 		sweeps:  rate.Sometimes{Interval: time.Minute},
-		turns:   newTurns(config.Jobs),
+		turns:   jobqueue.New(config.Jobs),
 		sandbox: sandbox.Pool{AtOnce: config.Jobs},
 		sending: semaphore.NewWeighted(int64(config.Jobs)),
 
@@ -156,9 +156,9 @@ func NewServer(config Config) *Server {
 	if config.Secret != nil {
 		s.routes.Handle("GET "+reception.ProofPath, reception.ProveKey(config.Secret))
 	}
-	s.routes.HandleFunc("GET "+healthPath, func(w http.ResponseWriter, _ *http.Request) {
+	s.routes.HandleFunc("GET "+content.HealthPath, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header()["Cache-Control"] = noCaching
-		fmt.Fprint(w, healthAnswer)
+		fmt.Fprint(w, content.HealthAnswer)
 	})
 	return s
 }

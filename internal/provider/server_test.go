@@ -26,6 +26,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 )
@@ -92,10 +93,10 @@ func (d *daemon) send(as *keys.Secret, id mesh.ItemID, size int, data io.Reader)
 	return upload.Uploader{HTTP: fetcher.HTTPClient(), Secret: as}.Upload(d.t.Context(), d.source.URL, own.Public().Sign, id, uint64(size), data)
 }
 
-func (d *daemon) add(data []byte) Listed {
+func (d *daemon) add(data []byte) selfcheck.Listed {
 	d.t.Helper()
 	check(d.t, d.send(d.Archive, content.ID(data), len(data), bytes.NewReader(data)))
-	return Listed{content.ID(data), uint64(len(data))}
+	return selfcheck.Listed{ID: content.ID(data), Size: uint64(len(data))}
 }
 
 // serves reads data back whole, and returns the outcome.
@@ -272,12 +273,12 @@ func TestShutdownLetsAnUploadFinish(t *testing.T) {
 func TestCheckFindsMissingDamagedAndSlowItems(t *testing.T) {
 	d := start(t, nil)
 	good, middle, tail := d.add(randomBytes(1, 5)), d.add(randomBytes(2, 1<<20)), d.add(randomBytes(3, 1<<20))
-	missing := Listed{mesh.ItemID{1}, 100}
+	missing := selfcheck.Listed{ID: mesh.ItemID{1}, Size: 100}
 	d.overwrite(content.ItemPath(middle.ID), 500_000)
 	d.overwrite(content.ItemPath(tail.ID), 1<<20-10)
-	check := func(config CheckConfig, items ...Listed) (CheckReport, string) {
+	check := func(config selfcheck.Config, items ...selfcheck.Listed) (selfcheck.Report, string) {
 		config.Fetcher, config.Source, config.Progress = fetcher, d.source, func(uint64) {}
-		report, err := Check(t.Context(), config, func(_ context.Context, visit func(Listed) error) (err error) {
+		report, err := selfcheck.Run(t.Context(), config, func(_ context.Context, visit func(selfcheck.Listed) error) (err error) {
 			for i := 0; i < len(items) && err == nil; i++ {
 				err = visit(items[i])
 			}
@@ -290,16 +291,16 @@ func TestCheckFindsMissingDamagedAndSlowItems(t *testing.T) {
 		}
 		return report, strings.Join(problems, ",")
 	}
-	if _, got := check(CheckConfig{}, good, missing, tail); got != "slow,missing,damaged" {
+	if _, got := check(selfcheck.Config{}, good, missing, tail); got != "slow,missing,damaged" {
 		t.Errorf("sampling found %s", got)
 	}
-	if report, got := check(CheckConfig{Full: true, Slow: time.Hour}, good, middle); got != "damaged" || report.Findings[0].Listed != middle {
+	if report, got := check(selfcheck.Config{Full: true, Slow: time.Hour}, good, middle); got != "damaged" || report.Findings[0].Listed != middle {
 		t.Errorf("a full read found %+v", report)
 	}
 	busy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
 	defer busy.Close()
 	d.source.URL = busy.URL
-	if report, _ := check(CheckConfig{}, make([]Listed, 1000)...); !report.GaveUp || report.Checked > 2*giveUpAfter {
+	if report, _ := check(selfcheck.Config{}, make([]selfcheck.Listed, 1000)...); !report.GaveUp || report.Checked > 2*selfcheck.GiveUpAfter {
 		t.Errorf("checked %d items of a dead provider", report.Checked)
 	}
 }

@@ -15,15 +15,15 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
-	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 )
 
 type providerCheckFlags struct {
 	mesh            connect.Flags
 	name, inventory string
-	config          provider.CheckConfig
+	config          selfcheck.Config
 	// report tells auditors of a finding. It is nil unless the provider was read at its listed address.
-	report func(context.Context, provider.Finding) error
+	report func(context.Context, selfcheck.Finding) error
 }
 
 func newProviderCheckCommand() *cobra.Command {
@@ -65,7 +65,7 @@ func (f *providerCheckFlags) check(cmd *cobra.Command, args []string) error {
 		reads.Allow = fetch.Anywhere // the user typed it
 	}
 	if f.name == "" && f.inventory == "" && f.config.Source.URL != "" {
-		items = func(context.Context, func(provider.Listed) error) error { return nil }
+		items = func(context.Context, func(selfcheck.Listed) error) error { return nil }
 	} else if f.config.Source.URL == "" || f.inventory == "" {
 		placed, err := f.lookUp(cmd, &reads)
 		if err != nil {
@@ -78,7 +78,7 @@ func (f *providerCheckFlags) check(cmd *cobra.Command, args []string) error {
 	progress := display.SlowProgress(cmd)
 	f.config.Fetcher = fetch.New(reads)
 	f.config.Progress = func(n uint64) { progress(fmt.Sprint(n, " items checked")) }
-	report, err := provider.Check(cmd.Context(), f.config, items)
+	report, err := selfcheck.Run(cmd.Context(), f.config, items)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (f *providerCheckFlags) check(cmd *cobra.Command, args []string) error {
 }
 
 // reportDamage tells auditors of the missing and damaged items, until they take no more.
-func (f *providerCheckFlags) reportDamage(cmd *cobra.Command, findings []provider.Finding) {
+func (f *providerCheckFlags) reportDamage(cmd *cobra.Command, findings []selfcheck.Finding) {
 	for _, found := range findings {
 		if f.report == nil || found.Problem != "missing" && found.Problem != "damaged" {
 			continue
@@ -113,7 +113,7 @@ func (f *providerCheckFlags) reportDamage(cmd *cobra.Command, findings []provide
 
 // lookUp takes from the mesh what the flags left open, and returns the items
 // that the provider must hold by now.
-func (f *providerCheckFlags) lookUp(cmd *cobra.Command, reads *fetch.Config) (provider.Listing, error) {
+func (f *providerCheckFlags) lookUp(cmd *cobra.Command, reads *fetch.Config) (selfcheck.Listing, error) {
 	if f.name == "" {
 		return nil, exit.UsageError(errors.New("give the provider's NAME, or --url"))
 	}
@@ -133,21 +133,21 @@ func (f *providerCheckFlags) lookUp(cmd *cobra.Command, reads *fetch.Config) (pr
 	reads.Timeout = v.Charter().Params.AnswerTime()
 	if f.config.Source.URL == "" {
 		f.config.Source, reads.Allow = fetch.Source{URL: row.URL, Stock: row.Stock, Key: row.Key}, c.Allowed()
-		f.report = func(ctx context.Context, found provider.Finding) error {
+		f.report = func(ctx context.Context, found selfcheck.Finding) error {
 			return v.ReportDamage(ctx, row.ID, found.ID, found.Offset)
 		}
 	}
-	return func(ctx context.Context, visit func(provider.Listed) error) error {
+	return func(ctx context.Context, visit func(selfcheck.Listed) error) error {
 		return v.Placements(ctx, row.ID, func(p client.Placement) error {
 			if p.Due > v.Epoch+2 { // still being copied in the next epoch to be audited
 				return nil
 			}
-			return visit(provider.Listed{ID: p.Item, Size: p.Size})
+			return visit(selfcheck.Listed{ID: p.Item, Size: p.Size})
 		})
 	}, nil
 }
 
-func (f *providerCheckFlags) inventoryItems(ctx context.Context, visit func(provider.Listed) error) error {
+func (f *providerCheckFlags) inventoryItems(ctx context.Context, visit func(selfcheck.Listed) error) error {
 	file, err := streams.OpenInput(ctx, f.inventory)
 	if err != nil {
 		return err
@@ -158,7 +158,7 @@ func (f *providerCheckFlags) inventoryItems(ctx context.Context, visit func(prov
 	err = inventory.Read(file, func(row inventory.Row) error {
 		if stopped == nil && (f.name == "" || row.Provider == "" || row.Provider == f.name) {
 			matched = true
-			stopped = visit(provider.Listed{ID: row.ID, Size: row.Size})
+			stopped = visit(selfcheck.Listed{ID: row.ID, Size: row.Size})
 		}
 		return nil
 	})
@@ -168,7 +168,7 @@ func (f *providerCheckFlags) inventoryItems(ctx context.Context, visit func(prov
 	return errors.Join(err, stopped)
 }
 
-func printCheckReport(w io.Writer, report provider.CheckReport) {
+func printCheckReport(w io.Writer, report selfcheck.Report) {
 	for _, finding := range report.Findings {
 		fmt.Fprintf(w, "%s\t%v\t%s\n", finding.Problem, finding.ID, display.Printable(finding.Detail))
 	}

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 )
 
 func TestCheckingUnderANameThatTheInventoryLacksFails(t *testing.T) {
@@ -16,7 +16,7 @@ func TestCheckingUnderANameThatTheInventoryLacksFails(t *testing.T) {
 	}
 	for name, known := range map[string]bool{"": true, "north": true, "North": false} {
 		f := providerCheckFlags{name: name, inventory: path}
-		if err := f.inventoryItems(t.Context(), func(provider.Listed) error { return nil }); (err == nil) != known {
+		if err := f.inventoryItems(t.Context(), func(selfcheck.Listed) error { return nil }); (err == nil) != known {
 			t.Errorf("for %q: %v", name, err)
 		}
 	}

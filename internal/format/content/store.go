@@ -22,3 +22,6 @@ const (
 // KeyHeader, beside MissingHeader, holds the daemon's public signing key in hex, if it has a key.
 // An address can lead to another provider's daemon, which truly lacks the item.
 const KeyHeader = "Auditmesh-Key"
+
+// A running daemon answers HealthPath with HealthAnswer.
+const HealthPath, HealthAnswer = "/healthz", "ok\n"

@@ -1,4 +1,6 @@
-package provider
+// Package jobqueue shares a daemon's places for jobs among clients, and refuses a request that it has
+// taken before.
+package jobqueue
 
 import (
 	"cmp"
@@ -29,13 +31,13 @@ var (
 	errOusted = fault.Refuse(http.StatusServiceUnavailable, "busy: the job was ended to give another client its turn")
 )
 
-// turns lets a few jobs run at once, and each request only once. A place goes to
+// Queue lets a few jobs run at once, and each request only once. A place goes to
 // the client that holds fewest, and is taken back from one that holds too many or
 // for too long. No client gets more than half of the queue that the others leave.
-type turns struct {
+type Queue struct {
 	mu                  sync.Mutex
 	free                int
-	running, queue      []*turn // oldest first
+	running, queue      []*Turn // oldest first
 	begun               uint64  // turns so far
 	lines               map[job.ClientTag]*line
 	waiting, remembered int // in all lines
@@ -50,8 +52,8 @@ type line struct {
 	taken            map[mesh.Hash]int64 // until when, in Unix seconds
 }
 
-// A turn is one job's hold on a place, which ends with its context.
-type turn struct {
+// A Turn is one job's hold on a place, which ends with its context.
+type Turn struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	line    *line
@@ -60,21 +62,25 @@ type turn struct {
 	began   time.Time
 }
 
-func newTurns(atOnce int) *turns {
-	return &turns{free: max(atOnce, 0), lines: map[job.ClientTag]*line{}}
+// Context ends when the turn does. Its cause says why.
+func (t *Turn) Context() context.Context { return t.ctx }
+
+// New returns a queue that lets so many jobs run at once.
+func New(atOnce int) *Queue {
+	return &Queue{free: max(atOnce, 0), lines: map[job.ClientTag]*line{}}
 }
 
-// take waits for the turn of a job that may run for limit. Call end afterwards.
+// Take waits for the turn of a job that may run for limit. Call end afterwards.
 // A request for the same job is refused until the given time: requests travel in
 // the clear, and an eavesdropper could otherwise keep the provider busy.
-func (t *turns) take(ctx context.Context, asked job.Job, limit time.Duration, until time.Time) (*turn, error) {
+func (t *Queue) Take(ctx context.Context, asked job.Job, limit time.Duration, until time.Time) (*Turn, error) {
 	l, err := t.join(asked, until)
 	if err != nil {
 		return nil, err
 	}
 	defer t.leave(l)
 	t.log.add(asked, until.Unix())
-	own := &turn{line: l, granted: make(chan struct{}), length: limit + jobWait}
+	own := &Turn{line: l, granted: make(chan struct{}), length: limit + jobWait}
 	own.ctx, own.cancel = context.WithCancelCause(ctx)
 	t.mu.Lock()
 	t.queue = append(t.queue, own)
@@ -87,14 +93,14 @@ func (t *turns) take(ctx context.Context, asked job.Job, limit time.Duration, un
 		case <-ticks:
 			t.claim(own, time.Since(since))
 		case <-own.ctx.Done():
-			t.end(own)
+			t.End(own)
 			return nil, context.Cause(own.ctx)
 		}
 	}
 }
 
-// end gives up a turn, or the wait for it.
-func (t *turns) end(own *turn) {
+// End gives up a turn, or the wait for it.
+func (t *Queue) End(own *Turn) {
 	own.cancel(nil)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -102,21 +108,28 @@ func (t *turns) end(own *turn) {
 		t.running = slices.Delete(t.running, i, i+1)
 		t.free, own.line.running = t.free+1, own.line.running-1
 	}
-	t.queue = slices.DeleteFunc(t.queue, func(other *turn) bool { return other == own })
+	t.queue = slices.DeleteFunc(t.queue, func(other *Turn) bool { return other == own })
 	t.grant()
 }
 
+// Running returns how many jobs have a turn.
+func (t *Queue) Running() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.running)
+}
+
 // next returns the waiting job that is to get the next place.
-func (t *turns) next() *turn {
-	return slices.MinFunc(t.queue, func(a, b *turn) int {
+func (t *Queue) next() *Turn {
+	return slices.MinFunc(t.queue, func(a, b *Turn) int {
 		return cmp.Or(cmp.Compare(a.line.running, b.line.running), cmp.Compare(a.line.served, b.line.served))
 	})
 }
 
-func (t *turns) grant() {
+func (t *Queue) grant() {
 	for t.free > 0 && len(t.queue) > 0 {
 		next := t.next()
-		t.queue = slices.DeleteFunc(t.queue, func(other *turn) bool { return other == next })
+		t.queue = slices.DeleteFunc(t.queue, func(other *Turn) bool { return other == next })
 		t.running, t.free, t.begun = append(t.running, next), t.free-1, t.begun+1
 		next.line.running, next.line.served, next.began = next.line.running+1, t.begun, time.Now()
 		close(next.granted)
@@ -125,14 +138,14 @@ func (t *turns) grant() {
 
 // claim makes room for a waiting job if it is next, and ends a wait that is over.
 // A client with no place keeps one job waiting until a whole turn has passed.
-func (t *turns) claim(own *turn, waited time.Duration) {
+func (t *Queue) claim(own *Turn, waited time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !slices.Contains(t.queue, own) {
 		return
 	}
 	patience := jobWait
-	if first := slices.IndexFunc(t.queue, func(other *turn) bool { return other.line == own.line }); own.line.running == 0 && t.queue[first] == own {
+	if first := slices.IndexFunc(t.queue, func(other *Turn) bool { return other.line == own.line }); own.line.running == 0 && t.queue[first] == own {
 		patience += own.length
 	}
 	if waited >= patience {
@@ -146,7 +159,7 @@ func (t *turns) claim(own *turn, waited time.Duration) {
 
 // yielder returns the running job that must give way to a line, or nil. No
 // client loses its last place within that turn's length.
-func (t *turns) yielder(to *line) (loser *turn) {
+func (t *Queue) yielder(to *line) (loser *Turn) {
 	most := to.running + 1
 	for _, r := range slices.Backward(t.running) { // the newest has least to lose
 		if r.ctx.Err() != nil {
@@ -162,7 +175,7 @@ func (t *turns) yielder(to *line) (loser *turn) {
 	return loser
 }
 
-func (t *turns) join(asked job.Job, until time.Time) (*line, error) {
+func (t *Queue) join(asked job.Job, until time.Time) (*line, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sweep(time.Now().Unix())
@@ -182,14 +195,14 @@ func (t *turns) join(asked job.Job, until time.Time) (*line, error) {
 	return l, nil
 }
 
-func (t *turns) lineOf(client job.ClientTag) *line {
+func (t *Queue) lineOf(client job.ClientTag) *line {
 	if t.lines[client] == nil {
 		t.lines[client] = &line{taken: map[mesh.Hash]int64{}}
 	}
 	return t.lines[client]
 }
 
-func (t *turns) leave(l *line) {
+func (t *Queue) leave(l *line) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l.waiting--
@@ -197,7 +210,7 @@ func (t *turns) leave(l *line) {
 }
 
 // sweep forgets, once a minute, the jobs that are too old to be admitted again.
-func (t *turns) sweep(now int64) {
+func (t *Queue) sweep(now int64) {
 	if now-t.swept <= 60 {
 		return
 	}

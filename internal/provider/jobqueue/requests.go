@@ -1,4 +1,4 @@
-package provider
+package jobqueue
 
 import (
 	"errors"
@@ -15,9 +15,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
-// requestsFolder is the requestLog's, in Config.Notes.
-const requestsFolder = "job-requests"
-
 // requestBytes is the size of an entry: the client's tag, then the job's ID.
 const requestBytes = len(job.ClientTag{}) + len(mesh.Hash{})
 
@@ -31,13 +28,9 @@ type requestLog struct {
 	mu  sync.Mutex // of appends
 }
 
-// recallRequests gives the turns their log, and what it holds.
-func (s *Server) recallRequests() {
-	if s.config.Notes == "" {
-		return
-	}
-	t := s.turns
-	t.log = &requestLog{dir: filepath.Join(s.config.Notes, requestsFolder), log: s.config.Log}
+// Remember makes the queue keep its requests in dir, and refuse those that are there. Call it before any other method.
+func (t *Queue) Remember(dir string, log *slog.Logger) {
+	t.log = &requestLog{dir: dir, log: log}
 	t.log.eachFile(func(path string, until int64) error {
 		data, err := osfile.ReadFile(path)
 		for entry := range slices.Chunk(data[:len(data)-len(data)%requestBytes], requestBytes) {

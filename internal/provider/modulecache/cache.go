@@ -1,4 +1,5 @@
-package provider
+// Package modulecache keeps the modules of a daemon's recent jobs in memory.
+package modulecache
 
 import (
 	"context"
@@ -8,27 +9,24 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 const (
 	// Bounds on the modules that are kept. The newest stays whatever its size.
-	keptModules     = 256
-	keptModuleBytes = 32 << 20
+	keptModules = 256
+	MaxBytes    = 32 << 20
 	// moduleWait is how long a module that was asked for has to begin arriving.
 	moduleWait = 2 * time.Second
 )
 
-var errNoModule = fault.Refuse(job.StatusNoModule, "send the request again, with the module as its body")
-
-// moduleKey keeps clients apart, so that none can delay another's jobs by sending a module slowly.
-type moduleKey struct {
-	client job.ClientTag
-	hash   mesh.Hash
+// Key keeps clients apart, so that none can delay another's jobs by sending a module slowly.
+type Key struct {
+	Client job.ClientTag
+	Hash   mesh.Hash
 }
 
 type keptModule struct {
-	key   moduleKey
+	key   Key
 	bytes []byte
 }
 
@@ -38,18 +36,18 @@ type awaitedModule struct {
 	expiry *time.Timer
 }
 
-// jobModules keeps the modules of recent jobs in memory, so that later requests need not bring them.
+// Cache keeps the modules of recent jobs in memory, so that later requests need not bring them.
 // The zero value is ready. It is safe for concurrent use.
-type jobModules struct {
+type Cache struct {
 	mu      sync.Mutex
 	kept    []keptModule // the most recently used last
 	bytes   int
-	awaited map[moduleKey]*awaitedModule
+	awaited map[Key]*awaitedModule
 }
 
-// find returns a module, or nil if the caller is to ask for it. While one request is
+// Find returns a module, or nil if the caller is to ask for it. While one request is
 // asked for a module, others wait for it, so that jobs which begin together send it once.
-func (m *jobModules) find(ctx context.Context, key moduleKey) []byte {
+func (m *Cache) Find(ctx context.Context, key Key) []byte {
 	m.mu.Lock()
 	module, awaited := m.use(key), m.awaited[key]
 	if module == nil {
@@ -68,8 +66,8 @@ func (m *jobModules) find(ctx context.Context, key moduleKey) []byte {
 	return m.use(key)
 }
 
-// arriving makes find wait for a module until it is added, or until end is called.
-func (m *jobModules) arriving(key moduleKey) (end func()) {
+// Arriving makes find wait for a module until it is added, or until end is called.
+func (m *Cache) Arriving(key Key) (end func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	awaited := m.await(key)
@@ -77,22 +75,22 @@ func (m *jobModules) arriving(key moduleKey) (end func()) {
 	return func() { m.giveUp(key, awaited) }
 }
 
-// add keeps a module whose hash the caller has checked.
-func (m *jobModules) add(key moduleKey, module []byte) {
+// Add keeps a module whose hash the caller has checked.
+func (m *Cache) Add(key Key, module []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.use(key) == nil && len(module) > 0 {
 		m.kept = append(m.kept, keptModule{key, module})
 		m.bytes += len(module)
 	}
-	for len(m.kept) > keptModules || len(m.kept) > 1 && m.bytes > keptModuleBytes {
+	for len(m.kept) > keptModules || len(m.kept) > 1 && m.bytes > MaxBytes {
 		m.bytes -= len(m.kept[0].bytes)
 		m.kept = slices.Delete(m.kept, 0, 1)
 	}
 	m.endWait(key)
 }
 
-func (m *jobModules) giveUp(key moduleKey, awaited *awaitedModule) {
+func (m *Cache) giveUp(key Key, awaited *awaitedModule) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.awaited[key] == awaited {
@@ -102,7 +100,7 @@ func (m *jobModules) giveUp(key moduleKey, awaited *awaitedModule) {
 
 // The methods below need the lock.
 
-func (m *jobModules) use(key moduleKey) []byte {
+func (m *Cache) use(key Key) []byte {
 	i := slices.IndexFunc(m.kept, func(k keptModule) bool { return k.key == key })
 	if i < 0 {
 		return nil
@@ -112,9 +110,9 @@ func (m *jobModules) use(key moduleKey) []byte {
 	return used.bytes
 }
 
-func (m *jobModules) await(key moduleKey) *awaitedModule {
+func (m *Cache) await(key Key) *awaitedModule {
 	if m.awaited == nil {
-		m.awaited = map[moduleKey]*awaitedModule{}
+		m.awaited = map[Key]*awaitedModule{}
 	}
 	if m.awaited[key] == nil {
 		awaited := &awaitedModule{ended: make(chan struct{})}
@@ -124,7 +122,7 @@ func (m *jobModules) await(key moduleKey) *awaitedModule {
 	return m.awaited[key]
 }
 
-func (m *jobModules) endWait(key moduleKey) {
+func (m *Cache) endWait(key Key) {
 	if awaited := m.awaited[key]; awaited != nil {
 		awaited.expiry.Stop()
 		close(awaited.ended)

@@ -1,4 +1,5 @@
-package provider
+// Package selfcheck reads a provider's items as an auditor would, for 'auditmesh provider check'.
+package selfcheck
 
 import (
 	"cmp"
@@ -15,14 +16,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 const (
 	// sampleBytes is the most that an auditor asks for.
 	sampleBytes = 4 << 10
-	// giveUpAfter is how many items in a row may go unanswered.
-	giveUpAfter = 32
+	// GiveUpAfter is how many items in a row may go unanswered.
+	GiveUpAfter = 32
 )
 
 // Listed is an item that a provider should hold.
@@ -34,8 +36,8 @@ type Listed struct {
 // Listing calls visit with each item to check, until it returns an error.
 type Listing func(ctx context.Context, visit func(Listed) error) error
 
-// CheckConfig describes one run of Check.
-type CheckConfig struct {
+// Config describes one call of Run.
+type Config struct {
 	Fetcher *fetch.Fetcher
 	Source  fetch.Source
 	// Full reads every byte. Otherwise each item's end and one random range are read.
@@ -55,8 +57,8 @@ type Finding struct {
 	Offset  uint64 `json:"offset"` // of the read that met it
 }
 
-// CheckReport is what Check found.
-type CheckReport struct {
+// Report is what Run found.
+type Report struct {
 	Checked  uint64    `json:"checked"`
 	Findings []Finding `json:"findings"`
 	// GaveUp means that the provider stopped answering, so items were left out.
@@ -65,10 +67,10 @@ type CheckReport struct {
 	Unreachable string `json:"unreachable,omitempty"`
 }
 
-// Check reads items as an auditor would. Nothing that it finds is scored. An
+// Run reads items as an auditor would. Nothing that it finds is scored. An
 // error is trouble on this side, not the provider's.
-func Check(ctx context.Context, config CheckConfig, items Listing) (CheckReport, error) {
-	c := checker{CheckConfig: config, report: CheckReport{Findings: []Finding{}}}
+func Run(ctx context.Context, config Config, items Listing) (Report, error) {
+	c := checker{Config: config, report: Report{Findings: []Finding{}}}
 	// Reads show any other fault in the address.
 	if err := config.Fetcher.CheckIPv4(ctx, config.Source.URL); errors.Is(err, fetch.ErrNoIPv4) {
 		c.report.Unreachable = err.Error()
@@ -103,7 +105,7 @@ func (c *checker) reach(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*fetch.DefaultTimeout) // to connect, and to answer
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(c.Source.URL, "/")+healthPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(c.Source.URL, "/")+content.HealthPath, nil)
 	if err != nil {
 		return err
 	}
@@ -114,7 +116,7 @@ func (c *checker) reach(ctx context.Context) error {
 		return err
 	}
 	defer answer.Body.Close()
-	if body, _ := io.ReadAll(io.LimitReader(answer.Body, 100)); answer.StatusCode != http.StatusOK || string(body) != healthAnswer {
+	if body, _ := io.ReadAll(io.LimitReader(answer.Body, 100)); answer.StatusCode != http.StatusOK || string(body) != content.HealthAnswer {
 		return fmt.Errorf("something other than a daemon answers %s, with status %d", request.URL, answer.StatusCode)
 	}
 	return nil
@@ -123,10 +125,10 @@ func (c *checker) reach(ctx context.Context) error {
 var errGaveUp = errors.New("the provider does not answer")
 
 type checker struct {
-	CheckConfig
+	Config
 
 	mu     sync.Mutex
-	report CheckReport
+	report Report
 	silent int
 }
 
@@ -154,7 +156,7 @@ func (c *checker) item(ctx context.Context, item Listed) error {
 	}
 	if outcome != mesh.NoAnswer {
 		c.silent = 0
-	} else if c.silent++; c.silent >= giveUpAfter {
+	} else if c.silent++; c.silent >= GiveUpAfter {
 		return errGaveUp
 	}
 	return nil
