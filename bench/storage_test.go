@@ -84,7 +84,7 @@ func (s *site) startProviders(flags ...any) (slowest time.Duration) {
 	s.daemons = nil
 	for i, addr := range s.providers {
 		name := fmt.Sprint("provider-", i)
-		p, took := s.start(addr, append([]any{"provider", "serve", "--dir", name, "--key", name + ".key"}, flags...)...)
+		p, took := s.start(addr, append([]any{"provider", "serve", "--dir", name, "--key", name + ".key", "--allow", loopback}, flags...)...)
 		s.daemons, slowest = append(s.daemons, p), max(slowest, took)
 	}
 	return slowest
@@ -112,7 +112,7 @@ func (s *site) store(n int) {
 	s.run(&s.files, "archive", "files")
 	s.expect(len(s.files) == n, "%d files of %d were imported", len(s.files), n)
 	s.rand.Shuffle(n, func(i, j int) { s.files[i], s.files[j] = s.files[j], s.files[i] })
-	s.run(nil, "archive", "place", "--allow", loopback).print(fmt.Sprintf("archive place, %d copies", 3*n))
+	s.run(nil, "archive", "place", "--copies", 3, "--allow", loopback).print(fmt.Sprintf("archive place, %d copies", 3*n))
 	s.expectCopies(0)
 }
 
@@ -202,22 +202,23 @@ func (s *site) challenge(what, addr string, files []names.File) {
 }
 
 func (s *site) repair() {
-	lost := len(s.heldBy(0))
+	lost := s.heldBy(0)
 	s.daemons[0].stop()
 	s.awaitStanding(0, client.Standing.Failed)
-	s.run(nil, "repair", "--patience", 1).print(fmt.Sprintf("repair, a dead provider's %d copies", lost))
+	s.run(nil, "repair", "--patience", 1).print(fmt.Sprintf("repair, a dead provider's %d copies", len(lost)))
 	s.expectCopies(1)
 	s.prune(lost)
 }
 
-// prune deletes the copies that repair replaced.
-func (s *site) prune(released int) {
-	args := []any{"provider", "prune", "provider-0", "--dir", "provider-0", "--key", "provider-0.key", "--keep", 0}
+// prune deletes the copies that repair replaced. An absent provider keeps them listed until they are released.
+func (s *site) prune(released []names.File) {
+	s.run(nil, "archive", "release", "provider-0", "--all").print("archive release, those copies")
+	args := []any{"provider", "prune", "provider-0", "--dir", "provider-0", "--key", "provider-0.key", "--keep", 0, "--allow", loopback}
 	s.await("the release to take force", func() bool {
 		var would struct{ Items []mesh.ItemID }
 		time.Sleep(time.Second)
 		s.run(&would, append(args, "--dry-run")...)
-		return len(would.Items) == released
+		return !slices.ContainsFunc(released, func(f names.File) bool { return !slices.Contains(would.Items, f.ID) })
 	})
 	s.run(nil, args...).print("provider prune, those copies")
 	s.expect(len(s.heldBy(0)) == 0, "some released copies are left")
