@@ -19,14 +19,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/system/wait"
-
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
+	"github.com/auditmesh/auditmesh/internal/auditor/brake"
+	"github.com/auditmesh/auditmesh/internal/auditor/gcpace"
+	"github.com/auditmesh/auditmesh/internal/auditor/handover"
+	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
@@ -39,6 +41,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // newestRules is the version of the scoring rules that a new mesh gets.
@@ -54,7 +57,7 @@ func Run(ctx context.Context, cfg Config, seams Seams) error {
 	if os.Getenv("GOGC") == "" {
 		pacing, stop := context.WithCancel(ctx)
 		defer stop()
-		go paceCollector(pacing)
+		go gcpace.Run(pacing)
 	}
 	if err := durable.MkdirAll(cfg.DataDir); err != nil {
 		return err
@@ -107,7 +110,7 @@ type node struct {
 	decided      atomic.Pointer[mesh.Hash] // the root of the last input set agreed
 
 	catalog    *catalog.Store
-	pending    pendingChanges
+	pending    handover.Pending
 	probed     probedAuditors
 	notices    atomic.Pointer[notices]
 	moves      moves
@@ -136,17 +139,17 @@ type node struct {
 	vouchers   docket.Vouchers
 	tips       exam.Tips
 	admissions admissionTests
-	modules    modules
+	modules    jobfiles.Modules
 	jobInputs  *cache.Cache
 
 	bulletins bulletins
 
 	records     *carry.Book
-	recordFiles recordFiles
+	recordFiles jobfiles.Records
 	receipts    chan *exchange.Receipt
 
 	served   meter
-	brake    *brake
+	brake    *brake.Brake
 	snapshot atomic.Pointer[snapshot] // nil between sessions
 	// overloaded says that a verdict is late, and the processor too short to audit as well.
 	overloaded atomic.Bool
@@ -165,14 +168,14 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 		gaps: make(chan struct{}, 1), catalogDue: make(chan struct{}, 1), replayed: make(chan struct{}),
 		own:         make(chan *batch.Batch, maxUnsavedBatches),
 		receipts:    make(chan *exchange.Receipt, maxUnwrittenReceipts),
-		modules:     modules{dir: filepath.Join(cfg.DataDir, ModulesDir)},
+		modules:     jobfiles.Modules{Dir: filepath.Join(cfg.DataDir, ModulesDir)},
 		records:     carry.New(cfg.Genesis.Schedule),
-		recordFiles: recordFiles{dir: filepath.Join(cfg.DataDir, recordsDir)},
+		recordFiles: jobfiles.Records{Dir: filepath.Join(cfg.DataDir, recordsDir)},
 		heads:       newHeadInbox(),
 		words:       make(chan offeredWord),
 		bulletins:   bulletins{due: make(chan struct{}, 1)},
 		download:    semaphore.NewWeighted(1),
-		brake:       newBrake(), metrics: metrics,
+		brake:       brake.New(closingRate), metrics: metrics,
 	}
 }
 

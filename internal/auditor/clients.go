@@ -86,59 +86,7 @@ func (n *node) governed(start func(func(context.Context)), next http.Handler) ht
 	})
 }
 
-// brake slows clients down while the auditor closes an epoch. Go has no thread
-// priorities, so a flood of cheap requests would otherwise put thousands of
-// goroutines ahead of every vote.
-type brake struct {
-	turnstile *crowd.Turnstile
-	on        atomic.Pointer[braking] // nil while the brake is off
-}
-
-// braking ends when the brake is let off.
-type braking struct {
-	context.Context
-	release context.CancelFunc
-}
-
-func newBrake() *brake { return &brake{turnstile: crowd.NewTurnstile(closingRate, closingRate/10)} }
-
-// set must be called from one goroutine only.
-func (b *brake) set(on bool) {
-	switch current := b.on.Load(); {
-	case on && current == nil:
-		ctx, release := context.WithCancel(context.Background())
-		b.on.Store(&braking{ctx, release})
-	case !on && current != nil:
-		b.on.Store(nil)
-		current.release()
-	}
-}
-
-func (b *brake) wrap(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if current := b.on.Load(); current != nil && !b.hold(current, r) {
-			busy(w, "this auditor is closing an epoch; ask another")
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
-// hold waits for the request's turn or the brake's release, and reports false
-// if the request has ended meanwhile.
-func (b *brake) hold(current *braking, r *http.Request) bool {
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
-	defer context.AfterFunc(current, cancel)()
-	return b.turnstile.Pass(ctx, r.RemoteAddr) == nil || r.Context().Err() == nil
-}
-
-// wait returns once the brake is off.
-func (b *brake) wait(ctx context.Context) {
-	if current := b.on.Load(); current != nil {
-		select {
-		case <-current.Done():
-		case <-ctx.Done():
-		}
-	}
+// braked slows clients down while the auditor closes an epoch.
+func (n *node) braked(next http.Handler) http.Handler {
+	return n.brake.Wrap(next, func(w http.ResponseWriter) { busy(w, "this auditor is closing an epoch; ask another") })
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/auditor/handover"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -25,7 +25,7 @@ import (
 // quorum that can sign would stop the mesh for good. An auditor therefore names a
 // change of roster or rules in its seal only while it sees that the mesh can carry on.
 // More than f seals must name a change for it to be adopted, so an honest one has
-// looked. This file does the looking, and readiness.go judges what it saw.
+// looked. This file does the looking, and package handover judges what it saw.
 
 const (
 	probeTimeout   = 5 * time.Second
@@ -37,17 +37,17 @@ const (
 )
 
 // probedAuditors has what the last round of probes saw of each record.
-type probedAuditors = atomic.Pointer[sightings]
+type probedAuditors = atomic.Pointer[handover.Sightings]
 
 func (n *node) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64) mesh.CatalogRef {
 	seen := sync.OnceValue(n.sightings)
-	return n.pending.adoptable(adopted, effective, late, limit, func(old, next *mesh.Charter) bool { return seen().holdUp(old, next) == nil })
+	return n.pending.Adoptable(adopted, effective, late, limit, func(old, next *mesh.Charter) bool { return seen().HoldUp(old, next) == nil })
 }
 
 // passedOver names a change that this auditor's seals name, and that verdicts go on without, or returns "".
 func (n *node) passedOver() string {
 	latest := n.latest.Load().table
-	overdue := n.pending.overdue(latest.Epoch)
+	overdue := n.pending.Overdue(latest.Epoch)
 	if overdue <= latest.After.Catalog.Seq {
 		return ""
 	}
@@ -57,9 +57,9 @@ func (n *node) passedOver() string {
 	return ""
 }
 
-// dueHandovers is pendingChanges.handovers, for every epoch that a seal may soon govern.
-func (n *node) dueHandovers() (adopted *mesh.Charter, others []pendingChange, newest bool) {
-	return n.pending.handovers(n.schedule.Upcoming(n.now().Wall) + 2)
+// dueHandovers is Pending.handovers, for every epoch that a seal may soon govern.
+func (n *node) dueHandovers() (adopted *mesh.Charter, others []handover.Change, newest bool) {
+	return n.pending.Handovers(n.schedule.Upcoming(n.now().Wall) + 2)
 }
 
 // heldUpRoster says why the newest pending roster or rules cannot take over, or returns "".
@@ -69,44 +69,24 @@ func (n *node) heldUpRoster() string {
 		return ""
 	}
 	c, seen := others[len(others)-1], n.sightings()
-	if why := seen.barrier(old, others); why != "" || !newest {
+	if why := seen.Barrier(old, others); why != "" || !newest {
 		return why
 	}
-	if !c.charter.Params.MayFollow(old.Params.Rules) {
-		return fmt.Sprintf("change %d waits, since it would lower the rules from %d; the archive's next change restores them, and so does 'archive params rules=%[2]d'", c.ref.Seq, old.Params.Rules)
+	if !c.Charter.Params.MayFollow(old.Params.Rules) {
+		return fmt.Sprintf("change %d waits, since it would lower the rules from %d; the archive's next change restores them, and so does 'archive params rules=%[2]d'", c.Ref.Seq, old.Params.Rules)
 	}
-	unasked := slices.ContainsFunc(c.charter.Roster, func(a mesh.Auditor) bool { _, asked := seen[a]; return !asked })
-	if unasked && n.schedule.Upcoming(n.now().Wall) <= c.knownFrom {
+	unasked := slices.ContainsFunc(c.Charter.Roster, func(a mesh.Auditor) bool { _, asked := seen[a]; return !asked })
+	if unasked && n.schedule.Upcoming(n.now().Wall) <= c.KnownFrom {
 		return "" // the first probes are under way
 	}
-	if err := seen.holdUp(old, c.charter); err != nil {
-		return fmt.Sprintf("change %d waits, since %v; put that right, or have the archive undo the change", c.ref.Seq, err)
-	}
-	return ""
-}
-
-// barrier names the first of some due changes with newer rules than a quorum of the adopted roster knows, or returns "".
-// An auditor names no change past such a one, so it holds up all the rest, even one that undoes it.
-func (seen sightings) barrier(adopted *mesh.Charter, due []pendingChange) string {
-	roster := adopted.Roster
-	for _, c := range due {
-		rules := c.charter.Params.Rules
-		var lacking []string
-		for _, a := range roster {
-			if known := seen[a].rules; known != 0 && known < rules {
-				lacking = append(lacking, a.Name)
-			}
-		}
-		if rules > adopted.Params.Rules && len(roster)-len(lacking) < roster.Quorum() {
-			return fmt.Sprintf("change %d waits, and so do all after it, since too many auditors lack rules %d (%s); have them upgraded, for undoing the change does not help",
-				c.ref.Seq, rules, strings.Join(lacking[:min(len(lacking), shownUnready)], ", "))
-		}
+	if err := seen.HoldUp(old, c.Charter); err != nil {
+		return fmt.Sprintf("change %d waits, since %v; put that right, or have the archive undo the change", c.Ref.Seq, err)
 	}
 	return ""
 }
 
 // sightings adds to the last probes which processes are connected now.
-func (n *node) sightings() sightings {
+func (n *node) sightings() handover.Sightings {
 	connected := map[keys.SignKey]keys.SignKey{} // from either key of a member to its newest
 	note := func(m peer.Member) { connected[m.Key], connected[cmp.Or(m.Former, m.Key)] = m.Key, m.Key }
 	self, member := n.network.Self()
@@ -118,14 +98,14 @@ func (n *node) sightings() sightings {
 			note(state.Member)
 		}
 	}
-	seen := sightings{}
-	for a, s := range *cmp.Or(n.probed.Load(), &sightings{}) {
-		for _, key := range s.keys {
-			s.connectedAs = cmp.Or(s.connectedAs, connected[key])
+	seen := handover.Sightings{}
+	for a, s := range *cmp.Or(n.probed.Load(), &handover.Sightings{}) {
+		for _, key := range s.Keys {
+			s.ConnectedAs = cmp.Or(s.ConnectedAs, connected[key])
 		}
 		// The two machines of one seat never connect. The other's own list of peers must do.
 		if member && a.ID == self.ID {
-			s.connectedAs = cmp.Or(s.connectedAs, a.Keys.Sign)
+			s.ConnectedAs = cmp.Or(s.ConnectedAs, a.Keys.Sign)
 		}
 		seen[a] = s
 	}
@@ -144,13 +124,13 @@ func (n *node) probeAuditors(ctx context.Context) {
 			last = nil
 			continue
 		}
-		newest := others[len(others)-1].charter
+		newest := others[len(others)-1].Charter
 		if newest == last && time.Since(lastAt) < n.changePause() {
 			continue
 		}
 		records := slices.Clone(old.Roster)
 		for _, c := range others {
-			records = append(records, c.charter.Roster...)
+			records = append(records, c.Charter.Roster...)
 		}
 		last, lastAt = newest, time.Now()
 		seen := n.probeAll(ctx, records)
@@ -158,11 +138,11 @@ func (n *node) probeAuditors(ctx context.Context) {
 	}
 }
 
-func (n *node) probeAll(ctx context.Context, records []mesh.Auditor) sightings {
+func (n *node) probeAll(ctx context.Context, records []mesh.Auditor) handover.Sightings {
 	var mu sync.Mutex
 	var probes errgroup.Group
 	probes.SetLimit(parallelProbes)
-	latest, asked, seen := n.latest.Load(), map[mesh.Auditor]bool{}, sightings{}
+	latest, asked, seen := n.latest.Load(), map[mesh.Auditor]bool{}, handover.Sightings{}
 	for _, a := range records {
 		if asked[a] {
 			continue
@@ -170,7 +150,7 @@ func (n *node) probeAll(ctx context.Context, records []mesh.Auditor) sightings {
 		asked[a] = true
 		probes.Go(func() error {
 			s, err := n.probe(ctx, latest, a)
-			if s.trouble = err; err != nil {
+			if s.Trouble = err; err != nil {
 				n.log.Debug("an auditor is not ready for a handover", "auditor", a.Name, "url", a.URL, "error", err)
 			}
 			mu.Lock()
@@ -186,7 +166,7 @@ func (n *node) probeAll(ctx context.Context, records []mesh.Auditor) sightings {
 // probe checks that a record leads to an auditor of this mesh, and notes its state.
 // This auditor knows its own state, but tries a new address of its own like any
 // other: the record may be mistaken.
-func (n *node) probe(ctx context.Context, latest *held, a mesh.Auditor) (s sighting, err error) {
+func (n *node) probe(ctx context.Context, latest *held, a mesh.Auditor) (s handover.Sighting, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	status, err := n.statusOf(ctx, a)
@@ -198,21 +178,21 @@ func (n *node) probe(ctx context.Context, latest *held, a mesh.Auditor) (s sight
 	case len(status.Keys) > maxKeys || len(status.Unreachable) > maxUnreachable:
 		return s, errors.New("gives a status that cannot be true")
 	}
-	s = sighting{
-		keys: status.Keys, rules: status.NewestRules,
-		hasHistory: !status.FetchingHistory || latest.certificate == nil,
-		behind:     status.Final+1 < latest.table.Epoch || status.Imported < latest.table.Next.Catalog.Seq,
-		stopped:    status.Phase == Stopped, wrongClock: status.ClockOffset.Abs() > max(n.schedule.SlotLength(), minClockSlack),
+	s = handover.Sighting{
+		Keys: status.Keys, Rules: status.NewestRules,
+		HasHistory: !status.FetchingHistory || latest.certificate == nil,
+		Behind:     status.Final+1 < latest.table.Epoch || status.Imported < latest.table.Next.Catalog.Seq,
+		Stopped:    status.Phase == Stopped, WrongClock: status.ClockOffset.Abs() > max(n.schedule.SlotLength(), minClockSlack),
 	}
 	for _, u := range status.Unreachable {
-		s.unreached = append(s.unreached, u.Key)
+		s.Unreached = append(s.Unreached, u.Key)
 	}
 	// A connection vouches only for an address that is in force.
 	if seat, ok := latest.next.Roster.Seat(a.ID); ok && latest.next.Roster[seat].Peer == a.Peer {
 		return s, nil
 	}
 	key, err := n.network.Identify(ctx, a.ID, a.Peer)
-	if err == nil && !slices.Contains(s.keys, key) {
+	if err == nil && !slices.Contains(s.Keys, key) {
 		err = errors.New("another auditor does")
 	}
 	if err != nil {

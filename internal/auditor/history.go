@@ -242,7 +242,7 @@ func (n *node) fetchEpoch(ctx context.Context, e mesh.Epoch) error {
 	if noInputs != nil {
 		n.dropDamagedInputs(head) // or the head would have them served
 	}
-	n.brake.wait(ctx) // The disk is needed for the verdict that is being signed.
+	n.brake.Wait(ctx) // The disk is needed for the verdict that is being signed.
 	if err := errors.Join(noInputs, n.shelf.Mend(head, table, set)); err != nil {
 		return err
 	}

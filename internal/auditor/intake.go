@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
+	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -43,7 +44,7 @@ func (n *node) intakeRoutes(mux *http.ServeMux) {
 	})
 	mux.HandleFunc("GET /v1/modules/{hash}", func(w http.ResponseWriter, r *http.Request) {
 		if hash, ok := moduleHash(w, r); ok {
-			serveFile(w, r, n.modules.path(hash))
+			serveFile(w, r, n.modules.Path(hash))
 		}
 	})
 }
@@ -89,11 +90,11 @@ func moduleHash(w http.ResponseWriter, r *http.Request) (hash mesh.Hash, ok bool
 }
 
 func (n *node) takeModule(w http.ResponseWriter, r *http.Request, hash mesh.Hash, uploads *semaphore.Weighted) {
-	if n.modules.touch(hash) {
+	if n.modules.Touch(hash) {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
-	if !n.modules.isInvited(hash) {
+	if !n.modules.IsInvited(hash) {
 		answer(w, http.StatusForbidden, "no job record names this module; send the record first")
 		return
 	}
@@ -111,10 +112,10 @@ func (n *node) takeModule(w http.ResponseWriter, r *http.Request, hash mesh.Hash
 	if !ok {
 		return
 	}
-	switch err := n.modules.put(hash, data); {
+	switch err := n.modules.Put(hash, data); {
 	case err == nil:
 		w.WriteHeader(http.StatusNoContent)
-	case errors.Is(err, errWrongModule):
+	case errors.Is(err, jobfiles.ErrWrongModule):
 		answer(w, http.StatusUnprocessableEntity, err.Error())
 	default:
 		n.log.Warn("cannot keep a module", "module", hash.Short(), "error", err)

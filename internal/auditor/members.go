@@ -3,6 +3,7 @@ package auditor
 import (
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/auditor/handover"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -50,15 +51,9 @@ func (h *held) members(guests ...mesh.Roster) []peer.Member {
 // moved there with its key before any verdict says so, and be needed for that verdict.
 func otherAddresses(a mesh.Auditor, records []mesh.Auditor) (addrs []string) {
 	for i := range records {
-		if b := &records[i]; succeeds(b, &a) && b.Peer != a.Peer && !slices.Contains(addrs, b.Peer) {
+		if b := &records[i]; handover.Succeeds(b, &a) && b.Peer != a.Peer && !slices.Contains(addrs, b.Peer) {
 			addrs = append(addrs, b.Peer)
 		}
 	}
 	return addrs
-}
-
-// succeeds reports whether b may be a later record of a's operator, by an update
-// or by a removal and an addition.
-func succeeds(b, a *mesh.Auditor) bool {
-	return b.ID == a.ID || b.Keys.Sign == a.Keys.Sign || b.Name == a.Name
 }

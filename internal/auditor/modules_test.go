@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
@@ -49,7 +50,7 @@ func TestAuditorsThatDripModulesDelayARerunOnlyBriefly(t *testing.T) {
 		n := &node{pool: remote.New(g, o)}
 		n.latest.Store(&held{next: g.Charter, after: g.Charter})
 		for range 30 {
-			n.modules.dir = t.TempDir()
+			n.modules.Dir = t.TempDir()
 			began := time.Now()
 			if got, err := n.module(t.Context(), job.ModuleHash(job.WordCount), g.Charter.Params.JobModuleBytes); err != nil || !bytes.Equal(got, job.WordCount) || time.Since(began) > 5*time.Second {
 				t.Fatalf("got %d bytes and %v after %v", len(got), err, time.Since(began))
@@ -65,7 +66,7 @@ func TestAModuleIsFetchedUnderItsJobsLimitAndNotTodays(t *testing.T) {
 	g, module := meshtest.New(4).Genesis, make([]byte, 2000)
 	g.Charter.Params.JobModuleBytes = 1 << 10
 	o := remote.Options{Only: true, Servers: []string{"http://24"}, HTTP: &http.Client{Transport: &drippingMesh{module}}}
-	n := &node{pool: remote.New(g, o), modules: modules{dir: t.TempDir()}}
+	n := &node{pool: remote.New(g, o), modules: jobfiles.Modules{Dir: t.TempDir()}}
 	n.latest.Store(&held{next: g.Charter, after: g.Charter})
 	if _, err := n.module(t.Context(), job.ModuleHash(module), 8<<20); err != nil {
 		t.Error(err)

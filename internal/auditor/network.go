@@ -60,7 +60,7 @@ func (s *session) connect() {
 	// Newcomers show that they are ready, and audit ahead while verdicts are late.
 	// Without peers, they would take every silence for their own trouble.
 	var pending, left mesh.Roster
-	if s.expected = s.pending.charter(); s.expected != nil {
+	if s.expected = s.pending.Charter(); s.expected != nil {
 		pending = s.expected.Roster
 	}
 	// Those that have just left may be the only ones with the certificate.

@@ -65,7 +65,7 @@ func (n *node) resting(ctx context.Context) func() bool {
 	began := time.Now()
 	return func() bool {
 		wait.For(ctx, scrubRest*time.Since(began))
-		n.brake.wait(ctx)
+		n.brake.Wait(ctx)
 		began = time.Now()
 		return ctx.Err() == nil
 	}

@@ -38,7 +38,7 @@ func (n *node) startServers(ctx context.Context, start func(func(context.Context
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
-	start(n.server(meteredListener{public, &n.served}, n.cfg.MaxClients, n.brake.wrap(n.governed(start, n.publicRoutes()))))
+	start(n.server(meteredListener{public, &n.served}, n.cfg.MaxClients, n.braked(n.governed(start, n.publicRoutes()))))
 	if n.cfg.AdminListen == "" {
 		return nil
 	}

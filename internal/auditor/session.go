@@ -120,7 +120,7 @@ func (n *node) runSession(ctx context.Context) error {
 		n.network.SetMembers(nil)
 		n.snapshot.Store(nil)
 		n.vouched = s.machine.Vouched()
-		n.brake.set(false)
+		n.brake.Set(false)
 		n.overloaded.Store(false)
 		cancel()
 		s.tasks.Wait()
@@ -254,7 +254,7 @@ func (s *session) loop() error {
 			s.submitDeferred()
 			s.forgetOlderIDs()
 			s.endSearchIfCurrent()
-			if s.pending.charter() != s.expected {
+			if s.pending.Charter() != s.expected {
 				s.connect()
 			}
 		}

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/auditmesh/auditmesh/internal/system/durable"
-
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/agree/suspend"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
@@ -17,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/score"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // StatusPath is where an auditor serves its Status as JSON.
@@ -113,7 +112,7 @@ func (n *node) status() Status {
 	}
 	s.Name = n.name()
 	records := slices.Concat(latest.next.Roster, latest.after.Roster)
-	if pending := n.pending.charter(); pending != nil {
+	if pending := n.pending.Charter(); pending != nil {
 		records = append(records, pending.Roster...)
 	}
 	s.Unreachable = unreachable(records, n.network.States())
@@ -189,7 +188,7 @@ func (n *node) problems() []string {
 	if err := n.hung(); err != nil {
 		problems = append(problems, fmt.Sprintf("%s: %v", troubleDisk, err))
 	}
-	if seq := n.pending.firstUnsupported(); seq != 0 {
+	if seq := n.pending.FirstUnsupported(); seq != 0 {
 		problems = append(problems, fmt.Sprintf("change %d needs scoring rules that this program lacks; upgrade it", seq))
 	}
 	if why := cmp.Or(n.heldUpRoster(), n.passedOver()); why != "" {

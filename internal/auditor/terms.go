@@ -49,7 +49,7 @@ func (n *node) terms(h *held, e mesh.Epoch) (seq uint64, charter *mesh.Charter) 
 		}
 	}
 	// A late verdict may yet seat a newcomer in this epoch, and its reports would be missed.
-	if pending := n.pending.charter(); e > h.table.Epoch+2 && pending != nil && !slices.ContainsFunc(charter.Roster, n.isSelf) {
+	if pending := n.pending.Charter(); e > h.table.Epoch+2 && pending != nil && !slices.ContainsFunc(charter.Roster, n.isSelf) {
 		charter = pending
 	}
 	return seq, charter

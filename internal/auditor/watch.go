@@ -36,7 +36,7 @@ func (s *session) watch() {
 	s.snapshot.Store(&snapshot{status, now, s.machine.ClockOffsets(now)})
 	// The brake goes on early, so that the flood has drained by cutoff.
 	late := now.Wall.Sub(s.schedule.Cutoff(status.Final + 1))
-	s.brake.set(s.signs() && late > -min(2*watchEvery, s.schedule.Grace()) && late < closingWindow)
+	s.brake.Set(s.signs() && late > -min(2*watchEvery, s.schedule.Grace()) && late < closingWindow)
 
 	if quorum := status.Connected >= status.Quorum; quorum != s.hadQuorum {
 		s.hadQuorum = quorum

@@ -1,4 +1,4 @@
-package auditor
+package jobfiles
 
 import (
 	"errors"
@@ -15,9 +15,9 @@ import (
 
 func TestStoredJobRecordsOutliveARestartAndATornWrite(t *testing.T) {
 	dir := t.TempDir()
-	start := func() *recordFiles { return &recordFiles{dir: dir} }
-	add := func(f *recordFiles, due mesh.Epoch, name string) {
-		if err := f.add(namedRecord(due, name), 0); err != nil {
+	start := func() *Records { return &Records{Dir: dir} }
+	add := func(f *Records, due mesh.Epoch, name string) {
+		if err := f.Add(namedRecord(due, name), 0); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -31,7 +31,7 @@ func TestStoredJobRecordsOutliveARestartAndATornWrite(t *testing.T) {
 	add(start(), 2, "c")
 
 	var got []string
-	err := start().read(1+job.CountedWithin, func(r job.Record) { got = append(got, r.Args[0]) })
+	err := start().Read(1+job.CountedWithin, func(r job.Record) { got = append(got, r.Args[0]) })
 	if slices.Sort(got); err != nil || !slices.Equal(got, []string{"a", "b", "c"}) {
 		t.Errorf("read %q, %v", got, err)
 	}
@@ -45,24 +45,24 @@ func namedRecord(due mesh.Epoch, name string) job.Record {
 }
 
 func storedRecords(dir string) (names []string) {
-	must(0, (&recordFiles{dir: dir}).read(0, func(r job.Record) { names = append(names, r.Args[0]) }))
+	must(0, (&Records{Dir: dir}).Read(0, func(r job.Record) { names = append(names, r.Args[0]) }))
 	slices.Sort(names)
 	return names
 }
 
 func TestAJobRecordThatIsSentAgainIsStoredOnce(t *testing.T) {
-	f := &recordFiles{dir: t.TempDir()}
+	f := &Records{Dir: t.TempDir()}
 	for i := range 20 {
-		must(0, f.add(namedRecord(2, fmt.Sprint(i%2)), 0))
+		must(0, f.Add(namedRecord(2, fmt.Sprint(i%2)), 0))
 	}
-	if got := storedRecords(f.dir); !slices.Equal(got, []string{"0", "1"}) {
+	if got := storedRecords(f.Dir); !slices.Equal(got, []string{"0", "1"}) {
 		t.Errorf("stored %q", got)
 	}
 }
 
 func TestAFailedSyncFailsEveryRecordThatSharedItAndCostsNoOther(t *testing.T) {
-	f := &recordFiles{dir: t.TempDir()}
-	must(0, f.add(namedRecord(2, "before"), 0))
+	f := &Records{Dir: t.TempDir()}
+	must(0, f.Add(namedRecord(2, "before"), 0))
 	synced := must(f.open[2].Stat()).Size()
 	shared := must(f.write(namedRecord(2, "shared"), 0))
 	// As Linux does, this loses the bytes, reports that once, and lets later syncs succeed.
@@ -71,16 +71,23 @@ func TestAFailedSyncFailsEveryRecordThatSharedItAndCostsNoOther(t *testing.T) {
 		must(file.WriteAt(make([]byte, must(file.Stat()).Size()-synced), synced))
 		return syscall.EIO
 	}
-	if err := f.add(namedRecord(2, "unlucky"), 0); !errors.Is(err, syscall.EIO) {
+	if err := f.Add(namedRecord(2, "unlucky"), 0); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("got %v", err)
 	}
 	if err := f.await(shared); !errors.Is(err, syscall.EIO) {
 		t.Errorf("the record that shared the sync got %v", err)
 	}
 	for _, name := range []string{"after", "before", "shared"} {
-		must(0, f.add(namedRecord(2, name), 0))
+		must(0, f.Add(namedRecord(2, name), 0))
 	}
-	if got := storedRecords(f.dir); !slices.Equal(got, []string{"after", "before", "shared"}) {
+	if got := storedRecords(f.Dir); !slices.Equal(got, []string{"after", "before", "shared"}) {
 		t.Errorf("stored %q", got)
 	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

@@ -1,4 +1,4 @@
-package auditor
+package handover
 
 import (
 	"errors"
@@ -9,12 +9,13 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 // A handover is two charters, and what is seen of each record. All are in order at first.
 type handover struct {
 	old, next *mesh.Charter
-	seen      sightings
+	seen      Sightings
 }
 
 func charterOf(records ...mesh.Auditor) *mesh.Charter {
@@ -38,7 +39,7 @@ func newMachines(records []mesh.Auditor, count int) []mesh.Auditor {
 	return records
 }
 
-func (h *handover) edit(records []mesh.Auditor, edit func(*sighting)) {
+func (h *handover) edit(records []mesh.Auditor, edit func(*Sighting)) {
 	for _, a := range records {
 		s := h.seen[a]
 		edit(&s)
@@ -48,18 +49,18 @@ func (h *handover) edit(records []mesh.Auditor, edit func(*sighting)) {
 
 func TestAHandoverWaitsUnlessAQuorumCanSignEachOfItsEpochs(t *testing.T) {
 	var (
-		down      = func(s *sighting) { *s = sighting{trouble: errors.New("gives no status")} }
-		otherKey  = func(s *sighting) { s.keys = []keys.SignKey{{1}} }
-		oldRules  = func(s *sighting) { s.rules = 2 }
-		behind    = func(s *sighting) { s.behind = true }
-		noHistory = func(s *sighting) { s.hasHistory = false }
-		cutOff    = func(s *sighting) {
-			s.unreached = []keys.SignKey{testAuditor(0).Keys.Sign, testAuditor(1).Keys.Sign}
+		down      = func(s *Sighting) { *s = Sighting{Trouble: errors.New("gives no status")} }
+		otherKey  = func(s *Sighting) { s.Keys = []keys.SignKey{{1}} }
+		oldRules  = func(s *Sighting) { s.Rules = 2 }
+		behind    = func(s *Sighting) { s.Behind = true }
+		noHistory = func(s *Sighting) { s.HasHistory = false }
+		cutOff    = func(s *Sighting) {
+			s.Unreached = []keys.SignKey{testAuditor(0).Keys.Sign, testAuditor(1).Keys.Sign}
 		}
 	)
 	for name, tc := range map[string]struct {
 		old, next []mesh.Auditor
-		edit      func(*sighting)
+		edit      func(*Sighting)
 		of        []mesh.Auditor
 		want      string // empty if it goes ahead
 	}{
@@ -77,14 +78,14 @@ func TestAHandoverWaitsUnlessAQuorumCanSignEachOfItsEpochs(t *testing.T) {
 		"nobody leaves":                   {recordsOf(0, 4), recordsOf(0, 8), noHistory, recordsOf(0, 8), ""},
 		"two move":                        {recordsOf(0, 4), newMachines(recordsOf(0, 4), 2), down, nil, ""},
 	} {
-		h := handover{charterOf(tc.old...), charterOf(tc.next...), sightings{}}
-		h.edit(slices.Concat(tc.old, tc.next), func(s *sighting) { s.rules, s.hasHistory = 3, true })
+		h := handover{charterOf(tc.old...), charterOf(tc.next...), Sightings{}}
+		h.edit(slices.Concat(tc.old, tc.next), func(s *Sighting) { s.Rules, s.HasHistory = 3, true })
 		for a, s := range h.seen {
-			s.keys, s.connectedAs = []keys.SignKey{a.Keys.Sign}, a.Keys.Sign
+			s.Keys, s.ConnectedAs = []keys.SignKey{a.Keys.Sign}, a.Keys.Sign
 			h.seen[a] = s
 		}
 		h.edit(tc.of, tc.edit)
-		if err := h.seen.holdUp(h.old, h.next); (err == nil) != (tc.want == "") || !strings.Contains(fmt.Sprint(err), tc.want) {
+		if err := h.seen.HoldUp(h.old, h.next); (err == nil) != (tc.want == "") || !strings.Contains(fmt.Sprint(err), tc.want) {
 			t.Errorf("%s: got %v, want %q", name, err, tc.want)
 		}
 	}
@@ -94,8 +95,14 @@ func TestAHandoverWaitsUnlessAQuorumCanSignEachOfItsEpochs(t *testing.T) {
 func TestNewRulesWaitForTheRosterThatWillApplyThem(t *testing.T) {
 	old, next := charterOf(recordsOf(0, 4)...), charterOf(recordsOf(0, 4)...)
 	next.Params.Rules++
-	p := pendingChanges{base: old, changes: []pendingChange{{ref: mesh.CatalogRef{Seq: 4}, charter: next}}}
-	if named := p.adoptable(p.adopted, 9, false, 9, func(_, _ *mesh.Charter) bool { return false }); named.Seq != 0 {
+	p := Pending{base: old, changes: []Change{{Ref: mesh.CatalogRef{Seq: 4}, Charter: next}}}
+	if named := p.Adoptable(p.adopted, 9, false, 9, func(_, _ *mesh.Charter) bool { return false }); named.Seq != 0 {
 		t.Errorf("change %d is named", named.Seq)
 	}
+}
+
+func testAuditor(id mesh.AuditorID) mesh.Auditor {
+	a, _ := meshtest.Auditor(id)
+	a.Peer, a.URL = fmt.Sprintf("127.0.0.%d:1", id+1), fmt.Sprintf("http://127.0.0.%d:2", id+1)
+	return a
 }

@@ -1,4 +1,5 @@
-package auditor
+// Package gcpace sets how far an auditor's heap may grow between garbage collections.
+package gcpace
 
 import (
 	"context"
@@ -27,8 +28,8 @@ func gcPercent(live, spilled uint64) int {
 	return int(max(percent*inMemory/max(live, 1), 1))
 }
 
-// paceCollector keeps the collector to gcPercent until ctx ends.
-func paceCollector(ctx context.Context) {
+// Run keeps the collector to gcPercent until ctx ends.
+func Run(ctx context.Context) {
 	live := []rtmetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for set := 0; ; {
 		rtmetrics.Read(live)

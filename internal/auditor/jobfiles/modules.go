@@ -1,0 +1,109 @@
+package jobfiles
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// Limits on job modules. Past the first two, the least recently used go.
+const (
+	maxModuleBytes = 1 << 30
+	maxModules     = 4096
+	// maxInvited bounds the modules that records have named but nobody has sent.
+	maxInvited = 4096
+)
+
+// Modules keeps job modules by hash, so that a cheat cannot escape a re-run by
+// withholding one.
+type Modules struct {
+	Dir string
+
+	mu      sync.Mutex
+	invited map[mesh.Hash]struct{}
+}
+
+// Path returns the path of a module's file.
+func (m *Modules) Path(hash mesh.Hash) string { return filepath.Join(m.Dir, hash.String()) }
+
+// Invite notes that an authorized client's record names a module. From then on
+// anyone may upload it, since the hash leaves them no choice of bytes.
+func (m *Modules) Invite(hash mesh.Hash) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.invited == nil || len(m.invited) >= maxInvited {
+		m.invited = map[mesh.Hash]struct{}{}
+	}
+	m.invited[hash] = struct{}{}
+}
+
+// IsInvited reports whether a module may be uploaded. See Invite.
+func (m *Modules) IsInvited(hash mesh.Hash) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	_, ok := m.invited[hash]
+	return ok
+}
+
+// Touch marks a module as used, and reports whether it is held.
+func (m *Modules) Touch(hash mesh.Hash) bool {
+	now := time.Now()
+	return os.Chtimes(m.Path(hash), now, now) == nil
+}
+
+var ErrWrongModule = errors.New("the module does not match its hash")
+
+// Get returns a module. It deletes a file that does not match its hash.
+func (m *Modules) Get(hash mesh.Hash) ([]byte, error) {
+	data, err := os.ReadFile(m.Path(hash))
+	if err != nil {
+		return nil, err
+	}
+	if job.ModuleHash(data) != hash {
+		return nil, errors.Join(ErrWrongModule, os.Remove(m.Path(hash)))
+	}
+	m.Touch(hash)
+	return data, nil
+}
+
+// Put checks and stores a module, and deletes the least recently used if there are too many.
+func (m *Modules) Put(hash mesh.Hash, data []byte) error {
+	if job.ModuleHash(data) != hash {
+		return ErrWrongModule
+	}
+	if err := durable.WriteFile(m.Path(hash), data); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.invited, hash)
+	return m.trim()
+}
+
+func (m *Modules) trim() error {
+	entries, err := os.ReadDir(m.Dir)
+	if err != nil {
+		return err
+	}
+	var files []os.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	var total int64
+	for i, file := range files {
+		if total += file.Size(); total > maxModuleBytes || i >= maxModules {
+			err = errors.Join(err, os.Remove(filepath.Join(m.Dir, file.Name())))
+		}
+	}
+	return err
+}
