@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useMemo } from "preact/hooks";
-import { cutoff, isLate } from "../../verifier/src/genesis.js";
+import { cutoff, isLate } from "../../verifier/src/schedule.js";
 import { server, useCall } from "./client.js";
 import { type Mesh, type Shown, useLatest, useNow } from "./follow.js";
 import { duration, short } from "./format.js";

@@ -3,7 +3,8 @@
 import { type Charter, decodeCharter } from "./charter.js";
 import { KeyRing } from "./crypto.js";
 import { check } from "./errors.js";
-import { cutoff, type Genesis } from "./genesis.js";
+import type { Genesis } from "./genesis.js";
+import { cutoff } from "./schedule.js";
 import { type Aggregate, checkCertificate, checkQuorum, decodeHead, type Head, type Header } from "./head.js";
 import type { Hex } from "./wire.js";
 

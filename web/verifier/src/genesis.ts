@@ -1,19 +1,12 @@
-// The one thing that a verifier trusts, and the schedule that it fixes (protocol.md, "Genesis").
+// The one thing that a verifier trusts (protocol.md, "Genesis").
 
 import { type Charter, charterFromJSON } from "./charter.js";
 import { sum } from "./crypto.js";
 import { check } from "./errors.js";
 import * as json from "./json.js";
 import { checkLimits } from "./limits.js";
+import type { Schedule } from "./schedule.js";
 import { encode, fromHex, type Hex, VERSION } from "./wire.js";
-
-export interface Schedule {
-  firstEpoch: number;
-  startUnixMs: number;
-  epochMs: number;
-  slots: number;
-  graceMs: number;
-}
 
 export interface CatalogRef {
   seq: number;
@@ -48,7 +41,7 @@ export function parseGenesis(text: string, pinned?: Hex): Genesis {
   const ref = json.object(file.catalog, ["seq", "root"]);
   const catalog = { seq: json.number(ref.seq), root: json.hex(ref.root) };
   const charter = charterFromJSON(file.charter);
-  checkLimits({ name, test, schedule, charter });
+  checkLimits(name, test, schedule, charter);
 
   const { firstEpoch, startUnixMs, epochMs, slots, graceMs } = schedule;
   const numbers = [Number(test), firstEpoch, startUnixMs, epochMs, slots, graceMs, catalog.seq].map((n) =>
@@ -75,14 +68,4 @@ function parseSchedule(value: unknown): Schedule {
     slots: json.number(fields.slots),
     graceMs: json.number(fields.grace_ms),
   };
-}
-
-/** When an epoch stops taking reports, in Unix milliseconds. A verdict's age counts from here. */
-export function cutoff(s: Schedule, epoch: number): number {
-  return s.startUnixMs + (epoch + 1 - s.firstEpoch) * s.epochMs + s.graceMs;
-}
-
-/** Whether the verdict after `epoch` is overdue at a time in Unix milliseconds. */
-export function isLate(s: Schedule, epoch: number, now: number): boolean {
-  return now - cutoff(s, epoch) > s.epochMs + Math.max(s.epochMs / s.slots, 10_000);
 }

@@ -4,7 +4,7 @@
 import type { Auditor, Charter } from "./charter.js";
 import { MAX_NAME } from "./charter.js";
 import { check } from "./errors.js";
-import type { Genesis, Schedule } from "./genesis.js";
+import type { Schedule } from "./schedule.js";
 import { utf8 } from "./wire.js";
 
 const MIN_AUDITORS = 4;
@@ -35,7 +35,7 @@ const HOST_AND_PORT = /^(\[[^[\]]*\]|[^:[\]]*):[^:[\]]*$/;
 const BASE_URL = /^https?:\/\/(\[[^\]/?#@]+\]|[^/?#@:[\\ ]+)(:\d*)?(\/([^?#%]|%[0-9a-f]{2})*)?\??#?$/i;
 const ASCII_CONTROL = /[^ -~\x80-\uffff]/;
 
-export function checkLimits({ name, test, schedule, charter }: Omit<Genesis, "id" | "catalog">): void {
+export function checkLimits(name: string, test: boolean, schedule: Schedule, charter: Charter): void {
   checkName(name);
   checkSchedule(schedule, test);
   checkRoster(charter.roster);

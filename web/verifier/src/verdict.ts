@@ -4,7 +4,7 @@ import type { Batch } from "./batch.js";
 import { proveItem, sampleItems, verifyItem } from "./catalog.js";
 import type { Charter } from "./charter.js";
 import { at, isMissing, Unavailable } from "./errors.js";
-import { cutoff, isLate, type Schedule } from "./genesis.js";
+import { cutoff, isLate, type Schedule } from "./schedule.js";
 import { type Cell, grid } from "./grid.js";
 import type { Header } from "./head.js";
 import { type Fork, InputFile, lookUp, type Scope } from "./inputs.js";

@@ -1,4 +1,4 @@
-import { cutoff, isLate } from "../../../verifier/src/genesis.js";
+import { cutoff, isLate } from "../../../verifier/src/schedule.js";
 import { type Totals, WHOLE } from "../../../verifier/src/rows.js";
 import { useCall } from "../client.js";
 import { type Shown, useNow } from "../follow.js";
