@@ -37,6 +37,7 @@ type subject struct {
 	handle       auditor.Handle
 	steps        string // of the epoch that is closing
 	peak         uint64
+	peakUse      string
 	cpu          float64 // at the last verdict, as are the counts
 	made, unmade uint64
 	line         line
@@ -81,7 +82,9 @@ func (s *subject) sample(ctx context.Context) {
 	for wait.For(ctx, sampleEvery) {
 		pages, _ := s.self.Statm()
 		s.mu.Lock()
-		s.peak = max(s.peak, (pages.Resident-pages.Shared)*uint64(os.Getpagesize()))
+		if resident := (pages.Resident - pages.Shared) * uint64(os.Getpagesize()); resident > s.peak {
+			s.peak, s.peakUse = resident, memoryUse()
+		}
 		s.mu.Unlock()
 	}
 }
@@ -103,6 +106,7 @@ func (s *subject) observe(e auditor.Event) {
 			e.Epoch, s.steps, after, stat.CPUTime()-s.cpu, made-s.made, counts.NotAsked-s.unmade, s.peak/1e6)
 		now := readLine(s.self, s.handle.Traffic())
 		fmt.Printf("epoch %d: %s\n", e.Epoch, now.since(s.line))
+		fmt.Printf("epoch %d: MB at the peak: %s\n", e.Epoch, s.peakUse)
 		s.line = now
 		s.steps, s.peak, s.cpu, s.made, s.unmade = "", 0, stat.CPUTime(), made, counts.NotAsked
 		if int(e.Epoch) == *epochs {
