@@ -106,10 +106,10 @@ func BenchmarkDay(b *testing.B) {
 // draftOf returns a draft that has heard a set's batches, slot by slot.
 func draftOf(in Input) *Draft {
 	draft := must(NewDraft(in.Genesis, in.Prev, in.Catalogs))
+	draft.Expect(must(in.Catalogs.At(in.Set.Adopt.Seq)))
 	for _, b := range slices.SortedFunc(slices.Values(in.Set.Batches), func(a, b *batch.Batch) int { return a.Origin().Compare(b.Origin()) }) {
 		draft.Hear(b)
 	}
-	draft.Expect(must(in.Catalogs.At(in.Set.Adopt.Seq)))
 	return draft
 }
 

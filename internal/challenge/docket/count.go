@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/hashsort"
 )
 
 // countReporters returns, for each position below size, how many auditors
@@ -159,7 +160,7 @@ func distinct(lists [][]paidJob, total int) []sortedJob {
 			all = append(all, sortedJob{ShortID(jobs[i].id), &jobs[i]})
 		}
 	}
-	slices.SortFunc(all, func(a, b sortedJob) int {
+	all = hashsort.Sorted(all, func(j sortedJob) uint64 { return j.short }, func(a, b sortedJob) int {
 		if a.short != b.short {
 			return cmp.Compare(a.short, b.short)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/hashsort"
 )
 
 // decider builds the next state.
@@ -96,7 +97,7 @@ func bestOfEach(rows []verdict.PlacementRow, earlier int) []verdict.PlacementRow
 		}
 		return docket.ComparePlacements(&rows[a.index].Target, &rows[b.index].Target)
 	}
-	slices.SortFunc(keys, func(a, b key) int {
+	keys = hashsort.Sorted(keys, func(k key) uint64 { return k.prefix }, func(a, b key) int {
 		if order := compare(a, b); order != 0 {
 			return order
 		}
