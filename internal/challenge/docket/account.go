@@ -25,15 +25,23 @@ type Account struct {
 	claims   map[quota]int
 }
 
-// quota is what the cap on an accuser's claims applies to.
-type quota struct {
-	kind     batch.ClaimKind
-	provider mesh.ProviderID
-}
+// A quota is what the cap on an accuser's claims applies to: a kind of claim and a provider.
+// They are in one word, because a map hashes that several times as fast as a struct.
+type quota uint64
+
+func quotaOf(c *batch.Claim) quota { return quota(c.Kind)<<32 | quota(c.Provider) }
 
 // NewAccount returns an unused account on a roster of that many auditors.
 func NewAccount(auditors int) *Account {
-	return &Account{turns: MaxFilings / auditors, admitted: AdmissionShare(auditors), claims: map[quota]int{}}
+	a := &Account{claims: map[quota]int{}}
+	a.reset(auditors)
+	return a
+}
+
+// reset makes the account unused again, and keeps its memory.
+func (a *Account) reset(auditors int) {
+	a.turns, a.admitted = MaxFilings/auditors, AdmissionShare(auditors)
+	clear(a.claims)
 }
 
 // Turns returns how many more of the auditor's batches may make claims.
@@ -49,7 +57,7 @@ func (a *Account) Left(plan *challenge.Plan, c *batch.Claim) int {
 	if !c.Kind.OfJob() && plan.Catalog.Charter().Params.Revised() {
 		more = max(runs, 1)
 	}
-	return runs + more - a.claims[quota{c.Kind, c.Provider}]
+	return runs + more - a.claims[quotaOf(c)]
 }
 
 // File returns the claims of the auditor's next batch, with those open that are
@@ -65,7 +73,7 @@ func (a *Account) File(plan *challenge.Plan, b *batch.Batch) (Filing, bool) {
 		if a.Left(plan, c) > 0 {
 			f.Open |= 1 << i
 		}
-		a.claims[quota{c.Kind, c.Provider}]++
+		a.claims[quotaOf(c)]++
 	}
 	return f, true
 }

@@ -21,8 +21,9 @@ func hold(in Input, authors [][]*batch.Batch) []*Ballot {
 	for _, f := range in.Prev.Filings {
 		ballots = append(ballots, &Ballot{Filing: f})
 	}
+	account := NewAccount(len(authors))
 	for _, batches := range authors {
-		account := NewAccount(len(authors))
+		account.reset(len(authors))
 		for _, b := range batches {
 			if f, ok := account.File(in.Drawn[b.Catalog], b); ok {
 				f.Open &^= in.Prev.Untimely(&f, in.Charter)

@@ -12,9 +12,9 @@ import (
 
 const rowVersion = 1
 
-// encode returns the filing's value, which holds only its open claims.
-func (f *Filing) encode() []byte {
-	var w wire.Writer
+// appendTo appends the filing's value, which holds only its open claims.
+func (f *Filing) appendTo(dst []byte) []byte {
+	w := wire.Writer{Buf: dst}
 	for _, v := range [...]uint64{rowVersion, uint64(f.Epoch), uint64(f.Slot), uint64(f.Author), uint64(f.Open)} {
 		w.Uint(v)
 	}

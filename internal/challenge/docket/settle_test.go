@@ -254,7 +254,7 @@ func FuzzRows(f *testing.F) {
 	loss := verdict.PlacementRow{Target: batch.Target{Size: 5000, Offset: 4096, Length: 904}, Lost: true}
 	f.Add(loss.Key(), loss.Encode())
 	f.Add([]byte{}, new(verdict.WrongJobRow).Encode())
-	f.Add([]byte{filingRow}, (&Filing{Open: 2, Claims: []batch.Claim{{}, {Chunks: 1}}}).encode())
+	f.Add([]byte{filingRow}, (&Filing{Open: 2, Claims: []batch.Claim{{}, {Chunks: 1}}}).appendTo(nil))
 	f.Add([]byte{jobsRow, 0, 0, 0, 0}, []byte{rowVersion, 3})
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		if row, err := verdict.DecodePlacementRow(key, value); err == nil && (!slices.Equal(row.Key(), key) || !slices.Equal(row.Encode(), value)) {
@@ -264,7 +264,7 @@ func FuzzRows(f *testing.F) {
 			t.Fatal("a wrong job row has two encodings")
 		}
 		var s State
-		if err := s.addCase(key, value); err == nil && len(s.Filings) == 1 && !slices.Equal(s.Filings[0].encode(), value) {
+		if err := s.addCase(key, value); err == nil && len(s.Filings) == 1 && !slices.Equal(s.Filings[0].appendTo(nil), value) {
 			t.Fatal("a filing has two encodings")
 		}
 	})

@@ -3,6 +3,7 @@ package docket
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -47,6 +48,16 @@ const jobsPerRow = 4096
 
 // usualPlacementBytes covers a row of verdict.Placements, with its key.
 const usualPlacementBytes = 56
+
+// usualCaseBytes returns about how long the rows of verdict.Cases are, or a little more.
+func (s *State) usualCaseBytes() int {
+	const perRow, perClaim = 64, 40
+	size := len(s.Jobs) + perRow*(len(s.Jobs)/jobsPerRow+2)
+	for i := range s.Filings {
+		size += perRow + perClaim*bits.OnesCount32(s.Filings[i].Open)
+	}
+	return size
+}
 
 // Loss returns the row of a copy that is confirmed lost or unavailable, or nil.
 func (s *State) Loss(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
@@ -100,8 +111,10 @@ func (s *State) JobsOnRecord(p mesh.ProviderID) int {
 func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	var placements, unavailable, trials, wrongJobs, cases, paid, holds merkle.Builder
 	placements.Grow(len(s.Placements), usualPlacementBytes*len(s.Placements))
+	var value []byte
 	for i := range s.Placements {
-		placements.Add(s.Placements[i].Key(), s.Placements[i].Encode())
+		value = s.Placements[i].Append(value[:0])
+		placements.Add(s.Placements[i].Key(), value)
 		if s.Placements[i].Unavailable {
 			unavailable.Add(s.Placements[i].Key(), nil)
 		}
@@ -112,6 +125,7 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	for i := range s.WrongJobs {
 		wrongJobs.Add(s.WrongJobs[i].Key(), s.WrongJobs[i].Encode())
 	}
+	cases.Grow(len(s.Filings), s.usualCaseBytes())
 	cases.Add([]byte{catalogRow}, binary.AppendUvarint([]byte{rowVersion}, s.Catalog))
 	for i := range s.Filings {
 		f := &s.Filings[i]
@@ -120,7 +134,8 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 		if f.concernsHolds() { // earlier releases refuse such a row
 			section = &holds
 		}
-		section.Add(binary.BigEndian.AppendUint32(key, uint32(f.Author)), f.encode())
+		value = f.appendTo(value[:0])
+		section.Add(binary.BigEndian.AppendUint32(key, uint32(f.Author)), value)
 	}
 	s.addHoldsTo(&holds)
 	for first := 0; first < len(s.Jobs); first += jobsPerRow {

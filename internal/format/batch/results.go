@@ -158,8 +158,8 @@ func (rs *Results) At(run int) Result { return rs.Range(run, 1)[0] }
 // usualRuns returns how many runs had the usual result.
 func (rs *Results) usualRuns() int {
 	n := rs.Runs - rs.Ended
-	for g := range rs.Groups.All() {
-		n -= g.Runs.Len()
+	for _, runs := range rs.Groups.runs {
+		n -= int(runs)
 	}
 	return n
 }

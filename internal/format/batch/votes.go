@@ -24,7 +24,10 @@ func (h *Header) Origin() Origin { return Origin{h.Epoch, h.Slot, h.Author} }
 
 // Compare orders origins from the oldest.
 func (o Origin) Compare(p Origin) int {
-	return cmp.Or(cmp.Compare(o.Epoch, p.Epoch), cmp.Compare(o.Slot, p.Slot), cmp.Compare(o.Author, p.Author))
+	if o.Epoch != p.Epoch {
+		return cmp.Compare(o.Epoch, p.Epoch)
+	}
+	return cmp.Compare(uint64(o.Slot)<<32|uint64(o.Author), uint64(p.Slot)<<32|uint64(p.Author))
 }
 
 // Tag ties a confirmation to one version of the batch that made the claims.

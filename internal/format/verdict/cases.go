@@ -33,8 +33,11 @@ func (p *PlacementRow) Key() []byte { return PlacementKey(p.Item, p.Provider) }
 
 // Encode returns the row's value, which leaves out what the key says. It has an unavailable
 // copy as lost, which is what a reader must go by that does not know UnavailableSection.
-func (p *PlacementRow) Encode() []byte {
-	w := wire.Writer{Buf: make([]byte, 0, 32)}
+func (p *PlacementRow) Encode() []byte { return p.Append(make([]byte, 0, 32)) }
+
+// Append appends the row's value to dst.
+func (p *PlacementRow) Append(dst []byte) []byte {
+	w := wire.Writer{Buf: dst}
 	w.Uint(caseVersion)
 	w.Bool(p.Fails())
 	for _, v := range [...]uint64{uint64(p.Since), uint64(p.Confirmers), p.Size, p.Offset, p.Length} {

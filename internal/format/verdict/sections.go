@@ -59,5 +59,6 @@ func AuditorKey(id mesh.AuditorID) []byte { return binary.BigEndian.AppendUint32
 // PlacementKey returns the key of a placement. The item comes first, so that
 // one proof covers all of an item's holders.
 func PlacementKey(item mesh.ItemID, provider mesh.ProviderID) []byte {
-	return binary.BigEndian.AppendUint32(item[:], uint32(provider))
+	key := make([]byte, 0, len(item)+4) // of a fixed size, so that it can stay on the caller's stack
+	return binary.BigEndian.AppendUint32(append(key, item[:]...), uint32(provider))
 }

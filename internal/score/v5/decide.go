@@ -61,7 +61,6 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 	if err := d.keepLosses(); err != nil {
 		return err
 	}
-	provedLost(d.rows, earlier)
 	d.next.Placements = bestOfEach(d.rows, earlier)
 	if err := d.dropUnowed(); err != nil {
 		return err
@@ -77,6 +76,9 @@ func firstOfEach(rows []verdict.WrongJobRow) []verdict.WrongJobRow {
 
 // bestOfEach sorts rows, and keeps one for each copy: an earlier loss, which are
 // those from that index on; or else its first new loss; or else its first suspicion.
+//
+// An unavailable copy becomes lost if one of the epoch's own rows has it as lost.
+// It keeps its confirmers, so no withdrawal lets it pass.
 func bestOfEach(rows []verdict.PlacementRow, earlier int) []verdict.PlacementRow {
 	type key struct {
 		prefix      uint64 // of the item's ID, which nearly always decides
@@ -103,10 +105,15 @@ func bestOfEach(rows []verdict.PlacementRow, earlier int) []verdict.PlacementRow
 		}
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.index, b.index))
 	})
-	keys = slices.CompactFunc(keys, func(a, b key) bool { return compare(a, b) == 0 })
-	best := make([]verdict.PlacementRow, len(keys))
+	best := make([]verdict.PlacementRow, 0, len(keys))
 	for i, k := range keys {
-		best[i] = rows[k.index]
+		row := &rows[k.index]
+		if i == 0 || compare(keys[i-1], k) != 0 {
+			best = append(best, *row)
+		}
+		if kept := &best[len(best)-1]; kept.Unavailable && row.Lost && int(k.index) < earlier {
+			kept.Lost, kept.Unavailable = true, false
+		}
 	}
 	return best
 }

@@ -83,19 +83,3 @@ func (d *decider) eachKept(rows []verdict.PlacementRow, keep func(*verdict.Place
 	}
 	return docket.LocateAll(d.Plan, d.located, func(i int, _ batch.Target) { keep(maybeReleased[i]) })
 }
-
-// provedLost makes a loss of each unavailable copy that the rows before earlier, which are the
-// epoch's own, have as lost. It keeps its confirmers, so no withdrawal lets it pass.
-func provedLost(rows []verdict.PlacementRow, earlier int) {
-	lost := map[batch.Target]bool{}
-	for _, row := range rows[:earlier] {
-		if row.Lost {
-			lost[batch.Target{Provider: row.Provider, Item: row.Item}] = true
-		}
-	}
-	for i := range rows {
-		if row := &rows[i]; row.Unavailable && lost[batch.Target{Provider: row.Provider, Item: row.Item}] {
-			row.Lost, row.Unavailable = true, false
-		}
-	}
-}
