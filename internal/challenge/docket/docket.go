@@ -82,8 +82,13 @@ func LocateAll(plan *challenge.Plan, claims []batch.Claim, owed func(i int, t ba
 	return plan.Catalog.Find(ids, func(i int, item catalog.Item) {
 		c := &claims[i]
 		if holder, held := item.Holder(c.Provider); held && plan.RunsOf(c.Provider) > 0 && holder.Due <= plan.Epoch && c.Chunk*batch.ChunkBytes < item.Size {
-			whole := batch.Target{Provider: c.Provider, Item: c.Item, Size: item.Size}
-			owed(i, whole.Around(c.Chunk*batch.ChunkBytes, uint64(c.Chunks)))
+			owed(i, claimedRange(c, item.Size))
 		}
 	})
+}
+
+// claimedRange returns the range that c names in an item of a size.
+func claimedRange(c *batch.Claim, size uint64) batch.Target {
+	whole := batch.Target{Provider: c.Provider, Item: c.Item, Size: size}
+	return whole.Around(c.Chunk*batch.ChunkBytes, uint64(c.Chunks))
 }

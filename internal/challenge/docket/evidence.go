@@ -36,6 +36,7 @@ type Input struct {
 	// These may be nil, and change only the time taken.
 	Vouchers *Vouchers
 	Tags     *Tags
+	Locator  *Locator
 }
 
 // Findings are what an epoch's evidence shows.

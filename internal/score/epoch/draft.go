@@ -18,7 +18,7 @@ import (
 // time, and Compute redoes that only for authors of whom the set lacks a batch that
 // the draft has read. So a draft changes the time taken, and never the verdict.
 //
-// It holds a testimony for each auditor, and a byte for each vote. It is safe
+// It holds a testimony for each auditor, a byte for each vote and eight for each claim. It is safe
 // for concurrent use: Hear and Compute take turns.
 type Draft struct {
 	prev  *verdict.Table
@@ -28,10 +28,11 @@ type Draft struct {
 	adoptedBefore *catalog.Version // by prev
 	expected      atomic.Pointer[Adoption]
 
-	mu     sync.Mutex
-	counts *tally.Draft
-	tags   *docket.Tags
-	early  [][mesh.MaxSlots]*batch.Batch // by seat: batches that came before those of earlier slots
+	mu      sync.Mutex
+	counts  *tally.Draft
+	tags    *docket.Tags
+	locator *docket.Locator
+	early   [][mesh.MaxSlots]*batch.Batch // by seat: batches that came before those of earlier slots
 }
 
 // NewDraft returns an empty draft of the verdict after prev, whose epoch has the given terms.
@@ -47,6 +48,7 @@ func NewDraft(g *mesh.Genesis, prev *verdict.Table, terms *catalog.Version, cata
 		return nil, err
 	}
 	d.counts, d.tags = tally.NewDraft(setupOf(g, prev, terms.Charter(), d.plan)), docket.NewTags(d.state)
+	d.locator = docket.NewLocator(d.state)
 	return d, nil
 }
 
@@ -67,10 +69,24 @@ func (d *Draft) Hear(b *batch.Batch) {
 		return
 	}
 	d.tags.Hear(b)
+	d.locateClaims(b)
 	early[b.Slot] = b
 	for slot := d.counts.Next(seat); slot < len(early) && early[slot] != nil; slot++ {
 		d.counts.Add(seat, new(reportOf(early[slot])))
 		early[slot] = nil
+	}
+}
+
+// filingsPerBatch is how many filings a draft looks up for each batch that it hears. A batch brings
+// at most one. The others catch up with the last verdict's filings, and after a change of the catalog.
+const filingsPerBatch = 4
+
+// locateClaims spreads the look-ups over the epoch. It makes none for a batch of the last
+// slot, which arrives during the close, where Compute looks up only the claims that matter.
+func (d *Draft) locateClaims(b *batch.Batch) {
+	d.locator.Hear(b)
+	if a := d.expected.Load(); a != nil && int(b.Slot) < d.counts.Slots-1 {
+		d.locator.Advance(a.Newest, filingsPerBatch)
 	}
 }
 

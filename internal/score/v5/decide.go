@@ -22,9 +22,7 @@ type decider struct {
 	next                *docket.State
 	restored, withdrawn map[*verdict.PlacementRow]bool // rows of Prev
 	rows                []verdict.PlacementRow         // new findings, oldest claim first, and then earlier losses
-	// The claims of loss in the filing being decided that need the catalog, and their numbers there.
-	located []batch.Claim
-	numbers []int
+	located             []batch.Claim                  // room for the claims that are being looked up in the catalog
 }
 
 func (d *decider) decide(evidence *docket.Evidence) error {
@@ -127,7 +125,8 @@ func bestOfEach(rows []verdict.PlacementRow, earlier int) []verdict.PlacementRow
 // as every auditor rechecks. Only some recheck a copy, so those votes must be decisive.
 func (d *decider) decideFiling(b *docket.Ballot) error {
 	f, carried, standing := d.Charter.Roster.Faulty(), b.Filing, uint32(0)
-	carried.Open, d.located, d.numbers = 0, d.located[:0], d.numbers[:0]
+	losses := uint32(0) // the claims that need the catalog
+	carried.Open = 0
 	for i := range docket.Members(b.Open) {
 		c, yes, no := &b.Claims[i], b.Confirmers[i], b.Refuters[i]
 		stands := yes >= d.needed(c) && yes > no
@@ -145,11 +144,10 @@ func (d *decider) decideFiling(b *docket.Ballot) error {
 		if c.Kind != batch.Lost && d.apply(c, uint32(yes), stands) {
 			carried.Open |= 1 << i
 		} else if c.Kind == batch.Lost && (stands || d.Prev.Loss(c.Provider, c.Item) == nil) {
-			d.located, d.numbers = append(d.located, *c), append(d.numbers, i)
+			losses |= 1 << i
 		}
 	}
-	err := docket.LocateAll(d.Plan, d.located, func(n int, t batch.Target) {
-		i := d.numbers[n]
+	err := d.Locator.Locate(d.Plan, &b.Filing, losses, func(i int, t batch.Target) {
 		row := verdict.PlacementRow{Target: t, Lost: standing>>i&1 != 0, Since: b.Epoch, Confirmers: uint32(b.Confirmers[i])}
 		if row.Fails() {
 			row.Since = d.Plan.Epoch
