@@ -3,6 +3,7 @@ package tally
 import (
 	"math/bits"
 
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -14,17 +15,41 @@ const missedLine = mesh.FailLine
 // attendance counts the slots in which runs were asked. Extra challenges do not
 // make up for a missed slot, and a run that has failed misses no more of them.
 type attendance struct {
-	made     uint64  // slots of runs, over all auditors
-	auditors int     // that reported at all
-	absent   []int32 // by provider: how many of those did not attend to it
+	made     uint64 // slots of runs, over all auditors
+	auditors int    // that reported at all
+
+	// How many of those did not attend to each provider. Most providers have
+	// one run, and for them one addition to a counter serves 64.
+	absent         []int32 // by provider, if it has several runs
+	absentFromSole counter // by run, if it is in sole
+	sole           plane   // the runs whose providers have no other
+	several        []span  // the providers with several runs
+}
+
+// A span is a provider's runs, from first up to end.
+type span struct{ id, first, end int }
+
+func newAttendance(l Layout, tiles int) attendance {
+	a := attendance{absent: make([]int32, l.Providers()), sole: make(plane, tiles)}
+	for p, run := range l[:l.Providers()] {
+		if l[p+1] == run+1 {
+			a.sole[run/tileRuns] |= 1 << (run % tileRuns)
+		} else if l[p+1] > run {
+			a.several = append(a.several, span{p, run, l[p+1]})
+		}
+	}
+	return a
 }
 
 // Attended returns how many auditors asked p through nearly all of the epoch.
-func (a *attendance) Attended(p mesh.ProviderID) int {
-	if int(p) >= len(a.absent) {
+func (s *Hearing) Attended(p mesh.ProviderID) int {
+	if int(p) >= len(s.absent) {
 		return 0
 	}
-	return a.auditors - int(a.absent[p])
+	if run, runs := s.Layout.Span(p); runs == 1 {
+		return s.auditors - s.absentFromSole.sum(run/tileRuns, 1<<(run%tileRuns))
+	}
+	return s.auditors - int(s.absent[p])
 }
 
 // Made counts the planned challenges that were made, or that a run's earlier failure made needless.
@@ -35,7 +60,7 @@ func (a *attendance) Made() uint64 { return a.made }
 // It returns the auditor's Work.
 func (s *Hearing) attend(t *testimony) (work int) {
 	work = s.Layout.Total() * s.Slots
-	made, p, reportedLast := work, 0, t.next == s.Slots
+	made, several, reportedLast := work, s.several, t.next == s.Slots
 	for tile := range s.tiles {
 		if reportedLast && t.missed.nonzero(tile)|t.excused.at(tile) == 0 {
 			continue // Each run passed in every slot, or failed.
@@ -45,18 +70,20 @@ func (s *Hearing) attend(t *testimony) (work int) {
 		partial := runs &^ whole &^ t.failed(tile)
 		work -= s.Slots*bits.OnesCount64(partial) - t.passes.sum(tile, partial)
 		made -= t.missedIn(tile, runs, s.Slots)
-		for short := runs & t.missedOver(tile, s.Slots/missedLine, s.Slots); short != 0; short &= short - 1 {
+		short := runs & t.missedOver(tile, s.Slots/missedLine, s.Slots)
+		s.absentFromSole.add(s.tiles, []batch.Word{{Index: tile, Bits: short & s.sole[tile]}}, 1)
+		for short &^= s.sole[tile]; short != 0; short &= short - 1 {
 			run := tile*tileRuns + bits.TrailingZeros64(short)
-			if run < s.Layout[p] {
+			for len(several) > 0 && run >= several[0].end {
+				several = several[1:]
+			}
+			if len(several) == 0 || run < several[0].first {
 				continue // Its provider has been counted.
 			}
-			for run >= s.Layout[p+1] {
-				p++
+			if p := several[0]; missedLine*t.missedFrom(p.first, p.end, s.Slots) > s.Slots*(p.end-p.first) {
+				s.absent[p.id]++
 			}
-			if first, end := s.Layout[p], s.Layout[p+1]; end-first == 1 || missedLine*t.missedFrom(first, end, s.Slots) > s.Slots*(end-first) {
-				s.absent[p]++
-			}
-			p++
+			several = several[1:]
 		}
 	}
 	s.auditors, s.made = s.auditors+1, s.made+uint64(made)

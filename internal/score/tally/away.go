@@ -42,6 +42,9 @@ func (s *Hearing) neverAsked(t *testimony) (never int) {
 // provider p were silence while the auditor was away.
 func (s *Hearing) MostlySilentAway(seat, p int) bool {
 	t, first, end := s.testimonies[seat], s.Layout[p], s.Layout[p+1]
+	if tile := first / tileRuns; end == first+1 {
+		return (t.silent.at(tile)>>(first%tileRuns))&1 != 0 // One run has at most one failure.
+	}
 	silent, failed := 0, 0
 	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
 		runs := runsBelow(tile, end) &^ runsBelow(tile, first)

@@ -82,11 +82,11 @@ type Hearing struct {
 // NewHearing returns an empty hearing.
 func NewHearing(setup Setup) *Hearing {
 	s := &Hearing{
-		recorder: newRecorder(setup), attendance: attendance{absent: make([]int32, setup.Layout.Providers())},
+		recorder:  newRecorder(setup),
 		maxPasses: min(setup.Slots+setup.Extra, batch.MaxPasses), columns: make([]column, setup.Layout.Total()),
 		testimonies: slices.Repeat([]*testimony{{}}, setup.Seats), work: make([]uint64, setup.Seats),
 	}
-	s.unusual = make(plane, s.tiles)
+	s.attendance, s.unusual = newAttendance(setup.Layout, s.tiles), make(plane, s.tiles)
 	return s
 }
 

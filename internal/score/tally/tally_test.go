@@ -48,6 +48,53 @@ func TestThePlannedViewHasTheSlotOfEachFirstFailure(t *testing.T) {
 	}
 }
 
+// Each seat skips slots, leaves runs unasked and fails runs, at rates of its own.
+func TestAnAuditorAttendedIfItMissedAtMostATenth(t *testing.T) {
+	const providers, seats, slots = 150, 9, 12
+	for seed := range uint64(100) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		layout := NewLayout(providers, func(mesh.ProviderID) int { return []int{1, r.IntN(4), r.IntN(90)}[r.IntN(21)/10] })
+		s, want := NewHearing(Setup{Layout: layout, Seats: seats, Slots: slots}), make([]int, providers)
+		for seat := range seats {
+			var reports []Report
+			var series batch.Series
+			missed, ended, oneIn := make([]int, providers), make([]bool, layout.Total()), 4<<r.IntN(8)
+			for slot := range mesh.Slot(slots) {
+				results, skipped := make([]batch.Result, layout.Total()), slot > 0 && r.IntN(slots) == 0
+				for p := range providers {
+					for run := layout[p]; run < layout[p+1]; run++ {
+						switch {
+						case ended[run]:
+						case skipped || r.IntN(oneIn) == 0:
+							missed[p]++
+						case r.IntN(30) == 0:
+							results[run], ended[run] = batch.Result{End: mesh.NoAnswer}, true
+						default:
+							results[run] = batch.Passed
+						}
+					}
+				}
+				if !skipped {
+					short := series.Shorten(1, batch.Compress(results))
+					series.Next(1, &short)
+					reports = append(reports, Report{Slot: slot, Catalog: 1, Results: &short})
+				}
+			}
+			s.Record(seat, reports)
+			for p := range providers {
+				if 10*missed[p] <= slots*(layout[p+1]-layout[p]) {
+					want[p]++
+				}
+			}
+		}
+		for p := range providers {
+			if got := s.Attended(mesh.ProviderID(p)); got != want[p] {
+				t.Fatalf("seed %d, provider %d: %d attended, want %d", seed, p, got, want[p])
+			}
+		}
+	}
+}
+
 func TestAProviderSetCountsEachProviderOnce(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 2))

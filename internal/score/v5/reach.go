@@ -149,16 +149,20 @@ func (c *reach) blocked() []uint64 {
 func (c *reach) addFailure(p int, row *verdict.ProviderRow, provers []uint64) {
 	c.failed, c.accusers = append(c.failed, row), append(c.accusers, provers...)
 	c.failedIDs = append(c.failedIDs, p)
-	c.spareLate(p, c.accusers[len(c.accusers)-len(provers):])
 }
 
-// spareLate removes from p's accusers the auditors that came back from an outage before
-// p did, since their failures do not show that p is at fault.
-func (c *reach) spareLate(p int, accusers []uint64) {
+// spareLate removes from each failed provider's accusers the auditors that came back from an
+// outage before it did, since their failures do not show that it is at fault.
+// It goes seat by seat, which reads each auditor's results in the order of their memory.
+func (c *reach) spareLate() {
+	words := len(c.returned)
 	for i, seats := range c.returned {
-		for seats &= accusers[i]; seats != 0 && c.mayBeLate[p]; seats &= seats - 1 {
-			if bit := bits.TrailingZeros64(seats); c.hearing.MostlySilentAway(64*i+bit, p) {
-				accusers[i] &^= 1 << bit
+		for ; seats != 0; seats &= seats - 1 {
+			bit := bits.TrailingZeros64(seats)
+			for k, p := range c.failedIDs {
+				if accusers := &c.accusers[k*words+i]; *accusers>>bit&1 != 0 && c.mayBeLate[p] && c.hearing.MostlySilentAway(64*i+bit, p) {
+					*accusers &^= 1 << bit
+				}
 			}
 		}
 	}
@@ -167,6 +171,7 @@ func (c *reach) spareLate(p int, accusers []uint64) {
 // dispute marks the failures that have f accusers or fewer, not counting the
 // auditors that were cut off. It returns their seats.
 func (c *reach) dispute() (cutOff []int) {
+	c.spareLate()
 	discounted := make([]uint64, (len(c.accused)+63)/64)
 	up := c.reached
 	if !c.witnessed {
