@@ -174,7 +174,7 @@ func (r *Runner) exchange(m *Machine) {
 		r.config.Log.Warn("some auditing could not be done", "times", n, "error", d.stats.LastError)
 	}
 	if table != nil {
-		state, err := docket.Load(table)
+		state, err := docket.LoadShared(table)
 		if d.note(err); err == nil {
 			d.Learn(table, state)
 		}

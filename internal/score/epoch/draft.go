@@ -44,7 +44,7 @@ func NewDraft(g *mesh.Genesis, prev *verdict.Table, terms *catalog.Version, cata
 	if d.adoptedBefore, err = VersionAt(catalogs, prev.After.Catalog); err != nil {
 		return nil, err
 	}
-	if d.state, err = docket.Load(prev); err != nil {
+	if d.state, err = docket.LoadShared(prev); err != nil {
 		return nil, err
 	}
 	d.counts, d.tags = tally.NewDraft(setupOf(g, prev, terms.Charter(), d.plan)), docket.NewTags(d.state)
