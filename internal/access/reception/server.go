@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -138,8 +139,11 @@ func (s *Server) info(_ *http.Request, from netip.Addr) (any, error) {
 }
 
 func readSigned[M request.Message](body io.Reader, limit int64, meshID mesh.Hash) (signed request.Signed[M], message M, err error) {
-	if err = json.NewDecoder(io.LimitReader(body, limit)).Decode(&signed); err == nil {
+	limited := &io.LimitedReader{R: body, N: limit}
+	if err = json.NewDecoder(limited).Decode(&signed); err == nil {
 		message, err = signed.Open(meshID)
+	} else if limited.N == 0 {
+		err = fmt.Errorf("the message is over the limit of %d bytes", limit)
 	}
 	return signed, message, err
 }

@@ -188,3 +188,10 @@ func TestOnlyAListedProxyCanNameTheSender(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRefusalOfALongMessageNamesTheLimit(t *testing.T) {
+	long := strings.NewReader(`{"body":"` + strings.Repeat("a", maxRequestBytes) + `"}`)
+	if _, _, err := readSigned[request.Test](long, maxRequestBytes, mesh.Hash{}); err == nil || !strings.Contains(err.Error(), "limit of 8192 bytes") {
+		t.Errorf("it gave %v", err)
+	}
+}

@@ -61,7 +61,9 @@ func readJobList(ctx context.Context, path string) (jobs []listedJob, err error)
 			jobs = append(jobs, j)
 		}
 	}
-	if err := lines.Err(); err != nil {
+	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return nil, fmt.Errorf("%s, line %d: it is over the limit of %d bytes", path, number, bufio.MaxScanTokenSize)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
 	}
 	if len(jobs) == 0 {

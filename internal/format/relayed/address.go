@@ -28,6 +28,9 @@ import (
 // MaxRelays is how many relays one URL may list.
 const MaxRelays = 3
 
+// maxHost has room for the longest DNS name, and a port.
+const maxHost = 253 + len(":65535")
+
 const relayPrefix, directPrefix = "/relay/", "/direct/"
 
 // ErrPlain is what Parse returns for an ordinary URL, which names no key and no relay.
@@ -117,6 +120,9 @@ var hostPattern = regexp.MustCompile(`^[a-z0-9_-]+(?:\.[a-z0-9_-]+)*:[1-9][0-9]*
 
 // CheckHost accepts a lower-case name or an IPv4 address, with a port.
 func CheckHost(host string) error {
+	if len(host) > maxHost {
+		return fmt.Errorf("the host %.40q... is over the limit of %d bytes", host, maxHost)
+	}
 	_, port, _ := net.SplitHostPort(host)
 	if _, err := strconv.ParseUint(port, 10, 16); err != nil || !hostPattern.MatchString(host) {
 		return fmt.Errorf("%.140q must be a lower-case name or an IPv4 address with a port, such as relay.example.org:7700", host)

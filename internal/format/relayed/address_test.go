@@ -76,3 +76,13 @@ func FuzzReadersAndRelaysAgree(f *testing.F) {
 		}
 	})
 }
+
+// The archive signs relays' hosts into its policy, and cannot read back one over mesh.MaxAddress.
+func TestAHostIsNoLongerThanDNSAllows(t *testing.T) {
+	name := strings.Repeat("a.", 126) + "a"
+	for host, valid := range map[string]bool{name + ":65535": true, "a" + name + ":65535": false, "a:" + strings.Repeat("0", mesh.MaxAddress) + "1": false} {
+		if err := CheckHost(host); (err == nil) != valid {
+			t.Errorf("a host of %d bytes gave %v", len(host), err)
+		}
+	}
+}
