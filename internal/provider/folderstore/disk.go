@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,6 +16,7 @@ import (
 	_ "github.com/auditmesh/auditmesh/internal/format/content/simd" // for faster proofs
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
 )
 
 // A disk serves its queue in turn, so a small read waits behind every large one
@@ -137,7 +139,17 @@ type queuedFile struct {
 	file io.ReaderAt
 }
 
-func (q queuedFile) ReadAt(p []byte, offset int64) (n int, err error) {
+// ReadAt tries once more after an I/O error, since a weak sector or a bus reset often fails only one read.
+// Each try has its own turn in the lane, so that two slow failures do not count as a hung disk.
+func (q queuedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := q.readOnce(p, offset)
+	if err != nil && oserr.Is(err, syscall.EIO) {
+		return q.readOnce(p, offset)
+	}
+	return n, err
+}
+
+func (q queuedFile) readOnce(p []byte, offset int64) (n int, err error) {
 	err = q.lane.do(q.ctx, func() (err error) {
 		n, err = q.file.ReadAt(p, offset)
 		return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -109,4 +110,40 @@ func TestDownloadsLeaveRoomOnTheDisk(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A flakyBlock fails the first reads that cover one byte, each as a whole.
+type flakyBlock struct {
+	io.ReaderAt
+	at       int64
+	failures int
+}
+
+func (b *flakyBlock) ReadAt(p []byte, offset int64) (int, error) {
+	if offset <= b.at && b.at < offset+int64(len(p)) && b.failures > 0 {
+		b.failures--
+		return 0, fault.Unreadable(syscall.EIO)
+	}
+	return b.ReaderAt.ReadAt(p, offset)
+}
+
+func TestABlockThatFailsOnceIsStillServed(t *testing.T) {
+	const size, bad = 1 << 20, 101 * 4096
+	id, sound := content.InMemory(make([]byte, size))
+	for _, r := range []content.Range{{Length: size}, {Offset: bad, Length: 1}} {
+		for failures, served := range map[int]bool{1: true, 100: false} {
+			disks, item := newDisks(systemMounts), sound
+			disk, err := disks.holding(t.Context(), t.TempDir())
+			check(t, err)
+			item.Data = queuedFile{t.Context(), disk.laneFor(r), &flakyBlock{sound.Data, bad, failures}}
+			release := func() {}
+			if storage.IsDownload(r) {
+				item.Data, release = disks.readAhead(item.Data, size)
+			}
+			if err := item.Copy(io.Discard, id, r); (err == nil) != served || fault.IsLoss(err) {
+				t.Errorf("reading %+v of a file whose block fails %d times gave %v", r, failures, err)
+			}
+			release()
+		}
+	}
 }
