@@ -136,6 +136,7 @@ var ofNewRules = []doctoring{
 		h.eachAnswers(func(a *record.Answers) { a.Refused = a.Served / 4 })
 		h.script.Shirking = map[int][]int{4: {0}}
 	}},
+	{"postponed-with-cause", "with no change", func(h *History) { h.verdicts[2].table.Postponed[1] = 3 }},
 	{"losses-are-found", "an erased copy passes", func(h *History) {
 		held := h.copyOn(0)
 		h.events = slices.DeleteFunc(h.events, func(e record.Event) bool { return e.Store != nil && e.Store.Provider == 0 })

@@ -35,6 +35,7 @@ var rules = []struct {
 	{"splits-flatter-nobody", 4, splitsFlatterNobody},
 	{"lost-copies-fail", 4, lostCopiesFail},
 	{"losses-are-found", 4, lossesAreFound},
+	{"postponed-with-cause", 4, postponementsHaveCause},
 	{"loss-costs-once", 6, lossCostsOnce},
 	{"in-order", 5, inOrder},
 	{"terms-follow", 1, termsFollow},

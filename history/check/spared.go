@@ -34,12 +34,16 @@ func deadAreNotSpared(h *History, r *Result) {
 }
 
 // deadIn returns the test of whether a provider with copies to keep was asked in an epoch, and served nobody.
-// Where outcomes were generated, the record does not show what a provider served.
+// Where outcomes were generated, the record does not show what a provider served, so the script decides.
 func (h *History) deadIn(v *verdict) func(provider int) bool {
 	of := h.conductsIn(v.Epoch)
 	return func(provider int) bool {
 		c := of(provider)
-		return !h.run.Generated && c.served == 0 && c.refused > 0 && provider < len(v.table.Providers) && v.table.Providers[provider].Runs > 0 && h.keeps(v, provider)
+		dead := c.served == 0 && c.refused > 0
+		if h.run.Generated {
+			_, dead = slices.BinarySearch(h.script.Dead[v.Epoch], provider)
+		}
+		return dead && provider < len(v.table.Providers) && v.table.Providers[provider].Runs > 0 && h.keeps(v, provider)
 	}
 }
 

@@ -27,5 +27,11 @@ func TestADeadProviderIsSparedOnlyBrieflyAndOnlyAfterABreak(t *testing.T) {
 		if breaks(h, deadAreNotSpared) != c.breaks {
 			t.Errorf("%s: broken is not %v", what, c.breaks)
 		}
+		if h.run.Generated = true; breaks(h, deadAreNotSpared) {
+			t.Errorf("%s: with generated outcomes, a provider counts as dead that the script does not list", what)
+		}
+		if h.script.Dead = (map[int][]int{1: {dead}, 2: {dead}, 3: {dead}}); breaks(h, deadAreNotSpared) != c.breaks {
+			t.Errorf("%s: with generated outcomes, broken is not %v", what, c.breaks)
+		}
 	}
 }

@@ -27,6 +27,8 @@ type Script struct {
 	Misbehaving []int `json:"misbehaving,omitempty"`
 	// Shirking lists, for an epoch, the providers that refused ShirkingShare of reads or more, throughout it and the one before.
 	Shirking map[int][]int `json:"shirking,omitempty"`
+	// Dead lists, for an epoch of generated outcomes, the providers that refused every read throughout it. Each list is sorted.
+	Dead map[int][]int `json:"dead,omitempty"`
 }
 
 // ShirkingShare is the share of reads that no provider may refuse for two epochs.

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,5 +41,16 @@ func TestAHomeIsInOneFarm(t *testing.T) {
 		if first := w.HomeOf(p).First; first != p/4*4 || w.FarmOf(p) != w.FarmOf(first) {
 			t.Errorf("provider %d is in farm %d, and its home %d in farm %d", p, w.FarmOf(p), first, w.FarmOf(first))
 		}
+	}
+}
+
+func TestOnlyAProviderThatDropsEveryReadOfAnEpochIsDeadInIt(t *testing.T) {
+	w := worldOf(t, `epochs: 3, acts: [
+		{do: drop, providers: [1], from: start 1 + 1m, until: start 3 + 4m},
+		{do: drop, providers: [2], percent: 99},
+		{do: drop, providers: [3], from: start 1, until: start 3, on: 50s, off: 10s},
+		{do: drop, providers: [4]}]}`)
+	if got := w.dead(); !maps.EqualFunc(got, map[int][]int{1: {4}, 2: {1, 4}, 3: {4}}, slices.Equal) {
+		t.Errorf("the dead are %v", got)
 	}
 }

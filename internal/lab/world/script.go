@@ -32,5 +32,23 @@ func (w *World) Describe(g *mesh.Genesis) *record.Run {
 			}
 		}
 	}
+	if w.Generated {
+		s.Dead = w.dead()
+	}
 	return &record.Run{Version: record.Version, Genesis: g.Encode(), Epochs: w.Epochs, Liars: len(s.Lying), Generated: w.Generated, Script: s}
+}
+
+// dead lists, by epoch, the providers that drop every read from its start until its cutoff.
+func (w *World) dead() map[int][]int {
+	dead := map[int][]int{}
+	for p := range mesh.ProviderID(w.Providers) {
+		for epoch := w.Schedule.First; epoch <= w.LastEpoch(); epoch++ {
+			if slices.ContainsFunc(w.Conduct(p), func(act *scenario.Act) bool {
+				return act.Do == scenario.Drop && act.Share() == 1 && w.active(act, p, w.Schedule.Start(epoch)) && w.active(act, p, w.Schedule.Cutoff(epoch))
+			}) {
+				dead[int(epoch)] = append(dead[int(epoch)], int(p))
+			}
+		}
+	}
+	return dead
 }
