@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"slices"
 	"testing"
 )
@@ -30,6 +31,27 @@ func FuzzAnyTokenGivesTheRestOfItsListingOrAnError(f *testing.F) {
 			if !refused && !rest {
 				t.Fatalf("%q gave %d: %s", token, got.Code, got.Body)
 			}
+		}
+	})
+}
+
+func FuzzAnyListingQueryGetsXML(f *testing.F) {
+	source := newSource()
+	source.publish("b/x/1", nil)
+	source.publish("b/y", nil)
+	s3 := newGateway(source, 0).S3()
+	f.Add("list-type=2&prefix=x&delimiter=/&max-keys=1&start-after=x&encoding-type=url")
+	// Like S3, the gateway writes references to control characters, which Go's parser refuses.
+	reference := regexp.MustCompile(`&#x[[:xdigit:]]+;`)
+	f.Add("marker=%00")
+	f.Add("marker=%ff&max-keys=99999999999999999999")
+	f.Fuzz(func(t *testing.T, query string) {
+		got, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/b", nil)
+		request.URL.RawQuery = query
+		s3.ServeHTTP(got, request)
+		var list parsedList
+		if err := xml.Unmarshal(reference.ReplaceAll(got.Body.Bytes(), nil), &list); err != nil || len(list.Keys) > 2 || got.Code == http.StatusInternalServerError {
+			t.Fatalf("%q gave %d: %s", query, got.Code, got.Body)
 		}
 	})
 }

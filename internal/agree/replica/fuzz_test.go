@@ -43,6 +43,7 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 	} {
 		add(Packet{1, msg})
 	}
+	packets = append(packets, Packet{1, &exchange.Draft{}}.Encode()) // it shares its kind with listings
 	if len(count) != 24 {
 		f.Fatalf("samples of only %d kinds: %v", len(count), count)
 	}

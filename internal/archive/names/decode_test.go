@@ -15,7 +15,15 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(encodeVersions([]File{{Link: "\xff", Modified: -1, Added: true}, {Size: 3, Earlier: true}}))
 	f.Add((&head{replaces: []mesh.ItemID{{1}}, public: publication{folders: map[string]string{"a": "/\xff"}}}).encode())
 	f.Add([]byte(`{"path":"/a","size":1,"path_bytes":"/w=="}`))
+	f.Add([]byte(`{"manifest_version":3}`))
+	f.Add(Snapshot{Command: "import"}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if h, err := decodeManifestHead(data); err == nil && (h.Version < 1 || h.Version > manifestVersion) {
+			t.Errorf("a manifest of version %d was accepted", h.Version)
+		}
+		if s, err := decodeSnapshot(historyKey(1, nil), data); err == nil && !bytes.Equal(s.encode(), data) {
+			t.Error("a snapshot changed")
+		}
 		if versions, err := decodeVersions("/a", data); err == nil && !bytes.Equal(encodeVersions(versions), data) {
 			t.Error("a record changed")
 		}

@@ -39,16 +39,21 @@ func (s Snapshot) encode() []byte {
 	return w.Buf
 }
 
+func decodeSnapshot(key string, record []byte) (Snapshot, error) {
+	r := wire.NewReader("record of a snapshot", record)
+	s := Snapshot{Number: binary.BigEndian.Uint64([]byte(key)), key: key}
+	s.Time, s.Command, s.paths = time.Unix(int64(r.Uint()), 0).UTC(), string(r.Bytes(len(record))), nametree.DecodeRef(r)
+	return s, r.Close()
+}
+
 // eachSnapshot visits the snapshots of a history whose keys have a prefix, oldest first.
 func eachSnapshot(history nametree.Tree, prefix string, visit func(Snapshot) error) error {
 	return history.ScanPrefix(prefix, func(key string, record []byte) error {
 		if bytes.Equal(record, present) {
 			return nil
 		}
-		r := wire.NewReader("record of a snapshot", record)
-		s := Snapshot{Number: binary.BigEndian.Uint64([]byte(key)), key: key}
-		s.Time, s.Command, s.paths = time.Unix(int64(r.Uint()), 0).UTC(), string(r.Bytes(len(record))), nametree.DecodeRef(r)
-		if err := r.Close(); err != nil {
+		s, err := decodeSnapshot(key, record)
+		if err != nil {
 			return err
 		}
 		return visit(s)

@@ -54,6 +54,13 @@ func FuzzHead(f *testing.F) {
 		if _, err := ours.OpenHead(data); err == nil {
 			t.Error("a forged head was opened")
 		}
+		if _, err := ours.OpenSnapshot(data); err == nil {
+			t.Error("a forged snapshot was opened")
+		}
+		_, _ = ours.OpenSnapshot(ours.seal(bytes.Clone(data))) // it must not panic
+		if got, err := ours.OpenSnapshot(ours.SealSnapshot(data)); err != nil || !bytes.Equal(got, data) {
+			t.Errorf("a snapshot changed: %v", err)
+		}
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 func TestAClaimStandsOnlyIfMoreThanFConfirmItAndFewerRefuteIt(t *testing.T) {
@@ -256,6 +257,9 @@ func FuzzRows(f *testing.F) {
 	f.Add([]byte{}, new(verdict.WrongJobRow).Encode())
 	f.Add([]byte{filingRow}, (&Filing{Open: 2, Claims: []batch.Claim{{}, {Chunks: 1}}}).appendTo(nil))
 	f.Add([]byte{jobsRow, 0, 0, 0, 0}, []byte{rowVersion, 3})
+	undrawn := wire.Writer{Buf: []byte{rowVersion}}
+	job.AppendRecords(&undrawn, []job.Record{{}, {}})
+	f.Add([]byte{undrawnRow, 0, 0, 0, 1, 0, 0, 0, 0}, undrawn.Buf)
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		if row, err := verdict.DecodePlacementRow(key, value); err == nil && (!slices.Equal(row.Key(), key) || !slices.Equal(row.Encode(), value)) {
 			t.Fatal("a placement row has two encodings")

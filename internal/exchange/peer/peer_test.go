@@ -445,6 +445,8 @@ func TestAFullMailboxPushesBack(t *testing.T) {
 func FuzzFrames(f *testing.F) {
 	frame, _ := appendFrame(nil, Bulk, []byte("hello"))
 	f.Add(append(frame, heartbeat...))
+	onChannel, _ := appendFrame(nil, lanes, make([]byte, 101))
+	f.Add(onChannel)
 	f.Add(append(appendPing(nil, kindPing, 7), frame...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frames := frameReader{r: bytes.NewReader(data), maxMessage: 100, pinged: func(byte, uint16) {}}
@@ -453,7 +455,11 @@ func FuzzFrames(f *testing.F) {
 			if err != nil {
 				return
 			}
-			if again, _ := appendFrame(nil, lane, msg); len(msg) > 100 || (msg != nil && !bytes.Contains(data, again)) {
+			limit := 100
+			if lane >= lanes {
+				limit = MaxChannelMessage
+			}
+			if again, _ := appendFrame(nil, lane, msg); len(msg) > limit || (msg != nil && !bytes.Contains(data, again)) {
 				t.Fatalf("made up the message %x", msg)
 			}
 		}

@@ -268,3 +268,15 @@ func FuzzReadHeader(f *testing.F) {
 		}
 	})
 }
+
+func FuzzReadEditsPassesOnlyTheSignedBody(f *testing.F) {
+	m, _ := small(f)
+	h, signed := must(m.Store.Header(1)), changeBytes(m.Store, 1)[catalog.HeaderSize:]
+	f.Add(signed)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		_, err := catalog.ReadEdits(h, bytes.NewReader(body), func(catalog.Provider) {}, func(mesh.ItemID, bool) {})
+		if (err == nil) != bytes.HasPrefix(body, signed) {
+			t.Errorf("reading it gave %v", err)
+		}
+	})
+}

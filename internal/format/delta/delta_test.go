@@ -111,3 +111,19 @@ func FuzzDamage(f *testing.F) {
 		}
 	})
 }
+
+func FuzzAnyDeltaGivesItsWholeSizeOrAnError(f *testing.F) {
+	tables := changing(3, 3)
+	base := file(tables[2])
+	f.Add(write(tables[1], base))
+	f.Add(write(tables[2], base))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		opened, err := Open(file(data), base)
+		if err != nil {
+			return
+		}
+		if n, err := io.Copy(io.Discard, opened); err == nil && n != opened.Size() {
+			t.Errorf("it gave %d of %d bytes", n, opened.Size())
+		}
+	})
+}

@@ -222,3 +222,14 @@ func TestPagesOfAListingGiveEachNameOnceInByteOrder(t *testing.T) {
 		}
 	}
 }
+
+// The keys of published names are public, so the bytes under the cipher are input too.
+func FuzzOpenNode(f *testing.F) {
+	f.Add(compressor().EncodeAll(encodeNode([]entry{{key: "a", value: make([]byte, 9000)}}), nil))
+	f.Fuzz(func(t *testing.T, compressed []byte) {
+		var ref Ref
+		if _, err := openNode(ref, ref.cipher().Seal(nil, zeroNonce, compressed, nil)); err != nil && !errors.Is(err, ErrDamaged) {
+			t.Errorf("the node is neither opened nor called damaged: %v", err)
+		}
+	})
+}

@@ -63,6 +63,12 @@ func FuzzRowsHaveOneEncoding(f *testing.F) {
 		if row, err := DecodeProviderRow(data); err == nil && !bytes.Equal(row.Encode(), data) {
 			t.Errorf("provider row %+v has a second encoding", row)
 		}
+		var numbers ProviderRow
+		whole, err := DecodeProviderRow(data)
+		numbers.Name, numbers.URL, numbers.Payee, numbers.Key = whole.Name, whole.URL, whole.Payee, whole.Key
+		if refused := numbers.DecodeNumbers(data); err == nil && (refused != nil || !bytes.Equal(numbers.Encode(), data)) {
+			t.Errorf("the numbers of %+v decode as %+v, %v", whole, numbers, refused)
+		}
 		if row, err := DecodeAuditorRow(data); err == nil && !bytes.Equal(row.Encode(), data) {
 			t.Errorf("auditor row %+v has a second encoding", row)
 		}

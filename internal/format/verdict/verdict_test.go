@@ -276,3 +276,17 @@ func BenchmarkTable40000(b *testing.B) {
 		})
 	}
 }
+
+func FuzzPassedEpochsHaveOneEncoding(f *testing.F) {
+	providers := ProviderSection(providerRows(3))
+	f.Add(uint32(0), PassedEpochsSection([]uint64{0, 300, 1 << 40}).At(0).Value)
+	f.Fuzz(func(t *testing.T, first uint32, row []byte) {
+		var b merkle.Builder
+		b.Add(ProviderKey(mesh.ProviderID(first)), row)
+		section := b.Map()
+		passed, err := NewTable(Header{}, map[SectionName]*merkle.Map{Providers: providers, PassedSection: section}).PassedEpochs()
+		if err == nil && PassedEpochsSection(passed).Commitment() != section.Commitment() {
+			t.Errorf("the counts %v have a second encoding", passed)
+		}
+	})
+}

@@ -1,0 +1,68 @@
+package settings
+
+import (
+	"maps"
+	"math"
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// Any record is refused, or gives a setting that survives being written again.
+func FuzzRecords(f *testing.F) {
+	m := catalogtest.New(f, 4, catalogtest.Providers(1), nil)
+	samples := Edits{}
+	samples.PutMember(0, Member{Invitation: 1, Leaving: true})
+	samples.PutInvitation(0, Invitation{Uses: 4, Expires: time.Unix(1e9, 0)})
+	samples.ReplacePolicy(Policy{}, Policy{Reception: "http://reception.example", Relays: []string{"relay.example:7700"}})
+	samples.PutNetwork(0, netip.MustParsePrefix("192.0.2.0/24"), m.Archive)
+	for _, record := range samples {
+		f.Add(record)
+	}
+	f.Fuzz(func(t *testing.T, record []byte) {
+		if len(record) > math.MaxUint8*pieceSize {
+			return
+		}
+		m := catalogtest.Found(t, m.Mesh, catalogtest.Providers(1), nil)
+		write := func(e Edits) *catalog.Version {
+			var d catalog.Draft
+			must(0, e.AddTo(&d, m.Version))
+			return m.Change(t, d)
+		}
+		raw, again := Edits{}, Edits{}
+		for _, kind := range []byte{kindMember, kindInvitation, kindPolicy, kindRelay, kindNetwork} {
+			raw.put(kind, 0, func(w *wire.Writer) { w.Fixed(record) })
+		}
+		v := write(raw)
+		_, _ = Networks(v, m.Archive) // it must not panic
+		must(Read(v))
+		members, _ := Members(v)
+		invitations, _ := Invitations(v)
+		policy, policyErr := ReadPolicy(v)
+		again.PutMember(0, members[0])
+		again.PutInvitation(0, invitations[0])
+		again.ReplacePolicy(policy, policy)
+		v = write(again)
+		if len(members) > 0 && !maps.Equal(must(Members(v)), members) {
+			t.Errorf("the member %+v changed", members[0])
+		}
+		if len(invitations) > 0 && !maps.Equal(must(Invitations(v)), invitations) {
+			t.Errorf("the invitation %+v changed", invitations[0])
+		}
+		if policyErr == nil && !reflect.DeepEqual(must(ReadPolicy(v)), policy) {
+			t.Errorf("the policy %+v changed", policy)
+		}
+	})
+}
