@@ -45,8 +45,6 @@ type Seams struct {
 	OpenStore func(dir string) (Store, store.Replay, error)
 	// HungAfter, if not zero, replaces the time for which a write may run.
 	HungAfter time.Duration
-	// BatchMemory, if not zero, replaces the bytes of batches that stay in memory.
-	BatchMemory int64
 
 	// Audit may set the runner's own hooks, to generate or edit outcomes.
 	Audit func(*audit.Config)

@@ -1,7 +1,6 @@
 package auditor
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -93,7 +92,7 @@ type session struct {
 // runSession returns when ctx ends or a write fails.
 func (n *node) runSession(ctx context.Context) error {
 	// A disk that fails the arena fails the store too, which reports it.
-	arena := spill.New(cmp.Or(n.seams.BatchMemory, batchMemory), n.cfg.DataDir, func(err error) { n.log.Debug("batches stay in memory", "error", err) })
+	arena := spill.New(batchMemory, n.cfg.DataDir, func(err error) { n.log.Debug("batches stay in memory", "error", err) })
 	defer arena.Wait()
 	n.resumeFromShelf()
 	log, replay, err := n.openStore(arena)

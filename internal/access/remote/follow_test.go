@@ -121,6 +121,8 @@ func TestSilentAuditorsCostTwoSecondsBesideAServerThatTheUserNamed(t *testing.T)
 	})
 }
 
+// Until f+1 auditors have answered, a client cannot tell "the others are silent" from "the clock and the honest are slow".
+// So the first case waits out a request's patience. With f+1 answers, silence must cost at most 2 s.
 func TestStaleAndLyingServersCostOnlyTime(t *testing.T) {
 	h := newHistory(7, 40)
 	for name, c := range map[string]struct {
@@ -137,6 +139,8 @@ func TestStaleAndLyingServersCostOnlyTime(t *testing.T) {
 		"the clock is far behind":            {0, 3, []*host{{latest: 2}, {latest: 40}}, 0},
 		"the clock is slow, with a record":   {39, 39, []*host{{latest: 39}, {latest: 39}, {latest: 40}}, 0},
 		"the others are silent":              {39, 40, []*host{{latest: 40}, {delay: silent}}, 11 * time.Second},
+		"as many are silent as may lie":      {39, 40, []*host{{delay: silent}, {delay: silent}, {latest: 40}}, 2 * time.Second},
+		"only f+1 answer":                    {39, 40, []*host{{latest: 40}, {latest: 40}, {latest: 40}, {delay: silent}}, 2 * time.Second},
 		"the clock and the honest are slow":  {38, 39, []*host{{latest: 39}, {latest: 40, delay: slow}}, 15 * time.Second},
 		"endless walks, in a stuck mesh":     {0, 9000, []*host{{latest: 9000, forges: true, delay: far}, {latest: 9000, forges: true, delay: far}, {latest: 40}}, 3 * time.Second},
 		"an endless walk, and few answers":   {39, 41, []*host{{latest: 1 << 40, forges: true, delay: slow}, {latest: 40}, {delay: silent}}, 20 * time.Second},

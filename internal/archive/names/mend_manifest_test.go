@@ -146,3 +146,22 @@ func TestMendingAManifestWithoutChecksumsKeepsEveryLineThatDecodes(t *testing.T)
 	must(names.MendManifest(f.Archive))
 	f.WantNames("a b c d")
 }
+
+// This test is expected to fail, and is skipped when it does. See journal/weaker-tests.md.
+//
+// Known issue (harm): The manifest of an earlier release has no checksums. If it is damaged before its conversion, and a
+// damaged line still decodes, `recover` keeps that line. A path can then appear that was never imported, or have another file's contents.
+// To avoid it: If a command says that the manifest is damaged, run `recover` into a new folder, and repeat the imports since the last `place`.
+func TestKnownBugADamagedLineOfAnOldManifestBecomesAName(t *testing.T) {
+	t.Parallel()
+	f, manifest := ofLastRelease(t, "1", "2", "3", "4")
+	f.UseManifest(bytes.Replace(manifest, []byte(`/3"`), []byte(`/s"`), 1))
+	if got := archivetest.Entries(must(f.RecoverWith(f.Secret))); len(got) != 4 {
+		t.Fatalf("a new folder has the names %v", got)
+	}
+	must(f.RecoverInPlace(f.Genesis))
+	if got := f.Names(); got != "1 2 3 4 s" {
+		t.Fatalf("the known bug did not show: the names are %q", got)
+	}
+	t.Skip("known bug: the path s was never imported")
+}

@@ -115,6 +115,24 @@ func TestAnItemOfTheNamesThatHasNoCopyLeftIsMadeAnew(t *testing.T) {
 	}
 }
 
+// This test is expected to fail, and is skipped when it does. See journal/weaker-tests.md.
+//
+// Known issue (delay): While no holder serves one part of the stored names, `recover` brings back none of the names
+// in the other parts. They come back with that part, or once its names are given up for good.
+// To avoid it: Keep a backup of the archive's folder. If the part's holders will not return, `drop` the item that `recover` names.
+func TestKnownBugALostPackHoldsBackTheNamesOfTheOthers(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	_, packs := placeInParts(f)
+	hide(f, packs[0])
+	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
+		t.Fatalf("fetching: %v", err)
+	}
+	if got := len(archivetest.Entries(f.Archive)); got > 0 {
+		t.Fatalf("the known bug did not show: %d entries are back", got)
+	}
+	t.Skipf("known bug: without one of %d packs, no entry is back", len(packs))
+}
+
 func TestALostPackCostsOnlyItsOwnNames(t *testing.T) {
 	for _, lose := range []string{"first", "last"} {
 		f := archivetest.NewFixture(t, 2)

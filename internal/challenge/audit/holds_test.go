@@ -50,7 +50,15 @@ func (r *payroll) verdict() {
 }
 
 // jobPay reports whether the last verdict pays a provider for more than its storage, rounding apart.
-func (r *payroll) jobPay(p mesh.ProviderID) bool { return r.paid[p]-r.before[p] > 100 }
+// It fails the test if the amount is too large for rounding, and too small to be pay for jobs.
+func (r *payroll) jobPay(p mesh.ProviderID) bool {
+	const rounding, leastPay = 100, 5000
+	pay := r.paid[p] - r.before[p]
+	if pay < -rounding || pay > rounding && pay < leastPay {
+		r.t.Errorf("verdict %d pays provider %d an amount of %d beyond its storage", r.table.Epoch, p, pay)
+	}
+	return pay >= leastPay
+}
 
 // jobOnItem returns a record that is due in the running epoch, of a job on one of the provider's items.
 func (r *rig) jobOnItem(p mesh.ProviderID, n int, result job.Digest) job.Record {

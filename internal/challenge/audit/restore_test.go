@@ -57,8 +57,20 @@ func withBadBackup(t *testing.T, size uint64, edit func(*batch.Body), test func(
 
 func (b *badBackup) lost() bool { return b.state.Loss(0, b.item) != nil }
 
+// wantRestoredOnceWhole mends the copy, and allows two verdicts for restoring it.
+func (b *badBackup) wantRestoredOnceWhole(size uint64) {
+	b.stage.Store(copyWhole)
+	if size > docket.ReadWhole {
+		b.withdraw(b.item)
+	}
+	b.verdict()
+	if b.verdict(); b.lost() {
+		b.t.Errorf("a whole copy of %d bytes stays lost", size)
+	}
+}
+
 func TestACopyThatIsDamagedInTheMiddleIsNotRestored(t *testing.T) {
-	for _, size := range []uint64{content.GroupSize, 200 << 20} {
+	for _, size := range []uint64{content.GroupSize, content.GroupSize + 1, 4 << 20, 200 << 20} {
 		withBadBackup(t, size, nil, func(b *badBackup) {
 			b.stage.Store(copyDamaged)
 			for range 3 {
@@ -66,6 +78,7 @@ func TestACopyThatIsDamagedInTheMiddleIsNotRestored(t *testing.T) {
 					b.t.Fatalf("verdict %d restores a damaged copy of %d bytes", b.table.Epoch, size)
 				}
 			}
+			b.wantRestoredOnceWhole(size)
 		})
 	}
 }
@@ -73,16 +86,7 @@ func TestACopyThatIsDamagedInTheMiddleIsNotRestored(t *testing.T) {
 // A download fills a slow line, and a daemon past its monthly limit refuses it. The rig reports any.
 func TestACopyIsRestoredWithoutADownload(t *testing.T) {
 	for _, size := range []uint64{content.GroupSize, 100_000, 4 << 20, 200 << 20} {
-		withBadBackup(t, size, nil, func(b *badBackup) {
-			b.stage.Store(copyWhole)
-			if size > docket.ReadWhole {
-				b.withdraw(b.item)
-			}
-			b.verdict()
-			if b.verdict(); b.lost() {
-				b.t.Errorf("a whole copy of %d bytes stays lost", size)
-			}
-		})
+		withBadBackup(t, size, nil, func(b *badBackup) { b.wantRestoredOnceWhole(size) })
 	}
 }
 
@@ -107,7 +111,7 @@ func passesByALie(t *testing.T, size uint64) (passed int) {
 }
 
 func TestALiarCannotRestoreADamagedCopy(t *testing.T) {
-	for _, size := range []uint64{content.GroupSize, 200 << 20} {
+	for _, size := range []uint64{content.GroupSize, content.GroupSize + 1, 4 << 20, 200 << 20} {
 		if passed := passesByALie(t, size); passed > 0 {
 			t.Errorf("one of %d bytes passes in %d verdicts", size, passed)
 		}

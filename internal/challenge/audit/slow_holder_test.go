@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -114,13 +115,14 @@ type steadyJobs struct {
 	seed   uint64
 	epoch  time.Duration
 	result job.Digest
-	line   *holderLine
+	line   func() *holderLine
 	// lie, if not nil, is the claim that two auditors make of each epoch's first job.
 	lie func(*job.Record) batch.Claim
 }
 
 // reaches reports whether one of so many verdicts is as wanted.
 func (s steadyJobs) reaches(t *testing.T, verdicts int, wanted func(*rig) bool) (reached bool) {
+	line := s.line()
 	m := rigMeshUnder(t, mesh.DefaultParams().Rules, 4, 5, 2, func(g *mesh.Genesis) {
 		g.Schedule = mesh.NewSchedule(time.Date(2000, 1, 1, 0, 0, 1, 0, time.UTC), s.epoch)
 		g.Charter.Params.AnswerMillis = 2000
@@ -129,7 +131,7 @@ func (s steadyJobs) reaches(t *testing.T, verdicts int, wanted func(*rig) bool) 
 		r.inputSize = 15 << 20 // a minute of a slow uplink
 		var first atomic.Pointer[job.Record]
 		r.adjust = func(seat int, c *Config) {
-			c.FetchInput = s.line.fetchAt(seat)
+			c.FetchInput = line.fetchAt(seat)
 			if seat > 4 && s.lie != nil {
 				c.Edit = func(_ batch.Origin, _ *challenge.Plan, body *batch.Body) {
 					if rec := first.Load(); rec != nil {
@@ -138,15 +140,15 @@ func (s steadyJobs) reaches(t *testing.T, verdicts int, wanted func(*rig) bool) 
 				}
 			}
 		}
-		s.line.steps = r.inLockstep(s.seed)
+		line.steps = r.inLockstep(s.seed)
 		firstJob := 20 * int(s.seed) // so that verdicts, and their draws, differ by seed
 		for ; verdicts > 0 && !reached; verdicts-- {
-			s.line.steps.runUntil(r.at(r.table.Epoch+1, 0.5))
+			line.steps.runUntil(r.at(r.table.Epoch+1, 0.5))
 			for n := range 20 {
 				r.carry(r.jobOnItem(0, firstJob+n, s.result), n%7)
 			}
 			first.Store(new(r.jobOnItem(0, firstJob, s.result)))
-			s.line.steps.runUntil(r.schedule.Cutoff(r.table.Epoch + 1))
+			line.steps.runUntil(r.schedule.Cutoff(r.table.Epoch + 1))
 			r.verdict()
 			reached = wanted(r)
 		}
@@ -160,12 +162,28 @@ func forfeits(r *rig) bool { return must(r.table.JobPays())[0].Forfeits }
 
 func callUnserved(rec *job.Record) batch.Claim { return batch.ClaimOnJob(batch.Unserved, rec) }
 
-var steadySeed = flag.Uint64("steady-seed", 0, "the seed of the steady jobs on a narrow line")
+var steadySeed = flag.Uint64("steady-seed", 0, "the first seed of the steady jobs")
+
+// eachSteadySeed runs a test with three orders of events, or with one under -short.
+func eachSteadySeed(t *testing.T, name string, s steadyJobs, test func(*testing.T, steadyJobs)) {
+	seeds := uint64(3)
+	if testing.Short() {
+		seeds = 1
+	}
+	for i := range seeds {
+		s := s
+		s.seed = *steadySeed + i
+		t.Run(fmt.Sprint(name, ", seed ", s.seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, s)
+		})
+	}
+}
 
 func TestASeedFixesARunOfSteadyJobs(t *testing.T) {
 	var roots [3]mesh.Hash
 	for i, seed := range []uint64{1, 1, 2} {
-		s := steadyJobs{seed: seed, epoch: 80 * time.Second, result: job.Digest{1}, line: narrowLine()}
+		s := steadyJobs{seed: seed, epoch: 80 * time.Second, result: job.Digest{1}, line: narrowLine}
 		s.reaches(t, 6, func(r *rig) bool { roots[i] = r.table.Root(); return false })
 	}
 	if roots[0] != roots[1] || roots[0] == roots[2] {
@@ -175,14 +193,13 @@ func TestASeedFixesARunOfSteadyJobs(t *testing.T) {
 
 func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPay(t *testing.T) {
 	for name, s := range map[string]steadyJobs{
-		"it feeds one at a time": {line: narrowLine()},
-		"epochs are shorter":     {line: narrowLine(), epoch: 80 * time.Second},
-		"it is shared":           {line: sharedLine()},
-		"liars call it unserved": {line: sharedLine(), lie: callUnserved},
+		"it feeds one at a time": {line: narrowLine},
+		"epochs are shorter":     {line: narrowLine, epoch: 80 * time.Second},
+		"it is shared":           {line: sharedLine},
+		"liars call it unserved": {line: sharedLine, lie: callUnserved},
 	} {
-		s.seed, s.epoch, s.result = *steadySeed, cmp.Or(s.epoch, 90*time.Second), job.Digest{1}
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		s.epoch, s.result = cmp.Or(s.epoch, 90*time.Second), job.Digest{1}
+		eachSteadySeed(t, name, s, func(t *testing.T, s steadyJobs) {
 			var lastPaid, longestWait mesh.Epoch
 			var root mesh.Hash
 			defer func() { t.Logf("pay waits for up to %d epochs; the last verdict is %s", longestWait, root.Short()) }()
@@ -205,18 +222,22 @@ func TestACheatWhoseLineSteadyJobsSwampIsBarred(t *testing.T) {
 		"long epochs":  {epoch: 5 * time.Minute},
 		"with liars":   {epoch: 5 * time.Minute, lie: callUnserved},
 	} {
-		s.result, s.line = job.Digest{2}, sharedLine()
-		if !s.reaches(t, 2*docket.Lifetime, isBarred) {
-			t.Errorf("%s: it is not barred", name)
-		}
+		s.result, s.line = job.Digest{2}, sharedLine
+		eachSteadySeed(t, name, s, func(t *testing.T, s steadyJobs) {
+			if !s.reaches(t, 2*docket.Lifetime, isBarred) {
+				t.Error("it is not barred")
+			}
+		})
 	}
 }
 
 func TestSteadyJobsWhoseInputsAlwaysDripAreHeld(t *testing.T) {
 	for _, epoch := range []time.Duration{time.Minute, 90 * time.Second} {
-		if !(steadyJobs{epoch: epoch, result: job.Digest{2}, line: drip()}).reaches(t, docket.Lifetime, isHeld) {
-			t.Errorf("with epochs of %v nothing is held", epoch)
-		}
+		eachSteadySeed(t, epoch.String(), steadyJobs{epoch: epoch, result: job.Digest{2}, line: drip}, func(t *testing.T, s steadyJobs) {
+			if !s.reaches(t, docket.Lifetime, isHeld) {
+				t.Error("nothing is held")
+			}
+		})
 	}
 }
 

@@ -126,3 +126,23 @@ func TestAMachineThatAnswersNothingIsOfferedLittleMoreThanItsReadsAndFailsEveryO
 		})
 	}
 }
+
+// Unlike above, the auditor has connections to the machine, and the silence lasts 100 s.
+func TestAMachineThatFallsSilentIsOfferedLittleMoreThanItsReadsAndFailsEveryOne(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		arrived, delay := 0, time.Duration(0)
+		s.conduct = func(uint64) (time.Duration, string) { arrived++; return delay, "" }
+		s.expect(t, audit.Planned, siteReads, all(mesh.Pass))
+		for round, began := 0, time.Now(); time.Since(began) < calmFrom; round++ {
+			s.mu.Lock()
+			arrived, delay = 0, time.Hour
+			s.mu.Unlock()
+			s.expect(t, []audit.Kind{audit.Planned, audit.MakeUp}[round%2], siteReads, all(mesh.NoAnswer))
+			s.mu.Lock()
+			if 4*arrived > 5*siteReads {
+				t.Errorf("in round %d, %d requests arrived for %d reads", round, arrived, siteReads)
+			}
+			s.mu.Unlock()
+		}
+	})
+}

@@ -40,6 +40,14 @@ var tightestCap = sync.OnceValues(func() ([]CaseRow, error) {
 	return caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 12, Seed: 1}, dir)
 })
 
+func wantAtMostPercent(t *testing.T, row CaseRow, percent int) {
+	t.Helper()
+	var late, all int
+	if _, err := fmt.Sscanf(row.Measured, "%d of %d", &late, &all); err != nil || 100*late > percent*all {
+		t.Errorf("%s: %s, which is over %d%%", row.Name, row.Measured, percent)
+	}
+}
+
 func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
 	if err != nil {
@@ -49,7 +57,10 @@ func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *te
 		t.Logf("%s: %s", row.Name, row.Measured)
 		switch slices.Index(steadyNames[:], row.Name) {
 		case -1: // the shares that are confirmed in 8 epochs, which are for 300 auditors
-		case steadyFewHit, steadyManyHit, steadyManyRepaired: // the next tests'
+		case steadyFewHit, steadyManyHit: // The next tests ask for none. These limits keep the known issues from growing.
+			wantAtMostPercent(t, row, 4)
+		case steadyManyRepaired:
+			wantAtMostPercent(t, row, 14)
 		default:
 			if !strings.HasPrefix(row.Measured, "0 of ") {
 				t.Errorf("missed: %s", row.Name)
@@ -83,7 +94,7 @@ func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 // This test is expected to fail, and is skipped when it does. A vote on restoring a copy of
 // over 16 KiB takes two reads. See journal/bug-damaged-copy-restored.md.
 //
-// Known issue (delay): At a small provider, about a tenth of many copies that are put back together stay out of
+// Known issue (delay): At a small provider, about 13% of many copies that are put back together stay out of
 // use for over two epochs, if auditors had confirmed their loss.
 func TestKnownBugManyRepairsAreLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
