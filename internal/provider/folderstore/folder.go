@@ -65,7 +65,10 @@ func Open(dir string) (*Folder, error) {
 	}
 	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), WholeVolume: volume.Whole}
 	storage.SweepScratch(f)
-	_ = makeFolder(f.path(aside.LockDir)) // so that it is the daemon's, whoever prunes; a read-only store needs none
+	_ = makeFolder(f.path(aside.LockDir))                       // so that it is the daemon's, whoever prunes; a read-only store needs none
+	if _, err := f.readIdentity(storage.ItemsDir); err == nil { // so v1/items is no bare mount point
+		f.prepareAside()
+	}
 	return f, nil
 }
 

@@ -110,6 +110,7 @@ func (f *Folder) Mark(_ context.Context, i storage.Identity, replace bool) error
 		if err := makeFolder(f.path(storage.ItemsDir)); err != nil {
 			return err
 		}
+		f.prepareAside()
 		if err := f.writeIdentity(storage.ItemsDir, i); err != nil || replace || f.needsNoTrees() != nil {
 			return err
 		}

@@ -27,6 +27,10 @@ func (f *Folder) Pruner(ctx context.Context) (*aside.Pruner, error) {
 	return aside.Lock(ctx, prunedFolder{f})
 }
 
+// prepareAside makes aside.Dir before it is needed, since a full disk has no room for a new folder.
+// If that fails, as on a read-only store, pruning tries again.
+func (f *Folder) prepareAside() { _ = makeFolder(f.path(aside.Dir)) }
+
 // ModifiedAside returns the time of modification of a copy that is set aside.
 func (f *Folder) ModifiedAside(id mesh.ItemID) (time.Time, error) {
 	info, err := os.Lstat(f.path(aside.Name(id)))
