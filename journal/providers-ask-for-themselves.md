@@ -50,7 +50,7 @@ Absences are public. A service that only watches has no key, and must judge copi
 
 `rewards` binds each share, held or not, to the payee in its epoch's row. The first guess was that this sufficed. It does not: a row comes from the newest catalog that the verdict adopts. A change in an epoch's last minute would take that whole epoch, and more if verdicts were late. So the service lists a new payee only after the verdict of the epoch in which it first saw the request. Scoring did not change.
 
-For the same reason a retired row can still be audited, and those audits settle held pay. A leaver is told to switch off only when its row has no runs.
+For the same reason a retired row can still be audited, and those audits settle held pay. A leaver is told to switch off only when its row has no runs. That was [not enough](bug-retired-too-early.md).
 
 ## Placement
 

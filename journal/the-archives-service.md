@@ -8,7 +8,7 @@ The archive assigns, and polls the target. A task gives up its share of the arch
 On real processes, with the service behind a line of 1 Mbit/s, 4 of 12 providers were killed two at a time. 151 MB were repaired, and the archive exchanged 67 kB with providers (0.04%) and 507 kB with auditors. Uploading would have taken 40 minutes (calculated).
 
 - **Listing a copy before it is fetched,** with a time for copying, would need no polls. But a stalled target would be noticed only after 24 epochs. Not built.
-- **Proof for a release.** Reading the other copies whole costs four times the repair, on the archive's line. So repair reads at most 32 MiB an hour, and otherwise waits 7 days for audits. A lost copy that stays listed costs nothing.
+- **Proof for a release.** Reading the other copies whole costs four times the repair, on the archive's line. So repair reads at most 32 MiB an hour, and otherwise waits 7 days for audits. A lost copy that stays listed costs nothing. [proof-by-audits.md](proof-by-audits.md) supersedes the 7 days.
 - **Overlooked at first:** only targets were limited. With one holder and 40 targets, 160 fetches would share one home line, and all would count as stalled (calculated). A holder now serves eight at once.
 
 ## Work that follows what changed

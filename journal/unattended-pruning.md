@@ -39,6 +39,7 @@ Each new catalog costs a proof for each waiting copy, or the provider's listing 
 
 A stock server, or a daemon with no key, can serve the same folder under another name, and leaves no record. A third holder would serve the whole read, and the sharer's listed copy would go.
 So while a copy is set aside, every holder that passes or has no key must serve a byte. The price is that a dead stock holder delays pruning until its copy is released.
+That was [not enough](bug-prune-trusts-open-file.md), and the daemon now prunes unasked only a folder that `join` made.
 
 ## Test
 
