@@ -1,5 +1,7 @@
 # Restored auditors lost certificates across a change of roster
 
+[bug-sender-chose-the-certificate.md](bug-sender-chose-the-certificate.md) supersedes the rules here for which certificates are passed on.
+
 **Problem.** Seven real auditors, all restored after their roster grew from four, certified a second root in two ways.
 
 1. A mirror sent head 4 and the handover, head 3, but not the new charter. The auditors had verdict 1, whose roster signed head 3. They took the archive's word, and signed epochs 2 to 4 again.

@@ -24,7 +24,7 @@ Simulated with 300 auditors over 24 epochs, as means of 20 runs:
 **What is left.** If a quorum of retired auditors still serves a forged history, all eight are theirs about once in 26 times, by calculation. That matters only to a daemon whose clock stood still for over two epochs.
 `Latest` is no cure for that, since it then stops at the quickest third. `TestKnownBugATrackerWhoseClockStoodStillCanFollowARetiredQuorum` shows it.
 
-No sample within the budget removes that. One request a second at each of 300 auditors is 27 an epoch for each of 40,000 daemons. These options are calculated, and none was built:
+No sample within the budget removes that. One request a second at each of 300 auditors is 27 an epoch for each of 40,000 daemons. [paused-tracker.md](paused-tracker.md) measures larger samples. These options were only calculated:
 
 | option | why not |
 |---|---|

@@ -75,7 +75,7 @@ func (s *session) apply(effects replica.Effects) {
 		s.wakeAt = effects.Wake
 		s.wake.Reset(effects.Wake - time.Since(s.began))
 	}
-	s.proofs.Store(s.machine.Proofs(maxProofs))
+	s.proofs.Store(s.machine.Proofs())
 	st := step{Effects: effects}
 	if effects.Final != nil {
 		st.final = s.computed.certified(effects.Final.Certificate)

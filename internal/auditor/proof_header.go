@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -13,9 +14,6 @@ import (
 
 // proofHeader goes with the latest head. Each value is, in hex, the certificate of a later verdict that the auditor lacks.
 const proofHeader = "Auditmesh-Later-Certificate"
-
-// maxProofs bounds the values that are sent or read. Eight take 6 KiB with the largest roster.
-const maxProofs = 8
 
 // withProof adds the proofHeader. Without it, the older head would tell a searching auditor that there is nothing later.
 func (n *node) withProof(next http.Handler) http.Handler {
@@ -48,7 +46,7 @@ func (p proofReader) RoundTrip(req *http.Request) (*http.Response, error) {
 		return resp, err
 	}
 	values := resp.Header.Values(proofHeader)
-	for i, value := range values[:min(len(values), maxProofs)] {
+	for i, value := range values[:min(len(values), replica.MaxProofs)] {
 		encoded, _ := hex.DecodeString(value) // a malformed one fails below, or in the machine
 		r := wire.NewReader("certificate", encoded)
 		if c := verdict.ReadCertificate(r); r.Close() == nil {

@@ -98,8 +98,11 @@ func (p *Pool) check(trusted *verdict.Header, head *verdict.Head, src verdict.So
 	if c.found != nil && c.from == from && c.found.Head.Certificate.Root == head.Certificate.Root {
 		return c.found, nil
 	}
-	path, err := p.Follow(trusted, head, yielding{p.bound(trusted, src), c})
+	path, err := p.FollowPart(trusted, head, yielding{p.bound(trusted, src), c})
 	if err != nil {
+		if last := len(path.Handovers) - 1; last >= 0 {
+			p.options.Observer.Verified(&Found{Head: path.Handovers[last], Path: &verdict.Path{Handovers: path.Handovers[:last], Charters: path.Charters}})
+		}
 		return nil, err
 	}
 	c.from, c.found = from, &Found{Head: head, Path: path}

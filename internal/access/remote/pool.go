@@ -39,7 +39,7 @@ type Observer interface {
 	Offered(Server, *verdict.Head)
 	// OfferedHandover gives a handover that a server has sent. It is not verified, but claims a charter that the trusted verdict names.
 	OfferedHandover(Server, *verdict.Head)
-	// Verified gives a head that has been followed from a trusted one.
+	// Verified gives a head that has been followed from a trusted one. If a walk fails, that is its last good handover.
 	Verified(*Found)
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -23,8 +24,12 @@ type proving struct {
 	// proof is the latest of them whose signers the last verdict names, or nil. Nothing up to its
 	// epoch is signed. The others do not count, since retired auditors can certify whatever they like.
 	proof *verdict.Certificate
-	// examined has the peers whose certificates have been checked since the last verdict.
-	examined map[mesh.AuditorID]bool
+	// counted has the epochs for which one of them has such signers. A second one would prove nothing more.
+	counted map[mesh.Epoch]bool
+	// panels has the rosters that the last verdict names, once they have been needed.
+	panels [namedEpochs]*verdict.Panel
+	// offered has what each peer has sent, until the machine is current.
+	offered map[mesh.AuditorID]peerOffers
 	// current says that a verdict has become final since recovery. Peers' certificates then
 	// only mean that they were a little quicker, and are not checked until we have computed the root.
 	current bool
@@ -33,15 +38,16 @@ type proving struct {
 // Prove delivers the certificates of a head that the host has verified, and of the handovers that lead to it.
 func (m *Machine) Prove(now Now, certificates ...*verdict.Certificate) Effects {
 	m.now = now
-	news := false
-	for _, c := range certificates {
-		if m.isNews(c) {
-			m.keepCertificate(c)
-			news = true
+	for _, c := range slices.Backward(certificates) {
+		if !m.isNews(c) {
+			continue
 		}
-	}
-	if news {
-		m.raiseProof()
+		if !m.knowsSigners(c) {
+			m.keepCertificate(c)
+		} else if !m.counted[c.Epoch] {
+			m.keepCertificate(c)
+			m.count(c)
+		}
 	}
 	return m.proceed()
 }
@@ -56,40 +62,10 @@ func (m *Machine) Examine(now Now, certificates ...*verdict.Certificate) Effects
 }
 
 func (m *Machine) examine(c *verdict.Certificate) {
-	if m.isNews(c) && (m.proof == nil || c.Epoch != m.proof.Epoch) && m.knowsSigners(c) {
+	if m.isNews(c) && !m.counted[c.Epoch] && m.knowsSigners(c) {
 		m.keepCertificate(c)
-		m.raiseProof()
+		m.count(c)
 	}
-}
-
-// Proofs returns at most limit certificates of verdicts that are known and not held. The first is the latest
-// that counts here. The rest are later, latest first: they count for a peer whose last verdict names their signers.
-func (m *Machine) Proofs(limit int) []*verdict.Certificate {
-	if m.proof == nil {
-		return nil
-	}
-	proofs := []*verdict.Certificate{m.proof}
-	for _, c := range slices.Backward(m.certified) {
-		if c.Epoch <= m.proof.Epoch || len(proofs) >= limit {
-			break
-		}
-		proofs = append(proofs, c)
-	}
-	return proofs
-}
-
-// laterProof returns a certificate for a peer that already has the verdict of m.proof, or nil.
-// It is the first after the peer's last verdict, since the peer cannot check one beyond the next handover.
-func (m *Machine) laterProof(final mesh.Epoch) *verdict.Certificate {
-	if m.proof == nil || m.proof.Epoch > final {
-		return nil
-	}
-	for _, c := range m.certified {
-		if c.Epoch > final {
-			return c
-		}
-	}
-	return nil
 }
 
 // Current reports whether the host may stop searching for later verdicts.
@@ -104,54 +80,57 @@ func (m *Machine) firstUnsigned() mesh.Epoch {
 }
 
 func (m *Machine) isNews(c *verdict.Certificate) bool {
-	return c.Epoch > m.final.Epoch && c.Epoch < maxEpoch &&
-		!slices.ContainsFunc(m.certified, func(kept *verdict.Certificate) bool { return kept.Epoch == c.Epoch && kept.Signature == c.Signature })
+	return c.Epoch > m.final.Epoch && c.Epoch < maxEpoch && !holds(m.certified[m.certifiedFrom(c.Epoch):m.certifiedFrom(c.Epoch+1)], c)
 }
 
-// hearCertificate checks a certificate in a peer's report. Each peer gets one try for each verdict
-// of ours, since a check is costly. A mere claim counts for nothing, or one liar could stop the mesh.
-func (m *Machine) hearCertificate(from mesh.AuditorID, c *verdict.Certificate) {
-	if c != nil && c.Epoch == m.open[0].Epoch {
-		m.recount = true // it may be for the root that we have computed
-	}
-	if c != nil && !m.current && !m.examined[from] && c.Epoch > m.final.Epoch && (m.proof == nil || c.Epoch > m.proof.Epoch) {
-		m.examined[from] = true
-		m.examine(c)
-	}
+// certifiedFrom returns the index in m.certified of the first certificate of epoch e or later.
+func (m *Machine) certifiedFrom(e mesh.Epoch) int {
+	i, _ := slices.BinarySearchFunc(m.certified, e, func(c *verdict.Certificate, e mesh.Epoch) int { return cmp.Compare(c.Epoch, e) })
+	return i
 }
 
 // knowsSigners reports whether a roster that the last verdict names has signed a certificate.
 func (m *Machine) knowsSigners(c *verdict.Certificate) bool {
-	roster := m.final.After.Roster
+	roster, panel := m.final.After.Roster, &m.panels[1]
 	if c.Epoch == m.final.Epoch+1 {
-		roster = m.final.Next.Roster
+		roster, panel = m.final.Next.Roster, &m.panels[0]
 	}
 	if e := m.open[0]; e.panel != nil && slices.Equal(e.Charter.Roster, roster) {
 		return e.panel.Verify(c) == nil // it has decoded the keys already
 	}
-	return verdict.NewPanel(m.mesh, roster).Verify(c) == nil
+	if *panel == nil {
+		*panel = verdict.NewPanel(m.mesh, roster)
+	}
+	return (*panel).Verify(c) == nil
 }
 
 // keepCertificate saves a verified certificate, so that a restart does not undo it.
+// It also has peers told.
 func (m *Machine) keepCertificate(c *verdict.Certificate) {
 	m.save(c.Epoch, &proved{*c})
 	m.addCertificate(c)
+	m.announce = true
 }
 
+// addCertificate puts c before others of its epoch, so that Proofs prefers those that came first.
 func (m *Machine) addCertificate(c *verdict.Certificate) {
-	i, _ := slices.BinarySearchFunc(m.certified, c, func(a, b *verdict.Certificate) int { return cmp.Compare(a.Epoch, b.Epoch) })
-	m.certified = slices.Insert(m.certified, i, c)
+	m.certified = slices.Insert(m.certified, m.certifiedFrom(c.Epoch), c)
 }
 
-// raiseProof brings m.proof up to date with m.certified. Nothing else raises it.
+// raiseProof finds the certificates in m.certified that count under the last verdict.
 func (m *Machine) raiseProof() {
 	for _, c := range slices.Backward(m.certified) {
-		if m.proof != nil && c.Epoch <= m.proof.Epoch {
-			return
+		if !m.counted[c.Epoch] && m.knowsSigners(c) {
+			m.count(c)
 		}
-		if m.knowsSigners(c) {
-			m.standDown(c)
-		}
+	}
+}
+
+// count takes a certificate whose signers the last verdict names. Nothing else raises m.proof.
+func (m *Machine) count(c *verdict.Certificate) {
+	m.counted[c.Epoch] = true
+	if m.proof == nil || c.Epoch > m.proof.Epoch {
+		m.standDown(c)
 	}
 }
 
@@ -173,9 +152,18 @@ func (m *Machine) standDown(c *verdict.Certificate) {
 
 // reviewProof runs when the last verdict has changed, and with it the rosters whose certificates count.
 func (m *Machine) reviewProof() {
-	clear(m.examined)
+	clear(m.counted)
+	clear(m.panels[:])
 	m.certified = slices.DeleteFunc(m.certified, func(c *verdict.Certificate) bool { return c.Epoch <= m.final.Epoch })
 	m.proof = nil
 	m.raiseProof()
-	m.current = m.current || m.recovered && m.proof == nil && m.verdictIsRecent()
+	for _, id := range slices.Sorted(maps.Keys(m.offered)) {
+		for _, c := range m.offered[id].kept {
+			m.examine(c)
+		}
+	}
+	if m.recovered && m.proof == nil && m.verdictIsRecent() {
+		m.current = true
+		clear(m.offered)
+	}
 }

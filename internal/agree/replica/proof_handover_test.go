@@ -101,14 +101,10 @@ func TestAHeadOfAnUnknownRosterDoesNotOverruleTheArchivesWord(t *testing.T) {
 	w.expectFinal(5, w.cutoff(7))
 }
 
-// The forgery counts for auditor 0, which lacks the handover's verdict. So it passes on no earlier certificate, on either port.
-//
-// Known issue (harm): If a quorum of retired keys forge a late head, a restored auditor from before their retirement passes on only that, until it has fetched a later verdict. A restored quorum that has no other source of the true head then signs that epoch again.
-// To avoid it: Destroy keys that are replaced, and restore one auditor at a time.
-func TestKnownBugARetiredQuorumsForgeryIsPassedOnInPlaceOfATrueHead(t *testing.T) {
+// The forgery counts for auditor 0, which lacks the handover's verdict.
+func TestARetiredQuorumsForgeryDoesNotHideATrueHead(t *testing.T) {
 	w, handover, head := restoredAcrossAHandover(t)
 	if !hearsOfEpochFour(w, handover, head, w.certificate(1000, w.genesis.Charter.Roster)) {
-		t.Skip("known bug: the peer may sign epoch 4 again")
+		t.Error("the peer may sign epoch 4 again")
 	}
-	t.Fatal("the bug is gone: make this an ordinary test")
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
@@ -87,6 +86,9 @@ func (m *Machine) beat() {
 		report.Probe = m.probe()
 	}
 	m.send(m.up, m.final.Epoch, report)
+	for _, id := range m.up {
+		m.tellProofs(id)
+	}
 	m.announce, m.announceAt, m.reportedAt, m.reported = false, 0, m.now.Mono, m.unsealed()
 	m.beat()
 }
@@ -120,10 +122,9 @@ func (m *Machine) hearReport(from mesh.AuditorID, final mesh.Epoch, r *Report) {
 			m.compareProgress(e, seat, p)
 		}
 	}
-	behind, later := final < m.final.Epoch, m.laterProof(final)
-	if (behind || later != nil || r.Probe != 0) && m.now.Mono >= p.toldAt+answerGap {
+	m.tellProofs(from)
+	if behind := final < m.final.Epoch; (behind || r.Probe != 0) && m.now.Mono >= p.toldAt+answerGap {
 		reply := m.report(behind)
-		reply.Certificate = cmp.Or(later, reply.Certificate)
 		reply.Probed, p.toldAt = r.Probe, m.now.Mono
 		m.send([]mesh.AuditorID{from}, m.final.Epoch, reply)
 	}

@@ -79,24 +79,34 @@ func (p *Path) Charter() *mesh.Charter { return p.Charters[len(p.Charters)-1] }
 // Origin, or one that passed Follow. It costs one certificate for the head and
 // one for each change of charter in between, however many epochs have passed.
 func (f *Follower) Follow(trusted *Header, head *Head, src Source) (*Path, error) {
-	chain, err := f.trace(trusted, head, src)
+	path, err := f.FollowPart(trusted, head, src)
 	if err != nil {
 		return nil, err
 	}
-	path := &Path{Handovers: chain[:len(chain)-1]}
-	for i, h := range chain {
+	return path, nil
+}
+
+// FollowPart is Follow, but returns a path even with an error. That path has the
+// handovers that were verified before the error, if any, and the charters that signed them.
+func (f *Follower) FollowPart(trusted *Header, head *Head, src Source) (*Path, error) {
+	chain, err := f.trace(trusted, head, src)
+	if err != nil {
+		return new(Path), err
+	}
+	path := &Path{Handovers: make([]*Head, 0, len(chain)-1)}
+	for _, h := range chain {
 		if err := trusted.leadsTo(&h.Header); err != nil {
-			return nil, fmt.Errorf("verdict %d is %w: %w", h.Epoch, ErrUncertified, err)
+			return path, fmt.Errorf("verdict %d is %w: %w", h.Epoch, ErrUncertified, err)
 		}
 		link := f.kept(h.Epoch)
 		if h == head || link.head == nil || link.head.Root() != h.Root() {
 			if link, err = f.verify(h, src); err != nil {
-				return nil, err
+				return path, err
 			}
 		}
 		if h != head {
 			f.keep(link)
-			path.Handovers[i] = link.head // h may have another certificate, which is unchecked
+			path.Handovers = append(path.Handovers, link.head) // h may have another certificate, which is unchecked
 		}
 		trusted, path.Charters = &h.Header, append(path.Charters, link.charter)
 	}
