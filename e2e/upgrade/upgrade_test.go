@@ -69,6 +69,10 @@ func carriesOn(s *site) {
 		}](s, "show", "provider", "p0").Provider
 		return row.Standing == "passing" && row.Share > 0 && row.Lost == 1
 	})
+	s.until("a quorum signs bulletins", func() bool {
+		code, _, _ := s.try("show", "bulletin")
+		return code == 0
+	})
 	s.run("repair")
 	s.until("the loss is repaired", func() bool {
 		code, _, _ := s.try("repair", "list")
@@ -101,6 +105,15 @@ func (s *site) convertsItsNames() {
 	if got := recovered("from-snapshot"); !slices.Equal(got, s.files()) {
 		s.Errorf("the stored snapshot gives %v, want %v", got, s.files())
 	}
+	s.restores("from-snapshot")
+}
+
+// restores checks that an archive's folder gives back the tree that the release imported.
+func (s *site) restores(folder string) {
+	s.Helper()
+	target := filepath.Join(s.TempDir(), "restored")
+	s.run("restore", filepath.Join(s.recordedIn, "files"), target, "--archive", folder)
+	s.tool(s.dir, "diff", "-r", "files", target)
 }
 
 func (s *site) latest() int { return ask[verdict](s, "verdict").Epoch }
@@ -168,6 +181,7 @@ func (s *site) keepsWhatWasStored(last verdict) {
 		}
 		s.check(os.Remove(s.path("got")))
 	}
+	s.restores("archive")
 	for i := 1; i < providers; i++ {
 		s.run("provider", "check", fmt.Sprint("p", i), "--full")
 	}
