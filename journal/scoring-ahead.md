@@ -1,5 +1,7 @@
 # A verdict in 0.3 s on a bad day
 
+*Continued in [verdict-cost](verdict-cost.md), where the draft also makes the catalog look-ups.*
+
 At full scale with 99 attackers, the median auditor took 2.5 and 4.5 s to compute a verdict, and an outsider 13 s, where the benchmarks said 0.2.
 They had no claims, votes or job records. `BenchmarkDay` has them: 300 auditors and 40,000 providers; 99 liars that cover, slander, fill
 their batches with noise and make every false claim allowed; contests on a fifth of the providers; 20,000 true claims, 800,000 votes and 63,000
