@@ -16,9 +16,6 @@ import (
 // computeRetry is the pause after a computation that lacked a change or disk space.
 const computeRetry = 500 * time.Millisecond
 
-// slowScoring is longer than scoring takes on a free core. If it lasts so long, auditing makes way for it.
-const slowScoring = 400 * time.Millisecond
-
 // takeTurn stops the computation in progress, and runs work off the loop once that has ended.
 func (s *session) takeTurn(work func(context.Context)) {
 	s.stopComputing()
@@ -82,11 +79,9 @@ func (n *node) compute(ctx context.Context, base *held, set *inputs.Set, draft *
 	if err := n.requireCatalog(ctx, needed); err != nil {
 		return nil, err
 	}
-	slow := time.AfterFunc(slowScoring, func() { n.runner.Yield(set.Epoch) })
 	table, err := score.ComputeUntil(ctx, score.Input{
 		Genesis: n.cfg.Genesis, Prev: base.table, Set: set, Catalogs: n.catalog, Vouchers: &n.vouchers, Draft: draft,
 	})
-	slow.Stop()
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}

@@ -89,7 +89,6 @@ type Runner struct {
 	stats  Stats
 	since  time.Time // of the link
 	health link.Health
-	yield  yield
 
 	alarms    map[mesh.AuditorID][]trial.Alarm // that wait for the machine
 	list      bulletin.List                    // of the newest bulletin
@@ -262,7 +261,7 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 		for range len(checked) {
 			(<-checked)()
 		}
-		m.closing, m.yielding = r.closing(c.Now()), r.yielding(c.Now())
+		m.closing = r.closing(c.Now())
 		if m.now == nil || !m.hushed(c.Now()) { // nothing may be opened before the stored batches are heard
 			r.exchange(m)
 		}
