@@ -105,6 +105,8 @@ const (
 	BatchSigned     Step = "batch_signed"     // Hash is the batch's ID
 	ReceiptObtained Step = "receipt_obtained" // Hash is the batch's ID
 	Sealed          Step = "sealed"
+	Offered         Step = "offered"     // Hash is the root of the input set that it proposes
+	NewRound        Step = "new_round"   // a round of agreement has ended without a decision
 	Decided         Step = "decided"     // Hash is the input set's root
 	Computed        Step = "computed"    // Hash is the input set's root; it may be a guess
 	RootSigned      Step = "root_signed" // Hash is the verdict's root

@@ -119,7 +119,8 @@ type EventKind string
 const (
 	Recovered EventKind = "recovered" // a quorum has answered the start-up question
 	Sealed    EventKind = "sealed"
-	Offered   EventKind = "offered" // it holds a quorum of seals and their union
+	Offered   EventKind = "offered"   // it holds a quorum of seals and their union
+	NewRound  EventKind = "new round" // it has left a round of agreement without a decision
 	Decided   EventKind = "decided"
 	Signed    EventKind = "signed"
 )

@@ -31,6 +31,7 @@ type epoch struct {
 	sealShown bool
 
 	voting   bool
+	round    int       // the last that was noted
 	offered  mesh.Hash // zero until there is a value
 	decided  bool
 	holdsNew bool // a value has become held since the agreement last looked
@@ -226,6 +227,10 @@ func (m *Machine) runAgreement(e *epoch) {
 	}
 	if at, ok := e.agreement.Wake(); ok {
 		m.wakeAtPaced(at)
+	}
+	if round := e.agreement.Round(); round > e.round {
+		e.round = round
+		m.note(NewRound, e.Epoch, mesh.Hash{})
 	}
 	if value, ok := e.agreement.Decision(); ok && !e.decided {
 		e.decided = true
