@@ -7,6 +7,7 @@
 // holds however an auditor comes by the value that it prevotes. This package
 // uses that freedom twice. Round 0 has no proposer: each auditor prevotes its
 // own value at once, which decides in two trips when a quorum has the same.
+// If values are likely to differ, auditors first try to settle on one; see converge.go.
 // Later rounds have several proposers, ranked by a secret lottery. They choose
 // among values that are known to be valid and widely held, so auditors vote
 // first and fetch afterwards.
@@ -38,6 +39,11 @@ type Config struct {
 	// a write that precedes this step's messages. It is called often. The host
 	// must serve a value that it has held until the epoch is final.
 	Holds func(mesh.Hash) bool
+	// Diverse, unless nil, reports whether auditors may well offer different values.
+	Diverse func() bool
+	// Build tries to make the value that a seat has proposed held, without a fetch, and
+	// reports whether it is. It is called often, but only while Diverse reports true.
+	Build func(value mesh.Hash, seat int) bool
 }
 
 // Everyone addresses an Envelope to all seats but the sender's.
@@ -88,9 +94,10 @@ type Instance struct {
 	// patience is the unit of this round's timeouts.
 	patience time.Duration
 
-	backings []dated // the latest few, oldest first
-	offer    *mesh.Hash
-	recalled recollection
+	backings  []dated // the latest few, oldest first
+	offer     *mesh.Hash
+	offeredAt time.Duration // of the first offer
+	recalled  recollection
 	spread
 
 	started  bool // recovery is over
@@ -148,6 +155,9 @@ func (in *Instance) Start(now time.Duration) Effects {
 // Offer gives the value that this auditor would like decided. It must be held.
 // A later Offer replaces it. Offers are not recorded, so repeat it after Restore.
 func (in *Instance) Offer(now time.Duration, value mesh.Hash) Effects {
+	if in.offer == nil {
+		in.offeredAt = now
+	}
 	in.offer = &value
 	return in.Tick(now)
 }
@@ -225,8 +235,8 @@ func (in *Instance) Decision() (mesh.Hash, bool) {
 	return in.decision.value, true
 }
 
-// Likely returns the value that is likeliest to be decided, once more than f
-// seats have prevoted one or there is a common one. The host may not hold it.
+// Likely returns the value that is likeliest to be decided, once this auditor or more than f
+// seats have prevoted one, or there is a common one. The host may not hold it.
 func (in *Instance) Likely() (mesh.Hash, bool) {
 	switch t := &in.cur.tallies[prevoted]; {
 	case in.backing != nil:
@@ -235,8 +245,18 @@ func (in *Instance) Likely() (mesh.Hash, bool) {
 		return t.leader, true
 	case len(in.common) > 0:
 		return *in.lowestCommon(never), true
+	case in.prevote != nil:
+		return in.prevote.value, true
 	}
 	return mesh.Hash{}, false
+}
+
+// Proposed returns the value that this auditor has proposed in the present lottery, if any.
+func (in *Instance) Proposed() (mesh.Hash, bool) {
+	if in.draw.proposed == nil {
+		return mesh.Hash{}, false
+	}
+	return in.draw.proposed.value, true
 }
 
 // Round returns the current round, for logs and metrics.

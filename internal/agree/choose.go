@@ -16,15 +16,12 @@ import (
 // honest winner could have proposed. So a liar that wins can divide the vote only
 // with news: a value that has just become common, or a backing that it has kept hidden.
 
-// favourite returns the value to prevote now, if any. In round 0 that is our
+// favourite returns the value to prevote now, if any. In round 0 that is usually our
 // offer, or for a straggler whatever is available. Later it is the best proposal that
 // is heeded, once every honest proposer has had time to find a common value and send it.
 func (in *Instance) favourite() *mesh.Hash {
 	if in.at.round == 0 {
-		if available := in.ownHolding().available; in.offer == nil && len(available) > 0 {
-			return new(available[0])
-		}
-		return in.ifHeld(in.offer)
+		return in.firstChoice()
 	}
 	if !in.waited(in.patience) {
 		return nil

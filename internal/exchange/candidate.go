@@ -49,7 +49,7 @@ type spare struct {
 // Seek starts or continues to fetch the proposal behind a value from a seat.
 // Nothing is fetched for a value that the caller has not sought.
 func (p *Pool) Seek(now time.Duration, value mesh.Hash, seat int) {
-	if p.now = now; p.Holds(value) {
+	if p.now = now; p.Build(value, seat) {
 		return
 	}
 	c := &candidate{value: value, source: seat, askedAt: now}

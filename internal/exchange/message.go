@@ -208,11 +208,14 @@ func (m *Listing) Write(w *wire.Writer) {
 	writeVersions(w, m.Explicit)
 }
 
-// readListing returns a Listing or a Draft.
+// readListing returns a Listing, a Draft or an Outline.
 func readListing(r *wire.Reader) Message {
 	m := &Listing{readHash(r), ReadInventory(r), wire.ReadList(r, maxPositions, readVersion)}
 	if positions, marked := bytes.CutPrefix(m.Positions.data, []byte{draftMark}); marked && len(m.Explicit) == 0 {
 		return &Draft{m.Digest, Inventory{positions}}
+	}
+	if seats, marked := bytes.CutPrefix(m.Positions.data, []byte{outlineMark}); marked && len(m.Explicit) == 0 {
+		return &Outline{m.Digest, Inventory{seats}}
 	}
 	return m
 }

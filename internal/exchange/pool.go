@@ -98,8 +98,9 @@ type Pool struct {
 
 // peer is what a Pool remembers of a seat.
 type peer struct {
-	up   bool
-	echo []uint64 // rising
+	up      bool
+	echo    []uint64 // rising
+	outline *heardOutline
 	supplier
 	allowances
 }
@@ -208,6 +209,9 @@ func (p *Pool) Receive(now time.Duration, from int, msg Message) error {
 		return p.hearSealed(from, m)
 	case *Draft:
 		p.hearDraft(from, m)
+		return nil
+	case *Outline:
+		p.hearOutline(from, m)
 		return nil
 	case *Query:
 		return p.hearQuery(from, m)

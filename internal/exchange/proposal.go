@@ -81,6 +81,7 @@ type proposals struct {
 	ours       *Proposal
 	proposedAt time.Duration
 	diverse    bool
+	outlined   bool   // we have sent an outline
 	holders    []bool // by seat: awaitsHolder waits for its seal
 
 	candidates []*candidate // the most recently sought last

@@ -113,7 +113,7 @@ func (m *Machine) newEpoch(number mesh.Epoch, charter *mesh.Charter, neighbours 
 	})
 	e.agreement = agree.New(agree.Config{
 		Mesh: m.mesh, Epoch: number, Roster: charter.Roster, Seat: e.seat, Secret: e.secret,
-		Timing: m.cfg.Timing, Holds: e.pool.Holds,
+		Timing: m.cfg.Timing, Holds: e.pool.Holds, Diverse: e.pool.Diverse, Build: e.pool.Build,
 	})
 	e.shares = make([]heardShare, len(e.ids))
 	for _, other := range neighbours {
@@ -239,6 +239,9 @@ func (m *Machine) runAgreement(e *epoch) {
 }
 
 func (m *Machine) applyAgreement(e *epoch, effects agree.Effects) {
+	if value, ok := e.agreement.Proposed(); ok {
+		e.pool.Outline(value)
+	}
 	// A vote's record must follow those of the value that it is for.
 	m.drainPool(e)
 	if effects.Save != nil {
