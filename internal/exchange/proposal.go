@@ -81,8 +81,7 @@ type proposals struct {
 	ours       *Proposal
 	proposedAt time.Duration
 	diverse    bool
-	outlined   bool   // we have sent an outline
-	holders    []bool // by seat: awaitsHolder waits for its seal
+	outlined   bool // we have sent an outline
 
 	candidates []*candidate // the most recently sought last
 	spares     map[mesh.Hash]*spare
