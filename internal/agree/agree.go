@@ -236,7 +236,7 @@ func (in *Instance) Decision() (mesh.Hash, bool) {
 }
 
 // Likely returns the value that is likeliest to be decided, once this auditor or more than f
-// seats have prevoted one, or there is a common one. The host may not hold it.
+// seats have prevoted one, one is common, or the proposers agree. The host may not hold it.
 func (in *Instance) Likely() (mesh.Hash, bool) {
 	switch t := &in.cur.tallies[prevoted]; {
 	case in.backing != nil:
@@ -247,6 +247,8 @@ func (in *Instance) Likely() (mesh.Hash, bool) {
 		return *in.lowestCommon(never), true
 	case in.prevote != nil:
 		return in.prevote.value, true
+	case in.proposalsAgree():
+		return *in.offer, true
 	}
 	return mesh.Hash{}, false
 }

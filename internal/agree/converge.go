@@ -12,33 +12,36 @@ import (
 //
 // This is for speed alone. Safety lets an auditor prevote any value that it holds in round 0.
 
-// enoughAlike proposals, all of our own offer and with none against, show that offers hardly differ.
-const enoughAlike = 4
+const (
+	// These waits run from our offer, in units of patience. The first lets the winners' proposals arrive.
+	// The others are for the parts of the best proposal, and of a value that more than f have prevoted.
+	proposalSteps, bestSteps, leaderSteps = 1, 2, 4
+	// enoughAlike proposals of one value, with none against, make that value likely.
+	enoughAlike = 4
+)
+
+func (in *Instance) diverse() bool { return in.cfg.Diverse != nil && in.cfg.Diverse() }
 
 // firstChoice returns the value to prevote in round 0, or nil to wait.
 func (in *Instance) firstChoice() *mesh.Hash {
-	diverse := in.cfg.Diverse != nil && in.cfg.Diverse()
-	if t := &in.cur.tallies[prevoted]; diverse && t.most > in.faulty && in.build(t.leader) {
-		return new(t.leader)
+	// Once more than f have prevoted a value, no other can get a quorum.
+	votes := &in.cur.tallies[prevoted]
+	led := in.diverse() && votes.most > in.faulty
+	if led && in.build(votes.leader) {
+		return new(votes.leader)
 	}
 	if available := in.ownHolding().available; in.offer == nil && len(available) > 0 {
 		return new(available[0])
 	}
 	offer, candidates := in.ifHeld(in.offer), in.draw.candidates
-	if offer == nil || !diverse {
+	switch {
+	case offer == nil || !in.diverse():
 		return offer
-	}
-	if len(candidates) >= enoughAlike && !slices.ContainsFunc(candidates, func(c *candidate) bool { return c.value != *offer }) {
-		return offer
-	}
-	// One step lets the winners' proposals arrive, and a second the last seals of the best.
-	if !in.due(in.offeredAt + in.patience) {
+	case !in.due(in.offeredAt + proposalSteps*in.patience), led && !in.due(in.offeredAt+leaderSteps*in.patience):
 		return nil
-	}
-	if len(candidates) > 0 && in.build(candidates[0].value) {
+	case len(candidates) > 0 && in.build(candidates[0].value):
 		return &candidates[0].value
-	}
-	if !in.due(in.offeredAt + 2*in.patience) {
+	case !in.due(in.offeredAt + bestSteps*in.patience):
 		return nil
 	}
 	for _, c := range candidates {
@@ -47,6 +50,23 @@ func (in *Instance) firstChoice() *mesh.Hash {
 		}
 	}
 	return offer
+}
+
+// firstProposal returns our offer, unless half of the expected winners have proposed already. Our
+// proposal would then reach some auditors after their prevote, so it repeats the best of theirs.
+func (in *Instance) firstProposal() mesh.Hash {
+	candidates := in.draw.candidates
+	winners := slices.CompactFunc(slices.Clone(candidates), func(a, b *candidate) bool { return a.from == b.from })
+	if in.at.round == 0 && in.diverse() && 2*len(winners) >= proposersPerRound && in.build(candidates[0].value) {
+		return candidates[0].value
+	}
+	return *in.offer
+}
+
+// proposalsAgree reports whether several proposals have come, and all are of our offer.
+func (in *Instance) proposalsAgree() bool {
+	return in.offer != nil && len(in.draw.candidates) >= enoughAlike &&
+		!slices.ContainsFunc(in.draw.candidates, func(c *candidate) bool { return c.value != *in.offer })
 }
 
 // build reports whether a value is held, once the host has tried to build it from what its proposers sent.

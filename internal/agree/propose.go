@@ -88,7 +88,7 @@ func (in *Instance) propose() {
 	case choice != nil && in.at.round > 0:
 		p.value, p.backing, d.firm = *choice, in.backing, true
 	case d.proposed == nil && in.ifHeld(in.offer) != nil:
-		p.value = *in.offer
+		p.value = in.firstProposal()
 	default:
 		return
 	}

@@ -131,13 +131,15 @@ func (p *Pool) cheap(seals []Seal) bool {
 	return len(listings) <= fewListings && entries <= p.Positions()
 }
 
+// holdersOf counts the seats that can use the listing of a usable seal, ours included.
+func (p *Pool) holdersOf(s Seal) int { return p.echoers[tagOf(s.Digest)] + 1 }
+
 // widelyHeld returns the seals whose listings well over half of the seats can use, counting us, and
 // the next best until they are a quorum. wait is how long better ones are worth.
 func (p *Pool) widelyHeld(seals []Seal) (best []Seal, wait time.Duration) {
-	holders := func(s Seal) int { return p.echoers[tagOf(s.Digest)] + 1 }
 	counts := make([]int, len(seals))
 	for i, s := range seals {
-		counts[i] = holders(s)
+		counts[i] = p.holdersOf(s)
 	}
 	slices.Sort(counts)
 	// Liars may echo nothing. Asking for a whole quorum would then make everyone wait for the slowest auditor.
@@ -149,5 +151,5 @@ func (p *Pool) widelyHeld(seals []Seal) (best []Seal, wait time.Duration) {
 	case least < enough:
 		wait = majorityWait
 	}
-	return slices.DeleteFunc(slices.Clone(seals), func(s Seal) bool { return holders(s) < least }), wait
+	return slices.DeleteFunc(slices.Clone(seals), func(s Seal) bool { return p.holdersOf(s) < least }), wait
 }

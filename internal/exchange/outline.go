@@ -83,7 +83,8 @@ func (p *Pool) Build(value mesh.Hash, seat int) bool {
 			pr.Forks = append(pr.Forks, *p.forks[seat])
 		}
 	}
-	if len(pr.Seals) < p.quorum {
+	// A liar could pick seals that adopt no change. Such a value has to win a later round.
+	if len(pr.Seals) < p.quorum || p.mayAdoptMore(pr.Seals) || p.adoption(pr.Seals).Seq < p.covered(pr.Seals) {
 		return false
 	}
 	if set, _, _ := p.unite(p.listingsOf(pr), pr.Forks, p.adoption(pr.Seals)); set != nil && set.Root() == value {
@@ -92,14 +93,15 @@ func (p *Pool) Build(value mesh.Hash, seat int) bool {
 	return p.Holds(value)
 }
 
-// hasParts reports whether each seal of an outline is usable, and each of its forks proved.
+// hasParts reports whether each seal of an outline is usable here and by most seats, and each of its forks proved.
+// Otherwise liars could have us vote for, or propose, seals that nobody else has.
 func (p *Pool) hasParts(o *heardOutline) bool {
 	for i := range o.seats.EachSet() {
 		if seat := p.seatAt(i); int(i) >= p.Seats() {
 			if p.forks[seat] == nil {
 				return false
 			}
-		} else if s := p.seals[seat]; s == nil || !s.usable {
+		} else if s := p.seals[seat]; s == nil || !s.usable || 2*p.holdersOf(s.Seal) <= p.Seats() {
 			return false
 		}
 	}
