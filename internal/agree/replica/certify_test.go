@@ -33,3 +33,20 @@ func TestThoseWhoSpoiltASumAreLeftOutUntilTheirSharesAreNeeded(t *testing.T) {
 	}
 	w.expectFinal(3, w.cutoff(3)+time.Second)
 }
+
+// The certificate may be waiting for this auditor, and the search can take a second on a busy machine.
+func TestAnAuditorSendsItsShareBeforeItSearchesForBadOnes(t *testing.T) {
+	w := newWorld(t, 28, 1).startAll()
+	last := w.mount(spoilShares)[0]
+	w.edit(w.nodes, func(from, _ *node, p Packet) exchange.Message {
+		if r, ok := p.Message.(*Report); ok && from.faulty && r.Certificate != nil {
+			return nil // a liar's own share completes its quorum
+		}
+		return p.Message
+	})
+	last.extraScoring = w.genesis.Schedule.Grace() + time.Second
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+	if signed, found := last.stepAt[Signed], last.stepAt[BadShare]; signed == 0 || found <= signed {
+		t.Fatalf("it signed at %v, and found the first bad share at %v", signed, found)
+	}
+}

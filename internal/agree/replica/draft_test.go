@@ -39,7 +39,7 @@ func TestForksMadeBeforeTheDraftsCostNoQueryAfterCutoff(t *testing.T) {
 }
 
 // Three forkers give every auditor its own version, so each quorum of seals has another union.
-func TestOffersAgreeInWhateverOrderSealsArrive(t *testing.T) {
+func TestRoundZeroDecidesInWhateverOrderSealsArrive(t *testing.T) {
 	for seed := range uint64(5) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, rng := newWorld(t, 19, 2), rand.New(rand.NewPCG(seed, 0))
@@ -61,9 +61,7 @@ func TestOffersAgreeInWhateverOrderSealsArrive(t *testing.T) {
 				return p.Message
 			})
 			w.expectFinal(1, w.cutoff(1)+3*time.Second)
-			if got := len(offers(honest)); got != 1 {
-				t.Fatalf("%d different offers", got)
-			}
+			w.expectRoundZeroWithoutAFetch(honest)
 		})
 	}
 }

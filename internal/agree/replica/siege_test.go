@@ -415,6 +415,13 @@ func TestSealsThatForksHaveMadeDifferWaitForNoBatch(t *testing.T) {
 func TestEachProofIsFetchedFromAFewSigners(t *testing.T) {
 	w := newWorld(t, 31, 10).startAll()
 	honest := w.mount(forkAtCutoff)
+	outlines := map[*node]int{} // they travel as listings
+	w.edit(w.nodes, func(_, to *node, p Packet) exchange.Message {
+		if _, ok := p.Message.(*exchange.Outline); ok {
+			outlines[to] += len(p.Encode())
+		}
+		return p.Message
+	})
 	w.expectFinal(1, w.cutoff(1)+2*time.Second)
 	const forkers, proofBytes, entryBytes = 10, 400, 34
 	for _, n := range honest {
@@ -422,7 +429,7 @@ func TestEachProofIsFetchedFromAFewSigners(t *testing.T) {
 			t.Fatalf("auditor %d received %d bytes of proofs", n.id, got)
 		}
 		// Only the last slot differs, so only it is spelled out.
-		if got := n.received[exchange.KindListing]; got > len(honest)*(100+forkers*entryBytes) {
+		if got := n.received[exchange.KindListing] - outlines[n]; got > len(honest)*(100+forkers*entryBytes) {
 			t.Fatalf("auditor %d received %d bytes of listings", n.id, got)
 		}
 	}
