@@ -56,7 +56,7 @@ The other found 21 sound providers suspended, first 28 s after the last cutoff. 
 |---|---|---|
 | A new client's first byte took 12 round trips. It must hear 100 auditors, and asked one, then two, then four. A running client paid the same once a slot. | After the first 200 ms it asks all that it must hear. | Median 2.46 s in run 1, and 1.33 s in run 4. With 31 auditors in virtual time, the search takes 0.65 s instead of 1.25. |
 | We first had it ask them all at once. | Dropped: a server that had lied was asked again, and an error lost its cause. | |
-| On the bad day, 2.1 to 2.9 s passed between the decision and the certificate. | [Other work yields to the close](yielding-to-the-close.md). | None seen: it was 2.6 to 3.2 s in run 5, which is not the same scenario. |
+| On the bad day, 2.1 to 2.9 s passed between the decision and the certificate. | [Other work yields to the close](yielding-to-the-close.md). | None seen: it was 2.6 to 3.2 s in run 5, which is not the same scenario. The pause in reads was removed. |
 | A fifth of an auditor's processor time went on its table of peers' opinions. | [Cheaper scans](bulletin-table-cost.md). | 20% of the profile in run 1, and 16% in run 4. |
 
 A client with no state still needs 2.7 to 3.4 s once the genesis is over two epochs old, since it then waits to hear every auditor.
@@ -71,7 +71,7 @@ Run 5, in seconds after cutoff, at the median auditor, and in brackets at the 90
 | 4, bad | 0.2 | 3.3 (5.6) | 2.0 (3.2) | 3.7 | 3.8 (5.6) | 6.3 |
 | 5, bad | 0.2 | 5.1 (7.0) | 2.2 (3.7) | 3.9 | 5.1 (7.0) | 7.1 |
 
-The simulation gives 1.4 s, so it misses the two largest parts. The decision takes 3.5 s even when auditors have only crashed. Our guess is a round that times out; we did not trace it.
+The simulation gives 1.4 s, so it misses the two largest parts. The decision takes 3.5 s even when auditors have only crashed. We guessed at a round that times out. [The trace](tracing-the-close.md) found one lagging machine there.
 The certificate then needs nearly every honest auditor's signature, and so waits for the slowest to score. Scoring that takes 0.6 s alone took 2 s there.
 An honest auditor received up to 166 and 232 MB from its peers in those epochs, and the tunnels carried that on the same cores.
 

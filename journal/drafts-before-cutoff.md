@@ -1,5 +1,7 @@
 # Comparing holdings before cutoff
 
+The wait for seals that would add to the union is [superseded](tracing-the-close.md).
+
 ## Problem
 
 With 300 auditors a bad day should close in 3 s. On [separate machines](thousand-machines.md) the decision alone took 4.2 and 5.6 s.

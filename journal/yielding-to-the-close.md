@@ -1,5 +1,7 @@
 # Auditing makes way for a slow close
 
+**The pause in reads was removed,** since it showed no gain and could delay a suspension by 5 s. It is kept as `experiments/yield/leave-out.patch`. The other two changes stay. [A later entry](tracing-the-close.md) traces the close.
+
 ## Problem
 
 300 auditors ran on real machines, four to four cores, with 5-minute epochs. Each used about half a core, and its threads waited for one about as long. One run gave these medians, in seconds after cutoff:
@@ -23,7 +25,7 @@ The roofline at this load is the time of the offer, plus scoring and two trips: 
 | A longer hush | Anyone recomputes a challenge's moment from it, so it is part of the batch format. Its limit of a tenth of a slot would allow only 3 s here. |
 | Delay challenges, and catch up | [Built before](close-beside-challenges.md#what-failed), and it lost. It gives back the time that it takes, and providers get a burst. |
 | Leave challenges out whenever a verdict is late | Liars could cause that, on a mesh with time to spare. |
-| **Leave them out once scoring has taken 0.4 s** | Chosen. Slow scoring is the auditor's own evidence that its core is short. |
+| **Leave them out once scoring has taken 0.4 s** | Chosen, and later removed. Slow scoring is the auditor's own evidence that its core is short. |
 
 The pause ends soon after the verdict, and lasts at most 5 s or 0.9% of an epoch. Make-ups repeat the challenges. What is left out does not depend on any provider's answers.
 Trials and alarms wait too, so a suspension can be that much later, once an epoch.

@@ -1,9 +1,10 @@
 package exchange
 
 import (
-	"slices"
 	"testing"
 	"time"
+
+	"github.com/bits-and-blooms/bitset"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -55,7 +56,11 @@ func TestOnlyATrueOutlineOfWidelyHeldSealsThatAdoptMostIsBuilt(t *testing.T) {
 			if p.Holds(value) {
 				t.Fatal("the value is held without its outline")
 			}
-			outline := &Outline{value, SeatInventory(7, func(seat int) bool { return slices.Contains(c.outlined, seat) })}
+			seats := bitset.New(7 * outlineRows)
+			for _, seat := range c.outlined {
+				seats.Set(uint(seat))
+			}
+			outline := &Outline{value, NewInventory(seats, 7, outlineRows)}
 			if err := p.Receive(tb.now, 0, recode(t, outline)); err != nil {
 				t.Fatal(err)
 			}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/auditmesh/auditmesh/internal/exchange"
 )
 
@@ -58,7 +60,7 @@ func TestMissingAndFalseOutlinesOnlyCostTime(t *testing.T) {
 			if o, ok := p.Message.(*exchange.Outline); ok && from.id%2 == 0 {
 				return nil
 			} else if ok {
-				o.Seats = exchange.SeatInventory(19, func(seat int) bool { return seat < int(from.id) })
+				o.Seats = exchange.NewInventory(bitset.New(2*19).FlipRange(0, uint(from.id)), 19, 2)
 			}
 			return p.Message
 		})

@@ -119,7 +119,9 @@ func (w *world) signPhantoms(liars []*node) {
 	w.edit(liars, func(from, _ *node, p Packet) exchange.Message {
 		if m, ok := p.Message.(*exchange.Sealed); ok {
 			m.Seal.Digest = mesh.Sum("phantom", m.Seal.Signature[:])
-			m.Seal.Signature = from.secrets[0].Sign(w.scope(from, p.Epoch).SealDigest(&m.Seal))
+			scope := from.m.open[0].Scope // A slow liar's epoch can become final in the step that sends its seal.
+			scope.Epoch = p.Epoch
+			m.Seal.Signature = from.secrets[0].Sign(scope.SealDigest(&m.Seal))
 		}
 		return p.Message
 	})
