@@ -14,6 +14,7 @@ The service reads only 32 MiB an hour. The set time was the 7 days of a provider
 **The rule.** A copy must have been dealt ten times on average, which takes 12 epochs by default. If a third of the auditors lie, no honest one is dealt a given copy with probability (1 − 5/6 × 2/3)^12, or 6 in 100,000 (calculated). Draws by bytes come on top.
 Verdicts already count each provider's verified passes, less its failures. The archive subtracts the counts of 12, 24, 48 and 96 epochs ago, so that a provider that is off at night can qualify too.
 A copy counts from the catalog that the auditors followed. Counting from its adoption proved a copy after 11 passes in the seeded test. The rule of 7 days stays, for holders that are often off.
+Twelve epochs are [not enough for an item's only copy](bug-audits-proved-the-only-copy.md).
 
 **Measured** on real processes, in one run with epochs of 15 s and three copies. Two relayed volunteers asked at once, and nobody typed a command at the archive.
 One with 320 MiB left, and one with 213 MiB shrank to 60 MB. Their copies were released after 16 epochs. After 19, the leaver was told to switch off.

@@ -49,6 +49,16 @@ func (c *copier) findSettled(tasks []task) (err error) {
 	return err
 }
 
+// provedByAudits returns the holders whose copies have been audited enough, unless a release could
+// leave the item with only one of them. Audits sample, so they miss damage inside a copy.
+func (c *copier) provedByAudits(a aim, h *health.Health, it catalog.Item) []mesh.ProviderID {
+	audited := c.audited[it.ID]
+	if copies, _ := c.step(a, h, it, audited); a.policy.Wanted(it) < 2 && !plan.Covered(copies, 2) {
+		return nil
+	}
+	return audited
+}
+
 // prove returns the holders whose copies a release may rely on. A copy needs no reading if it has been
 // audited enough. Nor does one at an established provider, if the command has just uploaded it or it has
 // been listed for the whole probation. Others are read whole, but only while that can lead to a release.
@@ -57,10 +67,11 @@ func (c *copier) findSettled(tasks []task) (err error) {
 // It adds to those that are known already. The error is that of the last copy that could not be read.
 func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded, known []mesh.ProviderID) (proved []mesh.ProviderID, err error) {
 	h, proved := c.health.Load(), slices.Clone(known)
+	audited := c.provedByAudits(a, h, it)
 	for _, holder := range it.Holders {
 		longDue := holder.Due == 0 || h.Postponed.Due(holder.Due)+mesh.Epoch(h.Epochs(health.Probation)) <= h.Epoch
 		trusted := h.Established(holder.Provider) && (slices.Contains(uploaded, holder.Provider) || slices.Contains(c.settled[it.ID], holder.Provider) && longDue)
-		if trusted || slices.Contains(c.audited[it.ID], holder.Provider) {
+		if trusted || slices.Contains(audited, holder.Provider) {
 			proved = append(proved, holder.Provider)
 		}
 	}

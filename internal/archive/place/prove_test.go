@@ -96,6 +96,36 @@ func TestOnlyCopiesThatAuditsHaveNotProvedAreRead(t *testing.T) {
 	}
 }
 
+// audited is a verdict by which every listed copy has just passed enough audits.
+func audited(f *archivetest.Fixture) *health.Health {
+	h := calm()
+	h.PassedEpochs = []uint64{12, 12, 12, 12}
+	h.Audits = health.Audits{{Change: f.Store.Head().Seq, Passed: make([]uint64, 4), Needed: 12}}
+	return h
+}
+
+// Ten samples seldom meet one bad byte.
+func TestAuditsDoNotProveTheOnlyCopyThatAReleaseLeaves(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	must(Place(t.Context(), f.Archive, 3, f.How))
+	reads := []*atomic.Int64{countReads(f, "p0"), countReads(f, "p1")}
+	data := must(os.ReadFile(f.CopyPath(1, id)))
+	data[20_000] ^= 1
+	check(t, errors.Join(os.Remove(f.CopyPath(1, id)), os.WriteFile(f.CopyPath(1, id), data, 0o644)))
+
+	thirdHasFailed := audited(f)
+	thirdHasFailed.Providers[2] = archivetest.NewHealth(9).Providers[0]
+	wantError(t, tryRelease(f, "p0", nil, thirdHasFailed), `the copy at "p1" cannot be read whole`)
+
+	before := reads[0].Load() + reads[1].Load()
+	check(t, tryRelease(f, "p2", nil, audited(f)))
+	if n := reads[0].Load() + reads[1].Load() - before; n > 0 {
+		t.Errorf("a release that left two audited copies made %d reads", n)
+	}
+	wantError(t, tryRelease(f, "p0", nil, audited(f)), `the copy at "p1" cannot be read whole`)
+}
+
 func TestALostCopyAtAStockServerIsClearedOnlyByAWholeRead(t *testing.T) {
 	t.Parallel()
 	for _, damaged := range []bool{false, true} {

@@ -157,8 +157,8 @@ func (f *archiveFlags) releaseCommand() *cobra.Command {
 		Use:   "release PROVIDER ITEM...|--all",
 		Short: "Free a provider of copies, without replacing them",
 		Long: `The provider may delete them once the change has taken force. Each item must keep a
-copy at a provider that the latest verdict has verified. Unless that copy has been
-audited for a week, it is first read whole.
+copy at a provider that the latest verdict has verified. That copy is first read whole,
+unless it has been audited for a week, or two such copies have been for 12 epochs.
 ` + itemsHelp,
 		Example: "  auditmesh archive release attic /data/films/trailer.mkv",
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
