@@ -4,6 +4,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +44,10 @@ type site struct {
 	providers []string
 	daemons   []daemon // of the providers
 	client    *client.Client
+	// providerCount replaces siteProviders, unless it is 0.
+	providerCount int
+	// uplinks, unless nil, puts each provider behind a capped uplink, and counts the bytes that they send.
+	uplinks *atomic.Int64
 }
 
 // TestStorage follows files from a folder to the providers, and back.
@@ -63,9 +69,13 @@ func (s *site) enrol() {
 		s.run(nil, "keys", "auditor", "--name", name, "--url", "http://"+addr, "--peer", peer, "--out", name)
 		s.auditors, records = append(s.auditors, [2]string{addr, peer}), append(records, name+".json")
 	}
-	for i := range siteProviders {
+	for i := range cmp.Or(s.providerCount, siteProviders) {
 		name, addr := fmt.Sprint("provider-", i), freeAddress()
-		s.run(nil, "keys", "provider", "--name", name, "--url", "http://"+addr, "--runs-jobs", "--out", name)
+		public := addr
+		if s.uplinks != nil {
+			public = s.behindUplink(addr)
+		}
+		s.run(nil, "keys", "provider", "--name", name, "--url", "http://"+public, "--runs-jobs", "--out", name)
 		s.providers, records = append(s.providers, addr), append(records, name+".json")
 	}
 	var made struct {
@@ -140,7 +150,7 @@ func (s *site) expectCopies(first int) {
 func (s *site) found() {
 	s.run(nil, "archive", "found", "--name", "bench", "--test", "--start", "2s", "--epoch", "10s", "--param", "min_runs=40")
 	must(0, os.Link(s.path("archive/genesis.json"), s.path("genesis.json")))
-	row("provider serve, until it answers", "%v", rounded(s.startProviders("--genesis", "genesis.json", "--jobs", 2)))
+	row("provider serve, until it answers", "%v", rounded(s.startProviders("--genesis", "genesis.json", "--jobs", 2, "--allow", loopback)))
 	for i, addr := range s.auditors {
 		name := fmt.Sprint("auditor-", i)
 		s.start(addr[0], "auditor", "--genesis", "genesis.json", "--key", name+".key", "--data-dir", name, "--peer-listen", addr[1], "--allow", loopback)

@@ -174,17 +174,21 @@ func (h *history) catchUp() {
 		})
 		row(name, "%v (listening after %v)", rounded(listening+took), rounded(listening))
 	}
-	must(0, fs.WalkDir(os.DirFS(h.Dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		to := filepath.Join(h.path("seeded"), auditor.CatalogDir, name)
-		if err != nil || entry.IsDir() {
-			return os.MkdirAll(to, 0o700)
-		}
-		return os.Link(filepath.Join(h.Dir, name), to)
-	}))
+	linkTree(h.Dir, filepath.Join(h.path("seeded"), auditor.CatalogDir))
 	start("auditor, until it has the verdict: catalog on disk", "seeded")
 	start("auditor, until it has the verdict: restart", "seeded")
 	start("auditor, until it has the verdict: empty disk", "empty")
 	must(0, os.RemoveAll(h.path("empty")))
+}
+
+// linkTree copies a folder of immutable files, as hard links.
+func linkTree(from, to string) {
+	must(0, fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return os.MkdirAll(filepath.Join(to, name), 0o700)
+		}
+		return os.Link(filepath.Join(from, name), filepath.Join(to, name))
+	}))
 }
 
 func (h *history) lookUp() {
