@@ -4,11 +4,14 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +19,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // uplinkRate is 20 Mbit/s, in bytes.
@@ -33,10 +38,17 @@ func TestRepairOverUplinks(t *testing.T) {
 	}
 }
 
+// TestRepairOfOneItem shows whether a large item gets the uplinks of all three holders.
+func TestRepairOfOneItem(t *testing.T) {
+	s := &site{desk: newDesk(t), providerCount: 5, uplinks: new(atomic.Int64)}
+	s.enrol()
+	s.repairOverUplinks(1, sized(2e6, 270e6))
+}
+
 // repairOverUplinks puts each item on provider 0 and on three others.
 func (s *site) repairOverUplinks(items int, size float64) {
 	var inventory bytes.Buffer
-	contents := map[client.ItemID][]byte{}
+	contents, held := map[client.ItemID][]byte{}, map[int]client.ItemID{}
 	for range items {
 		data := make([]byte, int(size))
 		must(rand.Read(data))
@@ -44,6 +56,7 @@ func (s *site) repairOverUplinks(items int, size float64) {
 		contents[id] = data
 		must(0, os.WriteFile(s.path(id.String()), data, 0o600))
 		for _, p := range append(s.rand.Perm(len(s.providers) - 1)[:3], -1) {
+			held[p+1] = id
 			folder := s.path(fmt.Sprint("files-", p+1))
 			must(0, os.MkdirAll(folder, 0o700))
 			must(0, os.Link(s.path(id.String()), folder+"/"+id.String()))
@@ -61,10 +74,13 @@ func (s *site) repairOverUplinks(items int, size float64) {
 	s.run(nil, "archive", "inventory", "inventory.csv")
 	s.found()
 	s.daemons[0].stop()
+	delete(held, 0)
 	s.awaitStanding(0, client.Standing.Failed)
 
 	s.uplinks.Store(0)
+	slowestChallenge := s.keepChallenging(held, uint64(size))
 	took := s.run(nil, "repair", "--patience", 1, "--copies", 4)
+	row("the slowest challenge meanwhile", "%v", rounded(slowestChallenge()))
 	lost, survivors := float64(items)*size, len(s.providers)-1
 	row(fmt.Sprintf("repair of %.0f MB by %d providers", lost/1e6, survivors), "%v: %.1f MB/s, or %.0f%% of their uplinks; they sent %.2f times the bytes",
 		rounded(took.wall), lost/1e6/took.wall.Seconds(), 100*lost/took.wall.Seconds()/uplinkRate/float64(survivors), float64(s.uplinks.Load())/lost)
@@ -77,6 +93,28 @@ func (s *site) repairOverUplinks(items int, size float64) {
 		}
 		s.expect(copies == 4, "%v has %d copies", id, copies)
 	}
+}
+
+// keepChallenging reads a little of one item from each provider, twice a second, until slowest is called.
+func (s *site) keepChallenging(held map[int]client.ItemID, size uint64) (slowest func() time.Duration) {
+	ctx, stop := context.WithCancel(s.Context())
+	fetcher, v := fetch.New(fetch.Config{Allow: fetch.Loopback}), must(s.client.Latest(ctx))
+	times := make([]time.Duration, len(s.providers))
+	var running sync.WaitGroup
+	s.Cleanup(running.Wait)
+	for p, id := range held {
+		source := fetch.Source{URL: must(v.Provider(ctx, client.ProviderID(p))).URL}
+		running.Go(func() {
+			for wait.For(ctx, time.Second/2) {
+				began := time.Now()
+				if _, _, err := fetcher.Challenge(ctx, source, id, size, size/2, 1024); err != nil && ctx.Err() == nil {
+					s.Error(err)
+				}
+				times[p] = max(times[p], time.Since(began))
+			}
+		})
+	}
+	return func() time.Duration { stop(); running.Wait(); return slices.Max(times) }
 }
 
 // behindUplink returns an address that leads to a daemon, and passes on its answers at uplinkRate in all.

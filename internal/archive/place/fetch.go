@@ -23,6 +23,9 @@ import (
 const (
 	// An item of up to tinyItem bytes that the archive has at hand costs less to upload than to assign.
 	tinyItem = 16 << 10
+	// An item of over largeItem bytes is fetched from every holder that has time, so that it gets all their uplinks.
+	// One holder sends a smaller one within minutes, and more streams may delay challenges; see journal/repair-speed.md.
+	largeItem = 256 << 20
 	// maxStalls is how many targets may stall on an item before its holders are blamed, and the archive sends it.
 	maxStalls = 2
 	// A target is asked how far it is after a quarter of the time so far, within these bounds.
@@ -86,8 +89,9 @@ func (s *source) servingHolders(target mesh.ProviderID) []mesh.ProviderID {
 	return mayServe
 }
 
-// sourcesFor lists all the holders for a target's assignment. It is to turn to the others only if the first fails it.
-func (s *source) sourcesFor(target, first mesh.ProviderID, serving []mesh.ProviderID) (sources []download.Holder) {
+// sourcesFor lists all the holders for a target's assignment. The target reads from the chosen ones
+// side by side, and turns to the others if those fail it or keep it waiting.
+func (s *source) sourcesFor(target mesh.ProviderID, chosen, serving []mesh.ProviderID) (sources []download.Holder) {
 	listed := []mesh.ProviderID{target}
 	add := func(tier download.Tier, providers ...mesh.ProviderID) {
 		for _, id := range providers {
@@ -97,7 +101,7 @@ func (s *source) sourcesFor(target, first mesh.ProviderID, serving []mesh.Provid
 			}
 		}
 	}
-	add(download.Preferred, first)
+	add(download.Preferred, chosen...)
 	add(download.Backup, serving...)
 	add(download.LastResort, archive.HolderIDs(s.task.item)...)
 	return sources
@@ -115,7 +119,14 @@ func (c *copier) assignInTurn(ctx context.Context, s *source, to *catalog.Provid
 	defer served()
 	end, err := c.pool.takeTurn(ctx, to.ID)
 	if err == nil {
-		err = c.assign(ctx, s.task.item, to, s.sourcesFor(to.ID, first, serving))
+		chosen := []mesh.ProviderID{first}
+		for _, id := range serving {
+			if id != first && s.task.item.Size > largeItem && c.pool.tryHolder(id) {
+				defer c.pool.freeHolder(id)
+				chosen = append(chosen, id)
+			}
+		}
+		err = c.assign(ctx, s.task.item, to, s.sourcesFor(to.ID, chosen, serving))
 		end(err)
 	}
 	if err != nil {

@@ -221,11 +221,33 @@ func (p *pool) takeHolder(ctx context.Context, holders []mesh.ProviderID) (_ mes
 	p.mu.Unlock()
 	select {
 	case r.serving <- struct{}{}:
-		return id, func() { r.toServe.Add(-1); <-r.serving }, nil
+		return id, func() { p.freeHolder(id) }, nil
 	case <-ctx.Done():
 		r.toServe.Add(-1)
 		return 0, nil, ctx.Err()
 	}
+}
+
+// tryHolder reports whether a holder may serve another fetch now. If so, the caller must call freeHolder afterwards.
+func (p *pool) tryHolder(id mesh.ProviderID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r := p.recordOf(id)
+	select {
+	case r.serving <- struct{}{}:
+		r.toServe.Add(1)
+		return true
+	default:
+		return false
+	}
+}
+
+// freeHolder notes that a fetch from a holder has ended.
+func (p *pool) freeHolder(id mesh.ProviderID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.records[id].toServe.Add(-1)
+	<-p.records[id].serving
 }
 
 func (p *pool) surplus(good []mesh.ProviderID, wanted int, always bool) []mesh.ProviderID {

@@ -61,7 +61,10 @@ func (w *wire) queue(n int) time.Duration {
 	return wait
 }
 
-type home struct{ up, down wire }
+type home struct {
+	up, down wire
+	readers  atomic.Int64
+}
 
 // A simulatedFleet stands for the providers' daemons and all the lines, in virtual time. A daemon reads
 // from its assignment's preferred holders side by side. Unlike a real one, it has no disk and races no holders.
@@ -71,8 +74,9 @@ type simulatedFleet struct {
 	homes   map[string]*home // by URL
 	running sync.WaitGroup
 
-	mu      sync.Mutex
-	fetches map[string]*simulatedFetch // by URL and item
+	mu          sync.Mutex
+	fetches     map[string]*simulatedFetch // by URL and item
+	mostReaders int64                      // of one holder at once
 }
 
 type simulatedFetch struct {
@@ -142,7 +146,9 @@ func (f *simulatedFleet) obey(url string, o assign.Order) assign.Status {
 		one.left.Store(int64(o.Size))
 		for _, from := range o.Sources {
 			if from.Tier == download.Preferred {
-				f.running.Go(func() { one.read(ctx, f.homes[from.URL], f.homes[url]) })
+				holder := f.homes[from.URL]
+				f.mostReaders = max(f.mostReaders, holder.readers.Add(1))
+				f.running.Go(func() { one.read(ctx, holder, f.homes[url]); holder.readers.Add(-1) })
 			}
 		}
 	}
@@ -164,7 +170,7 @@ type loss struct {
 	archiveLine float64
 }
 
-func each(size uint64) func(*rand.Rand) uint64 { return func(*rand.Rand) uint64 { return size } }
+func allOf(size uint64) func(*rand.Rand) uint64 { return func(*rand.Rand) uint64 { return size } }
 
 // unevenSize is log-normal, with a median of 54 MB and a mean of 167 MB, which is 2 PB in 12 million items.
 func unevenSize(r *rand.Rand) uint64 { return uint64(54e6 * math.Exp(1.5*r.NormFloat64())) }
@@ -196,23 +202,16 @@ func (l loss) list(t *testing.T, a *archive.Archive) (lost []mesh.ItemID, larges
 	return lost, largest
 }
 
-// repairCost is what a repair took, until its last copy was listed.
-type repairCost struct {
-	took time.Duration
-	// The bytes that holders sent, and that passed the archive's line both ways.
-	served, atArchive uint64
-}
-
-// repair runs a round of the service in virtual time.
-func (l loss) repair(t *testing.T) (cost repairCost) {
+// repair runs a round of the service in virtual time, until its last copy is listed.
+func (l loss) repair(t *testing.T) (took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		a := must(archive.Init(t.TempDir(), "", archivetest.AuditorRecords(4)...))
 		defer a.Close()
 		lost, largest := l.list(t, a)
 		ctx, stop := context.WithCancel(t.Context())
-		f := &simulatedFleet{ctx: ctx, archive: home{wire{rate: l.archiveLine}, wire{rate: l.archiveLine}}, homes: map[string]*home{}, fetches: map[string]*simulatedFetch{}}
+		f := &simulatedFleet{ctx: ctx, archive: home{up: wire{rate: l.archiveLine}, down: wire{rate: l.archiveLine}}, homes: map[string]*home{}, fetches: map[string]*simulatedFetch{}}
 		for _, p := range a.Version.Providers() {
-			f.homes[p.URL] = &home{wire{rate: homeUplink}, wire{rate: homeDownlink}}
+			f.homes[p.URL] = &home{up: wire{rate: homeUplink}, down: wire{rate: homeDownlink}}
 		}
 		h := archivetest.NewHealth(append([]uint32{72}, make([]uint32, l.providers-1)...)...)
 		h.PassedEpochs = slices.Repeat([]uint64{999}, l.providers)
@@ -221,21 +220,20 @@ func (l loss) repair(t *testing.T) (cost repairCost) {
 		}
 		began := time.Now()
 		got := must(RepairSome(ctx, a, Round{Policy: health.Policy{Copies: 4}, Items: lost}, how))
-		cost = repairCost{took: time.Since(began)}
+		took = time.Since(began)
 		stop()
 		f.running.Wait()
 		time.Sleep(time.Hour) // for the dials that were abandoned
-		cost.atArchive = f.archive.up.carried + f.archive.down.carried
-		for _, at := range f.homes {
-			cost.served += at.up.carried
+		t.Logf("%d items of up to %d MB took %v, and the archive's line carried %.3f%% as much",
+			len(lost), largest/1e6, took.Round(time.Second), 100*float64(f.archive.up.carried+f.archive.down.carried)/float64(l.bytes))
+		if f.mostReaders > servedEach {
+			t.Errorf("a holder served %d fetches at once", f.mostReaders)
 		}
-		t.Logf("%d items of up to %d MB took %v; holders sent %.2f times their bytes, and %.3f%% of those passed the archive",
-			len(lost), largest/1e6, cost.took.Round(time.Second), float64(cost.served)/float64(l.bytes), 100*float64(cost.atArchive)/float64(l.bytes))
 		if got.Bytes != l.bytes || got.Failed.Count+got.StruckOut.Count > 0 {
 			t.Errorf("%d of %d bytes were repaired; %d items failed, and %d providers were given up on", got.Bytes, l.bytes, got.Failed.Count, got.StruckOut.Count)
 		}
 	})
-	return cost
+	return took
 }
 
 // It gives the figures of journal/repair-speed.md.
@@ -247,14 +245,31 @@ func TestRepairOf144GB(t *testing.T) {
 		name string
 		loss
 	}{
-		{"160MB,100", loss{100, 144e9, each(160e6), homeUplink}},
-		{"160MB,1000", loss{1000, 144e9, each(160e6), homeUplink}},
-		{"160MB,40000", loss{40_000, 144e9, each(160e6), homeUplink}},
+		{"160MB,100", loss{100, 144e9, allOf(160e6), homeUplink}},
+		{"160MB,1000", loss{1000, 144e9, allOf(160e6), homeUplink}},
+		{"160MB,40000", loss{40_000, 144e9, allOf(160e6), homeUplink}},
 		{"uneven,40000", loss{40_000, 144e9, unevenSize, homeUplink}},
 		{"uneven,40000,thin", loss{40_000, 144e9, unevenSize, mbit}},
-		{"2MB,40000", loss{40_000, 144e9, each(2e6), homeUplink}},
-		{"2MB,40000,thin", loss{40_000, 144e9, each(2e6), mbit}},
+		{"2MB,40000", loss{40_000, 144e9, allOf(2e6), homeUplink}},
+		{"2MB,40000,thin", loss{40_000, 144e9, allOf(2e6), mbit}},
 	} {
 		t.Run(c.name, func(t *testing.T) { c.repair(t) })
+	}
+}
+
+func TestALargeItemIsRepairedOverTheUplinksOfAllItsHolders(t *testing.T) {
+	t.Parallel()
+	const size = 1e9
+	fromOne := time.Duration(size/homeUplink) * time.Second
+	if took := (loss{10, size, allOf(size), mbit}).repair(t); took > fromOne/2 {
+		t.Errorf("three holders took %v, and one would take %v", took, fromOne)
+	}
+}
+
+func TestRepairGetsFasterWithMoreProviders(t *testing.T) {
+	t.Parallel()
+	few, many := loss{10, 2e9, allOf(20e6), mbit}.repair(t), loss{100, 2e9, allOf(20e6), mbit}.repair(t)
+	if many > few/3 {
+		t.Errorf("10 providers took %v, and 100 took %v", few, many)
 	}
 }
