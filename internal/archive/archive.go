@@ -10,6 +10,7 @@
 //	names/          a cache of the items that say which path held which item
 //	names-index/    which paths each item has; it is made anew if it is missing
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
+//	networks.json   a cache: the network of each provider's name
 //	clearing.json   briefly, restored copies that are still to be listed again
 //	founding-word.json  until a new mesh has been told to start
 //	owed.json       briefly, parameters that are still to be scheduled again
@@ -105,8 +106,14 @@ func OpenEmpty(dir, keyPath string) (*Archive, error) {
 	return a, a.Reload()
 }
 
+// Reload reads the folder afresh.
 func (a *Archive) Reload() (err error) {
-	if a.Store, err = catalog.Open(a.Path(CatalogDir)); err != nil {
+	if a.Store == nil {
+		a.Store, err = catalog.Open(a.Path(CatalogDir))
+	} else {
+		a.Store, err = a.Store.Reopen()
+	}
+	if err != nil {
 		return err
 	}
 	if a.Store.Head().Seq > 0 {

@@ -86,6 +86,10 @@ type copier struct {
 	audited  map[mesh.ItemID][]mesh.ProviderID // likewise
 	uploader upload.Uploader
 	probed   bool
+	// looksUpAll makes it renew networksFile. Repair does, so that other commands need not.
+	looksUpAll bool
+	// unattended marks the service's copier; see placingLock.
+	unattended bool
 
 	mu                sync.Mutex
 	known             []catalog.Provider
@@ -174,7 +178,7 @@ func (c *copier) launch(ctx context.Context, tasks []task, later *[]task, worker
 			return err
 		}
 		end := func() { t.place.leave(); running.Release(1) }
-		if t = c.lessenTrimming(c.lessenByNews(t)); !t.owed && !t.hasWork() {
+		if t = c.lessenTrimming(c.lessenByNews(t)); !t.owed && !t.hasWork() || c.leavesToPlace(t) {
 			end()
 			continue
 		}
@@ -195,6 +199,11 @@ func (c *copier) launch(ctx context.Context, tasks []task, later *[]task, worker
 		}
 	}
 	return c.signWhile(ctx, func(ctx context.Context) error { return running.Acquire(ctx, most) })
+}
+
+// leavesToPlace reports whether a task is the service's, for an item that a running place is to upload.
+func (c *copier) leavesToPlace(t task) bool {
+	return c.unattended && len(t.item.Holders) == 0 && isPlacing(c.archive)
 }
 
 func (c *copier) outOfTime() bool { return !c.Until.IsZero() && time.Now().After(c.Until) }

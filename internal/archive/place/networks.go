@@ -2,8 +2,10 @@ package place
 
 import (
 	"context"
+	"maps"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +20,9 @@ const (
 	// One name may take lookupTime, and all of them together allLookupsTime.
 	lookupTime     = 3 * time.Second
 	allLookupsTime = time.Minute
+	// networksFile caches the lookups for networksLast, if there are more than lookupsAtOnce.
+	networksFile = "networks.json"
+	networksLast = 24 * time.Hour
 )
 
 // findNetworks adds to c.networks the hosts of providers that it lacks. A name that
@@ -38,25 +43,58 @@ func (c *copier) findNetworks(ctx context.Context, providers []catalog.Provider)
 	if c.Lookup == nil {
 		return
 	}
+	if len(names) <= lookupsAtOnce {
+		maps.Copy(c.networks, c.lookUp(ctx, names))
+	} else {
+		maps.Copy(c.networks, c.lookUpMany(ctx, names))
+	}
+}
+
+// notedNetworks is the content of networksFile.
+type notedNetworks struct {
+	Since    time.Time         `json:"since"`    // of the oldest lookup
+	Networks map[string]string `json:"networks"` // by name
+}
+
+// lookUpMany is lookUp for the names that networksFile lacks, or for all if c.looksUpAll. It adds their networks to that file.
+func (c *copier) lookUpMany(ctx context.Context, names []string) map[string]string {
+	var noted notedNetworks
+	found, _ := c.archive.ReadNote(networksFile, &noted) // a damaged cache is made anew
+	if now := c.archive.Now(); c.looksUpAll || !found || noted.Networks == nil || now.Sub(noted.Since).Abs() > networksLast {
+		noted = notedNetworks{now, map[string]string{}}
+	}
+	fresh := c.lookUp(ctx, slices.DeleteFunc(names, func(name string) bool { return noted.Networks[name] != "" }))
+	if maps.Copy(noted.Networks, fresh); len(fresh) > 0 && !c.DryRun {
+		_ = c.archive.WriteNote(networksFile, noted) // otherwise the next command looks them up again
+	}
+	return noted.Networks
+}
+
+// lookUp returns each name's network, or the name itself if its lookup fails. It leaves out those that it had no time for.
+func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, allLookupsTime)
 	defer cancel()
-	found := make([][]netip.Addr, len(names))
+	var mu sync.Mutex
+	networks := make(map[string]string, len(names))
 	var lookups errgroup.Group
 	lookups.SetLimit(lookupsAtOnce)
-	for i, name := range names {
+	for _, name := range names {
 		lookups.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, lookupTime)
+			brief, cancel := context.WithTimeout(ctx, lookupTime)
 			defer cancel()
-			found[i], _ = c.Lookup(ctx, name)
+			addresses, _ := c.Lookup(brief, name)
+			mu.Lock()
+			defer mu.Unlock()
+			if len(addresses) > 0 { // the least address, so that the order of the answer does not matter
+				networks[name] = mesh.Network(slices.MinFunc(addresses, netip.Addr.Compare)).String()
+			} else if ctx.Err() == nil {
+				networks[name] = name
+			}
 			return nil
 		})
 	}
 	_ = lookups.Wait()
-	for i, addresses := range found {
-		if len(addresses) > 0 { // the least address, so that the order of the answer does not matter
-			c.networks[names[i]] = mesh.Network(slices.MinFunc(addresses, netip.Addr.Compare)).String()
-		}
-	}
+	return networks
 }
 
 // whereIs returns a provider's network, and its relays if only those reach it. The network of

@@ -24,6 +24,9 @@ func placeAll(ctx context.Context, a *archive.Archive, copies int, how transfer.
 	if err := checkCopies(copies); err != nil {
 		return nil, err
 	}
+	if !how.DryRun {
+		defer announcePlacing(ctx, a)()
+	}
 	asked := copies
 	if how.Unstated && a.Totals().Items == 0 {
 		asked = 0

@@ -28,6 +28,7 @@ func Repair(ctx context.Context, a *archive.Archive, h *health.Health, policy he
 		how.Verdict = func() *health.Health { return h }
 	}
 	c := newCopier(a, how)
+	c.looksUpAll = true
 	return &c.report, c.repairAndKeepUp(ctx, goal{each: eachItem(a), aim: aim{policy: policy}}, 0)
 }
 
@@ -44,6 +45,7 @@ type Round struct {
 // RepairSome is Repair for some items. Its work does not depend on how many others there are.
 func RepairSome(ctx context.Context, a *archive.Archive, r Round, how transfer.Copying) (*Copied, error) {
 	c := newCopier(a, how)
+	c.unattended = true
 	g := goal{aim: aim{policy: r.Policy}, each: func(visit func(catalog.Item) error) error {
 		ids := slices.Clone(r.Items)
 		if r.Upkeep {
@@ -57,6 +59,7 @@ func RepairSome(ctx context.Context, a *archive.Archive, r Round, how transfer.C
 		return &c.report, c.reach(ctx, g)
 	}
 	keepUpNames(ctx, a, how)
+	c.looksUpAll = true
 	return &c.report, c.repairAndKeepUp(ctx, g, r.FillBelow)
 }
 

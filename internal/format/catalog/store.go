@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,6 +70,19 @@ func Open(dir string) (*Store, error) {
 	}
 	s.head.Store(&head)
 	return s, nil
+}
+
+// Reopen opens the store's folder again, to see what other processes have written.
+// The new store reuses the lists of providers that s has decoded, which take most of the time to load a version.
+func (s *Store) Reopen() (*Store, error) {
+	fresh, err := Open(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fresh.lists = maps.Clone(s.lists)
+	return fresh, nil
 }
 
 // Bind ties the store to a mesh. From then on it refuses any chain but the one

@@ -183,3 +183,19 @@ func TestACopyThatTookTheIndexesBeforeSeveralChangesImportsThemAgain(t *testing.
 		t.Errorf("it has %v", v.Ref())
 	}
 }
+
+func TestAReopenedStoreSeesNewChangesAndDecodesOnlyChangedProviders(t *testing.T) {
+	m, items := small(t)
+	reader := must(catalog.Open(m.Dir))
+	before := must(reader.Latest()).Providers()
+	m.Change(t, catalog.Draft{Drop: []mesh.ItemID{items[0].ID}})
+	if v := must(must(reader.Reopen()).Latest()); v.Ref() != m.Version.Ref() || &v.Providers()[0] != &before[0] {
+		t.Errorf("it is at %v, or has decoded the same providers again", v.Ref())
+	}
+	moved := before[0]
+	moved.URL = "http://moved.invalid"
+	m.Change(t, catalog.Draft{Providers: []catalog.Provider{moved}})
+	if got := must(must(reader.Reopen()).Latest()).Providers()[0]; got != moved {
+		t.Errorf("the provider is %+v", got)
+	}
+}
