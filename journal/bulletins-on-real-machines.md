@@ -18,7 +18,10 @@ The simulations of 300 auditors charge guessed amounts for the processor, and ha
 
 A rehearsal with 16 auditors and the whole catalog comes first.
 
-The first runs left the question open for the redesigned trials, and their providers' machines were too small. The last cluster gives providers 160 cores.
+The first runs left the question open for the redesigned trials, and their providers' machines were too small. The third cluster gave providers 160 cores.
+
+Its logs left one question. The tunnels took so much of each machine that the median auditor had about 40% of a core during the close, so that run did not give each auditor a core.
+What is the wait when it has one, on the code to be released? The smallest cluster for that puts three auditors on four cores: 400 cores, and 224 for providers and clients as before.
 
 ## The runs
 
