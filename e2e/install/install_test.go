@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
@@ -69,6 +70,23 @@ func startDemo(t *testing.T, program string) (summary demo.Summary) {
 	return summary
 }
 
+// checkLinks checks that the relative links of every Markdown page under dir lead to files.
+func checkLinks(t *testing.T, dir string) {
+	relativeLink := regexp.MustCompile(`\]\(([^)#: ]+)[)#]`)
+	check(t, filepath.WalkDir(dir, func(page string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(page) != ".md" {
+			return err
+		}
+		text, err := os.ReadFile(page)
+		for _, link := range relativeLink.FindAllStringSubmatch(string(text), -1) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(page), link[1])); err != nil {
+				t.Errorf("%s has a broken link: %v", page, err)
+			}
+		}
+		return err
+	}))
+}
+
 func TestAReleaseRunsTheDemoAndItsARMBuildRecomputesTheRoot(t *testing.T) {
 	dist := t.TempDir()
 	run(t, checkout, nil, "make", "release", "VERSION="+version, "DIST="+dist)
@@ -95,6 +113,7 @@ func TestAReleaseRunsTheDemoAndItsARMBuildRecomputesTheRoot(t *testing.T) {
 		check(t, err)
 	}
 	arm := unpack("linux-arm64")
+	checkLinks(t, filepath.Dir(arm))
 	f, err := elf.Open(arm)
 	check(t, err)
 	if f.Close(); f.Machine != elf.EM_AARCH64 {
