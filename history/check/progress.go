@@ -192,8 +192,9 @@ func auditorsNeverBack(h *History, r *Result) {
 	}
 }
 
-// neverBackFromOutside sees no restarts. But an auditor that served an epoch after
-// a quorum had done so would learn of it again at any later start, whatever its disk.
+// neverBackFromOutside checks that no auditor's latest epoch goes back, in a history that
+// does not record restarts. An auditor may have lost its disk unseen, so it is held only to
+// epochs that it served after a quorum had: it learns of those again at any start.
 func neverBackFromOutside(h *History, r *Result) {
 	servedBy, common := map[int]map[int]bool{}, map[int]time.Time{}
 	floors := map[int]int{}

@@ -138,7 +138,7 @@ func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) err
 	return err
 }
 
-// HungUnder returns an error if a copy is on a disk that is known to be hung.
+// hungUnder returns an error if a copy is on a disk that is known to be hung.
 func (s *Server) hungUnder(ctx context.Context, id mesh.ItemID) error {
 	if folder, ok := s.config.Store.(*folderstore.Folder); ok {
 		return folder.HungUnder(ctx, id)

@@ -8,7 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
-// ProveAbsence returns nil if a copy that was found missing cannot be on an absent disk of a pool.
+// proveAbsence returns nil if a copy that was found missing cannot be on an absent disk of a pool.
 func (s *Server) proveAbsence(ctx context.Context, id mesh.ItemID) error {
 	f, local := s.config.Store.(*folderstore.Folder)
 	if !local || s.withheld.has(id) { // a withheld copy is lost already, and has not been read whole since

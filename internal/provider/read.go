@@ -114,7 +114,7 @@ func (s *Server) readFromMemory(w http.ResponseWriter, id mesh.ItemID, r content
 	return true
 }
 
-// ProveFromMemory returns an unverified proof and the item's size. It does not say why it
+// proveFromMemory returns an unverified proof and the item's size. It does not say why it
 // fails, since telling one trouble from another can take the disk too.
 func (s *Server) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, ok bool) {
 	err := content.ErrWouldBlock

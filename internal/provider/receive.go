@@ -130,7 +130,7 @@ func (s *Server) confirmStored(ctx context.Context, in incoming, room *room) err
 	return nil
 }
 
-// NoteBasis keeps a copy's basis for prune. That works only on a folder.
+// noteBasis keeps a copy's basis for prune. That works only on a folder.
 func (s *Server) noteBasis(id mesh.ItemID, basis upload.Basis) error {
 	folder, prunable := s.config.Store.(*folderstore.Folder)
 	if !prunable {
@@ -162,7 +162,7 @@ func (s *Server) checkPermit(header string, id mesh.ItemID, size uint64) error {
 	return nil
 }
 
-// MakeScratch makes a folder's v1/scratch again, since cleaners of temporary files remove empty folders.
+// makeScratch makes a folder's v1/scratch again, since cleaners of temporary files remove empty folders.
 func (s *Server) makeScratch() error {
 	if folder, ok := s.config.Store.(*folderstore.Folder); ok {
 		if err := folder.MakeScratch(); err != nil {

@@ -237,6 +237,7 @@ func (c *piece) endLostRaces(now time.Time) {
 	})
 }
 
+// callOff cancels and removes those of the piece's transfers that which selects.
 func (c *piece) callOff(which func(*transfer) bool) {
 	var left []*transfer
 	for _, t := range c.transfers {

@@ -32,7 +32,8 @@ type forwardFile struct {
 	at   int64 // where the last range ends
 }
 
-// open expects the last range to have been read to its end.
+// open returns a reader for size bytes of the file, starting at offset at.
+// The previous range must lie before that offset, and must have been read to its end.
 func (f *forwardFile) open(ctx context.Context, at, size int64) (io.Reader, error) {
 	if f.body == nil || f.body.StatusCode == http.StatusPartialContent {
 		f.close()

@@ -56,7 +56,7 @@ func (f *Fixture) Keep(names ...string) (putBack func()) {
 	}
 }
 
-// Version2 returns a manifest as the last release wrote it, with paths under the data folder.
+// Version2 returns a manifest.jsonl of format version 2, with paths under the data folder.
 func (f *Fixture) Version2(lines ...string) []byte {
 	return []byte(strings.ReplaceAll(`{"manifest_version":2}`+"\n"+strings.Join(lines, "\n")+"\n", `"path":"`, `"path":"`+f.Data))
 }

@@ -141,8 +141,9 @@ func (a *Agenda) noteExpired(carried []*entry) {
 	}
 }
 
-// queued reports whether another's claim on s waits its turn among a provider's other losses.
-// Claims made after the suspicion's own epoch hold it back only until that epoch's verdict.
+// queued reports whether Raise should hold s back because another auditor has claimed the same
+// copy, at a provider with known losses, where that claim may have to wait for its recheck.
+// A claim from a later epoch than s holds it back only until the verdict of the epoch of s.
 func (a *Agenda) queued(s *suspicion) bool {
 	first := a.claimed[subjectOf(&s.claim)]
 	return first != nil && !s.claim.Kind.OfJob() && a.Losses(s.claim.Provider) > 0 && (first.Epoch <= s.found || a.settled < s.found)
