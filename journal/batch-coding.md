@@ -69,7 +69,7 @@ it; we found it by going through everything that reads a batch. The tally now ap
 
 Liars can fill `f × slots` batches, so a flat 64 KiB let them send 65 MB at 300 auditors. It was also too little for small rosters,
 whose auditors make more runs each. The limit now allows three bits for each run that the charter implies. Results of single batches, in
-kB, from `go test ./internal/exchange/batch -run HonestResultsFit -v`:
+kB, from `go test ./internal/format/batch -run HonestResultsFit -v`:
 
 | auditors | runs | a fifth dead | all contested, dropping 1% | four outcomes at random | room |
 |---|---|---|---|---|---|

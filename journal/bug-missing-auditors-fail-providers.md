@@ -11,7 +11,7 @@ This supersedes the part of [bug-two-worlds.md](bug-two-worlds.md) on missing au
 | where attendance is short, also leave out the `f` worst reports | not built: it needs a threshold, and has a cliff there |
 | **the planned challenges must fail it, with each missing one taken for a pass** | below |
 
-The figures of the first two rows, and of rules 4 below, are from an earlier study with the same generator. The last option gives an invariant that a seeded test checks: an undisputed failure would also be a failure had everyone reported, with no contest. It needs only the slot of each run's first planned failure. A provider that the outage test fails with no contest is not counted a second time.
+The figures of the first two rows, and of rules 4 below, are from earlier runs with the same generator. The last option gives an invariant that a seeded test checks: an undisputed failure would also be a failure had everyone reported, with no contest. It needs only the slot of each run's first planned failure. A provider that the outage test fails with no contest is not counted a second time.
 
 Undisputed failures of 1,000, simulated with 300 auditors (`go test ./internal/lab/attacks -run AreDownProve -v`):
 

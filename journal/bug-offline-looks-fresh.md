@@ -5,4 +5,4 @@
 - **Cause:** `--follow` dropped the result of `Latest` and read the record again. `Mirror` ignored `Unconfirmed` and the age, and `--wait` had its own way out.
 - **Fix:** `--follow` prints what `Latest` returned, with its warning. `--wait` ends as plain `verdict` does. `mirror` exits with 1 if no server confirms the verdict, and with 3 if the next is late.
 - **Cost:** scripts see exit codes 1 and 3 where they saw 0.
-- **Test:** `internal/cli/verdict_test.go`, `TestAMirrorThatIsCutOffOrLateSaysSo`.
+- **Test:** `client/mirror_test.go`, `TestAMirrorThatIsCutOffOrLateSaysSo`.

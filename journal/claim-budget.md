@@ -52,7 +52,7 @@ Without liars, votes now cost about 6 kB for each auditor on the roster from 100
 than the roster until the shares bind, at 300,** since a smaller mesh cannot claim all that is lost. The 47 MB include the
 liars' own votes on their batches beyond their turns, which only the batch limit bounds.
 
-`go test ./internal/score/docket -run xxx -bench Settle -cpu 1` uses every turn, with one claim each and 21,000 jobs:
+`go test ./internal/challenge/docket -run xxx -bench Settle -cpu 1` uses every turn, with one claim each and 21,000 jobs:
 
 | auditors | 30 | 100 | 300 | 1,000 | 1,000 without shares |
 |---|---|---|---|---|---|

@@ -54,7 +54,7 @@ clients, so crowds now collect a quarter as often.
 
 `Next` was one race over all servers, with each request held for up to 35 s. A server that has lost power looks just like one that
 is waiting, and servers that refuse were run through at full speed. It is now a loop with a beat, a short life for each request once
-the verdict is late, and a limit on new ones. `go test ./internal/publish/remote -run TheWait -v` has 300 servers on a virtual clock. These are the
+the verdict is late, and a limit on new ones. `go test ./internal/access/remote -run TheWait -v` has 300 servers on a virtual clock. These are the
 seconds from publication to the client, and its requests since the cutoff. The old code ran twice, from 60 s and from 10 s before
 cutoff; the new one 100 times, from 10 s.
 

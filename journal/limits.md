@@ -100,7 +100,7 @@ Going through what a liar could choose to make us hold found far more than the s
 | messages held for a peer that is left unread | 3 | 2 |
 | listings kept for a peer that replaces its seal | 4 | 1 |
 
-The first row is `go test ./internal/exchange/batch -run Decoded -v`. Job records and groups of results now stay encoded, as votes did, and are
+The first row is `go test ./internal/format/batch -run Decoded -v`. Job records and groups of results now stay encoded, as votes did, and are
 decoded for each use. A tighter rule on arguments would have changed the format, and left the groups.
 
 **The limits still add up to more than 200 MB:** about 250 MB on top of a healthy auditor, by the [table](../internal/agree/replica/README.md#memory), if

@@ -83,7 +83,7 @@ child's memory is on top of the auditor's own, and it shares the core at equal p
 
 A turn lasted 10 minutes and doubled, and liars could earn all the first places by serving small files well. On a virtual
 clock, 99 that drip made a 6 MB catalog take 8 minutes. A turn is now 5 s for each 16 MiB, and the order is shuffled after
-the first slow server. The same download took 5.6 s in one run (`go test ./internal/publish/remote -run HoldUp -v`).
+the first slow server. The same download took 5.6 s in one run (`go test ./internal/access/remote -run HoldUp -v`).
 
 ## Against what the code relies on
 

@@ -42,7 +42,7 @@ kept. That would not bring items to their target either (see [serving-proofs.md]
 
 ## Figures
 
-`go test ./internal/publish/verdict -run xxx -bench Table40000 -cpu 1`, same machine, 40,000 providers:
+`go test ./internal/format/verdict -run xxx -bench Table40000 -cpu 1`, same machine, 40,000 providers:
 
 | | |
 |---|---|

@@ -184,7 +184,7 @@ func (f *repairFlags) risk(cmd *cobra.Command, s year.Scenario) error {
 		fmt.Fprintf(w, "space at the end\t%.2f copies of each item\n", out.Space)
 		fmt.Fprintf(w, "an item is unreadable for\t%.2g hours\n", out.UnreadableHours)
 		if out.CloseCalls < fewCloseCalls && s.Policy.Copies > 1 {
-			fmt.Fprintf(w, "\nOnly %d of the %d simulated items came down to one copy, so the losses are rough, and may be too low. A larger --sample helps.\n", out.CloseCalls, s.Items)
+			fmt.Fprintf(w, "\n%d of the %d simulated items came down to one copy. With so few, the losses are rough, and may be too low. A larger --sample helps.\n", out.CloseCalls, s.Items)
 		}
 	})
 }
