@@ -43,7 +43,9 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 	} {
 		add(Packet{1, msg})
 	}
-	packets = append(packets, Packet{1, &exchange.Draft{}}.Encode()) // it shares its kind with listings
+	// These share their kind with listings.
+	outline := &exchange.Outline{Seats: exchange.NewInventory(bitset.New(8).FlipRange(1, 5), 4, 2)}
+	packets = append(packets, Packet{1, &exchange.Draft{}}.Encode(), Packet{1, outline}.Encode())
 	if len(count) != 24 {
 		f.Fatalf("samples of only %d kinds: %v", len(count), count)
 	}
