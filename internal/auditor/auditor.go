@@ -123,7 +123,7 @@ type node struct {
 	network *peer.Network
 	pool    *remote.Pool
 	heads   *headInbox
-	proofs  atomic.Value // the machine's Proofs
+	proofs  atomic.Value // the machine's Proofs, or the stored ones before the first session
 	// pastPool also has the auditors that have left, who may be the only ones with old verdicts.
 	pastPool   *remote.Pool
 	rosterHTTP *http.Client
@@ -202,6 +202,7 @@ func (n *node) run(ctx context.Context) error {
 	n.openRunner()
 	n.report("some providers cannot be read from this machine", fetch.Config{Sources: n.cfg.Sources}.Check())
 	n.advance(base)
+	n.loadProofs(base)
 	n.restoreRecords()
 	n.refreshPool()
 

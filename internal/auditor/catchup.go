@@ -103,7 +103,7 @@ func (s *session) hearFetched(h *held) {
 	s.stopComputing()
 	s.report(troubleCompute, nil)
 	namesOthers := h.summary().NamesOthers(s.final.summary())
-	s.final, s.computed = h.resting(), nil
+	s.final, s.computed, s.requested = h.resting(), nil, nil
 	s.apply(s.machine.CaughtUp(s.now(), h.summary()))
 	s.announce(s.final)
 	s.heads.offerAgain(h.table.Epoch)

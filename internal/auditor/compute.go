@@ -56,8 +56,9 @@ func (s *session) startCompute(base *held, set *inputs.Set) {
 	})
 }
 
+// hearComputed takes only the result of the last request. An earlier one runs on while the last waits in the outbox.
 func (s *session) hearComputed(h *held) {
-	if h.table.Epoch == s.final.table.Epoch+1 {
+	if h.set == s.requested && h.table.Epoch == s.final.table.Epoch+1 {
 		s.computed = h
 		s.apply(s.machine.Computed(s.now(), h.summary()))
 	}

@@ -79,8 +79,12 @@ func (s *session) apply(effects replica.Effects) {
 	st := step{Effects: effects}
 	if effects.Final != nil {
 		st.final = s.computed.certified(effects.Final.Certificate)
-		s.final, s.computed = st.final.resting(), nil
+		s.final, s.computed, s.requested = st.final.resting(), nil, nil
+		if s.findings != nil { // The verdict may name the signers of a head that the search could not check.
+			s.heads.offerAgain(s.final.table.Epoch)
+		}
 	}
+	s.requested = cmp.Or(effects.Compute, s.requested)
 	st.base = s.final
 	switch o := &s.outbox; {
 	case st.idle():

@@ -3,10 +3,12 @@ package auditor
 import (
 	"encoding/hex"
 	"net/http"
+	"path/filepath"
 	"strconv"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
+	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -14,6 +16,14 @@ import (
 
 // proofHeader goes with the latest head. Each value is, in hex, the certificate of a later verdict that the auditor lacks.
 const proofHeader = "Auditmesh-Later-Certificate"
+
+// loadProofs reads the stored certificates before anything is served. The first session
+// begins later, and on a full disk it does not begin.
+func (n *node) loadProofs(base *held) {
+	if records := store.Peek(filepath.Join(n.cfg.DataDir, RecordsDir), replica.IsProof); len(records) > 0 {
+		n.proofs.Store(replica.StoredProofs(n.cfg.Genesis, base.summary(), machineRecords(records), n.now()))
+	}
+}
 
 // withProof adds the proofHeader. Without it, the older head would tell a searching auditor that there is nothing later.
 func (n *node) withProof(next http.Handler) http.Handler {

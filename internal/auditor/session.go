@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/spill"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -66,6 +67,7 @@ type session struct {
 	// final is the machine's last final verdict, which may not be published
 	// yet. computed is the one last given to Computed.
 	final, computed *held
+	requested       *inputs.Set // what the machine last asked to have computed
 	drafter         *drafter
 	results         chan *held
 	stopComputing   context.CancelFunc

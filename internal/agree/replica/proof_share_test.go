@@ -263,3 +263,26 @@ func TestKnownBugManyForgedRostersCrowdOutATrueHead(t *testing.T) {
 	}
 	t.Fatal("the bug is gone: make this an ordinary test")
 }
+
+// Auditor 0 is sent a true head without the charter of its signers. Auditor 1 has that charter.
+//
+// Known issue (harm): A restored auditor passes on only the heads that it can verify. If its only source of a head from after a change of the roster lacks the new charter, restored peers that could verify that head are not told. A quorum of them, with recent backups and no source of their own, then signs its epoch again.
+// To avoid it: Give every restored auditor the same `--bootstrap` servers, and restore one auditor at a time.
+func TestKnownBugAHeadThatCannotBeVerifiedIsNotPassedOn(t *testing.T) {
+	w := newWorld(t, 4, 2)
+	c := newChain(w.genesis, func(e mesh.Epoch) bool { return e == 4 })
+	warnsPeer := func(lacks *mesh.Charter) bool {
+		p := newRestoredPair(w, c, 1, lastFinal-1)
+		p.apply(0, p.machines[0].Examine(p.now, &c.heads[lastFinal].Certificate))
+		p.walk(lastFinal, lacks)
+		p.talk()
+		return p.machines[1].lacksVerdict()
+	}
+	if !warnsPeer(nil) {
+		t.Fatal("a verified head was not passed on")
+	}
+	if !warnsPeer(c.charters[lastFinal]) {
+		t.Skip("known bug: the peer may sign the last epoch again")
+	}
+	t.Fatal("the bug is gone: make this an ordinary test")
+}

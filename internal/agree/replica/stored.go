@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -43,4 +44,18 @@ func SplitBatches(meshID mesh.Hash, log []Record) (shown, unshown []*batch.Batch
 	}
 	shown = slices.DeleteFunc(held, repeats)
 	return shown, slices.DeleteFunc(waiting, repeats)
+}
+
+// IsProof reports whether a record holds a certificate that the auditor has verified.
+func IsProof(record []byte) bool {
+	p, _ := Decode(record)
+	_, ok := p.Message.(*proved)
+	return ok
+}
+
+// StoredProofs returns the Proofs of a machine that resumes after base from those records.
+func StoredProofs(g *mesh.Genesis, base Verdict, log []Record, now Now) []*verdict.Certificate {
+	m := New(Config{Genesis: g}, base, Log{Records: log})
+	m.now = now
+	return m.Proofs()
 }
