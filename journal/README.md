@@ -66,6 +66,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [drafts-before-cutoff](drafts-before-cutoff.md): Comparing holdings before cutoff.
 - [waiting-for-clean-seals](waiting-for-clean-seals.md): Waiting for a quorum of seals without a forker's.
 - [yielding-to-the-close](yielding-to-the-close.md): Auditing makes way for a slow close.
+- [tracing-the-close](tracing-the-close.md): Where a slow close spends its time.
 
 ## Agree
 
@@ -96,6 +97,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [rules-5](rules-5.md): Rules 5 stand beside frozen rules 1 to 4.
 - [rules-need-a-quorum](rules-need-a-quorum.md): Rules are signed only if a quorum says that it knows them.
 - [tenfold](tenfold.md): Ten times the providers, with the same signed rows.
+- [verdict-cost](verdict-cost.md): A sixth less work for a bad day's verdict.
 
 ## Publish
 
@@ -111,6 +113,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [bulletins-at-the-client](bulletins-at-the-client.md): How a client gets the newest bulletin.
 - [mirror-again](mirror-again.md): Running a mirror again.
 - [gateway](gateway.md): A gateway for HTTP and S3.
+- [paused-tracker](paused-tracker.md): No affordable sample protects a paused daemon.
 
 ## Archive and providers
 
@@ -148,6 +151,9 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [unattended-pruning](unattended-pruning.md): The daemon prunes by itself, from proofs.
 - [vanished-providers](vanished-providers.md): Retiring providers that vanish, and moving the reception.
 - [windows](windows.md): The port to Windows.
+- [everyday-commands](everyday-commands.md): Everyday commands at 40,000 providers.
+- [proof-by-audits](proof-by-audits.md): Twelve epochs of audits prove a copy.
+- [repair-speed](repair-speed.md): Repair's speed.
 
 ## The auditor as a program
 
@@ -156,6 +162,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [daemon-host](daemon-host.md): One queue holds effects behind a sync, and a failed write is handled like a crash.
 - [settings](settings.md): A setting is read as it was typed, never through a number.
 - [growth](growth.md): How an auditor's cost grows with the roster and the observations.
+- [cli-provider-auditor-packages](cli-provider-auditor-packages.md): Splitting the commands, the provider and the auditor into packages.
 
 ## Checking
 
@@ -181,6 +188,9 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [time-listed](time-listed.md): Measuring time listed at the hourly rate.
 - [bulletins-on-real-machines](bulletins-on-real-machines.md): Time listed and verdict wait with 300 auditors on real machines.
 - [second-and-third-version-runs](second-and-third-version-runs.md): Figures of the second and third versions.
+- [against-earlier-versions](against-earlier-versions.md): This version against the last release and the baseline.
+- [last-records](last-records.md): What the last records under load showed.
+- [weaker-tests](weaker-tests.md): Tests that asked less than their earlier forms.
 
 ## Bugs
 
@@ -199,6 +209,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [archive-live-backup](bug-archive-live-backup.md): `recover` could neither open nor mend a damaged catalog.
 - [archive-stranded-by-own-roster](bug-archive-stranded-by-own-roster.md): The archive's commands could not find the roster that they had signed.
 - [auditor-holds-up-repair](bug-auditor-holds-up-repair.md): One slow auditor stopped `repair --follow`, and hung `submit`.
+- [audits-proved-the-only-copy](bug-audits-proved-the-only-copy.md): Twelve epochs of audits let `release` give up the last good copy.
 - [backfill-stops-at-gap](bug-backfill-stops-at-gap.md): History had holes: behind a gap of 8 epochs, or after `--keep` was raised again.
 - [backup-before-anew](bug-backup-before-anew.md): `recover` confirmed a backup from before `found --anew`, and left it on the dead mesh.
 - [batch-full-disk](bug-batch-full-disk.md): After a full disk, `job batch` could never resume.
@@ -350,6 +361,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
 - [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
 - [long-jobs-outlast-their-waits](bug-long-jobs-outlast-their-waits.md): Long jobs outlasted two waits that were sized for short ones.
+- [long-relay-name](bug-long-relay-name.md): A long relay name made the archive's policy unreadable.
 - [loss-in-move-stays-unavailable](bug-loss-in-move-stays-unavailable.md): A copy that was deleted during a move stayed unavailable.
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
 - [lost-and-released-copies-read](bug-lost-and-released-copies-read.md): An auditor that came back read copies that were lost and released.
@@ -481,6 +493,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [retired-key-admits](bug-retired-key-admits.md): A provider's retired key and one liar marked all its copies lost.
 - [retired-keys](bug-retired-keys.md): Retired keys misled clients that could have told.
 - [retired-roster-by-epoch](bug-retired-roster-by-epoch.md): Retired auditors misled a client that had followed the handover.
+- [retired-too-early](bug-retired-too-early.md): Relays dropped a retired provider that was still challenged.
 - [retry-waits-for-uploads](bug-retry-waits-for-uploads.md): In `repair` and `place`, the retry of a starved transfer waited for whole uploads.
 - [returning-provider-ranks-last](bug-returning-provider-ranks-last.md): A provider that came back got no reads for 15 hours.
 - [right-clocks-blamed](bug-right-clocks-blamed.md): With one auditor down and one clock slow, the right clocks were called wrong.
@@ -495,8 +508,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [search-and-word-ended-early](bug-search-and-word-ended-early.md): A search or the archive's word still allowed a second root.
 - [search-by-old-roster](bug-search-by-old-roster.md): A new client took an old verdict for the latest.
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
+- [sender-chose-the-certificate](bug-sender-chose-the-certificate.md): A restored auditor guessed which certificate its peer needed.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
 - [service-starts-empty](bug-service-starts-empty.md): The manual had each auditor throw its state away.
+- [service-uploads-beside-place](bug-service-uploads-beside-place.md): The service uploaded new files while `place` did.
 - [service-waited-with-an-old-folder](bug-service-waited-with-an-old-folder.md): A service with an old folder never ended a long outage.
 - [settings-misread](bug-settings-misread.md): Settings that were read in another way than they were meant.
 - [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
@@ -519,6 +534,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [steady-jobs-swamp-a-holder](bug-steady-jobs-swamp-a-holder.md): Steady jobs on a slow sole holder swamp its line with re-runs.
 - [stock-other-size](bug-stock-other-size.md): A stock copy of the wrong size passed.
 - [store-on-two-file-systems](bug-store-on-two-file-systems.md): Uploads failed if `v1/items` or `v1/trees` was another file system.
+- [stored-certificates-needed-a-session](bug-stored-certificates-needed-a-session.md): An auditor that started on a full disk hid its stored certificates.
 - [strangers-alike](bug-strangers-alike.md): Floods from a client's own address, and names under a retired key.
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.

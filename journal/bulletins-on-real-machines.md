@@ -85,3 +85,8 @@ That makes about 16 s when liars cover for it. Shortening it needs a shorter tim
 
 An auditor's core has no single large part. In run 4, reads were 20% of the profile, bulletins 18%, peers' sockets 22% and Go's scheduler 13%.
 770 of 800 providers that are silent on a tenth of their copies stayed suspended as flaky, at 6.5 connections a second each. That is most of the lasting trial reads.
+
+## A sixth run, whose logs were lost
+
+We ran `full-day.yaml` at `82fbdf2f` with three auditors on four cores, 624 cores in all. The machines were released for idleness before we had fetched the logs, so **that run has no result.**
+The wait with a core for each auditor is still unknown. Fetch logs after each epoch, and not only at the end.
