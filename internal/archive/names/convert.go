@@ -24,17 +24,22 @@ func manifestKey(a *archive.Archive) (string, error) {
 	return historyKey(0, hash[:]), nil
 }
 
+// includesManifest reports whether the current head has the names of the folder's manifest, if there is one.
+func (s *state) includesManifest() (bool, error) {
+	key, err := manifestKey(s.archive)
+	if key == "" {
+		return err == nil, err
+	}
+	return s.includes(key)
+}
+
 // joinLateManifest makes a draft if the folder has a manifest that its snapshot lacks, since commands read only the snapshot.
 // An earlier release may have written it, or it may have been copied in.
 func joinLateManifest(ctx context.Context, a *archive.Archive) error {
 	included := true
-	err := with(a, func(s *state) error {
-		if s.current.number == 0 { // the manifest is read as it is
-			return nil
-		}
-		key, err := manifestKey(a)
-		if key != "" {
-			included, err = s.includes(key)
+	err := with(a, func(s *state) (err error) {
+		if s.current.number > 0 { // otherwise the manifest is read as it is
+			included, err = s.includesManifest()
 		}
 		return err
 	})
@@ -95,13 +100,22 @@ func (e *Edit) sinceConversion(listed bool, each func(visit func([]File) error) 
 	}
 }
 
-// setManifestAside renames the manifest, which a signed snapshot includes. Only the first is kept.
+// setManifestAside renames the manifest once a signed snapshot includes it. Only the first is kept.
 func setManifestAside(a *archive.Archive) error {
 	manifest := a.Path(archive.ManifestFile)
 	if _, err := os.Lstat(manifest); err != nil {
 		return archive.IgnoreAbsent(err)
 	}
-	var err error
+	var included bool
+	err := with(a, func(s *state) (err error) {
+		if s.current == s.signed {
+			included, err = s.includesManifest()
+		}
+		return err
+	})
+	if !included || err != nil {
+		return err
+	}
 	if _, absent := os.Lstat(a.Path(ConvertedFile)); absent != nil {
 		err = os.Rename(manifest, a.Path(ConvertedFile))
 	} else {

@@ -43,10 +43,7 @@ func DropFolders(ctx context.Context, a *archive.Archive, names ...string) (*Dro
 }
 
 func dropNames(ctx context.Context, a *archive.Archive, names []string, recursive bool) (*Dropped, error) {
-	if err := tryFirst(ctx, a, func(e *Edit) error { return newDrop(recursive).apply(ctx, e, names) }); err != nil {
-		return new(Dropped), err
-	}
-	d := newDrop(recursive)
+	d := &drop{recursive: recursive, paths: map[string]bool{}, items: map[mesh.ItemID]*candidate{}}
 	return &d.report, Change(ctx, a, func(e *Edit) error {
 		if err := d.apply(ctx, e, names); err != nil {
 			return err
@@ -76,10 +73,6 @@ type drop struct {
 	paths     map[string]bool
 	items     map[mesh.ItemID]*candidate
 	report    Dropped
-}
-
-func newDrop(recursive bool) *drop {
-	return &drop{recursive: recursive, paths: map[string]bool{}, items: map[mesh.ItemID]*candidate{}}
 }
 
 // apply makes the drop in e. It signs nothing.

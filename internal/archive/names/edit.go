@@ -81,19 +81,47 @@ func withEdit(a *archive.Archive, use func(*Edit) error) error {
 	return withAdvice(use(e))
 }
 
-// Change takes the names' lock, signs whatever names the folder has beside the
-// newest snapshot, and calls edit to make the next. Only Commit or SaveDraft keeps that.
+// Change takes the names' lock, and calls edit to make the next snapshot. Only Commit or SaveDraft keeps that.
+//
+// The edit starts from all the names that the folder has, signed or not. Nothing is signed before its Commit,
+// so no change lists a file that the edit takes away, and an edit that is refused lists none.
 func Change(ctx context.Context, a *archive.Archive, edit func(*Edit) error) error {
 	lock, err := a.LockNames()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if _, err := Settle(ctx, a, false); err != nil {
+	if err := a.Ready(); err != nil {
 		return err
 	}
-	return withEdit(a, edit)
+	if err := withEdit(a, func(e *Edit) error { return e.draftUnsigned(ctx) }); err != nil {
+		return err
+	}
+	err = withEdit(a, func(e *Edit) error {
+		e.changed = e.continuesDraft()
+		if err := e.followRotation(); err != nil {
+			return err
+		}
+		return edit(e)
+	})
+	if err != nil {
+		return err
+	}
+	return setManifestAside(a)
 }
+
+// draftUnsigned saves as a draft the names that Settle would sign.
+func (e *Edit) draftUnsigned(ctx context.Context) error {
+	if err := e.takeInOthers(ctx); err != nil {
+		return err
+	}
+	if _, err := e.relist(ctx, e.from.signed.paths); err != nil {
+		return err
+	}
+	return e.SaveDraft("take in the folder's names")
+}
+
+func (e *Edit) continuesDraft() bool { return e.from.current != e.from.signed }
 
 func (e *Edit) paths() nametree.Tree {
 	return nametree.Tree{Root: e.next.paths, Read: e.log.read, Cache: e.from.paths.Cache}
@@ -232,7 +260,18 @@ func (e *Edit) addToHistory(command string) (err error) {
 }
 
 // Commit signs the snapshot, unless it changes nothing, and counts the files' items that it lists or corrects.
+// If the edit began with a draft, those include the items of the draft's files that it has left.
 func (e *Edit) Commit(ctx context.Context, command string) (listed uint64, err error) {
+	if e.continuesDraft() {
+		if _, err := e.relist(context.WithoutCancel(ctx), e.from.signed.paths); err != nil {
+			return 0, err
+		}
+	}
+	return e.sign(ctx, command)
+}
+
+// sign is Commit for an edit that has given List all its files.
+func (e *Edit) sign(ctx context.Context, command string) (listed uint64, err error) {
 	a := e.archive
 	ctx = context.WithoutCancel(ctx) // the work is done, and signing it is brief
 	var own uint64
@@ -304,23 +343,4 @@ func (e *Edit) listOwnItems() (count uint64, err error) {
 	slices.SortFunc(e.drop, catalog.CompareIDs)
 	e.drop = slices.Compact(e.drop)
 	return count, err
-}
-
-// tryFirst tries an edit without signing it, if an import was interrupted. Change first lists that
-// import's files, so a mistyped command would let the service upload what the user meant to take back.
-func tryFirst(ctx context.Context, a *archive.Archive, apply func(*Edit) error) error {
-	lock, err := a.LockNames()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if interrupted, err := HasInterruptedImport(a); !interrupted || err != nil {
-		return err
-	}
-	return withEdit(a, func(e *Edit) error {
-		if err := e.takeInOthers(ctx); err != nil {
-			return err
-		}
-		return apply(e)
-	})
 }

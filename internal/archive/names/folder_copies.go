@@ -37,16 +37,13 @@ func SetFolderCopies(ctx context.Context, a *archive.Archive, folder string, cop
 	if copies < 0 || copies > catalog.MaxHolders {
 		return fmt.Errorf("an item can have 1 to %d copies, not %d", catalog.MaxHolders, copies)
 	}
-	if err := tryFirst(ctx, a, func(*Edit) error { return knowsAllNames(a) }); err != nil {
-		return err
-	}
 	return Change(ctx, a, func(e *Edit) error {
 		if err := knowsAllNames(a); err != nil {
 			return err
 		}
 		byFolder := map[string]int{}
 		maps.Copy(byFolder, e.next.copies.byFolder)
-		e.changed = byFolder[folder] != copies
+		e.changed = e.changed || byFolder[folder] != copies
 		if byFolder[folder] = copies; copies == 0 {
 			delete(byFolder, folder)
 		}

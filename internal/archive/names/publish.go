@@ -60,9 +60,6 @@ func Publish(ctx context.Context, a *archive.Archive, folder, name string) (*Pub
 	if strings.Contains(got.Name, "/") || got.Name == "." || got.Name == ".." {
 		return nil, fmt.Errorf("%q cannot be a public name, which must be like that of one folder; give another with --as", got.Name)
 	}
-	if err := tryFirst(ctx, a, func(e *Edit) error { return e.publish(ctx, folder, &Published{Name: got.Name}) }); err != nil {
-		return got, err
-	}
 	return got, Change(ctx, a, func(e *Edit) error {
 		if err := e.publish(ctx, folder, got); err != nil {
 			return err
@@ -106,21 +103,14 @@ func (e *Edit) publicFiles(ctx context.Context, folder string, got *Published, v
 // Unpublish takes a public name away. Whoever has read its paths still knows them.
 func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published, error) {
 	got := &Published{Name: name}
-	apply := func(e *Edit) (err error) {
+	return got, Change(ctx, a, func(e *Edit) (err error) {
 		if _, published := e.next.public.folders[name]; !published {
 			return fmt.Errorf("nothing is published as %q; 'auditmesh archive published' lists what is", name)
 		}
-		got.Changed, err = e.setPublic(name, "", func(func([]File) error) error { return nil })
-		return err
-	}
-	if err := tryFirst(ctx, a, apply); err != nil {
-		return got, err
-	}
-	return got, Change(ctx, a, func(e *Edit) error {
-		if err := apply(e); err != nil {
+		if got.Changed, err = e.setPublic(name, "", func(func([]File) error) error { return nil }); err != nil {
 			return err
 		}
-		_, err := e.Commit(ctx, "unpublish "+name)
+		_, err = e.Commit(ctx, "unpublish "+name)
 		return err
 	})
 }

@@ -37,7 +37,7 @@ func Settle(ctx context.Context, a *archive.Archive, dryRun bool) (listed uint64
 			return err
 		}
 		if listed, err = e.relist(ctx, e.from.signed.paths); err == nil && !dryRun {
-			listed, err = e.Commit(ctx, command)
+			listed, err = e.sign(ctx, command)
 		}
 		return err
 	})

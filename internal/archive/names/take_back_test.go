@@ -1,0 +1,40 @@
+package names_test
+
+import (
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// draftFile leaves the draft of an import that was interrupted after reading one file.
+func draftFile(f *archivetest.Fixture, name string) mesh.ItemID {
+	file := names.File{Path: f.DataPath(name), ID: f.Write(name, []byte(name)), Size: uint64(len(name))}
+	check(f.T, names.Change(f.T.Context(), f.Archive, func(e *names.Edit) error {
+		file.Revision = e.Revision()
+		must(e.List(&file))
+		check(f.T, e.Update(func(put func(string, []names.File) error) error { return put(file.Path, []names.File{file}) }))
+		return e.SaveDraft("import" + names.Interrupted)
+	}))
+	return file.ID
+}
+
+func TestNoChangeListsAFileOfAnImportThatIsTakenBack(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	f.Write("right", []byte("right"))
+	placeTwoCopies(f)
+	private := map[mesh.ItemID]bool{draftFile(f, "wrong/a"): true, draftFile(f, "wrong/b"): true}
+	if got := must(names.DropFolders(t.Context(), f.Archive, f.DataPath("wrong"))); got.Names.Count != 2 {
+		t.Errorf("dropped %+v", got)
+	}
+	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	f.WantNames("right")
+	check(t, f.Store.EditedSince(0, func(id mesh.ItemID) {
+		if private[id] {
+			t.Errorf("the chain has the private item %s", id)
+		}
+	}))
+}
