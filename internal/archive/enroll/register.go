@@ -104,11 +104,11 @@ func (r *Register) RetireLeavers() (names []string, err error) {
 		if !e.Leaving {
 			continue
 		}
-		held, err := r.version.Holdings(e.ID, catalog.Eventually)
+		holds, err := r.version.HoldsAny(e.ID)
 		if err != nil {
 			return nil, err
 		}
-		if held.Placements == 0 {
+		if !holds {
 			e.Retired, e.Leaving, e.Vanished, e.AwayUntil = true, false, false, 0
 			r.put(e)
 			names = append(names, e.Name)

@@ -17,11 +17,11 @@ func (r *Register) Idle(now time.Time) (idle []catalog.Provider, err error) {
 		if e.Retired || e.Kind != catalog.Daemon || e.LastRequest == 0 || silence <= r.policy.LongestAbsence {
 			continue
 		}
-		held, err := r.version.Holdings(e.ID, catalog.Eventually)
+		holds, err := r.version.HoldsAny(e.ID)
 		if err != nil {
 			return nil, err
 		}
-		if held.Placements == 0 {
+		if !holds {
 			idle = append(idle, e.Provider)
 		}
 	}

@@ -74,8 +74,16 @@ func (v *Version) Totals() Totals { return v.index.Totals }
 // read from the tree files numbered Base to Ref().Seq.
 func (v *Version) Base() uint64 { return v.tree.Base }
 
-// Holdings returns what provider p must hold in an epoch. It takes constant
-// time unless p has copies that are due later.
+// HoldsAny reports whether any item is placed on p, due or not. Only a provider that holds none can retire.
+func (v *Version) HoldsAny(p mesh.ProviderID) (bool, error) {
+	if held, err := v.Holdings(p, Eventually); err != nil || held.Placements > 0 {
+		return err == nil, err
+	}
+	return v.Holds(p, EmptyItem, Eventually)
+}
+
+// Holdings returns what provider p can be challenged for in an epoch, which leaves out
+// the empty item. It takes constant time unless p has copies that are due later.
 func (v *Version) Holdings(p mesh.ProviderID, epoch mesh.Epoch) (Holdings, error) {
 	defer runtime.KeepAlive(v)
 	count, bytes, err := v.directory.Row(uint32(p)).DueBy(v.indexes, uint64(epoch))
