@@ -117,7 +117,10 @@ func refuseOnWindows(cmd *cobra.Command) {
 // own work has begun.
 func execute(ctx context.Context, root *cobra.Command) int {
 	began := false
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		if err := option.RefuseEmpty(cmd, args); err != nil {
+			return err
+		}
 		if err := option.ApplySettings(cmd); err != nil {
 			return err
 		}

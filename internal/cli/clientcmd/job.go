@@ -46,6 +46,7 @@ func (f *jobFlags) add(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().BoolVar(&f.inputFile, "input-file", false, "give the module the item as the read-only file /input too")
 	cmd.Flags().Var(&f.memory, "memory", "the module's memory, up to the mesh's job_memory_bytes (default 64MiB)")
 	cmd.Flags().Var(&f.maxOutput, "max-output", "the most that the module may write, up to the mesh's job_output_bytes (default 256MiB)")
+	cmd.Annotations = map[string]string{option.PassesArgsOn: ""}
 	return f.Flags.Add(cmd)
 }
 
