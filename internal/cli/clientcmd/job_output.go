@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/spool"
 )
@@ -53,8 +54,14 @@ func (b *jobBatch) try(ctx context.Context, listed listedJob) (*batchRun, error)
 	return run, nil
 }
 
-// saveOutput writes a file in dir, and returns its path from the folder above.
-func saveOutput(dir, name string, output io.Reader) (string, error) {
+// saveOutput writes a file in dir, and returns its path from the folder above. The file's name ends
+// with the hash of its contents, since the results of an earlier batch may point into the same folder.
+func saveOutput(dir, jobName string, output *io.SectionReader) (string, error) {
+	id, err := content.Hash(io.NewSectionReader(output, 0, output.Size()), uint64(output.Size()), nil)
+	if err != nil {
+		return "", err
+	}
+	name := fmt.Sprintf("%s.%x", jobName, id[:16])
 	if err := durable.MkdirAll(dir); err != nil {
 		return "", err
 	}
