@@ -210,7 +210,7 @@ func (n *node) refreshPastPool() error {
 			byURL[a.URL] = a
 		}
 	}
-	n.pastPool.SetRoster(slices.DeleteFunc(slices.Collect(maps.Values(byURL)), n.isSelf))
+	n.pastPool.SetRoster(slices.Collect(maps.Values(byURL)))
 	return err
 }
 

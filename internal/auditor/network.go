@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -23,7 +22,7 @@ func (n *node) openNetwork(ctx context.Context) error {
 	n.auditors[0] = fetch.New(fetch.Config{Allow: n.cfg.Allow, Dial: n.seams.DialAuditor})
 	n.auditors[1] = fetch.New(fetch.Config{Allow: anywhere, Dial: n.seams.DialAuditor})
 	n.rosterHTTP = n.heads.reading(remote.CatchingUp(n.auditors[0].HTTPClient()))
-	options := remote.Options{Servers: n.cfg.Bootstrap, Now: n.seams.Now, RosterHTTP: n.rosterHTTP, HTTP: n.heads.reading(remote.CatchingUp(n.auditors[1].HTTPClient()))}
+	options := remote.Options{Servers: n.cfg.Bootstrap, Self: n.isSelf, Now: n.seams.Now, RosterHTTP: n.rosterHTTP, HTTP: n.heads.reading(remote.CatchingUp(n.auditors[1].HTTPClient()))}
 	n.pastPool = remote.New(n.cfg.Genesis, options)
 	options.Observer = n.heads
 	n.pool = remote.New(n.cfg.Genesis, options)
@@ -87,9 +86,6 @@ func (n *node) refreshPool() {
 		roster = append(roster, newest.Charter().Roster...)
 	}
 	// An auditor that is moving has two URLs, and either may be the one with the verdict.
-	roster = slices.DeleteFunc(roster, n.isSelf)
-	slices.SortStableFunc(roster, func(a, b mesh.Auditor) int { return strings.Compare(a.URL, b.URL) })
-	roster = slices.CompactFunc(roster, func(a, b mesh.Auditor) bool { return a.URL == b.URL })
 	if !slices.Equal(roster, n.pooled) {
 		n.pooled = roster
 		n.pool.SetRoster(roster)

@@ -48,13 +48,13 @@ type searched struct {
 
 // CatchUp is Survey, unless trusted is Outdated, so that the quickest server may be a retired auditor.
 // What all were asked about just now is not: with short epochs, that search alone takes as long as the notice.
+//
+// Once it has a newer verdict, it waits only briefly for the proof of a still newer one. The next call goes on from there.
 func (p *Pool) CatchUp(ctx context.Context, trusted *verdict.Header, leads ...Server) (*Found, error) {
 	last := p.searched.Load()
-	if !p.Outdated(trusted) || last != nil && last.root == trusted.Root() && time.Since(last.at) < patience {
-		return p.Survey(ctx, trusted, mesh.MaxAuditors, leads...)
-	}
-	found, err := p.Latest(ctx, trusted, leads...)
-	if err == nil {
+	current := !p.Outdated(trusted) || last != nil && last.root == trusted.Root() && time.Since(last.at) < patience
+	found, err := p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, leads: slices.Clone(leads), believesClock: current, looksAgain: true})
+	if err == nil && !current {
 		p.searched.Store(&searched{found.Head.Certificate.Root, time.Now()})
 	}
 	return found, err

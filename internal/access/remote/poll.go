@@ -28,6 +28,7 @@ type poll struct {
 	faulty        int      // auditors that may all be lying
 	chosen        []Server // the servers that the user named
 	believesClock bool     // the verdict that is due needs no second opinion
+	looksAgain    bool     // the caller goes on from the answer, so none is worth a long wait once there is one
 	sampled       bool     // only the leads are asked, all at once
 	due           mesh.Epoch
 	announced     mesh.Epoch // the last epoch whose charter the trusted header names
@@ -57,10 +58,18 @@ type walk struct {
 	claim  mesh.Epoch
 	steps  mesh.Epoch // since the last better answer
 	cancel context.CancelCauseFunc
-	limit  sync.Once // of a rival's time
+	limit  sync.Once
 }
 
-var errRivalUnproved = errors.New("it names another history, and was too slow to prove it")
+// hurry ends the walk after one more request's patience, which counts from the first call.
+func (w *walk) hurry(cause error) {
+	w.limit.Do(func() { time.AfterFunc(patience, func() { w.cancel(cause) }) })
+}
+
+var (
+	errRivalUnproved = errors.New("it names another history, and was too slow to prove it")
+	errClaimUnproved = errors.New("it names a later verdict, and was too slow to prove it")
+)
 
 func (o *poll) begin(s Server, w *walk) {
 	o.mu.Lock()
@@ -153,9 +162,11 @@ func (o *poll) review() {
 	for _, w := range o.walks {
 		if o.rivals(w) {
 			rivalled = true
-			w.limit.Do(func() { time.AfterFunc(patience, func() { w.cancel(errRivalUnproved) }) })
+			w.hurry(errRivalUnproved)
 		} else if o.best != nil && w.claim <= o.newest {
 			w.cancel(ErrNothingNewer) // true or not, that is its opinion
+		} else if o.best != nil && o.looksAgain {
+			w.hurry(errClaimUnproved)
 		}
 	}
 	if o.limit != nil {

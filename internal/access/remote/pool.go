@@ -5,6 +5,7 @@ package remote
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -23,6 +24,8 @@ type Options struct {
 	Servers []string
 	// Only leaves out the auditors that the charter lists.
 	Only bool
+	// Self, unless nil, tells an auditor's own seat. That is not asked, but counts towards the size of the roster.
+	Self func(mesh.Auditor) bool
 	// HTTP reaches Servers, and RosterHTTP the charter's URLs, which others
 	// chose and so need an address guard. Both are required.
 	HTTP, RosterHTTP *http.Client
@@ -86,12 +89,17 @@ func New(g *mesh.Genesis, o Options) *Pool {
 // SetRoster replaces the auditors in the pool. Those that stay keep their
 // rank. New ones come in random order, which spreads clients over the mesh.
 // Announced ones, which a later roster will seat, are asked too.
+// Several rosters may be joined. Each URL counts once towards the number that may lie.
 func (p *Pool) SetRoster(roster mesh.Roster, announced ...mesh.Auditor) {
 	newcomers := map[string]bool{}
 	for _, a := range announced {
 		newcomers[NewServer(a.URL, nil).URL] = true
 	}
 	roster = slices.Concat(roster, announced)
+	faulty := faultyAmong(roster)
+	if p.options.Self != nil {
+		roster = slices.DeleteFunc(roster, p.options.Self)
+	}
 	var servers []Server
 	listed := map[string]bool{}
 	add := func(url string, client *http.Client) {
@@ -118,7 +126,16 @@ func (p *Pool) SetRoster(roster mesh.Roster, announced ...mesh.Auditor) {
 		p.rosters++
 	}
 	slices.SortStableFunc(servers, func(a, b Server) int { return cmp.Compare(rank[a.URL], rank[b.URL]) })
-	p.servers, p.faulty, p.newcomers = servers, roster.Faulty(), newcomers
+	p.servers, p.faulty, p.newcomers = servers, faulty, newcomers
+}
+
+// faultyAmong returns f for some joined rosters, which is at least the f of each.
+func faultyAmong(auditors mesh.Roster) int {
+	byURL := map[string]mesh.Auditor{}
+	for _, a := range auditors {
+		byURL[a.URL] = a
+	}
+	return mesh.Roster(slices.Collect(maps.Values(byURL))).Faulty()
 }
 
 // Now returns the time by the pool's clock.
