@@ -44,7 +44,8 @@ func readGzipHeader(r *bufio.Reader) bool {
 type method int
 
 const (
-	nothingToUnpack method = iota // no header, or the data is stored, encrypted or has a signature of its own
+	nothingToUnpack method = iota // no header, or the data is encrypted or has a signature of its own
+	stored
 	deflated
 	unsupported
 )
@@ -53,12 +54,15 @@ const (
 // only in matches of 258 bytes or more, or from over 32 KiB back. It is searched up to the first of those.
 // Data in bzip2, zstd and xz is found by its own signature.
 var zipMethods = map[uint16]method{
+	0: stored,
 	8: deflated, 9: deflated,
 	14: unsupported, 98: unsupported, // LZMA and PPMd
 }
 
 func unpackZip(m *member) bool {
 	switch readZipHeader(m.in) {
+	case stored:
+		unpackGitObject(m)
 	case deflated:
 		m.copy(m.inflate())
 	case unsupported:

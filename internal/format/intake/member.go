@@ -29,6 +29,7 @@ func init() { // unpacking refers to formats, so an initializer would be a cycle
 		{[]byte(bzip2Signature), unpackBzip2},
 		{[]byte(zstdSignature), unpackZstd},
 		{[]byte("\xfd7zXZ\x00"), unpackXZ},
+		{[]byte(gitPackSignature), unpackGitPack},
 	}
 }
 

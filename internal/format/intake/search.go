@@ -59,6 +59,7 @@ type layer struct {
 	members []*member // those that are open
 	// continued has the offsets of members that the member before them has taken over.
 	continued map[uint64]bool
+	base64    base64Words
 }
 
 // write searches the next bytes. How the stream is cut into calls makes no difference.
@@ -89,6 +90,8 @@ func (l *layer) write(p []byte) {
 			l.unpack(f, l.offset+uint64(at), p[at:])
 		}
 	}
+	l.findGitObjects(p)
+	l.base64.write(l.search, p)
 	last := seam
 	if len(p) > keys.SeedSpan {
 		last = p
@@ -122,4 +125,5 @@ func (l *layer) end() {
 		m.stop()
 	}
 	l.members = nil
+	l.base64.end(l.search)
 }

@@ -27,6 +27,9 @@ func unpackXZ(m *member) bool {
 	}
 	for {
 		start := m.position()
+		if next, err := m.in.Peek(1); err != nil || next[0] == 0 {
+			return skipXZIndex(m)
+		}
 		wanted, ok := readXZBlockHeader(m.in)
 		if !ok || !m.withWindow(min(wanted, sizeOfOnlyChunk(m.in)), decode) {
 			return false
@@ -38,12 +41,27 @@ func unpackXZ(m *member) bool {
 	}
 }
 
-// readXZBlockHeader returns the window that a block needs. It fails at the index, which follows the last block.
+// skipXZIndex reads what follows the last block: a zero, a count, two numbers for each block, padding, a checksum and the footer.
+func skipXZIndex(m *member) bool {
+	const footer = 12
+	start := m.position()
+	_, _ = m.in.Discard(1) // the next read fails too
+	blocks, err := binary.ReadUvarint(m.in)
+	for read := uint64(0); err == nil && read/2 < blocks; read++ {
+		_, err = binary.ReadUvarint(m.in)
+	}
+	if err == nil {
+		_, err = m.in.Discard(int((start-m.position())%4) + crc32.Size + footer)
+	}
+	return err == nil
+}
+
+// readXZBlockHeader returns the window that a block needs.
 // The last filter is always LZMA2. Any before it are not undone: those for machine code leave text as it is.
 func readXZBlockHeader(in *bufio.Reader) (window uint64, ok bool) {
 	const hasPackedSize, hasSize = 0x40, 0x80
 	first, err := in.Peek(1)
-	if err != nil || first[0] == 0 {
+	if err != nil {
 		return 0, false
 	}
 	header := make([]byte, 4*(int(first[0])+1))

@@ -1,0 +1,96 @@
+package intake
+
+import (
+	"archive/zip"
+	"bytes"
+	"compress/zlib"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ulikunitz/xz"
+)
+
+func inBase64(data []byte, width int, lineEnd string) []byte {
+	return bytes.Join(slices.Collect(slices.Chunk(base64.StdEncoding.AppendEncode(nil, data), width)), []byte(lineEnd))
+}
+
+func zlibbed(data []byte) []byte {
+	var out bytes.Buffer
+	w := zlib.NewWriter(&out)
+	must(w.Write(data))
+	must(0, w.Close())
+	return out.Bytes()
+}
+
+func gitObject(data []byte) []byte {
+	return zlibbed(fmt.Appendf(nil, "blob %d\x00%s", len(data), data))
+}
+
+// gitPack has a commit, a difference of each kind, and then data. The search ignores the sizes.
+func gitPack(data []byte) []byte {
+	other := zlibbed([]byte("other"))
+	return slices.Concat([]byte("PACK\x00\x00\x00\x02\x00\x00\x00\x04\x15"), other, []byte("\x65\x81\x01"), other,
+		[]byte("\x75twenty bytes of hash"), other, []byte("\xb5\x0b"), zlibbed(data))
+}
+
+func TestAKeyIsFoundInBase64AndGitWhereverAReadEnds(t *testing.T) {
+	key, small := keyFile(t), xz.WriterConfig{DictCap: 4096}
+	for name, encode := range map[string]func([]byte) []byte{
+		"base64":        func(d []byte) []byte { return inBase64(d, 76, "\n") },
+		"base64 twice":  func(d []byte) []byte { return inBase64(inBase64(d, 76, "\n"), 64, "\n") },
+		"a variable":    func(d []byte) []byte { return fmt.Appendf(nil, "A=%065d\nKEY=%s\n", 1, inBase64(d, 999, "")) },
+		"indented YAML": func(d []byte) []byte { return fmt.Appendf(nil, "key: |\n  %s\n", inBase64(d, 60, "\n  ")) },
+		"lines in JSON": func(d []byte) []byte { return must(json.Marshal(string(inBase64(d, 76, "\r\n")))) },
+		"a mailed zip": func(d []byte) []byte {
+			return fmt.Appendf(nil, "base64\r\n\r\n%s", inBase64(zipped(zip.Deflate, d), 76, "\r\n"))
+		},
+		"base64 of tar":    func(d []byte) []byte { return inBase64(tarred(d)[:1024], 76, "\n") },
+		"base64 for URLs":  func(d []byte) []byte { return base64.RawURLEncoding.AppendEncode(nil, gzipped(9, d)) },
+		"a Git object":     gitObject,
+		"an object in tar": func(d []byte) []byte { return tarred(gitObject(d))[:1024] },
+		"an object in zip": func(d []byte) []byte { return zipped(zip.Store, gitObject(d)) },
+		"a Git pack":       gitPack,
+		"base64 in a pack": func(d []byte) []byte { return gitPack(inBase64(d, 76, "\n")) },
+		"two xz streams":   func(d []byte) []byte { return slices.Concat(xzed(small, d[:60]), xzed(small, d[60:])) },
+	} {
+		data := encode(key)
+		for cut := range len(data) {
+			in := io.MultiReader(bytes.NewReader(data[:cut]), bytes.NewReader(data[cut:]))
+			if _, err := Hash(in, uint64(len(data)), nil); !errors.Is(err, ErrSecretKey) {
+				t.Errorf("%s, with a read that ends at %d: got %v", name, cut, err)
+				break
+			}
+		}
+		if err := hash(encode(bytes.ReplaceAll(key, []byte("secret"), []byte("public")))); err != nil {
+			t.Errorf("%s with no key: %v", name, err)
+		}
+	}
+}
+
+func TestRegularDataThatLooksLikeGitObjectsIsNotRefused(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 3))
+	for range 300 {
+		record := slices.Concat([]byte{zlibDeflate, 1}, noise(r, 4<<r.IntN(4)-2))
+		if err := hash(bytes.Repeat(record, 256<<10/len(record))); err != nil {
+			t.Fatalf("records of %x: %v", record, err)
+		}
+	}
+}
+
+// The file is a key with a seed of zeros, as the program lz4 packs it.
+//
+// Known issue (harm): `import` and `place` publish a secret key that is inside a `.7z` or `.lz4` file, zstd with a dictionary, xz with its delta filter, or the last block of a compressed file that was cut short. So they do if a Git pack has the key only as its difference from a file with no key.
+// To avoid it: Keep keys, and backups of them, out of the folders that you import.
+func TestKnownBugAKeyUnderOtherCompressionIsNotFound(t *testing.T) {
+	if err := hash(must(hex.DecodeString("04224d186440a71d000000ff037b227365637265745f73656564223a20223001002950303030227d00000000301b2bb1"))); err == nil {
+		t.Skip("the file is accepted")
+	}
+	t.Fatal("the bug is gone")
+}
