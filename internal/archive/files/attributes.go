@@ -103,8 +103,8 @@ func lackedAttributes(file *os.File, f names.File) (attributes, error) {
 // It may change the file's permissions.
 func writeAttributes(file *os.File, f names.File) error {
 	lacked, failures := lackedAttributes(file, f)
-	if len(lacked) > 0 {
-		_ = file.Chmod(permWithoutACL(f) | 0o600) // only who may write a file may set its attributes
+	if info, err := file.Stat(); err == nil && len(lacked) > 0 {
+		_ = file.Chmod(info.Mode() | 0o600) // only who may write a file may set its attributes
 	}
 	for _, name := range slices.Sorted(maps.Keys(lacked)) {
 		if err := xattr.Set(file, name, lacked[name]); err != nil {

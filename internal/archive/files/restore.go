@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -33,6 +34,8 @@ type Restoring struct {
 	Health *health.Health
 	// Overwrite replaces files and links that differ. Otherwise they are left, and fail.
 	Overwrite bool
+	// Began is when the user asked for the restore. No file that was saved since is replaced. The default is now.
+	Began time.Time
 	// Deleted restores also the files that an import found deleted.
 	Deleted bool
 	// Snapshot is the number of the snapshot to restore, or 0 for the newest.
@@ -65,6 +68,7 @@ type Restored struct {
 //
 // No write goes through a link, whether it leads out of target or not.
 func Restore(ctx context.Context, a *archive.Archive, folder, target string, how Restoring) (*Restored, error) {
+	how.Began = cmp.Or(how.Began, time.Now())
 	folder, err := names.Absolute(folder)
 	if err != nil {
 		return nil, err
@@ -87,6 +91,12 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 var errDropped = errors.New("its item has been dropped since, so providers no longer keep it")
 
 func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View, folder string) error {
+	if r.Overwrite {
+		var err error
+		if r.atStart, err = r.survey(ctx, v, folder); err != nil {
+			return err
+		}
+	}
 	defer estimate(ctx, a, func(add func(size uint64) error) error {
 		deleted := names.DeletedFrom(folder)
 		return v.Tree(folder, func(f names.File) error {
@@ -111,8 +121,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 		if f.AttributesLeft != "" {
 			r.report.AttributesLeft.Add(archive.Problem{What: f.Path, Why: f.AttributesLeft})
 		}
-		name := cmp.Or(f.Path[len(folder):], slashed.Base(folder))
-		return r.take(ctx, wanted{File: f, name: cmp.Or(strings.Trim(name, "/"), ".")})
+		return r.take(ctx, wanted{File: f, name: nameInTarget(folder, f)})
 	})
 	if r.tree != nil {
 		defer r.tree.close()
@@ -121,6 +130,11 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 		err = fmt.Errorf("nothing was imported under %s; 'auditmesh archive files' lists what was", folder)
 	}
 	return err
+}
+
+// nameInTarget returns the path from the target to an entry of the restored folder.
+func nameInTarget(folder string, f names.File) string {
+	return cmp.Or(strings.Trim(cmp.Or(f.Path[len(folder):], slashed.Base(folder)), "/"), ".")
 }
 
 // wanted is an entry of a snapshot with its name in the target.
@@ -145,6 +159,7 @@ type Restorer struct {
 	progress func(files, bytes uint64)
 	room     *semaphore.Weighted
 	workers  sync.WaitGroup
+	atStart  seenFiles // what Overwrite may replace
 
 	tree *targetTree // nil until the first entry
 	// These wait for finish. A file that is named like another's unfinished part
@@ -210,16 +225,6 @@ func (r *Restorer) open(first wanted) (err error) {
 	if first.name == "." && (absent != nil || standsFor(r.target, old, first.File)) {
 		return r.makeFolder(first)
 	}
-	return nil
-}
-
-func (r *Restorer) makeFolder(w wanted) error {
-	dir, err := r.tree.enter(w.name, 0o700)
-	if err != nil {
-		return err
-	}
-	r.folders = append(r.folders, w)
-	_ = dir.Chmod(".", permWithoutACL(w.File)|0o700) // if the disk refuses, finish reports it
 	return nil
 }
 
@@ -294,29 +299,6 @@ func (r *Restorer) finish(ctx context.Context, a *archive.Archive, v names.View)
 		}
 		r.note(ctx, w, err)
 	}
-}
-
-func (r *Restorer) link(w wanted) error {
-	dir, err := r.tree.enter(slashed.Dir(w.name), 0o777)
-	if err != nil {
-		return err
-	}
-	name := slashed.Base(w.name)
-	if to, _ := dir.Readlink(name); to != w.Link {
-		if old, err := dir.Lstat(name); err == nil {
-			if err := r.MayReplace(dir, old); err != nil {
-				return err
-			}
-			if err := dir.Remove(name); err != nil {
-				return err
-			}
-		}
-		if err := dir.Symlink(w.Link, name); err != nil {
-			return err
-		}
-	}
-	r.report.Links++
-	return incomplete(setTime(dir.Root, name, w.File))
 }
 
 // note records a path's failure, unless it was only interrupted.

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"syscall"
@@ -32,6 +33,69 @@ func permWithoutACL(f names.File) fs.FileMode {
 	return permOf(f)
 }
 
+// setID are the bits of a mode that a restore never sets.
+const setID = fs.ModeSetuid | fs.ModeSetgid
+
+// keptSetID returns the set-ID bits of an existing file or folder that stay when it gets f's permissions.
+// A program loses them if more users could then run it.
+func keptSetID(info fs.FileInfo, f names.File) fs.FileMode {
+	if !info.IsDir() && admitsMore(permOf(f), info.Mode()) {
+		return 0
+	}
+	return info.Mode() & setID
+}
+
+// admitsMore reports whether a mode gives the group or others a right that the old one does not.
+func admitsMore(mode, old fs.FileMode) bool { return mode&^old&0o077 != 0 }
+
+var errMorePrivate = errors.New("it is there, but fewer users may use it than the imported one; --overwrite restores its permissions")
+
+// isMorePrivate reports whether f's permissions may open the file or folder at path to further users.
+func isMorePrivate(path string, info fs.FileInfo, f names.File) bool {
+	if !osfile.HasModes {
+		return false
+	}
+	list, _ := ReadACL(path, AccessACL)
+	return admitsMore(permWithoutACL(f), info.Mode()) || f.ACL != "" && list != f.ACL && (list != "" || admitsMore(permOf(f), info.Mode()))
+}
+
+// openEarly gives a whole part, or a folder that has yet to be filled, f's permissions with the rights that its owner needs to go on.
+// What an interrupted restore leaves is then not more private than f. If the disk refuses, setAttributes reports it.
+func openEarly(file *os.File, f names.File) {
+	if f.Mode == 0 {
+		return
+	}
+	if f.Mode |= 0o600; f.IsFolder() {
+		f.Mode |= 0o100
+	}
+	_ = setPermissions(file, f)
+}
+
+// makeFolder makes or enters a folder, which gets its attributes when the restore finishes.
+func (r *Restorer) makeFolder(w wanted) error {
+	dir, err := r.tree.enter(w.name, 0o700)
+	if err != nil {
+		return err
+	}
+	folder, err := dir.Open(".")
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	info, err := folder.Stat()
+	if err != nil {
+		return err
+	}
+	if dir.made {
+		_ = folder.Chmod(0o700) // it may have inherited a set-ID bit
+	} else if _, err := folder.Readdirnames(1); !errors.Is(err, io.EOF) && !r.Overwrite && isMorePrivate(dir.Name(), info, w.File) {
+		return errMorePrivate
+	}
+	r.folders = append(r.folders, w)
+	openEarly(folder, w.File)
+	return nil
+}
+
 // standsFor reports whether an existing target may be taken for the folder f: it is ours
 // to change, and has f's permissions, or those that an interrupted restore left it.
 func standsFor(target string, info fs.FileInfo, f names.File) bool {
@@ -50,7 +114,7 @@ func standsFor(target string, info fs.FileInfo, f names.File) bool {
 
 // hasAttributes reports whether setAttributes would change nothing about a file in dir.
 func hasAttributes(dir *os.Root, info fs.FileInfo, f names.File) bool {
-	if !info.ModTime().Equal(f.ModTime()) || osfile.HasModes && f.Mode != 0 && info.Mode() != permOf(f) {
+	if !info.ModTime().Equal(f.ModTime()) || osfile.HasModes && f.Mode != 0 && info.Mode()&^setID != permOf(f) {
 		return false
 	}
 	file, err := dir.Open(info.Name())
@@ -99,6 +163,10 @@ func setPermissions(file *os.File, f names.File) (errACL error) {
 	if !osfile.HasModes {
 		return nil // it keeps those of the target
 	}
+	old, err := file.Stat()
+	if err != nil {
+		return err
+	}
 	if recordsACLs(f) { // one that it has inherited goes, before the mode could widen it
 		if errACL = setACL(file, AccessACL, f.ACL); f.IsFolder() {
 			errACL = cmp.Or(errACL, setACL(file, DefaultACL, f.DefaultACL))
@@ -109,7 +177,7 @@ func setPermissions(file *os.File, f names.File) (errACL error) {
 		perm, errACL = permWithoutACL(f), fmt.Errorf("its access control list: %w", errACL)
 	}
 	// Some disks refuse to set even the mode that a file has, and others ignore the call.
-	errMode := file.Chmod(perm)
+	errMode := file.Chmod(perm | keptSetID(old, f))
 	if info, err := file.Stat(); err == nil && info.Mode()&(fs.ModePerm|fs.ModeSticky) == perm {
 		return errACL
 	}

@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -28,26 +27,23 @@ var (
 // file restores a file in its folder, as another name of first unless that is
 // empty. Where no hard link can be made, the bytes are fetched again.
 func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first string) error {
-	name := slashed.Base(w.name)
-	old, err := dir.Lstat(name)
+	old, err := occupantOf(dir, slashed.Base(w.name))
 	intact := false
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	} else if err == nil {
-		if intact, err = holds(ctx, dir.Root, old, w.File); err == nil && !intact {
-			err = r.MayReplace(dir, old)
-		}
+	if old != nil {
+		intact, err = r.examine(ctx, old, w.File)
 	}
 	if err != nil {
 		return err
 	}
 	switch {
-	case first != "" && r.hardLink(dir.Root, w, first, old):
-	case intact && hasAttributes(dir.Root, old, w.File):
-	case intact && hasOneName(dir.Root, old):
-		err = setAttributes(dir.Root, name, w.File)
+	case first != "" && r.hardLink(w, first, old):
+	case intact && hasAttributes(dir.Root, old.FileInfo, w.File):
+	case intact && hasOneName(dir.Name(), old.FileInfo):
+		if err = old.checkUnchanged(); err == nil {
+			err = setAttributes(dir.Root, old.Name(), w.File)
+		}
 	default: // even if it is intact: its other names may be outside the target
-		err = r.fetch(ctx, dir.Root, w, old != nil)
+		err = r.fetch(ctx, dir.Root, w, old)
 	}
 	if err != nil && !errors.As(err, new(incompleteError)) {
 		return err
@@ -64,8 +60,20 @@ func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first s
 	return err
 }
 
-func hasOneName(dir *os.Root, file fs.FileInfo) bool {
-	count, err := osfile.Names(filepath.Join(dir.Name(), file.Name()), file)
+// examine reports whether an occupant has the bytes of f. An error means that it must stay as it is.
+func (r *Restorer) examine(ctx context.Context, old *occupant, f names.File) (intact bool, err error) {
+	switch intact, err = holds(ctx, old.dir.Root, old.FileInfo, f); {
+	case err != nil:
+	case !intact:
+		err = r.checkOverwrite(old)
+	case !r.Overwrite && isMorePrivate(filepath.Join(old.dir.Name(), old.Name()), old.FileInfo, f):
+		err = errMorePrivate
+	}
+	return intact, err
+}
+
+func hasOneName(dir string, file fs.FileInfo) bool {
+	count, err := osfile.Names(filepath.Join(dir, file.Name()), file)
 	return err == nil && count == 1
 }
 
@@ -100,21 +108,47 @@ func (r *Restorer) MayReplace(dir TargetFolder, old fs.FileInfo) error {
 }
 
 // hardLink makes w a name of first, in place of old unless that is nil, and reports whether it could.
-func (r *Restorer) hardLink(dir *os.Root, w wanted, first string, old fs.FileInfo) bool {
+func (r *Restorer) hardLink(w wanted, first string, old *occupant) bool {
 	root := r.tree.root
 	if old == nil {
 		return root.Link(first, w.name) == nil
 	}
-	if linked, err := root.Lstat(first); err == nil && os.SameFile(linked, old) {
+	if linked, err := root.Lstat(first); err == nil && os.SameFile(linked, old.FileInfo) {
 		return true
 	}
-	hidden := ".auditmesh-" + rand.Text() + ".link"
-	defer dir.Remove(hidden) //nolint:errcheck // it is gone unless the renaming failed
-	return root.Link(first, filepath.Join(slashed.Dir(w.name), hidden)) == nil && dir.Rename(hidden, old.Name()) == nil
+	return old.replaceByLink(func(name string) error { return root.Link(first, filepath.Join(slashed.Dir(w.name), name)) }) == nil
 }
 
-func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, replace bool) error {
-	file := durable.Resumable{Dir: dir, Name: slashed.Base(w.name), Version: w.ID[:], Perm: 0o600, Replace: replace}
+// link restores a symbolic link.
+func (r *Restorer) link(w wanted) error {
+	dir, err := r.tree.enter(slashed.Dir(w.name), 0o777)
+	if err != nil {
+		return err
+	}
+	name, link := slashed.Base(w.name), func(name string) error { return dir.Symlink(w.Link, name) }
+	old, err := occupantOf(dir, name)
+	switch to, _ := dir.Readlink(name); {
+	case err != nil || to == w.Link:
+	case old == nil:
+		err = link(name)
+	default:
+		if err = r.checkOverwrite(old); err == nil {
+			err = old.replaceByLink(link)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.report.Links++
+	return incomplete(setTime(dir.Root, name, w.File))
+}
+
+// fetch downloads a file, in place of old unless that is nil.
+func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, old *occupant) error {
+	file := durable.Resumable{Dir: dir, Name: slashed.Base(w.name), Version: w.ID[:], Perm: 0o600}
+	if old != nil {
+		file.Replace, file.BeforeReplacing = true, old.checkUnchanged
+	}
 	if w.Mode == 0 {
 		file.Perm = 0o666 // none was recorded, so the umask decides
 	}
@@ -125,9 +159,13 @@ func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, replace bo
 		r.progress(r.report.Files, r.report.Bytes)
 	})
 	err := file.Write(func(part *os.File) error {
-		return r.reader.Read(w.ID, nil, func(it download.Item) ([]download.Share, error) {
+		err := r.reader.Read(w.ID, nil, func(it download.Item) ([]download.Share, error) {
 			return download.Resume(ctx, r.reader.Fetcher, it, part, progress)
 		})
+		if err == nil {
+			openEarly(part, w.File)
+		}
+		return err
 	})
 	if errors.Is(err, fs.ErrExist) {
 		return errDiffers

@@ -86,7 +86,7 @@ func TestRestoreChangesNothingThroughAHardLink(t *testing.T) {
 	f.Write("diary", []byte("private"))
 	placeTwoCopies(f)
 	want, snapshot := describe(t, f.Data)["/diary"], t.TempDir()
-	check(t, errors.Join(os.Chmod(f.DataPath("diary"), 0o400), os.Chtimes(f.DataPath("diary"), time.Time{}, time.Unix(1e9, 0))))
+	check(t, errors.Join(os.Chmod(f.DataPath("diary"), 0o444), os.Chtimes(f.DataPath("diary"), time.Time{}, time.Unix(1e9, 0))))
 	live := describe(t, f.Data)["/diary"]
 	check(t, os.Link(f.DataPath("diary"), filepath.Join(snapshot, "diary")))
 	if got := restore(f, snapshot, false); got.Failed.Count != 0 || describe(t, snapshot)["/diary"] != want {

@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
 // A targetTree opens the folders of a restore's target, making those that are
@@ -21,7 +23,7 @@ type targetTree struct {
 	root    *os.Root
 	path    []TargetFolder // from the target down
 	entered map[string]bool
-	// spellings lists the entered paths by their form without case.
+	// spellings lists the entered paths by inode or, on a disk that gives none, by their form without case.
 	spellings map[string][]string
 }
 
@@ -29,11 +31,13 @@ type targetTree struct {
 type TargetFolder struct {
 	*os.Root
 	name string
+	made bool // by the call that opened it
 	// Names lists it once, as the disk spells them, in order.
 	Names func() ([]string, error)
 }
 
 func openTarget(path string) (*targetTree, error) {
+	_, absent := os.Stat(path)
 	if err := os.MkdirAll(path, 0o777); err != nil {
 		return nil, err
 	}
@@ -42,13 +46,13 @@ func openTarget(path string) (*targetTree, error) {
 		return nil, err
 	}
 	t := &targetTree{root: root, entered: map[string]bool{}, spellings: map[string][]string{}}
-	t.push(root, ".", ".")
+	t.push(root, ".", ".", absent != nil)
 	return t, nil
 }
 
-func (t *targetTree) push(dir *os.Root, name, path string) {
+func (t *targetTree) push(dir *os.Root, name, path string, made bool) {
 	t.entered[path] = true
-	t.path = append(t.path, TargetFolder{dir, name, sync.OnceValues(func() ([]string, error) {
+	t.path = append(t.path, TargetFolder{dir, name, made, sync.OnceValues(func() ([]string, error) {
 		f, err := t.root.Open(path)
 		if err != nil {
 			return nil, err
@@ -85,14 +89,14 @@ func (t *targetTree) enter(path string, perm fs.FileMode) (TargetFolder, error) 
 			mode = perm
 		}
 		soFar := strings.Join(names[:i+1], "/")
-		dir, err := openFolder(t.path[i].Root, name, mode)
+		dir, made, err := openFolder(t.path[i].Root, name, mode)
 		if err == nil && !t.entered[soFar] && !t.claim(dir, soFar) {
 			err = errors.Join(ErrAlias, dir.Close())
 		}
 		if err != nil {
 			return TargetFolder{}, fmt.Errorf("%s: %w", filepath.Join(t.root.Name(), soFar), err)
 		}
-		t.push(dir, name, soFar)
+		t.push(dir, name, soFar, made)
 	}
 	return t.path[len(names)], nil
 }
@@ -100,14 +104,20 @@ func (t *targetTree) enter(path string, perm fs.FileMode) (TargetFolder, error) 
 // claim notes a folder's path, and reports false if the folder was entered under another spelling.
 // The files of two folders would then mix, and replace each other.
 func (t *targetTree) claim(dir *os.Root, path string) bool {
-	folded := strings.ToUpper(norm.NFD.String(path))
-	for _, other := range t.spellings[folded] {
-		first, errFirst := t.root.Stat(other)
-		if own, err := dir.Stat("."); errors.Join(errFirst, err) == nil && os.SameFile(first, own) {
+	own, err := dir.Stat(".")
+	if err != nil {
+		return false
+	}
+	key := strings.ToUpper(norm.NFD.String(path))
+	if inode := stamp.Inode(dir.Name(), own); inode != 0 {
+		key = fmt.Sprint(inode)
+	}
+	for _, other := range t.spellings[key] {
+		if first, err := t.root.Stat(other); err == nil && os.SameFile(first, own) {
 			return false
 		}
 	}
-	t.spellings[folded] = append(t.spellings[folded], path)
+	t.spellings[key] = append(t.spellings[key], path)
 	return true
 }
 
@@ -122,27 +132,26 @@ func (t *targetTree) borrow(path string) (TargetFolder, error) {
 
 var errNotFolder = errors.New("a file or link is where this folder belongs; move it away")
 
-func openFolder(parent *os.Root, name string, perm fs.FileMode) (*os.Root, error) {
+func openFolder(parent *os.Root, name string, perm fs.FileMode) (dir *os.Root, made bool, err error) {
 	named, err := parent.Lstat(name)
-	if errors.Is(err, fs.ErrNotExist) {
+	if made = errors.Is(err, fs.ErrNotExist); made {
 		if err = parent.Mkdir(name, perm); err == nil {
 			named, err = parent.Lstat(name)
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if !named.IsDir() {
-		return nil, errNotFolder
+		return nil, false, errNotFolder
 	}
-	dir, err := parent.OpenRoot(name)
-	if err != nil {
-		return nil, err
+	if dir, err = parent.OpenRoot(name); err != nil {
+		return nil, false, err
 	}
 	if opened, err := dir.Stat("."); err != nil || !os.SameFile(named, opened) {
-		return nil, errors.Join(errors.New("it was replaced during the restore"), err, dir.Close())
+		return nil, false, errors.Join(errors.New("it was replaced during the restore"), err, dir.Close())
 	}
-	return dir, nil
+	return dir, made, nil
 }
 
 // sync makes the names durable in every folder that was entered.

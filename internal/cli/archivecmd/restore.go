@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -36,6 +37,7 @@ lost or out of date, 'auditmesh archive recover' makes it anew.`,
 		Example: "  auditmesh restore /data/films /mnt/new/films\n  auditmesh restore /data/films /mnt/old/films --at 2026-03-31",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			how.Began = time.Now()
 			a, err := folder.open(cmd)
 			if err != nil {
 				return err

@@ -23,6 +23,8 @@ type Resumable struct {
 	// Replace lets the file take the place of another. Otherwise a name that is
 	// taken by then gives fs.ErrExist.
 	Replace bool
+	// BeforeReplacing, unless nil, is called at the last moment. If it fails, nothing is replaced and the part is removed.
+	BeforeReplacing func() error
 }
 
 // IsPart reports whether a path is named like the part of a Resumable.
@@ -61,6 +63,11 @@ func (r Resumable) Write(fill func(part *os.File) error) error {
 	}
 	if unsynced != nil { // a second sync would succeed, and write nothing
 		return errors.Join(unsynced, r.Dir.Remove(hidden))
+	}
+	if r.BeforeReplacing != nil {
+		if err := r.BeforeReplacing(); err != nil {
+			return errors.Join(err, r.Dir.Remove(hidden))
+		}
 	}
 	if r.Replace {
 		return r.Dir.Rename(hidden, r.Name)
