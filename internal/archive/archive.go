@@ -11,10 +11,7 @@
 //	names-index/    which paths each item has; it is made anew if it is missing
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
 //	networks.json   a cache: the network of each provider's name
-//	clearing.json   briefly, restored copies that are still to be listed again
 //	founding-word.json  until a new mesh has been told to start
-//	owed.json       briefly, parameters that are still to be scheduled again
-//	resized.json    briefly, items that are still to be listed with their true sizes
 package archive
 
 import (
@@ -39,7 +36,6 @@ const (
 	CatalogDir   = "catalog"
 	GenesisFile  = "genesis.json"
 	ManifestFile = "manifest.jsonl" // of earlier releases
-	owedFile     = "owed.json"
 )
 
 // ErrNoChange means that the catalog already is as asked, so nothing was signed.

@@ -83,10 +83,7 @@ func (a *Archive) Begin() error {
 	if err := a.Settle(); err != nil {
 		return err
 	}
-	if err := a.finishResizing(); err != nil {
-		return err
-	}
-	return a.finishClearing()
+	return a.finishOldNotes()
 }
 
 // Resume takes up the changes that were signed in this folder and not committed, as after a

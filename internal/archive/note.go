@@ -11,8 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// Work that takes two changes leaves a note of the second in the folder before it signs
-// the first. Whichever command comes next after a crash signs what the note says.
+// A note is a small file of JSON in the archive's folder.
 
 func (a *Archive) WriteNote(name string, note any) error {
 	data, err := json.Marshal(note)
@@ -30,29 +29,6 @@ func (a *Archive) ReadNote(name string, note any) (found bool, err error) {
 		return false, fmt.Errorf("%s: %w", a.Path(name), err)
 	}
 	return true, nil
-}
-
-// FinishNoted finishes what an interrupted command began, so that no signed change stays unsent, and
-// no first change is sent without its second. It needs the key only if a note asks for a change.
-func (a *Archive) FinishNoted() error {
-	if a.lock == nil && a.Store.Unfinished() {
-		err := a.Exclude()
-		if err == nil {
-			err = a.Resume()
-		}
-		if err := errors.Join(err, a.Close()); err != nil {
-			return err
-		}
-	}
-	for _, name := range []string{owedFile, resizedFile, clearingFile} {
-		if _, err := os.Stat(a.Path(name)); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err := a.Ready(); err != nil {
-			return fmt.Errorf("an interrupted command still owes the change that %s describes: %w", name, err)
-		}
-	}
-	return nil
 }
 
 func (a *Archive) RemoveNote(name string) error {

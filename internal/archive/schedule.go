@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -15,10 +16,7 @@ import (
 // They are always the last change of the chain. Whatever is signed meanwhile
 // undoes them, so that it can take force at once, and is followed by a change
 // that schedules them again. Auditors pass over a change until it is due.
-type Scheduled struct {
-	From   mesh.Epoch  `json:"from_epoch"`
-	Params mesh.Params `json:"params"`
-}
+type Scheduled = settings.Scheduled
 
 // Outlook is the terms of the epochs to come.
 type Outlook struct {
@@ -37,37 +35,37 @@ func (a *Archive) Outlook() (Outlook, error) {
 	if err != nil {
 		return o, err
 	}
-	var note Owed
-	found, err := a.ReadNote(owedFile, &note)
-	if !found || !note.follows(a.Version) {
-		return o, err
-	}
-	if note.First != nil {
-		o.Charter.Params = note.First.Params
-	}
-	if note.Params != o.Charter.Params {
-		o.Scheduled = &note.Scheduled
+	owed, err := a.Owed()
+	for _, step := range owed.Params {
+		if o.Scheduled != nil { // only the last step waits
+			o.Charter.Params = o.Scheduled.Params
+		}
+		o.Scheduled = &step
 	}
 	return o, err
 }
 
+// SignedOutlook is Outlook without the parameters that are still owed.
 func (a *Archive) SignedOutlook() (Outlook, error) {
 	charter := *a.Version.Charter()
 	o, seq := Outlook{Charter: &charter, NotBefore: a.Version.NotBefore()}, a.Version.Ref().Seq
-	for a.Genesis != nil && seq > a.Genesis.Catalog.Seq && o.NotBefore > a.Earliest() {
+	from := o.NotBefore
+	for seq > 1 && o.NotBefore == catalog.Eventually || a.Genesis != nil && seq > a.Genesis.Catalog.Seq && o.NotBefore > a.Earliest() {
 		seq--
 		h, err := a.Store.Header(seq)
 		if err != nil {
 			return o, err
 		}
-		o.NotBefore = h.NotBefore
+		if o.NotBefore = h.NotBefore; from == catalog.Eventually { // see unlistBriefly
+			from = h.NotBefore
+		}
 	}
 	if seq == a.Version.Ref().Seq {
 		return o, nil
 	}
 	soon, _, err := a.Store.Charter(seq)
 	if err == nil && soon.Params != charter.Params {
-		o.Scheduled, charter.Params = &Scheduled{a.Version.NotBefore(), charter.Params}, soon.Params
+		o.Scheduled, charter.Params = &Scheduled{From: from, Params: charter.Params}, soon.Params
 	}
 	return o, err
 }
@@ -117,70 +115,32 @@ func (a *Archive) CommitOwing(first, later *Scheduled, o Outlook, d catalog.Draf
 		d.Charter = cmp.Or(d.Charter, o.Charter)
 	}
 	makeRoom(&d, o.Charter, len(a.Version.Providers()), first, later)
-	if later == nil {
-		first, later = nil, first
-	}
-	if later != nil {
-		if err := a.Note(Owed{a.Version.Ref().Seq + 1, first, *later}); err != nil {
-			return err
-		}
-	}
-	if err := a.Sign(d); errors.Is(err, ErrNoChange) {
-		return cmp.Or(a.Settle(), err)
-	} else if err != nil {
+	owed := settings.Owed{Params: Steps(cmp.Or(d.Charter, o.Charter).Params, first, later)}
+	if err := a.SignOwing(d, owed); err != nil {
 		return err
 	}
 	a.Secret = next
 	return a.Settle()
 }
 
-// Owed is parameters that must be scheduled right after some change. It is on
-// disk before that change is, so a crash between the two cannot call them off.
-type Owed struct {
-	After uint64 `json:"after_change"`
-	// First, unless nil, takes a change of its own before them.
-	First *Scheduled `json:"first,omitempty"`
-	Scheduled
-}
-
-// follows reports whether something is still owed after v.
-func (o Owed) follows(v *catalog.Version) bool {
-	if v == nil {
-		return false
-	}
-	return v.Ref().Seq == o.After || o.First != nil && v.Ref().Seq == o.After+1 && v.Charter().Params == o.First.Params
-}
-
-func (a *Archive) Note(o Owed) error { return a.WriteNote(owedFile, o) }
-
-// Settle schedules what is owed. A note is void if its change was never signed,
-// or is no longer the newest.
-func (a *Archive) Settle() error {
-	var o Owed
-	if found, err := a.ReadNote(owedFile, &o); !found || err != nil {
-		return err
-	}
-	if o.follows(a.Version) {
-		if o.First != nil {
-			if err := a.schedule(*o.First); err != nil {
-				return err
-			}
-		}
-		if err := a.schedule(o.Scheduled); err != nil {
-			return err
+// Steps returns those of some parameters that are not nil, and that differ from the ones before.
+func Steps(before mesh.Params, planned ...*Scheduled) (steps []Scheduled) {
+	for _, s := range planned {
+		if s != nil && s.Params != before {
+			steps, before = append(steps, *s), s.Params
 		}
 	}
-	return a.RemoveNote(owedFile)
+	return steps
 }
 
-func (a *Archive) schedule(s Scheduled) error {
-	charter := *a.Version.Charter()
-	if s.Params == charter.Params {
-		return nil
-	}
-	charter.Params = s.Params
-	if err := a.Sign(catalog.Draft{NotBefore: s.From, Charter: &charter}); err != nil {
-		return fmt.Errorf("scheduling parameters for epoch %d: %w", s.From, err)
+// schedule signs a change for each step.
+func (a *Archive) schedule(steps ...Scheduled) error {
+	for i, s := range steps {
+		charter := *a.Version.Charter()
+		charter.Params = s.Params
+		if err := a.SignOwing(catalog.Draft{NotBefore: s.From, Charter: &charter}, settings.Owed{Params: steps[i+1:]}); err != nil {
+			return fmt.Errorf("scheduling parameters for epoch %d: %w", s.From, err)
+		}
 	}
 	return nil
 }
@@ -195,7 +155,7 @@ func (a *Archive) SetParams(values map[string]uint64, from mesh.Epoch) error {
 	if err != nil {
 		return err
 	}
-	now, later := *o.Charter, &Scheduled{from, o.Charter.Params}
+	now, later := *o.Charter, &Scheduled{From: from, Params: o.Charter.Params}
 	if from == 0 && o.Scheduled != nil {
 		*later = *o.Scheduled
 	}

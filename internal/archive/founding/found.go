@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -57,16 +58,12 @@ func Found(a *archive.Archive, f Founding) (*mesh.Genesis, error) {
 		return nil, err
 	}
 	if g.Charter.Hash() != a.Version.CharterHash() {
-		if later != nil { // this change undoes them
-			if err := a.Note(archive.Owed{After: a.Version.Ref().Seq + 1, Scheduled: *later}); err != nil {
-				return nil, err
-			}
-		}
 		// The new parameters answer to the new schedule, not the old genesis's.
 		if a.Store, err = catalog.Open(a.Path(archive.CatalogDir)); err != nil {
 			return nil, err
 		}
-		if err := a.Sign(catalog.Draft{Charter: g.Charter}); err != nil {
+		owed := settings.Owed{Params: archive.Steps(g.Charter.Params, later)} // this change undoes them
+		if err := a.SignOwing(catalog.Draft{Charter: g.Charter}, owed); err != nil {
 			return nil, err
 		}
 	}

@@ -73,7 +73,7 @@ func TestPlaceUndoesNoDropThatTheManifestLacksButListsALaterImport(t *testing.T)
 
 func TestHashingCorrectsASizeAndNoCrashCostsTheHolders(t *testing.T) {
 	t.Parallel()
-	for failing := range uint64(7) { // the drop, the listing or the snapshot, the schedule after each, or none
+	for failing := range uint64(6) { // the drop, the listing or the snapshot, the schedule after each of those two, or none
 		t.Run(fmt.Sprint(failing), func(t *testing.T) {
 			f := archivetest.NewFixture(t, 1)
 			check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "stock", URL: "http://p.invalid", Kind: catalog.Stock}))
@@ -82,7 +82,7 @@ func TestHashingCorrectsASizeAndNoCrashCostsTheHolders(t *testing.T) {
 			must(f.ImportInventory(t.Context(), strings.NewReader(id.String()+",8,stock\n"), archive.Inventory{Copying: true}))
 			check(t, f.SetParams(map[string]uint64{"rerun_percent": 37}, 900))
 			unblock := f.Obstruct(f.Store.Head().Seq + 1 + failing)
-			if _, err := files.ImportFolder(t.Context(), f.Archive, f.Data); (err == nil) != (failing == 6) {
+			if _, err := files.ImportFolder(t.Context(), f.Archive, f.Data); (err == nil) != (failing == 5) {
 				t.Fatal(err)
 			}
 			unblock()
@@ -120,12 +120,14 @@ func TestACommitThatFailsButLandsCallsOffNoSchedule(t *testing.T) {
 	f := archivetest.NewFixture(t, 1)
 	must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
 	check(t, f.SetParams(map[string]uint64{"rerun_percent": 37}, 900))
-	undo := must(f.Outlook()).Charter
+	undo, twin := must(f.Outlook()).Charter, archivetest.BackUp(t, f.Archive)
+	check(t, errors.Join(twin.Begin(), twin.Commit(catalog.Draft{Charter: undo})))
+	landed := must(twin.Store.Header(f.Store.Head().Seq + 1)).Ref()
 	failure := errors.New("input/output error")
 	if err := f.Commit(catalog.Draft{Charter: undo, Err: func() error { return failure }}); !errors.Is(err, failure) {
 		t.Fatal(err)
 	}
-	must(must(catalog.Open(f.Path(archive.CatalogDir))).Commit(f.Secret, catalog.Draft{Charter: undo}))
+	check(t, must(catalog.Open(f.Path(archive.CatalogDir))).Fetch(t.Context(), catalog.Goal{Ref: landed}, catalog.Changes(twin.Path(archive.CatalogDir))))
 	check(t, f.Ready())
 	if s := must(must(archive.Open(f.Dir, "")).Outlook()).Scheduled; s == nil || s.From != 900 {
 		t.Errorf("the schedule is %+v", s)

@@ -42,11 +42,12 @@ func FuzzRecords(f *testing.F) {
 			return m.Change(t, d)
 		}
 		raw, again := Edits{}, Edits{}
-		for _, kind := range []byte{kindMember, kindInvitation, kindPolicy, kindRelay, kindNetwork} {
+		for _, kind := range []byte{kindMember, kindInvitation, kindPolicy, kindRelay, kindNetwork, kindOwedItem, kindOwedParams} {
 			raw.put(kind, 0, func(w *wire.Writer) { w.Fixed(record) })
 		}
 		v := write(raw)
 		_, _ = Networks(v, m.Archive) // it must not panic
+		_, _ = ReadOwed(v)
 		must(Read(v))
 		members, _ := Members(v)
 		invitations, _ := Invitations(v)

@@ -3,6 +3,7 @@ package settings
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -89,14 +90,31 @@ func (e Edits) AddTo(d *catalog.Draft, v *catalog.Version) error {
 			items = append(items, catalog.Item{ID: id, Size: size})
 		}
 	}
-	if len(items) == 0 {
-		return nil
+	if len(items) > 0 {
+		d.Items = merged(items, d.Items)
 	}
-	if d.Items != nil {
-		items = slices.AppendSeq(items, d.Items)
-	}
-	d.Items = catalog.Sorted(items...)
 	return nil
+}
+
+// merged joins sorted items with a draft's stream of others, which may be nil.
+func merged(items []catalog.Item, stream iter.Seq[catalog.Item]) iter.Seq[catalog.Item] {
+	if stream == nil {
+		return slices.Values(items)
+	}
+	return func(yield func(catalog.Item) bool) {
+		rest := items
+		for it := range stream {
+			for ; len(rest) > 0 && catalog.CompareIDs(rest[0].ID, it.ID) < 0; rest = rest[1:] {
+				if !yield(rest[0]) {
+					return
+				}
+			}
+			if !yield(it) {
+				return
+			}
+		}
+		slices.Values(rest)(yield)
+	}
 }
 
 func entriesOf(prefix string, record []byte) (ids []mesh.ItemID) {
