@@ -29,7 +29,7 @@ func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
 }
 
 // Poll is Latest for a program that calls it every few minutes for as long as it runs. Its first call is
-// Latest. Later ones ask one server, and several when there is a new verdict or one is due.
+// Latest. Later ones ask one server, and several when a verdict is due. It asks them all before it takes a new one.
 // Just after a cutoff it first waits for a twelfth of a slot, which is 30 s with hourly epochs.
 func (c *Client) Poll(ctx context.Context) (*Verdict, error) { return c.survey(ctx, c.pool.Track(ctx)) }
 

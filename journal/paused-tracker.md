@@ -1,5 +1,7 @@
 # No affordable sample protects a paused daemon
 
+*Superseded: a daemon now [asks every auditor](bug-paused-daemon-follows-retired-keys.md).*
+
 **Problem.** A daemon whose clock and timers stood still across a change of the roster [can take a retired quorum's forged verdict](bug-poll-takes-first-head.md).
 It cannot tell that look from an ordinary one, so any defence must run for every verdict on every daemon.
 

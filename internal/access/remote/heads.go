@@ -164,21 +164,24 @@ var errTooManyHandovers = errors.New("it names more changes of charter than ther
 // bound keeps a server from leading a walk from trusted on for ever. An epoch has one handover at most.
 func (p *Pool) bound(trusted *verdict.Header, src verdict.Source) verdict.Source {
 	left := spareHandovers + max(p.Due(), trusted.Epoch) - trusted.Epoch
-	return metered{src, func() bool {
+	return &metered{Source: src, allow: func() bool {
 		left--
 		return left > 0
 	}}
 }
 
-// metered is a source that needs leave for each head.
+// metered is a source that needs leave for each step back. A walk goes forward only as far as it verifies.
 type metered struct {
 	verdict.Source
-	allow func() bool
+	allow   func() bool
+	reached *mesh.Epoch // nil before the first step
 }
 
-func (m metered) Head(e mesh.Epoch) ([]byte, error) {
-	if !m.allow() {
-		return nil, errTooManyHandovers
+func (m *metered) Head(e mesh.Epoch) ([]byte, error) {
+	if m.reached == nil || e < *m.reached {
+		if m.reached = &e; !m.allow() {
+			return nil, errTooManyHandovers
+		}
 	}
 	return m.Source.Head(e)
 }

@@ -135,7 +135,7 @@ func (p *Pool) opinion(ctx context.Context, s Server, trusted *verdict.Header, o
 	defer cancel(nil)
 	w := &walk{server: s, head: &offered.Head.Header, claim: offered.Head.Epoch, cancel: cancel}
 	o.begin(s, w)
-	found, err := p.check(trusted, offered.Head, metered{p.observed(ctx, s, trusted), func() bool { return o.step(w) }})
+	found, err := p.check(trusted, offered.Head, &metered{Source: p.observed(ctx, s, trusted), allow: func() bool { return o.step(w) }})
 	if err != nil && errors.Is(err, ctx.Err()) || errors.Is(err, ErrNothingNewer) {
 		return nil, context.Cause(ctx)
 	}

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,6 +29,7 @@ type poll struct {
 	faulty        int      // auditors that may all be lying
 	chosen        []Server // the servers that the user named
 	believesClock bool     // the verdict that is due needs no second opinion
+	doubtsClock   bool     // any newer verdict may come from a roster that has long retired
 	looksAgain    bool     // the caller goes on from the answer, so none is worth a long wait once there is one
 	sampled       bool     // only the leads are asked, all at once
 	due           mesh.Epoch
@@ -48,7 +50,9 @@ type poll struct {
 	current     []Server   // those that were heard to have it
 	// since is when the search could first have ended, and is zero while it has no time limit.
 	since time.Time
-	limit *time.Timer
+	// rivalledSince is when a rival first kept it from ending.
+	rivalledSince time.Time
+	limit         *time.Timer
 }
 
 // A walk is the following of one server's head back to the trusted one.
@@ -129,7 +133,9 @@ func (o *poll) weigh(found *Found) {
 }
 
 // outdated reports whether the trusted header's roster may have been replaced without notice.
-func (o *poll) outdated() bool { return max(o.due, o.newest) > o.announced }
+func (o *poll) outdated() bool {
+	return max(o.due, o.newest) > o.announced || o.doubtsClock && o.best != nil
+}
 
 // rivals reports whether a walk may show that retired auditors signed the best answer.
 func (o *poll) rivals(w *walk) bool { return o.best != nil && o.outdated() && o.best.disputes(w.head) }
@@ -177,9 +183,11 @@ func (o *poll) review() {
 	switch {
 	case !awaitsLead && (enough && ahead == 0 && !rivalled && (o.believesClock || !o.outdated()) || isDue && o.believesClock):
 		o.stop()
-	case rivalled: // that walk has its own limit
 	case ahead > 0 && o.believed() || !enough && (!isDue || !o.believesClock && !o.sampled && !o.heardChosen && o.heard <= o.faulty):
-		o.since = time.Time{}
+		o.since, o.rivalledSince = time.Time{}, time.Time{}
+	case rivalled: // each has its own limit too, but liars can take turns
+		o.since, o.rivalledSince = cmp.Or(o.since, time.Now()), cmp.Or(o.rivalledSince, time.Now())
+		o.endAfter(o.rivalledSince.Sub(o.since) + secondOpinion + patience)
 	case awaitsLead:
 		o.endAfter(patience)
 	default:

@@ -18,11 +18,11 @@ import (
 //
 // A slow clock would hide that a verdict is due, so two things do not depend on the clock:
 // the time that has passed since earlier verdicts were seen, and one request to a random server at each look.
-// A clock that stood still would also hide that the roster has changed. So no head is taken until several
-// random servers have been asked, since any of them may show that retired auditors signed it.
+// A clock that stood still would also hide that the roster has changed. So no head is taken until every
+// server has been asked, since any of them may show that retired auditors signed it.
 
 const (
-	// trackOpinions is how many auditors are asked for a new verdict. If none has the one that is due, Latest is used.
+	// trackOpinions is how many auditors are asked whether there is a new verdict. If none has the one that is due, Latest is used.
 	// If a third hold it back, so many random ones all do once in 6,561 times.
 	trackOpinions = 8
 	// A look in the first 1/closeParts of a slot after a cutoff waits as long, for the auditors to publish.
@@ -101,7 +101,7 @@ func (p *Pool) Track(ctx context.Context) func(trusted *verdict.Header) (*Found,
 			thorough = errors.Is(err, errUnsettled)
 		}
 		if thorough {
-			found, err = p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, earlier: *proved})
+			found, err = p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, doubtsClock: true, earlier: *proved})
 		}
 		if found != nil {
 			p.tracked.saw(found.Head.Epoch, p.schedule.EpochLength())
@@ -136,6 +136,10 @@ func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header, proved *[]*F
 	}
 	asked := time.Now()
 	found, err := p.askOnly(ctx, trusted, leads, due, proved)
+	others := slices.DeleteFunc(p.Servers(), func(s Server) bool { return slices.Contains(leads, s) })
+	if found != nil && len(others) > 0 {
+		found, err = p.askOnly(ctx, trusted, others, due, proved)
+	}
 	switch {
 	case found != nil && found.Head.Epoch >= due && found.Head.Epoch <= announced:
 		return found, nil
@@ -151,7 +155,7 @@ func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header, proved *[]*F
 func (p *Pool) askOnly(ctx context.Context, trusted *verdict.Header, servers []Server, due mesh.Epoch, proved *[]*Found) (*Found, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	o := &poll{leads: slices.Clone(servers), sampled: true, due: due, earlier: *proved}
+	o := &poll{leads: slices.Clone(servers), sampled: true, doubtsClock: true, due: due, earlier: *proved}
 	found, err := p.search(ctx, trusted, o)
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -94,7 +94,13 @@ func (f *Follower) FollowPart(trusted *Header, head *Head, src Source) (*Path, e
 		return new(Path), err
 	}
 	path := &Path{Handovers: make([]*Head, 0, len(chain)-1)}
-	for _, h := range chain {
+	for _, step := range chain {
+		h := step.head
+		if h == nil {
+			if h, err = fetchHead(step.epoch, src); err != nil {
+				return path, fmt.Errorf("verdict %d, which changed the charter: %w", step.epoch, err)
+			}
+		}
 		if err := trusted.leadsTo(&h.Header); err != nil {
 			return path, fmt.Errorf("verdict %d is %w: %w", h.Epoch, ErrUncertified, err)
 		}
@@ -142,13 +148,23 @@ func (f *Follower) Forget(trusted *Header) {
 	maps.DeleteFunc(f.passed, func(e mesh.Epoch, _ handover) bool { return e <= trusted.Epoch })
 }
 
+// heldSteps is how many unverified handovers a walk holds, since a source can make up any number.
+// Of the later ones it keeps only the epoch, and fetches each again once those before it are verified.
+const heldSteps = 64
+
+// A step is one verdict of a walk. Its head is nil if it was not held.
+type step struct {
+	epoch mesh.Epoch
+	head  *Head
+}
+
 // trace walks back from head, through the verdict before each charter took
 // force, to one whose charter trusted knows of. Nothing is verified yet.
-func (f *Follower) trace(trusted *Header, head *Head, src Source) ([]*Head, error) {
+func (f *Follower) trace(trusted *Header, head *Head, src Source) ([]step, error) {
 	if head.Mesh != f.origin.Mesh {
 		return nil, fmt.Errorf("verdict %d is %w: it is of mesh %s, not %s", head.Epoch, ErrUncertified, head.Mesh.Short(), f.origin.Mesh.Short())
 	}
-	chain := []*Head{head}
+	chain := []step{{head.Epoch, head}}
 	// Stopping at Next, not After, makes the path hold every handover, so
 	// that whoever follows can serve the path to others.
 	for h := head; h.Terms.CharterSince > trusted.Epoch+1; {
@@ -160,7 +176,10 @@ func (f *Follower) trace(trusted *Header, head *Head, src Source) ([]*Head, erro
 		if h, err = f.handoverTo(h, src); err != nil {
 			return nil, fmt.Errorf("verdict %d, which changed the charter: %w", last, err)
 		}
-		chain = append(chain, h)
+		chain = append(chain, step{last, h})
+		if i := len(chain) - 1 - heldSteps; i > 0 && chain[i].head != f.kept(chain[i].epoch).head {
+			chain[i].head = nil
+		}
 	}
 	slices.Reverse(chain)
 	return chain, nil
@@ -173,6 +192,10 @@ func (f *Follower) handoverTo(later *Head, src Source) (*Head, error) {
 	if known := f.kept(e); known.head != nil && known.head.leadsTo(&later.Header) == nil {
 		return known.head, nil
 	}
+	return fetchHead(e, src)
+}
+
+func fetchHead(e mesh.Epoch, src Source) (*Head, error) {
 	data, err := src.Head(e)
 	if err != nil {
 		return nil, err
