@@ -60,11 +60,16 @@ web: $(NODE_MODULES)
 evidence: tools
 	nice $(GO_TEST) -tags e2e -v ./e2e/evidence
 
+# A compiler with an empty cache takes every core, and makes the meshes beside it late. So the
+# program is compiled first, and the suites that compile it in other ways run one at a time.
 e2e: tools $(NODE_MODULES)
-	$(GO_TEST) -tags e2e -p $(LANES) $$(go list -tags e2e ./e2e/... | grep -Ev '/(evidence|history|scenarios)$$')
+	go build ./cmd/...
+	$(GO_TEST) -tags e2e -p 1 ./e2e/install ./e2e/upgrade ./e2e/windows
+	$(GO_TEST) -tags e2e -p $(LANES) $$(go list -tags e2e ./e2e/... | grep -Ev '/(evidence|history|scenarios|install|upgrade|windows)$$')
 
 # These keep real time. Small ones run side by side, as far as pace.Reserve finds cores for them.
 scenarios: tools
+	go build ./cmd/... ./history
 	$(GO_TEST) -tags e2e -p $(LANES) -v ./e2e/scenarios ./e2e/history
 
 bench:

@@ -10,7 +10,7 @@
 
 **Cost.** One more library. macOS and emulators get nothing. An escaped module can still fork, since threads need `clone3`, whose flags a filter cannot see. Its children are confined too, but are not ended with it.
 
-**Tests.** `TestAConfinedProcessCanReadNoKeyAndOpenNoSocket` and `TestEveryThreadOfAJobIsConfined` in `internal/challenge/sandbox`; `TestJobsAreConfinedInAProgramWithoutC` in `e2e`.
+**Tests.** `TestAConfinedProcessCanReadNoKeyAndOpenNoSocket` and `TestEveryThreadOfAJobIsConfined` in `internal/challenge/sandbox`; `TestJobsAreConfinedInAProgramWithoutC` in `e2e/install`.
 
 **A trap.** In systemd 252, `@system-service` lacks the call `seccomp`, so under the units that were shipped it would end every job. A program without C therefore loads the filter with `prctl` on each thread. One that is linked with C cannot, and needs the new units.
 

@@ -13,6 +13,16 @@ This entry extends [bug-key-in-xz-zstd-bzip2](bug-key-in-xz-zstd-bzip2.md).
 | Look for the three encodings of `secret_seed` | A line end can cut them, and a mailed zip file has none of them. |
 | Open a zlib stream at every `78 01` | An array of numbers can have that every four bytes. It would be slow, and be refused for having too many open members. |
 
+**Cost.** `BenchmarkHash` with the search, in MB/s on one core: the median and range of three alternating runs.
+
+| file | `1cde446b` | with the fix |
+|---|---|---|
+| random | 997 (921–1,019) | 824 (810–847) |
+| text | 981 (926–985) | 871 (841–888) |
+| gzip of text | 100 (88–101) | 88 (85–92) |
+
+Text that is all long words, such as DNA sequences, is decoded throughout and costs more. That was not measured.
+
 **What remains** is a known issue: `.7z`, `.lz4` and rarer compression, and a key that a pack has only as a difference. In a repository that uses SHA-256, a pack is read only up to its first difference that names its base by hash.
 
 **Tests.** `TestAKeyIsFoundInBase64AndGitWhereverAReadEnds`, `TestRegularDataThatLooksLikeGitObjectsIsNotRefused`.

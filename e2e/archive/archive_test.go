@@ -4,6 +4,7 @@ package archive
 
 import (
 	"bytes"
+	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {
 		}
 		before := s.run("archive", "export")
 		s.run("repair", "--dry-run")
-		s.run("repair", "--max-bytes", "10kB")
+		s.run("repair", "--max-bytes", fmt.Sprint(smallestItem(before)-1))
 		if s.run("archive", "export") != before {
 			t.Fatal("a dry run, or a cap smaller than any item, changed the catalog")
 		}
@@ -65,6 +66,15 @@ func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {
 		}
 		s.wantExactRewards(table.Epoch)
 	})
+}
+
+// smallestItem returns the least size in an export, which lists the items of the names too.
+func smallestItem(export string) int {
+	var sizes []int
+	for _, row := range must(csv.NewReader(strings.NewReader(export)).ReadAll())[1:] {
+		sizes = append(sizes, must(strconv.Atoi(row[1])))
+	}
+	return slices.Min(sizes)
 }
 
 func (s *site) wantExactRewards(to client.Epoch) {

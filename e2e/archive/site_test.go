@@ -25,6 +25,10 @@ import (
 // patience is how long any one condition may take.
 const patience = 3 * time.Minute
 
+var program string
+
+func TestMain(m *testing.M) { stage.Main(m, &program) }
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -55,7 +59,7 @@ type shape struct{ providers, copies, files, size int }
 
 func newSiteOf(t *testing.T, of shape, foundFlags ...string) *site {
 	s := &site{T: t, dir: t.TempDir(), hosts: map[string]string{}, running: map[string]*exec.Cmd{}}
-	s.subnet, s.program = fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)), stage.Build(t, "auditmesh")
+	s.subnet, s.program = fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)), program
 	t.Cleanup(s.shutDown)
 	var records []string
 	for i := range 4 {

@@ -5,7 +5,6 @@
 package daemon
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,20 +15,7 @@ import (
 
 var program string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "auditmesh-e2e-")
-	if err != nil {
-		panic(err)
-	}
-	code := 1
-	if program, err = stage.BuildInto(dir, "auditmesh"); err != nil {
-		fmt.Println(err)
-	} else {
-		code = m.Run()
-	}
-	_ = os.RemoveAll(dir)
-	os.Exit(code)
-}
+func TestMain(m *testing.M) { stage.Main(m, &program) }
 
 // running counts the processes of the program that this test built.
 func running() (count int) {

@@ -32,20 +32,7 @@ const (
 
 var program string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "auditmesh-e2e-")
-	if err != nil {
-		panic(err)
-	}
-	code := 1
-	if program, err = stage.BuildInto(dir, "auditmesh"); err != nil {
-		fmt.Println(err)
-	} else {
-		code = m.Run()
-	}
-	_ = os.RemoveAll(dir)
-	os.Exit(code)
-}
+func TestMain(m *testing.M) { stage.Main(m, &program) }
 
 // machine is a network namespace. All machines of a test share one folder.
 type machine struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"sync/atomic"
@@ -29,6 +30,23 @@ func Build(t testing.TB, name string) string {
 		t.Fatal(err)
 	}
 	return program
+}
+
+// Main compiles auditmesh, sets program to its path, and runs a package's tests. A compiler
+// takes every core, so it must have ended before the first mesh starts.
+func Main(m *testing.M, program *string) {
+	dir, err := os.MkdirTemp("", "auditmesh-e2e-")
+	if err != nil {
+		panic(err)
+	}
+	code := 1
+	if *program, err = BuildInto(dir, "auditmesh"); err != nil {
+		fmt.Println(err)
+	} else {
+		code = m.Run()
+	}
+	_ = os.RemoveAll(dir)
+	os.Exit(code)
 }
 
 // The ports lie below the ephemeral range, where any outgoing connection could

@@ -75,8 +75,8 @@ const slow = "NoOrderOfPrunes|NeverHoldsMoreThanWasOffered|DamagedProgressFile|B
 
 var all = flag.Bool("all", false, "run the slow unit tests under Wine too")
 
+// It compiles, so it does not run beside the meshes.
 func TestTheUnitTestsOfTheSystemPackagesAndTheDaemonPass(t *testing.T) {
-	t.Parallel()
 	goroot, err := tool("go", "env", "GOROOT").Output()
 	check(t, err)
 	added := strings.TrimSpace(string(goroot)) + "/src/internal/syscall/windows/wine_windows.go"
