@@ -104,7 +104,7 @@ func (r *Register) RetireLeavers() (names []string, err error) {
 		if !e.Leaving {
 			continue
 		}
-		holds, err := r.version.HoldsAny(e.ID)
+		holds, err := r.servesCopies(e)
 		if err != nil {
 			return nil, err
 		}
@@ -115,6 +115,22 @@ func (r *Register) RetireLeavers() (names []string, err error) {
 		}
 	}
 	return names, nil
+}
+
+// servesCopies reports whether any copy is listed at a provider's address. Those of another provider
+// may be in its store too, since one that has lost its key can join again under a new name.
+func (r *Register) servesCopies(e entry) (bool, error) {
+	address := archive.AddressOf(e.URL)
+	shared := r.addresses[address] > 1
+	for _, p := range r.version.Providers() {
+		if p.ID != e.ID && (!shared || archive.AddressOf(p.URL) != address) {
+			continue
+		}
+		if holds, err := r.version.HoldsAny(p.ID); err != nil || holds {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // Draft returns the change that carries out the decisions.

@@ -17,7 +17,7 @@ const (
 	lookBacks = 4
 )
 
-// AuditEpochs returns for how many epochs a holder must pass, while it is audited for a copy, to prove that copy.
+// AuditEpochs returns for how many epochs a holder must pass, while it is audited for a copy, for that copy to count.
 // It is 12 with the default parameters, and never under proofDeals.
 func AuditEpochs(p *mesh.Params, slots int) uint64 {
 	// A provider gets at least MinRuns runs for so many copies, and a run is dealt one in every second slot.
@@ -49,7 +49,7 @@ type AuditStart struct {
 	Needed uint64
 }
 
-// Audited returns, for some items, the holders whose copies audits have proved. Such a copy has been
+// Audited returns, for some items, the holders whose copies have been audited enough. Such a copy has been
 // listed and due ever since one of h.Audits, its holder has passed the needed epochs since then,
 // and the verdict has nothing against it. An epoch that did not verify the holder does not count.
 func (h *Health) Audited(store *catalog.Store, items []catalog.Item) (map[mesh.ItemID][]mesh.ProviderID, error) {

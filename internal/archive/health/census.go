@@ -12,8 +12,8 @@ import (
 
 // Counts sums up an archive's copies.
 type Counts struct {
-	// ByGood counts the items that have a finished copy, by how many of their copies are served
-	// with nothing proved against them. The last entry counts those with more as well.
+	// ByGood counts the items by how many of their copies are served with nothing proved against
+	// them. The last entry counts those with more as well. It leaves out the empty item, which cannot be lost.
 	ByGood [6]int64 `json:"items_by_good_copies"`
 	// ToRepair is the length of the repair list.
 	ToRepair int64 `json:"items_to_repair"`
@@ -51,16 +51,13 @@ func (c *Counts) Count(j *Judge, it catalog.Item) (good int, counted bool) {
 // add is Count, or with a weight of -1 takes an item out of the counts.
 func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int, counted bool) {
 	wanted := j.Policy.Wanted(it)
-	good, finished, urgency := len(it.Holders), len(it.Holders), Settled
+	good, urgency := len(it.Holders), Settled
 	if len(it.Holders) < wanted || !j.allServed(it) {
 		copies := j.AppendCopies(make([]plan.Copy, 0, usualCopies), it)
 		var lost int64
 		for _, held := range copies {
 			if held.State > plan.Unverified {
 				good--
-			}
-			if held.State == plan.Assigned {
-				finished--
 			}
 			if held.State == plan.Lost {
 				lost++
@@ -80,7 +77,7 @@ func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int,
 			}
 		}
 	}
-	if counted = finished > 0 && it.Size > 0; counted {
+	if counted = it.Size > 0 && !j.Policy.needsNoCopy(it); counted {
 		c.ByGood[min(good, len(c.ByGood)-1)] += weight
 	}
 	return urgency, good, counted
@@ -89,7 +86,7 @@ func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int,
 // allServed is a quick test that all of an item's copies are good or unverified. It may miss some that are.
 func (j *Judge) allServed(it catalog.Item) bool {
 	for _, holder := range it.Holders {
-		if s := j.standing(holder.Provider); s.findings || holder.Due != 0 || s.plain.State > plan.Unverified {
+		if s := j.standing(holder.Provider); s.findings || s.sharesAddress || holder.Due != 0 || s.plain.State > plan.Unverified {
 			return false
 		}
 	}
@@ -145,7 +142,7 @@ func (c *Census) touched(store *catalog.Store, v *catalog.Version, j *Judge) (id
 		return nil, false, nil
 	}
 	ids, few, err = Touched(store, c.Version.Ref().Seq, v, j.changedSince(old, len(v.Providers())))
-	if !onlyNews {
+	if !onlyNews || !maps.Equal(old.Health.Damaged, j.Health.Damaged) {
 		ids = slices.Concat(ids, old.Health.WithFindings(), j.Health.WithFindings())
 	}
 	if old.Health.Epoch != j.Health.Epoch || !maps.Equal(old.Health.Postponed, j.Health.Postponed) { // assigned copies fall due

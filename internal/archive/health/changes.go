@@ -1,6 +1,7 @@
 package health
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
@@ -49,7 +50,7 @@ func Distinct(ids []mesh.ItemID) []mesh.ItemID {
 	return slices.Compact(ids)
 }
 
-// WithFindings returns the items of which the verdict names a copy. They may repeat.
+// WithFindings returns the items of which the verdict or the archive's own reads name a copy. They may repeat.
 func (h *Health) WithFindings() (ids []mesh.ItemID) {
 	h.eachFinding(func(c Placed) { ids = append(ids, c.Item) })
 	return ids
@@ -60,7 +61,7 @@ func (j *Judge) changedSince(old *Judge, providers int) (changed []mesh.Provider
 	for p := range mesh.ProviderID(providers) {
 		was, is := old.standing(p).plain, j.standing(p).plain
 		// Good and unverified copies count alike, except for a release. A late verdict turns all of one into the other.
-		if was != is && max(was.State, is.State) > plan.Unverified {
+		if was != is && max(was.State, is.State) > plan.Unverified || !slices.Equal(old.Health.SharedAddresses[p], j.Health.SharedAddresses[p]) {
 			changed = append(changed, p)
 		}
 	}
@@ -101,14 +102,14 @@ func (j *Judge) Absences() Absences {
 	return absences
 }
 
-// WorseSince returns the providers whose absence is new or has got worse.
+// WorseSince returns the providers whose absence is new or has got worse, and those that share an address.
 func (j *Judge) WorseSince(old Absences) (worse []mesh.ProviderID) {
 	for p, level := range j.Absences() {
 		if level > old[p] || level < old[p] && old[p] > levelGone {
 			worse = append(worse, p)
 		}
 	}
-	return worse
+	return slices.AppendSeq(worse, maps.Keys(j.Health.SharedAddresses))
 }
 
 // IsShort reports whether an item needs a copy. It is quick for the many whose copies are all served.

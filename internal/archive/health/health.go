@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
@@ -21,7 +22,6 @@ const (
 	// DefaultGiveUp is how long a copy must go unserved before it is released.
 	DefaultGiveUp = 21 * 24 * time.Hour
 	// Probation is how long a provider must have passed to be established.
-	// A copy that such a provider has held for as long needs no reading. See also [Audits].
 	Probation = 7 * 24 * time.Hour
 )
 
@@ -48,16 +48,30 @@ type Exceptions struct {
 	Unknown bool
 }
 
-// Wanted returns how many copies an item should have. Settings, and the note that a
-// rotation of the key leaves, are listed like items and have no bytes to copy.
+// Wanted returns how many copies an item should have.
 func (p Policy) Wanted(it catalog.Item) int {
 	switch {
-	case len(it.Holders) == 0 && (sealed.IsNote(it) || settings.Is(it) || p.More != nil && p.More.Unplaceable[it.ID]):
+	case p.needsNoCopy(it):
 		return 0
 	case p.More != nil:
 		return max(p.Copies, int(p.More.Copies[it.ID]))
 	}
 	return p.Copies
+}
+
+// needsNoCopy reports whether an item is meant to have no holder. Settings, and the note that a
+// rotation of the key leaves, are listed like items and have no bytes to copy.
+func (p Policy) needsNoCopy(it catalog.Item) bool {
+	return len(it.Holders) == 0 && (sealed.IsNote(it) || settings.Is(it) || p.More != nil && p.More.Unplaceable[it.ID])
+}
+
+// SharedAddresses gives, for each provider that is listed at the same address as another, all the providers
+// at that address by rising ID. One server answers for them all, so their copies of an item may be one file.
+type SharedAddresses map[mesh.ProviderID][]mesh.ProviderID
+
+// Shares reports whether a provider has the address of one of some others.
+func (s SharedAddresses) Shares(p mesh.ProviderID, others []mesh.ProviderID) bool {
+	return slices.ContainsFunc(s[p], func(other mesh.ProviderID) bool { return other != p && slices.Contains(others, other) })
 }
 
 // Placed names one copy.
@@ -91,9 +105,11 @@ type Health struct {
 	// Unreachable has the providers that verdicts have disputed for the whole patience,
 	// and that the archive cannot read from either.
 	Unreachable map[mesh.ProviderID]bool
-	// Settled is the newest change of the catalog that was adopted a Probation ago, or 0.
-	Settled uint64
-	// Audits shows which copies have been audited enough sooner than that.
+	// Damaged has the copies that the archive's own reads have found missing or wrong.
+	Damaged map[Placed]bool
+	// SharedAddresses is from the archive's newest catalog.
+	SharedAddresses SharedAddresses
+	// Audits shows which copies have been audited enough to count for a release.
 	Audits Audits
 	// Thin means that the auditors verified under half of the providers, and Late that
 	// there may be newer verdicts.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -22,8 +23,10 @@ type Judge struct {
 // A standing is what holds for all of a provider's copies.
 type standing struct {
 	plain plan.Copy // of a finished copy with no finding; its Provider is unset
-	// findings reports whether the verdict names some of its copies.
+	// findings reports whether the verdict or the archive's own reads name some of its copies.
 	findings bool
+	// sharesAddress reports whether another provider is listed at its address.
+	sharesAddress bool
 }
 
 // Judge returns a judge by h, which must not change afterwards. It takes time in proportion to the providers and findings.
@@ -36,18 +39,24 @@ func (h *Health) Judge(policy Policy) *Judge {
 	for p := range h.News {
 		known = max(known, min(int(p)+1, catalog.MaxProviders))
 	}
+	for p := range h.SharedAddresses {
+		known = max(known, int(p)+1)
+	}
 	j.providers = make([]standing, known+1)
 	for p := range j.providers {
 		j.providers[p].plain = j.judge(mesh.ProviderID(p), finding{}, true)
 	}
 	h.eachFinding(func(c Placed) { j.providers[c.Provider].findings = true })
+	for p := range h.SharedAddresses {
+		j.providers[p].sharesAddress = true
+	}
 	return j
 }
 
-// A finding is what a verdict says of one copy. It is zero for most.
+// A finding is what is known against one copy. It is zero for most.
 type finding struct {
-	lost, claimed    bool
-	unavailableSince mesh.Epoch
+	lost, claimed, damaged bool
+	unavailableSince       mesh.Epoch
 }
 
 func (h *Health) eachFinding(visit func(Placed)) {
@@ -60,6 +69,9 @@ func (h *Health) eachFinding(visit func(Placed)) {
 	for c := range h.Unavailable {
 		visit(c)
 	}
+	for c := range h.Damaged {
+		visit(c)
+	}
 }
 
 func (j *Judge) standing(p mesh.ProviderID) standing {
@@ -67,9 +79,21 @@ func (j *Judge) standing(p mesh.ProviderID) standing {
 }
 
 // AppendCopies appends an item's copies with their states. None is leaving or proved.
+// Of the copies at one address only the best counts, and the others are absent.
 func (j *Judge) AppendCopies(copies []plan.Copy, it catalog.Item) []plan.Copy {
+	first := len(copies)
 	for _, holder := range it.Holders {
-		copies = append(copies, j.Copy(&it.ID, holder))
+		c := j.Copy(&it.ID, holder)
+		for i := first; i < len(copies) && j.standing(c.Provider).sharesAddress; i++ {
+			if earlier := &copies[i]; slices.Contains(j.Health.SharedAddresses[c.Provider], earlier.Provider) {
+				worse := earlier
+				if c.State > earlier.State {
+					worse = &c
+				}
+				*worse = plan.Copy{Provider: worse.Provider, State: max(worse.State, plan.Absent)}
+			}
+		}
+		copies = append(copies, c)
 	}
 	return copies
 }
@@ -80,7 +104,7 @@ func (j *Judge) Copy(id *mesh.ItemID, holder catalog.Holder) plan.Copy {
 	c := s.plain
 	if s.findings || holder.Due != 0 {
 		h, placed := j.Health, Placed{*id, holder.Provider}
-		c = j.judge(holder.Provider, finding{h.Lost[placed], h.Claimed[placed], h.Unavailable[placed]}, h.Finished(holder))
+		c = j.judge(holder.Provider, finding{h.Lost[placed], h.Claimed[placed], h.Damaged[placed], h.Unavailable[placed]}, h.Finished(holder))
 	}
 	c.Provider = holder.Provider
 	return c
@@ -96,7 +120,7 @@ func (j *Judge) judge(p mesh.ProviderID, f finding, finished bool) plan.Copy {
 		return plan.Copy{State: plan.Lost}
 	case unserved >= j.giveUp:
 		return plan.Copy{State: plan.Abandoned}
-	case h.Unreachable[p]:
+	case h.Unreachable[p] || f.damaged:
 		return plan.Copy{State: plan.Absent}
 	case missing >= j.patience:
 		// An absence explains only a provider that has failed as a whole, and for as long as the copy.
@@ -104,7 +128,7 @@ func (j *Judge) judge(p mesh.ProviderID, f finding, finished bool) plan.Copy {
 		return plan.Copy{State: plan.Absent, Awaited: missing < j.longPatience, Announced: announced}
 	case !finished:
 		return plan.Copy{State: plan.Assigned}
-	case suspected > 0:
+	case suspected > 0 || h.outlastsReboot(p, f) && !news.Answering:
 		return plan.Copy{State: plan.Failing, Outage: plan.LongOutage}
 	case unserved > 0 && !news.Answering:
 		return plan.Copy{State: plan.Failing, Outage: max(news.Outage, plan.BriefOutage)}
@@ -130,6 +154,14 @@ func (h *Health) unserved(p mesh.ProviderID, f finding) (epochs uint32) {
 		epochs = max(epochs, h.epochsSince(f.unavailableSince))
 	}
 	return epochs
+}
+
+// outlastsReboot reports whether verdicts alone show that a copy has not been served for RebootTime.
+// A provider may have been down for only a moment of the first and the last epoch that it failed.
+// A copy is unavailable for the whole time from one verdict to the next.
+func (h *Health) outlastsReboot(p mesh.ProviderID, f finding) bool {
+	reboot := h.Epochs(RebootTime)
+	return h.unserved(p, finding{}) >= reboot+2 || min(h.unserved(p, f), h.epochsSince(f.unavailableSince)) > reboot
 }
 
 // epochsSince counts the epochs from first to the verdict's. It returns 0 if first is 0.

@@ -34,8 +34,8 @@ type aim struct {
 	trimming bool
 }
 
-// step returns an item's copies and what to do about them, given the holders whose copies are proved.
-func (a aim) step(j *health.Judge, own *ownFindings, it catalog.Item, proved []mesh.ProviderID) ([]plan.Copy, plan.Step) {
+// step returns an item's copies and what to do about them, given their proofs.
+func (a aim) step(j *health.Judge, own *ownFindings, it catalog.Item, proved proofs) ([]plan.Copy, plan.Step) {
 	copies := j.AppendCopies(make([]plan.Copy, 0, len(it.Holders)), it)
 	arrived := a.at == nil
 	for i := range copies {
@@ -44,7 +44,10 @@ func (a aim) step(j *health.Judge, own *ownFindings, it catalog.Item, proved []m
 			c.State = plan.Lost
 		}
 		c.State = own.amend(health.Placed{Item: it.ID, Provider: c.Provider}, c.State)
-		c.Leaving, c.Proved = slices.Contains(a.leaving, c.Provider), slices.Contains(proved, c.Provider)
+		if c.Leaving = slices.Contains(a.leaving, c.Provider); !c.Leaving && j.Health.SharedAddresses.Shares(c.Provider, a.leaving) {
+			c.State = max(c.State, plan.Absent) // it may be the very file that is given up
+		}
+		proved.mark(c)
 		arrived = arrived || !c.Unwanted() && a.at(c.Provider)
 	}
 	wanted := a.policy.Wanted(it)
@@ -69,7 +72,7 @@ func (a aim) step(j *health.Judge, own *ownFindings, it catalog.Item, proved []m
 func (a aim) numberUnknown() bool { return a.policy.More != nil && a.policy.More.Unknown }
 
 // step is aim.step by a verdict and the command's own findings.
-func (c *copier) step(a aim, h *health.Health, it catalog.Item, proved []mesh.ProviderID) ([]plan.Copy, plan.Step) {
+func (c *copier) step(a aim, h *health.Health, it catalog.Item, proved proofs) ([]plan.Copy, plan.Step) {
 	j := c.judge.Load()
 	if j == nil || j.Health != h || j.Policy.Patience != a.policy.Patience {
 		j = h.Judge(a.policy)

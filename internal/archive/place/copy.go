@@ -82,8 +82,7 @@ type copier struct {
 	reader   *transfer.Reader
 	files    map[mesh.ItemID][]string          // of this round's items
 	outdated map[mesh.ItemID]bool              // of those, the ones that are only earlier versions
-	settled  map[mesh.ItemID][]mesh.ProviderID // see findSettled
-	audited  map[mesh.ItemID][]mesh.ProviderID // likewise
+	audited  map[mesh.ItemID][]mesh.ProviderID // see findAudited
 	uploader upload.Uploader
 	probed   bool
 	// looksUpAll makes it renew networksFile. Repair does, so that other commands need not.
@@ -124,7 +123,7 @@ func (c *copier) work(ctx context.Context, todo *backlog, g goal) error {
 
 func (c *copier) round(ctx context.Context, tasks []task) error {
 	defer func() { c.report.StruckOut = c.pool.struck }()
-	if err := cmp.Or(c.findFiles(ctx, tasks), c.findSettled(tasks)); err != nil {
+	if err := cmp.Or(c.findFiles(ctx, tasks), c.findAudited(tasks)); err != nil {
 		return err
 	}
 	var later []task

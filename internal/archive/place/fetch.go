@@ -126,7 +126,7 @@ func (c *copier) assignInTurn(ctx context.Context, s *source, to *catalog.Provid
 				chosen = append(chosen, id)
 			}
 		}
-		err = c.assign(ctx, s.task.item, to, s.sourcesFor(to.ID, chosen, serving))
+		err = c.assign(ctx, s.task.item, to, s.sourcesFor(to.ID, chosen, serving), c.pool.holding[to.ID])
 		end(err)
 	}
 	if err != nil {
@@ -136,14 +136,14 @@ func (c *copier) assignInTurn(ctx context.Context, s *source, to *catalog.Provid
 }
 
 // assign gives a target an assignment, and waits for its end. That the copy is whole is only the target's word.
-func (c *copier) assign(ctx context.Context, it catalog.Item, to *catalog.Provider, holders []download.Holder) error {
+func (c *copier) assign(ctx context.Context, it catalog.Item, to *catalog.Provider, holders []download.Holder, holds bool) error {
 	c.mu.Lock()
 	uploader := c.uploader
 	c.mu.Unlock()
 	stall := cmp.Or(c.Stall, DefaultStall)
 	client, target := assign.Client{HTTP: uploader.HTTP, Secret: uploader.Secret}, assign.Target{URL: to.URL, Key: to.Key}
 	assignment := assign.Assignment{
-		Item: it.ID, Size: it.Size, Sources: holders, Basis: uploader.Basis, Capacity: to.Capacity, Holds: c.pool.holding[to.ID],
+		Item: it.ID, Size: it.Size, Sources: holders, Basis: uploader.Basis, Capacity: to.Capacity, Holds: holds,
 		Within: min(DefaultStall+time.Duration(it.Size/slowestFetch)*time.Second, 7*24*time.Hour),
 	}
 	err := awaitFetch(ctx, it.Size, stall, func(ctx context.Context, assigned bool) (assign.Status, error) {
@@ -172,7 +172,7 @@ func awaitFetch(ctx context.Context, size uint64, stall time.Duration, ask func(
 		cancel()
 		switch {
 		case errors.Is(err, assign.ErrUnsupported):
-			return errCannotFetch
+			return fmt.Errorf("%w: %w", errCannotFetch, err)
 		case err == nil:
 			last, answered = status, time.Now()
 		case time.Since(answered) > stall/8: // so one that restarts may go on where it was

@@ -63,18 +63,6 @@ func TestATargetsWordThatItHasFetchedGivesUpNoCopy(t *testing.T) {
 	}
 }
 
-func TestAMoveThatMayReadNothingEndsOnceAuditsHaveProvedTheNewCopy(t *testing.T) {
-	t.Parallel()
-	f, id := fetchingWithOneCopy(t)
-	reads := countReads(f, "p1")
-	check(t, MoveLater(f.Archive, "p0", nil))
-	f.How.MayRead = func(uint64) bool { return false }
-	wantAfter(f, repair(f, established(f)), 1, 0, 0, id, 0, 1)
-	if wantAfter(f, repair(f, established(f)), 0, 1, 0, id, 1); reads.Load() > 0 {
-		t.Error("the new copy was read")
-	}
-}
-
 func TestATargetThatFailsInMidFetchIsReplaced(t *testing.T) {
 	t.Parallel()
 	f, id := fetchingWithOneCopy(t)

@@ -128,12 +128,12 @@ func TestPlaceCountsNoCopyThatIsKnownToBeGone(t *testing.T) {
 
 func TestPlaceIsAsPatientAsTheLastRepair(t *testing.T) {
 	t.Parallel()
-	f := archivetest.NewFixture(t, 3)
+	f := archivetest.NewFixture(t, 4)
 	f.ImportFiles(1)
-	must(Place(t.Context(), f.Archive, 2, f.How))
+	must(Place(t.Context(), f.Archive, 3, f.How))
 	for patience, away := range map[uint32]uint32{24: 4, 1: 1} {
 		must(Repair(t.Context(), f.Archive, archivetest.NewHealth(0, 0, 0), health.Policy{Patience: patience}, f.How))
-		if got := must(Place(t.Context(), f.Archive, 2, by(f, archivetest.NewHealth(away, 0, 0)))); got.Copies.Count != 0 || held(f, 0) != 1 {
+		if got := must(Place(t.Context(), f.Archive, 3, by(f, archivetest.NewHealth(away, 0, 0)))); got.Copies.Count != 0 || held(f, 0) != 1 {
 			t.Errorf("after a patience of %d: %+v", patience, got)
 		}
 	}

@@ -3,8 +3,10 @@ package place
 import (
 	"cmp"
 	"net/netip"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -16,10 +18,31 @@ type members struct {
 	// owners has the number of each provider's personal invitation.
 	owners map[mesh.ProviderID]uint32
 	// networks says where each provider's requests come from. A dry run may have no key to read that with.
-	networks map[mesh.ProviderID]netip.Prefix
+	networks  map[mesh.ProviderID]netip.Prefix
+	addresses health.SharedAddresses
+}
+
+// sharedAddresses finds the providers that are listed at one address, as when a volunteer has joined again with a new key.
+func sharedAddresses(v *catalog.Version) health.SharedAddresses {
+	at, shared := map[string][]mesh.ProviderID{}, health.SharedAddresses{}
+	for _, p := range v.Providers() {
+		if !p.Retired {
+			address := archive.AddressOf(p.URL)
+			at[address] = append(at[address], p.ID)
+		}
+	}
+	for _, providers := range at {
+		for _, p := range providers {
+			if len(providers) > 1 {
+				shared[p] = providers
+			}
+		}
+	}
+	return shared
 }
 
 func readMembers(a *archive.Archive) (m members, err error) {
+	m.addresses = sharedAddresses(a.Version)
 	stored, errMembers := settings.Members(a.Version)
 	invitations, errInvitations := settings.Invitations(a.Version)
 	if err := cmp.Or(errMembers, errInvitations); err != nil || len(stored) == 0 {
@@ -30,6 +53,9 @@ func readMembers(a *archive.Archive) (m members, err error) {
 		m.invited[id] = member.Invitation != 0
 		if member.Leaving {
 			m.leaving[id] = true
+			for _, other := range m.addresses[id] {
+				m.leaving[other] = true
+			}
 		}
 		if !invitations[member.Invitation].Open {
 			m.owners[id] = member.Invitation
@@ -41,27 +67,32 @@ func readMembers(a *archive.Archive) (m members, err error) {
 	return m, err
 }
 
-// shareOwner reports whether a provider joined with the same personal invitation as one of some others.
+// shareOwner reports whether a provider joined with the same personal invitation as one of some others, or has the same address.
 func (m members) shareOwner(p mesh.ProviderID, others []mesh.ProviderID) bool {
 	for _, other := range others {
 		if other != p && m.owners[p] != 0 && m.owners[p] == m.owners[other] {
 			return true
 		}
 	}
-	return false
+	return m.addresses.Shares(p, others)
 }
 
 // ReadSettings is settings.Read with the moves that providers have asked for: all copies of one that leaves,
 // and those beyond a capacity that it has set. They are not stored, so they end when the provider changes its mind.
+// The copies of any other provider at a leaver's address move too, since they may be in the store that it will delete.
 func ReadSettings(v *catalog.Version) (*settings.Settings, error) {
 	s, errSettings := settings.Read(v)
 	stored, errMembers := settings.Members(v)
 	if err := cmp.Or(errSettings, errMembers); err != nil {
 		return nil, err
 	}
+	addresses := sync.OnceValue(func() health.SharedAddresses { return sharedAddresses(v) })
 	for _, p := range v.Providers() {
 		if member := stored[p.ID]; member.Leaving {
 			s.Moves[settings.Move{From: p.ID}] = true
+			for _, other := range addresses()[p.ID] {
+				s.Moves[settings.Move{From: other}] = true
+			}
 		} else if member.SetCapacity && p.Capacity > 0 {
 			if err := moveExcess(v, s, p); err != nil {
 				return nil, err

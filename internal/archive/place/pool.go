@@ -65,6 +65,8 @@ type record struct {
 	// serving has a token for each fetch from it, and toServe also counts those that wait.
 	serving chan struct{}
 	toServe atomic.Int64
+	// checking has a token for each copy of its own that it is verifying.
+	checking chan struct{}
 }
 
 // fillPool offers the providers of the newest version. Those that were given up on stay so.
@@ -162,7 +164,7 @@ func (p *pool) wouldSpread(id mesh.ProviderID, staying []mesh.ProviderID) bool {
 // recordOf returns a provider's record. The caller holds the lock.
 func (p *pool) recordOf(id mesh.ProviderID) *record {
 	if p.records[id] == nil {
-		p.records[id] = &record{turns: make(chan struct{}, uploadsEach), serving: make(chan struct{}, servedEach)}
+		p.records[id] = &record{turns: make(chan struct{}, uploadsEach), serving: make(chan struct{}, servedEach), checking: make(chan struct{}, uploadsEach)}
 	}
 	return p.records[id]
 }
@@ -188,6 +190,19 @@ func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(failu
 		}
 		<-turns
 	}, nil
+}
+
+// takeCheck waits until a provider may be asked to verify another of its copies. The caller must then call end.
+func (p *pool) takeCheck(ctx context.Context, id mesh.ProviderID) (end func(), err error) {
+	p.mu.Lock()
+	checking := p.recordOf(id).checking
+	p.mu.Unlock()
+	select {
+	case checking <- struct{}{}:
+		return func() { <-checking }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // fetches reports whether a provider is worth an assignment. An old daemon takes none, and one

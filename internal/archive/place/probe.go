@@ -88,7 +88,8 @@ func Unreachable(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher
 	unreachable := map[mesh.ProviderID]bool{}
 	for _, id := range passingProbe(ctx, slices.Collect(maps.Keys(samples)), func(ctx context.Context, id mesh.ProviderID) bool {
 		s := samples[id]
-		return reader.Verify(ctx, &reader.Version.Providers()[id], s.Item, s.Size, min(s.Size, probeBytes)) != nil
+		_, err := reader.Verify(ctx, &reader.Version.Providers()[id], s.Item, s.Size, 0, min(s.Size, probeBytes))
+		return err != nil
 	}) {
 		unreachable[id] = true
 	}

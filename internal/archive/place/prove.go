@@ -2,20 +2,22 @@ package place
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/access/assign"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// readsPerHour is how many bytes repair may read only to permit releases. That is enough to
+// readsPerHour is how many bytes repair may read only to permit releases sooner. That is enough to
 // keep a small archive tidy. A large one waits for audits, and keeps its line free.
 const readsPerHour = 32 << 20
 
@@ -25,94 +27,197 @@ func ReadAllowance() func(bytes uint64) bool {
 	return func(bytes uint64) bool { return bytes <= readsPerHour && limiter.AllowN(time.Now(), int(bytes)) }
 }
 
-// findSettled notes the holders that have been listed for the whole probation, and those whose copies
-// have been audited enough. It looks only at those of some tasks' items that have a copy to give up.
-func (c *copier) findSettled(tasks []task) (err error) {
-	c.settled, c.audited = map[mesh.ItemID][]mesh.ProviderID{}, nil
-	h := c.health.Load()
+// proofs says what is known for an item's copies. It holds facts alone: plan.Covered judges them when the change is signed.
+type proofs struct {
+	// The holders whose copies the archive has read whole, whose copies have been audited enough, and whose daemons have read them whole.
+	read, audited, checked []mesh.ProviderID
+}
+
+func (p proofs) mark(c *plan.Copy) {
+	c.Proved, c.Audited, c.Checked = slices.Contains(p.read, c.Provider), slices.Contains(p.audited, c.Provider), slices.Contains(p.checked, c.Provider)
+}
+
+// findAudited notes the holders whose copies have been audited enough. It looks only at those of some tasks' items that have a copy to give up.
+func (c *copier) findAudited(tasks []task) (err error) {
 	var items []catalog.Item
 	for _, t := range tasks {
 		if slices.ContainsFunc(t.copies, plan.Copy.Unwanted) {
 			items = append(items, t.item)
 		}
 	}
-	if len(items) == 0 {
-		return nil
-	}
-	if c.audited, err = h.Audited(c.archive.Store, items); err != nil || h.Settled == 0 {
-		return err
-	}
-	steady, err := c.archive.Store.HeldSince(h.Settled, items)
-	for id, holders := range steady {
-		c.settled[id] = archive.HolderIDs(catalog.Item{Holders: holders})
+	if c.audited = nil; len(items) > 0 {
+		c.audited, err = c.health.Load().Audited(c.archive.Store, items)
 	}
 	return err
 }
 
-// provedByAudits returns the holders whose copies have been audited enough, unless a release could
-// leave the item with only one of them. Audits sample, so they miss damage inside a copy.
-func (c *copier) provedByAudits(a aim, h *health.Health, it catalog.Item) []mesh.ProviderID {
-	audited := c.audited[it.ID]
-	if copies, _ := c.step(a, h, it, audited); a.policy.Wanted(it) < 2 && !plan.Covered(copies, 2) {
-		return nil
-	}
-	return audited
+// A prover gathers the proofs that the release of an item's unwanted copies needs.
+type prover struct {
+	proofs
+	copier *copier
+	task   task
+	by     *health.Health
+	// failure is that of the last copy that could not be read.
+	failure error
 }
 
-// prove returns the holders whose copies a release may rely on. A copy needs no reading if it has been
-// audited enough. Nor does one at an established provider, if the command has just uploaded it or it has
-// been listed for the whole probation. Others are read whole, but only while that can lead to a release.
-// That includes a copy that its holder says it has fetched.
-//
-// It adds to those that are known already. The error is that of the last copy that could not be read.
-func (c *copier) prove(ctx context.Context, a aim, it catalog.Item, uploaded, known []mesh.ProviderID) (proved []mesh.ProviderID, err error) {
-	h, proved := c.health.Load(), slices.Clone(known)
-	audited := c.provedByAudits(a, h, it)
-	for _, holder := range it.Holders {
-		longDue := holder.Due == 0 || h.Postponed.Due(holder.Due)+mesh.Epoch(h.Epochs(health.Probation)) <= h.Epoch
-		trusted := h.Established(holder.Provider) && (slices.Contains(uploaded, holder.Provider) || slices.Contains(c.settled[it.ID], holder.Provider) && longDue)
-		if trusted || slices.Contains(audited, holder.Provider) {
-			proved = append(proved, holder.Provider)
-		}
-	}
-	for allowed := c.MayRead == nil || c.DryRun; ctx.Err() == nil; allowed = true {
-		copies, step := c.step(a, h, it, proved)
-		if step.Prove == 0 || !allowed && !c.MayRead(uint64(step.Prove)*it.Size) {
-			break
-		}
-		next := plan.Holders(copies, func(c plan.Copy) bool { return c.CanCover() && !c.Proved })[0]
-		if failure := c.readWhole(ctx, it, next); failure == nil {
-			proved = append(proved, next)
-		} else {
-			err = failure
-		}
-	}
-	return proved, err
+// newProver returns a prover that adds to the proofs that are known already.
+func (c *copier) newProver(t task, known proofs) *prover {
+	known.audited = c.audited[t.item.ID]
+	return &prover{proofs: known, copier: c, task: t, by: c.health.Load()}
 }
 
-// proveBeforeMending proves the copies that a mended item keeps, since the upload is wasted if one is unreadable.
-func (c *copier) proveBeforeMending(ctx context.Context, t task) ([]mesh.ProviderID, error) {
+// prove verifies the copies that an item is to keep, but only while that can lead to a release.
+// The error is that of the last copy that could not be read.
+func (c *copier) prove(ctx context.Context, t task, known proofs) (proofs, error) {
+	p := c.newProver(t, known)
+	onlyCopy := t.aim.policy.Wanted(t.item) <= 1 // which no wait for audits would spare the reading
+	for again := true; again; {
+		again = p.readUnaudited(ctx, onlyCopy) && !p.verifyAudited(ctx)
+	}
+	p.pin(ctx)
+	return p.proofs, p.failure
+}
+
+// pin sees to it that a daemon whose copy stays has had an order for it, even if the archive has read that copy.
+// The order names the newest change, so a prune that goes by an older release leaves the copy alone.
+func (p *prover) pin(ctx context.Context) {
+	copies, needed := p.copies()
+	if len(p.checked) > 0 || !plan.Covered(copies, needed) {
+		return
+	}
+	for _, holder := range plan.Holders(copies, plan.Copy.Counts) {
+		if p.copier.askToCheck(ctx, p.task, holder) == nil {
+			p.checked = append(p.checked, holder)
+			return
+		}
+	}
+}
+
+// proveBeforeMending reads the unaudited copies that a mended item keeps, since the upload is wasted if one is unreadable.
+func (c *copier) proveBeforeMending(ctx context.Context, t task) (proofs, error) {
 	if !t.aim.mending {
-		return nil, nil
+		return proofs{}, nil
 	}
 	t.aim.policy.Copies--
-	return c.prove(ctx, t.aim, t.item, nil, nil)
+	p := c.newProver(t, proofs{})
+	p.readUnaudited(ctx, false)
+	return p.proofs, p.failure
 }
 
-// readWhole reads all of one copy, and remembers a failure. A dry run takes every copy to be whole.
-func (c *copier) readWhole(ctx context.Context, it catalog.Item, holder mesh.ProviderID) error {
+// copies returns the item's copies with the proofs so far, and how many must count. It returns no copies if no proof could lead to a release.
+func (p *prover) copies() (_ []plan.Copy, needed int) {
+	copies, step := p.copier.step(p.task.aim, p.by, p.task.item, p.proofs)
+	if step.Prove == 0 && len(step.Release) == 0 {
+		return nil, 0
+	}
+	return copies, max(p.task.aim.policy.Wanted(p.task.item), 1)
+}
+
+// readUnaudited reads copies until enough count, and reports whether they do. Unless that is allowed already, it asks MayRead first.
+func (p *prover) readUnaudited(ctx context.Context, allowed bool) (enough bool) {
+	for ; ctx.Err() == nil; allowed = true {
+		copies, needed := p.copies()
+		lacking := needed - len(plan.Holders(copies, plan.Copy.Counts))
+		if lacking <= 0 {
+			return copies != nil
+		}
+		if !allowed && !p.copier.mayRead(uint64(lacking)*p.task.item.Size) {
+			break
+		}
+		p.readWhole(ctx, plan.Holders(copies, func(c plan.Copy) bool { return c.CanCover() && !c.Counts() })[0])
+	}
+	return false
+}
+
+// verifyAudited has the needed copies verified whole, if only audits speak for them. It reports false if one proves unreadable.
+//
+// A daemon verifies its own copy, which costs no traffic. The archive reads a copy whose daemon fails at that.
+// It reads those of other holders as far as MayRead allows, and in any case one if the release depends on it.
+func (p *prover) verifyAudited(ctx context.Context) (sound bool) {
+	c := p.copier
+	copies, needed := p.copies()
+	counted := plan.Holders(copies, plan.Copy.Counts)
+	pending := plan.Holders(copies, func(c plan.Copy) bool { return c.Counts() && !c.Proved && !c.Checked })
+	lacking := needed - (len(counted) - len(pending))
+	if needed == 1 && lacking == 1 {
+		lacking++ // so that no item rests on one daemon's word
+	}
+	var unchecked []mesh.ProviderID
+	for _, holder := range pending {
+		if lacking <= 0 || len(counted) == 1 {
+			break
+		}
+		switch err := c.askToCheck(ctx, p.task, holder); {
+		case err == nil:
+			p.checked = append(p.checked, holder)
+		case errors.Is(err, errCannotCheck):
+			unchecked = append(unchecked, holder)
+			continue
+		case !p.readWhole(ctx, holder):
+			return false
+		}
+		lacking--
+	}
+	for _, holder := range unchecked[:min(len(unchecked), max(lacking, 0))] {
+		if c.mayRead(p.task.item.Size) && !p.readWhole(ctx, holder) {
+			return false
+		}
+	}
+	copies, _ = p.copies()
+	return copies == nil || plan.Covered(copies, needed) || p.readWhole(ctx, counted[0])
+}
+
+func (p *prover) readWhole(ctx context.Context, holder mesh.ProviderID) (whole bool) {
+	if err := p.copier.readWhole(ctx, p.task, holder); err != nil {
+		p.failure = err
+		return false
+	}
+	p.read = append(p.read, holder)
+	return true
+}
+
+func (c *copier) mayRead(bytes uint64) bool { return c.MayRead == nil || c.DryRun || c.MayRead(bytes) }
+
+// errCannotCheck means that a holder cannot be asked to verify its copy. It says nothing against the copy.
+var errCannotCheck = errors.New("the holder cannot verify its own copy")
+
+// askToCheck has a daemon read its own copy whole. It is assigned the item that it holds, so it also mends any damage from the other holders.
+func (c *copier) askToCheck(ctx context.Context, t task, holder mesh.ProviderID) error {
+	to := c.provider(holder)
+	if to.Kind != catalog.Daemon || c.DryRun {
+		return errCannotCheck
+	}
+	t.place.leave()
+	end, err := c.pool.takeCheck(ctx, holder)
+	if err != nil {
+		return err
+	}
+	defer end()
+	s := &source{copier: c, task: t}
+	serving := s.servingHolders(holder)
+	err = c.assign(ctx, t.item, to, s.sourcesFor(holder, serving[:min(len(serving), 1)], serving), true)
+	if errors.Is(err, assign.ErrUnsupported) || errors.Is(err, upload.ErrNoRoom) {
+		return errCannotCheck
+	}
+	return err
+}
+
+// readWhole reads all of one copy, and remembers what it finds. A dry run takes every copy to be whole.
+func (c *copier) readWhole(ctx context.Context, t task, holder mesh.ProviderID) error {
 	if c.DryRun {
 		return nil
 	}
-	p := c.provider(holder)
-	err := c.reader.Verify(ctx, p, it.ID, it.Size, it.Size)
+	placed := health.Placed{Item: t.item.ID, Provider: holder}
+	err := c.readRange(ctx, t, holder, 0, t.item.Size)
 	if err == nil {
+		forgetDamage(c.archive, placed)
 		return nil
 	}
 	if ctx.Err() == nil {
-		c.own.note(health.Placed{Item: it.ID, Provider: holder}, false)
+		c.own.note(placed, false)
 	}
-	return fmt.Errorf("the copy at %q cannot be read whole: %w", p.Name, err)
+	return fmt.Errorf("the copy at %q cannot be read whole: %w", c.provider(holder).Name, err)
 }
 
 // findRestored returns the holders whose lost copies are whole again, up to the number that a task lacks.
@@ -125,7 +230,7 @@ func (c *copier) findRestored(ctx context.Context, t task) (restored []mesh.Prov
 		p := c.provider(held.Provider)
 		mayBeUp := p.Kind == catalog.Stock || h.Usable(p.ID) || h.Untested(p.ID) && !c.pool.struckOut(p.ID)
 		// A daemon with a key refuses at once to serve a copy that is still lost, so this costs it one request.
-		if mayBeUp && !c.reader.Line.Silent(p.URL) && c.readWhole(ctx, t.item, p.ID) == nil {
+		if mayBeUp && !c.reader.Line.Silent(p.URL) && c.readWhole(ctx, t, p.ID) == nil {
 			c.own.note(health.Placed{Item: t.item.ID, Provider: p.ID}, true)
 			restored = append(restored, p.ID)
 		}
@@ -134,15 +239,18 @@ func (c *copier) findRestored(ctx context.Context, t task) (restored []mesh.Prov
 }
 
 // whyKept says why an item's leaving copy cannot be released yet.
-func (c *copier) whyKept(h *health.Health, copies []plan.Copy, wanted int) string {
+func (c *copier) whyKept(h *health.Health, id mesh.ItemID, copies []plan.Copy, wanted int) string {
 	if h.Late {
 		return "the verdict may not be the latest, so it cannot tell whether the other copies are good; wait for the next"
 	}
 	for _, other := range copies {
+		name := c.provider(other.Provider).Name
+		if !other.Leaving && h.Damaged[health.Placed{Item: id, Provider: other.Provider}] {
+			return fmt.Sprintf("the copy at %q cannot be read whole, and too few others are good", name)
+		}
 		if !other.Stays() || other.State == plan.Good {
 			continue
 		}
-		name := c.provider(other.Provider).Name
 		if other.State == plan.Unverified {
 			return fmt.Sprintf("verdict %d has not verified %q, which has another copy; wait for one that does", h.Epoch, name)
 		}

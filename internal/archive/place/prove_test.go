@@ -49,10 +49,10 @@ func countReads(f *archivetest.Fixture, name string) *atomic.Int64 {
 	return reads
 }
 
-// established is a verdict by which four providers have passed for long, and the catalog has long been as it is.
+// established is a verdict by which four providers have passed for long, and have been audited for every listed copy.
 func established(f *archivetest.Fixture) *health.Health {
-	h := calm()
-	h.PassedEpochs, h.Settled = []uint64{999, 999, 999, 999}, f.Store.Head().Seq
+	h := audited(f)
+	h.PassedEpochs = []uint64{999, 999, 999, 999}
 	return h
 }
 
@@ -71,59 +71,12 @@ func TestNoCopyIsGivenUpForOneThatOnlyAnInventoryLists(t *testing.T) {
 	wantAfter(f, move(f, "p0", by(f, before)), 1, 1, 0, id, 1, 2)
 }
 
-func TestOnlyCopiesThatAuditsHaveNotProvedAreRead(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		edit        func(*health.Health)
-		kept, fresh bool // whether that copy is read
-	}{
-		"all is established":  {func(*health.Health) {}, false, false},
-		"the holders are new": {func(h *health.Health) { h.PassedEpochs = nil }, true, true},
-		"the copy is new":     {func(h *health.Health) { h.Settled = 1 }, true, false},
-		"a new holder has passed enough audits of it": {func(h *health.Health) {
-			h.Audits = health.Audits{{Change: h.Settled, Passed: make([]uint64, 4), Needed: 12}}
-			h.PassedEpochs, h.Settled = []uint64{12, 12, 12, 12}, 0
-		}, false, true},
-	} {
-		f, id := withOneCopy(t)
-		must(Place(t.Context(), f.Archive, 2, f.How))
-		kept, fresh := countReads(f, "p1"), countReads(f, "p2")
-		h := established(f)
-		c.edit(h)
-		if wantAfter(f, move(f, "p0", by(f, h)), 1, 1, 0, id, 1, 2); (kept.Load() > 0) != c.kept || (fresh.Load() > 0) != c.fresh {
-			t.Errorf("%s: the copy that was kept got %d reads, and the new one %d", name, kept.Load(), fresh.Load())
-		}
-	}
-}
-
 // audited is a verdict by which every listed copy has just passed enough audits.
 func audited(f *archivetest.Fixture) *health.Health {
 	h := calm()
 	h.PassedEpochs = []uint64{12, 12, 12, 12}
 	h.Audits = health.Audits{{Change: f.Store.Head().Seq, Passed: make([]uint64, 4), Needed: 12}}
 	return h
-}
-
-// Ten samples seldom meet one bad byte.
-func TestAuditsDoNotProveTheOnlyCopyThatAReleaseLeaves(t *testing.T) {
-	t.Parallel()
-	f, id := withOneCopy(t)
-	must(Place(t.Context(), f.Archive, 3, f.How))
-	reads := []*atomic.Int64{countReads(f, "p0"), countReads(f, "p1")}
-	data := must(os.ReadFile(f.CopyPath(1, id)))
-	data[20_000] ^= 1
-	check(t, errors.Join(os.Remove(f.CopyPath(1, id)), os.WriteFile(f.CopyPath(1, id), data, 0o644)))
-
-	thirdHasFailed := audited(f)
-	thirdHasFailed.Providers[2] = archivetest.NewHealth(9).Providers[0]
-	wantError(t, tryRelease(f, "p0", nil, thirdHasFailed), `the copy at "p1" cannot be read whole`)
-
-	before := reads[0].Load() + reads[1].Load()
-	check(t, tryRelease(f, "p2", nil, audited(f)))
-	if n := reads[0].Load() + reads[1].Load() - before; n > 0 {
-		t.Errorf("a release that left two audited copies made %d reads", n)
-	}
-	wantError(t, tryRelease(f, "p0", nil, audited(f)), `the copy at "p1" cannot be read whole`)
 }
 
 func TestALostCopyAtAStockServerIsClearedOnlyByAWholeRead(t *testing.T) {
@@ -237,10 +190,12 @@ func TestACopyIsLongAuditedWhateverBecameOfItsItemsOtherCopies(t *testing.T) {
 		check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(item)}))
 		for since := first; since <= f.Store.Head().Seq; since++ {
 			c := newCopier(f.Archive, f.How)
-			c.health.Store(&health.Health{Settled: since})
-			check(t, c.findSettled([]task{{item: item, copies: []plan.Copy{{Leaving: true}}}}))
+			h := audited(f)
+			h.Audits[0].Change = since
+			c.health.Store(h)
+			check(t, c.findAudited([]task{{item: item, copies: []plan.Copy{{Leaving: true}}}}))
 			want := slices.DeleteFunc(archive.HolderIDs(item), func(p mesh.ProviderID) bool { return listedIn[p] > since })
-			if got := c.settled[item.ID]; !slices.Equal(got, want) {
+			if got := c.audited[item.ID]; !slices.Equal(got, want) {
 				t.Fatalf("of %v, those listed since change %d are %v, want %v", listedIn, since, got, want)
 			}
 		}

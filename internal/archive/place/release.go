@@ -18,13 +18,13 @@ import (
 )
 
 // Release frees a provider of items, or of all that it holds if there are no IDs. Each item
-// must keep one other copy that passes plan.Covered, or nothing is released. It may read
-// those copies whole, and does not hold the folder meanwhile.
+// must keep one other copy that passes plan.Covered, or nothing is released. That holds for an assigned copy
+// too, which may have arrived. It has those other copies verified whole, and does not hold the folder meanwhile.
 func Release(ctx context.Context, a *archive.Archive, provider string, ids []mesh.ItemID, how transfer.Copying) error {
 	if err := a.Ready(); err != nil {
 		return err
 	}
-	r := &release{copier: newCopier(a, how), proved: map[mesh.ItemID][]mesh.ProviderID{}}
+	r := &release{copier: newCopier(a, how), proved: map[mesh.ItemID]proofs{}}
 	for pass := 0; ; pass++ {
 		if err := r.gatherProofs(ctx, provider, ids); err != nil {
 			return err
@@ -38,7 +38,7 @@ func Release(ctx context.Context, a *archive.Archive, provider string, ids []mes
 	}
 }
 
-// errProofsOutdated means that an item has good copies, but no longer the one that was proved.
+// errProofsOutdated means that an item has good copies, but that the proofs no longer cover it.
 var errProofsOutdated = errors.New("other commands keep changing the catalog; run this one again")
 
 // signIfCovered takes the folder, and releases the items if each passes the test now.
@@ -52,11 +52,11 @@ func (r *release) signIfCovered(provider string, ids []mesh.ItemID) error {
 	h := r.askVerdict()
 	for _, it := range items {
 		switch copies, step := r.step(r.aim, h, it, r.proved[it.ID]); {
-		case r.onlyAssigned(h, it) || plan.Covered(copies, 1):
+		case plan.Covered(copies, 1):
 		case step.Prove > 0:
 			return errProofsOutdated
 		default:
-			return r.refusal(it, r.whyKept(h, copies, 1))
+			return r.refusal(it, r.whyKept(h, it.ID, copies, 1))
 		}
 	}
 	return takeOff(a, p, items)
@@ -86,34 +86,45 @@ type release struct {
 	*copier
 	from   catalog.Provider
 	aim    aim
-	proved map[mesh.ItemID][]mesh.ProviderID
+	proved map[mesh.ItemID]proofs
 }
 
-// gatherProofs proves one other copy of each item. It reads nothing if the verdict already rules some item out.
-func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.ItemID) (err error) {
-	h := r.askVerdict()
+// plan returns a task for each item, by the newest version and verdict.
+func (r *release) plan(provider string, ids []mesh.ItemID) (tasks []task, err error) {
 	if err := r.readNewest(); err != nil {
-		return err
+		return nil, err
 	}
 	if r.from, err = r.archive.Provider(provider); err != nil {
-		return err
+		return nil, err
 	}
 	r.aim = aim{policy: health.Policy{Copies: 1}, leaving: []mesh.ProviderID{r.from.ID}}
-	var tasks []task
-	_, err = r.archive.EachHeld(provider, ids, func(it catalog.Item) error {
-		if r.onlyAssigned(h, it) {
-			return nil
-		}
-		t := r.newTask(r.aim, it)
-		if tasks = append(tasks, t); t.step.Prove == 0 {
-			return r.refusal(it, r.whyKept(h, t.copies, 1))
-		}
-		return nil
-	})
+	_, err = r.archive.EachHeld(provider, ids, func(it catalog.Item) error { tasks = append(tasks, task{item: it}); return nil })
+	r.askVerdict()
+	for i, t := range tasks {
+		tasks[i] = r.newTask(r.aim, t.item)
+	}
+	return tasks, err
+}
+
+// gatherProofs proves one other copy of each item. It reads no copy whole if the verdict already rules some item out.
+func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.ItemID) error {
+	tasks, err := r.plan(provider, ids)
+	cleared := false
+	for _, t := range tasks {
+		cleared = t.step.Prove == 0 && r.recheckDamage(ctx, t) || cleared
+	}
+	if cleared {
+		tasks, err = r.plan(provider, ids)
+	}
 	if err != nil {
 		return err
 	}
-	if err := r.findSettled(tasks); err != nil {
+	for _, t := range tasks {
+		if t.step.Prove == 0 {
+			return r.refusal(t.item, r.whyKept(t.by, t.item.ID, t.copies, 1))
+		}
+	}
+	if err := r.findAudited(tasks); err != nil {
 		return err
 	}
 	var mu sync.Mutex
@@ -124,8 +135,8 @@ func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.
 			mu.Lock()
 			known := r.proved[t.item.ID]
 			mu.Unlock()
-			proved, err := r.prove(ctx, r.aim, t.item, nil, known)
-			if _, step := r.step(r.aim, h, t.item, proved); err != nil && len(step.Release) == 0 && ctx.Err() == nil {
+			proved, err := r.prove(ctx, t, known)
+			if _, step := r.step(r.aim, t.by, t.item, proved); err != nil && len(step.Release) == 0 && ctx.Err() == nil {
 				return r.refusal(t.item, err.Error())
 			}
 			mu.Lock()
@@ -135,18 +146,6 @@ func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.
 		})
 	}
 	return readers.Wait()
-}
-
-// onlyAssigned reports whether the provider still has time to get its copy. Releasing
-// that takes back an assignment, and gives up no copy.
-func (r *release) onlyAssigned(h *health.Health, it catalog.Item) bool {
-	a := r.archive
-	now := max(a.Epoch(), h.Epoch)
-	if a.Genesis != nil { // a mesh that is founded anew has had epochs before its start
-		now = max(now, a.Genesis.Schedule.First-1)
-	}
-	own, _ := it.Holder(r.from.ID)
-	return own.Due > now
 }
 
 func (r *release) refusal(it catalog.Item, why string) error {

@@ -43,7 +43,7 @@ func TestTheRepairListIsWorstFirstAndARebootIsNotALoss(t *testing.T) {
 		{Copies: 2}:              {5, 6, 1, 4, 3},
 		{Copies: 3}:              {5, 6, 1, 4, 3, 0, 2},
 		{Copies: 2, Patience: 2}: {1, 4, 5, 6, 3},
-		{Copies: 2, Patience: 4}: {1, 4, 5, 3},
+		{Copies: 2, Patience: 4}: {5, 1, 4, 6, 3}, // three epochs are no reboot, and item 6 has only one other copy
 	} {
 		var got []byte
 		for _, need := range must(health.RepairList(v, h, policy)) {
@@ -201,7 +201,7 @@ func TestRepairPiecesAnItemTogetherFromCopiesThatAreAllDamaged(t *testing.T) {
 			for _, p := range lost {
 				h.Lost[health.Placed{Item: id, Provider: p}] = true
 			}
-			if got := must(Repair(t.Context(), f.Archive, h, health.Policy{}, f.How)); got.Failed.Count != 0 || got.Copies.Count != len(lost) {
+			if got := must(Repair(t.Context(), f.Archive, h, health.Policy{}, f.How)); got.Failed.Count != 0 || got.Copies.Count != 2 {
 				t.Fatalf("%+v", got)
 			}
 			if data := must(os.ReadFile(f.CopyPath(2, id))); content.ID(data) != id {
@@ -243,7 +243,7 @@ func TestADisputedOrUnverifiedFailureStartsNoRepair(t *testing.T) {
 
 // canSpare reports whether a verdict would let release give up a copy, if the others are whole.
 func canSpare(h *health.Health, it catalog.Item, p mesh.ProviderID) bool {
-	copies, _ := aim{leaving: []mesh.ProviderID{p}}.step(h.Judge(health.Policy{}), new(ownFindings), it, archive.HolderIDs(it))
+	copies, _ := aim{leaving: []mesh.ProviderID{p}}.step(h.Judge(health.Policy{}), new(ownFindings), it, proofs{read: archive.HolderIDs(it)})
 	return plan.Covered(copies, 1)
 }
 

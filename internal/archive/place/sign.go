@@ -28,8 +28,9 @@ const (
 type result struct {
 	item catalog.Item // as the task found it
 	aim  aim
-	// The providers that took a new copy, whose copies are proved, and whose lost copies are whole again.
-	added, proved, restored []mesh.ProviderID
+	// The providers that took a new copy, and those whose lost copies are whole again.
+	added, restored []mesh.ProviderID
+	proved          proofs
 	// awaitsAudits means that a release lacks only proofs, which the command may not get by reading.
 	awaitsAudits bool
 }
@@ -112,7 +113,9 @@ func (c *copier) merge(done []result) error {
 			return err
 		}
 	}
-	c.count(edits)
+	if c.count(edits); !c.DryRun {
+		forgetUnlistedDamage(a)
+	}
 	if err := a.ClearLosses(restored); err != nil {
 		return err
 	}
@@ -165,6 +168,7 @@ func (c *copier) askVerdict() *health.Health {
 	if a := c.archive; h == nil {
 		h = &health.Health{Epoch: a.Epoch(), Late: VerdictIsDue(a), Unaudited: !VerdictIsDue(a)}
 	}
+	h = WithOwnKnowledge(c.archive, h)
 	c.health.Store(h)
 	c.judge.Store(nil)
 	return h

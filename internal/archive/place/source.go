@@ -88,7 +88,13 @@ func (s *source) download(ctx context.Context) error {
 		return err
 	}
 	err = s.copier.reader.Read(s.task.item.ID, s.task.doubtful(), func(it download.Item) ([]download.Share, error) {
-		return download.Range(ctx, s.copier.reader.Fetcher, it, 0, it.Size, file)
+		shares, err := download.Range(ctx, s.copier.reader.Fetcher, it, 0, it.Size, file)
+		for _, share := range shares {
+			if holder, found := s.copier.holderNamed(s.task.item, it.Holders[share.Holder].Name); found {
+				s.copier.noteIfDamaged(ctx, s.task.item, holder, share.FailedAt, share.Err)
+			}
+		}
+		return shares, err
 	})
 	if err != nil {
 		return errors.Join(err, file.Close())
@@ -100,5 +106,6 @@ func (s *source) download(ctx context.Context) error {
 func (s *source) close() {
 	if s.fetched != nil {
 		s.fetched.Close()
+		s.fetched = nil
 	}
 }

@@ -39,6 +39,9 @@ type task struct {
 	by     *health.Health
 	copies []plan.Copy
 	step   plan.Step
+	// recheck has the holders whose damaged copies are read again.
+	recheck   []mesh.ProviderID
+	addresses health.SharedAddresses
 	// owed means that the command falls short unless the task succeeds.
 	owed bool
 	// tries is how many of the step's copies may be made now.
@@ -53,11 +56,11 @@ type task struct {
 
 func (c *copier) newTask(a aim, it catalog.Item) task {
 	h := c.health.Load()
-	copies, step := c.step(a, h, it, nil)
-	return task{item: it, aim: a, by: h, copies: copies, step: step, owed: a.owes(copies, step)}
+	copies, step := c.step(a, h, it, proofs{})
+	return task{item: it, aim: a, by: h, copies: copies, step: step, owed: a.owes(copies, step), recheck: toRecheck(h, it), addresses: h.SharedAddresses}
 }
 
-func (t task) hasWork() bool { return t.step.Add > 0 || t.step.Prove > 0 }
+func (t task) hasWork() bool { return t.step.Add > 0 || t.step.Prove > 0 || len(t.recheck) > 0 }
 
 // doubtful returns the holders that are read last. Every byte read is verified, so a failing
 // holder is worth a try when it is the last hope. So is a lost copy, which may lack only what
@@ -69,6 +72,11 @@ func (t task) doubtful() []mesh.ProviderID {
 // run makes a task's copies, and proves those that a release would rely on. It decides
 // nothing about the catalog: it leaves a result for sign.
 func (c *copier) run(ctx context.Context, t task) {
+	if c.recheckDamage(ctx, t) {
+		c.unreserve(t, t.chosen)
+		c.noteChanged()
+		return
+	}
 	r := result{item: t.item, aim: t.aim, restored: c.findRestored(ctx, t)}
 	need := max(t.tries-len(r.restored), 0)
 	proved, unreadable := c.proveBeforeMending(ctx, t)
@@ -76,7 +84,6 @@ func (c *copier) run(ctx context.Context, t task) {
 		need = 0
 	}
 	source := &source{copier: c, task: t}
-	defer source.close()
 	var rewritten []mesh.ProviderID
 	var failure error
 	if r.added, failure = c.addCopies(ctx, source, need, r.restored); len(r.added) < need {
@@ -91,8 +98,10 @@ func (c *copier) run(ctx context.Context, t task) {
 	for _, p := range r.added {
 		after.Holders = append(after.Holders, catalog.Holder{Provider: p})
 	}
-	if unreadable == nil && slices.ContainsFunc(t.copies, plan.Copy.Unwanted) && t.place.take(ctx) == nil {
-		r.proved, unreadable = c.prove(ctx, t.aim, after, source.uploadedTo, proved)
+	if source.close(); unreadable == nil && slices.ContainsFunc(t.copies, plan.Copy.Unwanted) {
+		proving := t
+		proving.item = after
+		r.proved, unreadable = c.prove(ctx, proving, proved)
 	}
 	h := c.health.Load()
 	copies, step := c.step(t.aim, h, after, r.proved)
@@ -108,7 +117,7 @@ func (c *copier) run(ctx context.Context, t task) {
 	case t.tries < t.step.Add || unreadable != nil:
 		// It is counted as deferred, or the next pass plans without the unreadable copy.
 	case t.aim.owes(copies, plan.Step{}) && len(step.Release) == 0 && !c.DryRun && !useful:
-		why = "the old copy stays listed: " + c.whyKept(h, copies, t.aim.policy.Copies)
+		why = "the old copy stays listed: " + c.whyKept(h, t.item.ID, copies, t.aim.policy.Copies)
 		awaiting = plan.CoveredOnceVerified(copies, t.aim.policy.Copies)
 		if t.aim.numberUnknown() {
 			why, awaiting = "the old copy stays listed: the mesh has names that this folder has not read, and they may want more copies; run 'archive recover'", false
@@ -141,6 +150,9 @@ func (c *copier) noteCopies(t task, made, uploaded []mesh.ProviderID) {
 		if _, holds := t.item.Holder(id); holds || h.Lost[placed] || h.Unavailable[placed] != 0 {
 			c.own.note(placed, true)
 		}
+		if h.Damaged[placed] {
+			forgetDamage(c.archive, placed)
+		}
 	}
 	c.report.Uploaded += uint64(len(uploaded)) * t.item.Size
 	c.left += uint64(max(t.tries-len(made), 0)) * t.item.Size
@@ -153,8 +165,13 @@ var errNoTarget = errors.New("no other provider has room and takes uploads, of t
 func (t task) request(have, barred []mesh.ProviderID) plan.Request {
 	// A copy that is being mended counts as staying, so that the new one lies apart from it too.
 	staying := plan.Holders(t.copies, func(c plan.Copy) bool { return c.Stays() || t.aim.mending && c.Leaving })
+	holders := slices.Concat(archive.HolderIDs(t.item), have)
+	barred = slices.Concat(holders, barred)
+	for _, p := range holders {
+		barred = append(barred, t.addresses[p]...)
+	}
 	return plan.Request{
-		Size: t.item.Size, Staying: slices.Concat(staying, have), Barred: slices.Concat(archive.HolderIDs(t.item), have, barred),
+		Size: t.item.Size, Staying: slices.Concat(staying, have), Barred: barred,
 		Absent:        plan.Holders(t.copies, func(c plan.Copy) bool { return c.State == plan.Absent && !c.Leaving || c.Leaving && t.aim.recorded }),
 		AllowNewcomer: plan.MayGoToNewcomer(t.copies, len(have) == t.step.Add-1), Mending: t.aim.mending, NoLeaving: t.aim.optional,
 	}
@@ -176,6 +193,20 @@ func (c *copier) choose(t task) (chosen []mesh.ProviderID) {
 	return chosen
 }
 
+// unreserve gives back the room that was reserved at providers which a task has not used.
+func (c *copier) unreserve(t task, unused []mesh.ProviderID) {
+	for _, id := range unused {
+		c.pool.cancel(id, t.item.Size, nil)
+	}
+}
+
+// noteChanged asks for another pass.
+func (c *copier) noteChanged() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.changed = true
+}
+
 // addCopies copies to new providers, moving on from any that fails. If only busy ones
 // are left, it waits for those. The error says why there are fewer than need.
 func (c *copier) addCopies(ctx context.Context, source *source, need int, restored []mesh.ProviderID) (added []mesh.ProviderID, why error) {
@@ -187,11 +218,7 @@ func (c *copier) addCopies(ctx context.Context, source *source, need int, restor
 		return t.only, nil
 	}
 	chosen := t.chosen
-	defer func() {
-		for _, unused := range chosen {
-			c.pool.cancel(unused, t.item.Size, nil)
-		}
-	}()
+	defer func() { c.unreserve(t, chosen) }()
 	var failed, busy []mesh.ProviderID
 	for pause := firstPause; len(added) < need && source.err == nil && ctx.Err() == nil; {
 		var target mesh.ProviderID

@@ -15,14 +15,19 @@ import (
 func TestAnUnavailableCopyIsReplacedOnlyAfterThePatience(t *testing.T) {
 	t.Parallel()
 	it := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
+	withThree := catalog.Item{ID: it.ID, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}, {Provider: 2}}}
 	findings := []verdict.PlacementRow{{Target: batch.Target{Item: it.ID, Provider: 1}, Unavailable: true, Since: 10}}
 	for _, c := range []struct {
 		epoch    mesh.Epoch
 		patience uint32
-		missing  int
-	}{{10, 0, 0}, {11, 0, 0}, {12, 0, 1}, {10, 1, 1}, {13, 5, 0}, {14, 5, 1}} {
-		h := health.NewHealth(c.epoch, archivetest.NewHealth(0, 0).Providers, findings, nil)
-		if need := h.Assess(it, health.Policy{Copies: 2, Patience: c.patience}); need.Missing != c.missing || need.Readable != 1 || len(need.Lost) > 0 {
+		// An item that is down to its last copy waits only for a reboot.
+		missing, missingIfLast int
+	}{{10, 0, 0, 0}, {11, 0, 0, 1}, {12, 0, 1, 1}, {10, 1, 1, 1}, {13, 5, 0, 1}, {14, 5, 1, 1}} {
+		h := health.NewHealth(c.epoch, archivetest.NewHealth(0, 0, 0).Providers, findings, nil)
+		if need := h.Assess(withThree, health.Policy{Copies: 3, Patience: c.patience}); need.Missing != c.missing || need.Readable != 2 || len(need.Lost) > 0 {
+			t.Errorf("%+v, with three copies: %+v", c, need)
+		}
+		if need := h.Assess(it, health.Policy{Copies: 2, Patience: c.patience}); need.Missing != c.missingIfLast || need.Readable != 1 || len(need.Lost) > 0 {
 			t.Errorf("%+v: %+v", c, need)
 		}
 		if canSpare(h, it, 0) {

@@ -82,10 +82,13 @@ type Copy struct {
 	Announced bool
 	// Leaving marks a copy that a command was asked to give up.
 	Leaving bool
-	// Proved means that the archive has just read the copy whole, or that its holder has
-	// passed for a set time while it was audited for the copy. Audits alone
-	// are no proof at first: they sample, and a sample can be borrowed.
+	// Proved means that the archive has just read the copy whole.
 	Proved bool
+	// Audited means that its holder has passed for a set time while it was audited for the copy.
+	// That shows that the holder has the copy. It does not show that the copy is whole, since audits sample.
+	Audited bool
+	// Checked means that its daemon says that it has just read the copy whole.
+	Checked bool
 }
 
 // Stays reports whether the copy counts towards the wanted number.
@@ -97,17 +100,20 @@ func (c Copy) Unwanted() bool { return c.Leaving || c.State >= Abandoned }
 // CanCover reports whether the copy, once proved, may be relied on for a release.
 func (c Copy) CanCover() bool { return c.State == Good && !c.Leaving }
 
-// Covered is the one test for every release. It reports whether an item keeps the
-// wanted number of good, proved copies, and at least one, without its unwanted ones.
-// The states must come from the newest verdict at the moment of signing.
+// Counts reports whether the copy is one of the wanted number that a release must leave.
+func (c Copy) Counts() bool { return c.CanCover() && (c.Proved || c.Audited) }
+
+// Covered is the one test for every release. It reports whether an item keeps the wanted number of
+// copies that count, of which one has just been verified whole. A daemon's word will do for that,
+// unless its copy is the only one. The copies and their states must be those at the moment of signing.
 func Covered(copies []Copy, wanted int) bool {
-	proved := 0
+	var counted, proved, checked int
 	for _, c := range copies {
-		if c.CanCover() && c.Proved {
-			proved++
+		if c.Counts() {
+			counted, proved, checked = counted+1, proved+count(c.Proved), checked+count(c.Checked)
 		}
 	}
-	return proved >= max(wanted, 1)
+	return counted >= wanted && (proved > 0 || checked > 0 && counted > 1)
 }
 
 // CoveredOnceVerified reports whether an item has enough copies for a release, if a verdict
@@ -126,7 +132,7 @@ type Step struct {
 	Add int
 	// Release lists the holders whose copies may be given up.
 	Release []mesh.ProviderID
-	// Prove is how many more copies must be read whole before the unwanted ones may go.
+	// Prove is how many more copies must be verified whole before the unwanted ones may go.
 	// It is 0 if too few copies are good, since reading would then not help.
 	Prove int
 }
@@ -134,7 +140,7 @@ type Step struct {
 // Item returns the step that brings an item closer to the wanted number of copies.
 // A surplus of sound copies is left alone; see [Chooser.Surplus].
 func Item(copies []Copy, wanted int) Step {
-	var staying, awaited, announced, doubtful, lapsed, good, proved int
+	var staying, awaited, announced, doubtful, lapsed, good, counted int
 	var unwanted []mesh.ProviderID
 	leaving, patient := false, canWait(copies)
 	for _, c := range copies {
@@ -147,7 +153,7 @@ func Item(copies []Copy, wanted int) Step {
 			doubtful += count(c.State == Failing || c.State == Lapsed)
 			lapsed += count(c.State == Lapsed)
 			good += count(c.CanCover())
-			proved += count(c.CanCover() && c.Proved)
+			counted += count(c.Counts())
 		case c.Announced && patient:
 			announced++
 		case c.Awaited:
@@ -170,7 +176,7 @@ func Item(copies []Copy, wanted int) Step {
 	case Covered(copies, wanted):
 		step.Release = unwanted
 	case good >= needed:
-		step.Prove = needed - proved
+		step.Prove = max(needed-counted, 1)
 	}
 	return step
 }

@@ -71,7 +71,7 @@ func (w *watcher) look(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := w.count(a, h.Judge(w.policy), changed); err != nil || !changed {
+	if err := w.count(a, place.WithOwnKnowledge(a, h).Judge(w.policy), changed); err != nil || !changed {
 		return err
 	}
 	if h.Epoch != w.epoch && !w.How.DryRun {

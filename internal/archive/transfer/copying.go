@@ -58,8 +58,10 @@ type Copying struct {
 	// given up on. The default is two minutes.
 	Stall time.Duration
 	// MayRead, unless nil, is asked before so many bytes are read only to permit a release. If it
-	// refuses, the release waits until audits have proved the other copies.
+	// refuses, the release waits for audits of the other copies. It is not asked for a read that nothing can replace.
 	MayRead func(bytes uint64) bool
+	// ReportDamage, unless nil, tells auditors that a copy is missing, or wrong at an offset. It must be safe for concurrent use.
+	ReportDamage func(ctx context.Context, damaged health.Placed, offset uint64)
 	// Unstated means that the number of copies is only the default. An empty catalog does not store it.
 	Unstated bool
 	// TrimAll makes a repair release every surplus copy, even where there is room for it.

@@ -74,9 +74,12 @@ func (r *Reader) Whole(ctx context.Context, id mesh.ItemID) ([]byte, error) {
 	return data.Bytes(), err
 }
 
-// Verify reads the first bytes of one provider's copy, and fails unless they are the item's.
-func (r *Reader) Verify(ctx context.Context, p *catalog.Provider, id mesh.ItemID, size, length uint64) error {
+// Verify reads a range of one provider's copy, and fails unless the bytes are the item's. It then returns the offset that failed.
+func (r *Reader) Verify(ctx context.Context, p *catalog.Provider, id mesh.ItemID, size, offset, length uint64) (failedAt uint64, err error) {
 	only := download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name}
-	_, err := download.Range(ctx, r.Fetcher, download.Item{ID: id, Size: size, Holders: []download.Holder{only}}, 0, length, io.Discard)
-	return err
+	shares, err := download.Range(ctx, r.Fetcher, download.Item{ID: id, Size: size, Holders: []download.Holder{only}}, offset, length, io.Discard)
+	if err != nil && len(shares) > 0 && shares[0].Err != nil {
+		return shares[0].FailedAt, shares[0].Err
+	}
+	return offset, err
 }

@@ -34,6 +34,8 @@ type Scenario struct {
 	Seed             uint64
 	// These each turn off a part of the design, to show what it gains.
 	NoBulletins, NoHabits, NoSurplus bool
+	// NoUrgency makes even an item that is down to its last copy wait for the patience.
+	NoUrgency bool
 }
 
 // An Outcome is what a year has cost. Its figures are shares, so they hold for any number of items.
@@ -259,6 +261,11 @@ func (w *world) observe(it *item) {
 func (w *world) plan(index int32) (again bool) {
 	it := &w.items[index]
 	copies := w.judge.AppendCopies(make([]plan.Copy, 0, 16), catalog.Item{Holders: it.holders})
+	for i := range copies {
+		if w.NoUrgency {
+			copies[i].Outage = min(copies[i].Outage, plan.BriefOutage)
+		}
+	}
 	if w.NoSurplus {
 		for _, p := range w.chooser.Surplus(plan.Holders(copies, plan.Copy.CanCover), w.Policy.Copies, true) {
 			copies[slices.IndexFunc(copies, func(c plan.Copy) bool { return c.Provider == p })].Leaving = true

@@ -24,7 +24,7 @@ func run(t testing.TB, s Scenario) Outcome {
 
 func TestTheExpectedLossesAreThoseCountedWhereLossesAreCommon(t *testing.T) {
 	t.Parallel()
-	s := Scenario{Items: 8000, Providers: 600, Policy: health.Policy{Copies: 2, Patience: 48}, Volunteers: Volunteers{Leaving: 0.3, Outages: 2}, NoBulletins: true}
+	s := Scenario{Items: 8000, Providers: 600, Policy: health.Policy{Copies: 2, Patience: 48}, Volunteers: Volunteers{Leaving: 0.3, Outages: 2}, NoBulletins: true, NoUrgency: true}
 	out := run(t, s)
 	if expected := out.Lost * float64(s.Items); out.Counted < 200 || math.Abs(expected/float64(out.Counted)-1) > 0.2 {
 		t.Errorf("%.0f losses were expected, and %d counted", expected, out.Counted)

@@ -47,7 +47,7 @@ func (f *copyFlags) add(cmd *cobra.Command) {
 // followVerdicts makes copying go by the newest verdict, if there is one.
 func (f *copyFlags) followVerdicts(cmd *cobra.Command, a *archive.Archive) *verdictWatch {
 	watch := watchVerdicts(cmd, &f.mesh, a)
-	f.Verdict = watch.latestOrLate
+	f.Verdict, f.ReportDamage = watch.latestOrLate, watch.reportDamage
 	return watch
 }
 

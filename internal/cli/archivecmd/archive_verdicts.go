@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,6 +35,8 @@ type verdictWatch struct {
 	last   *health.Health // by the newest verdict so far
 	failed time.Time      // when it last got none
 	warned bool
+	// verdict is the one that last is from. Tasks read it to report damage.
+	verdict atomic.Pointer[client.Verdict]
 
 	away     health.Away
 	awayFrom mesh.CatalogRef
@@ -90,6 +93,13 @@ func (w *verdictWatch) latestOrLate() *health.Health {
 	return &late
 }
 
+// reportDamage is a transfer.Copying.ReportDamage. A report that fails is repeated by the next repair.
+func (w *verdictWatch) reportDamage(ctx context.Context, damaged health.Placed, offset uint64) {
+	if v := w.verdict.Load(); v != nil {
+		_ = v.ReportDamage(ctx, damaged.Provider, damaged.Item, offset)
+	}
+}
+
 // awaitNext waits for a verdict after the newest so far. It reports false if none comes for two epochs.
 func (w *verdictWatch) awaitNext() bool {
 	if w.client == nil {
@@ -114,6 +124,7 @@ func (w *verdictWatch) by(v *client.Verdict) (_ *health.Health, err error) {
 			return nil, err
 		}
 		w.last = fresh
+		w.verdict.Store(v)
 	}
 	if newest := w.archive.Version; newest.Ref() != w.awayFrom {
 		// This fails if another command has just replaced the version. The last absences then stand.
@@ -154,12 +165,6 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 	h.EpochLength, h.PassedEpochs = schedule.EpochLength(), table.Passed
 	h.Suspect = table.LargeLosses
 	h.Sleeps = service.Sleeps(w.archive)
-	// Without the old verdict no copy counts as long audited, which costs only reading.
-	if probation := mesh.Epoch(h.Epochs(health.Probation)); v.Epoch >= schedule.First+probation {
-		if old, err := w.client.At(ctx, v.Epoch-probation); err == nil {
-			h.Settled = old.CatalogVersion()
-		}
-	}
 	h.Audits = w.audits(v)
 	if disputed := w.longDisputed(h); len(disputed) > 0 {
 		fetcher, err := w.flags.Fetcher(w.archive)

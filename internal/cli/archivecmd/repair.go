@@ -50,7 +50,7 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 			if err != nil {
 				return nil, err
 			}
-			if f.copies.Verdict = watch.latestOrLate; !f.copies.TrimAll {
+			if f.copies.Verdict, f.copies.ReportDamage = watch.latestOrLate, watch.reportDamage; !f.copies.TrimAll {
 				f.copies.MayRead = place.ReadAllowance()
 			}
 			return place.Repair(cmd.Context(), a, h, f.policy, f.copies.Copying)
@@ -106,7 +106,7 @@ func (f *repairFlags) judge(cmd *cobra.Command) (*archive.Archive, *health.Judge
 		return nil, nil, err
 	}
 	policy, err := place.PolicyToJudge(a, f.policy)
-	return a, state.Judge(policy), err
+	return a, place.WithOwnKnowledge(a, state).Judge(policy), err
 }
 
 func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {

@@ -65,6 +65,7 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 	if err := f.copies.prepare(cmd, a); err != nil {
 		return nil, err
 	}
+	f.copies.ReportDamage = watch.reportDamage
 	return service.New(cmd.Context(), service.Config{
 		Open: func() (*archive.Archive, error) {
 			a, err := f.archive.open(cmd)

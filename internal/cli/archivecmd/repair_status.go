@@ -44,8 +44,9 @@ func (f *repairFlags) statusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "status",
 		Short: "Count the items by their good copies, and list those that are down to one",
-		Long: `A copy is good here if the latest verdict and bulletin have nothing against it.
-Exits with 3 if an item has none, or has one while the archive wants more.`,
+		Long: `A copy is good here if the latest verdict and bulletin have nothing against it, and the
+archive has met no damage in it. Exits with 3 if an item has none, as a file does that is
+imported and not yet placed, or has one while the archive wants more.`,
 		Example: "  auditmesh repair status",
 		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -107,7 +108,8 @@ func (s *copiesStatus) print(w io.Writer) {
 	}
 	for _, list := range []archive.Listing[itemCopies]{s.Unreadable, s.LastCopy} {
 		printFirst(w, list, func(it itemCopies) string {
-			return fmt.Sprintf("%s\t%s\t%s", it.ID, humanize.IBytes(it.Size), strings.Join(sortedLines(it.Copies, "%s is %s"), "; "))
+			states := cmp.Or(strings.Join(sortedLines(it.Copies, "%s is %s"), "; "), "none is listed")
+			return fmt.Sprintf("%s\t%s\t%s", it.ID, humanize.IBytes(it.Size), states)
 		})
 	}
 }

@@ -1,0 +1,128 @@
+package place
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+const (
+	// damageDir has a note for each copy that the archive's own read found missing or wrong, with the offset. Each is a
+	// file of its own, so commands need no lock. Without a note the copy counts until a verdict marks it,
+	// but no release leaves it as the only one, since one copy is always verified first. So errors are not fatal here.
+	damageDir = "damaged"
+	// recheckBytes is how much is read to see whether damage is still there.
+	recheckBytes = 32 << 10
+)
+
+func damageNote(c health.Placed) string {
+	return filepath.Join(damageDir, fmt.Sprintf("%s.%d", c.Item, c.Provider))
+}
+
+func forgetDamage(a *archive.Archive, c health.Placed) { _ = os.Remove(a.Path(damageNote(c))) }
+
+// notedDamage returns the copies that have a note.
+func notedDamage(a *archive.Archive) map[health.Placed]bool {
+	damaged := map[health.Placed]bool{}
+	entries, _ := os.ReadDir(a.Path(damageDir))
+	for _, entry := range entries {
+		var id mesh.ItemID
+		item, provider, _ := strings.Cut(entry.Name(), ".")
+		if p, err := strconv.ParseUint(provider, 10, 32); err == nil && p < catalog.MaxProviders && id.UnmarshalText([]byte(item)) == nil {
+			damaged[health.Placed{Item: id, Provider: mesh.ProviderID(p)}] = true
+		}
+	}
+	return damaged
+}
+
+// forgetUnlistedDamage removes the notes on copies that the catalog no longer lists. The caller holds the folder.
+func forgetUnlistedDamage(a *archive.Archive) {
+	for c := range notedDamage(a) {
+		it, _, err := a.Version.Item(c.Item)
+		if _, holds := it.Holder(c.Provider); err == nil && !holds {
+			forgetDamage(a, c)
+		}
+	}
+}
+
+// WithOwnKnowledge returns what a verdict says of copies, together with what only the archive knows:
+// the damage that its reads have met, and which providers are listed at one address.
+func WithOwnKnowledge(a *archive.Archive, h *health.Health) *health.Health {
+	all := *h
+	all.Damaged, all.SharedAddresses = notedDamage(a), sharedAddresses(a.Version)
+	return &all
+}
+
+// readRange reads part of one copy, over the archive's own line.
+func (c *copier) readRange(ctx context.Context, t task, holder mesh.ProviderID, offset, length uint64) error {
+	if err := t.place.take(ctx); err != nil {
+		return err
+	}
+	failedAt, err := c.reader.Verify(ctx, c.provider(holder), t.item.ID, t.item.Size, offset, length)
+	c.noteIfDamaged(ctx, t.item, holder, failedAt, err)
+	return err
+}
+
+// recheck reads a copy at an offset where damage is suspected.
+func (c *copier) recheck(ctx context.Context, t task, holder mesh.ProviderID, offset uint64) error {
+	offset = min(offset, t.item.Size-min(t.item.Size, recheckBytes))
+	return c.readRange(ctx, t, holder, offset, min(t.item.Size, recheckBytes))
+}
+
+// noteIfDamaged takes the failure of one of the archive's reads. If that shows damage, it leaves a note and tells the auditors.
+func (c *copier) noteIfDamaged(ctx context.Context, it catalog.Item, holder mesh.ProviderID, offset uint64, failure error) {
+	h, placed := c.health.Load(), health.Placed{Item: it.ID, Provider: holder}
+	if listed, _ := it.Holder(holder); fetch.OutcomeOf(failure) != mesh.BadData || h.Lost[placed] || !h.Finished(listed) {
+		return
+	}
+	if durable.MkdirAll(c.archive.Path(damageDir)) == nil {
+		_ = c.archive.WriteNote(damageNote(placed), offset)
+	}
+	if c.ReportDamage != nil {
+		c.ReportDamage(ctx, placed, offset)
+	}
+}
+
+// toRecheck returns the holders of an item whose damage no verdict has confirmed, and that are likely to answer.
+func toRecheck(h *health.Health, it catalog.Item) (holders []mesh.ProviderID) {
+	for _, holder := range it.Holders {
+		if placed := (health.Placed{Item: it.ID, Provider: holder.Provider}); h.Damaged[placed] && !h.Lost[placed] && h.Serves(placed) {
+			holders = append(holders, holder.Provider)
+		}
+	}
+	return holders
+}
+
+// recheckDamage reads the noted copies of a task's item again. Damage that is still there is reported again, and
+// a copy that is whole loses its note. It reports whether one is whole, so that the item must be planned again.
+func (c *copier) recheckDamage(ctx context.Context, t task) (cleared bool) {
+	if c.DryRun {
+		return false
+	}
+	for _, holder := range t.recheck {
+		var offset uint64
+		_, _ = c.archive.ReadNote(damageNote(health.Placed{Item: t.item.ID, Provider: holder}), &offset) // it only spares a whole read
+		cleared = c.recheck(ctx, t, holder, offset) == nil && c.readWhole(ctx, t, holder) == nil || cleared
+	}
+	return cleared
+}
+
+// holderNamed returns the holder of an item that has a name.
+func (c *copier) holderNamed(it catalog.Item, name string) (_ mesh.ProviderID, found bool) {
+	for _, h := range it.Holders {
+		if c.provider(h.Provider).Name == name {
+			return h.Provider, true
+		}
+	}
+	return 0, false
+}
