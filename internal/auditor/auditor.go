@@ -26,9 +26,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/auditor/brake"
+	"github.com/auditmesh/auditmesh/internal/auditor/certificates"
 	"github.com/auditmesh/auditmesh/internal/auditor/gcpace"
 	"github.com/auditmesh/auditmesh/internal/auditor/handover"
 	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
+	"github.com/auditmesh/auditmesh/internal/auditor/stamp"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
@@ -98,8 +100,11 @@ type node struct {
 	began    time.Time
 	fail     context.CancelCauseFunc
 	// vouched passes replica.Config.Vouched from one session to the next. Only keepSession's goroutine touches it.
-	vouched time.Time
+	vouched replica.Vouched
 	words   chan offeredWord
+
+	stamp        stamp.File
+	certificates certificates.Store
 
 	// latest is the newest final verdict, which is on the shelf.
 	latest atomic.Pointer[held]
@@ -166,16 +171,18 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 	return &node{
 		cfg: cfg, seams: seams, log: cfg.Log, mesh: cfg.Genesis.ID(), schedule: cfg.Genesis.Schedule, began: time.Now(),
 		gaps: make(chan struct{}, 1), catalogDue: make(chan struct{}, 1), replayed: make(chan struct{}),
-		own:         make(chan *batch.Batch, maxUnsavedBatches),
-		receipts:    make(chan *exchange.Receipt, maxUnwrittenReceipts),
-		modules:     jobfiles.Modules{Dir: filepath.Join(cfg.DataDir, ModulesDir)},
-		records:     carry.New(cfg.Genesis.Schedule),
-		recordFiles: jobfiles.Records{Dir: filepath.Join(cfg.DataDir, recordsDir)},
-		heads:       newHeadInbox(),
-		words:       make(chan offeredWord),
-		bulletins:   bulletins{due: make(chan struct{}, 1)},
-		download:    semaphore.NewWeighted(1),
-		brake:       brake.New(closingRate), metrics: metrics,
+		own:          make(chan *batch.Batch, maxUnsavedBatches),
+		receipts:     make(chan *exchange.Receipt, maxUnwrittenReceipts),
+		modules:      jobfiles.Modules{Dir: filepath.Join(cfg.DataDir, ModulesDir)},
+		records:      carry.New(cfg.Genesis.Schedule),
+		recordFiles:  jobfiles.Records{Dir: filepath.Join(cfg.DataDir, recordsDir)},
+		stamp:        stamp.File{Mesh: cfg.Genesis.ID(), Path: filepath.Join(cfg.DataDir, stampFile), Trace: filepath.Join(cfg.DataDir, stampTrace)},
+		certificates: certificates.Store{Dir: filepath.Join(cfg.DataDir, certificatesDir)},
+		heads:        newHeadInbox(),
+		words:        make(chan offeredWord),
+		bulletins:    bulletins{due: make(chan struct{}, 1)},
+		download:     semaphore.NewWeighted(1),
+		brake:        brake.New(closingRate), metrics: metrics,
 	}
 }
 
@@ -194,6 +201,7 @@ func (n *node) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.loadProofs(base)
 	if err := n.openNetwork(ctx); err != nil {
 		return err
 	}
@@ -202,7 +210,6 @@ func (n *node) run(ctx context.Context) error {
 	n.openRunner()
 	n.report("some providers cannot be read from this machine", fetch.Config{Sources: n.cfg.Sources}.Check())
 	n.advance(base)
-	n.loadProofs(base)
 	n.restoreRecords()
 	n.refreshPool()
 

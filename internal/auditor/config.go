@@ -26,6 +26,13 @@ const (
 	ReceiptsDir = "receipts" // receipts for the auditor's own batches
 )
 
+// The stamp and the certificates, also inside Config.DataDir.
+const (
+	stampFile       = "stamp"
+	stampTrace      = RecordsDir + "/stamped"
+	certificatesDir = "certificates"
+)
+
 // Config is one operator's choices. Genesis, Secret and DataDir are required.
 type Config struct {
 	Genesis *mesh.Genesis

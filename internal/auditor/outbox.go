@@ -48,10 +48,8 @@ type step struct {
 	base    *held // the last final verdict, which Compute follows
 }
 
-func (st *step) writes() bool { return st.final != nil || len(st.Save) > 0 }
-
 func (st *step) idle() bool {
-	return !st.writes() && st.Compute == nil && st.Favoured.Seq == 0 && len(st.Send)+len(st.Receipts)+len(st.Accepted)+len(st.Events)+len(st.CatchUp) == 0
+	return !st.Writes() && st.Compute == nil && st.Favoured.Seq == 0 && len(st.Send)+len(st.Receipts)+len(st.Accepted)+len(st.Events)+len(st.CatchUp) == 0
 }
 
 func (st *step) size() int {
@@ -88,10 +86,10 @@ func (s *session) apply(effects replica.Effects) {
 	st.base = s.final
 	switch o := &s.outbox; {
 	case st.idle():
-	case len(o.steps) == 0 && !st.writes():
+	case len(o.steps) == 0 && !st.Writes():
 		s.release(&st)
 	default:
-		st.hurried = st.writes() && len(st.Accepted) == 0 || st.Compute != nil ||
+		st.hurried = st.Writes() && len(st.Accepted) == 0 || st.Compute != nil ||
 			s.now().Wall.After(s.schedule.Cutoff(s.final.table.Epoch+1).Add(-calmUntil))
 		o.steps, o.bytes = append(o.steps, st), o.bytes+st.size()
 		s.scheduleWrite(st.hurried)
@@ -127,23 +125,22 @@ func (s *session) startWrite() {
 	}
 	// A verdict starts a new group, so that publishing it delays no earlier vote.
 	final := o.steps[0].final
-	var records []store.Record
+	var all replica.Effects
 	for i := range o.steps {
 		if i > 0 && o.steps[i].final != nil {
 			break
 		}
-		for _, r := range o.steps[i].Save {
-			records = append(records, store.Record(r))
-		}
+		st := &o.steps[i]
+		all.Save, all.Certificates, all.Stamp = append(all.Save, st.Save...), append(all.Certificates, st.Certificates...), cmp.Or(st.Stamp, all.Stamp)
 		o.writing++
 	}
 	// Only a verdict that is already on the shelf lets its records go.
 	floor := s.latest.Load().table.Epoch + 1
-	s.tasks.Go(func() { o.written <- s.write(final, records, floor) })
+	s.tasks.Go(func() { o.written <- s.write(final, &all, floor) })
 }
 
 // write runs off the loop.
-func (s *session) write(final *held, records []store.Record, floor mesh.Epoch) error {
+func (s *session) write(final *held, all *replica.Effects, floor mesh.Epoch) error {
 	began := time.Now()
 	s.writeBegan.Store(&began)
 	defer s.writeBegan.Store(nil)
@@ -152,8 +149,23 @@ func (s *session) write(final *held, records []store.Record, floor mesh.Epoch) e
 			return err
 		}
 	}
-	if len(records) == 0 {
+	if err := s.commit(all.Save, floor); err != nil {
+		return err
+	}
+	if err := s.certificates.Add(all.Certificates...); err != nil || all.Stamp == nil {
+		return err
+	}
+	s.certificates.DropUpTo(floor - 1)
+	return s.stamp.Save(*all.Stamp)
+}
+
+func (s *session) commit(saved []replica.Record, floor mesh.Epoch) error {
+	if len(saved) == 0 {
 		return nil
+	}
+	records := make([]store.Record, len(saved))
+	for i, r := range saved {
+		records[i] = store.Record(r)
 	}
 	defer timed(s.metrics.syncSeconds, time.Now())
 	return s.store.Commit(records, floor)
@@ -172,7 +184,7 @@ func (n *node) hung() error {
 func (s *session) releaseWritten() {
 	o := &s.outbox
 	done := 0
-	for ; done < len(o.steps) && (done < o.writing || !o.steps[done].writes()); done++ {
+	for ; done < len(o.steps) && (done < o.writing || !o.steps[done].Writes()); done++ {
 		o.bytes -= o.steps[done].size()
 		s.release(&o.steps[done])
 	}
@@ -190,6 +202,7 @@ func (s *session) release(st *step) {
 	}
 	if st.final != nil {
 		s.announce(st.base)
+		s.searchAgain()
 	}
 	for _, receipt := range st.Receipts {
 		s.keep(receipt)

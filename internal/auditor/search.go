@@ -43,7 +43,7 @@ func (s *session) startSearching() {
 	s.tasks.Go(func() { s.keepSearching(ctx, findings) })
 }
 
-// searchAgain starts over from a verdict that was just fetched, if the machine still needs a search.
+// searchAgain starts over from a verdict that was just published, if the machine still needs a search.
 func (s *session) searchAgain() {
 	if s.findings != nil && s.machine.AwaitsSearch() {
 		s.stopSearching()
@@ -117,7 +117,8 @@ func (n *node) serversFor(h *held) []remote.Server {
 func (s *session) hearFinding(f finding) {
 	s.report(troubleHistories, f.conflict)
 	s.hearHeads()
-	if f.empty() {
+	// A verdict that is still being written may name servers that this search did not ask.
+	if f.empty() && s.final.table.Epoch == s.latest.Load().table.Epoch {
 		s.apply(s.machine.Searched(s.now()))
 	}
 }

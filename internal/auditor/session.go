@@ -97,6 +97,10 @@ func (n *node) runSession(ctx context.Context) error {
 	arena := spill.New(batchMemory, n.cfg.DataDir, func(err error) { n.log.Debug("batches stay in memory", "error", err) })
 	defer arena.Wait()
 	n.resumeFromShelf()
+	kept, err := n.loadKept()
+	if err != nil {
+		return err
+	}
 	log, replay, err := n.openStore(arena)
 	if err != nil {
 		return err
@@ -113,8 +117,9 @@ func (n *node) runSession(ctx context.Context) error {
 	}
 	records, salvaged := machineRecords(replay.Records), machineRecords(replay.Salvaged)
 	s.replay(slices.Concat(records, salvaged))
-	s.floor = max(replay.Floor, n.shelf.Final()+1)
-	s.machine = s.resume(records, replay.Damage != nil)
+	s.floor = max(replay.Floor, n.shelf.Final()+1, kept.Stamp.Final+1)
+	kept.Records, kept.Floor, kept.Damaged = records, s.floor, replay.Damage != nil
+	s.machine = s.resume(kept)
 	s.connect()
 	defer func() {
 		// Hanging up tells peers at once, and makes them compare holdings with the next session.
@@ -134,6 +139,20 @@ func (n *node) runSession(ctx context.Context) error {
 	s.apply(s.machine.Tick(s.now()))
 	s.resubmit(salvaged)
 	return s.loop()
+}
+
+// loadKept reads what the machine keeps apart from its records.
+func (n *node) loadKept() (kept replica.Log, err error) {
+	if kept.Stamp, kept.Custody, err = n.stamp.Load(); err != nil {
+		return kept, err
+	}
+	if kept.Custody == replica.Copied {
+		n.log.Warn("this folder is a copy, or its stamp is damaged; peers that kept their folders must answer before anything is signed")
+	} else if kept.Custody == replica.Unknown && kept.Stamp != (replica.Stamp{}) {
+		n.log.Warn("this file system keeps no times of birth, so a recent backup that is put back here cannot be noticed")
+	}
+	kept.Certificates, err = n.certificatesAfter(n.latest.Load())
+	return kept, err
 }
 
 // resumeFromShelf moves on to a verdict that the last session published just before
@@ -195,12 +214,12 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 	return log, replay, nil
 }
 
-func (s *session) resume(records []replica.Record, damaged bool) *replica.Machine {
+func (s *session) resume(kept replica.Log) *replica.Machine {
 	// Batches are all that liars can make an auditor hold in bulk, so they may go to files.
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
 	cfg.Vouched = s.vouched
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
-	return replica.New(cfg, s.final.summary(), replica.Log{Records: records, Floor: s.floor, Damaged: damaged})
+	return replica.New(cfg, s.final.summary(), kept)
 }
 
 func (s *session) loop() error {

@@ -46,7 +46,7 @@ type Record struct {
 	Data  []byte
 }
 
-// Log is what the host has kept of the machine's records.
+// Log is what the host has kept for the machine.
 type Log struct {
 	Records []Record
 	// Floor is the first epoch that the host does not know to be final. Records below it may
@@ -54,6 +54,11 @@ type Log struct {
 	Floor mesh.Epoch
 	// Damaged says that the host found part of the log unreadable.
 	Damaged bool
+	// Certificates are those of Effects.Certificates, and of any heads that the host has without their verdicts.
+	Certificates []*verdict.Certificate
+	// Stamp is the last Effects.Stamp, or zero if the host has none.
+	Stamp   Stamp
+	Custody Custody
 }
 
 // Envelope is one message for some peers. Delivery may fail, repeat or reorder.
@@ -65,7 +70,7 @@ type Envelope struct {
 }
 
 // Effects is the work that one event leaves to the host, in the order of its
-// fields. Final and Save must be durable before anything below them is acted
+// fields. Each of the first four must be durable before anything below it is acted
 // on, here or in later Effects; the host may go on calling the machine
 // meanwhile. If a write fails, the host drops the machine and calls New again.
 type Effects struct {
@@ -73,6 +78,11 @@ type Effects struct {
 	// The host publishes it, and may then drop the records up to its epoch.
 	Final *Verdict
 	Save  []Record
+	// Certificates are of verdicts that the host lacks. It stores them apart
+	// from the records, until it has published those verdicts or later ones.
+	Certificates []*verdict.Certificate
+	// Stamp, unless nil, replaces the stored one.
+	Stamp *Stamp
 
 	Send []Envelope
 	// Receipts are for this auditor's own batches.
@@ -102,6 +112,11 @@ type Effects struct {
 	Rest time.Duration
 	// Wake is the Mono time for the next Tick. It replaces the earlier one.
 	Wake time.Duration
+}
+
+// Writes reports whether the host has anything to make durable.
+func (e *Effects) Writes() bool {
+	return e.Final != nil || len(e.Save)+len(e.Certificates) > 0 || e.Stamp != nil
 }
 
 // Event is a step worth a line in the log.

@@ -142,8 +142,11 @@ func (m *Machine) setHorizon() {
 
 // resume gives a new epoch its records, and what peers have said about it.
 func (m *Machine) resume(e *epoch) {
-	if !e.restore(m.shelved[e.Epoch]) {
+	if !e.restore(m.shelved[e.Epoch]) || m.stamp.Signed == e.Epoch && e.signed == nil && !e.forgotten {
 		m.lose()
+	}
+	if e.signed != nil { // a crash may have come between the record and the stamp
+		m.stamp.Signed, m.stamp.Root = e.Epoch, e.signed.Root
 	}
 	if m.recovered {
 		e.pool.Start(m.paced())

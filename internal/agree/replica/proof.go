@@ -19,7 +19,7 @@ import (
 
 // proving tracks the verdicts that this start has been shown and does not have.
 type proving struct {
-	// certified has every verified certificate after the last verdict, by rising epoch. All are in the log.
+	// certified has every verified certificate after the last verdict, by rising epoch. The host stores them all.
 	certified []*verdict.Certificate
 	// proof is the latest of them whose signers the last verdict names, or nil. Nothing up to its
 	// epoch is signed. The others do not count, since retired auditors can certify whatever they like.
@@ -107,7 +107,7 @@ func (m *Machine) knowsSigners(c *verdict.Certificate) bool {
 // keepCertificate saves a verified certificate, so that a restart does not undo it.
 // It also has peers told.
 func (m *Machine) keepCertificate(c *verdict.Certificate) {
-	m.save(c.Epoch, &proved{*c})
+	m.out.Certificates = append(m.out.Certificates, c)
 	m.addCertificate(c)
 	m.announce = true
 }

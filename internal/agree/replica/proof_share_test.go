@@ -81,7 +81,7 @@ type restoredPair struct {
 	w        *world
 	now      Now
 	machines [2]*Machine
-	logs     [2][]Record
+	logs     [2][]*verdict.Certificate
 	sent     [2][]Envelope
 }
 
@@ -94,15 +94,15 @@ func newRestoredPair(w *world, c chain, finals ...mesh.Epoch) *restoredPair {
 }
 
 func (p *restoredPair) apply(i int, out Effects) {
-	p.logs[i], p.sent[i] = append(p.logs[i], out.Save...), append(p.sent[i], out.Send...)
+	p.logs[i], p.sent[i] = append(p.logs[i], out.Certificates...), append(p.sent[i], out.Send...)
 }
 
-func (p *restoredPair) start(i int, final mesh.Epoch, log []Record) {
+func (p *restoredPair) start(i int, final mesh.Epoch, log []*verdict.Certificate) {
 	if other := p.machines[1-i]; other != nil {
 		p.apply(1-i, other.PeerDown(p.now, mesh.AuditorID(i)))
 	}
 	p.logs[i], p.sent = log, [2][]Envelope{}
-	p.machines[i] = New(Config{Genesis: p.w.genesis, Secrets: p.w.nodes[i].secrets}, p.verdict(final), Log{Records: log})
+	p.machines[i] = New(Config{Genesis: p.w.genesis, Secrets: p.w.nodes[i].secrets}, p.verdict(final), Log{Certificates: log})
 	p.apply(i, p.machines[i].Tick(p.now))
 }
 

@@ -195,7 +195,7 @@ func TestAVerifiedHeadIsNeverForgotten(t *testing.T) {
 
 	for seed := range uint64(60) {
 		rng := rand.New(rand.NewPCG(seed, 0))
-		var log []Record
+		var log []*verdict.Certificate
 		final, shown := mesh.Epoch(1), mesh.Epoch(1)
 		m := New(cfg, verdicts[final], Log{})
 		for step := 0; step < 12 && final < last; step++ {
@@ -214,9 +214,9 @@ func TestAVerifiedHeadIsNeverForgotten(t *testing.T) {
 				final++
 				out = m.CaughtUp(now, verdicts[final])
 			case 4:
-				m = New(cfg, verdicts[final], Log{Records: log})
+				m = New(cfg, verdicts[final], Log{Certificates: log})
 			}
-			log = append(log, out.Save...)
+			log = append(log, out.Certificates...)
 			for _, open := range m.open {
 				if open.Epoch <= shown && open.seated() {
 					t.Fatalf("seed %d: it may sign epoch %d, although it has verified the head of %d", seed, open.Epoch, shown)

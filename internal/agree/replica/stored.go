@@ -46,16 +46,9 @@ func SplitBatches(meshID mesh.Hash, log []Record) (shown, unshown []*batch.Batch
 	return shown, slices.DeleteFunc(waiting, repeats)
 }
 
-// IsProof reports whether a record holds a certificate that the auditor has verified.
-func IsProof(record []byte) bool {
-	p, _ := Decode(record)
-	_, ok := p.Message.(*proved)
-	return ok
-}
-
-// StoredProofs returns the Proofs of a machine that resumes after base from those records.
-func StoredProofs(g *mesh.Genesis, base Verdict, log []Record, now Now) []*verdict.Certificate {
-	m := New(Config{Genesis: g}, base, Log{Records: log})
+// StoredProofs returns the Proofs of a machine that resumes after base with those certificates.
+func StoredProofs(g *mesh.Genesis, base Verdict, certificates []*verdict.Certificate, now Now) []*verdict.Certificate {
+	m := New(Config{Genesis: g}, base, Log{Certificates: certificates})
 	m.now = now
 	return m.Proofs()
 }

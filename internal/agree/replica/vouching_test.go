@@ -20,7 +20,7 @@ func (w *world) crashAll() {
 // wordFor returns what an archive with a right clock would sign now.
 func (w *world) wordFor(n *node) vouch.Word {
 	r := n.m.Status(w.clock(n)).Request
-	return vouch.Word{Final: r.Final, Nonce: r.Nonce, Clock: w.genesis.Schedule.Start(1).Add(w.now).UnixMilli()}
+	return vouch.Word{Final: r.Final, Nonce: r.Nonce, Marked: r.Marked, Clock: w.genesis.Schedule.Start(1).Add(w.now).UnixMilli()}
 }
 
 func (w *world) sendWord(n *node, word vouch.Word) (err error) {
@@ -44,7 +44,7 @@ func (w *world) giveWord(nodes ...*node) (taken int) {
 // forbidSigning fails the test if one of the nodes sends anything that it would have to sign or acknowledge.
 func (w *world) forbidSigning(nodes ...*node) {
 	w.tamper = func(from, _ *node, p Packet) exchange.Message {
-		unsigned := []exchange.Kind{KindReport, KindQuestion, KindAnswer, KindDoubt, KindVoucher}
+		unsigned := []exchange.Kind{KindReport, KindQuestion, KindAnswer, KindMarkedAnswer, KindDoubt, KindVoucher}
 		if slices.Contains(nodes, from) && !slices.Contains(unsigned, p.Message.Kind()) {
 			w.t.Fatalf("at %v auditor %d sent a %T for epoch %d", w.now, from.id, p.Message, p.Epoch)
 		}

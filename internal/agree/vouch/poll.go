@@ -14,12 +14,12 @@ var ErrUnsure = errors.New("the archive cannot rule out a later verdict")
 
 // A Poll is what the archive has heard from the auditors.
 type Poll struct {
-	// Rosters are those that may be in office. The first is the newest that the archive knows.
-	Rosters []mesh.Roster
-	// Answers has the auditors that answered, by URL.
-	Answers map[string]Request
-	// Seen is the latest verdict that the archive has verified itself, or zero.
-	Seen mesh.Epoch
+	// Rosters are those that may be in office: the ones that verdict Proved names, and all that the archive has signed since.
+	Rosters []mesh.Roster `json:"-"`
+	// Answers has the auditors that answered, by URL. Any of them may be lying.
+	Answers map[string]Request `json:"answers"`
+	// Proved is the latest epoch that the archive has verified to be final, or the one before the first. Every word is for it.
+	Proved mesh.Epoch `json:"proved_epoch"`
 }
 
 // AnyWaits reports whether an auditor waits for the word.
@@ -42,22 +42,28 @@ func (p Poll) AllWait() bool {
 	return true
 }
 
-// HasQuorum reports whether a quorum of a roster has answered.
+// ahead reports whether an auditor claims more than is proved. It then counts as one that
+// has not answered: it may know better, and a liar gains nothing that silence would not give it.
+func (p Poll) ahead(r Request) bool { return max(r.Final, r.Shown) > p.Proved }
+
+// Ahead returns how many seats of a roster claim a later verdict than is proved.
+func (p Poll) Ahead(roster mesh.Roster) int { return p.count(roster, p.ahead) }
+
+// HasQuorum reports whether a quorum of a roster has answered, and claims no more than is proved.
 func (p Poll) HasQuorum(roster mesh.Roster) bool {
-	return p.count(roster, func(Request) bool { return true }) >= roster.Quorum()
+	return p.count(roster, func(r Request) bool { return !p.ahead(r) }) >= roster.Quorum()
 }
 
-// Stuck reports whether a roster has seats that wait, and too few that can vouch for them.
-// A seat of an earlier roster that is behind does not count, since it may have retired.
+// Stuck reports whether a roster has seats that wait, and too few others to be sure that they will be vouched for.
+// Liars may say that they vouch, so that takes a quorum that does not wait.
 func (p Poll) Stuck() bool {
-	newest := p.Newest()
-	for i, roster := range p.Rosters {
-		waiting := p.count(roster, func(r Request) bool { return r.Waits && (i == 0 || r.Final == newest) })
-		if waiting > 0 && p.count(roster, func(r Request) bool { return r.Vouches }) < Needed(roster) {
-			return true
+	return slices.ContainsFunc(p.Rosters, func(roster mesh.Roster) bool {
+		count := func(matches func(Request) bool) int {
+			return p.count(roster, func(r Request) bool { return !p.ahead(r) && matches(r) })
 		}
-	}
-	return false
+		return count(func(r Request) bool { return r.Waits }) > 0 &&
+			(count(func(r Request) bool { return r.Vouches }) < Needed(roster) || count(func(r Request) bool { return !r.Waits }) < roster.Quorum())
+	})
 }
 
 // Needed returns how many running peers must vouch for an auditor: more than a quorum leaves
@@ -73,42 +79,41 @@ func (p Poll) count(roster mesh.Roster, matches func(Request) bool) (seats int) 
 	return seats
 }
 
-// silent returns the names of the newest roster's seats that have not answered.
-func (p Poll) silent() (names []string) {
-	for _, a := range p.Rosters[0] {
-		if _, answered := p.Answers[a.URL]; !answered {
+// names lists the seats of all rosters whose answers match.
+func (p Poll) names(matches func(r Request, answered bool) bool) string {
+	var names []string
+	for _, a := range slices.Concat(p.Rosters...) {
+		if r, answered := p.Answers[a.URL]; matches(r, answered) && !slices.Contains(names, a.Name) {
 			names = append(names, a.Name)
 		}
 	}
-	return names
+	return strings.Join(names, ", ")
 }
 
-// Newest returns the latest verdict that the archive has seen, or that an auditor claims to know of.
-func (p Poll) Newest() mesh.Epoch {
-	final := p.Seen
-	for _, r := range p.Answers {
-		final = max(final, r.Final, r.Shown)
-	}
-	return final
-}
-
-// Unattended returns the epoch that the archive may vouch for with no person to name it.
+// Unattended returns the Recipients that may have the word with no person to name its epoch.
+// The error wraps ErrUnsure, and says why the others may not.
 //
-// The archive's folder may be a backup as old as the auditors'. A silent seat may then be the
-// only one that knows of later rosters and verdicts, so every seat must answer. Claims need
-// no proof: a liar that claims too much does no more harm than one that is silent.
-func (p Poll) Unattended() (mesh.Epoch, error) {
-	if silent := p.silent(); len(silent) > 0 {
-		return 0, fmt.Errorf("%w while there is no answer from %.300s", ErrUnsure, strings.Join(silent, ", "))
+// The archive's folder may be a backup as old as the auditors' disks. A silent seat may then be
+// the only one that knows of later rosters and verdicts, so every seat in office must answer.
+func (p Poll) Unattended() ([]string, error) {
+	if silent := p.names(func(_ Request, answered bool) bool { return !answered }); silent != "" {
+		return nil, fmt.Errorf("%w while there is no answer from %.300s", ErrUnsure, silent)
 	}
-	return p.Newest(), nil
+	if ahead := p.names(func(r Request, _ bool) bool { return p.ahead(r) }); ahead != "" {
+		return nil, fmt.Errorf("%w, which is claimed without proof by %.300s", ErrUnsure, ahead)
+	}
+	urls := slices.DeleteFunc(p.Recipients(), func(url string) bool { return p.Answers[url].Marked })
+	if marked := p.names(func(r Request, _ bool) bool { return r.Marked && r.Waits && r.Final == p.Proved }); marked != "" {
+		return urls, fmt.Errorf("%w, since the folders of %.300s were restored or empty", ErrUnsure, marked)
+	}
+	return urls, nil
 }
 
-// Recipients returns the URLs of the auditors that can use the word for an epoch, in order.
+// Recipients returns the URLs of the auditors that can use the word, in order.
 // One with an older verdict gets none until it has caught up.
-func (p Poll) Recipients(final mesh.Epoch) (urls []string) {
+func (p Poll) Recipients() (urls []string) {
 	for url, r := range p.Answers {
-		if r.Final == final && r.Nonce != (mesh.Hash{}) {
+		if r.Final == p.Proved && r.Nonce != (mesh.Hash{}) {
 			urls = append(urls, url)
 		}
 	}

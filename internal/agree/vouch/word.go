@@ -3,7 +3,7 @@
 // Any start of an auditor may be from a backup. A quorum of restored auditors that hear only
 // each other see exactly what a mesh sees after a long outage, so they cannot decide alone
 // whether to go on. They wait for running peers or for this word. See "Restarts and backups"
-// in docs/protocol.md.
+// in docs/exchange.md.
 //
 // The package has the word's format, and the rule for when the archive gives it. It uses no
 // sockets, disks or clocks, so the simulation runs the same code as the archive.
@@ -36,6 +36,8 @@ type Request struct {
 	Waits bool `json:"waits_for_word"`
 	// Vouches says that the auditor can vouch for its peers.
 	Vouches bool `json:"vouches"`
+	// Marked says that its folder was restored or empty, so that it may have forgotten what it signed.
+	Marked bool `json:"marked"`
 }
 
 // Word tells one start of one auditor that no verdict follows epoch Final.
@@ -43,13 +45,15 @@ type Word struct {
 	Final mesh.Epoch `json:"final_epoch"`
 	Nonce mesh.Hash  `json:"nonce"`
 	// Clock is the archive's time of signing, in milliseconds since 1970.
-	Clock     int64          `json:"clock_unix_ms"`
+	Clock int64 `json:"clock_unix_ms"`
+	// Marked says that the word holds for a marked folder too. Only a person's word and the founding word do.
+	Marked    bool           `json:"marked,omitzero"`
 	Signature keys.Signature `json:"signature"`
 }
 
 // Sign answers a request.
 func Sign(archive *keys.Secret, meshID mesh.Hash, r Request, now time.Time) Word {
-	w := Word{Final: r.Final, Nonce: r.Nonce, Clock: now.UnixMilli()}
+	w := Word{Final: r.Final, Nonce: r.Nonce, Clock: now.UnixMilli(), Marked: r.Marked}
 	w.Signature = archive.Sign(w.digest(meshID))
 	return w
 }
@@ -63,5 +67,8 @@ func (w Word) digest(meshID mesh.Hash) mesh.Hash {
 	var numbers wire.Writer
 	numbers.Uint(uint64(w.Final))
 	numbers.Uint(uint64(w.Clock))
+	if w.Marked {
+		numbers.Bool(true)
+	}
 	return mesh.Sum("1/word", meshID[:], w.Nonce[:], numbers.Buf)
 }

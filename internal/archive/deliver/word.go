@@ -1,11 +1,11 @@
 package deliver
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"net/http"
 	"slices"
@@ -19,9 +19,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// foundingFile names a mesh that has not been given the founding word yet. The note is of what is
-// still due, so that a folder that is recovered, or made by an earlier release, gives none.
-const foundingFile = "founding-word.json"
+// keepUpTime is how long a command that gives no word spends on fetching the latest head.
+const keepUpTime = 2 * time.Second
 
 // ErrMeshWaits means that auditors wait for the archive's word, and too few others run to vouch for them.
 var ErrMeshWaits = errors.New("the auditors wait for the archive's word")
@@ -34,29 +33,16 @@ type Vouching struct {
 	Failed []archive.Problem `json:"failed"`
 }
 
-// NoteFounding lets the folder give the founding word for a new mesh, once.
-func NoteFounding(a *archive.Archive, g *mesh.Genesis) error {
-	return a.WriteNote(foundingFile, g.ID())
-}
-
-// OwesFoundingWord reports whether the founding word is still to be given.
-func OwesFoundingWord(a *archive.Archive) bool {
-	var owed mesh.Hash
-	found, err := a.ReadNote(foundingFile, &owed)
-	return found && err == nil && a.Genesis != nil && owed == a.Genesis.ID()
-}
-
 // Vouch gives the word to auditors that wait for it, if that is safe with no person to name the
 // epoch. Call it after Submit has found the folder up to date. It needs the key only if somebody waits.
 // seen is the latest verdict that the caller has verified, or zero.
 //
 // The error wraps ErrMeshWaits if the mesh still cannot go on. The Vouching is valid all the same.
 func Vouch(ctx context.Context, a *archive.Archive, seen mesh.Epoch) (*Vouching, error) {
-	r, err := pollAuditors(ctx, a)
+	r, err := newRound(ctx, a, seen, nil)
 	if err != nil {
 		return nil, err
 	}
-	r.Seen = seen
 	if r.begun() {
 		err = spendFoundingWord(a)
 	}
@@ -64,56 +50,41 @@ func Vouch(ctx context.Context, a *archive.Archive, seen mesh.Epoch) (*Vouching,
 	var refusal error
 	if OwesFoundingWord(a) && !r.begun() && r.HasQuorum(a.Genesis.Charter.Roster) {
 		needed := r.AnyWaits()
-		if refusal = r.give(ctx, a.Genesis.Schedule.First-1); !needed { // the mesh starts even if the key is missing
+		if refusal = r.give(ctx, r.Recipients()); !needed { // the mesh starts even if the key is missing
 			err = spendFoundingWord(a)
 		}
 	} else if r.AnyWaits() {
-		var final mesh.Epoch
-		if final, refusal = r.Unattended(); refusal == nil {
-			refusal = r.give(ctx, final)
-		}
+		urls, unsure := r.Unattended()
+		refusal = cmp.Or(r.give(ctx, urls), unsure)
 	}
 	return &r.Vouching, errors.Join(r.outcome(refusal), err)
 }
 
-// VouchFor gives a person's word that no verdict follows epoch final. It refuses if an auditor,
-// or one of the given mirrors, proves a later one, and if such a mirror proves none at all.
+// VouchFor gives a person's word that no verdict follows epoch final. It refuses if the archive knows
+// of a later one, or an auditor or one of the given mirrors proves one, and if such a mirror proves none at all.
 func VouchFor(ctx context.Context, a *archive.Archive, final mesh.Epoch, mirrors []string) (*Vouching, error) {
-	r, err := pollAuditors(ctx, a)
+	r, err := newRound(ctx, a, 0, mirrors)
 	if err != nil {
 		return nil, err
 	}
 	if !r.AnyWaits() {
 		return &r.Vouching, nil
 	}
-	proved, err := latestProved(ctx, a.Genesis, slices.Concat(mirrors, slices.Sorted(maps.Keys(r.names))))
-	if errors.Is(err, remote.ErrTwoHistories) || ctx.Err() != nil {
-		return nil, errors.Join(err, ctx.Err())
+	if err := checkLast(final, r.Proved); err != nil {
+		return nil, err
 	}
-	for _, mirror := range mirrors {
-		epoch, err := latestProved(ctx, a.Genesis, []string{mirror})
-		if err != nil {
-			return nil, fmt.Errorf("%s shows no verdict, so it may have a later one; try again, or leave it out: %w", mirror, err)
-		}
-		proved = max(proved, epoch)
-	}
-	switch {
-	case proved > final:
-		return nil, fmt.Errorf("epoch %d is not the last: a server proves verdict %d", final, proved)
-	case proved < final:
-		return nil, fmt.Errorf("no server proves verdict %d, and the latest is %d; start the auditors with --bootstrap at one that has it", final, proved)
-	}
-	return &r.Vouching, r.outcome(r.give(ctx, final))
+	return &r.Vouching, r.outcome(r.give(ctx, r.Recipients()))
 }
 
-// latestProved returns the latest epoch that the servers prove to be final. With an error, that is the one before the first.
-func latestProved(ctx context.Context, g *mesh.Genesis, servers []string) (mesh.Epoch, error) {
-	pool := remote.New(g, remote.Options{Servers: servers, Only: true, HTTP: remote.CatchingUp(AuditorClient)})
-	found, err := pool.Latest(ctx, pool.Origin(), pool.Servers()...)
-	if err != nil {
-		return g.Schedule.First - 1, err
+// checkLast returns nil if the epoch that a person has named is the latest that is proved.
+func checkLast(named, proved mesh.Epoch) error {
+	switch {
+	case proved > named:
+		return fmt.Errorf("epoch %d is not the last: a server has proved verdict %d", named, proved)
+	case proved < named:
+		return fmt.Errorf("no server proves verdict %d, and the latest verdict is %d; start the auditors with --bootstrap at one that has it", named, proved)
 	}
-	return found.Head.Epoch, nil
+	return nil
 }
 
 // A round is one poll of the auditors, and the words that it leads to.
@@ -124,15 +95,63 @@ type round struct {
 	names   map[string]string // by URL, of all that were asked
 }
 
-// pollAuditors asks every roster that may be in office for its status.
-func pollAuditors(ctx context.Context, a *archive.Archive) (*round, error) {
-	known, err := rosters(ctx, a, a.Version.Charter().Roster)
+// newRound asks every roster that may be in office for its status, and for proof of its verdicts.
+func newRound(ctx context.Context, a *archive.Archive, seen mesh.Epoch, mirrors []string) (*round, error) {
+	likely, err := rosters(ctx, a, a.Version.Charter().Roster)
 	if err != nil {
 		return nil, err
 	}
-	r := &round{Poll: vouch.Poll{Rosters: known, Answers: map[string]vouch.Request{}}, archive: a, names: map[string]string{}}
-	s := &survey{rosters: known}
-	for _, seat := range slices.Concat(known...) {
+	r := &round{Poll: vouch.Poll{Rosters: likely, Answers: map[string]vouch.Request{}}, archive: a, names: map[string]string{}}
+	r.ask(ctx)
+	f, err := loadFinality(a)
+	f.see(seen)
+	if !r.AnyWaits() {
+		r.keepUp(ctx, f)
+		return r, ctx.Err()
+	}
+	if err == nil {
+		err = r.prove(ctx, f, mirrors)
+	}
+	return r, cmp.Or(ctx.Err(), err)
+}
+
+// keepUp stores the latest verdict of a mesh that needs no word. Nothing is decided by it now, so it may fail.
+func (r *round) keepUp(ctx context.Context, f *finality) {
+	ctx, cancel := context.WithTimeout(ctx, keepUpTime)
+	defer cancel()
+	if r.Proved = f.header().Epoch; r.Ahead(r.Rosters[0]) > 0 {
+		_ = f.learn(ctx, slices.Sorted(maps.Keys(r.Answers)))
+	}
+	r.Proved = f.epoch()
+	_ = f.save()
+}
+
+// prove finds the latest verdict that anybody proves. That verdict, and no auditor's
+// claim, says which rosters may be in office. Any of their seats that were left out are asked too.
+func (r *round) prove(ctx context.Context, f *finality, mirrors []string) (err error) {
+	for _, mirror := range mirrors {
+		if err := f.learnFromMirror(ctx, mirror); err != nil {
+			return err
+		}
+	}
+	for answered := 0; answered < len(r.Answers); r.ask(ctx) {
+		answered = len(r.Answers)
+		if err := f.learn(ctx, slices.Concat(mirrors, slices.Sorted(maps.Keys(r.Answers)))); err != nil {
+			return err
+		}
+		if r.Rosters, err = f.rosters(); err != nil {
+			return err
+		}
+	}
+	r.Proved = f.epoch()
+	_ = f.save() // a folder that cannot be written must still be able to restart the mesh
+	return nil
+}
+
+// ask adds the answers of the seats that have not been asked yet.
+func (r *round) ask(ctx context.Context) {
+	s := &survey{rosters: r.Rosters}
+	for _, seat := range slices.Concat(r.Rosters...) {
 		if _, listed := r.names[seat.URL]; !listed {
 			r.names[seat.URL], s.targets = seat.Name, append(s.targets, seat)
 		}
@@ -146,7 +165,7 @@ func pollAuditors(ctx context.Context, a *archive.Archive) (*round, error) {
 		}
 		return stragglerWait
 	}
-	meshID := a.Genesis.ID()
+	meshID := r.archive.Genesis.ID()
 	s.ask(ctx, grace, func(ctx context.Context, url string) error {
 		request, err := askRequest(ctx, url, meshID)
 		if err == nil {
@@ -156,7 +175,6 @@ func pollAuditors(ctx context.Context, a *archive.Archive) (*round, error) {
 		}
 		return err
 	})
-	return r, ctx.Err()
 }
 
 func askRequest(ctx context.Context, url string, meshID mesh.Hash) (vouch.Request, error) {
@@ -178,36 +196,8 @@ func askRequest(ctx context.Context, url string, meshID mesh.Hash) (vouch.Reques
 	return status.Request, err
 }
 
-// begun reports whether the mesh is known to have a verdict.
-func (r *round) begun() bool { return r.Newest() >= r.archive.Genesis.Schedule.First }
-
-// reviewFoundingWord spends the founding word if the mesh has begun without it, or may yet. No word follows a
-// delivery that is not enough. But auditors that started in time need none, and pass the catalog on.
-func reviewFoundingWord(ctx context.Context, a *archive.Archive, d *Delivery) error {
-	if !OwesFoundingWord(a) {
-		return nil
-	}
-	r, err := pollAuditors(ctx, a)
-	if err == nil && (r.begun() || !d.Enough && !r.AllWait()) {
-		return spendFoundingWord(a)
-	}
-	return err
-}
-
-// spendFoundingWord must come before any word leaves the folder, so that a crash cannot leave it owed.
-func spendFoundingWord(a *archive.Archive) error {
-	if !OwesFoundingWord(a) {
-		return nil
-	}
-	if err := a.RemoveNote(foundingFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-// give signs the word for each auditor that can use it, and sends it.
-func (r *round) give(ctx context.Context, final mesh.Epoch) error {
-	urls := r.Recipients(final)
+// give signs the word for the auditors at some URLs, and sends it.
+func (r *round) give(ctx context.Context, urls []string) error {
 	if len(urls) == 0 {
 		return nil
 	}
@@ -261,11 +251,11 @@ func (r *round) outcome(refusal error) error {
 	switch {
 	case errors.Is(refusal, vouch.ErrUnsure):
 		return fmt.Errorf("%w, and %w; if you know that verdict %d is the mesh's last, run 'auditmesh archive vouch --epoch %[3]d'",
-			ErrMeshWaits, refusal, r.Newest())
+			ErrMeshWaits, refusal, r.Proved)
 	case refusal != nil:
 		return fmt.Errorf("%w: %w", ErrMeshWaits, refusal)
 	case len(r.Failed) > 0:
 		return fmt.Errorf("%w, and %q refused it: %s", ErrMeshWaits, r.Failed[0].What, r.Failed[0].Why)
 	}
-	return fmt.Errorf("%w, and some have yet to fetch verdict %d", ErrMeshWaits, r.Newest())
+	return fmt.Errorf("%w, and some have yet to fetch verdict %d", ErrMeshWaits, r.Proved)
 }

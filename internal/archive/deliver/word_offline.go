@@ -1,6 +1,7 @@
 package deliver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 
 // Where the key is on a machine that cannot reach the auditors, two files carry the word there and back.
 const (
-	requestsFile = "word-requests.json" // a vouch.Poll's Answers
+	requestsFile = "word-requests.json" // a vouch.Poll
 	wordsFile    = "words.json"         // a vouch.Word by URL
 )
 
@@ -20,20 +21,21 @@ const (
 func (r *round) noteRequests() error {
 	steps := fmt.Errorf("%w, and its key is not here; give --archive-secret, or copy %s to the folder with the key, "+
 		"run 'auditmesh archive vouch --epoch %d --no-submit' there if that verdict is the mesh's last, copy %s back, and submit again within an epoch",
-		ErrMeshWaits, r.archive.Path(requestsFile), r.Newest(), wordsFile)
-	return errors.Join(steps, r.archive.WriteNote(requestsFile, r.Answers))
+		ErrMeshWaits, r.archive.Path(requestsFile), r.Proved, wordsFile)
+	return errors.Join(steps, r.archive.WriteNote(requestsFile, r.Poll))
 }
 
 // SignWords signs a person's word for the requests that a submit without the key has saved. It returns how many.
 func SignWords(a *archive.Archive, final mesh.Epoch) (int, error) {
 	var poll vouch.Poll
-	if found, err := a.ReadNote(requestsFile, &poll.Answers); err != nil {
+	if found, err := a.ReadNote(requestsFile, &poll); err != nil {
 		return 0, err
-	} else if !found {
+	} else if !found || poll.Answers == nil {
 		return 0, fmt.Errorf("there is no %s; 'archive submit' writes it where the key is missing", a.Path(requestsFile))
 	}
-	if newest := poll.Newest(); newest != final {
-		return 0, fmt.Errorf("the auditors' latest verdict is %d, not %d", newest, final)
+	known, err := loadFinality(a)
+	if err := cmp.Or(err, checkLast(final, max(poll.Proved, known.epoch())), checkLast(final, poll.Proved)); err != nil {
+		return 0, err
 	}
 	if err := a.LoadKey(); err != nil {
 		return 0, err
@@ -42,13 +44,14 @@ func SignWords(a *archive.Archive, final mesh.Epoch) (int, error) {
 		return 0, err
 	}
 	words := map[string]vouch.Word{}
-	for _, url := range poll.Recipients(final) {
+	for _, url := range poll.Recipients() {
 		words[url] = vouch.Sign(a.Secret, a.Genesis.ID(), poll.Answers[url], a.Now())
 	}
 	return len(words), a.WriteNote(wordsFile, words)
 }
 
 // sendCarried sends the words that SignWords has made, to the auditors that have not restarted since.
+// It sends none if a later verdict has been proved since.
 func (r *round) sendCarried(ctx context.Context) {
 	var words map[string]vouch.Word
 	if _, err := r.archive.ReadNote(wordsFile, &words); err != nil {
@@ -56,7 +59,7 @@ func (r *round) sendCarried(ctx context.Context) {
 		return
 	}
 	for url, word := range words {
-		if word.Nonce != r.Answers[url].Nonce {
+		if word.Nonce != r.Answers[url].Nonce || word.Final != r.Proved {
 			delete(words, url)
 		}
 	}

@@ -9,11 +9,15 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
 // waitingMesh is four auditors that show a status and take the word, and their archive.
@@ -22,6 +26,8 @@ type waitingMesh struct {
 	mu     sync.Mutex
 	seats  [4]*vouch.Request // nil while down
 	starts byte
+	boasts [4]bool // the seat has no head for the verdict that it claims
+	later  [4][]*verdict.Certificate
 }
 
 func newWaitingMesh(t *testing.T) *waitingMesh {
@@ -50,12 +56,22 @@ func (m *waitingMesh) serve(i int, w http.ResponseWriter, r *http.Request) {
 			vouch.Request
 			Genesis mesh.Hash `json:"genesis"`
 		}{*seat, m.Genesis.ID()})
+	case r.URL.Path == "/"+layout.Latest && seat.Final > 0 && !m.boasts[i]:
+		remote.AddLater(w.Header(), m.later[i])
+		_, _ = w.Write(m.head(seat.Final).Encode())
 	case r.URL.Path == "/"+vouch.Path && json.NewDecoder(r.Body).Decode(&word) == nil &&
-		word.SignedBy(m.Genesis.Charter.Archive, m.Genesis.ID()) && word.Nonce == seat.Nonce && word.Final == seat.Final:
+		word.SignedBy(m.Genesis.Charter.Archive, m.Genesis.ID()) && word.Nonce == seat.Nonce && word.Final == seat.Final && word.Marked == seat.Marked:
 		*seat = vouch.Request{Final: seat.Final, Vouches: true}
 	default:
 		w.WriteHeader(http.StatusNotFound)
 	}
+}
+
+// head returns one that the founders have certified.
+func (m *waitingMesh) head(e mesh.Epoch) *verdict.Head {
+	header := verdict.Origin(m.Genesis).Header
+	header.Epoch = e
+	return publishtest.Certify(header, m.Genesis.Charter.Roster, 3)
 }
 
 // restart has the first auditors wait with these verdicts, and the rest down.
@@ -105,18 +121,21 @@ func TestTheWordIsGivenUnattendedOnlyIfEverySeatAnswersAndNoneKnowsMore(t *testi
 	wantError(t, wantWord(t, m.Archive, 0, true), "archive vouch --epoch 7")
 	m.restart(7, 7, 7, 9)
 	wantError(t, wantWord(t, m.Archive, 1, true), "yet to fetch verdict 9")
-	m.restart(7, 7, 7, 7)
-	m.seats[3] = &vouch.Request{Final: 7, Shown: 8}
+	m.restart(9, 9, 9, 9)
+	m.seats[3] = &vouch.Request{Final: 9, Shown: 10}
 	_ = wantWord(t, m.Archive, 0, true)
+	m.restart(9, 9, 9, 9)
+	_ = wantWord(t, m.Archive, 4, false)
 	m.restart(9, 9, 9, 9)
 	_, err := deliver.Vouch(t.Context(), m.Archive, 10)
 	wantError(t, err, "yet to fetch verdict 10")
-	_ = wantWord(t, m.Archive, 4, false)
+	wantError(t, wantWord(t, m.Archive, 0, true), "yet to fetch verdict 10")
 }
 
 func TestAPersonsWordMustNameTheLatestVerdictThatIsProved(t *testing.T) {
 	m := newWaitingMesh(t)
-	m.restart(0, 0, 5) // a claim is no proof
+	m.restart(0, 0, 5)
+	m.boasts[2] = true // a claim is no proof
 	_, err := deliver.VouchFor(t.Context(), m.Archive, 5, nil)
 	wantError(t, err, "no server proves verdict 5")
 	if got := must(deliver.VouchFor(t.Context(), m.Archive, 0, nil)); got.Given != 2 {

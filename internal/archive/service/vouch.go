@@ -13,9 +13,12 @@ import (
 // vouchEvery is how often the service looks for auditors that wait for the archive's word.
 const vouchEvery = time.Minute
 
-// keepVouching calls vouch while the next verdict is late, until ctx ends.
+// keepVouching notes each verdict in the folder, and calls vouch while the next is late, until ctx ends.
 func (s *Service) keepVouching(ctx context.Context) {
-	for wait.For(ctx, s.within(0.5, vouchEvery)) {
+	for noted := uint64(0); wait.For(ctx, s.within(0.5, vouchEvery)); {
+		if seen := s.Epoch(); seen > noted && s.noteVerdict(mesh.Epoch(seen)) == nil {
+			noted = seen
+		}
 		if time.Now().Before(s.schedule.Cutoff(mesh.Epoch(s.Epoch()) + 1).Add(s.schedule.EpochLength() / 2)) {
 			continue
 		}
@@ -24,6 +27,15 @@ func (s *Service) keepVouching(ctx context.Context) {
 			s.Log.Error("verdicts have stopped", "error", err)
 		}
 	}
+}
+
+// noteVerdict keeps any later command from giving the word for an earlier epoch.
+func (s *Service) noteVerdict(e mesh.Epoch) error {
+	a, err := s.Open()
+	if err != nil {
+		return err
+	}
+	return errors.Join(deliver.NoteVerdict(a, e), a.Close())
 }
 
 // vouch gives the word if the mesh waits for it and that is safe.

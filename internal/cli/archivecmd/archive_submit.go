@@ -33,7 +33,8 @@ func (f *archiveFlags) submitCommand() *cobra.Command {
 
 Auditors that start late, or after a long outage of the whole mesh, wait for the
 archive's word. This command gives it to a new mesh, and later if every auditor
-answers. Only then does it need the key. Otherwise see 'archive vouch'.`,
+answers, but never to auditors whose folders were restored or emptied. Only the
+word needs the key. For the other cases see 'archive vouch'.`,
 		Example: "  auditmesh archive submit",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -52,16 +53,17 @@ func (f *archiveFlags) vouchCommand() *cobra.Command {
 	var mirrors []string
 	cmd := &cobra.Command{
 		Use:   "vouch --epoch N",
-		Short: "Let auditors go on after a long outage, on your word that verdict N is the last",
-		Long: `Auditors cannot tell a long outage from being restored from old backups, so they
-wait. 'archive submit' ends the wait if every auditor answers. Use this command if
-some do not, once you know that none of those has a later verdict: ask their
-operators, and look at the mirrors. A wrong word gives an epoch two roots.
+		Short: "Let auditors go on after an outage or a restore, on your word that verdict N is the last",
+		Long: `Auditors wait if they may have forgotten a verdict. After a long outage,
+'archive submit' ends the wait if every auditor answers. Use this command if some
+do not, or if most were restored or emptied, once you know that there is no later
+verdict: ask the operators, and look at mirrors and clients. A wrong word gives an
+epoch two roots.
 
-It refuses if an auditor or a --server proves a later verdict, or if a --server
-shows none. For a mesh with no verdict, N is one less than its first epoch. With
---no-submit it only signs the requests that 'archive submit' has saved where the
-key was missing.`,
+It refuses if this folder has seen a later verdict, if an auditor or a --server
+proves one, or if a --server shows none. For a mesh with no verdict, N is one less
+than its first epoch. With --no-submit it only signs the requests that
+'archive submit' has saved where the key was missing.`,
 		Example: "  auditmesh archive vouch --epoch 8760 --server https://mirror.example.org",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

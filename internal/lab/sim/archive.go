@@ -23,15 +23,14 @@ func (w *world) keepVouching() {
 	if !poll.AnyWaits() || w.Restores == NoRestores && !poll.Stuck() {
 		return
 	}
-	final, err := poll.Unattended()
+	urls, err := poll.Unattended()
 	by := "word given unattended"
 	if err != nil {
-		if w.note(nil, "word refused", err); w.stormy() || !poll.Stuck() {
-			return
+		if w.note(nil, "word refused", err); !w.stormy() && poll.Stuck() && poll.Proved == mesh.Epoch(len(w.monitor.finals)) {
+			urls, by = poll.Recipients(), "word given by a person"
 		}
-		final, by = mesh.Epoch(len(w.monitor.finals)), "word given by a person"
 	}
-	for _, url := range poll.Recipients(final) {
+	for _, url := range urls {
 		p := polled[url]
 		word := vouch.Sign(w.archiveKey, w.meshID, poll.Answers[url], w.genesis.Schedule.Start(1).Add(w.now))
 		// It may arrive after a restart, which it must then not count for.
@@ -39,7 +38,7 @@ func (w *world) keepVouching() {
 			p.run(func() {
 				fx, err := p.life.machine.TakeWord(p.clock(), word)
 				if p.handle(fx); err == nil {
-					w.note(p, by, final)
+					w.note(p, by, word.Final)
 				}
 			})
 		})
@@ -57,6 +56,7 @@ func (w *world) pollAuditors() (vouch.Poll, map[string]*process) {
 		for _, a := range roster {
 			if p := w.byID[a.ID][0]; !p.liar && p.life != nil && p.pausedUntil <= w.now {
 				poll.Answers[a.URL], polled[a.URL] = p.life.machine.Status(p.clock()).Request, p
+				poll.Proved = max(poll.Proved, p.disk.published.Epoch)
 			}
 		}
 	}

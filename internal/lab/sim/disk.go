@@ -7,12 +7,42 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 // A disk is what a process has synced.
 type disk struct {
 	published replica.Verdict
 	log       []replica.Record
+	// certificates also has that of a verdict whose table was lost.
+	certificates []*verdict.Certificate
+	stamp        replica.Stamp
+	custody      replica.Custody
+	damaged      bool // the log is, and no record has been written since
+}
+
+func (w *world) emptyDisk() disk {
+	return disk{published: replica.Origin(w.genesis), custody: replica.Unknown}
+}
+
+// snapshot returns the disk as a rollback of the whole of it would bring it back.
+func (d *disk) snapshot() disk {
+	s := *d
+	s.log, s.certificates = slices.Clone(d.log), slices.Clone(d.certificates)
+	return s
+}
+
+// copied returns the disk as a restore of its files would bring it back.
+func (d *disk) copied() disk {
+	c := d.snapshot()
+	if c.custody == replica.Kept {
+		c.custody = replica.Copied
+	}
+	return c
+}
+
+func (d *disk) kept() replica.Log {
+	return replica.Log{Records: d.log, Damaged: d.damaged, Certificates: d.certificates, Stamp: d.stamp, Custody: d.custody}
 }
 
 func (d *disk) publish(v replica.Verdict) {
@@ -30,7 +60,7 @@ func (d *disk) holds(b *batch.Batch) bool {
 func (p *process) flush() {
 	for life := p.life; p.life == life && len(life.queue) > 0 && !life.syncing; {
 		fx := life.queue[0]
-		if fx.Final != nil || len(fx.Save) > 0 {
+		if fx.Writes() {
 			life.syncing = true
 			p.later(p.syncTime(), p.finishSync)
 			return
@@ -57,21 +87,36 @@ func (p *process) finishSync() {
 	}
 	fx := life.queue[0]
 	life.queue, life.syncing = life.queue[1:], false
-	p.write(fx, len(fx.Save))
+	p.write(fx, len(fx.Save)+laterWrites)
 	p.act(fx)
 	p.flush()
 }
 
-// write makes the verdict and the first few records of fx durable.
-func (p *process) write(fx replica.Effects, records int) {
+// laterWrites follow the records: the certificates, and then the stamp.
+const laterWrites = 2
+
+// write makes the verdict and the first few other writes of fx durable.
+func (p *process) write(fx replica.Effects, writes int) {
 	if fx.Final != nil {
 		p.publish(*fx.Final)
 	}
-	p.disk.log = append(p.disk.log, fx.Save[:records]...)
+	d, records := &p.disk, fx.Save[:min(writes, len(fx.Save))]
+	d.log, d.damaged = append(d.log, records...), d.damaged && len(records) == 0
+	if writes > len(fx.Save) {
+		d.certificates = append(d.certificates, fx.Certificates...)
+	}
+	if writes == len(fx.Save)+laterWrites && fx.Stamp != nil {
+		d.stamp, d.custody = *fx.Stamp, replica.Kept
+	}
 }
 
 func (p *process) publish(v replica.Verdict) {
 	p.disk.publish(v)
+	p.w.monitor.certifiable(signing{v.Epoch, v.Root})
+	if react := p.w.onFirstPublished[v.Epoch]; react != nil {
+		delete(p.w.onFirstPublished, v.Epoch)
+		react(p)
+	}
 	p.w.monitor.review()
 }
 
@@ -79,27 +124,29 @@ func (p *process) publish(v replica.Verdict) {
 func (p *process) tearWrite() {
 	if p.life.syncing && p.w.chance(0.6) {
 		fx := p.life.queue[0]
-		p.write(fx, min(p.w.rng.IntN(len(fx.Save)+2), len(fx.Save)))
+		p.write(fx, p.w.rng.IntN(len(fx.Save)+laterWrites+1))
 	}
 }
 
-func (p *process) backUp() { p.backup = disk{p.disk.published, slices.Clone(p.disk.log)} }
+func (p *process) backUp() { p.backup = p.disk.snapshot() }
 
-// forget spoils the disk, and reports whether the store could tell.
-func (p *process) forget() (damaged bool) {
+// forget spoils the disk. An old one is rolled back whole, which its auditor cannot tell.
+func (p *process) forget() {
 	w := p.w
 	p.forgot = true
 	switch w.rng.IntN(3) {
 	case 0:
-		w.note(p, "empty disk", "")
-		p.disk = disk{published: replica.Origin(w.genesis)}
+		p.empty()
 	case 1:
 		w.note(p, "old disk", "")
-		p.disk = disk{p.backup.published, slices.Clone(p.backup.log)}
+		p.disk = p.backup.snapshot()
 	default:
-		w.note(p, "damaged disk", "")
-		p.disk.log = slices.DeleteFunc(p.disk.log, func(replica.Record) bool { return w.chance(0.2) })
-		return true
+		p.damageLog(0.2)
 	}
-	return false
+}
+
+// damageLog loses a share of the records.
+func (p *process) damageLog(share float64) {
+	p.w.note(p, "damaged disk", "")
+	p.disk.log, p.disk.damaged = slices.DeleteFunc(p.disk.log, func(replica.Record) bool { return p.w.chance(share) }), true
 }

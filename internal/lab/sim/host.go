@@ -97,7 +97,7 @@ func (p *process) search() {
 		}
 		if latest.Epoch > life.final.Epoch {
 			w.note(p, "shown a later head", latest.Epoch)
-			p.handle(life.machine.Prove(p.clock(), w.pathTo(life.final.Epoch, latest)...))
+			p.walk(w.pathTo(life.final.Epoch, latest))
 		}
 		p.handle(life.machine.Searched(p.clock()))
 		p.later(searchPause, func() {
@@ -106,6 +106,17 @@ func (p *process) search() {
 			}
 		})
 	})
+}
+
+// walk verifies the way to a head. After a disaster a server may lack a handover
+// or a charter. The head then counts only if the machine knows its signers.
+func (p *process) walk(path []*verdict.Certificate) {
+	if w := p.w; w.Disasters && w.chance(0.5) {
+		w.note(p, "walk failed", "")
+		p.handle(p.life.machine.Examine(p.clock(), path[len(path)-1]))
+		path = path[:w.rng.IntN(len(path))]
+	}
+	p.handle(p.life.machine.Prove(p.clock(), path...))
 }
 
 // pathTo returns the certificates that a host verifies to follow a head: those of the handovers, and its own.

@@ -29,6 +29,9 @@ type monitor struct {
 	said map[utterance]string
 	// named has the changes that an honest auditor has been ready to adopt.
 	named map[mesh.CatalogRef]bool
+	// signers has who has sent a signature on each root, and roots the first that a quorum signed.
+	signers map[signing][]mesh.AuditorID
+	roots   map[mesh.Epoch]mesh.Hash
 	liveness
 }
 
@@ -61,6 +64,8 @@ func newMonitor(w *world) *monitor {
 		promised: map[mesh.Epoch][]*version{},
 		said:     map[utterance]string{},
 		named:    map[mesh.CatalogRef]bool{},
+		signers:  map[signing][]mesh.AuditorID{},
+		roots:    map[mesh.Epoch]mesh.Hash{},
 	}
 }
 
@@ -137,6 +142,9 @@ func (m *monitor) sent(p *process, e replica.Envelope) replica.Packet {
 	packet, err := replica.Decode(e.Data)
 	if err != nil {
 		m.w.failf("%v sent a bad message: %w", p, err)
+	}
+	if share, ok := packet.Message.(*replica.Share); ok {
+		m.signedRoot(p, signing{packet.Epoch, share.Root})
 	}
 	switch msg := packet.Message.(type) {
 	case *exchange.Ack:

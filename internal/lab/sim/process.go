@@ -54,8 +54,7 @@ type life struct {
 }
 
 func (w *world) spawn(id mesh.AuditorID) *process {
-	origin := disk{published: replica.Origin(w.genesis)}
-	p := &process{w: w, index: len(w.processes), id: id, disk: origin, backup: origin}
+	p := &process{w: w, index: len(w.processes), id: id, disk: w.emptyDisk(), backup: w.emptyDisk()}
 	p.conduct = honesty(p)
 	w.processes, w.byID[id] = append(w.processes, p), append(w.byID[id], p)
 	return p
@@ -94,12 +93,14 @@ func (p *process) setClock(jump time.Duration) {
 
 func (p *process) boot() {
 	w := p.w
-	damaged := p.forgetful && p.lives > 0 && w.stormy() && w.chance(0.8) && p.forget()
+	if p.forgetful && p.lives > 0 && w.stormy() && w.chance(0.8) {
+		p.forget()
+	}
 	p.lives++
 	cfg := replica.Config{Genesis: w.genesis, Secrets: []*keys.Secret{p.secret()}, Adoptable: p.adoptable}
 	binary.BigEndian.PutUint64(cfg.Nonce[:], w.rng.Uint64())
 	p.life = &life{
-		machine: replica.New(cfg, p.disk.published, replica.Log{Records: p.disk.log, Damaged: damaged}),
+		machine: replica.New(cfg, p.disk.published, p.disk.kept()),
 		began:   w.now,
 		peers:   make([]bool, len(w.byID)),
 		final:   p.disk.published,
@@ -158,7 +159,7 @@ func (p *process) handle(fx replica.Effects) {
 	}
 	life.wake = life.began + fx.Wake
 	p.setAlarm()
-	if fx.Final != nil || len(fx.Save)+len(fx.Send)+len(fx.Receipts)+len(fx.Events)+len(fx.CatchUp) > 0 {
+	if fx.Writes() || len(fx.Send)+len(fx.Receipts)+len(fx.Events)+len(fx.CatchUp) > 0 {
 		life.queue = append(life.queue, fx)
 		p.flush()
 	}

@@ -12,7 +12,7 @@ import (
 // Restores says how the founders come back once a wholly new roster has taken over. They are no
 // faults of that roster, however many they are, but they are a quorum of their own.
 //
-// The one case that no rule can cover is left out: backups that are recent by their own clocks,
+// Their disks are rolled back whole, so only the empty ones are marked. The one case that no rule can cover is left out: disks that are recent by their own clocks,
 // with nobody in reach who knows better.
 type Restores int
 
@@ -81,7 +81,7 @@ func (w *world) restoreFounders(founders []*process, spared *process) {
 	for _, p := range founders {
 		p.crash(w.upTo(300 * time.Millisecond))
 		p.forgot, p.restored = true, true
-		p.disk = disk{p.backup.published, slices.Clone(p.backup.log)}
+		p.disk = p.backup.snapshot()
 		p.shuns = func(q *process) bool { return w.stormy() && !q.restored }
 		if slow {
 			p.setClock(cutoff(p.disk.published.Epoch+1) - w.now)

@@ -25,6 +25,8 @@ type Scenario struct {
 	Chains Chains
 	// Restores, with RosterChange, replaces the whole roster and then brings the founders back from backups.
 	Restores Restores
+	// Disasters spoil more than f disks of the roster in office.
+	Disasters bool
 
 	Storm  time.Duration // how long the faults last
 	Faults int           // crashes, power cuts, partitions, pauses and clock jumps
@@ -89,6 +91,6 @@ func Draw(seed uint64, auditors int) Scenario {
 }
 
 func (s Scenario) String() string {
-	return fmt.Sprintf("seed %d (%d auditors, liars %v, %d forgetters, roster change %v, chains %d, restores %d, storm %.1fs)",
-		s.Seed, s.Auditors, s.Liars, s.Forgetters, s.RosterChange, s.Chains, s.Restores, s.Storm.Seconds())
+	return fmt.Sprintf("seed %d (%d auditors, liars %v, %d forgetters, roster change %v, chains %d, restores %d, disasters %v, storm %.1fs)",
+		s.Seed, s.Auditors, s.Liars, s.Forgetters, s.RosterChange, s.Chains, s.Restores, s.Disasters, s.Storm.Seconds())
 }

@@ -11,6 +11,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -64,6 +65,8 @@ type world struct {
 	net       network
 	archive   archive
 	monitor   *monitor
+	// onFirstPublished has what happens once somebody has stored the verdict of an epoch.
+	onFirstPublished map[mesh.Epoch]func(*process)
 
 	trace       io.Writer
 	seen        map[string]int
@@ -82,6 +85,8 @@ func newWorld(s Scenario, trace io.Writer) *world {
 		rng:      rand.New(rand.NewPCG(s.Seed, 1)),
 		trace:    trace,
 		seen:     map[string]int{},
+
+		onFirstPublished: map[mesh.Epoch]func(*process){},
 	}
 	ids := s.Auditors
 	if s.RosterChange {
@@ -119,15 +124,21 @@ func (w *world) begin() {
 	if w.Restores != NoRestores {
 		w.planRestores()
 	}
+	if w.Disasters {
+		w.planDisasters()
+	}
 	w.after(archivePause, w.keepVouching)
 	w.at(w.Storm+livenessLimit, w.monitor.giveUp)
 }
 
 func (w *world) stormy() bool { return w.now < w.Storm }
 
+// errTwoRoots is the one failure that no disaster excuses.
+var errTwoRoots = errors.New("two roots")
+
 func (w *world) failf(format string, args ...any) {
-	if w.failure == nil {
-		w.failure = fmt.Errorf(format, args...)
+	if err := fmt.Errorf(format, args...); w.failure == nil && (!w.Disasters || errors.Is(err, errTwoRoots)) {
+		w.failure = err
 	}
 }
 

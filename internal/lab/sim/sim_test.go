@@ -41,11 +41,15 @@ func runBothWays(s Scenario, trace io.Writer) (Result, error) {
 		}
 	}
 	result, err := Run(s, trace)
-	// A run with restores is several times as long, so only some seeds have one.
-	if err != nil || s.Seed%4 != 0 || s.Auditors > 7 {
+	// A run with restores or disasters is several times as long, so only some seeds have one.
+	if err != nil || s.Seed%2 != 0 || s.Auditors > 7 {
 		return result, err
 	}
-	restored, err := Run(s.WithRestores(), trace)
+	longer := s.WithRestores()
+	if s.Seed%4 != 0 {
+		longer = s.WithDisasters()
+	}
+	restored, err := Run(longer, trace)
 	for what, count := range restored.Seen {
 		result.Seen[what] += count
 	}

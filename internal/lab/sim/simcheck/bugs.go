@@ -159,8 +159,28 @@ var bugs = []bug{
 	},
 	{
 		name:    "word-given-though-a-seat-is-silent",
-		edits:   []edit{{"internal/agree/vouch/poll.go", "len(silent) > 0 {", "false {"}},
+		edits:   []edit{{"internal/agree/vouch/poll.go", `silent != "" {`, "false {"}},
 		symptom: "promise [12]",
+	},
+	{
+		name:    "restored-folder-not-marked",
+		edits:   []edit{{"internal/agree/replica/stamp.go", "case m.custody == Kept:", "case m.custody != Unknown:"}},
+		symptom: "two roots",
+	},
+	{
+		name:    "marked-auditors-witness-for-each-other",
+		edits:   []edit{{"internal/agree/replica/recover.go", "Marked: !m.isWitness()", "Marked: false"}},
+		symptom: "two roots",
+	},
+	{
+		name:    "signed-root-kept-only-in-the-log",
+		edits:   []edit{{"internal/agree/replica/certify.go", "m.stamp.Signed == e.Epoch && m.stamp.Root != root", "e.signed != nil && e.signed.Root != root"}},
+		symptom: "two roots",
+	},
+	{
+		name:    "only-the-newest-roster-must-answer",
+		edits:   []edit{{"internal/agree/vouch/poll.go", "range slices.Concat(p.Rosters...)", "range p.Rosters[0]"}},
+		symptom: "two roots",
 	},
 	{
 		name:    "withheld-table-never-computed",
