@@ -236,14 +236,30 @@ func TestAPeersCertificatesAreCheckedAtALimitedRate(t *testing.T) {
 	}
 }
 
+// expectRestoredPeerWaits restores auditor 1 with the verdict before the last, and has auditor 0 tell it what it can.
+// A quorum of other restored auditors then answers it. It must not take part in the last epoch.
+func (p *restoredPair) expectRestoredPeerWaits(tell func()) {
+	p.w.t.Helper()
+	m := New(Config{Genesis: p.w.genesis, Secrets: p.w.nodes[1].secrets}, p.verdict(lastFinal-1), Log{Custody: Copied})
+	p.machines[1] = m
+	tell()
+	m.Searched(p.now)
+	for _, id := range []mesh.AuditorID{0, 2, m.open[0].ids[3]} {
+		m.PeerUp(p.now, id)
+		if _, err := m.Receive(p.now, id, Packet{lastFinal - 1, &Answer{Marked: true}}.Encode()); err != nil {
+			p.w.t.Fatal(err)
+		}
+	}
+	if m.Status(p.now).Recovered {
+		p.w.t.Error("the peer may sign the last epoch again")
+	}
+}
+
 // Retired keys can hand over to any number of rosters of their own. Auditor 0 verifies a head of each, and cannot tell which roster its peer knows.
-//
-// Known issue (harm): A quorum of retired keys can show a restored auditor from before their retirement six or more forged histories, each with a roster of its own. Until it has fetched a later verdict, it may then pass those on and not the true head. A restored quorum that has no other source of that head signs its epoch again.
-// To avoid it: Destroy keys that are replaced, and restore one auditor at a time.
-func TestKnownBugManyForgedRostersCrowdOutATrueHead(t *testing.T) {
+func TestManyForgedRostersGetNoRestoredPeerToSignAgain(t *testing.T) {
 	w := newWorld(t, 4, 2)
 	c := newChain(w.genesis, func(e mesh.Epoch) bool { return e == 4 })
-	warnsPeer := func(histories mesh.AuditorID) bool {
+	for _, histories := range []mesh.AuditorID{5, 6, 12} {
 		p := newRestoredPair(w, c, 1, lastFinal-1)
 		for id := range histories {
 			roster := strangers()
@@ -252,37 +268,23 @@ func TestKnownBugManyForgedRostersCrowdOutATrueHead(t *testing.T) {
 		}
 		p.machines[0].Examine(p.now, w.certificate(1000, w.genesis.Charter.Roster))
 		p.walk(lastFinal, nil)
-		p.machines[1].Examine(p.now, p.machines[0].Proofs()...)
-		return p.machines[1].lacksVerdict()
+		p.expectRestoredPeerWaits(func() { p.machines[1].Examine(p.now, p.machines[0].Proofs()...) })
+		if histories == 5 && !p.machines[1].lacksVerdict() {
+			t.Error("five forged histories hid the true head")
+		}
 	}
-	if !warnsPeer(5) {
-		t.Fatal("five forged histories hid the true head")
-	}
-	if !warnsPeer(6) {
-		t.Skip("known bug: the peer may sign the last epoch again")
-	}
-	t.Fatal("the bug is gone: make this an ordinary test")
 }
 
 // Auditor 0 is sent a true head without the charter of its signers. Auditor 1 has that charter.
-//
-// Known issue (harm): A restored auditor passes on only the heads that it can verify. If its only source of a head from after a change of the roster lacks the new charter, restored peers that could verify that head are not told. A quorum of them, with recent backups and no source of their own, then signs its epoch again.
-// To avoid it: Give every restored auditor the same `--bootstrap` servers, and restore one auditor at a time.
-func TestKnownBugAHeadThatCannotBeVerifiedIsNotPassedOn(t *testing.T) {
+func TestAHeadThatCannotBeVerifiedGetsNoRestoredPeerToSignAgain(t *testing.T) {
 	w := newWorld(t, 4, 2)
 	c := newChain(w.genesis, func(e mesh.Epoch) bool { return e == 4 })
-	warnsPeer := func(lacks *mesh.Charter) bool {
+	for _, lacks := range []*mesh.Charter{nil, c.charters[lastFinal]} {
 		p := newRestoredPair(w, c, 1, lastFinal-1)
 		p.apply(0, p.machines[0].Examine(p.now, &c.heads[lastFinal].Certificate))
 		p.walk(lastFinal, lacks)
-		p.talk()
-		return p.machines[1].lacksVerdict()
+		if p.expectRestoredPeerWaits(p.talk); lacks == nil && !p.machines[1].lacksVerdict() {
+			t.Error("a verified head was not passed on")
+		}
 	}
-	if !warnsPeer(nil) {
-		t.Fatal("a verified head was not passed on")
-	}
-	if !warnsPeer(c.charters[lastFinal]) {
-		t.Skip("known bug: the peer may sign the last epoch again")
-	}
-	t.Fatal("the bug is gone: make this an ordinary test")
 }

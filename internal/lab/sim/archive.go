@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
@@ -26,7 +27,7 @@ func (w *world) keepVouching() {
 	urls, err := poll.Unattended()
 	by := "word given unattended"
 	if err != nil {
-		if w.note(nil, "word refused", err); !w.stormy() && poll.Stuck() && poll.Proved == mesh.Epoch(len(w.monitor.finals)) {
+		if w.note(nil, "word refused", err); !w.stormy() && poll.Stuck() && w.isLast(poll.Proved) {
 			urls, by = poll.Recipients(), "word given by a person"
 		}
 	}
@@ -43,6 +44,11 @@ func (w *world) keepVouching() {
 			})
 		})
 	}
+}
+
+// isLast reports what a person can find out: that no disk has a verdict after epoch e.
+func (w *world) isLast(e mesh.Epoch) bool {
+	return !slices.ContainsFunc(w.processes, func(p *process) bool { return p.disk.published.Epoch > e })
 }
 
 // pollAuditors asks the rosters that the archive knows. Liars do not answer.

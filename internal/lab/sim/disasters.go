@@ -46,10 +46,24 @@ func (w *world) approachDisaster(e mesh.Epoch) {
 	for _, p := range order[:behind] {
 		p.crash(epochLength)
 	}
+	if w.chance(0.5) { // the rest sign the root, and only the last of them can gather its certificate
+		w.withholdShares(order[:len(order)-1])
+	}
 	delay := pick(w.rng, 0, w.upTo(time.Second))
 	w.onFirstPublished[e] = func(first *process) {
 		w.after(delay, func() { w.strike(first, order[behind:]) })
 	}
+}
+
+// withholdShares loses the root signatures on their way to some processes, for the length of a close.
+func (w *world) withholdShares(deaf []*process) {
+	var links []*link
+	for _, to := range deaf {
+		for _, from := range w.processes {
+			links = append(links, w.net.link(from, to))
+		}
+	}
+	w.darken(links, replica.KindShare, epochLength)
 }
 
 // strike takes one auditor that knows the last verdict away for long, and spoils the others' disks.

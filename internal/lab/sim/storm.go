@@ -108,12 +108,20 @@ func (w *world) blackout() {
 		deaf := w.chance(0.5)
 		for _, from := range w.processes {
 			if l := w.net.link(from, to); deaf && w.chance(share) {
-				l.dark, links = append(l.dark, kind), append(links, l)
+				links = append(links, l)
 			}
 		}
 	}
+	w.darken(links, kind, w.outage())
+}
+
+// darken loses one kind of message on some links, for a time.
+func (w *world) darken(links []*link, kind exchange.Kind, lasts time.Duration) {
 	w.note(nil, "blackout", kind)
-	w.after(w.outage(), func() {
+	for _, l := range links {
+		l.dark = append(l.dark, kind)
+	}
+	w.after(lasts, func() {
 		for _, l := range links {
 			i := slices.Index(l.dark, kind)
 			l.dark = slices.Delete(l.dark, i, i+1)
