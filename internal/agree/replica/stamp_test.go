@@ -300,8 +300,8 @@ func TestOneLiarCannotVouchForClocksThatAreFarAhead(t *testing.T) {
 func TestAVerdictComputedUnderACertificateCallsForAnotherSearch(t *testing.T) {
 	w, founders, _ := handingOver(t)
 	n := founders[0]
-	w.tamper = func(from, to *node, p Packet) exchange.Message {
-		if to == n && (p.Message.Kind() == KindShare || from.base.Epoch == 1) {
+	w.tamper = func(_, to *node, p Packet) exchange.Message {
+		if r, ok := p.Message.(*Report); to == n && (p.Message.Kind() == KindShare || ok && (p.Epoch == 1 || r.Certificate != nil)) {
 			return nil
 		}
 		return p.Message

@@ -58,11 +58,12 @@ func (p Poll) HasQuorum(roster mesh.Roster) bool {
 // Liars may say that they vouch, so that takes a quorum that does not wait.
 func (p Poll) Stuck() bool {
 	return slices.ContainsFunc(p.Rosters, func(roster mesh.Roster) bool {
-		count := func(matches func(Request) bool) int {
-			return p.count(roster, func(r Request) bool { return !p.ahead(r) && matches(r) })
+		waiting := p.count(roster, func(r Request) bool { return r.Waits })
+		if waiting <= roster.Faulty() { // those that claim too much may all be lying
+			waiting = p.count(roster, func(r Request) bool { return r.Waits && !p.ahead(r) })
 		}
-		return count(func(r Request) bool { return r.Waits }) > 0 &&
-			(count(func(r Request) bool { return r.Vouches }) < Needed(roster) || count(func(r Request) bool { return !r.Waits }) < roster.Quorum())
+		vouching := p.count(roster, func(r Request) bool { return r.Vouches })
+		return waiting > 0 && (vouching < Needed(roster) || p.count(roster, func(r Request) bool { return !r.Waits }) < roster.Quorum())
 	})
 }
 

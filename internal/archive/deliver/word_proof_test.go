@@ -109,7 +109,7 @@ func TestACarriedWordIsHeldBackOnceALaterVerdictIsProved(t *testing.T) {
 	m.restart(1, 1, 1)
 	_ = wantWord(t, online, 0, true)
 	must(deliver.SignWords(m.Archive, 1))
-	m.seats[3] = &vouch.Request{Final: 2}
+	m.seats[3] = &vouch.Request{Final: 3}
 	_ = wantWord(t, online, 0, true)
 }
 

@@ -70,7 +70,7 @@ func (m *waitingMesh) serve(i int, w http.ResponseWriter, r *http.Request) {
 // head returns one that the founders have certified.
 func (m *waitingMesh) head(e mesh.Epoch) *verdict.Head {
 	header := verdict.Origin(m.Genesis).Header
-	header.Epoch = e
+	header.Epoch, header.Prev = e, header.Root()
 	return publishtest.Certify(header, m.Genesis.Charter.Roster, 3)
 }
 
