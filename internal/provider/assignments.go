@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -115,9 +116,53 @@ func (a assignedStore) Discard(name string) {
 	_ = osfile.Remove(a.draftPath(name)) // sweepDrafts deletes one that stays
 }
 
+func incomingBy(order assign.Assignment) incoming {
+	return incoming{id: order.Item, size: order.Size, basis: order.Basis, capacity: order.Capacity, holds: order.Holds, fetched: true}
+}
+
+// Has goes by the size alone.
+func (a assignedStore) Has(ctx context.Context, order assign.Assignment) bool {
+	data, err := a.server.config.Store.Describe(ctx, order.Item)
+	return err == nil && data.Size == order.Size
+}
+
+// Keep marks the copy as wanted before it reads it. So a prune either sees that, or has already set the copy aside.
+func (a assignedStore) Keep(ctx context.Context, order assign.Assignment, progress func(uint64)) error {
+	s, in := a.server, incomingBy(order)
+	if err := s.prepareStore(ctx, in); err != nil {
+		return err
+	}
+	if folder, ok := s.config.Store.(*folderstore.Folder); ok {
+		if err := cmp.Or(s.noteBasis(in.id, in.basis), folder.Renew(in.id)); err != nil {
+			return err
+		}
+	}
+	if err := s.verifyWhole(ctx, in, progress); err != nil {
+		return err
+	}
+	return s.confirmWhole(ctx, in.id)
+}
+
+// verifyWhole reads all of a copy from the disk, as the scrub does. A copy that is right gets its tree file, if it lacks that.
+func (s *Server) verifyWhole(ctx context.Context, in incoming, progress func(uint64)) error {
+	for at := uint64(0); at < max(in.size, 1); at += proofBytes {
+		switch size, err := s.verifyStep(ctx, in.id, at); {
+		case size != in.size || fault.IsLoss(err):
+			return cmp.Or(err, content.ErrMismatch)
+		case err != nil:
+			data, err := s.config.Store.Describe(ctx, in.id)
+			if err != nil {
+				return err
+			}
+			return s.buildTree(ctx, in.id, data)
+		}
+		progress(min(at+proofBytes, in.size))
+	}
+	return nil
+}
+
 func (a assignedStore) Begin(ctx context.Context, order assign.Assignment, name string) (pull.Draft, error) {
-	s, path := a.server, a.draftPath(name)
-	in := incoming{id: order.Item, size: order.Size, basis: order.Basis, capacity: order.Capacity, holds: order.Holds}
+	s, path, in := a.server, a.draftPath(name), incomingBy(order)
 	if info, err := os.Lstat(path); err == nil {
 		in.kept = min(uint64(info.Size()), in.size)
 	}
@@ -126,14 +171,33 @@ func (a assignedStore) Begin(ctx context.Context, order assign.Assignment, name 
 		return nil, a.explain(ctx, err)
 	}
 	d := &draft{store: a, incoming: in, room: room}
-	if d.file, err = osfile.OpenFile(path, os.O_RDWR|os.O_CREATE|osfile.NoFollow, osfile.TempPerm); err == nil {
-		err = d.file.Truncate(int64(in.kept))
-	}
-	if err != nil {
+	if err := d.open(path); err != nil {
 		d.Close()
 		return nil, a.explain(ctx, err)
 	}
 	return d, nil
+}
+
+var errDraftInUse = fault.Refuse(http.StatusServiceUnavailable, "a daemon that is stopping still writes to the unfinished copy")
+
+// open opens and locks the draft's file, and finds how much it has.
+func (d *draft) open(path string) (err error) {
+	if d.file, err = osfile.OpenFile(path, storage.DraftFlags, osfile.TempPerm); err != nil {
+		return err
+	}
+	if err := osfile.TryLock(d.file); errors.Is(err, osfile.ErrLocked) || !storage.HasName(d.file, path) {
+		return errDraftInUse
+	} else if err != nil {
+		return err
+	}
+	info, err := d.file.Stat()
+	if err != nil {
+		return err
+	}
+	if d.kept = min(uint64(info.Size()), d.size); d.kept < uint64(info.Size()) {
+		return os.Truncate(path, int64(d.kept))
+	}
+	return nil
 }
 
 // explain turns an error of the store into one that package pull knows, if there is such.
@@ -144,6 +208,8 @@ func (a assignedStore) explain(ctx context.Context, err error) error {
 		return fmt.Errorf("%w: %s", upload.ErrNoRoom, message)
 	case status == http.StatusServiceUnavailable && errors.As(err, new(fault.RefusalError)):
 		return upload.ErrBusy
+	case errors.Is(err, storage.ErrDraftChanged):
+		return fmt.Errorf("%w: %w", content.ErrMismatch, err)
 	}
 	return err
 }
@@ -181,7 +247,7 @@ func (d *draft) Kept() uint64 { return d.kept }
 
 func (d *draft) Finish(ctx context.Context, rest io.Reader) error {
 	s, kept := d.store.server, int64(d.kept)
-	whole := io.MultiReader(storage.Interruptible(ctx, io.NewSectionReader(d.file, 0, kept)), io.TeeReader(rest, io.NewOffsetWriter(d.file, kept)))
+	whole := io.MultiReader(storage.Interruptible(ctx, io.NewSectionReader(d.file, 0, kept)), io.TeeReader(rest, d.file))
 	err := storage.InstallVerified(ctx, s.config.Store, d.id, d.size, d.file, whole)
 	if err == nil {
 		err = s.confirmStored(ctx, d.incoming, d.room)

@@ -216,3 +216,11 @@ func TestHashingABucketsFolderLeavesOutThoseThatBeginAlike(t *testing.T) {
 		}
 	}
 }
+
+func TestAStarHashesTheWholeBucket(t *testing.T) {
+	s3, d := startBucket(t, randomBytes(9, 100))
+	s3.set("top", randomBytes(8, 100))
+	if got, err := d.hashBucket("*"); err != nil || got.Files != 8 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -52,6 +52,7 @@ func (s *Server) health(ctx context.Context) error {
 		if err := s.identify(ctx); err != nil && !errors.Is(err, storage.ErrNewStore) { // a new one is ready for its first upload
 			return nil, err
 		}
+		_ = s.noteUsers() // a store may be read-only; one that fails this takes no copies
 		return nil, cmp.Or(s.config.Authority.health(), s.checkWrites(ctx), s.checkReads(ctx))
 	})
 	select {

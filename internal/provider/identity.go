@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
@@ -59,20 +60,49 @@ func (s *Server) mayBeMounting() bool {
 	return since != nil && time.Since(*since) < 2*epoch
 }
 
+// NotedStore returns the ID of the store that a daemon with these Config.Notes has served, or nil if there is none.
+// With an error the ID is empty, so that no store matches.
+func NotedStore(notes string) (*string, error) {
+	if !hasNote(notes, identityNote) {
+		return nil, nil
+	}
+	id := new(string)
+	return id, readNote(notes, identityNote, id)
+}
+
+func hasNote(notes, name string) bool {
+	_, err := os.Stat(filepath.Join(notes, name))
+	return notes != "" && err == nil
+}
+
 func (s *Server) recallStore() {
 	s.own.marking.Interval = markEvery
-	noted := func(name string) bool {
-		_, err := os.Stat(filepath.Join(s.config.Notes, name))
-		return s.config.Notes != "" && err == nil
+	s.own.wasUsed.Store(hasNote(s.config.Notes, usedNote))
+	id, err := NotedStore(s.config.Notes)
+	if err != nil {
+		s.config.Log.Warn("cannot recall which store is this daemon's", "error", err)
 	}
-	s.own.wasUsed.Store(noted(usedNote))
-	if noted(identityNote) {
-		id := new(string) // if it stays empty, no store matches
-		if err := s.readNote(identityNote, id); err != nil {
-			s.config.Log.Warn("cannot recall which store is this daemon's", "error", err)
+	if id != nil {
+		s.expect(*id)
+	}
+}
+
+// expect sets which store is the daemon's own.
+func (s *Server) expect(id string) {
+	if folder, ok := s.config.Store.(*folderstore.Folder); ok {
+		folder.Expect(id)
+	}
+	s.own.id.Store(&id)
+}
+
+// noteUsers records Config.Users in a folder that has proved to be the daemon's own.
+func (s *Server) noteUsers() (err error) {
+	if folder, ok := s.config.Store.(*folderstore.Folder); ok && s.own.id.Load() != nil {
+		for _, user := range s.config.Users {
+			err = errors.Join(err, folder.Note(user))
 		}
-		s.own.id.Store(id)
 	}
+	return err
 }
 
 // identify returns nil if the store has just proved to be the daemon's own.
@@ -100,7 +130,7 @@ func (s *Server) adopt(ctx context.Context, found storage.Identity) error {
 		if !found.Accepted && (known != nil || s.own.predates(found)) {
 			return fault.Unavailable("the store is another than the one that was served here before: %s", storage.AcceptHint)
 		}
-		s.own.id.Store(&found.ID)
+		s.expect(found.ID)
 		s.noteStore(identityNote, found.ID)
 	}
 	if found.Accepted {

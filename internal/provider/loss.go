@@ -78,7 +78,8 @@ func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Rang
 	// A disk takes longer over a bad sector than a reader waits.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallLimit)
 	defer cancel()
-	if _, again := s.lookAgain(ctx, id, r); again == nil {
+	_, again := s.lookAgain(ctx, id, r)
+	if again = s.serveSpare(ctx, id, again); again == nil {
 		return fault.Unavailable("item %v is there at a second look, after: %v", id, err)
 	} else if !fault.IsLoss(again) {
 		if located {
@@ -130,7 +131,7 @@ func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) err
 	damage, _ := s.suspects.damage(id)
 	err := checkSize(storage.Look(ctx, s.config.Store.Open, id, damage))
 	if fault.IsLoss(err) {
-		err = checkSize(s.lookAgain(ctx, id, damage))
+		err = s.serveSpare(ctx, id, checkSize(s.lookAgain(ctx, id, damage)))
 	}
 	if err == nil {
 		s.suspects.clear(id)

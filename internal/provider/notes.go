@@ -11,11 +11,13 @@ import (
 )
 
 // readNote decodes a JSON file of Config.Notes. If there is none, it leaves value alone.
-func (s *Server) readNote(name string, value any) error {
-	if s.config.Notes == "" {
+func (s *Server) readNote(name string, value any) error { return readNote(s.config.Notes, name, value) }
+
+func readNote(notes, name string, value any) error {
+	if notes == "" {
 		return nil
 	}
-	path := filepath.Join(s.config.Notes, name)
+	path := filepath.Join(notes, name)
 	data, err := osfile.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(data, value)

@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
@@ -31,12 +32,12 @@ type rebuilds struct {
 	reading sync.Mutex
 
 	mu      sync.Mutex
-	pending map[mesh.ItemID]*rebuild
-	failed  map[mesh.ItemID]*rebuild
+	pending map[rebuildKey]*rebuild
+	failed  map[rebuildKey]*rebuild
 }
 
 func newRebuilds() *rebuilds {
-	r := &rebuilds{pending: map[mesh.ItemID]*rebuild{}, failed: map[mesh.ItemID]*rebuild{}}
+	r := &rebuilds{pending: map[rebuildKey]*rebuild{}, failed: map[rebuildKey]*rebuild{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }
@@ -49,6 +50,12 @@ func (r *rebuilds) close() {
 	ctx, cancel := context.WithTimeout(context.Background(), healthLimit)
 	defer cancel()
 	_, _ = storage.OrGiveUp(ctx, func() (any, error) { r.running.Wait(); return nil, nil })
+}
+
+// A rebuildKey says what is read for an item's tree file.
+type rebuildKey struct {
+	id    mesh.ItemID
+	spare string // the name of a spare, which is linked if it is right; empty for the copy that is served
 }
 
 // rebuild is one attempt. Its err and retryAt are set before done is closed.
@@ -66,9 +73,37 @@ func (s *Server) rebuildTree(ctx context.Context, id mesh.ItemID) (size uint64, 
 	if err != nil {
 		return 0, err
 	}
-	attempt, alone := s.startRebuild(id, data)
+	return data.Size, s.rebuildFrom(ctx, rebuildKey{id: id}, data)
+}
+
+// errRebuilding means that a rebuild has no result yet.
+var errRebuilding = fmt.Errorf("%w, and is being built again", errNoTree)
+
+// serveSpare takes the error from looking at a copy. If that is lost or its disk is absent, and hashing has found the same
+// bytes in another file, it serves the item from that one and returns nil. The copy is unavailable while that is read.
+func (s *Server) serveSpare(ctx context.Context, id mesh.ItemID, trouble error) error {
+	if !fault.IsLoss(trouble) && !errors.As(trouble, new(folderstore.AbsentDiskError)) {
+		return trouble
+	}
+	spares, err := s.config.Store.Spares(ctx, id)
+	if err != nil {
+		return fault.Unavailable("cannot tell whether another file has item %v: %v", id, err)
+	}
+	for _, spare := range spares {
+		if err := s.rebuildFrom(ctx, rebuildKey{id, spare.Name}, spare); err == nil {
+			return nil
+		} else if errors.Is(err, errRebuilding) {
+			return fault.Unavailable("reading %s, which may take the place of the file that had item %v", spare.Name, id)
+		}
+	}
+	return trouble
+}
+
+// rebuildFrom starts an attempt if none runs, and returns its result or errRebuilding.
+func (s *Server) rebuildFrom(ctx context.Context, key rebuildKey, data storage.Original) error {
+	attempt, alone := s.startRebuild(key, data)
 	if attempt == nil {
-		return data.Size, errNoTree
+		return errRebuilding
 	}
 	if alone {
 		select {
@@ -80,52 +115,54 @@ func (s *Server) rebuildTree(ctx context.Context, id mesh.ItemID) (size uint64, 
 	select {
 	case <-attempt.done:
 		if attempt.data == data {
-			return data.Size, attempt.err
+			return attempt.err
 		}
 	default:
 	}
-	return data.Size, fmt.Errorf("%w, and is being built again", errNoTree)
+	return errRebuilding
 }
 
 // startRebuild returns the attempt that counts for a copy, or nil if too many wait.
 // Bytes that were found wrong are not read again until their file changes.
-func (s *Server) startRebuild(id mesh.ItemID, data storage.Original) (_ *rebuild, alone bool) {
+func (s *Server) startRebuild(key rebuildKey, data storage.Original) (_ *rebuild, alone bool) {
 	r := s.rebuilds
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if last := r.failed[id]; last != nil && last.data == data && (fault.IsLoss(last.err) || time.Now().Before(last.retryAt)) {
+	if last := r.failed[key]; last != nil && last.data == data && (fault.IsLoss(last.err) || time.Now().Before(last.retryAt)) {
 		return last, true
 	}
 	if len(r.failed) >= maxRebuilds {
 		clear(r.failed)
 	}
-	if r.pending[id] == nil && len(r.pending) < maxRebuilds && r.ctx.Err() == nil {
+	if r.pending[key] == nil && len(r.pending) < maxRebuilds && r.ctx.Err() == nil {
 		attempt := &rebuild{data: data, done: make(chan struct{})}
-		r.pending[id] = attempt
-		r.running.Go(func() { s.runRebuild(r.ctx, id, attempt) })
+		r.pending[key] = attempt
+		r.running.Go(func() { s.runRebuild(r.ctx, key, attempt) })
 	}
-	return r.pending[id], len(r.pending) == 1
+	return r.pending[key], len(r.pending) == 1
 }
 
-func (s *Server) runRebuild(ctx context.Context, id mesh.ItemID, attempt *rebuild) {
+func (s *Server) runRebuild(ctx context.Context, key rebuildKey, attempt *rebuild) {
 	r := s.rebuilds
 	r.reading.Lock()
 	began := time.Now()
-	err := s.buildTree(ctx, id, attempt.data)
-	r.reading.Unlock()
-	if err == nil && s.logRate.Allow() {
-		s.config.Log.Warn("built a tree file again, which was missing or wrong", "item", id)
+	err := s.buildTree(ctx, key.id, attempt.data)
+	if err == nil && key.spare != "" {
+		err = s.config.Store.Link(ctx, key.id, attempt.data)
+	} else if err == nil && s.logRate.Allow() {
+		s.config.Log.Warn("built a tree file again, which was missing or wrong", "item", key.id)
 	}
+	r.reading.Unlock()
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if attempt.err = err; r.failed[id] != nil { // one failure is tried again at once
+	if attempt.err = err; r.failed[key] != nil { // one failure is tried again at once
 		attempt.retryAt = time.Now().Add(scanRest * time.Since(began))
 	}
-	delete(r.pending, id)
-	delete(r.failed, id)
+	delete(r.pending, key)
+	delete(r.failed, key)
 	if err != nil {
-		r.failed[id] = attempt
+		r.failed[key] = attempt
 	}
 	close(attempt.done)
 }

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -39,9 +40,10 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 
 // incoming is a copy that is about to be uploaded or fetched.
 type incoming struct {
-	id   mesh.ItemID
-	size uint64
-	kept uint64 // of size, what an earlier try has left on the disk
+	id      mesh.ItemID
+	size    uint64
+	kept    uint64 // of size, what an earlier try has left on the disk
+	fetched bool
 	// What the sender says, as in upload.Uploader.
 	basis    upload.Basis
 	capacity uint64
@@ -74,6 +76,9 @@ func (s *Server) noteFailedWrite(ctx context.Context, err error) {
 // receive stores the body of an upload that is permitted.
 func (s *Server) receive(w http.ResponseWriter, r *http.Request, in incoming) error {
 	room, err := s.prepareFor(r.Context(), in)
+	if status, _, _ := fault.Explain(err); status == http.StatusInsufficientStorage && s.pulls != nil && s.pulls.DiscardFailed(r.Context()) {
+		room, err = s.prepareFor(r.Context(), in)
+	}
 	if err != nil {
 		return err
 	}
@@ -95,12 +100,17 @@ func (s *Server) receive(w http.ResponseWriter, r *http.Request, in incoming) er
 	return nil
 }
 
+// prepareStore checks that a copy would land on the right disk, and would be safe there from others' pruning.
+func (s *Server) prepareStore(ctx context.Context, in incoming) error {
+	if err := s.identifyForUpload(ctx, in.holds); err != nil {
+		return err
+	}
+	return cmp.Or(s.makeScratch(), s.noteUsers())
+}
+
 // prepareFor checks that the store can take a copy, and reserves its room, which uploads.end must take back.
 func (s *Server) prepareFor(ctx context.Context, in incoming) (*room, error) {
-	if err := s.identifyForUpload(ctx, in.holds); err != nil {
-		return nil, err // the copy would land on the wrong disk
-	}
-	if err := s.makeScratch(); err != nil {
+	if err := s.prepareStore(ctx, in); err != nil {
 		return nil, err
 	}
 	s.sweeps.Do(func() {
@@ -118,15 +128,23 @@ func (s *Server) prepareFor(ctx context.Context, in incoming) (*room, error) {
 	return room, nil
 }
 
-// confirmStored puts a copy that has just been installed into service, unless the disk was changed meanwhile.
+// confirmStored is confirmWhole for a copy that has just been installed.
 func (s *Server) confirmStored(ctx context.Context, in incoming, room *room) error {
 	room.filled = true
+	if err := s.confirmWhole(ctx, in.id); err != nil {
+		return err
+	}
+	s.metrics.stored.Add(float64(in.size))
+	return nil
+}
+
+// confirmWhole puts a copy that has just been verified into service, unless the disk was changed meanwhile.
+func (s *Server) confirmWhole(ctx context.Context, id mesh.ItemID) error {
 	if err := s.identify(ctx); err != nil {
 		return err
 	}
-	s.suspects.clear(in.id)
-	s.withheld.foundWhole(in.id)
-	s.metrics.stored.Add(float64(in.size))
+	s.suspects.clear(id)
+	s.withheld.foundWhole(id)
 	return nil
 }
 

@@ -42,6 +42,7 @@ type uploads struct {
 type room struct {
 	need, growth uint64
 	drafts       uint64 // what unfinished assignments took at the time, beside their own room
+	fetched      bool   // package pull limits how many of those run, so they take no upload's place
 	filled       bool   // the upload was stored
 }
 
@@ -69,7 +70,7 @@ func (s *Server) reserve(ctx context.Context, in incoming) (*room, error) {
 			return nil, fault.Refuse(http.StatusInsufficientStorage, "a bucket takes no object of %d bytes", size)
 		}
 	}
-	r := &room{need: footprint(size) - in.kept, growth: footprint(size)}
+	r := &room{need: footprint(size) - in.kept, growth: footprint(size), fetched: in.fetched}
 	if s.pulls != nil {
 		r.drafts = s.pulls.IdleBytes()
 	}
@@ -88,14 +89,16 @@ func (s *Server) reserve(ctx context.Context, in incoming) (*room, error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	switch {
-	case u.running == upload.MaxAtOnce:
+	case !in.fetched && u.running == upload.MaxAtOnce:
 		return nil, fault.Refuse(http.StatusServiceUnavailable, "%d uploads are already running", upload.MaxAtOnce)
 	case free < s.config.MinFree || free-s.config.MinFree < u.promised+r.need:
 		return nil, fault.Refuse(http.StatusInsufficientStorage, "no room for %d more bytes", r.need)
 	case capacity > 0 && !u.fits(r, capacity):
 		return nil, fault.Refuse(http.StatusInsufficientStorage, "no room for %d more bytes: the provider offers %d, and holds %d", r.growth, capacity, u.used+u.growth+r.drafts)
 	}
-	u.running++
+	if !r.fetched {
+		u.running++
+	}
 	u.promised += r.need
 	u.growth += r.growth
 	return r, nil
@@ -138,7 +141,9 @@ func (u *uploads) count(ctx context.Context, store storage.Store) error {
 func (u *uploads) end(r *room) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.running--
+	if !r.fetched {
+		u.running--
+	}
 	u.promised -= r.need
 	u.growth -= r.growth
 	if r.filled {

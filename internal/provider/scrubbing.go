@@ -70,7 +70,7 @@ func (c scrubbedStore) List(ctx context.Context, first byte) ([]mesh.ItemID, err
 func (c scrubbedStore) Verify(ctx context.Context, id mesh.ItemID, offset uint64) (length uint64, more bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	size, err := storage.OrGiveUp(ctx, func() (uint64, error) { return c.verify(ctx, id, offset) })
+	size, err := storage.OrGiveUp(ctx, func() (uint64, error) { return c.server.verifyStep(ctx, id, offset) })
 	switch {
 	case fault.IsMissing(err) || errors.Is(err, folderstore.ErrAbsentFromPool):
 		return 0, false, nil // it may have been pruned; OwnUp knows whether it should be here
@@ -90,9 +90,8 @@ func scrubRange(size, offset uint64) content.Range {
 	return content.Range{Offset: offset, Length: min(proofBytes, size-offset)}
 }
 
-// verify checks one step of a copy, and returns the copy's size.
-func (c scrubbedStore) verify(ctx context.Context, id mesh.ItemID, offset uint64) (size uint64, err error) {
-	s := c.server
+// verifyStep checks one step of a copy, and returns the copy's size.
+func (s *Server) verifyStep(ctx context.Context, id mesh.ItemID, offset uint64) (size uint64, err error) {
 	if err := s.hungUnder(ctx, id); err != nil {
 		return 0, err
 	}

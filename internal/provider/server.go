@@ -27,6 +27,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/jobqueue"
 	"github.com/auditmesh/auditmesh/internal/provider/modulecache"
 	"github.com/auditmesh/auditmesh/internal/provider/pace"
@@ -78,6 +79,8 @@ type Config struct {
 	// Notes is a folder outside the store for what the daemon must remember
 	// about it. With none, a restart forgets.
 	Notes string
+	// Users are those for whom a folder is served. The daemon records them in it, so that nobody else prunes it.
+	Users []folderstore.User
 	Log   *slog.Logger
 }
 

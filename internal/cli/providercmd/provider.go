@@ -165,7 +165,7 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	log, flush := streams.StartLog(cmd.ErrOrStderr(), slog.NewJSONHandler, &slog.HandlerOptions{Level: &f.logLevel})
 	defer flush()
 	f.config.Log = log
-	if f.config.Store, err = f.store.open(ctx); err != nil {
+	if err := f.openStore(ctx); err != nil {
 		return err
 	}
 	if f.store.bucket.SessionToken != "" {
@@ -231,17 +231,38 @@ func (f *providerServeFlags) check(cmd *cobra.Command) error {
 	return errors.Join(f.reach.check(f.key != ""), f.care.check(f.key != "" && f.archiveKey == ""))
 }
 
-func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {
+// openStore loads the key, finds the daemon's notes, and opens the store that those name.
+func (f *providerServeFlags) openStore(ctx context.Context) (err error) {
+	var key keys.SignKey
+	if f.key != "" {
+		if f.config.Secret, err = keys.Load(f.key); err != nil {
+			return err
+		}
+		key = f.config.Secret.Public().Sign
+	}
+	if f.config.Notes, err = f.store.notes(f.mesh.Options.StateDir, key); err != nil && f.config.MonthlyDownloads > 0 {
+		return fmt.Errorf("--monthly-downloads needs --state for its count: %w", err)
+	}
+	if f.store.bucket.URL != "" {
+		f.config.Store, err = f.store.openBucket(ctx)
+	} else {
+		f.config.Store, err = openNotedFolder(f.store.dir, f.config.Notes)
+	}
+	return err
+}
+
+// openNotedFolder opens a folder that takes no change unless it has the store that the daemon's notes name, if they name one.
+func openNotedFolder(dir, notes string) (*folderstore.Folder, error) {
+	id, _ := provider.NotedStore(notes) // no store matches a note that cannot be read, and the daemon logs why
+	return folderstore.OpenExpecting(dir, id)
+}
+
+func (f *providerServeFlags) authorize(cmd *cobra.Command) error {
 	if f.key == "" {
-		return f.findNotes(keys.SignKey{})
+		f.config.Users = []folderstore.User{folderstore.Keyless}
+		return nil
 	}
-	if f.config.Secret, err = keys.Load(f.key); err != nil {
-		return err
-	}
-	key := f.config.Secret.Public().Sign
-	if err := errors.Join(f.findNotes(key), f.note(folderstore.KeyUser(key))); err != nil {
-		return err
-	}
+	f.config.Users = []folderstore.User{folderstore.KeyUser(f.config.Secret.Public().Sign)}
 	if f.archiveKey == "" {
 		return f.follow(cmd)
 	}
@@ -249,35 +270,24 @@ func (f *providerServeFlags) authorize(cmd *cobra.Command) (err error) {
 	if err := archive.UnmarshalText([]byte(f.archiveKey)); err != nil {
 		return exit.UsageError(fmt.Errorf("--archive-key: %w", err))
 	}
-	f.config.Authority = provider.ArchiveOnly(archive)
-	return f.note(folderstore.ArchiveUser(archive))
-}
-
-// note tells `provider prune` whom a folder is served for.
-func (f *providerServeFlags) note(user folderstore.User) error {
-	if folder, ok := f.config.Store.(*folderstore.Folder); ok {
-		return folder.Note(user)
-	}
+	f.config.Authority, f.config.Users = provider.ArchiveOnly(archive), append(f.config.Users, folderstore.ArchiveUser(archive))
 	return nil
 }
 
-// findNotes chooses a folder for the daemon's notes on this store and key. It
+// notes returns the folder for the daemon's notes on this store and key. It
 // is outside the store unless --state says otherwise, to outlast its disk.
-func (f *providerServeFlags) findNotes(key keys.SignKey) (err error) {
-	base, store := f.mesh.Options.StateDir, f.store.bucket.URL
+func (f *providerStoreFlags) notes(state string, key keys.SignKey) (_ string, err error) {
+	store := f.bucket.URL
 	if store == "" {
-		if store, err = filepath.Abs(f.store.dir); err != nil {
-			return err
+		if store, err = filepath.Abs(f.dir); err != nil {
+			return "", err
 		}
 		store = osfile.Fold(store)
 	}
-	if base == "" {
-		base, err = durable.StateHome()
+	if state == "" {
+		if state, err = durable.StateHome(); err != nil {
+			return "", err
+		}
 	}
-	if err == nil {
-		f.config.Notes = filepath.Join(base, "store-"+mesh.Sum("store notes", key[:], []byte(store)).Short())
-	} else if f.config.MonthlyDownloads > 0 {
-		return fmt.Errorf("--monthly-downloads needs --state for its count: %w", err)
-	}
-	return nil
+	return filepath.Join(state, "store-"+mesh.Sum("store notes", key[:], []byte(store)).Short()), nil
 }

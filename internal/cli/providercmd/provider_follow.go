@@ -34,9 +34,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	} else if err != nil {
 		return err
 	}
-	if err := f.note(folderstore.MeshUser(c.Genesis().Name)); err != nil {
-		return err
-	}
+	f.config.Users = append(f.config.Users, folderstore.MeshUser(c.Genesis().Name), folderstore.ArchiveUser(c.Genesis().Charter.Archive))
 	f.config.Fetch.Allow = c.Allowed()
 	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret, reader: fetch.New(fetch.Config{Allow: c.Allowed()})}
 	own := ownRow{key: f.config.Secret.Public().Sign}

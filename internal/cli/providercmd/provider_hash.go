@@ -35,6 +35,7 @@ knows its ID. Files that hold an auditmesh secret key are left out. Send the
 inventory (hash, size, provider) to the archive.
 
 A PREFIX names one folder or object, unless it ends in one of / - _ and the dot.
+The PREFIX '*' stands for the whole bucket.
 
 Progress is kept in INVENTORY.progress. Run the command again after an
 interruption or a change, and it reads only new and changed files. If it cannot

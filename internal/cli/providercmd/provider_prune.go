@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -139,7 +140,11 @@ func (f *providerPruneFlags) openStore(row *client.Provider) (*folderstore.Folde
 	if row.Key != secret.Public().Sign {
 		return nil, fmt.Errorf("%s is not the key of provider %q", f.key, row.Name)
 	}
-	return openExistingFolder(f.dir)
+	if _, err := os.Stat(f.dir); err != nil {
+		return nil, err
+	}
+	notes, _ := (&providerStoreFlags{dir: f.dir}).notes(f.mesh.Options.StateDir, row.Key) // without them, the store's users tell whose it is
+	return openNotedFolder(f.dir, notes)
 }
 
 func printPruned(w io.Writer, p prune.Result, dryRun bool) {

@@ -90,11 +90,8 @@ func CheckTree(tree io.ReaderAt, size uint64) error {
 }
 
 func checkHeader(header []byte, size uint64) error {
-	if !bytes.HasPrefix(header[1:], []byte(treeMagic[1:])) {
-		return fmt.Errorf("%w: the tree file's header is damaged", ErrMismatch)
-	}
-	if header[0] != treeMagic[0] {
-		return fmt.Errorf("not a tree file of version %d", treeMagic[0])
+	if !bytes.HasPrefix(header, []byte(treeMagic)) {
+		return fmt.Errorf("%w: the tree file's header is damaged, or not of version %d", ErrMismatch, treeMagic[0])
 	}
 	if was := binary.LittleEndian.Uint64(header[len(treeMagic):]); was != size {
 		return fmt.Errorf("%w: hashed at %d bytes, now %d", ErrMismatch, was, size)

@@ -48,8 +48,12 @@ type Folder interface {
 	MakeFolder(name string) error
 	// ItemsIn lists the items in one folder, and none if that is missing.
 	ItemsIn(name string) ([]mesh.ItemID, error)
-	// Alone runs change while no upload is being installed.
+	// CheckOwn returns an error if another disk may be in the store's place.
+	CheckOwn() error
+	// Alone runs change while no upload is being installed, if the store passes CheckOwn.
 	Alone(change func() error) error
+	// Verify reads a file whole. It returns content.ErrMismatch only if that is proved not to be the item.
+	Verify(id mesh.ItemID, path string) error
 	// BasisText returns the text of a copy's basis, which an upload writes before anything else.
 	BasisText(id mesh.ItemID) (string, error)
 	// ForgetBasis deletes it.
@@ -126,7 +130,9 @@ func newPruner(f Folder) *Pruner {
 // The result must be closed.
 func Lock(ctx context.Context, f Folder) (*Pruner, error) {
 	const retry = 100 * time.Millisecond
-	if err := durable.MkdirAll(f.Path(LockDir)); err != nil {
+	if err := f.CheckOwn(); err != nil {
+		return nil, err
+	} else if err := f.MakeFolder(LockDir); err != nil {
 		return nil, err
 	}
 	p := newPruner(f)
@@ -145,6 +151,8 @@ func (p *Pruner) Close() error { return p.lock.Unlock() }
 // Recover puts back what a crash left aside, unless a Pruner is at work.
 func Recover(f Folder) error {
 	if paths, err := setAside(f); len(paths) == 0 {
+		return err
+	} else if err := f.CheckOwn(); err != nil {
 		return err
 	}
 	p := newPruner(f)
@@ -200,7 +208,7 @@ func (p *Pruner) Remove(id mesh.ItemID, written time.Time, elsewhere func() bool
 	if err != nil || !old {
 		return 0, false, err
 	}
-	if !elsewhere() {
+	if !elsewhere() || f.CheckOwn() != nil {
 		return 0, false, p.putBack(id, f.Path(Name(id)))
 	}
 	if err := f.LinkOriginal(id); err != nil {
@@ -223,24 +231,54 @@ func (p *Pruner) Remove(id mesh.ItemID, written time.Time, elsewhere func() bool
 	})
 }
 
-// putBack returns a copy to service, unless an upload has taken its place.
+// putBack returns a copy to service, unless a better file has taken its place.
 func (p *Pruner) putBack(id mesh.ItemID, aside string) error {
 	f := p.folder
 	return f.Alone(func() error {
 		path := f.Path(content.ItemPath(id))
-		if _, plain := symlink.Plain(path); plain {
-			if err := durable.SyncDir(filepath.Dir(path)); err != nil { // the upload may not have yet
+		if other, plain := symlink.Plain(path); plain {
+			if replaced, err := p.isReplaced(id, aside, other); err != nil {
 				return err
+			} else if replaced {
+				return removeReplaced(aside, path)
 			}
-			return osfile.Remove(aside)
-		}
-		if name, err := symlink.Read(path); err == nil { // it was hashed meanwhile
+		} else if name, err := symlink.Read(path); err == nil { // it was hashed meanwhile
 			if err := f.NoteOriginal(id, name); err != nil {
 				return err
 			}
 		}
 		return osfile.Rename(aside, path)
 	})
+}
+
+// isReplaced reports whether the other file, at an item's path, is to stay in place of the copy that is aside.
+// It may be an upload, or what a restore left when it was cut short. If both are damaged, the longer stays.
+func (p *Pruner) isReplaced(id mesh.ItemID, aside string, other fs.FileInfo) (bool, error) {
+	ofOther := p.folder.Verify(id, p.folder.Path(content.ItemPath(id)))
+	if ofOther == nil {
+		return true, nil
+	}
+	ofAside := p.folder.Verify(id, aside)
+	if ofAside == nil {
+		return false, nil
+	}
+	own, err := os.Lstat(aside)
+	if err != nil || !errors.Is(ofOther, content.ErrMismatch) || !errors.Is(ofAside, content.ErrMismatch) {
+		return false, errors.Join(err, ofOther, ofAside)
+	}
+	return other.Size() > own.Size(), nil
+}
+
+// removeReplaced deletes a copy once the file at path is durable, which whoever wrote that may not have seen to.
+func removeReplaced(aside, path string) error {
+	file, err := osfile.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return osfile.Remove(aside)
 }
 
 func isMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }

@@ -14,6 +14,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -59,6 +60,7 @@ type Bucket struct {
 	s3           *minio.Core
 	name, prefix string
 	copy         bool
+	noting       sync.Mutex // of an item's originals
 }
 
 // Open opens the store in a bucket that exists.
@@ -92,7 +94,7 @@ func Open(ctx context.Context, config Config) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bucket: %w", err)
 	}
-	b := &Bucket{s3, name, prefix, config.Copy}
+	b := &Bucket{s3: s3, name: name, prefix: prefix, copy: config.Copy}
 	storage.SweepScratch(b)
 	return b, b.Health(ctx)
 }
@@ -257,35 +259,11 @@ func (b *Bucket) Install(ctx context.Context, path string, file *os.File, size u
 	return b.write(ctx, b.prefix+path, file, int64(size))
 }
 
-func (b *Bucket) Link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
-	if !b.copy {
-		if key, _ := b.readLink(ctx, id, takeOnTrust); key == o.Name {
-			return nil
-		}
-		return b.write(ctx, b.linkKey(id), strings.NewReader(o.Name), int64(len(o.Name)))
-	}
-	// A copy on the server's side would be cheaper, but could not be verified,
-	// and servers disagree on the ETags that guard it.
-	data, err := b.Read(ctx, o)
-	if err != nil {
-		return err
-	}
-	defer data.Close()
-	return storage.PutIdentified(ctx, b, id, o.Size, data)
-}
-
-func (b *Bucket) Unlink(ctx context.Context, id mesh.ItemID) error {
-	key := b.linkKey(id)
-	if b.copy {
-		key = b.prefix + content.ItemPath(id)
-	}
-	if _, err := b.list(ctx, key); err != nil {
-		return fault.IgnoreMissing(err)
-	}
-	return b.s3.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
-}
-
+// Existing takes the prefix "*" for the whole bucket.
 func (b *Bucket) Existing(ctx context.Context, under string) iter.Seq2[storage.Original, error] {
+	if under == "*" {
+		under = ""
+	}
 	return func(yield func(storage.Original, error) bool) {
 		for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: under, Recursive: true}) {
 			if isFolder := strings.HasSuffix(object.Key, "/") && object.Size == 0; isFolder || b.owns(object.Key) || object.Err == nil && !isUnder(object.Key, under) {
@@ -361,18 +339,6 @@ func (b *Bucket) Fan(ctx context.Context, first byte) (ids []mesh.ItemID, err er
 		}
 	}
 	return ids, ctx.Err()
-}
-
-// OwnCopy returns the object at an item's own path, if the bucket takes copies and lists one.
-func (b *Bucket) OwnCopy(ctx context.Context, id mesh.ItemID) (_ storage.Original, found bool) {
-	if !b.copy {
-		return storage.Original{}, false
-	}
-	listed, err := b.list(ctx, b.prefix+content.ItemPath(id))
-	if err != nil {
-		return storage.Original{}, false
-	}
-	return listed.original(), true
 }
 
 // AcceptLoss records that the bucket, as it is, takes the place of the store that was there.

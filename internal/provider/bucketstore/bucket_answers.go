@@ -29,7 +29,7 @@ const (
 	// maxDocument is several times a listing of 1,000 of the longest keys.
 	maxDocument = 16 << 20
 	// inPartsFrom is the size from which the S3 client uploads an object in parts.
-	inPartsFrom = 16 << 20
+	inPartsFrom = 16<<20 + 1
 	// unknownSize is that of an object which nothing has described yet.
 	unknownSize = -1
 )
@@ -156,7 +156,7 @@ func (b *Bucket) head(ctx context.Context, key string) (object, error) {
 	return object{key: key, size: info.Size}, unseen(key).explain(err)
 }
 
-// write returns nil once a listing shows the object that was written.
+// write returns nil once a listing, or else a read, shows the object that was written.
 func (b *Bucket) write(ctx context.Context, key string, data io.ReaderAt, size int64) error {
 	var info minio.UploadInfo
 	var throttled bool
@@ -179,11 +179,26 @@ func (b *Bucket) write(ctx context.Context, key string, data io.ReaderAt, size i
 	if size < inPartsFrom {
 		written.etag = cmp.Or(info.ETag, "none")
 	}
-	if stored, err := b.list(ctx, key); err != nil || !stored.agrees(written) {
+	stored, err := b.list(ctx, key)
+	if err != nil || !stored.agrees(written) {
 		return fault.Unavailable("the bucket took %s, and its listing does not show that (%v)", key, err)
 	}
 	if size >= inPartsFrom {
 		_ = b.abortUploads(ctx, key, func(time.Time) bool { return true }) // of earlier tries; a later start sweeps them too
+	} else if stored.etag == "" {
+		return b.readBack(ctx, stored, data)
+	}
+	return nil
+}
+
+// readBack returns nil if a listed object has the bytes of data.
+func (b *Bucket) readBack(ctx context.Context, stored object, data io.ReaderAt) error {
+	id, err := content.Hash(io.NewSectionReader(data, 0, stored.size), uint64(stored.size), nil)
+	if err == nil {
+		err = storage.Verify(ctx, b, id, stored.original())
+	}
+	if err != nil {
+		return fault.Unavailable("the bucket took %s, and does not give it back: %v", stored.key, err)
 	}
 	return nil
 }

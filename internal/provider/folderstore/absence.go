@@ -46,7 +46,7 @@ func (f *Folder) Health(ctx context.Context) error {
 	f.disks.refresh()
 	err := f.visit(ctx, f.Scratch(), func() error {
 		if _, err := os.Stat(f.Scratch()); err != nil {
-			return fault.Unavailable("the store has vanished: %v", err)
+			return cmp.Or(f.CheckOwn(), fault.Unavailable("the store has vanished: %v", err))
 		}
 		if err := aside.Recover(prunedFolder{f}); err != nil {
 			return fault.Unavailable("cannot put back the copies that prune left in %s: %v", f.path(aside.Dir), err)

@@ -101,6 +101,17 @@ func (f *Folder) absentDisks(ctx context.Context) (map[string][]string, error) {
 
 // forget removes links. If the store was replaced, it tells the daemon to take it for its own.
 func (f *Folder) forget(ctx context.Context, links []string, replaced bool) (int, error) {
+	links = slices.DeleteFunc(links, func(link string) bool { // an item that has a spare is not lost
+		id, err := mesh.ParseItemID(filepath.Base(link))
+		if err != nil {
+			return false
+		}
+		linked, err := f.linkSpare(ctx, id)
+		return linked && err == nil
+	})
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
 	for i, link := range links {
 		replaced = replaced || link == f.path(storage.ItemsDir) || link == f.path(storage.TreesDir)
 		if err := f.removeLink(link); err != nil {

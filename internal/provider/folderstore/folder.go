@@ -10,23 +10,20 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"math"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/gofrs/flock"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/aside"
-	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/provider/volume"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
-	"github.com/auditmesh/auditmesh/internal/system/oserr"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 	"github.com/auditmesh/auditmesh/internal/system/symlink"
@@ -40,6 +37,9 @@ type Folder struct {
 	trees trees
 	// WholeVolume is volume.Whole. Tests replace it, since they cannot mount a share.
 	WholeVolume func(dir string) (bool, error)
+	// expected is the ID of the store that belongs in the folder, if that is known. See CheckOwn.
+	expected atomic.Pointer[string]
+	renaming sync.Mutex
 	// away is an item whose disk was absent, if one has been met.
 	away atomic.Pointer[mesh.ItemID]
 	// fromMemory counts the reads under way that go through no lane. See mostFromMemory.
@@ -52,18 +52,25 @@ type Folder struct {
 const sourcesDir = "v1/sources"
 
 // Open opens the store in dir, creating it if need be.
-func Open(dir string) (*Folder, error) {
+func Open(dir string) (*Folder, error) { return OpenExpecting(dir, nil) }
+
+// OpenExpecting is Open for a caller that knows the ID of the store, unless id is nil.
+// It makes nothing inside dir while that store is not there.
+func OpenExpecting(dir string, id *string) (*Folder, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
 	root, err := RealPath(dir)
-	if err == nil {
-		err = cmp.Or(makeFolder(root+"/v1"), makeFolder(root+"/v1/scratch"))
-	}
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
 	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), WholeVolume: volume.Whole}
+	if f.expected.Store(id); id != nil && f.CheckOwn() != nil {
+		return f, nil
+	}
+	if err := cmp.Or(makeFolder(f.path("v1")), makeFolder(f.Scratch())); err != nil {
+		return nil, fmt.Errorf("opening the store: %w", err)
+	}
 	storage.SweepScratch(f)
 	_ = makeFolder(f.path(aside.LockDir))                       // so that it is the daemon's, whoever prunes; a read-only store needs none
 	if _, err := f.readIdentity(storage.ItemsDir); err == nil { // so v1/items is no bare mount point
@@ -168,109 +175,6 @@ func (f *Folder) HungUnder(ctx context.Context, id mesh.ItemID) error {
 func (f *Folder) OpenTree(_ context.Context, id mesh.ItemID) (io.ReadCloser, error) {
 	tree, _, err := durable.OpenRegular(osfile.OpenFile, f.path(content.TreePath(id)))
 	return tree, err
-}
-
-// Install renames over the old entry, so it never writes through a link into
-// the operator's own file. If the disk has gone meanwhile, it leaves nothing in its place.
-func (f *Folder) Install(_ context.Context, path string, file *os.File, _ uint64) error {
-	path = f.path(path)
-	if within(path, f.path(storage.TreesDir)) {
-		if err := f.makeTrees(); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(durable.Chmod(file, 0o644), file.Sync(), makeFolder(filepath.Dir(path))); err != nil {
-		return err
-	}
-	err := f.beside(func() error { return rename(file.Name(), path) })
-	if oserr.Is(err, syscall.EXDEV) {
-		err = f.copyInto(path, file)
-	}
-	if err != nil {
-		return err
-	}
-	return durable.SyncDir(filepath.Dir(path))
-}
-
-// rename is replaced in tests, which have one file system.
-var rename = osfile.Rename
-
-// copyInto installs a scratch file on another file system, through a draft in v1/items or v1/trees.
-func (f *Folder) copyInto(path string, file *os.File) error {
-	top := filepath.Dir(filepath.Dir(path))
-	durable.RemoveStale(top, storage.ScratchPattern, storage.AbandonedAfter)
-	draft, err := osfile.CreateTemp(top, storage.ScratchPattern)
-	if err != nil {
-		return err
-	}
-	defer storage.ScratchFile{File: draft}.Discard()
-	if _, err := io.Copy(draft, io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
-		return err
-	}
-	if err := errors.Join(durable.Chmod(draft, 0o644), draft.Sync()); err != nil {
-		return err
-	}
-	return f.beside(func() error { return rename(draft.Name(), path) })
-}
-
-// Link leaves syncing to SyncLinks. A file of the store's own stays, if it is intact.
-func (f *Folder) Link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
-	path := f.path(content.ItemPath(id))
-	if err := makeFolder(filepath.Dir(path)); err != nil {
-		return err
-	}
-	err := symlink.Make(o.Name, path)
-	if errors.Is(err, fs.ErrExist) {
-		switch linkTarget(path) {
-		case "":
-			if isIntact(ctx, path, id) || ctx.Err() != nil {
-				return cmp.Or(ctx.Err(), f.setMark(originalMark, id, o.Name))
-			}
-		case o.Name:
-			return f.noteSource(id, o.Name)
-		}
-		err = symlink.Replace(o.Name, path)
-	}
-	if err != nil {
-		return err
-	}
-	return f.noteSource(id, o.Name)
-}
-
-func isIntact(ctx context.Context, path string, id mesh.ItemID) bool {
-	file, info, err := durable.OpenRegular(osfile.OpenFile, path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	got, err := content.Hash(storage.Interruptible(ctx, file), uint64(info.Size()), nil)
-	return err == nil && got == id
-}
-
-// syncDir is replaced in tests, which cannot cut the power.
-var syncDir = durable.SyncDir
-
-// SyncLinks makes durable the links that have been made so far.
-func (f *Folder) SyncLinks() (err error) {
-	for first := range 256 {
-		folder := filepath.Dir(f.path(content.ItemPath(mesh.ItemID{byte(first)})))
-		err = errors.Join(err, fault.IgnoreMissing(syncDir(folder)))
-	}
-	return err
-}
-
-func (f *Folder) Unlink(_ context.Context, id mesh.ItemID) error {
-	return f.removeLink(f.path(content.ItemPath(id)))
-}
-
-// removeLink removes a link, but no upload that has taken its place.
-func (f *Folder) removeLink(path string) error {
-	return f.alone(func() error {
-		if linkTarget(path) == "" {
-			return nil
-		}
-		return osfile.Remove(path)
-	})
 }
 
 // Existing lists regular files. It follows no links below under, which could

@@ -54,6 +54,30 @@ func (f *Folder) Identity(ctx context.Context) (found storage.Identity, err erro
 	return found, nil
 }
 
+// Expect says which store belongs in the folder.
+func (f *Folder) Expect(id string) { f.expected.Store(&id) }
+
+// CheckOwn returns an error if the folder may be a bare mount point, or another store than the one that is expected.
+// Nothing is written to it or deleted from it then. It waits for the disk, in no lane.
+func (f *Folder) CheckOwn() error {
+	expected := f.expected.Load()
+	found, err := f.readIdentity(storage.ItemsDir)
+	switch {
+	case fault.IsMissing(err) && expected == nil: // a new store, or one of an earlier release
+		if _, err := os.Stat(f.path("v1")); err != nil {
+			return fault.Unavailable("the store has vanished: %v", err)
+		}
+	case fault.IgnoreMissing(err) != nil:
+		return err
+	case err != nil || expected != nil && *expected != found.ID && !found.Accepted:
+		return f.notOurs(storage.ItemsDir)
+	}
+	if ofTrees, err := f.treesIdentity(); found.ID != "" && errors.Is(err, fault.ErrUnavailable) || ofTrees.ID != "" && ofTrees.ID != found.ID {
+		return f.notOurs(storage.TreesDir)
+	}
+	return nil
+}
+
 var errUnmarkedTrees = errors.New("the tree files are there, with no identity")
 
 // treesIdentity returns the zero value if v1/trees does not exist, so that no disk can belong there.
@@ -103,7 +127,7 @@ func (f *Folder) writeIdentity(dir string, i storage.Identity) error {
 }
 
 func (f *Folder) Mark(_ context.Context, i storage.Identity, replace bool) error {
-	return f.alone(func() error {
+	return f.locked(func() error {
 		if _, err := f.readIdentity(storage.ItemsDir); !replace && !fault.IsMissing(err) {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -14,14 +15,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
-// A mark tells prune something about a copy that the copy's file cannot. It is text in
+// A mark tells something about a copy that the copy's file cannot. It is text in
 // a file of its own, under the store's state.
 type mark string
 
 const (
 	// basisMark is the upload.Basis of the copy's last upload.
 	basisMark mark = "state/bases"
-	// originalMark is the path of a hashed file that would be linked, if the store had no copy.
+	// originalMark is the storage.Names of hashed files that could be linked in the copy's place.
 	originalMark mark = "state/originals"
 )
 
@@ -61,4 +62,14 @@ func (f *Folder) Basis(id mesh.ItemID) (upload.Basis, error) {
 // so prune never judges a new copy by an old basis.
 func (f *Folder) NoteBasis(id mesh.ItemID, basis upload.Basis) error {
 	return f.beside(func() error { return f.setMark(basisMark, id, basis.String()) })
+}
+
+// Renew makes a file of the store's own count as just written, so that pruning waits for the keep time again.
+func (f *Folder) Renew(id mesh.ItemID) error {
+	return f.alone(func() error {
+		if path := f.path(content.ItemPath(id)); linkTarget(path) == "" {
+			return os.Chtimes(path, time.Time{}, time.Now())
+		}
+		return nil
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -58,17 +59,22 @@ func (f prunedFolder) ForgetBasis(id mesh.ItemID) error {
 }
 
 func (f prunedFolder) NoteOriginal(id mesh.ItemID, name string) error {
-	return f.setMark(originalMark, id, name)
+	return f.noteOriginal(id, name)
+}
+
+func (f prunedFolder) Verify(id mesh.ItemID, path string) error {
+	return f.verify(context.Background(), id, path)
 }
 
 // LinkOriginal serves an item that is set aside from the operator's own file, if
 // hashing found one while the store had a copy, and it is still intact.
 func (f prunedFolder) LinkOriginal(id mesh.ItemID) error {
-	name, err := f.readMark(originalMark, id)
-	if name == "" || !isIntact(context.Background(), name, id) {
+	names, err := f.originals(id)
+	i := slices.IndexFunc(names, func(name string) bool { return f.Verify(id, name) == nil })
+	if i < 0 {
 		return err
 	}
-	path := f.path(content.ItemPath(id))
+	name, path := names[i], f.path(content.ItemPath(id))
 	if err := symlink.Make(name, path); errors.Is(err, fs.ErrExist) {
 		return nil // it has been uploaded or linked again
 	} else if err != nil {
@@ -77,8 +83,16 @@ func (f prunedFolder) LinkOriginal(id mesh.ItemID) error {
 	return errors.Join(f.noteSource(id, name), durable.SyncDir(filepath.Dir(path)))
 }
 
-// alone runs change while no upload is being installed.
+// alone runs change while no copy is being installed, set aside or put back, and only if the folder passes CheckOwn.
 func (f *Folder) alone(change func() error) error {
+	if err := f.CheckOwn(); err != nil {
+		return err
+	}
+	return f.locked(change)
+}
+
+// locked is alone for whichever store is in the folder.
+func (f *Folder) locked(change func() error) error {
 	lock := f.lock()
 	if err := lock.Lock(); err != nil {
 		return err
@@ -86,10 +100,12 @@ func (f *Folder) alone(change func() error) error {
 	return errors.Join(change(), lock.Unlock())
 }
 
-// beside runs change beside uploads, and while no copy is being set aside or put back.
+// beside is alone for changes that may overlap each other.
 func (f *Folder) beside(change func() error) error {
 	lock := f.lock()
-	if err := lock.RLock(); err != nil {
+	if err := f.CheckOwn(); err != nil {
+		return err
+	} else if err := lock.RLock(); err != nil {
 		return err
 	}
 	return errors.Join(change(), lock.Unlock())

@@ -3,14 +3,16 @@ package folderstore
 import (
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -27,21 +29,48 @@ func ArchiveUser(key keys.SignKey) User { return User("archive-" + hex.EncodeToS
 // MeshUser is the mesh with a name, which it keeps when it is founded again.
 func MeshUser(name string) User { return User("mesh-" + mesh.Sum("store user", []byte(name)).Short()) }
 
-func (f *Folder) users() string { return filepath.Join(f.StateDir(), "users") }
+// Keyless is a daemon that was run with no key. Any mesh may list it.
+const Keyless User = "keyless"
 
-// Note records a user of the folder.
-func (f *Folder) Note(u User) error { return durable.Ensure(filepath.Join(f.users(), string(u)), nil) }
+// userPrefix begins the name of a user's file. That lies beside the identity, so that it comes and goes with the items.
+const userPrefix = "user-"
+
+// Note records a user of the store, which must have an identity.
+func (f *Folder) Note(u User) error {
+	if err := f.CheckOwn(); err != nil {
+		return err
+	}
+	return durable.Ensure(f.path(storage.ItemsDir+"/"+userPrefix+string(u)), nil)
+}
+
+// Users returns the path of each user's file. Earlier releases kept them in v1/state/users.
+func (f *Folder) Users() (map[User]string, error) {
+	users := map[User]string{}
+	for dir, prefix := range map[string]string{storage.ItemsDir: userPrefix, "v1/state/users": ""} {
+		names, err := someNames(f.path(dir), -1)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if user, ok := strings.CutPrefix(name, prefix); ok && name[0] != '.' {
+				users[User(user)] = f.path(dir + "/" + name)
+			}
+		}
+	}
+	return users, nil
+}
 
 // OnlyFor returns an error if the folder has had any other user than these.
 func (f *Folder) OnlyFor(users ...User) error {
-	entries, err := os.ReadDir(f.users())
-	for _, entry := range entries {
-		if name := entry.Name(); name[0] != '.' && !slices.Contains(users, User(name)) {
-			return fmt.Errorf("this folder has also been served for another provider key or mesh, or another archive, whose copies could be deleted; if that is over, remove %s",
-				filepath.Join(f.users(), name))
-		}
+	others, err := f.Users()
+	for _, user := range users {
+		delete(others, user)
 	}
-	return fault.IgnoreMissing(err)
+	if len(others) > 0 {
+		return fmt.Errorf("this folder has also been served for another provider key or mesh, or another archive, or with no key, and those copies could be deleted; if that is over, remove %s",
+			strings.Join(slices.Sorted(maps.Values(others)), " "))
+	}
+	return err
 }
 
 // MakePrivate begins a store in dir that other accounts, such as a web server's, cannot read.

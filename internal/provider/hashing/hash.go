@@ -85,6 +85,9 @@ func Run(ctx context.Context, config Config) (Totals, error) {
 	}
 	err = errors.Join(unlisted, workers.Wait(), progress.close())
 	if folder, ok := config.Store.(*folderstore.Folder); ok {
+		if err == nil {
+			err = folder.MendLinks(ctx, config.Under, func(id mesh.ItemID) bool { _, seen := h.seen[id]; return seen })
+		}
 		err = errors.Join(err, folder.SyncLinks())
 	}
 	if ctx.Err() != nil {
@@ -179,16 +182,21 @@ func (h *hasher) withhold(ctx context.Context, id mesh.ItemID, o storage.Origina
 }
 
 // serve links an item to the first of its originals in this run. So a link to
-// a duplicate that has since been changed or deleted is mended.
+// a duplicate that has since been changed or deleted is mended. The others become spares.
 func (h *hasher) serve(ctx context.Context, id mesh.ItemID, o storage.Original, hashed uint64) error {
 	h.mu.Lock()
 	_, duplicate := h.seen[id]
 	h.seen[id] = struct{}{}
 	h.mu.Unlock()
-	if !duplicate && !h.isCopied(ctx, id) {
-		if err := h.Store.Link(ctx, id, o); err != nil {
-			return fmt.Errorf("linking %q: %w", o.Name, err)
-		}
+	add := h.link
+	if duplicate {
+		add = h.Store.AddSpare
+	}
+	if err := add(ctx, id, o); errors.Is(err, content.ErrMismatch) { // it has rotted since an earlier run read it
+		h.fail(o, err)
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("linking %q: %w", o.Name, err)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -203,22 +211,28 @@ func (h *hasher) serve(ctx context.Context, id mesh.ItemID, o storage.Original, 
 	return h.Item(id, o.Size)
 }
 
-// isCopied reports whether a bucket that takes copies has the item's bytes. It reads each version of a copy once.
-func (h *hasher) isCopied(ctx context.Context, id mesh.ItemID) bool {
+// link is Store.Link. A bucket serves its own object before any link, so that is replaced if it is damaged.
+func (h *hasher) link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
 	b, ok := h.Store.(*bucketstore.Bucket)
 	if !ok {
-		return false
+		return h.Store.Link(ctx, id, o)
 	}
-	copied, ok := b.OwnCopy(ctx, id)
-	if !ok {
-		return false
+	own, err := b.OwnCopy(ctx, id)
+	if fault.IsMissing(err) {
+		return b.Link(ctx, id, o)
+	} else if err == nil && !h.isIntact(ctx, id, own) {
+		err = b.Copy(ctx, id, o)
 	}
-	if known, _ := h.progress.find(copied); known == id {
-		return true
+	if err != nil || b.Copies() {
+		return err
 	}
-	found, tree, err := h.hash(ctx, copied)
-	tree.Discard()
-	return err == nil && found == id && h.progress.add(copied, id) == nil
+	return b.Link(ctx, id, o)
+}
+
+// isIntact reports whether a bucket's own object has the item's bytes. It reads each version of one once.
+func (h *hasher) isIntact(ctx context.Context, id mesh.ItemID, own storage.Original) bool {
+	known, _ := h.progress.find(own)
+	return known == id || storage.Verify(ctx, h.Store, id, own) == nil && h.progress.add(own, id) == nil
 }
 
 func (h *hasher) fail(o storage.Original, err error) {

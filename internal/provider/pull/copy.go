@@ -21,17 +21,12 @@ import (
 // They outlast a source's restart. Waiting any longer is the archive's decision.
 var retryAfter = []time.Duration{4 * time.Second, 16 * time.Second}
 
-// run copies a task's item when its turn comes, and ends the task.
+// run verifies the store's copy of a task's item, or else makes one, and ends the task.
 func (q *Queue) run(ctx context.Context, t *task) {
-	if q.turns.Acquire(ctx, 1) != nil {
-		return
-	}
-	defer q.turns.Release(1)
 	for ctx.Err() == nil { // ending the task ends ctx
-		err := q.copyItem(ctx, t)
-		if errors.Is(err, content.ErrMismatch) { // the kept bytes were wrong, as they can be after a power cut
-			q.config.Store.Discard(t.Draft)
-			err = q.copyItem(ctx, t)
+		var err error
+		if !q.keepStored(ctx, t) {
+			err = q.copyInTurn(ctx, t)
 		}
 		if err != nil && ctx.Err() == nil {
 			q.config.Log.Warn("cannot copy an assigned item", "item", t.item, "error", err)
@@ -40,11 +35,73 @@ func (q *Queue) run(ctx context.Context, t *task) {
 	}
 }
 
+// keepStored reports whether the store has the item already, and has just verified all of it.
+func (q *Queue) keepStored(ctx context.Context, t *task) bool {
+	if a, ready := q.await(ctx, t); !ready || !q.config.Store.Has(ctx, a) || q.checks.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer q.checks.Release(1)
+	progress := func(verified uint64) {
+		q.update(ctx, func() { t.Status.State, t.Status.Bytes, t.checking = assign.Fetching, verified, true })
+	}
+	if a, ready := q.await(ctx, t); ready && q.config.Store.Keep(ctx, a, progress) == nil {
+		progress(a.Size)
+		return true
+	}
+	q.update(ctx, func() { t.Status.State, t.Status.Bytes, t.checking = assign.Queued, t.idle, false })
+	return false
+}
+
+// await waits until a task may run, and returns its latest assignment. It reports false if ctx ends first.
+func (q *Queue) await(ctx context.Context, t *task) (a assign.Assignment, ready bool) {
+	for {
+		q.update(ctx, func() {
+			if ready = q.reviewOne(t); ready {
+				a, t.begunUnder = t.order.Assignment, t.order.Basis
+			}
+		})
+		if ready || !wait.For(ctx, reviewEvery) {
+			return a, ready
+		}
+	}
+}
+
+// copyInTurn copies a task's item when its turn comes.
+func (q *Queue) copyInTurn(ctx context.Context, t *task) error {
+	if err := q.turns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	holding, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	q.running.Go(func() { q.holdTurn(holding, t) })
+	err := q.copyItem(ctx, t)
+	if errors.Is(err, content.ErrMismatch) { // the draft was wrong, as it can be after a power cut or a restore
+		q.config.Store.Discard(t.Draft)
+		err = q.copyItem(ctx, t)
+	}
+	return err
+}
+
+// holdTurn keeps a task's turn until ctx ends. A slow task changes it for one of slowTurns, so that it holds up no other.
+func (q *Queue) holdTurn(ctx context.Context, t *task) {
+	var before, now uint64
+	for q.update(ctx, func() { before = t.Status.Bytes }); wait.For(ctx, slowTime); before = now {
+		q.update(ctx, func() { now = t.Status.Bytes })
+		if now < before+slowBytes && q.slowTurns.TryAcquire(1) {
+			q.turns.Release(1)
+			<-ctx.Done()
+			q.slowTurns.Release(1)
+			return
+		}
+	}
+	q.turns.Release(1)
+}
+
 // conclude ends a task by the result of copying, unless that must be repeated. The caller holds the lock.
 func (q *Queue) conclude(t *task, err error) {
 	switch {
 	case err == nil && t.begunUnder != t.order.Basis:
-		// An order with another basis came meanwhile. The store must note that, so the copy is made again from itself.
+		// An order with another basis came meanwhile. The store must note that, so the copy is verified again.
 	case err == nil:
 		q.end(t, assign.Done, "", "")
 	case errors.Is(err, errNoSource):
@@ -91,31 +148,25 @@ func (q *Queue) copyItem(ctx context.Context, t *task) error {
 
 // begin waits until a task may run and the store can take it. It returns the open draft, and the item's size.
 func (q *Queue) begin(ctx context.Context, t *task) (Draft, uint64, error) {
-	for ctx.Err() == nil {
-		var a assign.Assignment
-		var ready bool
-		q.update(ctx, func() {
-			if ready = q.reviewOne(t); ready {
-				a, t.begunUnder = t.order.Assignment, t.order.Basis
-				q.setIdle(t, 0) // the room that Begin reserves covers the draft
-			}
-		})
-		if ready {
-			draft, err := q.config.Store.Begin(ctx, a, t.Draft)
-			if errors.Is(err, upload.ErrNoRoom) && q.discardFailed(ctx) {
-				continue
-			}
-			if !errors.Is(err, upload.ErrBusy) {
-				return draft, a.Size, err
-			}
+	for {
+		a, ready := q.await(ctx, t)
+		if !ready {
+			return nil, 0, ctx.Err()
+		}
+		q.update(ctx, func() { q.setIdle(t, 0) }) // the room that Begin reserves covers the draft
+		draft, err := q.config.Store.Begin(ctx, a, t.Draft)
+		if errors.Is(err, upload.ErrNoRoom) && q.DiscardFailed(ctx) {
+			continue
+		}
+		if !errors.Is(err, upload.ErrBusy) {
+			return draft, a.Size, err
 		}
 		wait.For(ctx, reviewEvery)
 	}
-	return nil, 0, ctx.Err()
 }
 
-// discardFailed deletes the drafts that failed tasks have left, and reports whether there were any.
-func (q *Queue) discardFailed(ctx context.Context) bool {
+// DiscardFailed deletes the drafts that failed tasks have left, and reports whether there were any.
+func (q *Queue) DiscardFailed(ctx context.Context) bool {
 	var steps []*step
 	q.update(ctx, func() {
 		for _, t := range q.tasks {

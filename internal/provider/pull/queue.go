@@ -29,6 +29,8 @@ import (
 const (
 	// atOnce is how many items are copied at once, and maxActive how many may wait or run.
 	atOnce, maxActive = 4, 1024
+	// A copy that gets under slowBytes within slowTime gives up its turn and goes on, beside at most slowAtOnce-1 others.
+	slowBytes, slowTime, slowAtOnce = 2 << 20, 15 * time.Second, 16
 	// maxTasks bounds the assignments that are remembered, ended ones included.
 	maxTasks = 1 << 16
 	// keepEnded is how long an assignment is remembered after its end.
@@ -39,6 +41,10 @@ const (
 
 // Store is what the queue needs of the daemon's store. A draft is an unfinished copy, in a file of its own.
 type Store interface {
+	// Has reports whether the store has a copy that may be whole.
+	Has(ctx context.Context, a assign.Assignment) bool
+	// Keep verifies all of that copy, and lets it count as stored under the assignment. It needs no room.
+	Keep(ctx context.Context, a assign.Assignment, progress func(verified uint64)) error
 	// Begin reserves room for an item, and opens or creates the named draft.
 	// The error is upload.ErrNoRoom if it does not fit, and upload.ErrBusy if a later call may work.
 	Begin(ctx context.Context, a assign.Assignment, draft string) (Draft, error)
@@ -78,7 +84,8 @@ type Queue struct {
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	turns   *semaphore.Weighted
+	// Stored copies are verified in turns of their own, so that they wait for no slow source.
+	turns, slowTurns, checks *semaphore.Weighted
 	// Two counts that are read without the lock.
 	idleBytes, activeCount atomic.Int64
 
@@ -99,6 +106,7 @@ type task struct {
 	// interrupt ends the current try, so that the next one takes new sources.
 	interrupt context.CancelFunc
 	idle      uint64 // its part of Queue.idleBytes
+	checking  bool   // Status.Bytes counts the stored copy, and not the draft
 	saving    sync.Mutex
 }
 
@@ -109,7 +117,8 @@ type step struct {
 
 // Open returns a queue with the assignments that the last run saved. Start resumes them.
 func Open(config Config) *Queue {
-	q := &Queue{config: config, turns: semaphore.NewWeighted(atOnce), tasks: map[mesh.ItemID]*task{}, active: map[mesh.ItemID]*task{}}
+	q := &Queue{config: config, tasks: map[mesh.ItemID]*task{}, active: map[mesh.ItemID]*task{}}
+	q.turns, q.slowTurns, q.checks = semaphore.NewWeighted(atOnce), semaphore.NewWeighted(slowAtOnce), semaphore.NewWeighted(atOnce)
 	q.ctx, q.stop = context.WithCancel(context.Background())
 	q.load()
 	return q
@@ -120,7 +129,7 @@ func (q *Queue) Start() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, t := range q.tasks {
-		if t.Status.State.Active() || t.Status.Cause == assign.NoSource {
+		if t.Status.State.Active() || keepsDraft(t.Status.Cause) {
 			q.setIdle(t, t.Status.Bytes)
 		}
 		if t.Status.State.Active() {
@@ -209,8 +218,10 @@ func (q *Queue) activate(t *task) {
 	q.then(t, func(ctx context.Context) { q.run(ctx, t) })
 }
 
-// end stops a task's work, and saves its outcome. Only a lack of sources leaves
-// the draft, since the next order may name better ones. The caller holds the lock.
+// keepsDraft reports whether a failure leaves the draft, since the next order may name better sources or give more time.
+func keepsDraft(cause assign.Cause) bool { return cause == assign.NoSource || cause == assign.Expired }
+
+// end stops a task's work, and saves its outcome. The caller holds the lock.
 func (q *Queue) end(t *task, state assign.State, cause assign.Cause, detail string) {
 	wasActive := t.Status.State.Active()
 	t.Status.State, t.Status.Cause, t.Status.Detail, t.Ended = state, cause, detail, wallClock()
@@ -219,7 +230,10 @@ func (q *Queue) end(t *task, state assign.State, cause assign.Cause, detail stri
 	if wasActive {
 		q.config.Ended(t.Status)
 	}
-	if cause == assign.NoSource {
+	if t.checking && state != assign.Done {
+		t.Status.Bytes = t.idle
+	}
+	if t.checking = false; keepsDraft(cause) {
 		q.setIdle(t, t.Status.Bytes)
 	} else {
 		q.discard(t)

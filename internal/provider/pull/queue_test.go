@@ -42,6 +42,7 @@ type world struct {
 	lock                   sync.Mutex
 	drafts                 map[string][]byte
 	open                   map[string]bool
+	begun                  map[string]time.Time // when each draft was last opened
 	stored                 map[mesh.ItemID][]byte
 	basis                  upload.Basis // of the last call to Begin
 	sent                   int          // by all sources
@@ -51,7 +52,7 @@ type world struct {
 
 func inWorld(t *testing.T, test func(*world)) {
 	bubble.Test(t, func(t *testing.T) {
-		w := &world{t: t, items: map[mesh.ItemID][]byte{}, drafts: map[string][]byte{}, open: map[string]bool{}, stored: map[mesh.ItemID][]byte{}, room: 1e9}
+		w := &world{t: t, items: map[mesh.ItemID][]byte{}, drafts: map[string][]byte{}, open: map[string]bool{}, begun: map[string]time.Time{}, stored: map[mesh.ItemID][]byte{}, room: 1e9}
 		for i := range byte(8) {
 			data := make([]byte, itemSize)
 			_, _ = rand.NewChaCha8([32]byte{i}).Read(data)
@@ -133,9 +134,28 @@ func (w *world) ReadOwn(_ context.Context, out io.Writer, id mesh.ItemID, _, off
 	return n, err
 }
 
+func (w *world) Has(_ context.Context, a assign.Assignment) (has bool) {
+	w.locked(func() { has = w.stored[a.Item] != nil })
+	return has
+}
+
+func (w *world) Keep(_ context.Context, a assign.Assignment, progress func(uint64)) error {
+	w.locked(func() { w.basis = a.Basis })
+	if progress(piece); !w.holds(a.Item) {
+		return content.ErrMismatch
+	}
+	return nil
+}
+
 func (w *world) Begin(_ context.Context, a assign.Assignment, name string) (d Draft, err error) {
 	w.locked(func() {
-		if w.open[name] || len(w.open) == atOnce {
+		inTurn := 0 // every source here is slow, so older drafts have given up their turns
+		for other := range w.open {
+			if time.Since(w.begun[other]) < slowTime {
+				inTurn++
+			}
+		}
+		if w.begun[name] = time.Now(); w.open[name] || inTurn == atOnce {
 			w.t.Errorf("a draft is opened twice, or %d are open already", len(w.open))
 		}
 		if int(w.IdleBytes())+(len(w.open)+1)*itemSize > w.room {
@@ -341,6 +361,7 @@ func TestAnAssignmentEndsWithItsTimeOrItsSignersAuthority(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.order(assign.Fetch, 0, 3*time.Second, "sound")
 		w.after(5*time.Second, 0, assign.Failed, assign.Expired)
+		w.order(assign.Cancel, 0, 0)
 
 		w.order(assign.Fetch, 1, time.Hour, "sound")
 		w.after(2500*time.Millisecond, 1, assign.Fetching, "")

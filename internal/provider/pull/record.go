@@ -48,6 +48,7 @@ func (q *Queue) save(t *task) {
 		err = durable.WriteFile(q.recordPath(t.item), data)
 	}
 	if err != nil {
+		_ = osfile.Remove(q.recordPath(t.item)) // or an earlier order's Done would pass for this one's
 		q.config.Log.Warn("cannot save an assignment, so a restart will forget it", "item", t.item, "error", err)
 	}
 }

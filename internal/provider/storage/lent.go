@@ -63,3 +63,6 @@ func (Lent) Existing(context.Context, string) iter.Seq2[Original, error] {
 }
 
 func (Lent) Fan(context.Context, byte) ([]mesh.ItemID, error) { return nil, nil }
+
+func (Lent) AddSpare(context.Context, mesh.ItemID, Original) error   { return errors.ErrUnsupported }
+func (Lent) Spares(context.Context, mesh.ItemID) ([]Original, error) { return nil, nil }

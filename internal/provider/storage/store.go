@@ -4,15 +4,19 @@ package storage
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
@@ -29,6 +33,9 @@ const StallLimit = 30 * time.Second
 
 // ErrChanged is the error of reading an original that changes meanwhile.
 var ErrChanged = errors.New("it changed while it was being hashed")
+
+// ErrDraftChanged means that something else has written to an unfinished copy, or replaced it.
+var ErrDraftChanged = fault.Unavailable("an unfinished copy was changed by another program, such as one that restores a backup")
 
 // Store holds items and tree files at content.ItemPath and content.TreePath.
 // It is a folderstore.Folder, a bucketstore.Bucket or Lent.
@@ -71,8 +78,14 @@ type Store interface {
 	Existing(ctx context.Context, under string) iter.Seq2[Original, error]
 	// Read opens an original, to be read to its real end. Reading or closing fails if it has changed.
 	Read(ctx context.Context, o Original) (io.ReadCloser, error)
-	// Link serves id from an original, unless the store has a copy of its own.
+	// Link serves id from an original, unless the store has a copy of its own. An original that
+	// it served id from before becomes a spare.
 	Link(ctx context.Context, id mesh.ItemID, o Original) error
+	// AddSpare notes a further original of an item, unless it has MaxSpares.
+	AddSpare(ctx context.Context, id mesh.ItemID, o Original) error
+	// Spares returns the other originals of an item that the store has, as far as they still exist.
+	// They may have changed since they were hashed.
+	Spares(ctx context.Context, id mesh.ItemID) ([]Original, error)
 	// Unlink undoes link.
 	Unlink(ctx context.Context, id mesh.ItemID) error
 }
@@ -98,7 +111,7 @@ func Put(ctx context.Context, store Store, id mesh.ItemID, size uint64, data io.
 
 // PutIdentified is Put into a store that has been identified.
 func PutIdentified(ctx context.Context, store Store, id mesh.ItemID, size uint64, data io.Reader) error {
-	item, err := NewScratch(store)
+	item, err := NewDraft(store.Scratch())
 	if err != nil {
 		return err
 	}
@@ -106,8 +119,8 @@ func PutIdentified(ctx context.Context, store Store, id mesh.ItemID, size uint64
 	return InstallVerified(ctx, store, id, size, item.File, io.TeeReader(data, item))
 }
 
-// InstallVerified installs a scratch file as item id, if data hashes to that. Once data has been read, the
-// file must hold those bytes. The tree goes in first, so a crash never leaves an item that cannot be proved.
+// InstallVerified installs a draft as item id, if data hashes to that. Reading data must append to the
+// draft what that lacks. The tree goes in first, so a crash never leaves an item that cannot be proved.
 func InstallVerified(ctx context.Context, store Store, id mesh.ItemID, size uint64, file *os.File, data io.Reader) error {
 	got, tree, err := HashToScratch(store, content.Hash, data, size)
 	if err != nil {
@@ -116,6 +129,9 @@ func InstallVerified(ctx context.Context, store Store, id mesh.ItemID, size uint
 	defer tree.Discard()
 	if got != id {
 		return fmt.Errorf("%w: they hash to %v", content.ErrMismatch, got)
+	}
+	if err := CheckDraft(file, size); err != nil {
+		return err
 	}
 	if err := InstallTree(ctx, store, id, size, tree); err != nil {
 		return err
@@ -140,6 +156,32 @@ func SweepScratch(store Store) { durable.RemoveStale(store.Scratch(), ScratchPat
 func NewScratch(store Store) (ScratchFile, error) {
 	f, err := osfile.CreateTemp(store.Scratch(), ScratchPattern)
 	return ScratchFile{f}, err
+}
+
+// DraftFlags open a draft, which is a scratch file that is only appended to. Restoring a backup can cut
+// one short. A write at a known offset would then leave a hole, where appending leaves a file of the wrong size.
+const DraftFlags = os.O_RDWR | os.O_CREATE | os.O_APPEND | osfile.NoFollow
+
+// NewDraft creates a draft in a folder.
+func NewDraft(dir string) (ScratchFile, error) {
+	f, err := osfile.OpenFile(filepath.Join(dir, strings.Replace(ScratchPattern, "*", rand.Text(), 1)), DraftFlags|os.O_EXCL, osfile.TempPerm)
+	return ScratchFile{f}, err
+}
+
+// CheckDraft returns ErrDraftChanged unless a draft has as many bytes as were appended to it.
+func CheckDraft(file *os.File, size uint64) error {
+	info, err := file.Stat()
+	if err == nil && uint64(info.Size()) != size {
+		return ErrDraftChanged
+	}
+	return err
+}
+
+// HasName reports whether a path leads to an open file, and not to another that has taken its place.
+func HasName(file *os.File, path string) bool {
+	open, errOpen := file.Stat()
+	named, errNamed := os.Lstat(path)
+	return errOpen == nil && errNamed == nil && os.SameFile(open, named)
 }
 
 // Discard removes the file, unless installing has moved it away.

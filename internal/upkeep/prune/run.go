@@ -57,6 +57,7 @@ type KeptCopy struct {
 type Run struct {
 	client  *client.Client
 	store   *folderstore.Folder
+	users   []folderstore.User
 	release *client.Release
 	key     keys.SignKey
 	fetcher *fetch.Fetcher
@@ -83,14 +84,16 @@ func Begin(ctx context.Context, config Config, v *client.Verdict, row *client.Pr
 	for _, key := range release.ArchiveKeys {
 		users = append(users, folderstore.ArchiveUser(key))
 	}
-	if err := store.OnlyFor(users...); err != nil {
-		return nil, err
-	}
-	return &Run{
-		client: c, store: store, key: row.Key, fetcher: config.Fetcher.Fresh(), verdict: v, written: written, release: release,
+	run := &Run{
+		client: c, store: store, users: users, key: row.Key, fetcher: config.Fetcher.Fresh(), verdict: v, written: written, release: release,
 		Done: Result{Items: []client.ItemID{}, Kept: []KeptCopy{}},
-	}, nil
+	}
+	return run, run.checkStore()
 }
+
+// checkStore returns an error unless the folder has the provider's own store, and that has served nobody else.
+// It comes before each deletion too, since a run can take days.
+func (p *Run) checkStore() error { return cmp.Or(p.store.CheckOwn(), p.store.OnlyFor(p.users...)) }
 
 // Rehearse lists what Remove would try to delete.
 func (p *Run) Rehearse(ctx context.Context) {
@@ -154,7 +157,7 @@ func (p *Run) stillReleased(ctx context.Context, id client.ItemID) error {
 		return err
 	}
 	basis, err := p.store.Basis(id)
-	if err != nil {
+	if err = cmp.Or(err, p.checkStore()); err != nil {
 		return err
 	}
 	return p.release.Check(ctx, v, id, basis)

@@ -1,0 +1,93 @@
+package folderstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
+)
+
+// Install renames over the old entry, so it never writes through a link into
+// the operator's own file. If the disk has gone meanwhile, it leaves nothing in its place.
+// What it installs is the open file, even if another has taken that one's name.
+func (f *Folder) Install(_ context.Context, path string, file *os.File, size uint64) error {
+	path = f.path(path)
+	if err := f.prepareToInstall(path); err != nil {
+		return err
+	}
+	err := f.moveInto(path, file, size)
+	if oserr.Is(err, syscall.EXDEV) || errors.Is(err, storage.ErrDraftChanged) {
+		err = f.copyInto(path, file, size)
+	}
+	if err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
+}
+
+// prepareToInstall makes the folders above a path. If a link is there, its file becomes a spare.
+func (f *Folder) prepareToInstall(path string) error {
+	if err := f.CheckOwn(); err != nil {
+		return err
+	}
+	if within(path, f.path(storage.TreesDir)) {
+		if err := f.makeTrees(); err != nil {
+			return err
+		}
+	} else if id, err := mesh.ParseItemID(filepath.Base(path)); err == nil && linkTarget(path) != "" {
+		return f.alone(func() error { return f.noteOriginal(id, linkTarget(path)) })
+	}
+	return makeFolder(filepath.Dir(path))
+}
+
+// rename is replaced in tests, which have one file system.
+var rename = osfile.Rename
+
+// moveInto syncs an open file, and renames it to path. Renaming goes by name, so it checks before and after
+// which file that is. The first check keeps a stub from replacing a copy.
+func (f *Folder) moveInto(path string, file *os.File, size uint64) error {
+	isAt := func(name string) error {
+		if !storage.HasName(file, name) {
+			return storage.ErrDraftChanged
+		}
+		return storage.CheckDraft(file, size)
+	}
+	if err := errors.Join(durable.Chmod(file, 0o644), file.Sync()); err != nil {
+		return err
+	}
+	return f.beside(func() error {
+		f.renaming.Lock() // so that a second upload of the item is not taken for a stub
+		defer f.renaming.Unlock()
+		if err := isAt(file.Name()); err != nil {
+			return err
+		}
+		if err := rename(file.Name(), path); err != nil {
+			return err
+		}
+		return isAt(path)
+	})
+}
+
+// copyInto installs an open file through a draft in v1/items or v1/trees, which may be on another file system.
+func (f *Folder) copyInto(path string, file *os.File, size uint64) error {
+	top := filepath.Dir(filepath.Dir(path))
+	durable.RemoveStale(top, storage.ScratchPattern, storage.AbandonedAfter)
+	draft, err := storage.NewDraft(top)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := io.Copy(draft, io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
+		return err
+	}
+	return f.moveInto(path, draft.File, size)
+}

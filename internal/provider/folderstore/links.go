@@ -1,0 +1,167 @@
+package folderstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
+)
+
+// An item has one link, and the operator may have several files with its bytes. The others are noted
+// as spares, so that deleting or changing the linked one loses nothing.
+
+// Link leaves syncing to SyncLinks. A file of the store's own stays, unless it
+// fails to verify and the original has just done so.
+func (f *Folder) Link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
+	path := f.path(content.ItemPath(id))
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	err := symlink.Make(o.Name, path)
+	if earlier := linkTarget(path); errors.Is(err, fs.ErrExist) {
+		switch {
+		case earlier == o.Name:
+			return f.noteSource(id, o.Name)
+		case earlier != "":
+			err = f.alone(func() error { return f.noteOriginal(id, earlier) })
+		case f.verify(ctx, id, path) == nil:
+			return f.alone(func() error { return f.noteOriginal(id, o.Name) })
+		default:
+			err = f.verify(ctx, id, o.Name)
+		}
+		if err == nil {
+			err = symlink.Replace(o.Name, path)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return f.noteSource(id, o.Name)
+}
+
+func describePath(path string) (storage.Original, error) {
+	return describe(path, func() (fs.FileInfo, error) { return os.Stat(path) })
+}
+
+// verify is storage.Verify for the file at a path.
+func (f *Folder) verify(ctx context.Context, id mesh.ItemID, path string) error {
+	file, err := describePath(path)
+	if err != nil {
+		return err
+	}
+	return storage.Verify(ctx, f, id, file)
+}
+
+// originals returns the files in which hashing has found an item. It may lack the linked one.
+func (f *Folder) originals(id mesh.ItemID) (storage.Names, error) {
+	text, err := f.readMark(originalMark, id)
+	return storage.ParseNames(text), err
+}
+
+// noteOriginal adds to an item's originals. It must run within alone.
+func (f *Folder) noteOriginal(id mesh.ItemID, name string) error {
+	names, err := f.originals(id)
+	if err != nil {
+		return err
+	}
+	return f.setMark(originalMark, id, names.With(name).String())
+}
+
+func (f *Folder) AddSpare(_ context.Context, id mesh.ItemID, o storage.Original) error {
+	if names, err := f.originals(id); err != nil || len(names) >= storage.MaxSpares || slices.Contains(names, o.Name) {
+		return err
+	}
+	return f.alone(func() error { return f.noteOriginal(id, o.Name) })
+}
+
+// Spares returns none for an item whose link has been removed, since the operator may have meant to withdraw it.
+func (f *Folder) Spares(ctx context.Context, id mesh.ItemID) (spares []storage.Original, err error) {
+	var names storage.Names
+	path := f.path(content.ItemPath(id))
+	err = f.disks.do(ctx, filepath.Dir(path), func() (err error) {
+		if _, err := os.Lstat(path); err != nil {
+			return fault.IgnoreMissing(err)
+		}
+		linked := linkTarget(path)
+		names, err = f.originals(id)
+		names = slices.DeleteFunc(names, func(name string) bool { return name == linked })
+		return err
+	})
+	for _, name := range names {
+		_ = f.disks.do(ctx, name, func() error { // one that is out of reach is no help now
+			spare, err := describePath(name)
+			if err == nil {
+				spares = append(spares, spare)
+			}
+			return err
+		})
+	}
+	return spares, err
+}
+
+// MendLinks serves items from their spares, if their links lead under a folder in which they are no longer found.
+func (f *Folder) MendLinks(ctx context.Context, under string, found func(mesh.ItemID) bool) error {
+	root, err := resolveExisting(under)
+	if err != nil {
+		return err
+	}
+	fans, err := f.fans("v1/" + string(originalMark))
+	for i := 0; i < len(fans) && err == nil; i++ {
+		var ids []mesh.ItemID
+		ids, err = itemsIn(fans[i], -1)
+		for _, id := range ids {
+			if err == nil && !found(id) && within(linkTarget(f.path(content.ItemPath(id))), root) {
+				_, err = f.linkSpare(ctx, id)
+			}
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// linkSpare links an item to the first of its spares that is intact, and reports whether there was one.
+func (f *Folder) linkSpare(ctx context.Context, id mesh.ItemID) (bool, error) {
+	spares, err := f.Spares(ctx, id)
+	for _, spare := range spares {
+		if storage.Verify(ctx, f, id, spare) == nil {
+			return true, f.Link(ctx, id, spare)
+		}
+	}
+	return false, cmp.Or(err, ctx.Err())
+}
+
+// syncDir is replaced in tests, which cannot cut the power.
+var syncDir = durable.SyncDir
+
+// SyncLinks makes durable the links that have been made so far.
+func (f *Folder) SyncLinks() (err error) {
+	for first := range 256 {
+		folder := filepath.Dir(f.path(content.ItemPath(mesh.ItemID{byte(first)})))
+		err = errors.Join(err, fault.IgnoreMissing(syncDir(folder)))
+	}
+	return err
+}
+
+func (f *Folder) Unlink(_ context.Context, id mesh.ItemID) error {
+	return f.removeLink(f.path(content.ItemPath(id)))
+}
+
+// removeLink removes a link, but no upload that has taken its place.
+func (f *Folder) removeLink(path string) error {
+	return f.locked(func() error {
+		if linkTarget(path) == "" {
+			return nil
+		}
+		return osfile.Remove(path)
+	})
+}

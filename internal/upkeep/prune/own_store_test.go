@@ -1,0 +1,42 @@
+package prune
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
+)
+
+// begin starts a run for item 1 as the command does, with no Keeper.
+func (w *world) begin() (*Run, error) {
+	ctx := w.t.Context()
+	v := must(w.keeper.Client.Latest(ctx))
+	copies := []Copy{{Item: id(1), Written: must(w.stores[0].Files())[id(1)].Written}}
+	return Begin(ctx, w.keeper.Config, v, must(v.Provider(ctx, 0)), copies, math.MaxUint64)
+}
+
+func TestTheCommandDeletesNothingFromAnotherProvidersDisk(t *testing.T) {
+	for _, swapped := range []bool{false, true} {
+		w := released(t)
+		w.upload(1, 2)
+		w.place(1, 1, 2)
+		for _, p := range []int{0, 2} {
+			must(0, w.stores[p].Note(folderstore.KeyUser(w.listed[p].Key)))
+		}
+		w.epochs(3)
+		if a, b := filepath.Join(w.stores[0].String(), storage.ItemsDir), filepath.Join(w.stores[2].String(), storage.ItemsDir); swapped {
+			must(0, errors.Join(os.Rename(a, a+"~"), os.Rename(b, a), os.Rename(a+"~", b)))
+		}
+		run, err := w.begin()
+		if err == nil {
+			err = run.Remove(t.Context(), 1, func(string) {})
+		}
+		if w.holds(1) != swapped || (err != nil) != swapped {
+			t.Errorf("swapped %v: the copy is there: %v, after %v", swapped, w.holds(1), err)
+		}
+	}
+}
