@@ -13,8 +13,9 @@ import (
 
 // A bulletinMark is the serial of the newest bulletin that any client of a state folder has used.
 type bulletinMark struct {
-	dir  string
-	mesh Hash
+	checkDir func() error
+	dir      string
+	mesh     Hash
 
 	mu     sync.Mutex
 	newest bulletin.Serial // outlives a file that is deleted or restored
@@ -65,7 +66,7 @@ func (m *bulletinMark) raise(s bulletin.Serial) (bulletin.Serial, error) {
 }
 
 func (m *bulletinMark) write(s bulletin.Serial) error {
-	unlock, err := lock(m.dir, "bulletin.lock")
+	unlock, err := lock(m.dir, "bulletin.lock", m.checkDir)
 	if err != nil {
 		return err
 	}

@@ -57,6 +57,9 @@ type Options struct {
 	// goes on from memory. After a restart it could accept an older verdict. It is for
 	// servers, which would otherwise go on acting on an older one.
 	Unrecorded func(error)
+	// CheckStateDir, if set, is called before StateDir is written to, and its error counts as that of the write.
+	// It is for a folder on a disk that may be unmounted, or replaced by another.
+	CheckStateDir func() error
 	// CatalogDir is where the catalog is kept for Verify and Explain, the
 	// only calls that download it. One process may use it at a time; others
 	// wait. The default is inside StateDir.
@@ -127,8 +130,8 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 		servers.HTTP, servers.RosterHTTP = o.HTTPClient, o.HTTPClient
 	}
 	c.pool, c.auditors = remote.New(genesis, servers), servers.RosterHTTP
-	c.state = &state{dir: o.StateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin(), unrecorded: o.Unrecorded}
-	c.bulletins, c.bulletinMark = remote.NewBulletins(c.pool), &bulletinMark{dir: o.StateDir, mesh: c.pool.Origin().Mesh}
+	c.state = &state{dir: o.StateDir, checkDir: o.CheckStateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin(), unrecorded: o.Unrecorded}
+	c.bulletins, c.bulletinMark = remote.NewBulletins(c.pool), &bulletinMark{dir: o.StateDir, checkDir: o.CheckStateDir, mesh: c.pool.Origin().Mesh}
 	return c, nil
 }
 

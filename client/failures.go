@@ -96,7 +96,7 @@ func (c *Client) noteSuccess(p ProviderID) {
 }
 
 func (c *Client) editFailures(edit func(failures)) {
-	unlock, err := lock(c.options.StateDir, "failures.lock")
+	unlock, err := lock(c.options.StateDir, "failures.lock", c.options.CheckStateDir)
 	if err != nil {
 		return
 	}

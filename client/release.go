@@ -36,6 +36,8 @@ type Release struct {
 	chain  Hash
 	// since has, for each of Items, the last change that shows the archive to have done without the copy.
 	since map[ItemID]uint64
+	// unlisted has the items that the catalog does not list, whose copies may be the last.
+	unlisted map[ItemID]bool
 
 	mu       sync.Mutex
 	pending  *remote.Pending
@@ -47,7 +49,7 @@ type Release struct {
 //
 // A passing copy may never have been read, and its holder may be deleting it
 // too. So before deleting its own, a provider must stop serving it, read the whole
-// item from another and call Release.Check, as `auditmesh provider prune` does.
+// item from another and call Release.Recheck, as `auditmesh provider prune` does.
 func (v *Verdict) Released(ctx context.Context, id ProviderID, stored []ItemID) ([]ItemID, error) {
 	r, err := v.Release(ctx, id, stored)
 	if err != nil {
@@ -112,7 +114,10 @@ func (v *Verdict) ReleaseCopies(ctx context.Context, id ProviderID, copies []Sto
 	if err != nil {
 		return nil, err
 	}
-	r := &Release{client: v.client, since: map[ItemID]uint64{}, edited: map[ItemID]bool{}}
+	r := &Release{client: v.client, since: map[ItemID]uint64{}, unlisted: map[ItemID]bool{}, edited: map[ItemID]bool{}}
+	for _, stored := range unlisted {
+		r.unlisted[stored.Item] = true
+	}
 	for _, stored := range spare {
 		r.since[stored.Item] = v.CatalogVersion()
 	}
@@ -191,6 +196,9 @@ func (r *Release) Check(ctx context.Context, latest *Verdict, id ItemID, basis B
 	if r.uploadedAfter(basis) >= max(r.since[id], 1) {
 		return errors.New("the archive has uploaded it, and may not have sent its change yet")
 	}
+	if r.unlisted[id] && (basis == upload.Unstated || basis.Chain == r.client.pool.Origin().Mesh) {
+		return errors.New("its upload named no change, and may have come after the drop; delete the file if the archive confirms that it is not wanted")
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err := r.survey(ctx, latest); err != nil {
@@ -200,4 +208,13 @@ func (r *Release) Check(ctx context.Context, latest *Verdict, id ItemID, basis B
 		return errors.New("the archive has changed its listing meanwhile")
 	}
 	return nil
+}
+
+// Recheck is Check that relies on no earlier answer of the auditors. Call it once the copy is out
+// of service, so that the archive cannot have listed it again unnoticed.
+func (r *Release) Recheck(ctx context.Context, latest *Verdict, id ItemID, basis Basis) error {
+	r.mu.Lock()
+	r.surveyed = time.Time{}
+	r.mu.Unlock()
+	return r.Check(ctx, latest, id, basis)
 }

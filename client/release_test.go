@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
@@ -76,12 +77,14 @@ func TestAnUploadAfterTheReleaseKeepsACopyWhileItsChangeIsUnsent(t *testing.T) {
 	v, chain, release := w.latest(), must(w.Store.Header(1)).Ref().Root, w.Version.Ref().Seq
 	r := must(v.Release(t.Context(), 0, stored))
 	for basis, kept := range map[client.Basis]bool{
-		{}: false, {Chain: chain, Seq: release - 1}: false, {Chain: chain, Seq: release}: true, {Chain: chain, Seq: release + 9}: true,
+		{}: false, upload.Unstated: false, {Chain: chain, Seq: release - 1}: false, {Chain: chain, Seq: release}: true, {Chain: chain, Seq: release + 9}: true,
 		{Chain: w.Genesis.ID(), Seq: release - 1}: false, {Chain: w.Genesis.ID(), Seq: release}: true,
 		{Chain: client.Hash{1}, Seq: release + 9}: false, // of the catalog from before the archive started again
 	} {
 		for _, id := range stored {
-			if err := r.Check(t.Context(), v, id, basis); (err != nil) != kept {
+			_, dropped := v.Item(t.Context(), id)
+			mayFollowDrop := dropped != nil && (basis.Chain == w.Genesis.ID() || basis == upload.Unstated) // the upload named no change
+			if err := r.Check(t.Context(), v, id, basis); (err != nil) != (kept || mayFollowDrop) {
 				t.Errorf("uploaded after change %d, and released in %d: %v", basis.Seq, release, err)
 			}
 		}

@@ -68,6 +68,7 @@ func decodeMark(data []byte) (*verdict.Head, error) {
 // state is the folder that clients share. The caller serializes advance.
 type state struct {
 	dir        string
+	checkDir   func() error
 	origin     *verdict.Header
 	founding   *mesh.Charter
 	first      mesh.Epoch // of the mesh
@@ -84,8 +85,13 @@ func (s *state) unwritten(err error) error {
 	return nil
 }
 
-// lock excludes other users of the named lock, in any process, until unlock.
-func lock(dir, name string) (unlock func(), err error) {
+// lock excludes other users of the named lock, in any process, until unlock. checkDir is Options.CheckStateDir.
+func lock(dir, name string, checkDir func() error) (unlock func(), err error) {
+	if checkDir != nil {
+		if err := checkDir(); err != nil {
+			return nil, err
+		}
+	}
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
@@ -105,7 +111,7 @@ func (s *state) advance(found *remote.Found) (*mark, error) {
 			return s.mark, nil // the usual case needs no lock
 		}
 	}
-	unlock, unlocked := lock(s.dir, "lock")
+	unlock, unlocked := lock(s.dir, "lock", s.checkDir)
 	if unlocked == nil {
 		defer unlock()
 	} else if err := s.unwritten(unlocked); err != nil {

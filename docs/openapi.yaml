@@ -356,6 +356,15 @@ paths:
                   imported_change: {type: integer}
                   adopted_change: {type: integer}
                   problems: {type: [array, "null"], items: {type: string}}
+  /v1/seen:
+    get:
+      tags: [live]
+      operationId: getSeen
+      summary: The caller's IP address, by X-Forwarded-For if there is that header. A daemon checks its own with it.
+      responses:
+        "200":
+          description: The address, on one line.
+          content: {text/plain: {schema: {type: string}}}
   /healthz:
     get:
       tags: [live]

@@ -218,15 +218,11 @@ func (a assignedStore) ReadOwn(ctx context.Context, w io.Writer, id mesh.ItemID,
 	var written byteCounter
 	for uint64(written) < length {
 		r := content.Range{Offset: offset + uint64(written), Length: min(length-uint64(written), content.MaxRead)}
-		item, release, err := a.server.config.Store.Open(ctx, id, r)
+		item, release, err := a.server.config.Store.OpenAs(ctx, id, size, r)
 		if err != nil {
 			return uint64(written), err
 		}
-		if item.Size == size {
-			err = item.Copy(io.MultiWriter(w, &written), id, r)
-		} else {
-			err = fmt.Errorf("the copy has %d bytes, want %d", item.Size, size)
-		}
+		err = item.Copy(io.MultiWriter(w, &written), id, r)
 		release()
 		if err != nil {
 			return uint64(written), err

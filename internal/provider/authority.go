@@ -109,12 +109,12 @@ func (a *Authority) health() error {
 }
 
 // basis is for an upload that names none: the archive has signed at least what the
-// last verdict adopts. The mesh's ID stands for the chain. It is zero if no verdict is known.
+// last verdict adopts. The mesh's ID stands for the chain.
 func (a *Authority) basis() upload.Basis {
 	if standing := a.standing.Load(); standing != nil {
 		return upload.Basis{Chain: a.meshID, Seq: standing.Catalog}
 	}
-	return upload.Basis{}
+	return upload.Unstated
 }
 
 var errAudited = fault.NoStore(fault.Unavailable("the store is empty, and the mesh audits copies here"))

@@ -39,7 +39,7 @@ func (s *Server) openJobInput(ctx context.Context, asked job.Job) (*jobReader, e
 func (r *jobReader) open(window content.Range) error {
 	r.release()
 	r.release, r.window = func() {}, content.Range{}
-	item, release, err := r.server.config.Store.Open(r.ctx, r.id, window)
+	item, release, err := r.server.openSized(r.ctx, r.id, window)
 	if err != nil {
 		return r.server.noteTrouble(r.ctx, r.id, window, err)
 	}

@@ -338,13 +338,13 @@ func TestAnUnreadableBlockIsReportedAndNeverAdmitted(t *testing.T) {
 }
 
 func TestADaemonsAnswersSayWhoseTheyAreAndAreNotCached(t *testing.T) {
-	d, data := start(t, nil), randomBytes(1, 5000)
+	d, data := start(t, nil), randomBytes(1, 50_000)
 	damaged, missing := d.add(data).ID, mesh.ItemID{1}
 	d.overwrite(content.ItemPath(damaged), 4990)
 	for target, want := range map[string]string{
-		string(content.AppendRead(nil, missing, content.Range{Length: 1})):               missing.String(),
-		string(content.AppendRead(nil, damaged, content.Range{Offset: 5000, Length: 1})): damaged.String(),
-		string(content.AppendRead(nil, damaged, content.Range{Length: 5000})):            "", // 200, with filler
+		string(content.AppendRead(nil, missing, content.Range{Length: 1})):                 missing.String(),
+		string(content.AppendRead(nil, damaged, content.Range{Offset: 50_000, Length: 1})): damaged.String(),
+		string(content.AppendRead(nil, damaged, content.Range{Length: 5000})):              "", // 200, with filler
 	} {
 		answer, err := http.Get(d.source.URL + target) //nolint:noctx // the server is the test's
 		check(t, err)

@@ -51,9 +51,9 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	} else if storage.GivesWay(want) {
 		out = s.uplink.Yielding(r.Context(), flushing{patient})
 	}
-	item, release, err := s.config.Store.Open(r.Context(), id, want)
+	item, release, err := s.openToServe(r.Context(), id, want)
 	if err != nil {
-		return s.noteTrouble(r.Context(), id, want, err)
+		return err
 	}
 	release = sync.OnceFunc(release)
 	defer release()

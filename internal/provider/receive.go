@@ -155,9 +155,7 @@ func (s *Server) noteBasis(id mesh.ItemID, basis upload.Basis) error {
 		return nil
 	}
 	if basis == (upload.Basis{}) {
-		if basis = s.config.Authority.basis(); basis.Seq == 0 {
-			return nil
-		}
+		basis = s.config.Authority.basis()
 	}
 	return folder.NoteBasis(id, basis)
 }

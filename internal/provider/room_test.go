@@ -23,7 +23,7 @@ func (d *daemon) sendWithin(capacity uint64, data []byte) error {
 // onDisk adds up the store's items and tree files.
 func (d *daemon) onDisk() (total uint64) {
 	check(d.t, filepath.Walk(d.folder.String(), func(path string, info fs.FileInfo, err error) error {
-		if _, notID := mesh.ParseItemID(filepath.Base(path)); err == nil && notID == nil {
+		if _, notID := mesh.ParseItemID(filepath.Base(path)); err == nil && notID == nil && !strings.HasPrefix(path, d.folder.StateDir()) {
 			total += uint64(info.Size())
 		}
 		return err

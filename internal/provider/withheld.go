@@ -66,10 +66,16 @@ func (w *withheld) foundWhole(id mesh.ItemID) {
 
 // has reports whether a copy is withheld.
 func (w *withheld) has(id mesh.ItemID) bool {
+	_, known := w.size(id)
+	return known
+}
+
+// size returns the listed size of a copy, if it is withheld.
+func (w *withheld) size(id mesh.ItemID) (size uint64, known bool) {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	_, known := w.sizes[id]
-	return known
+	size, known = w.sizes[id]
+	return size, known
 }
 
 func (w *withheld) isWhole(id mesh.ItemID) bool {
@@ -108,9 +114,7 @@ func (w *withheld) forget(unwanted func(id mesh.ItemID, whole bool) bool) {
 // A longer read still gets the verified parts of a damaged copy, which may be the last ones.
 func (s *Server) refuseWithheld(ctx context.Context, id mesh.ItemID, r content.Range) error {
 	w := &s.withheld
-	w.mu.RLock()
-	size, known := w.sizes[id]
-	w.mu.RUnlock()
+	size, known := w.size(id)
 	if !known || storage.GivesWay(r) {
 		return nil
 	}

@@ -161,6 +161,7 @@ func (f *Fetcher) readAt(ctx context.Context, w io.Writer, from Source, id mesh.
 	s.deadline, s.key = deadline, from.Key
 	defer s.hangUp()
 	s.resume(from.URL)
+	out := w
 	if s.salvage = download; download || r.Length > content.GroupSize {
 		w = renewingWriter{w, s}
 	}
@@ -172,6 +173,11 @@ func (f *Fetcher) readAt(ctx context.Context, w io.Writer, from Source, id mesh.
 		if err := readPart(w, id, size, part); err != nil {
 			if ctx.Err() != nil {
 				return local(context.Cause(ctx))
+			}
+			// A daemon refuses a damaged copy's sound parts to any read that could be a challenge, which one of whole groups cannot.
+			if download && s.damaged && !part.Grouped {
+				r.Grouped = true
+				return f.readAt(ctx, out, from, id, size, r, time.Now().Add(f.config.Timeout), download)
 			}
 			return err
 		}
@@ -185,7 +191,7 @@ func requests(r content.Range) iter.Seq[content.Range] {
 	return func(yield func(content.Range) bool) {
 		for offset, end := r.Offset, r.Offset+r.Length; ; {
 			length := min(end-offset, content.MaxRead-offset%content.MaxRead)
-			part := content.Range{Offset: offset, Length: length, Grouped: r.Length > content.GroupSize}
+			part := content.Range{Offset: offset, Length: length, Grouped: r.Grouped || r.Length > content.GroupSize}
 			if offset += length; !yield(part) || offset == end {
 				return
 			}

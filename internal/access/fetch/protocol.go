@@ -54,7 +54,7 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 	if err != nil {
 		return err
 	}
-	if s.unnamedMissing(resp) {
+	if s.damaged = resp.StatusCode == http.StatusGone; s.unnamedMissing(resp) {
 		return fmt.Errorf("status %d: %w", resp.StatusCode, ErrUnnamedMissing)
 	}
 	if resp.StatusCode != http.StatusOK {

@@ -37,6 +37,7 @@ type session struct {
 	key      keys.SignKey // the provider's, or zero
 	deadline time.Time
 	salvage  bool // a stock copy of another size gives what it has of the item
+	damaged  bool // a daemon has answered that its copy is damaged
 
 	socket  net.Conn // beneath any TLS
 	unwatch func() bool

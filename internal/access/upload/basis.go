@@ -19,6 +19,9 @@ type Basis struct {
 	Seq   uint64
 }
 
+// Unstated is what a daemon that knows no verdict notes for an upload that names no basis.
+var Unstated = Basis{Chain: mesh.Sum("unstated basis")}
+
 func (b Basis) String() string { return fmt.Sprintf("%d-%v", b.Seq, b.Chain) }
 
 // ParseBasis is the inverse of Basis.String.

@@ -21,7 +21,7 @@ import (
 // follow makes the daemon learn from the mesh's verdicts who is authorized, and how it stands.
 func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	if folder, ok := f.config.Store.(*folderstore.Folder); ok && f.mesh.Options.StateDir == "" {
-		f.mesh.Options.StateDir = folder.StateDir()
+		f.mesh.Options.StateDir, f.mesh.Options.CheckStateDir = folder.StateDir(), folder.CheckOwn
 	}
 	// Stopping at an old verdict would be worse than returning to it after a restart.
 	seldom := rate.Sometimes{Interval: time.Hour}
@@ -34,7 +34,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	} else if err != nil {
 		return err
 	}
-	f.config.Users = append(f.config.Users, folderstore.MeshUser(c.Genesis().Name), folderstore.ArchiveUser(c.Genesis().Charter.Archive))
+	f.config.Users = append(f.config.Users, meshUsers(c.Genesis())...)
 	f.config.Fetch.Allow = c.Allowed()
 	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret, reader: fetch.New(fetch.Config{Allow: c.Allowed()})}
 	own := ownRow{key: f.config.Secret.Public().Sign}
@@ -55,6 +55,11 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 		return charters, own.Standing, errors.Join(err, unfetched)
 	})
 	return nil
+}
+
+// meshUsers returns what a folder records of a mesh. The name alone is not enough, since two archives may choose the same.
+func meshUsers(genesis *mesh.Genesis) []folderstore.User {
+	return []folderstore.User{folderstore.MeshUser(genesis.Name), folderstore.ArchiveUser(genesis.Charter.Archive)}
 }
 
 // onVerdict hears of each new verdict, with this provider's row if it has one. It must not block.

@@ -102,7 +102,7 @@ func (f *providerServeFlags) prepareMember(cmd *cobra.Command) {
 	search := &f.reach.config
 	search.Listed, search.PublicIP, search.Test = state.URL, f.agent.PublicIP, f.agent.Test
 	search.Patience = max(f.member.Genesis.Schedule.EpochLength()/12, 10*time.Second)
-	search.Relays = f.agent.Relays
+	search.Relays, search.Confirm = f.suggestedRelays, f.confirmAddress
 	if !cmd.Flag("map-port").Changed {
 		search.MapPort = !archive.IsPrivateURL(state.Reception) // a mesh on this network needs no port on the router
 	}
@@ -184,13 +184,7 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 
 // followReception takes the reception's URL from a verdict's catalog. If that fails, the next verdict is tried.
 func (n *memberNews) followReception(ctx context.Context, v *client.Verdict) {
-	url, err := settings.FindReception(func(id mesh.ItemID) (mesh.ItemID, error) {
-		answer, err := v.Ask(ctx, client.Question{Kind: client.AskItem, Item: id})
-		if err != nil {
-			return id, err
-		}
-		return answer.Nearest, nil
-	})
+	url, err := settings.FindReception(nearestIn(ctx, v))
 	if err == nil && url != "" {
 		_, _ = n.member.Update(func(s *member.State) { s.ReceptionIn(v.CatalogVersion(), url) }) // the agent reports a folder that fails
 	}
@@ -204,8 +198,9 @@ func (n *memberNews) watchRetirement(ctx context.Context, v *client.Verdict, sta
 		_, _ = n.member.Update(func(s *member.State) { s.RetiredIn(v.CatalogVersion(), time.Now()) })
 	case hasLeft(ctx, n.verdicts.client, v, row):
 		n.retired = true
-		n.config.Log.Info(maySwitchOff)
-		tell(n.cmd, maySwitchOff)
+		advice, _ := farewell(ctx, n.verdicts.client.Genesis(), v, row, n.store.dir)
+		n.config.Log.Info(advice)
+		tell(n.cmd, "%s", advice)
 	}
 }
 

@@ -83,7 +83,8 @@ func (d shownDaemon) Standing(ctx context.Context) (page.Standing, error) {
 	}
 	reasons := explain.Reasons(v.row, v.RosterSize)
 	if hasLeft(ctx, d.verdicts.client, v.Verdict, v.row) {
-		reasons = []string{maySwitchOff}
+		advice, _ := farewell(ctx, d.verdicts.client.Genesis(), v.Verdict, v.row, d.store.dir)
+		reasons = []string{advice}
 	}
 	return page.Standing{Epoch: v.Epoch, Late: v.Overdue(), Row: *v.row, Reasons: reasons}, nil
 }

@@ -251,6 +251,8 @@ func (f *memberFlags) awaitRetirement(cmd *cobra.Command) error {
 		if status, err := f.status(ctx); err == nil && status.MaySwitchOff {
 			tell(cmd, maySwitchOff)
 			return nil
+		} else if err == nil && status.Farewell != "" {
+			return exit.NegativeError(errors.New(status.Farewell))
 		}
 	}
 	return ctx.Err()

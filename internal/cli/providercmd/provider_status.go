@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
 )
 
@@ -24,6 +25,8 @@ type memberStatus struct {
 	Row          *client.Provider `json:"row"`
 	Copies       uint64           `json:"copies"`
 	MaySwitchOff bool             `json:"may_switch_off"`
+	// Farewell is what a provider is told once it has left. It may have to keep its store, and MaySwitchOff is then false.
+	Farewell string `json:"farewell,omitempty"`
 }
 
 func newProviderStatusCommand() *cobra.Command {
@@ -59,8 +62,11 @@ func (f *memberFlags) status(ctx context.Context) (*memberStatus, error) {
 	if s.Row, err = listedRow(ctx, v, f.sender.Folder, state); err != nil {
 		return s, err
 	}
-	if s.Epoch, s.MaySwitchOff = v.Epoch, hasLeft(ctx, f.client, v, s.Row); s.Row == nil {
+	if s.Epoch = v.Epoch; s.Row == nil {
 		return s, nil
+	}
+	if hasLeft(ctx, f.client, v, s.Row) && !state.MayReturnAfter(v.CatalogVersion()) {
+		s.Farewell, s.MaySwitchOff = farewell(ctx, f.client.Genesis(), v, s.Row, f.dir)
 	}
 	account, err := v.Account(ctx, s.Row.ID)
 	if account != nil {
@@ -97,6 +103,33 @@ func hasLeft(ctx context.Context, c *client.Client, v *client.Verdict, row *clie
 	return err == nil && earlier.Standing == client.Retired
 }
 
+// farewell returns what to tell a provider that has left, and whether it may delete its store.
+func farewell(ctx context.Context, genesis *client.Genesis, v *client.Verdict, row *client.Provider, dir string) (advice string, mayDelete bool) {
+	if err := checkUnshared(ctx, genesis, v, row, dir); err != nil {
+		return fmt.Sprintf("This provider is retired, but keep its store: %v", err), false
+	}
+	return maySwitchOff, true
+}
+
+// checkUnshared returns an error if a leaver's store may hold copies for another mesh, or for a provider that is still listed.
+func checkUnshared(ctx context.Context, genesis *client.Genesis, v *client.Verdict, row *client.Provider, dir string) error {
+	users, err := folderstore.UsersOf(dir)
+	if err != nil {
+		return err
+	}
+	done := meshUsers(genesis)
+	for _, key := range users.Keys() {
+		if other, err := v.ProviderWithKey(ctx, key); key == row.Key || errors.Is(err, client.ErrNotFound) {
+			done = append(done, folderstore.KeyUser(key))
+		} else if err != nil {
+			return err
+		} else {
+			return fmt.Errorf("it has also been served for %q, which is still listed", other.Name)
+		}
+	}
+	return users.Only(done...)
+}
+
 func (s *memberStatus) print(w io.Writer) {
 	fmt.Fprintf(w, "name\t%s\n", cmp.Or(s.Name, "none, since it has not joined"))
 	if s.Row != nil {
@@ -106,8 +139,8 @@ func (s *memberStatus) print(w io.Writer) {
 	}
 	fmt.Fprintln(w, "\nRequests:")
 	printRequests(w, s.Requests)
-	if s.MaySwitchOff {
-		fmt.Fprintf(w, "\n%s\n", maySwitchOff)
+	if s.Farewell != "" {
+		fmt.Fprintf(w, "\n%s\n", display.Printable(s.Farewell))
 	} else if s.Leaving() {
 		fmt.Fprintln(w, "\nThis provider is leaving. Keep it running while its copies move to others.")
 	}

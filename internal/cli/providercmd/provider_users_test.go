@@ -34,7 +34,7 @@ func filledFolder(t *testing.T) *folderstore.Folder {
 }
 
 // serveOnce starts a daemon with some flags, and stops it after its first health check.
-func serveOnce(t *testing.T, flags ...string) {
+func serveOnce(t *testing.T, flags ...string) *providerServeFlags {
 	f := new(providerServeFlags)
 	cmd := f.command()
 	ended, end := context.WithCancel(t.Context())
@@ -42,7 +42,7 @@ func serveOnce(t *testing.T, flags ...string) {
 	cmd.SetContext(ended)
 	cmd.SetErr(io.Discard)
 	f.config.Log, f.config.Fetch = slog.New(slog.DiscardHandler), new(fetch.Config)
-	noError(t, cmd.ParseFlags(append(flags, "--state", t.TempDir())))
+	noError(t, cmd.ParseFlags(flags))
 	noError(t, f.openStore(t.Context()))
 	noError(t, f.authorize(cmd))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -50,6 +50,7 @@ func serveOnce(t *testing.T, flags ...string) {
 	server := provider.NewServer(f.config)
 	defer server.Close()
 	noError(t, server.Serve(ended, listener, nil))
+	return f
 }
 
 func TestAFolderRecordsAMeshOfTheSameNameAndADaemonWithNoKey(t *testing.T) {
@@ -57,6 +58,7 @@ func TestAFolderRecordsAMeshOfTheSameNameAndADaemonWithNoKey(t *testing.T) {
 	own := []folderstore.User{folderstore.KeyUser(key.Public().Sign), folderstore.MeshUser(genesis.Name), folderstore.ArchiveUser(genesis.Charter.Archive)}
 	noError(t, key.Save(filepath.Join(dir, "key")))
 	noError(t, os.WriteFile(filepath.Join(dir, "genesis"), genesis.Encode(), 0o600))
+	t.Setenv("XDG_STATE_HOME", dir)
 	folder := filledFolder(t)
 	serveOnce(t, "--dir", folder.String(), "--key", filepath.Join(dir, "key"), "--genesis", filepath.Join(dir, "genesis"))
 	noError(t, folder.OnlyFor(own...))

@@ -102,7 +102,9 @@ func (c checking) leaf(node span) (data []byte, err error) {
 	if err = c.out.pass(); err == nil {
 		data, err = c.stored.leaf(node)
 	}
-	if err == nil {
+	if errors.Is(err, ErrMismatch) { // the file ends too soon
+		c.out.node, err = filler(int(node.len())), Damage{node.start, node.end, "number of"}
+	} else if err == nil {
 		c.out.node = data
 	}
 	return data, err

@@ -33,6 +33,25 @@ func Remote(size uint64, r Range, tree, data Opener) (Item, error) {
 	return Item{Size: size, Tree: held, Data: &forwardFile{body, int64(groups.start)}}, nil
 }
 
+// CheckingHeader returns an Opener of a tree file for Remote, which also checks that the file is for an item
+// of that size. That takes no further request, since the header lies before the level that every read needs.
+func CheckingHeader(tree Opener, size uint64) Opener {
+	return func(offset, length uint64) (io.Reader, error) {
+		if offset != treeHeaderSize {
+			return tree(offset, length)
+		}
+		body, err := tree(0, offset+length)
+		if err != nil {
+			return nil, err
+		}
+		header := make([]byte, treeHeaderSize)
+		if _, err := io.ReadFull(body, header); err != nil {
+			return nil, unexpected(err)
+		}
+		return body, checkHeader(header, size)
+	}
+}
+
 type run struct {
 	offset uint64
 	bytes  []byte

@@ -89,14 +89,29 @@ func CheckTree(tree io.ReaderAt, size uint64) error {
 	return checkHeader(header, size)
 }
 
-func checkHeader(header []byte, size uint64) error {
-	if !bytes.HasPrefix(header, []byte(treeMagic)) {
-		return fmt.Errorf("%w: the tree file's header is damaged, or not of version %d", ErrMismatch, treeMagic[0])
+// ReadItemSize reads the header of a tree file, and returns the size of the item that it states.
+func ReadItemSize(tree io.Reader) (uint64, error) {
+	header := make([]byte, treeHeaderSize)
+	if _, err := io.ReadFull(tree, header); err != nil {
+		return 0, unexpected(err)
 	}
-	if was := binary.LittleEndian.Uint64(header[len(treeMagic):]); was != size {
+	return statedSize(header)
+}
+
+func statedSize(header []byte) (uint64, error) {
+	size := binary.LittleEndian.Uint64(header[len(treeMagic):])
+	if !bytes.HasPrefix(header, []byte(treeMagic)) || size > MaxSize {
+		return 0, fmt.Errorf("%w: the tree file's header is damaged, or not of version %d", ErrMismatch, treeMagic[0])
+	}
+	return size, nil
+}
+
+func checkHeader(header []byte, size uint64) error {
+	was, err := statedSize(header)
+	if err == nil && was != size {
 		return fmt.Errorf("%w: hashed at %d bytes, now %d", ErrMismatch, was, size)
 	}
-	return nil
+	return err
 }
 
 // VerifyTree reads a whole tree file, and returns ErrMismatch unless it is the

@@ -208,15 +208,30 @@ func (b *Bucket) findData(ctx context.Context, id mesh.ItemID, ofData, ofLink de
 // openBy opens an item with one describer for its data, and one for its link and tree file.
 func (b *Bucket) openBy(ctx context.Context, id mesh.ItemID, r content.Range, ofData, ofOthers describer) (content.Item, func(), error) {
 	data, err := b.findData(ctx, id, ofData, ofOthers)
-	var tree object
-	if err == nil && content.TreeSize(uint64(data.size)) > 0 {
-		tree, err = ofOthers(ctx, b.prefix+content.TreePath(id))
-	}
 	if err != nil {
 		return content.Item{}, nil, err
 	}
+	return b.openData(ctx, id, data, uint64(data.size), r, ofOthers)
+}
+
+func (b *Bucket) OpenAs(ctx context.Context, id mesh.ItemID, size uint64, r content.Range) (content.Item, func(), error) {
+	data, err := b.findData(ctx, id, b.head, takeOnTrust)
+	if err != nil {
+		return content.Item{}, nil, err
+	}
+	return b.openData(ctx, id, data, size, r, takeOnTrust)
+}
+
+// openData opens an object as an item of a size.
+func (b *Bucket) openData(ctx context.Context, id mesh.ItemID, data object, size uint64, r content.Range, ofTree describer) (_ content.Item, _ func(), err error) {
+	var tree object
+	if content.TreeSize(size) > 0 {
+		if tree, err = ofTree(ctx, b.prefix+content.TreePath(id)); err != nil {
+			return content.Item{}, nil, err
+		}
+	}
 	reads := &objectReads{ctx: ctx, bucket: b}
-	item, err := content.Remote(uint64(data.size), r, reads.ranges(tree), reads.ranges(data))
+	item, err := content.Remote(size, r, content.CheckingHeader(reads.ranges(tree), size), reads.asFarAsItGoes(data))
 	if err != nil {
 		reads.release()
 		return content.Item{}, nil, err
@@ -247,6 +262,22 @@ func (o *objectReads) ranges(of object) content.Opener {
 		return o.body, err
 	}
 }
+
+// asFarAsItGoes is ranges for an object that may be too short, which shows only after its last byte.
+func (o *objectReads) asFarAsItGoes(of object) content.Opener {
+	return func(offset, length uint64) (io.Reader, error) {
+		size := uint64(of.size)
+		if offset >= size || offset+length <= size {
+			return o.ranges(of)(offset, length)
+		}
+		body, err := o.ranges(of)(offset, size-offset)
+		return io.MultiReader(body, failingReader{of.tooShort()}), err
+	}
+}
+
+type failingReader struct{ err error }
+
+func (f failingReader) Read([]byte) (int, error) { return 0, f.err }
 
 func (o *objectReads) release() {
 	if o.body != nil {

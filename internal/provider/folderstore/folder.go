@@ -110,8 +110,20 @@ func (f *Folder) lock() *flock.Flock { return osfile.FolderLock(f.Scratch()) }
 func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(aside.Name(id)) }
 
 func (f *Folder) Open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
+	return f.open(ctx, id, nil, r)
+}
+
+func (f *Folder) OpenAs(ctx context.Context, id mesh.ItemID, size uint64, r content.Range) (content.Item, func(), error) {
+	return f.open(ctx, id, &size, r)
+}
+
+// open goes by the file's length if size is nil.
+func (f *Folder) open(ctx context.Context, id mesh.ItemID, size *uint64, r content.Range) (content.Item, func(), error) {
 	files := closedItem
 	dataDisk, err := f.openOnItsDisk(ctx, id, r, content.ItemPath(id), func(path string) error { return files.openData(path, false) })
+	if size != nil {
+		files.size = *size
+	}
 	treeDisk := dataDisk
 	if err == nil && files.needsTree() {
 		treeDisk, err = f.openOnItsDisk(ctx, id, r, content.TreePath(id), func(path string) error { return files.openTree(path, id, f.trees) })

@@ -2,7 +2,6 @@ package folderstore_test
 
 import (
 	"errors"
-	"io"
 	"os"
 	"testing"
 
@@ -14,7 +13,7 @@ func TestAChunkFromMemoryIsNeverServedFromAnItemThatIsGoneOrChanged(t *testing.T
 	id := d.add(data)
 	path := d.inStore(content.ItemPath(id))
 	read := func() error {
-		_, err := fetcher.Read(t.Context(), io.Discard, d.source, id, 3<<20, 5000, 100)
+		_, _, err := fetcher.Challenge(t.Context(), d.source, id, 3<<20, 5000, 100)
 		return err
 	}
 	for name, harm := range map[string]func(){

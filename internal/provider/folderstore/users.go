@@ -1,10 +1,12 @@
 package folderstore
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -20,8 +22,10 @@ import (
 // empty file, since what one has released another may still need.
 type User string
 
+const keyPrefix = "provider-"
+
 // KeyUser is the provider with a key.
-func KeyUser(key keys.SignKey) User { return User("provider-" + hex.EncodeToString(key[:])) }
+func KeyUser(key keys.SignKey) User { return User(keyPrefix + hex.EncodeToString(key[:])) }
 
 // ArchiveUser is the archive with a key, which uploads to a daemon that follows no mesh.
 func ArchiveUser(key keys.SignKey) User { return User("archive-" + hex.EncodeToString(key[:])) }
@@ -43,26 +47,40 @@ func (f *Folder) Note(u User) error {
 	return durable.Ensure(f.path(storage.ItemsDir+"/"+userPrefix+string(u)), nil)
 }
 
-// Users returns the path of each user's file. Earlier releases kept them in v1/state/users.
-func (f *Folder) Users() (map[User]string, error) {
-	users := map[User]string{}
+// Users has the path of each user's file.
+type Users map[User]string
+
+// UsersOf returns those of the store in a folder. Earlier releases kept their files in v1/state/users.
+func UsersOf(store string) (Users, error) {
+	users := Users{}
 	for dir, prefix := range map[string]string{storage.ItemsDir: userPrefix, "v1/state/users": ""} {
-		names, err := someNames(f.path(dir), -1)
+		names, err := someNames(filepath.Join(store, dir), -1)
 		if err != nil {
 			return nil, err
 		}
 		for _, name := range names {
 			if user, ok := strings.CutPrefix(name, prefix); ok && name[0] != '.' {
-				users[User(user)] = f.path(dir + "/" + name)
+				users[User(user)] = filepath.Join(store, dir, name)
 			}
 		}
 	}
 	return users, nil
 }
 
-// OnlyFor returns an error if the folder has had any other user than these.
-func (f *Folder) OnlyFor(users ...User) error {
-	others, err := f.Users()
+// Keys returns those of the users that are providers.
+func (u Users) Keys() (found []keys.SignKey) {
+	for user := range u {
+		var key keys.SignKey
+		if text, ok := strings.CutPrefix(string(user), keyPrefix); ok && key.UnmarshalText([]byte(text)) == nil {
+			found = append(found, key)
+		}
+	}
+	return found
+}
+
+// Only returns an error if there is any other user than these.
+func (u Users) Only(users ...User) error {
+	others := maps.Clone(u)
 	for _, user := range users {
 		delete(others, user)
 	}
@@ -70,7 +88,13 @@ func (f *Folder) OnlyFor(users ...User) error {
 		return fmt.Errorf("this folder has also been served for another provider key or mesh, or another archive, or with no key, and those copies could be deleted; if that is over, remove %s",
 			strings.Join(slices.Sorted(maps.Values(others)), " "))
 	}
-	return err
+	return nil
+}
+
+// OnlyFor is Users.Only for the folder's users.
+func (f *Folder) OnlyFor(users ...User) error {
+	all, err := UsersOf(f.root)
+	return cmp.Or(err, all.Only(users...))
 }
 
 // MakePrivate begins a store in dir that other accounts, such as a web server's, cannot read.

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
@@ -19,8 +20,7 @@ import (
 const requestBytes = len(job.ClientTag{}) + len(mesh.Hash{})
 
 // A requestLog keeps the job requests that were taken, so that a restart allows no replay. Each
-// file is named after the Unix second until which its requests are refused. Nothing is synced,
-// and a failure stops no job: a request that is forgotten can only be run once more.
+// file is named after the Unix second until which its requests are refused.
 // A nil log keeps nothing.
 type requestLog struct {
 	dir string
@@ -41,30 +41,47 @@ func (t *Queue) Remember(dir string, log *slog.Logger) {
 	})
 }
 
-// add notes a request, over whatever a failed write has left of the one before.
-func (l *requestLog) add(asked job.Job, until int64) {
+// add notes a request durably.
+func (l *requestLog) add(asked job.Job, until int64) error {
 	if l == nil {
-		return
+		return nil
 	}
-	id := asked.ID()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.warn(l.append(strconv.FormatInt(until, 10), slices.Concat(asked.Client[:], id[:])))
-}
-
-func (l *requestLog) append(name string, entry []byte) error {
-	if err := os.MkdirAll(l.dir, 0o700); err != nil {
-		return err
-	}
-	f, err := osfile.OpenFile(filepath.Join(l.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := l.open(filepath.Join(l.dir, strconv.FormatInt(until, 10)))
 	if err != nil {
 		return err
 	}
+	id := asked.ID()
+	if err = l.append(f, slices.Concat(asked.Client[:], id[:])); err == nil {
+		err = syncFile(f) // outside the lock, so that requests share the disk's work
+	}
+	return errors.Join(err, f.Close())
+}
+
+// syncFile is replaced in tests, which cannot cut the power.
+var syncFile = (*os.File).Sync
+
+// open opens a file for writing, and first creates it durably if there is none.
+func (l *requestLog) open(path string) (*os.File, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if f, err := osfile.OpenFile(path, os.O_WRONLY, 0); !fault.IsMissing(err) {
+		return f, err
+	}
+	if err := durable.WriteFile(path); err != nil {
+		return nil, err
+	}
+	return osfile.OpenFile(path, os.O_WRONLY, 0)
+}
+
+// append writes an entry over whatever a failed write has left of the one before.
+func (l *requestLog) append(f *os.File, entry []byte) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	info, err := f.Stat()
 	if err == nil {
 		_, err = f.WriteAt(entry, info.Size()-info.Size()%int64(requestBytes))
 	}
-	return errors.Join(err, f.Close())
+	return err
 }
 
 // expire removes the requests that are too old to be admitted again.

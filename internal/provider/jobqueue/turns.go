@@ -79,7 +79,9 @@ func (t *Queue) Take(ctx context.Context, asked job.Job, limit time.Duration, un
 		return nil, err
 	}
 	defer t.leave(l)
-	t.log.add(asked, until.Unix())
+	if err := t.log.add(asked, until.Unix()); err != nil {
+		return nil, fault.Unavailable("cannot note the request, so it could be replayed after a restart: %v", err)
+	}
 	own := &Turn{line: l, granted: make(chan struct{}), length: limit + jobWait}
 	own.ctx, own.cancel = context.WithCancelCause(ctx)
 	t.mu.Lock()

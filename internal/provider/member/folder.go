@@ -5,6 +5,7 @@
 package member
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ type Folder struct {
 	Secret  *keys.Secret
 	Genesis *mesh.Genesis
 	dir     string
+	keyText []byte // of KeyFile, when the folder was opened
 }
 
 // Open opens the folder inside a store.
@@ -51,7 +53,16 @@ func Open(store string) (f *Folder, err error) {
 	if f.Secret, err = keys.Load(f.Path(KeyFile)); err != nil {
 		return nil, err
 	}
-	return f, nil
+	f.keyText, err = osfile.ReadFile(f.Path(KeyFile))
+	return f, err
+}
+
+// checkOwn returns an error if another provider's disk has taken the folder's place.
+func (f *Folder) checkOwn() error {
+	if now, err := osfile.ReadFile(f.Path(KeyFile)); err == nil && !bytes.Equal(now, f.keyText) {
+		return fmt.Errorf("%s has changed; mount the right disk, or restart the daemon", f.Path(KeyFile))
+	}
+	return nil
 }
 
 // Create makes the folder, or opens one that is there. It replaces no key and no genesis.
@@ -108,6 +119,9 @@ func (f *Folder) State() (State, error) { return f.Update(func(*State) {}) }
 
 // Update changes the state, and returns it once it is on disk. Other processes wait meanwhile.
 func (f *Folder) Update(change func(*State)) (s State, err error) {
+	if err := f.checkOwn(); err != nil {
+		return s, err
+	}
 	err = f.locked(func() error {
 		data, err := osfile.ReadFile(f.Path(stateFile))
 		if err == nil {

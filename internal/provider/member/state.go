@@ -91,6 +91,12 @@ func (s *State) Leaving() bool {
 	return r != nil && r.Outcome == request.Done && *r.Change.Leave
 }
 
+// MayReturnAfter reports whether a provider that a change shows retired unasked has been listed again since, or is asking for that.
+func (s *State) MayReturnAfter(change uint64) bool {
+	last := s.Last(Address)
+	return !s.Leaving() && (change < s.URLIn || last != nil && !last.Outcome.Final())
+}
+
 // HasFixedURL reports whether the user has chosen the address that is listed, or that is being asked for.
 func (s *State) HasFixedURL() bool {
 	for _, r := range slices.Backward(s.Requests) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -48,6 +49,7 @@ func (d *directWay) tend(hasRelays bool) {
 	}
 	d.looked = time.Now()
 	candidates, unmapped := d.mapPort()
+	mapped := slices.Clone(candidates)
 	due := stranded || time.Since(d.tested) >= d.config.calmPause()
 	if d.config.PublicIP != nil && d.config.Test != nil {
 		seen, err := d.seenAt(due || d.redialled.Swap(false) || !hasRelays)
@@ -60,7 +62,7 @@ func (d *directWay) tend(hasRelays bool) {
 	if due || !slices.Equal(candidates, d.candidates) {
 		d.candidates, d.tested = candidates, time.Now()
 		logged := d.lacking != nil
-		d.host, d.lacking = d.firstWorking(unmapped)
+		d.host, d.lacking = d.firstWorking(mapped, unmapped)
 		if d.lacking != nil && !logged && d.ctx.Err() == nil {
 			d.config.Log.Info("the daemon's own port cannot be reached", "reason", d.lacking)
 		}
@@ -89,16 +91,36 @@ func (d *directWay) seenAt(ask bool) (netip.AddrPort, error) {
 	return netip.AddrPortFrom(ip.Unmap(), d.mapping.Inside), err
 }
 
-// firstWorking returns the first candidate that passes its test, or else adds their errors to reasons.
-func (d *directWay) firstWorking(reasons error) (string, error) {
+// firstWorking returns the first candidate that passes its test and is this machine's, or else adds their errors to reasons.
+// A candidate that may be somebody else's leaves the way as it is.
+func (d *directWay) firstWorking(mapped []netip.AddrPort, reasons error) (host string, _ error) {
 	for _, candidate := range slices.Compact(slices.Clone(d.candidates)) {
 		err := d.test(candidate)
 		if err == nil {
-			return candidate.String(), nil
+			if err = d.confirm(candidate, mapped); err == nil {
+				return candidate.String(), nil
+			}
+			host, d.tested = d.host, time.Time{}
 		}
 		reasons = errors.Join(reasons, fmt.Errorf("%v: %w", candidate, err))
 	}
-	return "", reasons
+	return host, reasons
+}
+
+// confirm returns nil if a candidate is the present way, or if its address is the router's, an interface's, or the one that others see.
+func (d *directWay) confirm(candidate netip.AddrPort, mapped []netip.AddrPort) error {
+	own, _ := net.InterfaceAddrs() // without them, others are asked
+	ofInterface := func(a net.Addr) bool {
+		network, _ := netip.ParsePrefix(a.String())
+		return network.Addr() == candidate.Addr()
+	}
+	ofRouter := func(outside netip.AddrPort) bool { return outside.Addr() == candidate.Addr() }
+	if d.config.Confirm == nil || candidate.String() == d.host || slices.ContainsFunc(mapped, ofRouter) || slices.ContainsFunc(own, ofInterface) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, askLimit)
+	defer cancel()
+	return d.config.Confirm(ctx, candidate.Addr())
 }
 
 func (d *directWay) test(candidate netip.AddrPort) error {

@@ -40,6 +40,9 @@ type Config struct {
 	Listed string
 	// PublicIP returns the address at which others see this machine.
 	PublicIP func(context.Context) (netip.Addr, error)
+	// Confirm returns nil if others, who are independent of PublicIP and Test, see this machine at an address.
+	// Anyone who forwards to the daemon's port passes Test. Without Confirm, PublicIP is believed.
+	Confirm func(context.Context, netip.Addr) error
 	// Test has a URL dialled from outside. Without it, the only direct way is a mapped port with a public address.
 	Test func(ctx context.Context, url string) error
 	// Allow lists private networks that relays, and the router's outside address, may be in.

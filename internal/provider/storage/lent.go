@@ -20,6 +20,10 @@ func (l Lent) Open(_ context.Context, id mesh.ItemID, _ content.Range) (content.
 	return item, func() {}, err
 }
 
+func (l Lent) OpenAs(ctx context.Context, id mesh.ItemID, _ uint64, r content.Range) (content.Item, func(), error) {
+	return l.Open(ctx, id, r)
+}
+
 func (l Lent) OpenProven(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
 	return l.Open(ctx, id, r)
 }

@@ -45,6 +45,8 @@ type Store interface {
 	// Open returns an item for one read of r. If that seems missing (fs.ErrNotExist)
 	// or damaged, it may only be out of reach.
 	Open(ctx context.Context, id mesh.ItemID, r content.Range) (item content.Item, release func(), err error)
+	// OpenAs is Open for an item of a known size, whatever length its file has now.
+	OpenAs(ctx context.Context, id mesh.ItemID, size uint64, r content.Range) (item content.Item, release func(), err error)
 	// OpenProven is a dearer open, whose size, bytes and absence are known to be those of
 	// the stored copy, provided that the store is the right one.
 	OpenProven(ctx context.Context, id mesh.ItemID, r content.Range) (item content.Item, release func(), err error)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/seen"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -34,6 +35,7 @@ func Routes(mux *http.ServeMux, dir *publish.Dir, store *catalog.Store) {
 	for pattern, handler := range map[string]http.HandlerFunc{
 		layout.Genesis:                        d.serveGenesis,
 		layout.Latest:                         func(w http.ResponseWriter, r *http.Request) { d.serveLatest(w, r, store) },
+		seen.Path:                             seen.Serve,
 		layout.Bulletin:                       d.serveBulletin,
 		layout.Suspensions:                    d.serveSuspensions,
 		layout.Charters + "/{hash}":           d.serveCharter,

@@ -42,6 +42,7 @@ type KeeperConfig struct {
 	Identify func(context.Context) error
 	// Notes is the folder for the counts. With none, a restart begins them again.
 	Notes string
+	Now   func() time.Time
 	Log   *slog.Logger
 }
 
@@ -213,7 +214,7 @@ func (k *Keeper) addUnplaced(ctx context.Context, v *client.Verdict, listing *Li
 	if err != nil {
 		return err
 	}
-	first := unplaced{ListedIn: l.Listed}
+	first := unplaced{ListedIn: l.Listed, Since: k.Now()}
 	if !v.Thin {
 		first.Verdicts = 1
 	}
@@ -227,7 +228,7 @@ func (k *Keeper) addUnplaced(ctx context.Context, v *client.Verdict, listing *Li
 }
 
 func (k *Keeper) deleteDue(ctx context.Context, v *client.Verdict, row *client.Provider) error {
-	for some := range slices.Chunk(k.ledger.due(k.keep), perRun) {
+	for some := range slices.Chunk(k.ledger.due(k.keep, k.Keep, k.Now()), perRun) {
 		k.publish(nil)
 		if err := k.delete(ctx, v, row, some); err != nil || v.Overdue() {
 			return err

@@ -3,6 +3,7 @@ package prune
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -10,7 +11,8 @@ import (
 )
 
 // A ledger counts for how long each copy has not been placed on the provider. It counts
-// verdicts, so no clock can shorten the wait. Losing a ledger only starts the counts again.
+// verdicts, so no clock can shorten the wait. It goes by the clock too, since late verdicts come
+// closer together than their epochs. Losing a ledger only starts the counts again.
 type ledger struct {
 	Mesh     mesh.Hash       `json:"mesh"`
 	Provider mesh.ProviderID `json:"provider"`
@@ -27,6 +29,8 @@ type unplaced struct {
 	File aside.File `json:"file"`
 	// Verdicts counts those in a row that prove it unplaced, not counting thin ones.
 	Verdicts uint64 `json:"verdicts"`
+	// Since is when the daemon first found it unplaced.
+	Since time.Time `json:"since,omitzero"`
 	// ListedIn is an earlier verdict that may list the item.
 	ListedIn mesh.Epoch `json:"listed_in,omitempty"`
 	// Retry is the count at which deleting is tried again, and Why says what kept the copy the last time.
@@ -64,11 +68,14 @@ func (l *ledger) skipTo(epoch mesh.Epoch) {
 	}
 }
 
-// due returns the copies that have been unplaced for keep epochs, and are to be tried now.
-func (l *ledger) due(keep uint64) []mesh.ItemID {
+// due returns the copies that have been unplaced for keep epochs and for the keep time, and are to be tried now.
+func (l *ledger) due(keep uint64, keepTime time.Duration, now time.Time) []mesh.ItemID {
 	return slices.DeleteFunc(l.items(), func(id mesh.ItemID) bool {
 		c := l.Copies[id]
-		return c.Verdicts <= keep || c.Verdicts < c.Retry
+		if c.Since.After(now) { // the clock was ahead
+			c.Since = now
+		}
+		return c.Verdicts <= keep || c.Verdicts < c.Retry || now.Sub(c.Since) < keepTime
 	})
 }
 

@@ -40,3 +40,25 @@ func TestTheCommandDeletesNothingFromAnotherProvidersDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatIsListedAgainDuringARunStays(t *testing.T) {
+	w := released(t)
+	w.epochs(3)
+	run := must(w.begin())
+	w.place(1, 0)
+	if must(0, run.Remove(t.Context(), 1, func(string) {})); !w.holds(1) || len(run.Done.Kept) != 1 {
+		t.Errorf("the only listed copy is there: %v, after %+v", w.holds(1), run.Done)
+	}
+}
+
+func TestALateVerdictDoesNotShortenTheKeepTime(t *testing.T) {
+	w := released(t)
+	w.skew.Store(int64(w.Genesis.Schedule.EpochLength() * 9 / 10))
+	w.epochs(1)
+	w.skew.Store(0)
+	w.epochs(keepEpochs)
+	early := !w.holds(1)
+	if w.epochs(1); early || w.holds(1) {
+		t.Errorf("the copy was deleted early: %v, or is still there", early)
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/aside"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
@@ -98,7 +99,7 @@ func (p *Run) checkStore() error { return cmp.Or(p.store.CheckOwn(), p.store.Onl
 // Rehearse lists what Remove would try to delete.
 func (p *Run) Rehearse(ctx context.Context) {
 	for _, id := range p.release.Items {
-		if doubt := p.stillReleased(ctx, id); doubt != nil {
+		if doubt := p.stillReleased(ctx, id, p.release.Check); doubt != nil {
 			p.Done.Kept = append(p.Done.Kept, KeptCopy{id, doubt.Error()})
 		} else {
 			p.Done.Items = append(p.Done.Items, id)
@@ -136,12 +137,12 @@ func (p *Run) Remove(ctx context.Context, atOnce int, progress func(string)) (er
 // removeOne returns the bytes that it freed, or else a doubt. The release is checked
 // before the copy leaves service, and again after the read, which can take hours.
 func (p *Run) removeOne(ctx context.Context, pruner *aside.Pruner, id client.ItemID) (size uint64, doubt, err error) {
-	if doubt = p.stillReleased(ctx, id); doubt != nil {
+	if doubt = p.stillReleased(ctx, id, p.release.Check); doubt != nil {
 		return 0, doubt, nil
 	}
 	size, removed, err := pruner.Remove(id, p.written[id], func() bool {
 		if doubt = p.readElsewhere(ctx, id); doubt == nil {
-			doubt = p.stillReleased(ctx, id)
+			doubt = p.stillReleased(ctx, id, p.release.Recheck)
 		}
 		return doubt == nil
 	})
@@ -151,7 +152,10 @@ func (p *Run) removeOne(ctx context.Context, pruner *aside.Pruner, id client.Ite
 	return size, doubt, err
 }
 
-func (p *Run) stillReleased(ctx context.Context, id client.ItemID) error {
+// A releaseCheck is Release.Check or Release.Recheck.
+type releaseCheck func(context.Context, *client.Verdict, client.ItemID, client.Basis) error
+
+func (p *Run) stillReleased(ctx context.Context, id client.ItemID, check releaseCheck) error {
 	v, err := p.latest(ctx)
 	if err != nil {
 		return err
@@ -160,7 +164,7 @@ func (p *Run) stillReleased(ctx context.Context, id client.ItemID) error {
 	if err = cmp.Or(err, p.checkStore()); err != nil {
 		return err
 	}
-	return p.release.Check(ctx, v, id, basis)
+	return check(ctx, v, id, basis)
 }
 
 // readElsewhere returns nil if a released item has been dropped, or if one other
@@ -182,8 +186,11 @@ func (p *Run) readElsewhere(ctx context.Context, id client.ItemID) error {
 	err = errors.New("no other holder passes")
 	for _, holder := range item.Passing() {
 		from := fetch.Source{URL: holder.Provider.URL, Stock: holder.Provider.Stock}
-		if _, err = p.fetcher.Read(ctx, io.Discard, from, id, item.Size, 0, item.Size); err == nil {
+		var right uint64
+		if right, err = p.fetcher.Read(ctx, io.Discard, from, id, item.Size, 0, item.Size); err == nil {
 			return nil
+		} else if errors.Is(err, content.ErrMismatch) {
+			_ = v.ReportDamage(ctx, holder.Provider.ID, id, right) // the next try reports it again
 		}
 		err = fmt.Errorf("holder %q did not serve it: %w", holder.Provider.Name, err)
 	}

@@ -135,13 +135,14 @@ func (w *world) holds(n int) bool {
 
 // restart gives provider 0 a keeper and a client that know only what is on the disk.
 func (w *world) restart() {
-	c := must(client.New(w.Genesis, client.Options{StateDir: w.state, Servers: w.mirrors, Now: func() time.Time {
+	now := func() time.Time {
 		return w.Genesis.Schedule.Cutoff(w.Published.Latest().Epoch).Add(time.Second + time.Duration(w.skew.Load()))
-	}}))
+	}
+	c := must(client.New(w.Genesis, client.Options{StateDir: w.state, Servers: w.mirrors, Now: now}))
 	w.t.Cleanup(c.Close)
 	w.keeper = NewKeeper(KeeperConfig{
 		Config: Config{Client: c, Store: w.stores[0], Fetcher: fetch.New(fetch.Config{Allow: c.Allowed()})},
-		Key:    w.listed[0].Key, Keep: keepEpochs * w.Genesis.Schedule.EpochLength(), Notes: w.state, Log: quiet,
+		Key:    w.listed[0].Key, Keep: keepEpochs * w.Genesis.Schedule.EpochLength(), Notes: w.state, Now: now, Log: quiet,
 		Identify: func(context.Context) error { return nil },
 	})
 }

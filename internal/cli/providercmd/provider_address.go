@@ -1,0 +1,59 @@
+package providercmd
+
+import (
+	"context"
+	"net/netip"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/seen"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// The reception tells a member its address and the suggested relays. It is not trusted, so this file checks both with the mesh.
+
+// confirmAddress returns nil if the auditors see this machine at an address.
+func (f *providerServeFlags) confirmAddress(ctx context.Context, address netip.Addr) error {
+	c := f.verdicts.client
+	roster := c.Genesis().Charter.Roster
+	if v := f.anyVerdict(ctx); v != nil {
+		roster = v.Charter().Roster
+	}
+	return seen.Confirm(ctx, fetch.New(fetch.Config{Allow: c.Allowed(), OnlyIPv4: true}).HTTPClient(), roster, address)
+}
+
+// anyVerdict returns the daemon's newest verdict, which it may have yet to fetch, or nil if none can be had.
+func (f *providerServeFlags) anyVerdict(ctx context.Context) *client.Verdict {
+	if v := f.verdicts.newest.Load(); v != nil {
+		return v.Verdict
+	} else if v, err := f.verdicts.client.Latest(ctx); err == nil {
+		return v
+	}
+	return nil
+}
+
+func (f *providerServeFlags) suggestedRelays(ctx context.Context) []string {
+	return newerRelays(ctx, f.agent.Relays(ctx), f.anyVerdict(ctx))
+}
+
+// newerRelays returns the relays of the reception's list or of a verdict, whichever is newer. So replaying an old list gains nothing.
+func newerRelays(ctx context.Context, list request.Relays, v *client.Verdict) []string {
+	if v == nil || list.Catalog > v.CatalogVersion() {
+		return list.Hosts
+	}
+	hosts, _ := settings.FindRelays(nearestIn(ctx, v)) // the daemon asks again while it lacks relays
+	return hosts
+}
+
+// nearestIn reads the settings of a verdict's catalog.
+func nearestIn(ctx context.Context, v *client.Verdict) settings.Nearest {
+	return func(id mesh.ItemID) (mesh.ItemID, error) {
+		answer, err := v.Ask(ctx, client.Question{Kind: client.AskItem, Item: id})
+		if err != nil {
+			return id, err
+		}
+		return answer.Nearest, nil
+	}
+}

@@ -1,0 +1,104 @@
+package providercmd
+
+import (
+	"errors"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+)
+
+// servedMesh is a published mesh with two providers, and a client of it.
+type servedMesh struct {
+	*publishtest.Mesh
+	url    string
+	client *client.Client
+}
+
+func serveMesh(t *testing.T) servedMesh {
+	m := publishtest.New(t, catalogtest.New(t, 4, catalogtest.WithJobs(catalogtest.Providers(2)), []catalog.Item{{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}}}}))
+	server := httptest.NewServer(m.Handler())
+	t.Cleanup(server.Close)
+	c, err := client.New(m.Genesis, client.Options{StateDir: t.TempDir(), Servers: []string{server.URL}, OnlyServers: true, Now: func() time.Time {
+		return m.Genesis.Schedule.Cutoff(m.Last.Epoch).Add(time.Second)
+	}})
+	noError(t, err)
+	t.Cleanup(c.Close)
+	return servedMesh{m, server.URL, c}
+}
+
+// next closes an epoch, and returns its verdict.
+func (m servedMesh) next(t *testing.T) *client.Verdict {
+	m.Close(publishtest.Epoch{})
+	v, err := m.client.Latest(t.Context())
+	noError(t, err)
+	return v
+}
+
+func TestALeaverIsNotToldToDeleteAStoreThatAnotherNeeds(t *testing.T) {
+	m := serveMesh(t)
+	v := m.next(t)
+	leaver, err := v.Provider(t.Context(), 1)
+	noError(t, err)
+	for other, want := range map[folderstore.User]bool{
+		folderstore.KeyUser(catalogtest.ProviderKey(0).Public().Sign):   false,
+		folderstore.KeyUser(meshtest.Key("replaced key").Public().Sign): true,
+		folderstore.MeshUser("another"):                                 false,
+	} {
+		folder := filledFolder(t)
+		for _, user := range append(meshUsers(m.Genesis), folderstore.KeyUser(leaver.Key), other) {
+			noError(t, folder.Note(user))
+		}
+		if advice, mayDelete := farewell(t.Context(), m.Genesis, v, leaver, folder.String()); mayDelete != want || (advice == maySwitchOff) != want {
+			t.Errorf("with the user %s it is told %q", other, advice)
+		}
+	}
+}
+
+func TestAnOldListOfRelaysCannotBeReplayed(t *testing.T) {
+	m, policy, edits := serveMesh(t), settings.Policy{Relays: []string{"a.example.org:7700", "a-rather-long-name.example.org:7700"}}, settings.Edits{}
+	var draft catalog.Draft
+	edits.ReplacePolicy(settings.Policy{}, policy)
+	noError(t, edits.AddTo(&draft, m.Version))
+	m.Change(t, draft)
+	v, signed := m.next(t), []string{"other.example.org:7700"}
+	for change, want := range map[uint64][]string{0: policy.Relays, v.CatalogVersion() - 1: policy.Relays, v.CatalogVersion() + 1: signed} {
+		if got := newerRelays(t.Context(), request.Relays{Hosts: signed, Catalog: change}, v); !slices.Equal(got, want) {
+			t.Errorf("with a list of change %d the relays are %q", change, got)
+		}
+	}
+}
+
+func TestADaemonWritesNothingToADiskInItsStoresPlace(t *testing.T) {
+	m, files := serveMesh(t), t.TempDir()
+	t.Setenv("XDG_STATE_HOME", files)
+	noError(t, errors.Join(meshtest.Key("provider").Save(files+"/key"), os.WriteFile(files+"/genesis", m.Genesis.Encode(), 0o600)))
+	m.next(t)
+	for name, other := range map[string]string{"a bare mount point": t.TempDir(), "another store": filledFolder(t).String()} {
+		dir := filledFolder(t).String()
+		list := func() (paths []string) {
+			noError(t, filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error { paths = append(paths, path); return err }))
+			return paths
+		}
+		flags := []string{"--dir", dir, "--key", files + "/key", "--genesis", files + "/genesis", "--server", m.url, "--only"}
+		serveOnce(t, flags...)
+		noError(t, errors.Join(os.RemoveAll(dir), os.Rename(other, dir)))
+		before := list()
+		_, err := serveOnce(t, flags...).verdicts.client.Latest(t.Context())
+		if after := list(); err != nil || !slices.Equal(before, after) {
+			t.Errorf("%s had %q, and has %q: %v", name, before, after, err)
+		}
+	}
+}
