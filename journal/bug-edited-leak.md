@@ -14,6 +14,6 @@ Chunk proofs are verified, and the memory of sound parts is gone. Files are open
 Links are still followed: one that leads to the right bytes is harmless, and no others are sent.
 
 **Cost.** By the earlier measurements, verifying is a tenth of a chunk proof's work and a third of a download's. A first download always paid that.
-The length of a replaced file can still be read from the answer.
+The length of a replaced file could still be read from the answer, until [a later fix](bug-replaced-file-length.md).
 
 **Tests.** `TestBytesThatWereNeverHashedAreNeverSent` and `TestWhatIsNoFileIsALostCopyAndHangsNothing`, in `internal/provider`.

@@ -8,6 +8,6 @@
 
 **Fix.** Each is appended to a file under `--state` before it runs, and read back at the start. An epoch's file is removed once its requests are too old to be admitted.
 
-**Cost.** One write of 40 bytes for each job. It is not synced, and a failed one is logged and stops no job, so a power cut or a full disk can still let a request run once more.
+**Cost.** One synced write of 40 bytes for each job, and a daemon that cannot make it refuses the job. At first it was not synced, and a failure stopped no job. A later review, by a model, pointed out that a power cut or a full disk then let a request run once more.
 
-**Test.** `TestARestartLetsNoJobRequestBeReplayed`.
+**Test.** `TestARestartLetsNoJobRequestBeReplayed`, `TestAJobGetsItsTurnOnlyOnceItsRequestIsOnTheDisk`.

@@ -51,4 +51,4 @@ catalog lists is deleted only if some change dropped it. The verdict's condition
 successor's provider fails.
 
 What remains: the copy that survives may be one that the catalog no longer lists. The mesh then finds the listed one lost, and the archive must
-list the survivor again with an inventory.
+list the survivor again with an inventory. That was [closed later](bug-prune-leaves-unlisted-copy.md).

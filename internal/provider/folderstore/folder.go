@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/gofrs/flock"
@@ -39,7 +38,6 @@ type Folder struct {
 	WholeVolume func(dir string) (bool, error)
 	// expected is the ID of the store that belongs in the folder, if that is known. See CheckOwn.
 	expected atomic.Pointer[string]
-	renaming sync.Mutex
 	// away is an item whose disk was absent, if one has been met.
 	away atomic.Pointer[mesh.ItemID]
 	// fromMemory counts the reads under way that go through no lane. See mostFromMemory.

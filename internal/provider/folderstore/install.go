@@ -52,28 +52,25 @@ func (f *Folder) prepareToInstall(path string) error {
 // rename is replaced in tests, which have one file system.
 var rename = osfile.Rename
 
-// moveInto syncs an open file, and renames it to path. Renaming goes by name, so it checks before and after
-// which file that is. The first check keeps a stub from replacing a copy.
+// moveInto syncs an open file, and renames it to path. Renaming goes by name, so it first checks which file has
+// that name. Afterwards it checks that no stub came in between, by size, since a file's number may change with its name.
 func (f *Folder) moveInto(path string, file *os.File, size uint64) error {
-	isAt := func(name string) error {
-		if !storage.HasName(file, name) {
-			return storage.ErrDraftChanged
-		}
-		return storage.CheckDraft(file, size)
-	}
 	if err := errors.Join(durable.Chmod(file, 0o644), file.Sync()); err != nil {
 		return err
 	}
 	return f.beside(func() error {
-		f.renaming.Lock() // so that a second upload of the item is not taken for a stub
-		defer f.renaming.Unlock()
-		if err := isAt(file.Name()); err != nil {
+		if !storage.HasName(file, file.Name()) {
+			return storage.ErrDraftChanged
+		} else if err := storage.CheckDraft(file, size); err != nil {
+			return err
+		} else if err := rename(file.Name(), path); err != nil {
 			return err
 		}
-		if err := rename(file.Name(), path); err != nil {
-			return err
+		installed, err := os.Lstat(path)
+		if err == nil && uint64(installed.Size()) != size {
+			return storage.ErrDraftChanged
 		}
-		return isAt(path)
+		return err
 	})
 }
 
