@@ -102,34 +102,38 @@ func OpenEmpty(dir, keyPath string) (*Archive, error) {
 	return a, a.Reload()
 }
 
-// Reload reads the folder afresh.
-func (a *Archive) Reload() (err error) {
+// Reload reads the folder afresh. If that fails, the archive stays as it was.
+func (a *Archive) Reload() error {
+	open := a.Store.Reopen
 	if a.Store == nil {
-		a.Store, err = catalog.Open(a.Path(CatalogDir))
-	} else {
-		a.Store, err = a.Store.Reopen()
+		open = func() (*catalog.Store, error) { return catalog.Open(a.Path(CatalogDir)) }
 	}
+	store, err := open()
 	if err != nil {
 		return err
 	}
-	if a.Store.Head().Seq > 0 {
-		if a.Version, err = a.Store.Latest(); err != nil {
+	version := a.Version
+	if store.Head().Seq > 0 {
+		if version, err = store.Latest(); err != nil {
 			return err
 		}
 	}
-	a.Genesis, err = mesh.LoadGenesis(a.Path(GenesisFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	genesis, err := mesh.LoadGenesis(a.Path(GenesisFile))
+	if err == nil {
+		err = store.Bind(genesis)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
-	return a.Store.Bind(a.Genesis)
+	if err == nil {
+		a.Store, a.Version, a.Genesis = store, version, genesis
+	}
+	return err
 }
 
 // HoldNewest reads the folder afresh, and keeps its items readable, though other
-// commands may sign and prune at any moment.
+// commands may sign and prune at any moment. So it tries again for as long as the chain moves.
 func (a *Archive) HoldNewest() error {
-	for {
+	for tried := a.Store; ; {
 		err := a.Reload()
 		if err == nil {
 			err = a.Version.KeepItems()
@@ -137,9 +141,11 @@ func (a *Archive) HoldNewest() error {
 		if err == nil {
 			return nil
 		}
-		if now, unknown := catalog.Open(a.Path(CatalogDir)); unknown != nil || a.Store == nil || now.Head() == a.Store.Head() {
+		now, unknown := catalog.Open(a.Path(CatalogDir))
+		if unknown != nil || tried == nil || now.Head() == tried.Head() {
 			return err
 		}
+		tried = now
 	}
 }
 

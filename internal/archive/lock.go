@@ -102,15 +102,19 @@ func (a *Archive) Resume() error {
 // Ready returns the reason, if any, why a change could not be signed after long work.
 func (a *Archive) Ready() error { return errors.Join(a.Begin(), a.Close()) }
 
-func (a *Archive) LoadKey() (err error) {
+func (a *Archive) LoadKey() error {
 	current := func() bool { return a.Version == nil || a.Secret.Public().Sign == a.Version.Charter().Archive }
 	if a.Secret != nil && current() {
 		return nil
 	}
-	if a.Secret, err = keys.Load(a.KeyPath); errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w; put the archive's key there, or give --archive-secret", err)
-	} else if err == nil && !current() {
-		err = fmt.Errorf("%s is not the archive's current key, whose public half is %x", a.KeyPath, a.Version.Charter().Archive)
+	secret, err := keys.Load(a.KeyPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; put the archive's key there, or give --archive-secret", err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	if a.Secret = secret; !current() {
+		return fmt.Errorf("%s is not the archive's current key, whose public half is %x", a.KeyPath, a.Version.Charter().Archive)
+	}
+	return nil
 }
