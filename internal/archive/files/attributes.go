@@ -58,7 +58,7 @@ func readAttributes(f *names.File) (listed bool) {
 	if errors.Is(err, errors.ErrUnsupported) || err == nil && len(list) == 0 {
 		return true
 	} else if err != nil {
-		f.AttributesLeft = "any that it may have, and any access control list, since listing them fails: " + err.Error()
+		f.AttributesLeft = "any that it may have, since listing them fails: " + err.Error()
 		return false
 	}
 	kept, room := attributes{}, maxAttributes

@@ -73,7 +73,7 @@ func (w *walk) isBareMountPoint(old names.File, hadFiles func(folder string) boo
 // deleted. If that cannot be told for want of a mounted disk, it reports the problem.
 func (w *walk) wasDeleted(old names.File) bool {
 	path := filepath.Clean(old.Path)
-	if !old.IsCurrent() || old.Deleted != 0 || !names.Within(path, w.root) || w.mayBeBehindLink(old) {
+	if !old.IsCurrent() || old.Deleted != 0 || !names.Within(path, w.root) || w.mayBeBehindLink(old) || w.follows(old) {
 		return false
 	}
 	for above := path; names.Within(above, w.root); above = filepath.Dir(above) {
@@ -115,7 +115,15 @@ func (w *walk) mayBeBehindLink(old names.File) bool {
 		return false
 	}
 	link := names.LastLink(filepath.Dir(old.Path))
+	if old.IsFollowed() {
+		link = names.LastLink(old.Path)
+	}
 	return len(link) > len(w.root) && (old.Through >= len(link) || old.Revision == 0)
+}
+
+// follows reports whether an entry is the link that the walk began at. The walk finds what that leads to, and not the link.
+func (w *walk) follows(old names.File) bool {
+	return old.Link != "" && old.Path == w.root && w.through == len(w.root)
 }
 
 // emptyFolderAbove returns the nearest folder above path that exists, if it is empty.

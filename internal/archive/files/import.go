@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,9 +15,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/format/intake"
-	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // importAhead is how many files an import may get past one that is still being hashed.
@@ -152,7 +148,7 @@ type entry struct {
 	old     []names.File // its versions in the last snapshot
 	found   *names.File  // by this import, if it did
 	failure error        // why found could not be hashed
-	deleted bool
+	gone    []names.File // those of old that were deleted
 	hashing sync.WaitGroup
 }
 
@@ -183,14 +179,13 @@ func (im *importer) merge(ctx context.Context, files source, put func(string, []
 // record puts a path's versions, with what was found as the newest, if that changes them.
 func (im *importer) record(e *entry, put func(string, []names.File) error) (err error) {
 	switch {
-	case e.deleted:
-		e.old[0].Deleted = im.began
-		im.report.Deleted.Add(e.old[0].Path)
-		return put(e.old[0].Path, e.old)
 	case e.failure != nil:
-		return im.reportFailure(e)
+		if skipped, err := im.reportFailure(e); !skipped {
+			return err
+		}
+		return im.markDeleted(e.old, slices.DeleteFunc(names.Current(e.old), func(f names.File) bool { return !e.found.Supersedes(f) }), put)
 	case e.found == nil:
-		return nil
+		return im.markDeleted(e.old, e.gone, put)
 	}
 	f, lists := e.found, false
 	if f.AttributesLeft != "" {
@@ -201,51 +196,35 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 			return err
 		}
 	}
-	if f.Imported = im.began; len(e.old) > 0 && e.old[0].IsCurrent() {
-		if last := e.old[0]; !last.SameContent(*f) {
-			im.report.Replaced.Add(f.Path)
-		} else {
-			f.Imported, f.Revision, f.Inherited, f.Inventoried, f.Added = last.Imported, last.Revision, last.Inherited, last.Inventoried, last.Added
-			if *f == last && !lists && !im.behind && f.Revision > 0 {
-				return nil
-			}
+	f.Imported = im.began
+	superseded := slices.DeleteFunc(names.Current(e.old), func(old names.File) bool { return !f.Supersedes(old) })
+	if len(superseded) > 0 && !superseded[0].SameContent(*f) {
+		im.report.Replaced.Add(f.Path)
+	}
+	if i := slices.IndexFunc(superseded, f.SameContent); i >= 0 {
+		last := superseded[i]
+		f.Imported, f.Revision, f.Inherited, f.Inventoried, f.Added = last.Imported, last.Revision, last.Inherited, last.Inventoried, last.Added
+		if *f == last && len(superseded) == 1 && !lists && !im.behind && f.Revision > 0 {
+			return nil
 		}
 	}
 	f.Revision, f.Inherited = im.edit.Revision(), 0
 	return put(f.Path, names.MergeVersions(append(e.old, *f)))
 }
 
-// reportFailure notes why a file that was found is not imported. Its old versions stay as they are.
-func (im *importer) reportFailure(e *entry) error {
-	list, why := &im.report.Unreadable, e.failure.Error()
-	switch {
-	case errors.Is(e.failure, intake.ErrUnsearchable):
-		list = &im.report.Refused
-	case errors.Is(e.failure, intake.ErrSecretKey):
-		list = &im.report.Refused
-		if id, exposed, err := im.exposed(e); err != nil {
-			return err
-		} else if exposed {
-			why = fmt.Sprintf("it holds a secret key, and an earlier import listed it as item %s, so the key may be public; replace the key, and drop that item", id)
-		} else if _, err := keys.Load(e.found.Path); err == nil { // no data is lost by leaving it out
-			list = &im.report.Skipped
+// markDeleted puts a path's versions with a mark on those that are gone, unless they have one.
+func (im *importer) markDeleted(versions, gone []names.File, put func(string, []names.File) error) error {
+	marked := false
+	for i, f := range versions {
+		if f.Deleted == 0 && slices.Contains(gone, f) {
+			versions[i].Deleted, marked = im.began, true
 		}
 	}
-	im.note(list, e.found.Path, why)
-	return nil
-}
-
-// exposed returns an item of the catalog that has the bytes of a file with a secret key, or
-// is a version of that file that was never searched.
-func (im *importer) exposed(e *entry) (id mesh.ItemID, listed bool, err error) {
-	for _, f := range slices.Concat([]names.File{*e.found}, e.old) {
-		if f.IsRegular() && !f.Searched {
-			if _, listed, err := im.archive.Version.Item(f.ID); listed || err != nil {
-				return f.ID, listed, err
-			}
-		}
+	if !marked {
+		return nil
 	}
-	return id, false, nil
+	im.report.Deleted.Add(versions[0].Path)
+	return put(versions[0].Path, versions)
 }
 
 // pair sends an entry for each path in order, and has new and changed files hashed.
@@ -259,12 +238,11 @@ func (im *importer) pair(ctx context.Context, files source, entries chan<- *entr
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case found == nil:
-			e.deleted = im.walk.wasDeleted(old[0])
+			e.gone = slices.DeleteFunc(names.Current(old), func(f names.File) bool { return !im.walk.wasDeleted(f) })
 		case old != nil && im.walk.isBareMountPoint(old[0], im.hadFiles):
 		case !found[0].IsRegular():
 			e.found = &found[0]
-		case old != nil && old[0].VouchesFor(found[0]):
-			found[0].ID, found[0].Searched = old[0].ID, true
+		case recall(old, &found[0]):
 			e.found = im.count(&found[0])
 		default:
 			e.found = &found[0]
@@ -274,6 +252,17 @@ func (im *importer) pair(ctx context.Context, files source, entries chan<- *entr
 		entries <- e
 		return nil
 	})
+}
+
+// recall gives a file its ID without reading it, if one of its versions vouches for it, and reports whether one does.
+func recall(versions []names.File, found *names.File) bool {
+	for i, f := range versions {
+		if (i == 0 || f.IsCurrent()) && f.VouchesFor(*found) {
+			found.ID, found.Searched = f.ID, true
+			return true
+		}
+	}
+	return false
 }
 
 // hadFiles reports whether the last import found anything in a folder. If the names cannot be read, it may have.

@@ -43,11 +43,6 @@ func newWalk(root string) *walk {
 	}
 }
 
-func (w *walk) skipped(path, why string) {
-	w.unseen[path] = true
-	w.skips(path, why)
-}
-
 func (w *walk) unreadable(path, why string) {
 	w.unseen[filepath.Clean(path)] = true
 	w.problems(path, why)
@@ -64,7 +59,7 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 	f.SetModTime(info.ModTime())
 	switch {
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
-		w.skipped(path, "it belongs to the archive itself")
+		w.skips(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
 		if f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(path, info), w.inMemory[device]; links > 1 {
 			f.Linked, f.Device = true, device
@@ -80,7 +75,7 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 		}
 		w.unreadable(path, err.Error())
 	default:
-		w.skipped(path, "it is a device, pipe or socket")
+		w.skips(path, "it is a device, pipe or socket")
 	}
 	return true
 }
@@ -95,18 +90,21 @@ const (
 
 // readExtras gives f its access control lists and extended attributes, and reports whether to import it.
 func (w *walk) readExtras(f *names.File) bool {
-	if !readAttributes(f) {
-		return true // the contents are imported all the same
-	}
+	listed := readAttributes(f)
 	var errAccess, errDefault error
 	if f.ACL, errAccess = ReadACL(f.Path, AccessACL); f.IsFolder() {
 		f.DefaultACL, errDefault = ReadACL(f.Path, DefaultACL)
 	}
-	err := cmp.Or(errAccess, errDefault)
-	if err != nil {
+	switch err := cmp.Or(errAccess, errDefault); {
+	case err == nil:
+	case listed:
 		w.unreadable(f.Path, "its access control list: "+err.Error())
+		return false
+	default: // the disk gives no attribute at all, and the contents are imported all the same
+		f.Mode &^= 0o070 // these may be the mask of a list, and no grant to the group
+		f.AttributesLeft += "; any access control list is lost too, so its group gets no permissions"
 	}
-	return err == nil
+	return true
 }
 
 // ReadACL returns an attribute in hex, or nothing if the file or its system has none.

@@ -55,10 +55,10 @@ func (e *Edit) SettleClashes(path string, displaced func(path string)) error {
 		return v.PathsUnder(path, visit)
 	}
 	var seen leaves
-	outdone := map[string]bool{} // for each file or link that clashes, whether something under it is newer
+	outdone := map[File]bool{} // for each file or link that clashes, whether something under it is newer
 	err := around(eachVersion(func(f File) error {
 		for _, leaf := range seen.clashes(f) {
-			outdone[leaf.Path] = outdone[leaf.Path] || newestFirst(f, leaf) <= 0
+			outdone[leaf] = outdone[leaf] || newestFirst(f, leaf) <= 0
 		}
 		return nil
 	}))
@@ -68,7 +68,7 @@ func (e *Edit) SettleClashes(path string, displaced func(path string)) error {
 	seen = nil
 	return e.amend(around, func(f *File) error {
 		replaced := slices.ContainsFunc(seen.clashes(*f), func(leaf File) bool { return newestFirst(leaf, *f) < 0 })
-		if f.IsCurrent() && (replaced || outdone[f.Path]) {
+		if f.IsCurrent() && (replaced || outdone[*f]) {
 			f.Earlier = true
 			displaced(f.Path)
 		}

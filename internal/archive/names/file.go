@@ -135,6 +135,37 @@ func (f File) stage() int {
 
 func (f File) IsCurrent() bool { return f.stage() == stageCurrent }
 
+// Current returns the current ones of a path's versions.
+func Current(versions []File) []File {
+	return slices.DeleteFunc(slices.Clone(versions), func(f File) bool { return !f.IsCurrent() })
+}
+
+// IsFollowed reports whether f is the file that a link led to, when the link's own path was imported.
+func (f File) IsFollowed() bool { return f.IsRegular() && f.Through == len(f.Path) }
+
+// Supersedes reports whether f takes the place of an older version of its path. A link and the file that it led to are both current.
+func (f File) Supersedes(old File) bool {
+	return (f.Link == "" || !old.IsFollowed()) && (old.Link == "" || !f.IsFollowed())
+}
+
+// readFirst orders the versions of a path: the current ones first, and of those a file before its link.
+func readFirst(a, b File) int {
+	if !a.IsCurrent() || !b.IsCurrent() {
+		return a.stage() - b.stage()
+	}
+	return falseFirst(a.Link != "", b.Link != "")
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
 func (f File) undated() bool { return f.Revision == 0 && f.Imported == 0 }
 
 // newestFirst orders lines by revision. The clock decides only among those that have none.
@@ -143,8 +174,8 @@ func newestFirst(a, b File) int {
 }
 
 // MergeVersions returns the versions of one path with each content once, as its
-// newest line has it, or the first of those that tie. At most one is current, and
-// that comes first. Version 1 kept no line for content that was replaced, so the drop
+// newest line has it, or the first of those that tie. Those that none supersedes are current, and
+// come first. Version 1 kept no line for content that was replaced, so the drop
 // of a path's last version also ends whichever one such a manifest has as current.
 //
 // Setting Deleted or Inventoried takes no new revision, so that an out-of-date folder
@@ -159,11 +190,12 @@ func MergeVersions(versions []File) (merged []File) {
 		if i := slices.IndexFunc(merged, v.SameContent); i >= 0 {
 			merged[i].Inventoried = merged[i].Inventoried || v.Inventoried
 		} else {
-			v.Earlier = v.Earlier || v.IsCurrent() && (ended && v.undated() || slices.ContainsFunc(merged, File.IsCurrent))
+			superseded := slices.ContainsFunc(merged, func(newer File) bool { return newer.IsCurrent() && newer.Supersedes(v) })
+			v.Earlier = v.Earlier || v.IsCurrent() && (ended && v.undated() || superseded)
 			merged = append(merged, v)
 		}
 	}
-	slices.SortStableFunc(merged, func(a, b File) int { return a.stage() - b.stage() })
+	slices.SortStableFunc(merged, readFirst)
 	return merged
 }
 

@@ -10,30 +10,31 @@ import (
 )
 
 // lookUp returns what each name stands for: an ID as a File with no path, and a
-// path as the newest file or link that was imported there.
+// path as its current files and links, of which the first is the one to read.
 func (v View) lookUp(names []string) ([]File, error) {
-	files, wanted := make([]File, len(names)), map[string][]int{}
+	files, wanted := make([][]File, len(names)), map[string][]int{}
 	for i, name := range names {
-		var notID error
-		if files[i].ID, notID = mesh.ParseItemID(name); notID != nil {
-			path, err := Absolute(name)
-			if err != nil {
-				return nil, err
-			}
-			files[i].ID, wanted[path] = mesh.ItemID{}, append(wanted[path], i)
+		if id, notID := mesh.ParseItemID(name); notID == nil {
+			files[i] = []File{{ID: id}}
+			continue
 		}
+		path, err := Absolute(name)
+		if err != nil {
+			return nil, err
+		}
+		wanted[path] = append(wanted[path], i)
 	}
-	err := v.each(slices.Sorted(maps.Keys(wanted)), eachVersion(func(f File) error {
-		if !f.Earlier && !f.IsFolder() {
-			for _, i := range wanted[f.Path] {
-				files[i] = f
+	err := v.each(slices.Sorted(maps.Keys(wanted)), func(versions []File) error {
+		if current := Current(versions); len(current) > 0 && !current[0].IsFolder() {
+			for _, i := range wanted[current[0].Path] {
+				files[i] = current
 			}
-			delete(wanted, f.Path)
+			delete(wanted, current[0].Path)
 		}
 		return nil
-	}))
+	})
 	if err != nil || len(wanted) == 0 {
-		return files, err
+		return slices.Concat(files...), err
 	}
 	path := slices.Min(slices.Collect(maps.Keys(wanted)))
 	advice := "'auditmesh archive files --all' lists them"
@@ -53,7 +54,7 @@ func (v View) lookUpFolders(names []string, visit func(File) error) error {
 		switch {
 		case found:
 			err = visit(File{ID: id})
-		case err == nil && name != "": // an empty shell variable must not mean the present folder
+		case err == nil:
 			err = v.Under(path, func(f File) error { found = true; return visit(f) })
 		}
 		if err != nil {
@@ -77,9 +78,12 @@ func (v View) Resolve(names ...string) (ids []mesh.ItemID, err error) {
 	if err != nil {
 		return nil, err
 	}
-	seen := map[mesh.ItemID]bool{}
+	seen, resolved := map[mesh.ItemID]bool{}, map[string]bool{}
 	for _, f := range files {
-		if !f.IsRegular() {
+		if resolved[f.Path] {
+			continue
+		}
+		if resolved[f.Path] = f.Path != ""; !f.IsRegular() {
 			return nil, fmt.Errorf("%q is a link to %q, and no item", f.Path, f.Link)
 		}
 		if !seen[f.ID] {

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"errors"
 	"os"
 	slashed "path"
 	"path/filepath"
@@ -12,6 +13,9 @@ import (
 // the user spelled them, except before "..", which the system takes to be the parent
 // of where the link leads. What the name stands for need not exist.
 func Absolute(name string) (string, error) {
+	if name == "" { // an empty shell variable must not mean the present folder
+		return "", errors.New("the path is empty")
+	}
 	if runtime.GOOS == "windows" { // which imports nothing, so the path is another machine's
 		return slashed.Clean("/" + name), nil
 	}

@@ -83,7 +83,7 @@ func (e *Edit) publicFiles(ctx context.Context, folder string, got *Published, v
 	deleted, prefix := DeletedFrom(folder), strings.TrimSuffix(folder, "/")+"/"
 	err := e.View().Tree(folder, func(f File) error {
 		rest, inside := strings.CutPrefix(f.Path, prefix)
-		if deleted(f) || !f.IsRegular() || !inside {
+		if behindLink := f.Through > len(folder); deleted(f) || !f.IsRegular() || !inside || behindLink {
 			return nil
 		}
 		if Holders(e.archive, f.ID) == 0 {

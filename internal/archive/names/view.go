@@ -125,9 +125,10 @@ func (v View) Under(path string, visit func(File) error) error {
 func (v View) Tree(path string, visit func(File) error) error {
 	var seen leaves
 	var itself *File
-	err := v.Under(path, func(f File) error {
+	err := v.PathsUnder(path, func(versions []File) error {
+		f, isCurrent := seenFrom(path, versions)
 		switch {
-		case f.Earlier:
+		case !isCurrent:
 		case f.Path == path && f.Link != "":
 			itself = new(f)
 		case !slices.ContainsFunc(seen.above(f), func(leaf File) bool { return leaf.Link != "" }):
@@ -140,6 +141,16 @@ func (v View) Tree(path string, visit func(File) error) error {
 		return err
 	}
 	return visit(*itself)
+}
+
+// seenFrom returns the version that an import of root finds. That follows a link only if it is root itself.
+func seenFrom(root string, versions []File) (seen File, isCurrent bool) {
+	for _, f := range versions {
+		if f.IsCurrent() && (!isCurrent || f.Link != "" && f.Path != root) {
+			seen, isCurrent = f, true
+		}
+	}
+	return seen, isCurrent
 }
 
 // DeletedFrom returns a function that takes each entry of a folder's Tree in turn, and reports whether the folder's

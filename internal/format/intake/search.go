@@ -69,7 +69,7 @@ func (l *layer) write(p []byte) {
 	}
 	old := len(l.tail)
 	seam := append(l.tail, p[:min(len(p), keys.SeedSpan)]...)
-	if keys.ContainsSeed(seam) || keys.ContainsSeed(p) {
+	if containsSecret(seam) || containsSecret(p) {
 		l.finish(ErrSecretKey)
 		return
 	}

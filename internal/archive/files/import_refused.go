@@ -1,0 +1,62 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// reportFailure notes why a file that was found is not imported. It reports whether
+// the file is skipped on purpose, which loses no data and fails no import.
+func (im *importer) reportFailure(e *entry) (skipped bool, err error) {
+	list, why := &im.report.Unreadable, e.failure.Error()
+	switch {
+	case errors.Is(e.failure, intake.ErrUnsearchable):
+		list = &im.report.Refused
+	case errors.Is(e.failure, intake.ErrSecretKey):
+		list = &im.report.Refused
+		if id, exposed, err := im.exposed(e); err != nil {
+			return false, err
+		} else if exposed {
+			why = fmt.Sprintf("it holds a secret key, and an earlier import listed it as item %s, so the key may be public; replace the key, and drop that item", id)
+		} else if isOnlySecret(e.found.Path) {
+			list, skipped = &im.report.Skipped, true
+		}
+	}
+	im.note(list, e.found.Path, why)
+	return skipped, nil
+}
+
+// isOnlySecret reports whether a file is a key file, or one that opens an archive's names, and does not just contain one.
+func isOnlySecret(path string) bool {
+	if _, err := keys.Load(path); err == nil {
+		return true
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	start, err := io.ReadAll(io.LimitReader(file, 2*keys.SeedSpan))
+	return err == nil && intake.OpensNames(start)
+}
+
+// exposed returns an item of the catalog that has the bytes of a file with a secret key, or
+// is a version of that file that was never searched.
+func (im *importer) exposed(e *entry) (id mesh.ItemID, listed bool, err error) {
+	for _, f := range slices.Concat([]names.File{*e.found}, e.old) {
+		if f.IsRegular() && !f.Searched {
+			if _, listed, err := im.archive.Version.Item(f.ID); listed || err != nil {
+				return f.ID, listed, err
+			}
+		}
+	}
+	return id, false, nil
+}

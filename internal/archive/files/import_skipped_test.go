@@ -1,0 +1,77 @@
+package files_test
+
+import (
+	"archive/tar"
+	"archive/zip"
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+)
+
+func TestWhatHadTheNameOfSomethingSkippedIsDeleted(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	for _, name := range []string{"folder/job", "file", "key", "stays"} {
+		f.Write(name, []byte(name))
+	}
+	f.Reimport()
+	wantRestored(f, "", false, "file folder folder/job key stays")
+	for _, name := range []string{"folder", "file"} {
+		check(t, errors.Join(os.RemoveAll(f.DataPath(name)), syscall.Mkfifo(f.DataPath(name), 0o600)))
+	}
+	f.Write("key", must(os.ReadFile(f.KeyPath)))
+	if got := f.Reimport(); got.Skipped.Count != 3 || got.Deleted.Count != 4 {
+		t.Errorf("%+v", got)
+	}
+	wantRestored(f, "", false, "stays")
+	wantRestored(f, "", true, "file folder folder/job key stays")
+}
+
+func TestABackupOfTheArchivesFolderPublishesNothingThatOpensTheNames(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	f.Write("film", []byte("film"))
+	f.Reimport()
+	check(t, os.CopyFS(f.DataPath("backup"), os.DirFS(f.Dir)))
+	head := must(filepath.Glob(f.DataPath("backup/names/*.head")))[0]
+	f.Write("backup/renamed", must(os.ReadFile(head)))
+	f.Write("backup/"+names.ConvertedFile, f.Version2(archivetest.FileLine("/private", 1, `"mode":33188`)))
+	if got := f.Reimport(); got.Skipped.Count != 5 || got.Refused.Count != 0 {
+		t.Errorf("%+v", got)
+	}
+	for _, path := range []string{head, f.DataPath("backup/names-index/list"), f.DataPath("backup/" + names.ConvertedFile)} {
+		if _, err := f.Listed(content.ID(must(os.ReadFile(path)))); err == nil {
+			t.Errorf("%s is listed", path)
+		}
+	}
+}
+
+func TestAPackedBackupThatOpensTheNamesIsRefused(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	f.Write("film", []byte("film"))
+	f.Reimport()
+	for _, folder := range []string{"names", "names-index"} {
+		var packed bytes.Buffer
+		for suffix, w := range map[string]interface {
+			AddFS(fs.FS) error
+			io.Closer
+		}{".tar": tar.NewWriter(&packed), ".zip": zip.NewWriter(&packed)} {
+			packed.Reset()
+			check(t, errors.Join(w.AddFS(os.DirFS(f.Path(folder))), w.Close()))
+			f.Write(folder+suffix, packed.Bytes())
+		}
+	}
+	if got := f.Reimport(); got.Refused.Count != 4 || got.NewItems != 0 {
+		t.Errorf("%+v", got)
+	}
+}

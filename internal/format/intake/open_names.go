@@ -1,0 +1,81 @@
+package intake
+
+import (
+	"bytes"
+	"encoding/binary"
+	"regexp"
+
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// An archive's folder can be read without the archive's key. So a backup of it has files that give away
+// all the names: a head in the clear and the list of the index, which both hold the key of a tree, and the
+// manifest of earlier releases. Each is recognized by at most keys.SeedSpan bytes near its start.
+
+// containsSecret reports whether a secret key, or a file that opens an archive's names, is anywhere in data.
+func containsSecret(data []byte) bool {
+	return keys.ContainsSeed(data) ||
+		matchesAt(data, []byte{headRemainder % 256}, 7, isOpenHead) ||
+		matchesAt(data, []byte(`Root":{"Offset":`), 2, indexList.Match) ||
+		matchesAt(data, []byte(`_version":`), len(`{"manifest`), manifest.Match)
+}
+
+// OpensNames reports whether a file that has this start is itself one that gives away an archive's names.
+func OpensNames(start []byte) bool {
+	const checksum = 32 // which the other two files begin with
+	return manifest.Match(start) || len(start) >= checksum+8 && (isOpenHead(start[checksum:]) || indexList.Match(start[checksum:]))
+}
+
+var (
+	indexList = regexp.MustCompile(`^\{"Root":\{"Offset":\d+,"Length":[1-9]\d*,"Key":\[(\d+,){31}\d+\]\},"Runs":`)
+	manifest  = regexp.MustCompile(`^\{"manifest_version":\d[^\n{}]*\}\n\{"path":"/[^\n]*","(id":"[0-9a-f]{64}"|size":0,"mode":)`)
+)
+
+// matchesAt finds each anchor in data, and tests the bytes that begin so many before it.
+func matchesAt(data, anchor []byte, before int, matches func([]byte) bool) bool {
+	for start := 0; start+before < len(data); start++ {
+		next := bytes.Index(data[start+before:], anchor)
+		if next < 0 {
+			break
+		}
+		if start += next; matches(data[start:min(start+keys.SeedSpan, len(data))]) {
+			return true
+		}
+	}
+	return false
+}
+
+// The size of an encrypted head is headRemainder more than a multiple of headBlock; see docs/names-format.md.
+const (
+	headBlock     = 1024
+	headRemainder = 677
+)
+
+// isOpenHead reports whether data begins with the size of a head, and then has a head's fields with lengths that agree.
+func isOpenHead(data []byte) bool {
+	if size := binary.BigEndian.Uint64(data); size%headBlock != headRemainder || size >= 1<<32 {
+		return false
+	}
+	r := wire.NewReader("head", data[8:])
+	r.Take(32) // the chain
+	r.Uint()   // the snapshot's number
+	r.Take(16) // its stamp
+	r.Uint()   // the revision
+	var log uint64
+	for packs := r.Uint(); packs > 0 && r.Err() == nil; packs-- {
+		r.Take(32)
+		size := r.Uint()
+		if log == 0 && size == nametree.PackSize { // the rest of a long list is out of sight
+			return true
+		} else if size == 0 {
+			return false
+		}
+		log += size
+	}
+	paths, history, converted := nametree.DecodeRef(r), nametree.DecodeRef(r), nametree.DecodeRef(r)
+	top := r.Uint()
+	return r.Err() == nil && history.Length > uint64(len(history.Key)) && history.End() == log &&
+		max(paths.End(), converted.End()) <= history.Offset && (top == paths.Length || top == 0 && paths.Length > headBlock)
+}
