@@ -10,6 +10,8 @@
 //	names/          a cache of the items that say which path held which item
 //	names-index/    which paths each item has; it is made anew if it is missing
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
+//	damaged/        the copies in which the archive's own reads have met damage
+//	fetching/       the targets of long fetches, so that a later run goes on with them
 //	networks.json   a cache: the network of each provider's name
 //	founding-word.json  until a new mesh has been told to start
 package archive

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
@@ -33,7 +35,7 @@ func (w *walk) mountOf(path string) string {
 	if w.realRoot == "" {
 		return ""
 	}
-	for path = filepath.Join(w.realRoot, path[len(w.root):]); !w.mounts[path]; path = filepath.Dir(path) {
+	for path = w.realPath(path); !w.mounts[path]; path = filepath.Dir(path) {
 		if path == "/" {
 			return ""
 		}
@@ -41,8 +43,13 @@ func (w *walk) mountOf(path string) string {
 	return path
 }
 
+// realPath resolves the links in the part of a path that is the walk's root.
+func (w *walk) realPath(path string) string { return filepath.Join(w.realRoot, path[len(w.root):]) }
+
 // readMounts takes a new look at the mounts.
-func (w *walk) readMounts() { w.mounts, w.emptyMounts = mountPoints(), map[string]bool{} }
+func (w *walk) readMounts() {
+	w.mounts, w.emptyMounts, w.disks = mountPoints(), map[string]bool{}, map[string]disk{}
+}
 
 // unmounted reports whether the file system that held an entry seems not to be mounted.
 // So does one that is empty: a bind mount, such as a container's volume, is listed
@@ -73,15 +80,8 @@ func (w *walk) isBareMountPoint(old names.File, hadFiles func(folder string) boo
 // deleted. If that cannot be told for want of a mounted disk, it reports the problem.
 func (w *walk) wasDeleted(old names.File) bool {
 	path := filepath.Clean(old.Path)
-	if !old.IsCurrent() || old.Deleted != 0 || !names.Within(path, w.root) || w.mayBeBehindLink(old) || w.follows(old) {
+	if !old.IsCurrent() || old.Deleted != 0 || !names.Within(path, w.root) || w.mayBeBehindLink(old) || w.follows(old) || w.mayHaveMissed(path) {
 		return false
-	}
-	for above := path; names.Within(above, w.root); above = filepath.Dir(above) {
-		if w.unseen[above] {
-			return false
-		} else if above == "/" {
-			break
-		}
 	}
 	if w.assumeDeleted {
 		return true
@@ -106,6 +106,29 @@ func (w *walk) wasDeleted(old names.File) bool {
 		w.problems(where, fmt.Sprintf("%s, so files such as %q are missing; mount it, or give --assume-deleted if they are gone", why, old.Path))
 	}
 	return false
+}
+
+// mayHaveMissed reports whether the walk could not read a path, or a folder above it.
+func (w *walk) mayHaveMissed(path string) bool {
+	for path = filepath.Clean(path); names.Within(path, w.root); path = filepath.Dir(path) {
+		if w.unseen[path] || path == "/" {
+			return w.unseen[path]
+		}
+	}
+	return false
+}
+
+// missed returns the paths at and under which the walk may have missed something.
+func (w *walk) missed() []string {
+	paths := slices.Collect(maps.Keys(w.unseen))
+	for where := range w.doubted {
+		if names.Within(where, w.realRoot) {
+			paths = append(paths, filepath.Join(w.root, where[len(w.realRoot):]))
+		} else {
+			paths = append(paths, w.root)
+		}
+	}
+	return paths
 }
 
 // mayBeBehindLink reports whether an entry may have been imported through a link under the
@@ -148,4 +171,41 @@ func isEmptyFolder(path string) bool {
 	defer dir.Close()
 	_, err = dir.Readdirnames(1)
 	return errors.Is(err, io.EOF)
+}
+
+// markDeleted puts a path's versions with a mark on those that are gone, unless they have one.
+func (im *importer) markDeleted(versions, gone []names.File, put func(string, []names.File) error) error {
+	marked := false
+	for i, f := range versions {
+		if f.Deleted != 0 || !slices.Contains(gone, f) {
+			continue
+		}
+		at, err := im.deletionTime(f)
+		if err != nil {
+			return err
+		}
+		versions[i].Deleted, versions[i].Disputed, marked = at, false, true
+	}
+	if !marked {
+		return nil
+	}
+	im.report.Deleted.Add(versions[0].Path)
+	return put(versions[0].Path, versions)
+}
+
+// deletionTime returns the mark for an entry that is gone. A folder and all that goes with it get a
+// later one than what was deleted in it before, even if the clock has been put back; see names.LackedBy.
+func (im *importer) deletionTime(f names.File) (int64, error) {
+	if im.goneFolder.Path != "" && strings.HasPrefix(f.Path, im.goneFolder.Path) {
+		return im.goneFolder.Deleted, nil
+	} else if !f.IsFolder() {
+		return im.began, nil
+	}
+	f.Deleted = im.began
+	err := im.before.Under(filepath.Clean(f.Path), func(inside names.File) error {
+		f.Deleted = max(f.Deleted, inside.Deleted+1)
+		return nil
+	})
+	im.goneFolder = f
+	return f.Deleted, err
 }

@@ -22,7 +22,7 @@ const importAhead = 1 << 14
 
 // Importing says how a folder is imported.
 type Importing struct {
-	// AssumeDeleted takes missing files for deleted even if their disk seems not to be mounted.
+	// AssumeDeleted takes missing files for deleted even if their disk seems not to be mounted, or another is in its place.
 	AssumeDeleted bool
 }
 
@@ -60,7 +60,7 @@ func ImportFolder(ctx context.Context, a *archive.Archive, root string) (*Import
 // that are new to the catalog, with no holders yet. It marks the names of deleted files,
 // and takes none away.
 // A file whose stamp is unchanged is not read again. An interrupted import keeps what
-// it has hashed as a draft, so it resumes.
+// it has hashed as a draft, so it resumes, but deletes and replaces nothing.
 //
 // The folder and its old names are merged as two streams, and the new items
 // are sorted on disk, so memory does not grow with the number of files.
@@ -86,15 +86,16 @@ func Import(ctx context.Context, a *archive.Archive, root string, how Importing)
 		}
 		stop := estimate(ctx, a, func(add func(size uint64) error) error { return measure(root, add) })
 		err = edit.Update(func(put func(string, []names.File) error) error { return im.merge(ctx, files, put) })
-		if stop(); err == nil {
-			err = edit.SettleClashes(root, im.report.Displaced.Add)
-		}
-		if err != nil {
+		if stop(); err != nil {
 			return err
 		}
 		if ctx.Err() != nil {
-			return cmp.Or(edit.SaveDraft("import "+root+names.Interrupted), ctx.Err())
+			return cmp.Or(edit.SaveInterrupted(root, im.began), ctx.Err())
 		}
+		if err := edit.SettleClashes(root, im.report.Displaced.Add); err != nil {
+			return err
+		}
+		edit.NoteImport(root, append(im.walk.missed(), im.unread...), im.began)
 		im.report.NewItems, err = edit.Commit(ctx, "import "+root)
 		return err
 	})
@@ -109,6 +110,10 @@ type importer struct {
 	// behind means that the mesh has names that the folder lacks. What looks
 	// unchanged here may then be news to those.
 	behind bool
+	// unread are the files that were found, and whose old versions stay.
+	unread []string
+	// goneFolder is the outermost folder that was last found deleted.
+	goneFolder names.File
 
 	mu     sync.Mutex
 	report Imported
@@ -181,6 +186,7 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 	switch {
 	case e.failure != nil:
 		if skipped, err := im.reportFailure(e); !skipped {
+			im.unread = append(im.unread, e.found.Path)
 			return err
 		}
 		return im.markDeleted(e.old, slices.DeleteFunc(names.Current(e.old), func(f names.File) bool { return !e.found.Supersedes(f) }), put)
@@ -198,12 +204,15 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 	}
 	f.Imported = im.began
 	superseded := slices.DeleteFunc(names.Current(e.old), func(old names.File) bool { return !f.Supersedes(old) })
-	if len(superseded) > 0 && !superseded[0].SameContent(*f) {
+	if len(superseded) > 0 && !superseded[0].SameContent(*f) && !superseded[0].Unfinished {
 		im.report.Replaced.Add(f.Path)
 	}
 	if i := slices.IndexFunc(superseded, f.SameContent); i >= 0 {
 		last := superseded[i]
 		f.Imported, f.Revision, f.Inherited, f.Inventoried, f.Added = last.Imported, last.Revision, last.Inherited, last.Inventoried, last.Added
+		if !f.Linked && !last.Linked { // a device's number may change at a reboot, which is no reason to record every file again
+			last.Device = f.Device
+		}
 		if *f == last && len(superseded) == 1 && !lists && !im.behind && f.Revision > 0 {
 			return nil
 		}
@@ -212,31 +221,23 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 	return put(f.Path, names.MergeVersions(append(e.old, *f)))
 }
 
-// markDeleted puts a path's versions with a mark on those that are gone, unless they have one.
-func (im *importer) markDeleted(versions, gone []names.File, put func(string, []names.File) error) error {
-	marked := false
-	for i, f := range versions {
-		if f.Deleted == 0 && slices.Contains(gone, f) {
-			versions[i].Deleted, marked = im.began, true
-		}
-	}
-	if !marked {
-		return nil
-	}
-	im.report.Deleted.Add(versions[0].Path)
-	return put(versions[0].Path, versions)
-}
-
 // pair sends an entry for each path in order, and has new and changed files hashed.
 func (im *importer) pair(ctx context.Context, files source, entries chan<- *entry) error {
 	var hashers errgroup.Group
 	hashers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
 	before := func(visit func([]names.File) error) error { return im.before.PathsUnder(im.walk.root, visit) }
 	return names.PairPaths(before, files, func(old, found []names.File) error {
-		e := &entry{old: old}
+		e, either := &entry{old: old}, found
+		if old != nil {
+			if err := im.walk.checkDisk(im.before, old[0]); err != nil {
+				return err
+			}
+			either = old
+		}
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case im.walk.isOnOtherDisk(either[0].Path):
 		case found == nil:
 			e.gone = slices.DeleteFunc(names.Current(old), func(f names.File) bool { return !im.walk.wasDeleted(f) })
 		case old != nil && im.walk.isBareMountPoint(old[0], im.hadFiles):

@@ -15,13 +15,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
@@ -36,7 +34,7 @@ type Restoring struct {
 	Overwrite bool
 	// Began is when the user asked for the restore. No file that was saved since is replaced. The default is now.
 	Began time.Time
-	// Deleted restores also the files that an import found deleted.
+	// Deleted restores also the files that an import found deleted, and the placed ones that only an interrupted import found.
 	Deleted bool
 	// Snapshot is the number of the snapshot to restore, or 0 for the newest.
 	Snapshot uint64
@@ -50,7 +48,7 @@ type Restored struct {
 	Present uint64 `json:"present"` // of the files: those that were there already, intact
 	Links   uint64 `json:"links"`   // symbolic
 	Bytes   uint64 `json:"bytes"`   // fetched
-	// Failed are the paths that were not restored.
+	// Failed are the paths that were not restored, or perhaps not as their last import found them.
 	Failed archive.Listing[archive.Problem] `json:"failed"`
 	// Incomplete are restored paths of which the target refused a time, permissions or an attribute.
 	Incomplete archive.Listing[archive.Problem] `json:"incomplete"`
@@ -58,9 +56,11 @@ type Restored struct {
 	AttributesLeft archive.Listing[archive.Problem] `json:"attributes_left"`
 	// Deleted are the paths that were left out, since an import found them deleted.
 	Deleted archive.Listing[string] `json:"deleted"`
+	// Unfinished are the paths that were left out, since only an interrupted import has found them.
+	Unfinished archive.Listing[string] `json:"unfinished"`
 }
 
-// Restore makes folder appear under target as the last import found it, with its permissions,
+// Restore makes folder appear under target as the last finished import found it, with its permissions,
 // times and extended attributes. If the folder itself has been deleted since, it appears
 // as the last import before that found it.
 // A file gets its name only once it
@@ -97,21 +97,34 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 			return err
 		}
 	}
+	linked, err := findLinked(ctx, v, folder)
+	if err != nil {
+		return err
+	}
 	defer estimate(ctx, a, func(add func(size uint64) error) error {
-		deleted := names.DeletedFrom(folder)
+		lacked := names.LackedBy(folder)
 		return v.Tree(folder, func(f names.File) error {
-			if deleted(f) && !r.Deleted || !f.IsRegular() {
+			if lacked(f) && !r.Deleted || !f.IsRegular() {
 				return nil
 			}
 			return add(f.Size)
 		})
 	})()
-	deleted := names.DeletedFrom(folder)
-	err := v.Tree(folder, func(f names.File) error {
-		if deleted(f) && !r.Deleted {
+	lacked, doubt := names.LackedBy(folder), names.Doubts()
+	err = v.Tree(folder, func(f names.File) error {
+		switch {
+		case !lacked(f):
+			r.note(ctx, wanted{File: f}, doubt(f))
+		case f.Unfinished && (!r.Deleted || f.IsRegular() && !r.hasHolder(f)):
+			if f.Deleted == 0 {
+				r.report.Unfinished.Add(f.Path)
+			}
+			return nil
+		case !r.Deleted:
 			r.report.Deleted.Add(f.Path)
 			return nil
 		}
+		linked.mark(&f)
 		if r.Snapshot != 0 && f.IsRegular() {
 			if _, listed, err := a.Version.Item(f.ID); !listed {
 				r.note(ctx, wanted{File: f}, cmp.Or(err, errDropped))
@@ -140,17 +153,9 @@ func nameInTarget(folder string, f names.File) string {
 // wanted is an entry of a snapshot with its name in the target.
 type wanted struct {
 	names.File
-	name string
+	name    string
+	failure error // why it was not restored, if it waits for fallBack
 }
-
-// An inode is what the names of one imported file have in common.
-type inode struct {
-	device uint64
-	stamp  string
-	id     mesh.ItemID
-}
-
-func inodeOf(f names.File) inode { return inode{f.Device, f.Stamp, f.ID} }
 
 type Restorer struct {
 	Restoring
@@ -240,14 +245,20 @@ func (r *Restorer) start(ctx context.Context, w wanted, first string) {
 		if err == nil {
 			err = errors.Join(r.file(ctx, dir, w, first), dir.Close())
 		}
-		if errors.Is(err, download.ErrNoHolder) && !w.Earlier {
+		if err != nil && !errors.As(err, new(incompleteError)) && !w.Earlier && !r.hasHolder(w.File) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
+			w.failure = err
 			r.copyless[w.Path] = w
 		} else {
 			r.note(ctx, w, err)
 		}
 	})
+}
+
+func (r *Restorer) hasHolder(f names.File) bool {
+	it, _, err := r.reader.Version.Item(f.ID)
+	return err != nil || len(it.Holders) > 0 // reading it reports the error
 }
 
 // fallBack restores the newest version that has a holder, of each file whose newest has none, as when
@@ -262,7 +273,7 @@ func (r *Restorer) fallBack(ctx context.Context, a *archive.Archive, v names.Vie
 			delete(r.copyless, f.Path)
 			r.note(ctx, newest, errors.New("its newest version has no holder, so an earlier one is restored in its place"))
 			f.Linked = false
-			r.start(ctx, wanted{f, newest.name}, "")
+			r.start(ctx, wanted{File: f, name: newest.name}, "")
 		}
 		return nil
 	}
@@ -270,7 +281,7 @@ func (r *Restorer) fallBack(ctx context.Context, a *archive.Archive, v names.Vie
 	r.workers.Wait()
 	r.note(ctx, wanted{File: names.File{Path: r.target}}, err)
 	for _, path := range slices.Sorted(maps.Keys(r.copyless)) {
-		r.note(ctx, r.copyless[path], download.ErrNoHolder)
+		r.note(ctx, r.copyless[path], r.copyless[path].failure)
 	}
 }
 

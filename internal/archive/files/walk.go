@@ -33,13 +33,17 @@ type walk struct {
 	unseen      map[string]bool // paths at or under which the walk may have missed something
 	doubted     map[string]bool // folders that were reported as unmounted
 	lastShort   string          // the last folder that lacked an entry
+
+	disks     map[string]disk       // by mount point
+	accepted  map[diskChange]string // the last folder whose files showed that a change is harmless
+	otherDisk string                // the last folder that was left out, since another disk is there
 }
 
 func newWalk(root string) *walk {
 	realRoot, _ := filepath.EvalSymlinks(root)
 	return &walk{
 		root: root, realRoot: realRoot, through: len(names.LastLink(root)),
-		inMemory: map[uint64]bool{}, unseen: map[string]bool{}, doubted: map[string]bool{},
+		inMemory: map[uint64]bool{}, unseen: map[string]bool{}, doubted: map[string]bool{}, accepted: map[diskChange]string{},
 	}
 }
 
@@ -61,12 +65,11 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
 		w.skips(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
-		if f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(path, info), w.inMemory[device]; links > 1 {
-			f.Linked, f.Device = true, device
-		}
+		f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(path, info), w.inMemory[device]
+		f.Linked, f.Device = links > 1, device
 		return !w.readExtras(&f) || yield(f)
 	case info.IsDir():
-		f.Path = strings.TrimSuffix(path, "/") + "/"
+		f.Path, f.Stamp = strings.TrimSuffix(path, "/")+"/", w.diskAt(path).stamp
 		return (!w.readExtras(&f) || yield(f)) && w.folder(path, yield)
 	case info.Mode().Type() == fs.ModeSymlink:
 		var err error
@@ -127,6 +130,8 @@ func (w *walk) folder(dir string, yield func(names.File) bool) bool {
 		name, wasDir := strings.CutSuffix(name, "/")
 		path := strings.TrimSuffix(dir, "/") + "/" + name
 		switch info, err := os.Lstat(path); {
+		case w.isOnOtherDisk(path):
+			return true
 		case err != nil:
 			w.unreadable(path, err.Error())
 		case info.IsDir() != wasDir:

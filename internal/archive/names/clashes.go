@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	slashed "path"
 	"slices"
 	"strings"
@@ -34,10 +35,16 @@ func (l *leaves) above(f File) (above []File) {
 // clashes is above for those that clash with f. Before version 3 it was not
 // recorded whether an import went through a link, so such a line clashes with none.
 // Nor do two lines of version 1, of which nothing says which is newer: both stay current.
+// Nor does an unfinished version clash with a finished one, which hides it.
 func (l *leaves) clashes(f File) []File {
 	return slices.DeleteFunc(l.above(f), func(leaf File) bool {
-		return leaf.Link != "" && (len(leaf.Path) <= f.Through || f.Revision == 0) || leaf.undated() && f.undated()
+		return leaf.Link != "" && (len(leaf.Path) <= f.Through || f.Revision == 0) || leaf.undated() && f.undated() || leaf.Unfinished != f.Unfinished
 	})
+}
+
+// winnerFirst orders two entries that clash. One that is deleted gives way even to an older one, as joined histories can have.
+func winnerFirst(a, b File) int {
+	return cmp.Or(falseFirst(a.Deleted != 0, b.Deleted != 0), newestFirst(a, b))
 }
 
 // SettleClashes makes an earlier version of the older of any two entries that clash, at, under or above
@@ -58,7 +65,7 @@ func (e *Edit) SettleClashes(path string, displaced func(path string)) error {
 	outdone := map[File]bool{} // for each file or link that clashes, whether something under it is newer
 	err := around(eachVersion(func(f File) error {
 		for _, leaf := range seen.clashes(f) {
-			outdone[leaf] = outdone[leaf] || newestFirst(f, leaf) <= 0
+			outdone[leaf] = outdone[leaf] || winnerFirst(f, leaf) <= 0
 		}
 		return nil
 	}))
@@ -67,7 +74,7 @@ func (e *Edit) SettleClashes(path string, displaced func(path string)) error {
 	}
 	seen = nil
 	return e.amend(around, func(f *File) error {
-		replaced := slices.ContainsFunc(seen.clashes(*f), func(leaf File) bool { return newestFirst(leaf, *f) < 0 })
+		replaced := slices.ContainsFunc(seen.clashes(*f), func(leaf File) bool { return winnerFirst(leaf, *f) < 0 })
 		if f.IsCurrent() && (replaced || outdone[*f]) {
 			f.Earlier = true
 			displaced(f.Path)

@@ -38,7 +38,7 @@ type File struct {
 	ModifiedSeconds int64 `json:"modified_seconds,omitempty"`
 	Imported        int64 `json:"imported,omitempty"`
 	// Stamp spares hashing the file again, unless that was done within settleTime or inMemory,
-	// which Unsettled marks. Hard links have the same, with Linked and Device set.
+	// which Unsettled marks. Linked marks a file that had other names. A folder's Stamp is that of its disk.
 	Stamp     string `json:"stamp,omitempty"`
 	Unsettled bool   `json:"unsettled,omitempty"`
 	Linked    bool   `json:"hard_link,omitempty"`
@@ -54,7 +54,7 @@ type File struct {
 	// Revision is that of the last import or drop that changed the line, or 0 if that
 	// was before version 3; see revisionsPerChange.
 	Revision uint64 `json:"revision,omitempty"`
-	// Inherited is the revision that the line had before the archive started again.
+	// Inherited is the revision that the line had before the archive started again, or on a rival chain.
 	// It orders the lines to which that has given the same Revision.
 	Inherited uint64 `json:"inherited,omitempty"`
 	// Inventoried marks a name whose item an inventory has listed since. Such an item outlives its names; see Drop.
@@ -64,6 +64,11 @@ type File struct {
 	// Deleted is the time of the first import that found the path gone, in nanoseconds since
 	// 1970. The version stays current, but restore leaves it out.
 	Deleted int64 `json:"deleted,omitempty"`
+	// Unfinished marks a version that only an interrupted import has read. It is
+	// current beside the version of the last finished import, and takes the place of none.
+	Unfinished bool `json:"unfinished,omitempty"`
+	// Disputed marks a version of a path on which two folders of the archive disagree; see overlap.
+	Disputed bool `json:"disputed,omitempty"`
 	// Earlier marks a version that a later import found replaced.
 	Earlier bool `json:"earlier,omitempty"`
 	// Dropped marks the record of a drop. A manifest has those so that no older copy of it
@@ -145,15 +150,17 @@ func (f File) IsFollowed() bool { return f.IsRegular() && f.Through == len(f.Pat
 
 // Supersedes reports whether f takes the place of an older version of its path. A link and the file that it led to are both current.
 func (f File) Supersedes(old File) bool {
-	return (f.Link == "" || !old.IsFollowed()) && (old.Link == "" || !f.IsFollowed())
+	return !f.isBesideFinished(old) && (f.Link == "" || !old.IsFollowed()) && (old.Link == "" || !f.IsFollowed())
 }
 
-// readFirst orders the versions of a path: the current ones first, and of those a file before its link.
+func (f File) isBesideFinished(old File) bool { return f.Unfinished && !old.Unfinished }
+
+// readFirst orders the versions of a path: the current ones first, of those the finished ones, and then a file before its link.
 func readFirst(a, b File) int {
 	if !a.IsCurrent() || !b.IsCurrent() {
 		return a.stage() - b.stage()
 	}
-	return falseFirst(a.Link != "", b.Link != "")
+	return cmp.Or(falseFirst(a.Unfinished, b.Unfinished), falseFirst(a.Link != "", b.Link != ""))
 }
 
 func falseFirst(a, b bool) int {
@@ -187,7 +194,8 @@ func MergeVersions(versions []File) (merged []File) {
 	})
 	ended := slices.ContainsFunc(versions, func(v File) bool { return v.Last })
 	for _, v := range versions {
-		if i := slices.IndexFunc(merged, v.SameContent); i >= 0 {
+		repeats := func(newer File) bool { return newer.SameContent(v) && !newer.isBesideFinished(v) }
+		if i := slices.IndexFunc(merged, repeats); i >= 0 {
 			merged[i].Inventoried = merged[i].Inventoried || v.Inventoried
 		} else {
 			superseded := slices.ContainsFunc(merged, func(newer File) bool { return newer.IsCurrent() && newer.Supersedes(v) })

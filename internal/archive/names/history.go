@@ -73,14 +73,22 @@ func (s *state) snapshot(number uint64) (found Snapshot, err error) {
 	return found, err
 }
 
-// SnapshotAt returns the last snapshot that was made no later than a time.
+// SnapshotAt returns the last snapshot that was made no later than a time. It fails if one before that
+// claims a later time, since either clock may have been the wrong one. A time that is still to come claims nothing.
 func SnapshotAt(a *archive.Archive, at time.Time) (found Snapshot, err error) {
+	var firstLater Snapshot
 	err = Snapshots(a, func(s Snapshot) error {
 		if !s.Time.After(at) {
 			found = s
+		} else if firstLater.Number == 0 && !s.Time.After(a.Now()) {
+			firstLater = s
 		}
 		return nil
 	})
+	if err == nil && firstLater.Number != 0 && firstLater.Number < found.Number {
+		return found, fmt.Errorf("snapshot %d is dated %s, and the earlier snapshot %d %s, so a clock was wrong; give a number from 'auditmesh archive snapshots'",
+			found.Number, found.Time.Format(time.RFC3339), firstLater.Number, firstLater.Time.Format(time.RFC3339))
+	}
 	if err == nil && found.Number == 0 {
 		err = fmt.Errorf("no snapshot was made by %s; 'auditmesh archive snapshots' lists them", at.Format(time.RFC3339))
 	}

@@ -80,18 +80,14 @@ func (e *Edit) publish(ctx context.Context, folder string, got *Published) (err 
 
 // publicFiles visits the files to publish, by their public paths, and counts them.
 func (e *Edit) publicFiles(ctx context.Context, folder string, got *Published, visit func([]File) error) error {
-	deleted, prefix := DeletedFrom(folder), strings.TrimSuffix(folder, "/")+"/"
-	err := e.View().Tree(folder, func(f File) error {
-		rest, inside := strings.CutPrefix(f.Path, prefix)
-		if behindLink := f.Through > len(folder); deleted(f) || !f.IsRegular() || !inside || behindLink {
-			return nil
-		}
+	prefix := strings.TrimSuffix(folder, "/") + "/"
+	err := e.View().publishable(folder, func(f File) error {
 		if Holders(e.archive, f.ID) == 0 {
 			return fmt.Errorf("no provider holds %q yet, so nobody could read it; run 'auditmesh archive place' first", f.Path)
 		}
 		got.Files++
 		e.archive.Progress(got.Files, 0)
-		f.Path = got.Name + "/" + rest
+		f.Path = got.Name + "/" + f.Path[len(prefix):]
 		return cmp.Or(ctx.Err(), visit([]File{f}))
 	})
 	if err == nil && got.Files == 0 {

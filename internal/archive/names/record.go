@@ -6,11 +6,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// The tree of paths has one record for each path, with its versions. The current one comes first.
+// The tree of paths has one record for each path, with its versions. The current ones come first.
 
 // fields returns the fields of f in the order in which they are stored.
-func (f *File) fields() (flags [8]*bool, texts [7]*string, signed [4]*int64, unsigned [4]*uint64) {
-	return [...]*bool{&f.Unsettled, &f.Linked, &f.Searched, &f.Inventoried, &f.Added, &f.Earlier, &f.Dropped, &f.Last},
+func (f *File) fields() (flags [10]*bool, texts [7]*string, signed [4]*int64, unsigned [4]*uint64) {
+	return [...]*bool{&f.Unsettled, &f.Linked, &f.Searched, &f.Inventoried, &f.Added, &f.Earlier, &f.Dropped, &f.Last, &f.Unfinished, &f.Disputed},
 		[...]*string{&f.Link, &f.ACL, &f.DefaultACL, &f.Attributes, &f.AttributesLeft, &f.Mount, &f.Stamp},
 		[...]*int64{&f.Modified, &f.ModifiedSeconds, &f.Imported, &f.Deleted},
 		[...]*uint64{&f.Device, &f.Revision, &f.Inherited, &f.Size}

@@ -3,7 +3,6 @@ package names
 import (
 	"cmp"
 	"context"
-	slashed "path"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
@@ -93,9 +92,13 @@ func (e *Edit) takeIn(ctx context.Context, h *head) error {
 	if err != nil {
 		return err
 	}
-	changes := func(visit func(string, []File, []File) error) error {
-		return diffVersions(base, theirs, func(path string, was, is []File) error { return visit(path, renumber(was), renumber(is)) })
+	overlap, err := e.findOverlap(theirs.At(h.history), listed)
+	if err != nil {
+		return err
 	}
+	changes := changeSource(func(visit func(string, []File, []File) error) error {
+		return diffVersions(base, theirs, func(path string, was, is []File) error { return visit(path, renumber(was), renumber(is)) })
+	})
 	if base.Root == (nametree.Ref{}) {
 		changes = e.sinceConversion(listed, func(visit func([]File) error) error {
 			return View{paths: theirs}.PathsUnder("/", func(versions []File) error { return visit(renumber(versions)) })
@@ -107,9 +110,35 @@ func (e *Edit) takeIn(ctx context.Context, h *head) error {
 	if listed && h.public.revision > e.next.public.revision {
 		e.next.public = h.public
 	}
-	e.taken = append(e.taken, lacked...)
+	e.taken = slices.Concat(e.taken, lacked, overlap.theirs.keys())
 	e.replace(h)
-	return e.replay(ctx, listed || foreign, changes)
+	if shared, rival := overlap.theirs.lastShared(); rival && !listed && !foreign {
+		changes = changes.notAfter(shared)
+	}
+	ours := e.paths()
+	if err := e.replay(ctx, listed || foreign, changes); err != nil {
+		return err
+	}
+	return e.settleOverlap(ctx, overlap, base, ours, theirs)
+}
+
+// notAfter gives the versions that a rival imported the revision of the last change that its chain shares with ours.
+// The numbers of its own changes order nothing here, and would put it after later imports and drops.
+func (changes changeSource) notAfter(shared uint64) changeSource {
+	return func(visit func(string, []File, []File) error) error {
+		return changes(func(path string, was, is []File) error {
+			limit := max(1, shared*revisionsPerChange)
+			for _, f := range was {
+				limit = max(limit, f.Revision+1)
+			}
+			for i, f := range is {
+				if f.Revision > limit {
+					is[i].Revision, is[i].Inherited = limit, f.Revision
+				}
+			}
+			return visit(path, was, is)
+		})
+	}
 }
 
 // renumbering returns a function that gives versions revisions of this chain, if they are from another.
@@ -142,9 +171,7 @@ func (e *Edit) replay(ctx context.Context, listed bool, changes changeSource) er
 				e.next.revision = max(e.next.revision, f.Revision)
 				bytes += f.Size
 			}
-			for folder = cmp.Or(folder, slashed.Clean(path)); !Within(path, folder) && folder != slashed.Dir(folder); {
-				folder = slashed.Dir(folder)
-			}
+			folder = commonFolder(folder, path)
 			count++
 			e.archive.Progress(count, bytes)
 			return put(path, versions)

@@ -3,7 +3,6 @@ package names
 import (
 	slashed "path"
 	"slices"
-	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
@@ -117,57 +116,6 @@ func (v View) At(paths []string, visit func(File) error) error {
 // Under visits each version of each path at and under an absolute path, until visit returns an error.
 func (v View) Under(path string, visit func(File) error) error {
 	return v.PathsUnder(path, eachVersion(visit))
-}
-
-// Tree visits the newest entries at and under an absolute path, as an import of that
-// path would find them. So a link inside it hides what was imported through the
-// link, and if the path itself is such a link, it gives way to that. A file hides nothing.
-func (v View) Tree(path string, visit func(File) error) error {
-	var seen leaves
-	var itself *File
-	err := v.PathsUnder(path, func(versions []File) error {
-		f, isCurrent := seenFrom(path, versions)
-		switch {
-		case !isCurrent:
-		case f.Path == path && f.Link != "":
-			itself = new(f)
-		case !slices.ContainsFunc(seen.above(f), func(leaf File) bool { return leaf.Link != "" }):
-			itself = nil
-			return visit(f)
-		}
-		return nil
-	})
-	if err != nil || itself == nil {
-		return err
-	}
-	return visit(*itself)
-}
-
-// seenFrom returns the version that an import of root finds. That follows a link only if it is root itself.
-func seenFrom(root string, versions []File) (seen File, isCurrent bool) {
-	for _, f := range versions {
-		if f.IsCurrent() && (!isCurrent || f.Link != "" && f.Path != root) {
-			seen, isCurrent = f, true
-		}
-	}
-	return seen, isCurrent
-}
-
-// DeletedFrom returns a function that takes each entry of a folder's Tree in turn, and reports whether the folder's
-// last import lacked it. For a folder that has itself been deleted, that is the last import before then.
-func DeletedFrom(folder string) func(File) bool {
-	var folderDeleted int64
-	var existing string // the outermost folder around the entry that is not deleted, though one above it may be
-	return func(f File) bool {
-		if slashed.Clean(f.Path) == folder {
-			folderDeleted = f.Deleted
-		}
-		inExisting := existing != "" && strings.HasPrefix(f.Path, existing)
-		if f.IsFolder() && f.Deleted == 0 && !inExisting {
-			existing = f.Path
-		}
-		return f.Deleted != 0 && (f.Deleted != folderDeleted || inExisting)
-	}
 }
 
 // Under is View.Under for the newest snapshot.

@@ -66,6 +66,10 @@ func describeFile(file names.Line) string {
 		name += "  (earlier version, modified " + file.ModTime().UTC().Format(time.RFC3339) + ")"
 	} else if file.Deleted != 0 {
 		name += "  (deleted by " + time.Unix(0, file.Deleted).UTC().Format(time.RFC3339) + ")"
+	} else if file.Unfinished {
+		name += "  (from an interrupted import)"
+	} else if file.Disputed {
+		name += "  (two folders of the archive disagree on it)"
 	}
 	return fmt.Sprintf("%64s  %12d  %s", id, file.Size, name)
 }

@@ -47,7 +47,7 @@ stores the new names, and exits with 3 if it cannot.`,
 			return out, nil
 		}),
 	})
-	cmd.Flags().BoolVar(&how.AssumeDeleted, "assume-deleted", false, "take missing files for deleted, even if their disk seems not to be mounted")
+	cmd.Flags().BoolVar(&how.AssumeDeleted, "assume-deleted", false, "take missing files for deleted, even if their disk seems not to be mounted, or another is in its place")
 	return cmd
 }
 

@@ -26,7 +26,7 @@ func NewRestoreCommand() *cobra.Command {
 		Use:   "restore FOLDER TARGET",
 		Short: "Get an imported folder back, with its links, permissions and times",
 		Long: `FOLDER is the path under which the files were imported; it need not exist any more.
-All that its last import found appears in TARGET, and nothing is written elsewhere. Every byte
+All that its last finished import found appears in TARGET, and nothing is written elsewhere. Every byte
 is verified. Run it again after an interruption, and it fetches only what is missing.
 
 With --at it goes by an older snapshot. A file whose item has been dropped since cannot
@@ -67,9 +67,12 @@ lost or out of date, 'auditmesh archive recover' makes it anew.`,
 				if got.Deleted.Count > 0 {
 					fmt.Fprintf(w, "Left out %d paths, such as %q, that were deleted before the last import; --deleted restores them too.\n", got.Deleted.Count, got.Deleted.First[0])
 				}
+				if got.Unfinished.Count > 0 {
+					fmt.Fprintf(w, "Left out %d paths, such as %q, that only an interrupted import has found; --deleted restores those that were placed.\n", got.Unfinished.Count, got.Unfinished.First[0])
+				}
 			})
 			if err == nil && got.Failed.Count > 0 {
-				err = fmt.Errorf("%d paths were not restored", got.Failed.Count)
+				err = fmt.Errorf("%d paths were not restored as they were last imported", got.Failed.Count)
 			} else if err == nil && got.Incomplete.Count > 0 {
 				err = fmt.Errorf("all contents are restored, but the target refused the permissions, times or extended attributes of %d paths", got.Incomplete.Count)
 			}
@@ -78,7 +81,7 @@ lost or out of date, 'auditmesh archive recover' makes it anew.`,
 	}
 	AddFolderFlag(cmd.Flags(), &folder.dir)
 	cmd.Flags().BoolVar(&how.Overwrite, "overwrite", false, "replace files and links in TARGET that differ")
-	cmd.Flags().BoolVar(&how.Deleted, "deleted", false, "restore also the files that were deleted before the last import")
+	cmd.Flags().BoolVar(&how.Deleted, "deleted", false, "restore also the files that were deleted before the last import, or that only an interrupted one found")
 	cmd.Flags().IntVar(&how.Parallel, "parallel", 0, "files fetched at once (default: 8, or 64 of up to 1 MiB)")
 	cmd.Flags().BoolVar(&stale, "stale", false, "restore what the archive's folder knows, even if the mesh has newer changes")
 	at.add(cmd)

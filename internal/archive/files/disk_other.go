@@ -1,0 +1,5 @@
+//go:build !linux
+
+package files
+
+func diskStamp(string) (stamp string, unique bool) { return "", false }

@@ -1,0 +1,115 @@
+package files_test
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
+)
+
+// mountAt makes a folder count as a mount point. The returned function puts an empty one in its place, as another disk.
+func mountAt(f *archivetest.Fixture, name string) (swap func()) {
+	system := *files.MountPoints
+	f.T.Cleanup(func() { *files.MountPoints = system })
+	mounts := map[string]bool{"/": true, filepath.Join(must(filepath.EvalSymlinks(f.Data)), name): true}
+	*files.MountPoints = func() map[string]bool { return mounts }
+	return func() {
+		check(f.T, errors.Join(os.Rename(f.DataPath(name), filepath.Join(f.T.TempDir(), name)), os.Mkdir(f.DataPath(name), 0o755)))
+	}
+}
+
+func TestAnotherDiskAtTheMountPointIsNotImported(t *testing.T) {
+	for _, root := range []string{"", "usb", "usb/films"} {
+		f := archivetest.NewFixture(t, 1)
+		swap := mountAt(f, "usb")
+		f.Write("usb/films/a", []byte("a"))
+		f.Write("usb/films/b", []byte("b"))
+		f.Reimport()
+		want := restored(f, "", false)
+		swap()
+		f.Write("usb/films/a", []byte("another film of that name"))
+		f.Write("usb/films/private", []byte("private"))
+		if got := importPaths(f, root); got.Unreadable.Count != 1 || got.NewItems != 0 || got.Deleted.Count != 0 {
+			t.Errorf("importing %q: %+v", root, got)
+		}
+		wantContents(f, "", want)
+		must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{AssumeDeleted: true}))
+		if wantContents(f, "", onDisk(t, f.Data)); f.Reimport().Unreadable.Count > 0 {
+			t.Error("the disk is still refused")
+		}
+	}
+}
+
+func TestADiskThatTheLastReleaseImportedIsKnownByItsFiles(t *testing.T) {
+	f := archivetest.NewFixture(t, 1)
+	swap := mountAt(f, "usb")
+	f.Write("usb/a", []byte("a"))
+	f.Write("usb/b", []byte("b"))
+	forgetDisks := func() {
+		entries := archivetest.Entries(f.Archive)
+		entries[0].Stamp, entries[1].Stamp = "", ""
+		f.PutNames(entries...)
+	}
+	f.Reimport()
+	wantRestored(f, "usb", false, "a b")
+	forgetDisks()
+	check(t, os.Remove(f.DataPath("usb/a")))
+	if got := f.Reimport(); got.Unreadable.Count != 0 || got.Deleted.Count != 1 {
+		t.Errorf("on the same disk: %+v", got)
+	}
+	forgetDisks()
+	swap()
+	f.Write("usb/stray", nil)
+	if got := f.Reimport(); got.Unreadable.Count != 1 {
+		t.Errorf("on another disk: %+v", got)
+	}
+	wantRestored(f, "usb", false, "b")
+}
+
+func TestAWholeCopyOfADiskIsTakenForIt(t *testing.T) {
+	f := archivetest.NewFixture(t, 1)
+	swap := mountAt(f, "usb")
+	fill := func() {
+		f.Write("usb/a", []byte("a"))
+		check(t, os.Chtimes(f.DataPath("usb/a"), time.Time{}, time.Unix(1e9, 0)))
+	}
+	fill()
+	f.Reimport()
+	swap()
+	fill()
+	f.Write("usb/new", []byte("new"))
+	if got := f.Reimport(); got.Unreadable.Count != 0 || got.NewItems != 1 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAnImportThatLackedADiskDeletesNothingOfItWhenHistoriesJoin(t *testing.T) {
+	for _, knewDisk := range []bool{true, false} {
+		f := archivetest.NewFounded(t)
+		swap := mountAt(f, "usb")
+		if f.Write("local", []byte("local")); knewDisk {
+			f.Write("usb/a", []byte("a"))
+		}
+		f.Reimport()
+		send(f, f.Archive)
+		other := copyOfFolder(t, f.Dir)
+		f.Write("usb/b", []byte("b"))
+		must(files.ImportFolder(t.Context(), other, f.Data))
+		send(f, other)
+		want := onDisk(t, f.Data)
+		f.SetDown(true, 0, 1)
+		recoverFolder(f, f.Archive)
+		swap()
+		f.Reimport()
+		f.SetDown(false, 0, 1)
+		send(f, f.Archive)
+		if got, report := tryRestore(f, ""); !maps.Equal(got, want) || knewDisk && report.Failed.Count > 0 {
+			t.Errorf("restore gives %q, want %q: %+v", got, want, report.Failed)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+)
+
+// Two histories overlap where each has imported or dropped a path without knowing of the other. The later of the two
+// then stands, also in what it found unchanged or absent, which no replay of its changes shows.
+//
+// The chain alone cannot say which is later, since a folder that is out of date signs after an old change.
+// Nor can the clocks, which may be wrong. Where the two disagree, the path is disputed until it is imported again.
+type overlap struct {
+	ours, theirs scopes
+	listed       bool // whether the catalog lists their head; if not, no user was told that the mesh has it
+
+	twoDisks string // the last folder that the two found on different disks
+	disputed archive.Listing[string]
+}
+
+// findOverlap compares another history with the edit's.
+func (e *Edit) findOverlap(history nametree.Tree, listed bool) (*overlap, error) {
+	o := &overlap{ours: scopes{}, theirs: scopes{}, listed: listed}
+	for _, key := range e.taken {
+		shared, err := history.Get(key)
+		if err == nil && shared == nil {
+			err = o.ours.add(e.archive, key, present)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return o, nametree.Diff(e.paths().At(e.next.history), history, func(key string, ours, theirs []byte) error {
+		switch {
+		case slices.Contains(e.taken, key):
+			return nil
+		case theirs == nil:
+			return o.ours.add(e.archive, key, ours)
+		}
+		return o.theirs.add(e.archive, key, theirs)
+	})
+}
+
+// settleOverlap decides the paths in which two trees differ, once the changes from base to theirs have been replayed on ours.
+func (e *Edit) settleOverlap(ctx context.Context, o *overlap, base, ours, theirs nametree.Tree) error {
+	if len(o.ours) == 0 {
+		return nil
+	}
+	replayed, folder := e.paths(), ""
+	err := e.Update(func(put func(string, []File) error) error {
+		return diffVersions(ours, theirs, func(path string, our, their []File) error {
+			was, errWas := versionsAt(base, path)
+			merged, err := versionsAt(replayed, path)
+			if err := cmp.Or(err, errWas, ctx.Err()); err != nil {
+				return err
+			}
+			versions := o.decide(slices.Clone(merged), finished(was), finished(our), finished(their))
+			o.endUnfinished(versions, our)
+			if slices.SortStableFunc(versions, readFirst); slices.Equal(versions, merged) {
+				return nil
+			}
+			folder = commonFolder(folder, path)
+			return put(path, versions)
+		})
+	})
+	if err != nil || folder == "" {
+		return err
+	}
+	if o.disputed.Count > 0 {
+		e.archive.Warn(fmt.Sprintf("two folders of the archive disagree on %d paths, such as %q, and which is later is not known; import them again", o.disputed.Count, o.disputed.First[0]))
+	}
+	return e.SettleClashes(folder, func(string) {})
+}
+
+// finished returns the current versions that finished imports have left.
+func finished(versions []File) []File {
+	return slices.DeleteFunc(Current(versions), func(f File) bool { return f.Unfinished })
+}
+
+// exists reports whether any of some current versions is not deleted.
+func exists(current []File) bool {
+	return slices.ContainsFunc(current, func(f File) bool { return f.Deleted == 0 })
+}
+
+// decide returns a path's merged versions, given the finished ones that it had and that each side has.
+func (o *overlap) decide(merged, was, our, their []File) []File {
+	either := slices.Concat(our, their)
+	if len(either) == 0 {
+		return merged
+	}
+	path := either[0].Path
+	ourMoment, weCover := o.ours.last(either[0])
+	theirMoment, theyCover := o.theirs.last(either[0])
+	if !weCover || !theyCover {
+		return merged
+	}
+	if either[0].IsFolder() && exists(our) && exists(their) && our[0].Stamp != their[0].Stamp && !o.isOnTwoDisks(path) {
+		o.twoDisks = path
+	}
+	last, other, lastMoment, otherMoment := our, their, ourMoment, theirMoment
+	theirsIsLast := theirMoment.change > ourMoment.change || theirMoment.change == ourMoment.change && o.listed
+	if theirsIsLast {
+		last, other, lastMoment, otherMoment = their, our, theirMoment, ourMoment
+	}
+	switch certain := lastMoment.clock >= otherMoment.clock && !o.isOnTwoDisks(path); {
+	case certain && !exists(last) && (o.listed || theirsIsLast):
+		return markDeleted(merged, append(last, File{Deleted: lastMoment.clock})[0].Deleted)
+	case certain: // what only an unsent import found becomes an earlier version, so it is never listed
+		return makeCurrent(merged, last)
+	case !o.listed && !theirsIsLast && slices.Equal(our, was), !exists(either):
+		return merged
+	case !exists(last), exists(other) && slices.EqualFunc(last, other, File.SameContent):
+		last, other = other, last
+	}
+	if !exists(other) || !slices.EqualFunc(last, other, File.SameContent) {
+		o.disputed.Add(path)
+		for i := range last {
+			last[i].Disputed = true
+		}
+	}
+	return makeCurrent(merged, last)
+}
+
+func (o *overlap) isOnTwoDisks(path string) bool {
+	return o.twoDisks != "" && strings.HasPrefix(path, o.twoDisks)
+}
+
+// endUnfinished makes earlier versions of what their interrupted imports read before we imported or dropped the path.
+func (o *overlap) endUnfinished(versions, our []File) {
+	for i, f := range versions {
+		if m, covered := o.ours.last(f); f.Unfinished && covered && f.Imported <= m.clock && !slices.Contains(our, f) {
+			versions[i].Earlier = true
+		}
+	}
+}
+
+// markDeleted marks the finished versions as deleted at a time, unless they have a mark.
+func markDeleted(versions []File, at int64) []File {
+	for i, f := range versions {
+		if f.IsCurrent() && !f.Unfinished {
+			versions[i].Deleted, versions[i].Disputed = cmp.Or(f.Deleted, at), false
+		}
+	}
+	return versions
+}
+
+// makeCurrent returns versions in which those that are chosen are the only finished ones.
+func makeCurrent(versions, chosen []File) []File {
+	for i, f := range versions {
+		versions[i].Earlier = f.Earlier || f.IsCurrent() && !f.Unfinished
+	}
+	for _, f := range chosen {
+		i := slices.IndexFunc(versions, func(v File) bool { return v.SameContent(f) && !v.Unfinished })
+		if i < 0 && f.Deleted != 0 {
+			continue
+		} else if i < 0 { // the other side has dropped it, so it must not count as imported since
+			f.Revision, f.Disputed = 1, true
+			versions = append(versions, f)
+			continue
+		}
+		f.Revision, f.Inherited, f.Inventoried = versions[i].Revision, versions[i].Inherited, versions[i].Inventoried
+		versions[i] = f
+	}
+	return versions
+}

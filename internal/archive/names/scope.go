@@ -1,0 +1,114 @@
+package names
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	slashed "path"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// A scope says for which paths a finished import or a drop speaks: a path in it that the snapshot
+// lacks was not there. The history keeps it in a key, after that of its snapshot, so it goes along when histories are joined.
+type scope struct {
+	key    string
+	root   string
+	unseen []string        // paths at and under which the import may have missed something
+	began  int64           // in nanoseconds since 1970
+	after  mesh.CatalogRef // the folder's newest change then
+}
+
+// maxScopePaths bounds the paths in the scopes of one snapshot.
+const maxScopePaths = 1000
+
+var snapshotKeyLength = len(new(head).key())
+
+// NoteImport records that the edit has all that there is under root, except at and under some paths.
+func (e *Edit) NoteImport(root string, unseen []string, began int64) {
+	if e.isEmpty() || len(unseen) > maxScopePaths {
+		return
+	}
+	after, w := e.archive.Version.Ref(), wire.Writer{Buf: []byte(e.next.key())}
+	w.Uint(uint64(began))
+	w.Uint(after.Seq)
+	w.Fixed(after.Root[:])
+	for _, path := range append([]string{root}, unseen...) {
+		w.Bytes([]byte(path))
+	}
+	e.taken = append(e.taken, string(w.Buf))
+}
+
+// scopes are those that one of two histories has and the other lacks, by their roots.
+type scopes map[string][]scope
+
+// add takes in a record of a history, if it is a scope. If the archive's chain lacks the scope's change, that becomes zero.
+func (all scopes) add(a *archive.Archive, key string, record []byte) error {
+	if !bytes.Equal(record, present) || len(key) <= snapshotKeyLength || binary.BigEndian.Uint64([]byte(key)) == 0 {
+		return nil
+	}
+	s := scope{key: key}
+	r := wire.NewReader("scope of a snapshot", []byte(key[snapshotKeyLength:]))
+	s.began, s.after.Seq = int64(r.Uint()), r.Uint()
+	r.Fixed(s.after.Root[:])
+	for s.root = string(r.Bytes(len(key))); r.Left() > 0 && r.Err() == nil; {
+		s.unseen = append(s.unseen, string(r.Bytes(len(key))))
+	}
+	if err := a.Store.Expect(s.after); errors.Is(err, catalog.ErrConflict) || errors.Is(err, catalog.ErrUnknown) {
+		s.after = mesh.CatalogRef{}
+	} else if err != nil {
+		return err
+	}
+	all[s.root] = append(all[s.root], s)
+	return r.Close()
+}
+
+// covers reports whether the scope speaks for a version of a path at or under its root.
+// An import follows no link under its root, and does not record the link that its root is.
+func (s scope) covers(f File) bool {
+	missed := slices.ContainsFunc(s.unseen, func(path string) bool { return Within(f.Path, path) })
+	return !missed && f.Through <= len(s.root) && (f.Link == "" || f.Path != s.root)
+}
+
+// A moment is when a scope began, by the chain of changes and by a clock.
+type moment struct {
+	change uint64
+	clock  int64
+}
+
+// last returns when the last of the scopes that cover a version began, and reports whether any does.
+func (all scopes) last(f File) (m moment, found bool) {
+	for root := slashed.Clean(f.Path); ; root = slashed.Dir(root) {
+		for _, s := range all[root] {
+			if s.covers(f) {
+				m, found = moment{max(m.change, s.after.Seq), max(m.clock, s.began)}, true
+			}
+		}
+		if root == slashed.Dir(root) {
+			return m, found
+		}
+	}
+}
+
+func (all scopes) keys() (keys []string) {
+	for _, list := range all {
+		for _, s := range list {
+			keys = append(keys, s.key)
+		}
+	}
+	return keys
+}
+
+// lastShared returns the last change of the archive's chain that the scopes knew, and reports whether any followed a rival of that chain.
+func (all scopes) lastShared() (change uint64, rival bool) {
+	for _, list := range all {
+		for _, s := range list {
+			change, rival = max(change, s.after.Seq), rival || s.after.Seq == 0
+		}
+	}
+	return change, rival
+}
