@@ -73,6 +73,27 @@ func TestAnOlderImportThatWasNeverSentDisplacesNoConfirmedOne(t *testing.T) {
 	wantContents(f, "", onDisk(t, f.Data))
 }
 
+func TestAnOlderImportThatWasNeverSentUndoesNoDrop(t *testing.T) {
+	t.Parallel()
+	for _, byID := range []bool{true, false} {
+		f, other := twoFolders(t, "private", "stays")
+		importUnsent(f, f.Archive, "private")
+		name := must(names.Resolve(other, f.DataPath("private")))[0].String()
+		if !byID {
+			name = f.DataPath("private")
+			f.Write("private", []byte("bytes that the other folder never saw"))
+			f.Reimport()
+		}
+		must(names.Drop(t.Context(), other, name))
+		send(f, other)
+		recoverFolder(f, f.Archive)
+		if send(f, f.Archive); f.FileItems() != 1 {
+			t.Errorf("after a drop of %s, %d files are listed", name, f.FileItems())
+		}
+		wantRestored(f, "", false, "stays")
+	}
+}
+
 func TestAnImportThatCouldNotReadTheNewestSnapshotStillDeletes(t *testing.T) {
 	t.Parallel()
 	for _, unread := range []int{1, 3} { // either history may be the longer

@@ -48,6 +48,7 @@ func dropNames(ctx context.Context, a *archive.Archive, names []string, recursiv
 		if err := d.apply(ctx, e, names); err != nil {
 			return err
 		}
+		e.noteDrop(names)
 		command := "drop " + strings.Join(names[:min(len(names), 1)], "")
 		if len(names) > 1 {
 			command += fmt.Sprintf(" and %d more", len(names)-1)

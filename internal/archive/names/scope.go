@@ -43,6 +43,16 @@ func (e *Edit) NoteImport(root string, unseen []string, began int64) {
 	e.taken = append(e.taken, string(w.Buf))
 }
 
+// noteDrop records the paths that a drop was given.
+func (e *Edit) noteDrop(names []string) {
+	for _, name := range names[:min(len(names), maxScopePaths)] {
+		_, notID := mesh.ParseItemID(name)
+		if path, err := Absolute(name); err == nil && notID != nil {
+			e.NoteImport(path, nil, e.archive.Now().UnixNano())
+		}
+	}
+}
+
 // scopes are those that one of two histories has and the other lacks, by their roots.
 type scopes map[string][]scope
 

@@ -104,6 +104,7 @@ func (e *Edit) relist(ctx context.Context, since nametree.Ref) (count uint64, er
 			if lists, err = e.List(f); lists {
 				count++
 			}
+		case f.Disputed: // its import may have been the later, so restore must name it
 		case f.Revision == 0: // the first two releases could leave the name of a dropped item behind
 			*f = File{Path: f.Path, ID: f.ID, Revision: 1, Dropped: true}
 		default:
