@@ -1,0 +1,17 @@
+# Another disk at a mount point was taken for the deletion of all its files
+
+**Found by** the fix in [bug-empty-volume.md](bug-empty-volume.md), which left it open. An independent test of backup and restore, by a model, showed it on real mounts.
+
+**How it showed.** With another disk mounted, or one stray file under an unmounted volume, `import` exited with 0, and `restore` gave 0 of 20 files. The other disk's files were listed for upload.
+
+**Cause.** A record had its mount point, but nothing of what was mounted there.
+
+**Fix.** A folder's record has a stamp of its disk: the file system's ID, and the inode and birth time of the mount's top. If that has changed, the folder is left out whole, and `import` exits with 1.
+A stamp can also change innocently, as for a snapshot or a replaced disk. So a disk is accepted if it has one of the very same files, by inode and times, or all of them with their sizes and times.
+Where stamps say nothing, as between two FAT cards, off Linux, or for records of the last release, a disk is refused if none of its files is left.
+
+**What remains.** Two disks without birth times that have a file of the same path are taken for one. So are any two such disks, if only a folder inside them is imported and both have it.
+
+**Cost.** The first import after the upgrade records every folder again. A replaced disk whose files have changed too needs `--assume-deleted` once.
+
+**Tests.** Those in `import_disk_test.go`. They stand in for mounts with folders.
