@@ -27,6 +27,16 @@ type File struct {
 
 var errNegativeOffset = errors.New("the offset is negative")
 
+// A readFailure matches all that its cause does, except io.EOF and io.ErrUnexpectedEOF.
+// A holder that hangs up gives those, and a caller would take them for the end of the item.
+type readFailure struct{ error }
+
+func (e readFailure) Is(target error) bool {
+	return target != io.EOF && target != io.ErrUnexpectedEOF && errors.Is(e.error, target)
+}
+
+func (e readFailure) As(target any) bool { return errors.As(e.error, target) }
+
 // Open returns an item as an io.ReaderAt and io.ReadSeekCloser, for zip.NewReader,
 // http.ServeContent and the like. Its reads fail once ctx has ended.
 func (c *Client) Open(ctx context.Context, id ItemID) (*File, error) {
@@ -54,7 +64,9 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	into := bytes.NewBuffer(p[:0:len(p)])
 	_, err := f.client.GetRange(f.ctx, f.id, uint64(offset), uint64(len(p)), into)
-	if err == nil && into.Len() < len(p) {
+	if err != nil {
+		err = readFailure{err}
+	} else if into.Len() < len(p) {
 		err = io.EOF
 	}
 	return into.Len(), err
@@ -86,6 +98,9 @@ func (f *File) startStream() {
 	offset := uint64(f.offset)
 	f.streams.Go(func() {
 		_, err := f.client.GetRange(ctx, f.id, offset, ToEnd, w)
+		if err != nil {
+			err = readFailure{err}
+		}
 		w.CloseWithError(err)
 	})
 }
