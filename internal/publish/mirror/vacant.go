@@ -16,12 +16,24 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
 )
 
+// belongsToAuditor reports whether root is the folder in which an auditor publishes, beside its records.
+// That has all the files by which a mirror is known. The paths are not cleaned, since root may be a link.
+func belongsToAuditor(root string) bool {
+	own, errOwn := os.Stat(root)
+	public, errPublic := os.Stat(root + "/../public")
+	_, errRecords := os.Stat(root + "/../records")
+	_, errStore := os.Stat(filepath.Join(root, storeDir))
+	return errors.Join(errOwn, errPublic, errRecords) == nil && os.SameFile(own, public) && errStore != nil
+}
+
 // checkVacant refuses a folder that is no mirror yet, if it has something where a
 // mirror writes and deletes. The rest of a web site may be beside it.
 func checkVacant(root string, g *mesh.Genesis) error {
 	// A mirror has both from its first run on, and may lose either.
 	for _, name := range []string{layout.Genesis, layout.Charter(g.Charter.Hash())} {
-		if _, err := os.Stat(filepath.Join(root, name)); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(root, name)); err == nil && belongsToAuditor(root) {
+			return fmt.Errorf("%s is an auditor's, and a mirror would delete its verdicts; give the mirror a folder of its own", root)
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
