@@ -283,6 +283,7 @@ paths:
                 final_epoch: {type: integer}
                 nonce: {$ref: "#/components/schemas/Hash"}
                 clock_unix_ms: {type: integer}
+                marked: {type: boolean, description: Whether it holds for a restored or emptied folder too.}
                 signature: {type: string, description: "Ed25519, in hex."}
       responses:
         "204": {description: The auditor has taken the word.}
@@ -346,6 +347,7 @@ paths:
                   waits_for_word: {type: boolean, description: Whether it signs nothing until running peers or the archive vouch for it.}
                   nonce: {$ref: "#/components/schemas/Hash"}
                   vouches: {type: boolean, description: Whether it can vouch for its peers.}
+                  marked: {type: boolean, description: "Whether its folder was restored or empty, so that it may have forgotten what it signed."}
                   root: {$ref: "#/components/schemas/Hash"}
                   auditors: {type: integer}
                   quorum: {type: integer}

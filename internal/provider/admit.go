@@ -180,7 +180,7 @@ func (a *admitter) list(ctx context.Context, duty Duty) error {
 		a.placed[p.Item], a.lastDue = p, max(a.lastDue, p.Due)
 	}
 	placed := func(id mesh.ItemID) bool { _, listed := a.placed[id]; return listed }
-	a.server.suspects.keepOnly(placed)
+	a.server.forgetUnplaced(ctx, placed)
 	a.server.withheld.forget(func(id mesh.ItemID, _ bool) bool { return !placed(id) })
 	maps.DeleteFunc(a.lost, func(id mesh.ItemID, _ bool) bool { return !placed(id) })
 	maps.DeleteFunc(a.tries, func(id mesh.ItemID, _ try) bool { return !a.lost[id] })

@@ -248,6 +248,7 @@ func TestDamageIsAdmittedAcrossRestartsUntilItIsMendedOrReleased(t *testing.T) {
 	o.expectAdmitted("after a crash", o.id(0), o.id(1), o.id(2))
 
 	o.placed = o.placed[1:]
+	o.remove(0) // while its file is there, it could be listed again
 	o.add(o.data[1])
 	o.Duty.Catalog++
 	o.nextEpoch(o.id(1), o.id(2))
@@ -299,4 +300,17 @@ func TestReadingALargeCopyThatIsBackHoldsNoAdmissionUp(t *testing.T) {
 
 func sameIDs(a, b []mesh.ItemID) bool {
 	return slices.Equal(slices.SortedFunc(slices.Values(a), catalog.CompareIDs), slices.SortedFunc(slices.Values(b), catalog.CompareIDs))
+}
+
+func TestDamageThatWasFoundBeforeACopyWasListedIsAdmitted(t *testing.T) {
+	o, data := startOwning(t), randomBytes(9, 50_000)
+	id := o.add(data).ID
+	o.overwrite(content.ItemPath(id), 40_000)
+	o.serves(data)
+	o.Duty.Catalog++
+	o.expectAdmitted("after another change")
+	o.placed = append(o.placed, catalog.Placement{Item: id, Size: 50_000})
+	o.Duty.Catalog, o.Duty.Copies = o.Duty.Catalog+1, 5
+	o.nextEpoch()
+	o.expectAdmitted("once it is listed", id)
 }

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 const (
@@ -26,6 +28,8 @@ type suspects struct {
 	mu      sync.Mutex
 	damaged map[mesh.ItemID]content.Range // where it showed
 	missed  map[mesh.ItemID]struct{}      // since the last call to Suspects
+	// unplaced has the damaged copies that the last list of placements lacked. Suspects leaves them out.
+	unplaced map[mesh.ItemID]bool
 	// unserved has the ranges that could not be served, with no proof of a loss.
 	unserved map[mesh.ItemID]content.Range
 
@@ -43,6 +47,7 @@ func (s *suspects) note(id mesh.ItemID, r content.Range, err error) {
 	defer s.mu.Unlock()
 	if errors.Is(err, content.ErrMismatch) && len(s.damaged) < maxDamaged {
 		s.damaged[id] = r
+		delete(s.unplaced, id)
 	} else if fault.IsMissing(err) && len(s.missed) < maxMissed {
 		s.missed[id] = struct{}{}
 	}
@@ -61,13 +66,25 @@ func (s *suspects) clear(id mesh.ItemID) {
 	delete(s.damaged, id)
 }
 
-// keepOnly forgets the damage of copies that are not wanted.
-func (s *suspects) keepOnly(wanted func(mesh.ItemID) bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	unwanted := func(id mesh.ItemID, _ content.Range) bool { return !wanted(id) }
-	maps.DeleteFunc(s.damaged, unwanted)
-	maps.DeleteFunc(s.unserved, unwanted)
+// forgetUnplaced forgets what reads have found wrong with copies that are not placed here. Damage
+// is kept for as long as the file is, since the archive may yet list the copy.
+func (s *Server) forgetUnplaced(ctx context.Context, placed func(mesh.ItemID) bool) {
+	s.suspects.mu.Lock()
+	maps.DeleteFunc(s.suspects.unserved, func(id mesh.ItemID, _ content.Range) bool { return !placed(id) })
+	unplaced := slices.DeleteFunc(slices.Collect(maps.Keys(s.suspects.damaged)), placed)
+	s.suspects.unplaced = map[mesh.ItemID]bool{}
+	for _, id := range unplaced {
+		s.suspects.unplaced[id] = true
+	}
+	s.suspects.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, healthLimit)
+	defer cancel()
+	for i := 0; i < len(unplaced) && ctx.Err() == nil; i++ {
+		id := unplaced[i]
+		if _, err := storage.OrGiveUp(ctx, func() (uint64, error) { return s.lookAgain(ctx, id, content.Range{}) }); fault.IsMissing(err) {
+			s.suspects.clear(id)
+		}
+	}
 }
 
 // recallDamage starts from the damage that the last run saved. Lost checks each again.
@@ -102,7 +119,7 @@ func (s *Server) saveDamage() {
 func (s *Server) Suspects() []mesh.ItemID {
 	s.suspects.mu.Lock()
 	defer s.suspects.mu.Unlock()
-	ids := slices.Collect(maps.Keys(s.suspects.damaged))
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s.suspects.damaged)), func(id mesh.ItemID) bool { return s.suspects.unplaced[id] })
 	for id := range s.suspects.missed {
 		if _, listed := s.suspects.damaged[id]; !listed {
 			ids = append(ids, id)

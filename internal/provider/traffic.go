@@ -21,6 +21,9 @@ const (
 type monthCount struct {
 	Month string `json:"month"`
 	Bytes uint64 `json:"bytes"`
+	// OtherMonth and OtherBytes are the count before this one. It returns if the clock was only wrong for a while.
+	OtherMonth string `json:"other_month,omitempty"`
+	OtherBytes uint64 `json:"other_bytes,omitempty"`
 }
 
 // traffic counts downloads against a monthly limit. It is safe for concurrent use.
@@ -37,7 +40,10 @@ func (t *traffic) used(now time.Time) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if month := now.UTC().Format(monthLayout); month != t.count.Month {
-		t.count = monthCount{Month: month}
+		was := t.count
+		if t.count = (monthCount{Month: month, OtherMonth: was.Month, OtherBytes: was.Bytes}); month == was.OtherMonth {
+			t.count.Bytes = was.OtherBytes
+		}
 	}
 	return t.count.Bytes
 }

@@ -51,3 +51,14 @@ func TestTheMonthlyLimitRefusesDownloadsAndNoSmallReadAcrossRestarts(t *testing.
 	}
 	check(t, restarted.traffic.admit(header, time.Now().AddDate(0, 0, 31)))
 }
+
+func TestAClockThatIsWrongForAWhileDoesNotResetTheMonthsCount(t *testing.T) {
+	counter, now := new(traffic), time.Date(2027, 5, 9, 0, 0, 0, 0, time.UTC)
+	counter.used(now)
+	counter.add(100)
+	for _, wrong := range []time.Time{time.Unix(0, 0), now.AddDate(1, 0, 0)} {
+		if meanwhile, after := counter.used(wrong), counter.used(now); meanwhile != 0 || after != 100 {
+			t.Errorf("%d bytes count in %v, and then %d", meanwhile, wrong, after)
+		}
+	}
+}

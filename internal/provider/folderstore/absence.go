@@ -89,6 +89,7 @@ func (f *Folder) checkLinks(ctx context.Context) error {
 	if err := f.disks.do(ctx, f.path(storage.ItemsDir), func() (err error) { fans, err = f.fans(storage.ItemsDir); return err }); err != nil {
 		return err
 	}
+	f.noteMounts(ctx, fans)
 	rand.Shuffle(len(fans), func(i, j int) { fans[i], fans[j] = fans[j], fans[i] })
 	for _, fan := range fans[:min(len(fans), sampledFolders)] {
 		if err := f.checkSample(ctx, fan); err != nil {

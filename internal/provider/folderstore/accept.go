@@ -84,6 +84,7 @@ func (f *Folder) absentDisks(ctx context.Context) (map[string][]string, error) {
 	for i := 0; i < len(fans) && err == nil; i++ {
 		var ids []mesh.ItemID
 		ids, err = itemsIn(fans[i], -1)
+		err = cmp.Or(err, note(f.mountNote(fans[i]), f.checkMounted(ctx, fans[i])))
 		for _, id := range ids {
 			if link := f.path(content.ItemPath(id)); err == nil && errors.As(f.proveSource(ctx, id), new(AbsentDiskError)) {
 				err = note(link, f.checkReach(ctx, id))
@@ -99,7 +100,7 @@ func (f *Folder) absentDisks(ctx context.Context) (map[string][]string, error) {
 	return absent, nil
 }
 
-// forget removes links. If the store was replaced, it tells the daemon to take it for its own.
+// forget removes links, and notes of mount points. If the store was replaced, it tells the daemon to take it for its own.
 func (f *Folder) forget(ctx context.Context, links []string, replaced bool) (int, error) {
 	links = slices.DeleteFunc(links, func(link string) bool { // an item that has a spare is not lost
 		id, err := mesh.ParseItemID(filepath.Base(link))
@@ -114,7 +115,11 @@ func (f *Folder) forget(ctx context.Context, links []string, replaced bool) (int
 	}
 	for i, link := range links {
 		replaced = replaced || link == f.path(storage.ItemsDir) || link == f.path(storage.TreesDir)
-		if err := f.removeLink(link); err != nil {
+		remove := f.removeLink
+		if within(link, f.path(mountsDir)) {
+			remove = osfile.Remove
+		}
+		if err := remove(link); err != nil {
 			return i, err
 		}
 	}

@@ -46,6 +46,9 @@ type Folder struct {
 	mustWait atomic.Bool
 }
 
+// MemberDir is where package member keeps a provider's key and settings. Hashing leaves it out.
+const MemberDir = "member"
+
 // sourcesDir notes, for each link, what its folder was when it was hashed.
 const sourcesDir = "v1/sources"
 
@@ -196,7 +199,7 @@ func (f *Folder) Existing(_ context.Context, under string) iter.Seq2[storage.Ori
 			yield(storage.Original{Name: under}, err)
 			return
 		}
-		own := map[string]bool{f.path(storage.ItemsDir): true, f.path(storage.TreesDir): true, f.path(sourcesDir): true, f.path(aside.LockDir): true, f.Scratch(): true, f.StateDir(): true}
+		own := map[string]bool{f.path(storage.ItemsDir): true, f.path(storage.TreesDir): true, f.path(sourcesDir): true, f.path(aside.LockDir): true, f.Scratch(): true, f.StateDir(): true, f.path(MemberDir): true}
 		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			o := storage.Original{Name: path}
 			switch {

@@ -116,17 +116,37 @@ func (f *Folder) MendLinks(ctx context.Context, under string, found func(mesh.It
 	if err != nil {
 		return err
 	}
-	fans, err := f.fans("v1/" + string(originalMark))
+	return f.eachItem("v1/"+string(originalMark), func(id mesh.ItemID) (err error) {
+		if !found(id) && within(linkTarget(f.path(content.ItemPath(id))), root) {
+			_, err = f.linkSpare(ctx, id)
+		}
+		return err
+	})
+}
+
+// UnlinkPrivate removes the links to some files, and to those of the store's member. They were made while
+// a file had other contents, or by an earlier release. A stock server would follow them, and verify nothing.
+func (f *Folder) UnlinkPrivate(names map[string]bool) error {
+	return f.eachItem(storage.ItemsDir, func(id mesh.ItemID) error {
+		link := f.path(content.ItemPath(id))
+		if target := linkTarget(link); names[target] || within(target, f.path(MemberDir)) {
+			return f.removeLink(link)
+		}
+		return nil
+	})
+}
+
+// eachItem visits the items that have an entry in a folder of fans.
+func (f *Folder) eachItem(dir string, visit func(mesh.ItemID) error) error {
+	fans, err := f.fans(dir)
 	for i := 0; i < len(fans) && err == nil; i++ {
 		var ids []mesh.ItemID
 		ids, err = itemsIn(fans[i], -1)
-		for _, id := range ids {
-			if err == nil && !found(id) && within(linkTarget(f.path(content.ItemPath(id))), root) {
-				_, err = f.linkSpare(ctx, id)
-			}
+		for j := 0; j < len(ids) && err == nil; j++ {
+			err = visit(ids[j])
 		}
 	}
-	return cmp.Or(err, ctx.Err())
+	return err
 }
 
 // linkSpare links an item to the first of its spares that is intact, and reports whether there was one.

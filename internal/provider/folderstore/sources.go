@@ -116,6 +116,9 @@ func (f *Folder) provePlace(ctx context.Context, id mesh.ItemID) error {
 			return err
 		}
 	}
+	if err := f.checkMounted(ctx, filepath.Dir(f.path(content.ItemPath(id)))); err != nil {
+		return err
+	}
 	return f.proveSource(ctx, id)
 }
 

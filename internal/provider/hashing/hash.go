@@ -61,7 +61,7 @@ func Run(ctx context.Context, config Config) (Totals, error) {
 	if err != nil {
 		return Totals{}, errors.Join(err, progress.close())
 	}
-	h := hasher{Config: config, progress: progress, seen: make(map[mesh.ItemID]struct{})}
+	h := hasher{Config: config, progress: progress, seen: make(map[mesh.ItemID]struct{}), secret: map[string]bool{}}
 	var ignore []string
 	for _, name := range append(slices.Clone(config.Ignore), config.ProgressFile) {
 		if path, err := folderstore.RealPath(name); err == nil {
@@ -88,7 +88,7 @@ func Run(ctx context.Context, config Config) (Totals, error) {
 		if err == nil {
 			err = folder.MendLinks(ctx, config.Under, func(id mesh.ItemID) bool { _, seen := h.seen[id]; return seen })
 		}
-		err = errors.Join(err, folder.SyncLinks())
+		err = errors.Join(err, folder.UnlinkPrivate(h.secret), folder.SyncLinks())
 	}
 	if ctx.Err() != nil {
 		err = fmt.Errorf("interrupted; run it again to go on: %w", ctx.Err())
@@ -106,6 +106,7 @@ type hasher struct {
 
 	mu     sync.Mutex
 	seen   map[mesh.ItemID]struct{}
+	secret map[string]bool // the names of files that hold a secret key
 	totals Totals
 }
 
@@ -176,6 +177,7 @@ func (h *hasher) withhold(ctx context.Context, id mesh.ItemID, o storage.Origina
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.secret[o.Name] = true
 	h.totals.SecretKeys++
 	h.Failed(o.Name, fmt.Errorf("%w; if an earlier inventory listed it, replace that key", intake.ErrSecretKey))
 	return nil

@@ -17,13 +17,14 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // The folder inside a store, and its files.
 const (
-	FolderName   = "member"
+	FolderName   = folderstore.MemberDir
 	KeyFile      = "provider.key"
 	GenesisFile  = "genesis.json"
 	SettingsFile = "settings.yaml"

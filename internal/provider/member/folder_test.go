@@ -33,3 +33,13 @@ func TestAProviderThatAsksToReturnDoesNotCountAsGone(t *testing.T) {
 		t.Errorf("while it asks: %v; by the old verdict: %v; by a later one: %v", asking, s.MayReturnAfter(5), s.MayReturnAfter(7))
 	}
 }
+
+func TestAClockThatWasAheadBarsNoLaterRequest(t *testing.T) {
+	var s State
+	var r Request
+	now := time.Now()
+	s.number(&r, now.Add(40*time.Hour))
+	if s.number(&r, now); r.Number != uint64(now.UnixMilli()) {
+		t.Errorf("the number is of %v", time.UnixMilli(int64(r.Number)))
+	}
+}

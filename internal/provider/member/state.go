@@ -44,6 +44,8 @@ type State struct {
 	Network netip.Prefix `json:"network,omitzero"`
 	// LastNumber is the highest that any request has had.
 	LastNumber uint64 `json:"last_number"`
+	// LastTaken is the highest that the archive says it has used up.
+	LastTaken uint64 `json:"last_taken,omitempty"`
 	// Requests has the last one on each topic, oldest first.
 	Requests []Request `json:"requests"`
 }
@@ -179,8 +181,8 @@ func (s *State) ready(r Request) bool {
 
 // number makes sure that a request has the highest number, since the archive takes no lower one.
 func (s *State) number(r *Request, now time.Time) {
-	if s.LastNumber > uint64(now.Add(2*request.MaxSkew).UnixMilli()) { // the clock was far ahead, and the archive took none of those
-		s.LastNumber = 0
+	if limit := uint64(now.Add(request.MaxSkew).UnixMilli()); s.LastNumber > limit && s.LastTaken <= limit { // the clock was ahead, and the archive took none of those
+		s.LastNumber = s.LastTaken
 	}
 	if r.Number == 0 || r.Number != s.LastNumber || r.isOld(now) {
 		s.LastNumber = max(s.LastNumber+1, uint64(now.UnixMilli()))
@@ -198,7 +200,7 @@ func (s *State) sent(number uint64) *Request {
 
 // answered records the archive's verified answer to the request with a number.
 func (s *State) answered(number uint64, answer request.Answer) {
-	s.LastNumber = max(s.LastNumber, answer.Last)
+	s.LastNumber, s.LastTaken = max(s.LastNumber, answer.Last), answer.Last
 	r := s.sent(number)
 	if r == nil {
 		return

@@ -3,6 +3,7 @@ package page
 import (
 	"context"
 	"errors"
+	"html/template"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
@@ -125,5 +126,13 @@ func TestASlowFigureHoldsUpNoOtherAndAnOldOneIsNotShown(t *testing.T) {
 			visit("http://localhost/", "Can be reached")
 			time.Sleep(time.Hour)
 		}
+	})
+}
+
+// A number could be another provider's name.
+func TestThePagesCommandNamesTheProviderAsOneWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		visit := open(t, &fake{latest: 124, settled: 124})
+		visit("http://localhost/?budget=1000.00", "--provider "+template.HTMLEscapeString("'"+markup+"'")+" --from")
 	})
 }

@@ -3,7 +3,9 @@ package page
 import (
 	"errors"
 	"html/template"
+	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -37,6 +39,17 @@ var formats = template.FuncMap{
 	"hundred":  func(share float64) int { return int(100 * share) },
 	"daysAgo":  func(t time.Time) int { return int(max(time.Since(t), 0) / (24 * time.Hour)) },
 	"untested": func(err error) bool { return errors.Is(err, ErrUntested) },
+	"word":     shellWord,
+}
+
+var plainWord = regexp.MustCompile(`^[\w.-]+$`)
+
+// shellWord quotes a name for a POSIX shell, if it needs that.
+func shellWord(name string) string {
+	if plainWord.MatchString(name) {
+		return name
+	}
+	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }
 
 // percent gives three significant digits, since one of 40,000 providers earns about 0.0025%.

@@ -3,6 +3,7 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -72,6 +73,7 @@ func (n News) event(was State) Event {
 type Hook struct {
 	url, notes string
 	delivered  State
+	missed     *Event // the last trouble that could not be delivered
 	client     http.Client
 }
 
@@ -99,15 +101,28 @@ func New(address, notes string) *Hook {
 }
 
 // Tell calls the URL if the state differs from the last one that was delivered.
+// Trouble that began and ended while the URL did not answer is told late, and then its end.
 func (h *Hook) Tell(ctx context.Context, news News) error {
 	event := news.event(h.delivered)
+	if event.State == event.Was && h.missed != nil && h.deliver(ctx, *h.missed) == nil { // an earlier call has returned its error
+		news.Bulletin = cmp.Or(news.Bulletin, new(bulletin.Unlisted))
+		ending := news.event(h.delivered)
+		event.Was, event.Text = ending.Was, ending.Text
+	}
 	if event.State == event.Was {
 		return nil
 	}
+	return h.deliver(ctx, event)
+}
+
+func (h *Hook) deliver(ctx context.Context, event Event) error {
 	if err := h.post(ctx, event); err != nil {
+		if event.State != OK {
+			h.missed = &event
+		}
 		return err
 	}
-	h.delivered = event.State
+	h.delivered, h.missed = event.State, nil
 	if h.notes == "" {
 		return nil
 	}

@@ -73,3 +73,25 @@ func TestErrorsDoNotShowTheURL(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailureThatEndsWhileTheHookIsDownIsStillTold(t *testing.T) {
+	var up atomic.Bool
+	states := make(chan State, 9)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var e Event
+		if json.NewDecoder(r.Body).Decode(&e) != nil || !up.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		states <- e.State
+	}))
+	defer server.Close()
+	hook := New(server.URL, "")
+	for i, standing := range []verdict.Standing{verdict.FailedRate, verdict.Passing, verdict.Passing, verdict.Passing} {
+		up.Store(i >= 2)
+		_ = hook.Tell(t.Context(), News{Row: &verdict.ProviderRow{Standing: standing}}) // the first fails
+	}
+	if len(states) != 2 || <-states != Failed || <-states != OK {
+		t.Error("the operator did not hear of the failure and then of its end")
+	}
+}

@@ -1,0 +1,38 @@
+package folderstore
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
+)
+
+func TestACopyIsNotLostWhileTheDiskOfItsFanIsUnmounted(t *testing.T) {
+	f, err := Open(t.TempDir())
+	check(t, err)
+	ctx, data := t.Context(), []byte("data")
+	id := content.ID(data)
+	put := func() error { return storage.Put(ctx, f, id, uint64(len(data)), bytes.NewReader(data)) }
+	isLost := func() bool {
+		_, err := storage.Look(ctx, f.OpenProven, id, content.Range{})
+		return fault.IsLoss(err)
+	}
+	path := f.path(content.ItemPath(id))
+	table := mounts{filepath.Dir(path): "second"}
+	f.disks = newDisks(func() (mounts, error) { return table, nil })
+	check(t, errors.Join(put(), f.Health(ctx), os.Remove(path)))
+	if !isLost() {
+		t.Error("a file that was deleted from the mounted disk is not lost")
+	}
+	if table = nil; isLost() || put() == nil {
+		t.Error("the bare mount point proves a loss, or takes an upload")
+	}
+	if _, err := f.AcceptLoss(ctx); err != nil || !isLost() || put() != nil {
+		t.Errorf("the loss cannot be accepted: %v", err)
+	}
+}
