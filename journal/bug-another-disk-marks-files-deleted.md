@@ -8,10 +8,12 @@
 
 **Fix.** A folder's record has a stamp of its disk: the file system's ID, and the inode and birth time of the mount's top. If that has changed, the folder is left out whole, and `import` exits with 1.
 A stamp can also change innocently, as for a snapshot or a replaced disk. So a disk is accepted if it has one of the very same files, by inode and times, or all of them with their sizes and times.
-Where stamps say nothing, as between two FAT cards, off Linux, or for records of the last release, a disk is refused if none of its files is left.
+Where stamps say nothing, as between two network mounts, off Linux, or for records of the last release, a disk is refused if none of its files is left.
+A device without birth times, such as a FAT card, needs one file with its size and time, since cameras reuse names.
 
-**What remains.** Two disks without birth times that have a file of the same path are taken for one. So are any two such disks, if only a folder inside them is imported and both have it.
+**What remains.** Two network or FUSE mounts are taken for one if they have a file of the same path, or both have the inner folder that is imported.
+Asking as much of them as of a card would refuse every share whose files are all rewritten daily. `TestKnownBugTwoNetworkMountsWithAPathInCommonAreTakenForOne` shows it.
 
-**Cost.** The first import after the upgrade records every folder again. A replaced disk whose files have changed too needs `--assume-deleted` once.
+**Cost.** The first import after the upgrade records every folder again. A replaced disk whose files have changed too needs `--assume-deleted` once, and so does a card whose files have all changed.
 
 **Tests.** Those in `import_disk_test.go`. They stand in for mounts with folders.

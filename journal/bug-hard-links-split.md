@@ -9,7 +9,8 @@
 **Fix.** It groups by device, inode, item, time of modification, permissions and attributes, after a first pass that finds the linked files. Every file now records its device. For older records the mount point stands for it.
 
 **Not taken.** Leaving out the device. Snapshots of one btrfs volume have the same inodes under one mount, and would be joined wrongly.
-So if the device's number changes between two imports, their names stay apart until a folder above both is imported.
+The file system's ID was not tried in its place: older records lack it, and XFS derives it from the device's number.
+So if the device's number changes between two imports, their names stay apart until a folder above both is imported. `TestKnownBugHardLinksStayApartIfTheDeviceWasRenumberedBetweenTheirImports` shows it.
 
 **Cost.** `restore` reads the folder's names once more before it starts.
 

@@ -19,16 +19,19 @@ import (
 // A disk is a mounted file system.
 type disk struct {
 	mount, stamp string
-	unique       bool // whether no other disk has the stamp
+	// unique means that no other disk has the stamp. Of the others, swappable marks those on a device, such as a camera's card.
+	unique, swappable bool
 }
+
+// describeDisk returns what is mounted at a path. Tests replace it, since they cannot mount.
+var describeDisk = systemDisk
 
 // diskAt returns the disk of a path at or under the walk's root.
 func (w *walk) diskAt(path string) disk {
 	mount := w.mountOf(path)
 	d, known := w.disks[mount]
 	if !known && mount != "" {
-		d.mount = mount
-		d.stamp, d.unique = diskStamp(mount)
+		d = describeDisk(mount)
 		w.disks[mount] = d
 	}
 	return d
@@ -49,17 +52,15 @@ func (w *walk) checkDisk(before names.View, old names.File) error {
 		return nil
 	}
 	now := w.diskAt(old.Path)
-	change := diskChange{disk{old.Mount, old.Stamp, now.unique}, now}
+	change := diskChange{disk{mount: old.Mount, stamp: old.Stamp}, now}
 	if above, found := w.accepted[change]; found && strings.HasPrefix(old.Path, above) || now.mount == "" {
 		return nil
 	}
-	differs := old.Mount != now.mount || old.Stamp != "" && old.Stamp != now.stamp
-	// Where stamps say nothing, a disk is suspect if none of its files is left. The root's disk cannot be missing.
-	unknown := old.Stamp != now.stamp && now.mount != "/" || !now.unique && w.realPath(old.Path) == now.mount
-	if !differs && !unknown {
+	proves := change.proof(w.realPath(old.Path))
+	if proves == nil {
 		return nil
 	}
-	same, err := hasFilesOf(before, old, differs)
+	same, err := hasFilesOf(before, old, proves)
 	if same || err != nil {
 		w.accepted[change] = old.Path
 		return err
@@ -73,19 +74,40 @@ func (w *walk) checkDisk(before names.View, old names.File) error {
 	return nil
 }
 
-// hasFilesOf reports whether the files in a folder show that it is the one that was imported. One file at its old
-// path does. If strict, it must be the very same file, or all must be there with their sizes and times, as in a whole copy.
-func hasFilesOf(before names.View, folder names.File, strict bool) (bool, error) {
+// A proof reports whether what is now at an imported file's path shows that its disk is there.
+type proof func(names.File, fs.FileInfo) bool
+
+// proof returns what a folder needs in order to be taken for the one that was imported, or nil if it needs nothing.
+func (c diskChange) proof(folder string) proof {
+	switch {
+	case c.was.mount != c.is.mount, c.was.stamp != "" && c.was.stamp != c.is.stamp:
+		return func(f names.File, info fs.FileInfo) bool { return stamp.Of(f.Path, info) == f.Stamp }
+	case c.is.mount == "/", c.is.unique && c.was.stamp != "":
+		return nil
+	case c.is.swappable:
+		return hasSizeAndTime
+	case c.was.stamp != c.is.stamp, folder == c.is.mount: // an earlier release recorded no stamp, or it says too little
+		return func(names.File, fs.FileInfo) bool { return true }
+	}
+	return nil
+}
+
+func hasSizeAndTime(f names.File, info fs.FileInfo) bool {
+	return uint64(info.Size()) == f.Size && info.ModTime().Unix() == f.ModTime().Unix()
+}
+
+// hasFilesOf reports whether one of a folder's imported files gives a proof, or all are there as in a whole copy.
+func hasFilesOf(before names.View, folder names.File, proves proof) (bool, error) {
 	all := true
 	err := before.Tree(filepath.Clean(folder.Path), func(f names.File) error {
 		if !f.IsRegular() || f.Deleted != 0 || f.Unfinished || f.Mount != folder.Mount {
 			return nil
 		}
 		info, absent := os.Lstat(f.Path)
-		if absent == nil && (!strict || stamp.Of(f.Path, info) == f.Stamp) {
+		if absent == nil && proves(f, info) {
 			return fs.SkipAll
 		}
-		all = all && absent == nil && uint64(info.Size()) == f.Size && info.ModTime().Unix() == f.ModTime().Unix()
+		all = all && absent == nil && hasSizeAndTime(f, info)
 		return nil
 	})
 	if errors.Is(err, fs.SkipAll) {

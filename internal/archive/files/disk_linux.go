@@ -6,15 +6,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// diskStamp describes what is mounted at a path, or returns nothing if it cannot. It reports whether that tells it from every other disk.
-func diskStamp(mount string) (stamp string, unique bool) {
+func systemDisk(mount string) disk {
 	var top unix.Statx_t
 	var system unix.Statfs_t
 	if unix.Statx(unix.AT_FDCWD, mount, 0, unix.STATX_INO|unix.STATX_BTIME, &top) != nil || unix.Statfs(mount, &system) != nil {
-		return "", false
+		return disk{mount: mount}
 	}
 	if top.Btime.Sec == 0 { // as with FAT, NFS and FUSE, whose IDs are zero or only say where they are attached
-		return fmt.Sprintf("%x-%d", uint32(system.Type), top.Ino), false
+		return disk{mount: mount, stamp: fmt.Sprintf("%x-%d", uint32(system.Type), top.Ino), swappable: top.Dev_major != 0}
 	}
-	return fmt.Sprintf("%x.%x-%d-%d.%d", uint32(system.Fsid.Val[0]), uint32(system.Fsid.Val[1]), top.Ino, top.Btime.Sec, top.Btime.Nsec), true
+	id := system.Fsid.Val
+	return disk{mount: mount, stamp: fmt.Sprintf("%x.%x-%d-%d.%d", uint32(id[0]), uint32(id[1]), top.Ino, top.Btime.Sec, top.Btime.Nsec), unique: true}
 }

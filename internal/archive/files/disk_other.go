@@ -2,4 +2,4 @@
 
 package files
 
-func diskStamp(string) (stamp string, unique bool) { return "", false }
+func systemDisk(mount string) disk { return disk{mount: mount} }

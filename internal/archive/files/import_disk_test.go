@@ -113,3 +113,36 @@ func TestAnImportThatLackedADiskDeletesNothingOfItWhenHistoriesJoin(t *testing.T
 		}
 	}
 }
+
+// importTwoAlike imports a folder of one disk, and then that of another with the same stamp and one file of the same name.
+func importTwoAlike(t *testing.T, swappable bool) *files.Imported {
+	t.Cleanup(files.MakeDisksAlike(swappable))
+	f := archivetest.NewFixture(t, 0)
+	swap := mountAt(f, "disk")
+	f.Write("disk/photos/1", []byte("1"))
+	f.Write("disk/photos/2", []byte("2"))
+	importPaths(f, "disk/photos")
+	f.Write("disk/photos/2", []byte("edited"))
+	if got := importPaths(f, "disk/photos"); got.Replaced.Count != 1 {
+		t.Fatalf("on the same disk: %+v", got)
+	}
+	swap()
+	f.Write("disk/photos/1", []byte("another"))
+	return importPaths(f, "disk/photos")
+}
+
+func TestTwoCardsWithOneStampAreToldApartByTheirFiles(t *testing.T) {
+	if got := importTwoAlike(t, true); got.Unreadable.Count != 1 || got.NewItems != 0 || got.Deleted.Count != 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
+// Known issue (harm): `import` can take another network or FUSE mount for the one that was at its mount point, if they have a path in common.
+// It then marks the first one's other files as deleted, and `restore` leaves them out. Off Linux that holds for any two disks.
+// To avoid it: Give each mount a mount point of its own. Importing the right one again mends it, and `restore --deleted` gets the files.
+func TestKnownBugTwoNetworkMountsWithAPathInCommonAreTakenForOne(t *testing.T) {
+	if got := importTwoAlike(t, false); got.Deleted.Count > 0 {
+		t.Skipf("%d paths are marked as deleted", got.Deleted.Count)
+	}
+	t.Fatal("the bug is gone")
+}

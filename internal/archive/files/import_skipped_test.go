@@ -5,6 +5,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -15,6 +16,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 )
 
 func TestWhatHadTheNameOfSomethingSkippedIsDeleted(t *testing.T) {
@@ -73,5 +76,22 @@ func TestAPackedBackupThatOpensTheNamesIsRefused(t *testing.T) {
 	}
 	if got := f.Reimport(); got.Refused.Count != 4 || got.NewItems != 0 {
 		t.Errorf("%+v", got)
+	}
+}
+
+// It is not parallel, since it lowers the size of a pack.
+func TestAHeadIsRecognizedHoweverManyPacksItHas(t *testing.T) {
+	defer func(usual uint64) { nametree.PackSize = usual }(nametree.PackSize)
+	nametree.PackSize = 16 << 10
+	f := archivetest.NewFixture(t, 0)
+	for round, count := range []int{200, 1, 1, 1, 5000} {
+		for i := range count {
+			f.Write(fmt.Sprint(round, "/", i), fmt.Append(nil, round, i))
+		}
+		importPaths(f, fmt.Sprint(round))
+		head := must(os.ReadFile(must(filepath.Glob(f.Path("names/*.head")))[0]))
+		if _, err := intake.Hash(bytes.NewReader(head), uint64(len(head)), nil); !errors.Is(err, intake.ErrSecretKey) {
+			t.Errorf("with %d items of names, the search gives %v", len(must(names.Items(f.Archive))), err)
+		}
 	}
 }

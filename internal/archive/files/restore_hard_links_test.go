@@ -38,3 +38,23 @@ func TestHardLinksThatSeveralImportsFoundAreRestoredAsOneFile(t *testing.T) {
 		}
 	}
 }
+
+// Known issue (harm): Hard links that separate imports found come back as separate files if their disk's device number changed in between, as it can at a reboot.
+// To avoid it: Import a folder that has all the names.
+func TestKnownBugHardLinksStayApartIfTheDeviceWasRenumberedBetweenTheirImports(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	f.Write("a", []byte("a"))
+	check(t, os.Link(f.DataPath("a"), f.DataPath("b")))
+	importPaths(f, "a")
+	beforeReboot := archivetest.Entries(f.Archive)[0]
+	beforeReboot.Device++
+	f.PutNames(beforeReboot)
+	importPaths(f, "b")
+	restored(f, "", false)
+	target := t.TempDir()
+	if restore(f, target, false); !os.SameFile(must(os.Stat(target+"/a")), must(os.Stat(target+"/b"))) {
+		t.Skip("they are two files")
+	}
+	t.Fatal("the bug is gone")
+}
