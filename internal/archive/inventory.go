@@ -23,8 +23,6 @@ type Inventory struct {
 	Copying bool
 	// DryRun checks and counts, but signs nothing.
 	DryRun bool
-	// Known, unless nil, hears of each item that the catalog had already, by rising ID.
-	Known func(mesh.ItemID)
 }
 
 // Listed counts what an inventory adds.
@@ -62,18 +60,17 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 			return listed, err
 		}
 	}
+	var unchanged []mesh.ItemID
 	merge := func(add func(catalog.Item) error) error {
 		return sorter.Items(func(it catalog.Item, line int) error {
-			newItems := listed.NewItems
 			it, changed, err := a.mergeListed(it, listed)
 			if err != nil {
 				return fmt.Errorf("line %d: %w", line, err)
 			}
-			if how.Known != nil && listed.NewItems == newItems {
-				how.Known(it.ID)
-			}
 			if changed {
 				err = add(it)
+			} else {
+				unchanged = append(unchanged, it.ID)
 			}
 			return cmp.Or(err, ctx.Err())
 		})
@@ -81,7 +78,14 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	if how.DryRun {
 		return listed, merge(func(catalog.Item) error { return nil })
 	}
-	return listed, a.commitStream(d, merge)
+	added := a.commitInventory(d, merge)
+	if added != nil && !errors.Is(added, ErrNoChange) {
+		return listed, added
+	}
+	if err := a.markInventoried(ctx, unchanged); !errors.Is(err, ErrNoChange) {
+		return listed, err
+	}
+	return listed, added
 }
 
 func (a *Archive) readInventory(ctx context.Context, r io.Reader, from string, sorter *inventory.Sorter, listed *Listed) error {

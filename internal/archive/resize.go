@@ -13,16 +13,13 @@ import (
 
 // ListHashed lists items whose sizes hashing has proved, and counts those that were
 // missing or had another size, such as an inventory may give. The same change drops some others.
-// known hears of each item that the catalog had already. The caller holds the folder.
-func (a *Archive) ListHashed(ctx context.Context, items *inventory.Sorter, drop []mesh.ItemID, known func(mesh.ItemID)) (count uint64, err error) {
+// The caller holds the folder.
+func (a *Archive) ListHashed(ctx context.Context, items *inventory.Sorter, drop []mesh.ItemID) (count uint64, err error) {
 	var resized []settings.OwedItem
 	var wrong catalog.Draft // no single change may alter a size
 	err = a.commitStream(catalog.Draft{Drop: drop}, func(add func(catalog.Item) error) error {
 		return items.Items(func(it catalog.Item, _ int) error {
 			old, listed, err := a.Version.Item(it.ID)
-			if listed {
-				known(it.ID)
-			}
 			if err != nil || listed && old.Size == it.Size {
 				return err
 			}

@@ -85,6 +85,10 @@ func (a *Archive) Commit(d catalog.Draft) error {
 // commitStream is commit for the items that list adds, by rising ID. If it fails,
 // or adds none and d drops none, nothing is signed.
 func (a *Archive) commitStream(d catalog.Draft, list func(add func(catalog.Item) error) error) error {
+	return a.Commit(streaming(d, list))
+}
+
+func streaming(d catalog.Draft, list func(add func(catalog.Item) error) error) catalog.Draft {
 	var err error
 	d.Err = func() error { return err }
 	d.Items = func(yield func(catalog.Item) bool) {
@@ -100,7 +104,7 @@ func (a *Archive) commitStream(d catalog.Draft, list func(add func(catalog.Item)
 		})
 		err = cmp.Or(err, ifNone)
 	}
-	return a.Commit(d)
+	return d
 }
 
 // commitBefore signs d, after which next is the archive's key, and then the

@@ -43,6 +43,7 @@ func DropFolders(ctx context.Context, a *archive.Archive, names ...string) (*Dro
 }
 
 func dropNames(ctx context.Context, a *archive.Archive, names []string, recursive bool) (*Dropped, error) {
+	defer a.Close()
 	d := &drop{recursive: recursive, paths: map[string]bool{}, items: map[mesh.ItemID]*candidate{}}
 	return &d.report, Change(ctx, a, func(e *Edit) error {
 		if err := d.apply(ctx, e, names); err != nil {
@@ -94,6 +95,8 @@ type candidate struct {
 	byID, losesName, keepsName bool
 	// These report whether any of its names has the mark.
 	inventoried, added bool
+	// inInventory reports that an inventory has listed it, perhaps before an earlier drop.
+	inInventory bool
 }
 
 func (d *drop) giveUpHeads(ctx context.Context, names []string, unread []mesh.ItemID) error {
@@ -138,6 +141,9 @@ func (d *drop) takeAway(names []string) error {
 	slices.Sort(concerned)
 	concerned = slices.Compact(concerned)
 	if err := d.View().each(concerned, d.consider); err != nil {
+		return err
+	}
+	if err := d.archive.Begin(); err != nil { // so that no inventory comes between the decision and its change
 		return err
 	}
 	if d.drop, err = d.itemsThatGo(); err != nil {
@@ -208,7 +214,15 @@ func (d *drop) consider(versions []File) error {
 // itemsThatGo returns the items to take out of the catalog, once every version has been considered.
 func (d *drop) itemsThatGo() (ids []mesh.ItemID, err error) {
 	a := d.archive
-	var doubtful []mesh.ItemID // only the chain says how these were first listed
+	err = a.EachInInventories(func(id mesh.ItemID) {
+		if c := d.items[id]; c != nil {
+			c.inInventory = true
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	var doubtful []mesh.ItemID // only the whole chain says whether an inventory wants these
 	for _, id := range slices.SortedFunc(maps.Keys(d.items), catalog.CompareIDs) {
 		_, listed, err := a.Version.Item(id)
 		switch c := d.items[id]; {
@@ -218,7 +232,7 @@ func (d *drop) itemsThatGo() (ids []mesh.ItemID, err error) {
 			_, err := a.Listed(id) // which words the error
 			return nil, err
 		case !listed, c.keepsName, d.holdsNames(id):
-		case c.byID, c.added && !c.inventoried:
+		case c.byID, c.added && !c.inventoried && !c.inInventory:
 			ids = append(ids, id)
 		case c.inventoried:
 			d.report.Inventoried.Add(id)
@@ -226,12 +240,12 @@ func (d *drop) itemsThatGo() (ids []mesh.ItemID, err error) {
 			doubtful = append(doubtful, id)
 		}
 	}
-	arrivals, err := a.Store.Arrivals(a.Version.Ref().Seq, doubtful)
+	inventoried, err := a.Inventoried(doubtful)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range doubtful {
-		if len(arrivals[id].Holders) > 0 {
+	for i, id := range doubtful {
+		if inventoried[i] {
 			d.report.Inventoried.Add(id)
 		} else {
 			ids = append(ids, id)

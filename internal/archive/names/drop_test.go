@@ -33,7 +33,7 @@ func TestAnItemIsListedExactlyWhileItHasANameOrAnInventoryListedIt(t *testing.T)
 				must(names.Drop(t.Context(), f.Archive, f.DataPath(name)))
 				delete(named, name)
 			case op == 8:
-				_, _, _ = names.ImportInventory(t.Context(), f.Archive, strings.NewReader(id.String()+",4,p1\n"), archive.Inventory{}) // it may change nothing
+				_, _ = f.ImportInventory(t.Context(), strings.NewReader(id.String()+",4,p1\n"), archive.Inventory{}) // it may change nothing
 				inventoried = true
 			case op == 9 && (inventoried || len(named) > 0):
 				must(names.Drop(t.Context(), f.Archive, id.String()))

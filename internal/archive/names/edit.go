@@ -291,24 +291,20 @@ func (e *Edit) sign(ctx context.Context, command string) (listed uint64, err err
 		return 0, err
 	}
 	// Correcting a size takes two changes. They come first, so that no signed name has a wrong one.
-	resized, err := a.ListHashed(ctx, e.resize, nil, func(mesh.ItemID) {})
+	resized, err := a.ListHashed(ctx, e.resize, nil)
 	if err == nil && !e.isEmpty() {
 		own, err = e.listOwnItems()
 	}
 	if err != nil {
 		return 0, err
 	}
-	var inventoried []mesh.ItemID // listed by another command since List looked
-	listed, err = a.ListHashed(ctx, e.list, e.drop, func(id mesh.ItemID) { inventoried = append(inventoried, id) })
+	listed, err = a.ListHashed(ctx, e.list, e.drop)
 	if err := errors.Join(err, a.Version.KeepItems(), a.Close()); err != nil {
 		return 0, err
 	}
 	tidy(a)
 	_ = withIndex(a, func(View, *index) error { return nil }) // if it fails, the next reader tries again
-	if len(inventoried) > 0 {
-		err = withEdit(a, func(e *Edit) error { return e.markInventoried(ctx, inventoried) })
-	}
-	return resized + listed - own, err
+	return resized + listed - own, nil
 }
 
 // checkNotOvertaken fails if the catalog's newest head is no longer the one that the edit began with.

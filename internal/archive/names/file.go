@@ -57,7 +57,7 @@ type File struct {
 	// Inherited is the revision that the line had before the archive started again, or on a rival chain.
 	// It orders the lines to which that has given the same Revision.
 	Inherited uint64 `json:"inherited,omitempty"`
-	// Inventoried marks a name whose item an inventory has listed since. Such an item outlives its names; see Drop.
+	// Inventoried marks a name whose item an inventory of an earlier release has listed since; see Archive.Inventoried.
 	Inventoried bool `json:"inventoried,omitempty"`
 	// Added marks a name whose import listed the item, so that no inventory had.
 	Added bool `json:"-"`

@@ -131,7 +131,7 @@ func TestStartingAgainPublishesOnlyWhatTheOldArchiveStillDid(t *testing.T) {
 			}
 			return nil
 		}))
-		_, _, err := names.ImportInventory(ctx, f.Archive, rows, archive.Inventory{})
+		_, err := f.ImportInventory(ctx, rows, archive.Inventory{})
 		check(t, err)
 		must(names.Settle(ctx, f.Archive, false))
 		if got := must(names.Publications(f.Archive)); (len(got) == 0) != unpublished {

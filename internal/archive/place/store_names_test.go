@@ -282,7 +282,7 @@ func TestTheServiceListsNoFileOfAnInterruptedImport(t *testing.T) {
 		t.Errorf("a number for a mistyped folder gave the error %v, and left %d files listed", err, f.FileItems())
 	}
 	wrongRow := strings.NewReader(fmt.Sprintf("hash,size,provider\n%s,1,misspelt\n", private.ID))
-	if _, _, err := names.ImportInventory(ctx, f.Archive, wrongRow, archive.Inventory{}); err == nil || f.FileItems() != 1 {
+	if _, err := f.ImportInventory(ctx, wrongRow, archive.Inventory{}); err == nil || f.FileItems() != 1 {
 		t.Errorf("a wrong inventory gave the error %v, and left %d files listed", err, f.FileItems())
 	}
 	if _, err := files.Import(ctx, f.Archive, f.DataPath("misspelt"), files.Importing{}); err == nil || f.FileItems() != 1 {

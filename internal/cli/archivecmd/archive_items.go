@@ -25,7 +25,6 @@ const itemsHelp = "An ITEM is an ID, or the path of an imported file."
 
 func (f *archiveFlags) inventoryCommand() *cobra.Command {
 	var how archive.Inventory
-	keeper := nameKeeper{archive: f}
 	cmd := &cobra.Command{
 		Use:   "inventory FILE",
 		Short: "List copies that providers already have, from CSV or JSON Lines",
@@ -34,9 +33,6 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 		Example: "  auditmesh archive inventory all.csv\n  auditmesh archive inventory attic.jsonl --provider attic",
 		Args:    cobra.ExactArgs(1),
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			if err := keeper.copies.prepare(cmd, a); err != nil {
-				return outcome{}, err
-			}
 			in := cmd.InOrStdin()
 			if args[0] != "-" {
 				file, err := streams.OpenInput(cmd.Context(), args[0])
@@ -47,16 +43,12 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 				in = file
 			}
 			var got *archive.Listed
-			var marked bool
 			err := place.FollowInventory(a, func() (err error) {
-				got, marked, err = names.ImportInventory(cmd.Context(), a, in, how)
+				got, err = a.ImportInventory(cmd.Context(), in, how)
 				return err
 			})
 			if err != nil && !errors.Is(err, archive.ErrNoChange) {
 				return outcome{}, fmt.Errorf("%s: %w", args[0], err)
-			}
-			if marked {
-				keeper.store(cmd, a)
 			}
 			if wanted, _ := place.StoredCopies(a); wanted.Inferred && got.NewPlacements > 0 {
 				a.Warn(fmt.Sprintf("repair keeps each item at %d copies, a number that nobody has stated; state it with 'archive place --copies N'", wanted.Copies))
@@ -72,7 +64,8 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 	cmd.Flags().StringVar(&how.Provider, "provider", "", "the `provider` that the file is from; rows may name no other")
 	cmd.Flags().BoolVar(&how.Copying, "copying", false, "the copies are still to be made: leave time for that, unpaid")
 	cmd.Flags().BoolVar(&how.DryRun, "dry-run", false, "check and count, but change nothing")
-	return keeper.add(cmd)
+	new(connect.ArchiveFlags).Add(cmd) // it reaches no provider, but scripts give it the same flags as import
+	return cmd
 }
 
 func (f *archiveFlags) exportCommand() *cobra.Command {
