@@ -43,12 +43,6 @@ type Published struct {
 	NamesKept
 }
 
-// Publications returns the imported folder behind each public name.
-func Publications(a *archive.Archive) (folders map[string]string, err error) {
-	err = with(a, func(s *state) error { folders = s.current.public.folders; return nil })
-	return folders, err
-}
-
 // Publish makes public the files that restore would give for a folder, under a name, or the folder's own
 // if that is empty. Later imports change nothing until it is called again. A drop takes its names out.
 func Publish(ctx context.Context, a *archive.Archive, folder, name string) (*Published, error) {
@@ -97,10 +91,14 @@ func (e *Edit) publicFiles(ctx context.Context, folder string, got *Published, v
 }
 
 // Unpublish takes a public name away. Whoever has read its paths still knows them.
+// It may be repeated, so that the caller can finish storing the edit.
 func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published, error) {
 	got := &Published{Name: name}
 	return got, Change(ctx, a, func(e *Edit) (err error) {
 		if _, published := e.next.public.folders[name]; !published {
+			if repeats, err := e.repeatsUnpublish(name); repeats || err != nil {
+				return err
+			}
 			return fmt.Errorf("nothing is published as %q; 'auditmesh archive published' lists what is", name)
 		}
 		if got.Changed, err = e.setPublic(name, "", func(func([]File) error) error { return nil }); err != nil {

@@ -81,9 +81,9 @@ func Retire(a *archive.Archive, wanted int, copies func(catalog.Item) int) error
 
 func nothingToRetire(a *archive.Archive) (idle bool, err error) {
 	err = with(a, func(s *state) error {
-		d, err := s.pointAt(s.signed.public)
+		seen, err := s.pointsAt(s.signed.public)
 		isListed := func(id mesh.ItemID) bool { _, unlisted := a.Listed(id); return unlisted == nil }
-		idle = d.Items == nil && d.Drop == nil && !slices.ContainsFunc(s.signed.replaces, isListed)
+		idle = seen && !slices.ContainsFunc(s.signed.replaces, isListed)
 		return err
 	})
 	return idle, err

@@ -83,7 +83,7 @@ func (e *Edit) giveUp(ctx context.Context, m archive.Marker) (gaps int, err erro
 // salvagePublication takes the published names of a head that is given up, which is nil if it cannot be read.
 func (e *Edit) salvagePublication(h *head) error {
 	if h == nil {
-		if d, err := e.from.pointAt(e.next.public); err != nil || d.Items == nil && d.Drop == nil {
+		if seen, err := e.from.pointsAt(e.next.public); seen || err != nil {
 			return err // readers see the older snapshot's already
 		}
 	} else if h.public.revision <= e.next.public.revision {

@@ -134,7 +134,8 @@ func TestStartingAgainPublishesOnlyWhatTheOldArchiveStillDid(t *testing.T) {
 		_, err := f.ImportInventory(ctx, rows, archive.Inventory{})
 		check(t, err)
 		must(names.Settle(ctx, f.Archive, false))
-		if got := must(names.Publications(f.Archive)); (len(got) == 0) != unpublished {
+		check(t, names.Retire(f.Archive, 1, func(it catalog.Item) int { return len(it.Holders) }))
+		if got, newest, err := names.ReadersSee(f.Archive); (len(got) == 0) != unpublished || !newest || err != nil {
 			t.Errorf("unpublished since the backup: %v; the new archive publishes %v", unpublished, got)
 		}
 	}

@@ -128,7 +128,7 @@ func (c *copier) probedTask(ctx context.Context, want aim, it catalog.Item) task
 	return c.newTask(want, it)
 }
 
-// UpdateNames is StoreNames after an edit, with the archive's number of copies.
+// UpdateNames is StoreNames after an edit, with the archive's number of copies. It lists no interrupted import.
 // The edit's change waits for it, so it has little patience, and leaves the rest to place.
 func UpdateNames(ctx context.Context, a *archive.Archive, how transfer.Copying) (changed bool, err error) {
 	items, err := names.Items(a)
@@ -144,10 +144,11 @@ func UpdateNames(ctx context.Context, a *archive.Archive, how transfer.Copying) 
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, errUpdateSlow)
 	defer cancel()
 	how.Stall, how.Busy = cmp.Or(how.Stall, updateStall), cmp.Or(how.Busy, updateStall)
-	if changed, err = StoreNames(ctx, a, 1, onlyInUse(a, how)); err != nil && errors.Is(context.Cause(ctx), errUpdateSlow) {
+	stored, err := storeNames(ctx, a, 1, onlyInUse(a, how), true)
+	if err != nil && errors.Is(context.Cause(ctx), errUpdateSlow) {
 		err = errUpdateSlow
 	}
-	return changed, err
+	return stored.uploaded, err
 }
 
 // onlyInUse passes over providers that hold nothing, since they may have been emptied in order to leave.

@@ -206,9 +206,9 @@ The names in the mesh are brought up to date; if that fails, the exit code is 3.
 			if errors.Is(err, names.ErrUnreadNames) {
 				return outcome{}, fmt.Errorf("nothing was dropped: %w", cmp.Or(paths.behind, err))
 			} else if err != nil {
-				return outcome{}, err
+				return paths.refused(cmd, a, err)
 			}
-			if got.Names.Count > 0 || paths.behind != nil {
+			if unstored, _ := names.Unstored(a); unstored || got.Names.Count > 0 || paths.behind != nil {
 				got.NamesKept = paths.store(cmd, a)
 			}
 			return outcome{details: got, shortfall: paths.shortfall(got.NamesKept), text: func(w io.Writer) {

@@ -3,6 +3,7 @@ package archivecmd
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -60,6 +61,30 @@ func (k *nameKeeper) storeAlways(cmd *cobra.Command, a *archive.Archive) (kept n
 		cmd.PrintErrf("warning: the names in the mesh are not up to date until 'archive place' succeeds: %s\n", display.Printable(kept.NamesFailed))
 	}
 	return kept
+}
+
+// refused returns the result of an edit that gave err. If the edit before was signed and never stored, that is
+// done now, since the refusal may only mean that a command which was killed is being run again.
+func (k *nameKeeper) refused(cmd *cobra.Command, a *archive.Archive, err error) (outcome, error) {
+	if a.Signed || k.behind != nil || cmd.Context().Err() != nil || errors.Is(err, deliver.ErrStale) {
+		return outcome{}, err
+	}
+	if unstored, _ := names.Unstored(a); unstored {
+		k.store(cmd, a)
+	}
+	if !a.Signed {
+		return outcome{}, err
+	}
+	return outcome{shortfall: err, text: func(w io.Writer) { fmt.Fprintln(w, "Went on with an earlier edit whose names were not stored.") }}, nil
+}
+
+// checkReadersSee returns what readers can list by the folder's catalog. It fails, with exit code 3, if an edit has changed that since.
+func checkReadersSee(a *archive.Archive) (folders map[string]string, err error) {
+	folders, newest, err := names.ReadersSee(a)
+	if err == nil && !newest {
+		err = exit.NegativeError(errors.New("readers do not see the last edit of the published names until 'archive place' has stored it"))
+	}
+	return folders, err
 }
 
 // shortfall returns the error, with exit code 3, of an edit whose names did not reach the mesh.

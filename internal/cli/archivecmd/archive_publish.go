@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
@@ -27,7 +28,7 @@ func (k *nameKeeper) publishing(edit func(context.Context, *archive.Archive, str
 		}
 		got, err := edit(cmd.Context(), a, args[0])
 		if err != nil {
-			return outcome{}, err
+			return k.refused(cmd, a, err)
 		}
 		got.NamesKept = k.storeAlways(cmd, a)
 		return outcome{details: got, shortfall: k.shortfall(got.NamesKept), text: func(w io.Writer) {
@@ -80,6 +81,7 @@ func (f *archiveFlags) publishedCommand() *cobra.Command {
 	return reader.add(&cobra.Command{
 		Use:     "published",
 		Short:   "List the public names, each with its folder",
+		Long:    "These are what readers can list, from the next verdict on. It exits with 3 if an edit has not reached the mesh.",
 		Example: "  auditmesh archive published",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -87,15 +89,15 @@ func (f *archiveFlags) publishedCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			folders, err := names.Publications(a)
-			if err != nil {
-				return err
+			folders, err := checkReadersSee(a)
+			if err == nil && a.Genesis != nil && deliver.Unsent(cmd.Context(), a) {
+				err = exit.NegativeError(fmt.Errorf("readers may see other names, since no quorum has change %d; run 'archive submit'", a.Version.Ref().Seq))
 			}
-			return display.Show(cmd, folders, func(w io.Writer) {
+			return errors.Join(err, display.Show(cmd, folders, func(w io.Writer) {
 				for _, name := range slices.Sorted(maps.Keys(folders)) {
 					fmt.Fprintf(w, "%s\t%s\n", display.QuoteIfOdd(name), display.QuoteIfOdd(folders[name]))
 				}
-			})
+			}))
 		},
 	})
 }
