@@ -63,11 +63,17 @@ func allCached(a *archive.Archive, items nametree.Packs) bool {
 	return !slices.ContainsFunc(items, func(p nametree.Pack) bool { return !isCached(a, p) })
 }
 
+var errCacheWrite = errors.New("cannot write to the archive's folder")
+
 func writePrivate(path string, data []byte) error {
-	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
-		return err
+	err := durable.MkdirAll(filepath.Dir(path))
+	if err == nil {
+		err = durable.Replace(path, 0o600, func(f *os.File) error { _, err := f.Write(data); return err })
 	}
-	return durable.Replace(path, 0o600, func(f *os.File) error { _, err := f.Write(data); return err })
+	if err != nil {
+		return fmt.Errorf("%w: %w", errCacheWrite, err)
+	}
+	return nil
 }
 
 func cacheItem(a *archive.Archive, data []byte) (nametree.Pack, error) {
@@ -101,7 +107,25 @@ func readChecked(path string) ([]byte, error) {
 }
 
 func cacheHead(a *archive.Archive, h *head) error {
-	return writeChecked(cachePath(a, h.item.ID)+openHeadSuffix, append(binary.BigEndian.AppendUint64(nil, h.item.Size), h.encode()...))
+	return writeHead(cachePath(a, h.item.ID)+openHeadSuffix, h)
+}
+
+// writeHead stores a head in the clear.
+func writeHead(path string, h *head) error {
+	return writeChecked(path, append(binary.BigEndian.AppendUint64(nil, h.item.Size), h.encode()...))
+}
+
+// readHead is the inverse of writeHead. It returns nil if the file is absent or damaged.
+func readHead(path string, id mesh.ItemID) (*head, error) {
+	data, err := readChecked(path)
+	if len(data) < 8 {
+		return nil, err
+	}
+	h, err := decodeHead(nametree.Pack{ID: id, Size: binary.BigEndian.Uint64(data)}, data[8:])
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Base(path), err)
+	}
+	return h, nil
 }
 
 // cachedHeads returns the sound heads in the cache, the one with the longest history first.
@@ -116,17 +140,11 @@ func cachedHeads(a *archive.Archive) (heads []*head, err error) {
 		if !isHead || notID != nil {
 			continue
 		}
-		data, err := readChecked(cachePath(a, id) + openHeadSuffix)
-		if err != nil {
+		if h, err := readHead(cachePath(a, id)+openHeadSuffix, id); err != nil {
 			return nil, err
-		} else if len(data) < 8 {
-			continue
+		} else if h != nil {
+			heads = append(heads, h)
 		}
-		h, err := decodeHead(nametree.Pack{ID: id, Size: binary.BigEndian.Uint64(data)}, data[8:])
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", entry.Name(), err)
-		}
-		heads = append(heads, h)
 	}
 	slices.SortStableFunc(heads, func(x, y *head) int {
 		return cmp.Or(cmp.Compare(y.number, x.number), cmp.Compare(y.revision, x.revision))
@@ -221,6 +239,7 @@ func tidy(a *archive.Archive) {
 	if s.current != s.signed || len(s.unread) > 0 {
 		return
 	}
+	_ = os.Remove(partialPath(a))
 	needed := map[mesh.ItemID]bool{}
 	for _, h := range s.heads {
 		if included, _ := s.includes(h.key()); included && !s.lists(h) {

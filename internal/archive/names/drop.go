@@ -100,10 +100,17 @@ type candidate struct {
 }
 
 func (d *drop) giveUpHeads(ctx context.Context, names []string, unread []mesh.ItemID) error {
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+	before, chosen := d.next.paths, map[mesh.ItemID]bool{}
+	for _, name := range names {
 		id, notID := mesh.ParseItemID(name)
 		if notID != nil || !slices.Contains(unread, id) {
 			return unreadError(unread[0], errNotFetched)
+		}
+		chosen[id] = true
+	}
+	for _, id := range unread { // the newest first, so that its history stays
+		if !chosen[id] {
+			continue
 		}
 		d.report.Items++
 		i := slices.IndexFunc(d.from.unread, func(m archive.Marker) bool { return m.Head == id })
@@ -117,7 +124,7 @@ func (d *drop) giveUpHeads(ctx context.Context, names []string, unread []mesh.It
 		}
 		d.report.Gaps += gaps
 	}
-	if d.next.paths != d.from.current.paths {
+	if d.next.paths != before {
 		d.orphans = nil // a salvaged name may be theirs
 	}
 	_, err := d.relist(ctx, nametree.Ref{}) // all names, since the lost snapshots may have dropped their items

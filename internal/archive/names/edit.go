@@ -203,7 +203,15 @@ func (e *Edit) SaveDraft(command string) error {
 }
 
 // save writes the snapshot to the cache, its head last.
-func (e *Edit) save(command string, key sealed.Key) (err error) {
+func (e *Edit) save(command string, key sealed.Key) error {
+	if err := e.seal(command, key); err != nil {
+		return err
+	}
+	return cacheHead(e.archive, &e.next)
+}
+
+// seal completes the new head, and writes its items to the cache.
+func (e *Edit) seal(command string, key sealed.Key) (err error) {
 	a, h := e.archive, &e.next
 	if err := e.addToHistory(command); err != nil {
 		return err
@@ -217,7 +225,7 @@ func (e *Edit) save(command string, key sealed.Key) (err error) {
 			return err
 		}
 	}
-	h.fallbacks = withFallback(h.fallbacks, e.from.current.paths)
+	h.addFallbacks(e.from.current)
 	h.item = nametree.Pack{}
 	needed := slices.Concat(h.packs, h.public.items())
 	slices.SortFunc(h.replaces, catalog.CompareIDs)
@@ -225,23 +233,12 @@ func (e *Edit) save(command string, key sealed.Key) (err error) {
 		_, listed, err := a.Version.Item(id)
 		return !listed && err == nil || slices.ContainsFunc(needed, func(p nametree.Pack) bool { return p.ID == id })
 	})
-	if h.item, err = cacheNewItem(a, key.SealSnapshot(h.encode())); err != nil {
-		return err
-	}
-	return cacheHead(a, h)
+	h.item, err = cacheNewItem(a, key.SealSnapshot(h.encode()))
+	return err
 }
 
 // maxTop is the largest root that a head has a copy of.
 const maxTop = 64 << 10
-
-// withFallback adds a root to head.fallbacks, in place of an earlier one in the same pack.
-func withFallback(roots []nametree.Ref, root nametree.Ref) []nametree.Ref {
-	if root == (nametree.Ref{}) {
-		return roots
-	}
-	samePack := func(r nametree.Ref) bool { return r.End()/nametree.PackSize == root.End()/nametree.PackSize }
-	return append(slices.DeleteFunc(slices.Clone(roots), samePack), root)
-}
 
 func (e *Edit) addToHistory(command string) (err error) {
 	records := map[string][]byte{e.next.key(): Snapshot{Time: e.archive.Now(), Command: command, paths: e.next.paths}.encode()}

@@ -87,10 +87,14 @@ func Recover(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) er
 	return fetchToRead(ctx, a, fetcher)
 }
 
-// fetchToRead is Fetch, and then joins all the names that the folder has in a draft.
+// fetchToRead is Fetch, and then joins all the names that the folder has in a draft. Readers also get those of heads that lack a pack.
 func fetchToRead(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
 	unread := Fetch(ctx, a, fetcher)
-	return cmp.Or(ctx.Err(), errors.Join(unread, joinInDraft(ctx, a)))
+	err := joinInDraft(ctx, a)
+	if err == nil && errors.Is(unread, ErrUnreadNames) {
+		err = withEdit(a, func(e *Edit) error { return e.savePartial(ctx) })
+	}
+	return cmp.Or(ctx.Err(), errors.Join(unread, err))
 }
 
 func joinInDraft(ctx context.Context, a *archive.Archive) error {
@@ -122,6 +126,8 @@ func Fetch(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) erro
 			}
 			if h, err := f.snapshot(ctx, m.Head, s.cached(m.Head)); err == nil {
 				replaced = append(replaced, h.replaces...)
+			} else if errors.Is(err, errCacheWrite) { // no holder is to blame
+				return err
 			} else if errors.Is(err, sealed.ErrNotOurs) {
 				unread = cmp.Or(unread, WrongKeyError(a))
 			} else {
@@ -184,22 +190,29 @@ func (f *fetching) snapshot(ctx context.Context, id mesh.ItemID, h *head) (_ *he
 	var workers errgroup.Group // a failure stops none of the others, so that all that can be salvaged is here
 	var mu sync.Mutex
 	var done nametree.Packs
+	var missing error
 	workers.SetLimit(transfer.LargeAtOnce)
 	for _, p := range lacked {
 		workers.Go(func() error {
 			data, err := f.item(ctx, p.ID)
-			if err != nil {
-				return fmt.Errorf("their part %s is missing: %w", p.ID, err)
+			if err == nil {
+				if _, err := cacheItem(f.archive, data); err != nil {
+					return err
+				}
 			}
 			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				missing = cmp.Or(missing, fmt.Errorf("their part %s is missing: %w", p.ID, err))
+				return nil
+			}
 			done = append(done, p)
 			f.archive.Progress(uint64(len(done)), done.Size())
-			mu.Unlock()
-			_, err = cacheItem(f.archive, data)
-			return err
+			return nil
 		})
 	}
-	return h, workers.Wait()
+	err = workers.Wait()
+	return h, cmp.Or(err, missing)
 }
 
 func (f *fetching) head(ctx context.Context, id mesh.ItemID) (*head, error) {

@@ -62,7 +62,7 @@ func eachSnapshot(history nametree.Tree, prefix string, visit func(Snapshot) err
 
 // Snapshots visits every snapshot, oldest first.
 func Snapshots(a *archive.Archive, visit func(Snapshot) error) error {
-	return with(a, func(s *state) error { return eachSnapshot(s.paths.At(s.current.history), "", visit) })
+	return withReadable(a, func(s *state) error { return eachSnapshot(s.paths.At(s.current.history), "", visit) })
 }
 
 func (s *state) snapshot(number uint64) (found Snapshot, err error) {

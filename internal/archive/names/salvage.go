@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
-	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -18,12 +16,12 @@ import (
 func (e *Edit) salvage(ctx context.Context, h *head) (gaps int, err error) {
 	theirs, closeLog := openPaths(e.archive, h)
 	defer closeLog()
-	roots := append(slices.Clone(h.fallbacks), h.paths)
+	_, earlier := h.earlierRoots()
 	e.taken = append(e.taken, h.key())
 	e.replace(h)
 	renumber := renumbering(isOtherChain(e.archive, h.chain))
 	err = e.replay(ctx, false, func(visit func(string, []File, []File) error) (err error) {
-		gaps, err = scanReadable(theirs, roots, "", afterAllPaths, func(path string, record []byte) error {
+		gaps, err = scanReadable(withEarlier(theirs, earlier, h.paths), "", afterAllKeys, func(path string, record []byte) error {
 			versions, err := decodeVersions(path, record)
 			if err != nil {
 				return err
@@ -33,34 +31,6 @@ func (e *Edit) salvage(ctx context.Context, h *head) (gaps int, err error) {
 		return err
 	})
 	return gaps, err
-}
-
-// afterAllPaths is greater than any absolute path.
-const afterAllPaths = "\xff"
-
-// scanReadable visits the records from one key to another under the last of some roots. For the keys
-// under a missing or damaged node it goes to the root before, and it counts those nodes.
-func scanReadable(log nametree.Tree, roots []nametree.Ref, from, last string, visit func(string, []byte) error) (gaps int, err error) {
-	for n := len(roots) - 1; n >= 0 && from <= last; gaps++ {
-		var visitErr error
-		err := log.At(roots[n]).Scan(from, func(key string, record []byte) error {
-			if key > last {
-				return nametree.ErrStop
-			}
-			from, visitErr = key+"\x00", visit(key, record)
-			return visitErr
-		})
-		gap, isGap := errors.AsType[*nametree.NodeError](err)
-		if visitErr != nil || !isGap || !errors.Is(err, nametree.ErrDamaged) {
-			return gaps, err
-		}
-		end := min(cmp.Or(gap.Last, last), last)
-		if _, err := scanReadable(log, roots[:n], from, end, visit); err != nil {
-			return gaps, err
-		}
-		from = end + "\x00"
-	}
-	return gaps, nil
 }
 
 // giveUp stops waiting for a listed head that cannot be read in full. It keeps the names that can be.
@@ -77,7 +47,7 @@ func (e *Edit) giveUp(ctx context.Context, m archive.Marker) (gaps int, err erro
 	if h.copies.revision > e.next.copies.revision {
 		e.next.copies = h.copies
 	}
-	return e.salvage(ctx, h)
+	return e.takeReadable(ctx, h)
 }
 
 // salvagePublication takes the published names of a head that is given up, which is nil if it cannot be read.
@@ -101,7 +71,7 @@ func (e *Edit) salvagePublication(h *head) error {
 func (e *Edit) findOrphans(seq uint64) error {
 	var earlier []uint64
 	err := e.archive.Store.EditedBy(seq, func(id mesh.ItemID) {
-		if it, err := e.archive.Listed(id); err == nil && len(it.Holders) == 0 && !sealed.IsNote(it) {
+		if it, err := e.archive.Listed(id); err == nil && len(it.Holders) == 0 && !sealed.IsNote(it) && !settings.Is(it) {
 			e.orphans = append(e.orphans, id)
 		} else if before, _ := sealed.ReadMarker(id); bytes.HasPrefix(id[:], []byte(sealed.MarkerPrefix)) && before < seq {
 			earlier = append(earlier, before)

@@ -25,7 +25,7 @@ func (s *state) view() View {
 
 // Read calls use with a View of the snapshot with a number, or of the newest if that is 0.
 func Read(a *archive.Archive, snapshot uint64, use func(View) error) error {
-	return with(a, func(s *state) error {
+	return withReadable(a, func(s *state) error {
 		if snapshot == 0 {
 			return use(s.view())
 		}
@@ -33,7 +33,7 @@ func Read(a *archive.Archive, snapshot uint64, use func(View) error) error {
 		if err != nil {
 			return err
 		}
-		return use(View{paths: s.paths.At(found.paths)})
+		return readAroundGaps(s.paths.At(found.paths), use)
 	})
 }
 

@@ -115,22 +115,30 @@ func TestAnItemOfTheNamesThatHasNoCopyLeftIsMadeAnew(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/weaker-tests.md.
-//
-// Known issue (delay): While no holder serves one part of the stored names, `recover` brings back none of the names
-// in the other parts. They come back with that part, or once its names are given up for good.
-// To avoid it: Keep a backup of the archive's folder. If the part's holders will not return, `drop` the item that `recover` names.
-func TestKnownBugALostPackHoldsBackTheNamesOfTheOthers(t *testing.T) {
+func TestALostPackHoldsBackNoNamesOfTheOthers(t *testing.T) {
 	f := archivetest.NewFixture(t, 2)
 	_, packs := placeInParts(f)
-	hide(f, packs[0])
+	all := len(archivetest.Entries(f.Archive))
+	putBack := hide(f, packs[0])
 	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
 		t.Fatalf("fetching: %v", err)
 	}
-	if got := len(archivetest.Entries(f.Archive)); got > 0 {
-		t.Fatalf("the known bug did not show: %d entries are back", got)
+	got := archivetest.Entries(f.Archive)
+	if len(got) < all*2/3 {
+		t.Fatalf("without one of %d packs, %d of %d entries are back", len(packs), len(got), all)
 	}
-	t.Skipf("known bug: without one of %d packs, no entry is back", len(packs))
+	if _, err := names.Drop(t.Context(), f.Archive, got[len(got)-1].Path); !errors.Is(err, names.ErrUnreadNames) {
+		t.Errorf("dropping a path meanwhile: %v", err)
+	}
+	importOne(f, "meanwhile", "meanwhile")
+	if _, err := StoreNames(t.Context(), f.Archive, 2, f.How); !errors.Is(err, names.ErrUnreadNames) {
+		t.Errorf("storing meanwhile: %v", err)
+	}
+	putBack()
+	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
+	if got := len(archivetest.Entries(f.Archive)); got != all+1 {
+		t.Errorf("with the pack back there are %d entries, want %d", got, all+1)
+	}
 }
 
 func TestALostPackCostsOnlyItsOwnNames(t *testing.T) {

@@ -198,6 +198,9 @@ The names in the mesh are brought up to date; if that fails, the exit code is 3.
 			if err := paths.prepare(cmd, a); err != nil {
 				return outcome{}, err
 			}
+			if paths.behind != nil && !errors.Is(paths.behind, names.ErrUnreadNames) { // trouble here is no reason to give names up
+				return outcome{}, fmt.Errorf("nothing was dropped: %w", paths.behind)
+			}
 			drop := names.Drop
 			if recursive {
 				drop = names.DropFolders
@@ -219,7 +222,7 @@ The names in the mesh are brought up to date; if that fails, the exit code is 3.
 				})
 				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
 				if got.Gaps > 0 {
-					fmt.Fprintln(w, "Some names could not be read, and are lost or as an older snapshot had them. Import their folders again.")
+					fmt.Fprintln(w, "Some names or snapshots could not be read. They are lost, or as an older snapshot had them. Import their folders again.")
 				}
 			}}, nil
 		}),

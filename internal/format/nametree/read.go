@@ -40,6 +40,8 @@ type Tree struct {
 	// Read fills into with the bytes of the log from an offset on.
 	Read  func(into []byte, offset uint64) error
 	Cache *Cache
+	// Damaged, unless nil, hears of each damaged node that a scan meets. The scan then passes over the keys under it.
+	Damaged func(*NodeError)
 }
 
 // At returns the tree with another root in the same log.
@@ -133,6 +135,11 @@ func (t Tree) Scan(from string, visit func(key string, value []byte) error) (err
 	for e := c.peek(); e != nil && err == nil; e = c.peek() {
 		if e.level > 0 {
 			err = c.descend(from)
+			if node, unread := errors.AsType[*NodeError](err); unread && t.Damaged != nil && errors.Is(err, ErrDamaged) {
+				t.Damaged(node)
+				c.skip()
+				err = nil
+			}
 		} else {
 			c.skip()
 			err = visit(e.key, e.value)
