@@ -151,7 +151,7 @@ func (f *archiveFlags) releaseCommand() *cobra.Command {
 		Short: "Free a provider of copies, without replacing them",
 		Long: `The provider may delete them once the change has taken force. Each item must keep a
 copy at a provider that the latest verdict has verified. That copy is first read whole,
-unless it has been audited for a week, or two such copies have been for 12 epochs.
+unless two have long been audited and their daemons can verify them.
 ` + itemsHelp,
 		Example: "  auditmesh archive release attic /data/films/trailer.mkv",
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
@@ -174,7 +174,7 @@ unless it has been audited for a week, or two such copies have been for 12 epoch
 			if err != nil {
 				return outcome{}, err
 			}
-			return outcome{}, place.Release(cmd.Context(), a, args[0], ids, transfer.Copying{Fetcher: fetcher, Verdict: watch.latestOrLate})
+			return outcome{}, place.Release(cmd.Context(), a, args[0], ids, transfer.Copying{Fetcher: fetcher, Verdict: watch.latestOrLate, ReportDamage: watch.reportDamage})
 		}),
 	})
 	reach.Add(cmd)
