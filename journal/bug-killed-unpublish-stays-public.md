@@ -10,6 +10,7 @@
 - `unpublish` succeeds if the last edit took that name away, or readers still see it, and stores and sends what is left.
 - A refused `drop`, `publish` or `unpublish` first finishes an edit that is not stored. That lists no interrupted import. A repeated `drop` still exits with 1, as it does after one that ended.
 
-Taking the pointers away in the first change was rejected. If that change were adopted alone, every other published folder would vanish with it.
+A first version of the fix left the folder public while no provider took uploads, and exited with 3. So if nothing stays published, the first change now takes the pointers away.
+Doing that in every case was rejected: if the change were adopted alone, every other published folder would vanish with it.
 
 **Tests.** `TestAKilledEditIsShownAndFinishedByRunningItAgain` and `TestPublishedFailsWhileAnEditIsUnsent`.

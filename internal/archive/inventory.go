@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -45,7 +46,8 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	sorter := inventory.NewSorter(a.Dir)
 	defer sorter.Close()
 	listed := new(Listed)
-	if err := a.readInventory(ctx, r, how.Provider, sorter, listed); err != nil {
+	copying, err := a.readInventory(ctx, r, how, sorter, listed)
+	if err != nil {
 		return nil, err
 	}
 	if !how.DryRun {
@@ -54,8 +56,7 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 		}
 	}
 	var d catalog.Draft
-	if how.Copying {
-		var err error
+	if copying {
 		if d.NotBefore, listed.Due, err = a.copyTime(); err != nil {
 			return listed, err
 		}
@@ -88,15 +89,21 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	return listed, added
 }
 
-func (a *Archive) readInventory(ctx context.Context, r io.Reader, from string, sorter *inventory.Sorter, listed *Listed) error {
+// readInventory checks and sorts the rows, and reports whether any copy is still to be made.
+func (a *Archive) readInventory(ctx context.Context, r io.Reader, how Inventory, sorter *inventory.Sorter, listed *Listed) (copying bool, err error) {
+	from := how.Provider
 	if from != "" {
 		if _, err := a.Provider(from); err != nil {
-			return err
+			return false, err
 		}
+	}
+	markers, err := FindMarkers(a.Version)
+	if err != nil {
+		return false, err
 	}
 	named := byName(a.Version.Providers())
 	var bytes uint64
-	err := inventory.Read(r, func(row inventory.Row) error {
+	err = inventory.Read(r, func(row inventory.Row) error {
 		name := cmp.Or(row.Provider, from)
 		p := named[name]
 		if p == nil {
@@ -111,14 +118,18 @@ func (a *Archive) readInventory(ctx context.Context, r io.Reader, from string, s
 			return fmt.Errorf("it names provider %q, but the inventory is from %q", name, from)
 		case p.Retired:
 			return fmt.Errorf("provider %q is retired", name)
+		case slices.ContainsFunc(markers, func(m Marker) bool { return m.mistakenFor(row.ID) }):
+			return notAFileError(row.ID)
 		default:
+			row.Copying = row.Copying || how.Copying
+			copying = copying || row.Copying
 			if listed.Rows, bytes = listed.Rows+1, bytes+row.Size; listed.Rows%(1<<16) == 0 {
 				a.Progress(listed.Rows, bytes)
 			}
 			return cmp.Or(ctx.Err(), sorter.Add(row, p.ID))
 		}
 	})
-	return cmp.Or(ctx.Err(), err)
+	return copying, cmp.Or(ctx.Err(), err)
 }
 
 // byName indexes providers by their names, and by the composed form of names
@@ -143,7 +154,8 @@ func byName(providers []catalog.Provider) map[string]*catalog.Provider {
 // mergeListed adds an inventory's holders of an item to those in the catalog.
 func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.Item, changed bool, err error) {
 	merged, known, err := a.Version.Item(it.ID)
-	if err := cmp.Or(err, checkHoldable(it.ID)); err != nil {
+	merged.ID = it.ID
+	if err := cmp.Or(err, checkHoldable(merged)); err != nil {
 		return merged, false, err
 	}
 	if !known {
@@ -154,7 +166,7 @@ func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.I
 	}
 	for _, h := range it.Holders {
 		if _, holds := merged.Holder(h.Provider); !holds {
-			merged.Holders, changed = append(merged.Holders, catalog.Holder{Provider: h.Provider, Due: listed.Due}), true
+			merged.Holders, changed = append(merged.Holders, catalog.Holder{Provider: h.Provider, Due: min(h.Due, listed.Due)}), true
 			listed.NewPlacements++
 			listed.NewBytes += it.Size
 		}
@@ -163,11 +175,24 @@ func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.I
 }
 
 // ExportInventory writes every placement as CSV or JSON Lines, by rising item ID.
+// If any assigned copy is not due yet, a further column says which.
 func (a *Archive) ExportInventory(w io.Writer, asJSON bool) error {
-	out, providers := inventory.NewWriter(w, asJSON), a.Version.Providers()
+	providers, now, anyCopying := a.Version.Providers(), a.Epoch(), false
+	for _, p := range providers {
+		due, errDue := a.Version.Holdings(p.ID, now)
+		all, errAll := a.Version.Holdings(p.ID, catalog.Eventually)
+		if err := cmp.Or(errDue, errAll); err != nil {
+			return err
+		}
+		anyCopying = anyCopying || due.Placements < all.Placements
+	}
+	out := inventory.NewWriter(w, asJSON)
+	if anyCopying {
+		out = inventory.NewCopyingWriter(w, asJSON)
+	}
 	err := a.Version.Items(func(it catalog.Item) error {
 		for _, h := range it.Holders {
-			if err := out.Write(it.ID, it.Size, providers[h.Provider].Name); err != nil {
+			if err := out.WriteRow(inventory.Row{ID: it.ID, Size: it.Size, Provider: providers[h.Provider].Name, Copying: h.Due > now}); err != nil {
 				return err
 			}
 		}

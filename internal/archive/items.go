@@ -26,7 +26,7 @@ func (a *Archive) Assign(to string, ids []mesh.ItemID) (due mesh.Epoch, err erro
 	items := make([]catalog.Item, len(ids))
 	for i, id := range ids {
 		items[i], err = a.Listed(id)
-		if err := cmp.Or(err, checkHoldable(id)); err != nil {
+		if err := cmp.Or(err, checkHoldable(items[i])); err != nil {
 			return 0, err
 		}
 	}

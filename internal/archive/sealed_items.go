@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -58,12 +59,23 @@ func FindKeyNotes(v *catalog.Version) (notes []catalog.Item, err error) {
 	return notes, err
 }
 
-// checkHoldable refuses a holder for an ID that is kept for markers and pointers. It would end their meaning.
-func checkHoldable(id mesh.ItemID) error {
-	if bytes.HasPrefix(id[:], []byte(sealed.MarkerPrefix)) || nametree.IsPointer(id) {
-		return fmt.Errorf("%s is not the hash of a file: the archive keeps that ID for finding its names", id)
+// checkHoldable refuses a holder for an entry that is the archive's own: a setting, marker, pointer or note.
+// It would end their meaning. it is as the catalog has it, or has only an ID.
+func checkHoldable(it catalog.Item) error {
+	if settings.HasMark(it.ID) || bytes.HasPrefix(it.ID[:], []byte(sealed.MarkerPrefix)) || nametree.IsPointer(it.ID) || sealed.IsNote(it) {
+		return notAFileError(it.ID)
 	}
 	return nil
+}
+
+func notAFileError(id mesh.ItemID) error {
+	return fmt.Errorf("%s is not the hash of a file: the archive keeps that ID for its settings, or for finding its names", id)
+}
+
+// mistakenFor reports whether the marker would lead to another item than its head, since it has only the start of that ID.
+func (m Marker) mistakenFor(id mesh.ItemID) bool {
+	_, prefix := sealed.ReadMarker(m.ID)
+	return id != m.Head && bytes.HasPrefix(id[:], prefix)
 }
 
 // keyNote returns what a change of key must list for the next key to read the

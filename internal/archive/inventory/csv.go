@@ -59,7 +59,7 @@ func findLayout(start string) (csvLayout, error) {
 			}
 			// With no header, nothing above is taken for a title: it could be a row with a typo.
 			if isItemID(cells[0]) {
-				return csvLayout{comma, [columns]int{0, 1, 2}, nil, nil, 1}, nil
+				return csvLayout{comma, [columns]int{0, 1, 2, -1}, nil, nil, 1}, nil
 			}
 		}
 	}
@@ -108,7 +108,7 @@ func (p *parser) readCSV(r *lineGuard, start string) error {
 	}
 }
 
-func (s csvLayout) width() int { return cmp.Or(len(s.header), columns) }
+func (s csvLayout) width() int { return cmp.Or(len(s.header), copyingColumn) }
 
 // swallowsRow reports whether a quoted cell of several lines has the rest of its own row, or a later one.
 func (s csvLayout) swallowsRow(cell string) bool {
@@ -152,7 +152,7 @@ func (p *parser) csvRow(s csvLayout, line int, cells []string) error {
 		}
 		return ""
 	}
-	return p.row(line, cell(hashColumn), cell(sizeColumn), unguard(cell(providerColumn)))
+	return p.row(line, cell(hashColumn), cell(sizeColumn), unguard(cell(providerColumn)), cell(copyingColumn))
 }
 
 func blank(cells []string) bool {

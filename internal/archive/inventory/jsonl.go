@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 )
 
 func (p *parser) readJSON(r io.Reader) error {
@@ -23,7 +24,7 @@ func (p *parser) readJSON(r io.Reader) error {
 		if err != nil {
 			err = p.fail(line, err)
 		} else {
-			err = p.row(line, cells[hashColumn], cells[sizeColumn], cells[providerColumn])
+			err = p.row(line, cells[hashColumn], cells[sizeColumn], cells[providerColumn], cells[copyingColumn])
 		}
 		if err != nil {
 			return err
@@ -64,11 +65,33 @@ func (o *jsonObject) cells(line []byte) (cells [columns]string, err error) {
 		return cells, errors.New(`the object needs the keys "hash" and "size"`)
 	}
 	for column, i := range o.at {
-		if i >= 0 && err == nil {
-			cells[column], err = jsonText(o.fields[o.keys[i]])
+		if i < 0 {
+			continue
+		}
+		if raw := o.fields[o.keys[i]]; column == copyingColumn {
+			cells[column] = strings.Trim(string(raw), `"`)
+		} else if cells[column], err = jsonText(raw); err != nil {
+			return cells, err
+		}
+		if repeatsKey(line, o.keys[i]) {
+			return cells, fmt.Errorf("two keys are named %q", o.keys[i])
 		}
 	}
-	return cells, err
+	return cells, nil
+}
+
+// repeatsKey reports whether a valid object has a key twice. Decoding it keeps only the last value.
+func repeatsKey(object []byte, key string) bool {
+	if bytes.Count(object, []byte(key)) < 2 {
+		return false
+	}
+	tokens, count := json.NewDecoder(bytes.NewReader(object)), 0
+	for _, err := tokens.Token(); err == nil && tokens.More(); err = tokens.Decode(new(json.RawMessage)) {
+		if name, _ := tokens.Token(); name == key { // Decode meets any error again
+			count++
+		}
+	}
+	return count > 1
 }
 
 // textsIn returns the strings in a decoded value, however deep.

@@ -5,9 +5,11 @@ package inventory
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -32,6 +34,7 @@ type Row struct {
 	ID       mesh.ItemID
 	Size     uint64
 	Provider string // empty if the file does not say
+	Copying  bool   // the copy is still to be made
 }
 
 // Read calls visit for each row of an inventory, whose format it tells from the
@@ -72,7 +75,7 @@ type parser struct {
 var errTooMany = errors.New("more lines may be wrong too")
 
 // row takes one row's cells. It returns an error only to stop the reading.
-func (p *parser) row(line int, hash, size, provider string) error {
+func (p *parser) row(line int, hash, size, provider, copying string) error {
 	row := Row{Line: line, Provider: strings.TrimSpace(provider)}
 	var err error
 	if row.ID, err = mesh.ParseItemID(strings.TrimSpace(hash)); err != nil {
@@ -80,6 +83,9 @@ func (p *parser) row(line int, hash, size, provider string) error {
 	}
 	if row.Size, err = p.sizes.parse(size); err != nil {
 		return p.fail(line, err)
+	}
+	if row.Copying, err = strconv.ParseBool(cmp.Or(strings.TrimSpace(copying), "false")); err != nil {
+		return p.fail(line, fmt.Errorf("copying is %.80q, and must be true or false", copying))
 	}
 	if err = (catalog.Item{ID: row.ID, Size: row.Size}).Check(); err == nil {
 		err = p.visit(row)
@@ -98,11 +104,12 @@ func (p *parser) fail(line int, err error) error {
 	return nil
 }
 
-// The columns, in the order that a file with no header has them.
+// The columns, in the order that a file with no header has them. Such a file lacks the last.
 const (
 	hashColumn = iota
 	sizeColumn
 	providerColumn
+	copyingColumn
 	columns
 )
 
@@ -110,6 +117,7 @@ var headings = [columns][]string{
 	hashColumn:     {"hash", "blake3", "b3sum", "blake3hash", "itemid", "item", "id"},
 	sizeColumn:     {"size", "sizebytes", "sizeinbytes", "bytes", "length"},
 	providerColumn: {"provider", "providername", "holder"},
+	copyingColumn:  {"copying"},
 }
 
 // findColumns returns where each column is among names, or -1. An earlier

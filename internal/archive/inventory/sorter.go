@@ -20,7 +20,7 @@ import (
 // is sorted in memory: 29 MB of them for 36 million rows.
 const (
 	partBits = 6
-	rowSize  = 32 + 8 + 4 + 8
+	rowSize  = 32 + 8 + 8 + 4 + 1
 )
 
 // A Sorter groups rows into items by rising ID.
@@ -40,6 +40,7 @@ type sortedRow struct {
 	size     uint64
 	line     int
 	provider mesh.ProviderID
+	copying  bool
 }
 
 // NewSorter returns a Sorter that keeps nameless temporary files in dir.
@@ -56,6 +57,9 @@ func (s *Sorter) Add(row Row, provider mesh.ProviderID) (err error) {
 	}
 	b := binary.BigEndian.AppendUint64(append(p.out.AvailableBuffer(), row.ID[:]...), row.Size)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(row.Line)), uint32(provider))
+	if b = append(b, 0); row.Copying {
+		b[rowSize-1] = 1
+	}
 	p.rows++
 	_, err = p.out.Write(b)
 	return err
@@ -63,6 +67,7 @@ func (s *Sorter) Add(row Row, provider mesh.ProviderID) (err error) {
 
 // Items calls visit with each item and the line that first names it, until it
 // returns an error. Repeated rows count once. Holders are reused between calls.
+// One that is still copying is due Eventually.
 func (s *Sorter) Items(visit func(it catalog.Item, line int) error) error {
 	var rows []sortedRow
 	var it catalog.Item
@@ -94,7 +99,11 @@ func gather(it *catalog.Item, rows []sortedRow) ([]sortedRow, error) {
 			return nil, fmt.Errorf("line %d: item %s has %d bytes here, but %d on line %d", row.line, row.id, row.size, first.size, first.line)
 		}
 		if _, repeated := it.Holder(row.provider); !repeated {
-			it.Holders = append(it.Holders, catalog.Holder{Provider: row.provider})
+			h := catalog.Holder{Provider: row.provider}
+			if row.copying {
+				h.Due = catalog.Eventually
+			}
+			it.Holders = append(it.Holders, h)
 		}
 		if err := it.Check(); err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.line, err)
@@ -117,7 +126,7 @@ func (p *part) sorted(rows []sortedRow) ([]sortedRow, error) {
 			return nil, err
 		}
 		be := binary.BigEndian
-		rows = append(rows, sortedRow{mesh.ItemID(b), be.Uint64(b[32:]), int(be.Uint64(b[40:])), mesh.ProviderID(be.Uint32(b[48:]))})
+		rows = append(rows, sortedRow{mesh.ItemID(b), be.Uint64(b[32:]), int(be.Uint64(b[40:])), mesh.ProviderID(be.Uint32(b[48:])), b[52] == 1})
 	}
 	slices.SortFunc(rows, func(x, y sortedRow) int { return cmp.Or(bytes.Compare(x.id[:], y.id[:]), cmp.Compare(x.line, y.line)) })
 	return rows, nil

@@ -16,35 +16,55 @@ import (
 type Writer struct {
 	out   *bufio.Writer
 	lines *json.Encoder     // nil for CSV
-	cells map[string]string // the end of each provider's rows
+	cells map[string]string // each provider's cell, with the comma before it
+	// copying reports that there is a column for Row.Copying.
+	copying bool
 }
 
 // NewWriter starts an inventory in CSV, or else in JSON Lines.
-func NewWriter(w io.Writer, asJSON bool) *Writer {
+func NewWriter(w io.Writer, asJSON bool) *Writer { return newWriter(w, asJSON, "hash,size,provider") }
+
+// NewCopyingWriter is NewWriter for an inventory in which some copies are still to be made.
+func NewCopyingWriter(w io.Writer, asJSON bool) *Writer {
+	out := newWriter(w, asJSON, "hash,size,provider,copying")
+	out.copying = true
+	return out
+}
+
+func newWriter(w io.Writer, asJSON bool, header string) *Writer {
 	out := bufio.NewWriterSize(w, 64<<10)
 	if asJSON {
 		return &Writer{out: out, lines: json.NewEncoder(out)}
 	}
-	fmt.Fprintln(out, "hash,size,provider")
+	fmt.Fprintln(out, header)
 	return &Writer{out: out, cells: map[string]string{}}
 }
 
-// Write adds a row.
+// Write adds the row of a finished copy.
 func (w *Writer) Write(id mesh.ItemID, size uint64, provider string) error {
+	return w.WriteRow(Row{ID: id, Size: size, Provider: provider})
+}
+
+// WriteRow adds a row.
+func (w *Writer) WriteRow(r Row) error {
 	if w.lines != nil {
 		return w.lines.Encode(struct {
 			Hash     mesh.ItemID `json:"hash"`
 			Size     uint64      `json:"size"`
 			Provider string      `json:"provider"`
-		}{id, size, provider})
+			Copying  bool        `json:"copying,omitempty"`
+		}{r.ID, r.Size, r.Provider, r.Copying})
 	}
-	cell, known := w.cells[provider]
+	cell, known := w.cells[r.Provider]
 	if !known {
-		cell = "," + export.TextCell(provider) + "\n"
-		w.cells[provider] = cell
+		cell = "," + export.TextCell(r.Provider)
+		w.cells[r.Provider] = cell
 	}
-	row := append(hex.AppendEncode(w.out.AvailableBuffer(), id[:]), ',')
-	_, err := w.out.Write(append(strconv.AppendUint(row, size, 10), cell...))
+	row := append(hex.AppendEncode(w.out.AvailableBuffer(), r.ID[:]), ',')
+	if row = append(strconv.AppendUint(row, r.Size, 10), cell...); w.copying {
+		row = strconv.AppendBool(append(row, ','), r.Copying)
+	}
+	_, err := w.out.Write(append(row, '\n'))
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -51,6 +52,14 @@ func (f *fetching) mergeManifests(ctx context.Context, s *state) error {
 		switch parts, err := f.mergeHead(ctx, id, notes); {
 		case err == nil:
 			notes.Merged[id] = parts
+		case errors.Is(err, errHeadUnread):
+			if isFile, err := cameByInventory(a, id); err != nil {
+				return err
+			} else if isFile {
+				notes.Foreign = append(notes.Foreign, id)
+				continue
+			}
+			unread = cmp.Or(unread, unreadError(id, err))
 		case !errors.Is(err, sealed.ErrNotOurs):
 			unread = cmp.Or(unread, unreadError(id, err))
 		case a.Secret.Public().Sign == a.Version.Charter().Archive:
@@ -62,13 +71,33 @@ func (f *fetching) mergeManifests(ctx context.Context, s *state) error {
 	return cmp.Or(saveStored(a, notes), ctx.Err(), unread)
 }
 
+var errHeadUnread = errors.New("only its ID and size suggest names of an earlier release, so it may be a file that an inventory listed")
+
+// cameByInventory reports whether the chain proves that an item which looks like a head is an ordinary file.
+// A manifest was listed in a change of its own, which had nothing but its head and parts.
+func cameByInventory(a *archive.Archive, id mesh.ItemID) (bool, error) {
+	arrivals, errArrivals := a.Store.Arrivals(a.Version.Ref().Seq, []mesh.ItemID{id})
+	marked, errMarked := settings.Inventories(a.Version)
+	arrival := arrivals[id]
+	if err := cmp.Or(errArrivals, errMarked); err != nil || marked[arrival.Seq] {
+		return err == nil, err
+	}
+	others, mostParts := 0, sealed.MostParts(arrival.Size)
+	err := a.Store.EditedBy(arrival.Seq, func(other mesh.ItemID) {
+		if others <= mostParts && other != id && Holders(a, other) > 0 { // so the change did not drop it
+			others++
+		}
+	})
+	return others > mostParts, err
+}
+
 // mergeHead merges the manifest that a head lists, and returns its parts. If some
 // cannot be read it fails, but merges the others first.
 func (f *fetching) mergeHead(ctx context.Context, id mesh.ItemID, s *stored) (ids []mesh.ItemID, err error) {
 	a, r := f.archive, f.reader
 	item, err := r.Whole(ctx, id)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", errHeadUnread, err))
 	}
 	var parts []sealed.Part
 	if err := f.withKeys(func(key sealed.Key) (err error) { parts, err = key.OpenHead(item); return err }); err != nil {

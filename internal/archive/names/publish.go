@@ -104,6 +104,12 @@ func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published
 		if got.Changed, err = e.setPublic(name, "", func(func([]File) error) error { return nil }); err != nil {
 			return err
 		}
+		if len(e.next.public.folders) == 0 { // readers need nothing uploaded for that
+			pointers, err := e.from.pointAt(e.next.public)
+			if e.drop = pointers.Drop; err != nil {
+				return err
+			}
+		}
 		_, err = e.Commit(ctx, "unpublish "+name)
 		return err
 	})

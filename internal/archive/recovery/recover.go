@@ -268,8 +268,11 @@ func recoverNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetche
 	if err := cmp.Or(errHeads, errOurs); err != nil || len(heads) == 0 {
 		return err
 	}
-	if !ours {
+	if !ours && a.Secret.Public().Sign != a.Version.Charter().Archive {
 		return names.WrongKeyError(a)
+	} else if !ours {
+		a.Warn(fmt.Sprintf("item %s looks like names that this archive did not store: it is a file, or they are from before starting again", heads[0].ID))
+		return nil
 	}
 	got.Manifests = len(heads)
 	return nil

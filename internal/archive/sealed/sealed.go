@@ -119,6 +119,9 @@ func MayBeHead(it catalog.Item) bool {
 	return it.Size%headBlock == headRemainder && it.Size <= maxHead && string(it.ID[:len(HeadMark)]) == HeadMark
 }
 
+// MostParts returns a bound on the parts of a manifest whose head has a size.
+func MostParts(headSize uint64) int { return int(headSize) / partSize }
+
 // SealHead returns the head of a manifest, which lists parts. Only tests of the conversion still make one.
 func (k Key) SealHead(parts []Part) []byte {
 	text := binary.BigEndian.AppendUint32([]byte{headVersion}, uint32(len(parts)))

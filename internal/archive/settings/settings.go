@@ -64,7 +64,10 @@ type Settings struct {
 }
 
 // Is reports whether an entry of the catalog is a setting, and no item to store.
-func Is(it catalog.Item) bool { return it.Size == size && string(it.ID[:kindAt]) == mark }
+func Is(it catalog.Item) bool { return it.Size == size && len(it.Holders) == 0 && HasMark(it.ID) }
+
+// HasMark reports whether an ID is one of those that are kept for settings.
+func HasMark(id mesh.ItemID) bool { return string(id[:kindAt]) == mark }
 
 // Leaves reports whether a provider is to give up its copy of an item.
 func (s *Settings) Leaves(p mesh.ProviderID, id mesh.ItemID) bool {
