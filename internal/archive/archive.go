@@ -13,7 +13,8 @@
 //	damaged/        the copies in which the archive's own reads have met damage
 //	fetching/       the targets of long fetches, so that a later run goes on with them
 //	networks.json   a cache: the network of each provider's name
-//	founding-word.json  until a new mesh has been told to start
+//	founding-word   until a new mesh has been told to start
+//	last-verdict.json  the latest verdict that the archive has verified
 package archive
 
 import (
