@@ -8,6 +8,6 @@ In an archive without names, `recover` failed even with the holder up.
 **Fix.** If the item cannot be read, the chain decides. It is a file if it arrived in a change that is marked as an inventory's, or with more items than a head of its size can have parts: each manifest had a change of its own.
 With the current key, `recover` only warns of an item that it does not open.
 
-**What remains.** Only reading tells a manifest from such a file in an earlier release's inventory of fewer rows than that, 14 for 677 bytes. The message now says that it may be a file.
+**What remains.** Only reading tells a manifest from such a file in an earlier release's inventory of fewer rows than that, 12 for 677 bytes. The message now says that it may be a file.
 
 **Test.** `TestAnInventorysFileThatLooksLikeAHeadIsNotTakenForNames`.

@@ -27,7 +27,7 @@ func (a *Archive) ClearLosses(restored []Restored) error {
 		it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool { return slices.Contains(r.Holders, h.Provider) })
 		released[i] = it
 	}
-	return a.unlistBriefly(catalog.Draft{Items: catalog.Sorted(released...)}, owedCopies(restored))
+	return a.unlistBriefly(catalog.Draft{Items: catalog.Sorted(released...)}, owedCopies(restored), a.Earliest())
 }
 
 func owedCopies(restored []Restored) []settings.OwedItem {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -56,6 +57,7 @@ func TestAnExportKeepsAssignedCopiesApartFromFinishedOnes(t *testing.T) {
 		var rows bytes.Buffer
 		check(t, old.ExportInventory(&rows, asJSON))
 		must(again.ImportInventory(t.Context(), &rows, archive.Inventory{}))
+		must(founding.Found(again.Archive, founding.Founding{Name: "m", First: 9000}))
 		if got := again.Item(id).Holders; len(got) != 2 || got[0].Due != 0 || got[1].Due <= again.Earliest() {
 			t.Errorf("as JSON: %v; the holders are %+v", asJSON, got)
 		}

@@ -49,6 +49,32 @@ func (a *Archive) copyTime() (notBefore, due mesh.Epoch, err error) {
 	return notBefore, notBefore + mesh.Epoch(o.Charter.Params.CopyEpochs), err
 }
 
+// RestartCopying gives every assigned copy its whole time from an epoch on. No single change may
+// put a copy off, so it releases them and lists them again. The caller holds the folder.
+func (a *Archive) RestartCopying(from mesh.Epoch) error {
+	var released []catalog.Item
+	var owed []settings.OwedItem
+	err := a.Version.Items(func(it catalog.Item) error {
+		isAssigned := func(h catalog.Holder) bool { return h.Due > 0 }
+		if !slices.ContainsFunc(it.Holders, isAssigned) {
+			return nil
+		}
+		assigned := catalog.Item{ID: it.ID}
+		for _, h := range it.Holders {
+			if isAssigned(h) {
+				assigned.Holders = append(assigned.Holders, catalog.Holder{Provider: h.Provider, Due: catalog.Eventually})
+			}
+		}
+		it.Holders = slices.DeleteFunc(slices.Clone(it.Holders), isAssigned)
+		released, owed = append(released, it), append(owed, settings.OwedItem{Item: assigned})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return a.unlistBriefly(catalog.Draft{Items: slices.Values(released)}, owed, from)
+}
+
 // MarkDone ends the time for copying early, so that the provider is audited and
 // paid for the items. With no IDs it covers all that the provider holds.
 func (a *Archive) MarkDone(provider string, ids []mesh.ItemID) error {

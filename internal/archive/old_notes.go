@@ -32,7 +32,7 @@ func (a *Archive) finishOldNotes() error {
 	if err := finishNote(a, resizedFile, a.finishOldResizing); err != nil {
 		return err
 	}
-	return finishNote(a, clearingFile, func(restored []Restored) error { return a.listAgain(owedCopies(restored)) })
+	return finishNote(a, clearingFile, func(restored []Restored) error { return a.listAgain(owedCopies(restored), a.Earliest()) })
 }
 
 func finishNote[T any](a *Archive, name string, finish func(T) error) error {
@@ -78,5 +78,5 @@ func (a *Archive) finishOldResizing(r oldResizing) error {
 	for _, it := range r.Items {
 		items = append(items, settings.OwedItem{Item: it, Dropped: true})
 	}
-	return a.listAgain(items)
+	return a.listAgain(items, a.Earliest())
 }

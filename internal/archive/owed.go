@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // Some work takes several changes. Auditors get them one by one, and the folder can be lost after any.
@@ -45,14 +46,15 @@ func (a *Archive) Settle() error {
 		return err
 	}
 	if len(owed.Items) > 0 {
-		return a.listAgain(owed.Items)
+		return a.listAgain(owed.Items, a.Earliest())
 	}
 	return a.schedule(owed.Params...)
 }
 
 // unlistBriefly signs d, which takes some copies or items out of the catalog, and then a change that lists them again.
 // The first is never due, so a verdict can adopt it only together with the second, and no provider prunes by it.
-func (a *Archive) unlistBriefly(d catalog.Draft, items []settings.OwedItem) error {
+// The time for copying of those that are only assigned counts from an epoch.
+func (a *Archive) unlistBriefly(d catalog.Draft, items []settings.OwedItem, from mesh.Epoch) error {
 	if len(items) == 0 {
 		return nil
 	}
@@ -60,12 +62,12 @@ func (a *Archive) unlistBriefly(d catalog.Draft, items []settings.OwedItem) erro
 	if err := a.SignOwing(d, settings.Owed{Items: items}); err != nil {
 		return err
 	}
-	return a.Settle()
+	return a.listAgain(items, from)
 }
 
 // listAgain signs the second change of unlistBriefly. An earlier release may have signed others since the first.
-func (a *Archive) listAgain(owed []settings.OwedItem) error {
-	notBefore, due, err := a.copyTime()
+func (a *Archive) listAgain(owed []settings.OwedItem, from mesh.Epoch) error {
+	o, err := a.Outlook()
 	if err != nil {
 		return err
 	}
@@ -86,7 +88,7 @@ func (a *Archive) listAgain(owed []settings.OwedItem) error {
 				continue
 			}
 			if h.Due > 0 {
-				d.NotBefore, h.Due = notBefore, min(h.Due, due)
+				d.NotBefore, h.Due = from, min(h.Due, from+mesh.Epoch(o.Charter.Params.CopyEpochs))
 			}
 			it.Holders = append(it.Holders, h)
 		}

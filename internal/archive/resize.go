@@ -34,5 +34,5 @@ func (a *Archive) ListHashed(ctx context.Context, items *inventory.Sorter, drop 
 	if err != nil && !errors.Is(err, ErrNoChange) {
 		return count, err
 	}
-	return count, a.unlistBriefly(wrong, resized)
+	return count, a.unlistBriefly(wrong, resized, a.Earliest())
 }

@@ -67,6 +67,11 @@ func Found(a *archive.Archive, f Founding) (*mesh.Genesis, error) {
 			return nil, err
 		}
 	}
+	if old == nil && g.Schedule.First > a.Earliest() { // copies were assigned as if it began at once
+		if err := a.RestartCopying(g.Schedule.First); err != nil {
+			return nil, err
+		}
+	}
 	if rules, set := f.Params["rules"]; set {
 		if err := deliver.NoteChosen(a, rules); err != nil {
 			return nil, err

@@ -162,12 +162,12 @@ func TestAfterStartingAgainNoCopyIsGivenUpForOneThatWasOnlyAssigned(t *testing.T
 	must(old.Assign("p1", []mesh.ItemID{id}))
 	var out strings.Builder
 	check(t, old.ExportInventory(&out, false))
-	out = *bytes.NewBuffer(bytes.ReplaceAll(out.Bytes(), []byte(",true"), nil)) // as earlier releases export an assigned copy
+	rows := strings.ReplaceAll(out.String(), ",true", "") // as earlier releases export an assigned copy
 	again := archivetest.NewFixture(t, 0)
 	for _, p := range old.Version.Providers() {
 		check(t, again.Add(archive.Record{Role: archive.RoleProvider, Name: p.Name, URL: p.URL, Keys: meshtest.Key(p.Name).Public()}))
 	}
-	must(again.ImportInventory(t.Context(), strings.NewReader(out.String()), archive.Inventory{}))
+	must(again.ImportInventory(t.Context(), strings.NewReader(rows), archive.Inventory{}))
 	wantError(t, tryRelease(again, "p0", nil, nil), `the copy at "p1" cannot be read whole`)
 	check(t, tryRelease(again, "p1", nil, nil))
 }
