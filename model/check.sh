@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks epoch.pml and restore.pml exhaustively with spin: first that the promises hold, then
+# Checks the three models exhaustively with spin: first that the promises hold, then
 # that each broken rule is found. Needs spin and a C compiler.
 set -euo pipefail
 models=$(realpath "$(dirname "$0")")
@@ -14,7 +14,7 @@ check() {
 	shift 2
 	spin "${@/#/-D}" -a "$models/$model" >spin.log || { cat spin.log; exit 1; }
 	cc -O1 -w -DSAFETY -DNOFAIR -DNOREDUCE -DMEMLIM=4096 -o pan pan.c
-	./pan -w24 >pan.log || true
+	./pan -w24 -m100000 >pan.log || true
 	if grep -q 'assertion violated' pan.log; then
 		result=broken
 	elif grep -q 'errors: 0' pan.log && ! grep -qE 'not completed|too small' pan.log; then
@@ -36,13 +36,24 @@ check holds "a restored archive, and no liar" LIARS=0 OLD_ARCHIVE
 check holds "recent backups, a liar, and a mirror that keeps the table back" LIARS=1 RECENT MIRROR
 check holds "the same without the liar" LIARS=0 RECENT MIRROR
 
-check broken "recent backups that reach nobody, which is the stated limit" LIARS=0 RECENT
+check broken "recent disks rolled back whole that reach nobody, which is the stated limit" LIARS=0 RECENT
 check broken "a timeout in place of proof" LIARS=0 BUG_TIMEOUT
 check broken "no search after a recent verdict" LIARS=0 RECENT MIRROR BUG_NO_SEARCH
 check broken "ignoring a head that is only two ahead" LIARS=0 RECENT MIRROR BUG_NEAR_HEAD_IGNORED
 check broken "one peer's word" LIARS=1 BUG_ONE_VOUCHER
 check broken "a restored archive that hears only a quorum" LIARS=0 OLD_ARCHIVE BUG_WORD_FOR_A_QUORUM
 check broken "a founding word that is given again" LIARS=0 BUG_FOUNDING_WORD_AGAIN
+check broken "hearing only the roster that was signed last" LIARS=0 OLD_ARCHIVE BUG_ONLY_THE_NEWEST_ROSTER
+
+model=marks.pml
+check holds "any restores, emptied folders, damaged logs and lost tables" N=4
+
+check broken "a restored folder that is not marked" N=4 BUG_NO_MARK
+check broken "marked auditors that go by each other's answers" N=4 BUG_MARKED_WITNESS BUG_SIGNS_FIRST
+check broken "a marked auditor that signs before its witnesses" N=4 BUG_SIGNS_FIRST
+check broken "one witness too few" N=4 BUG_ONE_WITNESS_LESS
+check broken "a signed root that is kept only in the log" N=4 BUG_NO_STAMP
+check broken "an unattended word for marked folders" N=4 BUG_UNATTENDED_WORD
 
 model=epoch.pml
 check holds "one liar; seals, two rounds, roots" LIARS=1 ROUNDS=2

@@ -1,7 +1,8 @@
 /*
  * Several epochs of four founders, a change of roster, and restores from backups.
  * Run ./check.sh. epoch.pml checks one epoch in detail, with at most one lost disk.
- * This model takes that result as given, and checks what happens when many are restored.
+ * This model takes that result as given, and checks what happens when many disks are rolled
+ * back whole, so that none is marked. marks.pml checks the marked ones.
  *
  * The story. The founders close epochs 1 and 2, and so hand over to a wholly new roster,
  * which closes later ones and is not modelled further. Once it has taken over, any of the
@@ -79,6 +80,9 @@ end:	do
 	:: d_step { !vouched[id] && sum(vouchesFor) + LIARS >= VOUCHERS -> vouched[id] = 1; searched[id] = 1 }
 #if defined(OLD_ARCHIVE) && defined(BUG_WORD_FOR_A_QUORUM)
 	:: d_step { sum(knowsMore) <= 4 - QUORUM -> vouched[id] = 1 }
+#elif defined(OLD_ARCHIVE) && defined(BUG_ONLY_THE_NEWEST_ROSTER)
+	/* The archive has since signed a change that removes the first founder, and no longer waits for it. */
+	:: d_step { sum(knowsMore) == knowsMore(0) -> vouched[id] = 1 }
 #elif defined(OLD_ARCHIVE)
 	/* Every founder has answered, and none knows of a later verdict. */
 	:: d_step { sum(knowsMore) == 0 -> vouched[id] = 1 }

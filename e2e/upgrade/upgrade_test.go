@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,7 +55,7 @@ func carriesOn(s *site) {
 		name, host := fmt.Sprint("a", i), fmt.Sprint(subnet, 10+i)
 		s.start("auditor", "--data-dir", name, "--key", name+".key", "--peer-listen", host+":28400", "--listen", host+":28401")
 	}
-	s.run("archive", "submit") // The mesh may have been down for long enough to need the archive's word.
+	s.restartMesh()
 	s.until("every auditor reports under the old rules", func() bool { return s.latest() > last.Epoch+1 && s.allReport() })
 	s.keepsWhatWasStored(last)
 
@@ -83,6 +84,16 @@ func carriesOn(s *site) {
 	}
 	s.checksInTypeScript("http://" + subnet + "10:28401")
 	s.convertsItsNames()
+}
+
+// restartMesh takes the changelog's step for a mesh that was down for over two epochs while it was upgraded.
+func (s *site) restartMesh() {
+	code, _, said := s.try("archive", "submit")
+	if advice := regexp.MustCompile(`restored or empty.*archive vouch --epoch (\d+)`).FindStringSubmatch(said); advice != nil {
+		s.run("archive", "vouch", "--epoch", advice[1])
+	} else if code != 0 {
+		s.Fatalf("archive submit exited with %d: %s", code, said)
+	}
 }
 
 // convertsItsNames checks that the names are whole before and after place turns the manifest into a snapshot.

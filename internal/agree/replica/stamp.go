@@ -9,9 +9,11 @@ import (
 )
 
 // An epoch has one root because an honest auditor signs only one. The stamp keeps that true when the
-// log is damaged. If the stamp itself may be old, the folder is marked, and its auditor takes part only
-// after more witnesses have answered than a quorum leaves out. A witness is a peer that is not marked and
-// has lost nothing. Every decision took a quorum, so one of them shows it, or has a later verdict.
+// log is damaged. If the stamp itself may be old, the folder is marked. Its auditor then goes by witnesses,
+// which are peers that are not marked, and needs more of them than a quorum leaves out:
+//
+//   - It takes part only after so many have answered. Every decision took a quorum, so one of them shows it, or has a later verdict.
+//   - It signs only a root that so many have signed. They sign no other, so no other can have a quorum, whatever logs they have lost.
 //
 // With too few witnesses nobody can know what was signed, and only a person's word ends the wait.
 
@@ -95,9 +97,9 @@ func (m *Machine) endMark(e mesh.Epoch) {
 	m.stamp.MarkedTo, m.stamp.Empty, m.recount = min(m.stamp.MarkedTo, e), false, true
 }
 
-// isWitness reports whether this auditor's answers show all that it has done in the open epochs.
+// isWitness reports whether the stamp shows every root that this auditor has signed in the open epochs.
 // One that founds is none yet, since only its own clock says that it has signed nothing.
-func (m *Machine) isWitness() bool { return m.stamp.MarkedTo <= m.final.Epoch && !m.forgets() }
+func (m *Machine) isWitness() bool { return m.stamp.MarkedTo <= m.final.Epoch }
 
 // keyOf returns the key under which a peer is connected, or zero if it has no seat in an open epoch.
 // Witnesses count by key, since a seat with a new key may be on another machine.
@@ -126,6 +128,33 @@ func (m *Machine) missingWitnesses() (most int) {
 		most = max(most, missing)
 	}
 	return most
+}
+
+// missingSigners returns how many more witnesses must sign the computed root of e before this auditor may.
+func (m *Machine) missingSigners(e *epoch) int {
+	if !m.marked() || !e.seated() || e.basis != decision || e.computed == nil || e.signed != nil {
+		return 0
+	}
+	missing := vouch.Needed(e.Charter.Roster)
+	for seat := range e.shares {
+		if e.matches(seat) && m.witnesses[e.Charter.Roster[seat].Keys.Sign] {
+			missing--
+		}
+	}
+	return max(missing, 0)
+}
+
+// lackingWitnesses returns how many more the auditor waits for, apart from the moment that a healthy close takes.
+func (m *Machine) lackingWitnesses() int {
+	if e := m.open[0]; m.recovered && m.now.Wall.After(m.schedule.Cutoff(e.Epoch).Add(computeGrace)) {
+		return m.missingSigners(e)
+	}
+	return m.missingWitnesses()
+}
+
+// seeksWitness reports whether a peer's answer is wanted because it may make that peer a witness.
+func (m *Machine) seeksWitness(id mesh.AuditorID) bool {
+	return m.marked() && !m.witnesses[m.keyOf(id)]
 }
 
 // saveStamp has the host replace the stamp if it has changed, or is not known to be the folder's own.

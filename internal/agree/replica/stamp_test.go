@@ -201,6 +201,30 @@ func TestFoldersThatWereCopiedNeedNoWordWhileEnoughOthersWereNot(t *testing.T) {
 	}
 }
 
+// Auditors 0 and 1 have recovered by two witnesses, of which one then goes down.
+func TestAMarkedAuditorSignsOnlyARootThatEnoughWitnessesHaveSigned(t *testing.T) {
+	for name, release := range map[string]func(*world){
+		"the witness returns": func(w *world) { w.start(w.nodes[3]) },
+		"a person's word":     func(w *world) { w.giveWord(w.nodes[:2]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := stampedAfterOne(t, 4)
+			for _, n := range w.nodes[:2] {
+				n.custody, n.events = Copied, nil
+				w.restart(n)
+			}
+			w.runUntil(w.now + 3*time.Second)
+			w.crash(w.nodes[3])
+			w.runUntil(w.cutoff(3))
+			if n := w.nodes[0]; !n.saw(Decided) || n.saw(Signed) || n.m.Status(w.clock(n)).Phase != Waiting {
+				t.Fatalf("it did %v, and its status is %+v", n.events, n.m.Status(w.clock(n)))
+			}
+			release(w)
+			w.expectFinal(4, w.cutoff(4)+5*time.Second)
+		})
+	}
+}
+
 func TestOnlyAWordForMarkedFoldersReleasesThem(t *testing.T) {
 	w := stampedAfterOne(t, 4)
 	w.crashAll()

@@ -87,7 +87,7 @@ func (m *Machine) explain(e *epoch, s *Status) (Phase, string) {
 		return CatchingUp, fmt.Sprintf("epoch %d is final, and this auditor signs nothing until it has that verdict, or a later one", m.firstUnsigned()-1)
 	case m.behind && len(m.ahead) > 0 && (!m.recovered || len(m.ahead) > e.Charter.Roster.Faulty()):
 		return CatchingUp, fmt.Sprintf("%d peers have a later verdict than %d, and it has not arrived yet", len(m.ahead), s.Final)
-	case m.missingWitnesses() > 0 && (m.searched || m.needsWord()):
+	case m.lackingWitnesses() > 0 && (m.searched || m.needsWord()):
 		return Waiting, m.explainMark()
 	case s.Waits && (m.needsWord() && m.doubts() || e.seated() && !e.sealed() && m.doubtsClock(e)):
 		return Waiting, m.explainWait()
@@ -124,8 +124,8 @@ func (m *Machine) explainMark() string {
 	if m.final.Certificate == nil {
 		cause, founding = "this auditor has no verdict, and may have lost its folder", "'auditmesh archive submit' starts a new mesh; "
 	}
-	return fmt.Sprintf("%s, so it signs nothing until %d more peers that kept their folders have answered; %sif too few did, "+
-		"a person who knows that verdict %d is the mesh's last runs 'auditmesh archive vouch --epoch %[4]d'", cause, m.missingWitnesses(), founding, m.final.Epoch)
+	return fmt.Sprintf("%s, so it signs nothing without %d more peers that kept their folders; %sif too few did, "+
+		"a person who knows that verdict %d is the mesh's last runs 'auditmesh archive vouch --epoch %[4]d'", cause, m.lackingWitnesses(), founding, m.final.Epoch)
 }
 
 func (m *Machine) explainWait() string {

@@ -15,14 +15,16 @@ func (e *epoch) awaits(id mesh.AuditorID) bool {
 	return ok && e.agreement.Awaits(seat)
 }
 
-// askWitnesses repeats the start-up question for an auditor that lost state while others were voting.
+// askWitnesses repeats the start-up question for an auditor that lost state while others were voting, or that is marked.
 func (m *Machine) askWitnesses() {
-	if !m.forgets() || !m.due(m.askAt) {
+	if !m.forgets() && !m.marked() || !m.due(m.askAt) {
 		return
 	}
 	m.askAt = m.now.Mono + m.hurried()
 	m.due(m.askAt)
-	m.ask(slices.DeleteFunc(slices.Clone(m.up), func(id mesh.AuditorID) bool { return !m.open[0].awaits(id) && !m.open[1].awaits(id) }))
+	m.ask(slices.DeleteFunc(slices.Clone(m.up), func(id mesh.AuditorID) bool {
+		return !m.open[0].awaits(id) && !m.open[1].awaits(id) && !m.seeksWitness(id)
+	}))
 }
 
 // hearWitness takes an answer that comes after recovery.

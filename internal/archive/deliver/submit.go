@@ -44,6 +44,7 @@ type Delivery struct {
 // Changes after the founding go out only if a quorum answers, and is on this
 // folder's chain or will come over to it. Otherwise a folder restored from a backup
 // could hand a rival change to some auditors while those that have the real one are down.
+// While the founding word is owed, that holds for all changes, so that no mesh starts unknown to the folder.
 func Submit(ctx context.Context, a *archive.Archive) (*Delivery, error) {
 	if a.Genesis == nil {
 		return nil, errors.New("the mesh is not founded yet")
@@ -57,14 +58,16 @@ func Submit(ctx context.Context, a *archive.Archive) (*Delivery, error) {
 	}
 	upTo := a.Store.Head().Seq
 	if !s.canAdopt(ctx, a, s.rosters[0]) {
-		upTo = a.Genesis.Catalog.Seq
+		if upTo = a.Genesis.Catalog.Seq; OwesFoundingWord(a) {
+			upTo = 0
+		}
 	}
 	if s.deliver(ctx, a, upTo); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	_ = forgetAdoptedRaise(ctx, a) // a note that stays costs only two more changes for each command
 	d := s.tally(a.Store.Head().Seq)
-	if err := reviewFoundingWord(ctx, a, d); err != nil {
+	if err := reviewFoundingWord(ctx, a, upTo > 0 && !d.Enough); err != nil {
 		return nil, err
 	}
 	return d, nil

@@ -33,14 +33,14 @@ func OwesFoundingWord(a *archive.Archive) bool {
 	return bytes.Equal(owed, id[:])
 }
 
-// reviewFoundingWord spends the founding word if the mesh has begun without it, or may yet. No word follows a
-// delivery that is not enough. But auditors that started in time need none, and pass the catalog on.
-func reviewFoundingWord(ctx context.Context, a *archive.Archive, d *Delivery) error {
+// reviewFoundingWord spends the founding word if the mesh has begun without it, or may yet. No word follows
+// a partial delivery. But auditors that started in time need none, and pass the catalog on.
+func reviewFoundingWord(ctx context.Context, a *archive.Archive, partial bool) error {
 	if !OwesFoundingWord(a) {
 		return nil
 	}
 	r, err := newRound(ctx, a, 0, nil)
-	if err == nil && (r.begun() || !d.Enough && !r.AllWait()) {
+	if err == nil && (r.begun() || partial && !r.AllWait()) {
 		return spendFoundingWord(a)
 	}
 	return err

@@ -26,6 +26,7 @@ type waitingMesh struct {
 	mu     sync.Mutex
 	seats  [4]*vouch.Request // nil while down
 	starts byte
+	sent   bool    // a change was posted to a seat
 	boasts [4]bool // the seat has no head for the verdict that it claims
 	later  [4][]*verdict.Certificate
 }
@@ -56,6 +57,11 @@ func (m *waitingMesh) serve(i int, w http.ResponseWriter, r *http.Request) {
 			vouch.Request
 			Genesis mesh.Hash `json:"genesis"`
 		}{*seat, m.Genesis.ID()})
+	case r.URL.Path == "/"+layout.Genesis:
+		_, _ = w.Write(m.Genesis.Encode())
+	case r.URL.Path == "/"+layout.Changes:
+		m.sent = true
+		w.WriteHeader(http.StatusBadGateway)
 	case r.URL.Path == "/"+layout.Latest && seat.Final > 0 && !m.boasts[i]:
 		remote.AddLater(w.Header(), m.later[i])
 		_, _ = w.Write(m.head(seat.Final).Encode())
@@ -184,13 +190,20 @@ func TestAnyWordSpendsTheFoundingWord(t *testing.T) {
 
 // Auditors that started in time pass the catalog on, and need no word.
 func TestADeliveryThatMayStartTheMeshSpendsTheFoundingWord(t *testing.T) {
-	for _, late := range []bool{false, true} {
+	for _, c := range []struct {
+		up         int
+		late, sent bool
+	}{{1, false, false}, {1, true, false}, {3, false, true}, {3, true, true}} {
 		m := newWaitingMesh(t)
-		m.seats[0] = &vouch.Request{Nonce: mesh.Hash{99}, Waits: late}
-		must(deliver.Submit(t.Context(), m.Archive))
+		for i := range c.up {
+			m.seats[i] = &vouch.Request{Nonce: mesh.Hash{99}, Waits: c.late}
+		}
+		if must(deliver.Submit(t.Context(), m.Archive)); m.sent != c.sent {
+			t.Errorf("%+v: a change was sent: %v", c, m.sent)
+		}
 		m.restart(0, 0, 0)
-		if got, _ := deliver.Vouch(t.Context(), m.Archive, 0); (got.Given > 0) != late {
-			t.Errorf("after a delivery to one auditor (late: %v), %d got the founding word", late, got.Given)
+		if got, _ := deliver.Vouch(t.Context(), m.Archive, 0); (got.Given > 0) != (c.late || !c.sent) {
+			t.Errorf("%+v: %d got the founding word", c, got.Given)
 		}
 	}
 }

@@ -168,8 +168,11 @@ var bugs = []bug{
 		symptom: "two roots",
 	},
 	{
-		name:    "marked-auditors-witness-for-each-other",
-		edits:   []edit{{"internal/agree/replica/recover.go", "Marked: !m.isWitness()", "Marked: false"}},
+		name: "marked-auditors-witness-for-each-other",
+		edits: []edit{
+			{"internal/agree/replica/recover.go", "Marked: !m.isWitness()", "Marked: false"},
+			{"internal/agree/replica/certify.go", " && m.missingSigners(e) == 0", ""},
+		},
 		symptom: "two roots",
 	},
 	{
