@@ -105,6 +105,8 @@ type node struct {
 
 	stamp        stamp.File
 	certificates certificates.Store
+	// stamped says that this process has seen its stamp on disk, so that a folder without one was emptied under it.
+	stamped atomic.Bool
 
 	// latest is the newest final verdict, which is on the shelf.
 	latest atomic.Pointer[held]
@@ -190,6 +192,7 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 func (n *node) successor() *node {
 	next := newNode(n.cfg, n.seams, n.metrics)
 	next.began, next.vouched = n.began, n.vouched
+	next.stamped.Store(n.stamped.Load())
 	return next
 }
 

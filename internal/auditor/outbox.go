@@ -156,7 +156,11 @@ func (s *session) write(final *held, all *replica.Effects, floor mesh.Epoch) err
 		return err
 	}
 	s.certificates.DropUpTo(floor - 1)
-	return s.stamp.Save(*all.Stamp)
+	if err := s.stamp.Save(*all.Stamp); err != nil {
+		return err
+	}
+	s.stamped.Store(true)
+	return nil
 }
 
 func (s *session) commit(saved []replica.Record, floor mesh.Epoch) error {

@@ -70,6 +70,18 @@ func TestAQuorumOfRecentBackupsThatReachNobodySignsNothing(t *testing.T) {
 	}
 }
 
+func TestAFolderThatIsEmptiedUnderARunningProcessIsMarked(t *testing.T) {
+	cfg, seams := newCluster(t, nil).setup(0)
+	n := newNode(cfg, seams, newMetrics())
+	n.latest.Store(must(n.openDisk()))
+	must(0, n.stamp.Save(replica.Stamp{Signed: 1}))
+	must(n.loadKept())
+	must(0, os.RemoveAll(cfg.DataDir))
+	if got := must(n.loadKept()).Custody; got != replica.Copied {
+		t.Errorf("its custody is %d", got)
+	}
+}
+
 func TestAHeadWhoseTableIsLostIsPassedOnFromAFullDisk(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		c := newSetBack(t, func(id mesh.AuditorID, _ *Config, seams *Seams) {

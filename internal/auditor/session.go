@@ -146,6 +146,11 @@ func (n *node) loadKept() (kept replica.Log, err error) {
 	if kept.Stamp, kept.Custody, err = n.stamp.Load(); err != nil {
 		return kept, err
 	}
+	if kept.Stamp != (replica.Stamp{}) {
+		n.stamped.Store(true)
+	} else if kept.Custody == replica.Unknown && n.stamped.Load() {
+		kept.Custody = replica.Copied
+	}
 	if kept.Custody == replica.Copied {
 		n.log.Warn("this folder is a copy, or its stamp is damaged; peers that kept their folders must answer before anything is signed")
 	} else if kept.Custody == replica.Unknown && kept.Stamp != (replica.Stamp{}) {

@@ -255,36 +255,76 @@ func (p *restoredPair) expectRestoredPeerWaits(tell func()) {
 	}
 }
 
-// Retired keys can hand over to any number of rosters of their own. Auditor 0 verifies a head of each, and cannot tell which roster its peer knows.
+// shownForgedHistories returns a pair of which auditor 0 has verified the true head, and a head of each of some histories
+// in which retired keys hand over to rosters of their own. It cannot tell which roster its peer knows.
+func shownForgedHistories(w *world, histories mesh.AuditorID) *restoredPair {
+	p := newRestoredPair(w, newChain(w.genesis, func(e mesh.Epoch) bool { return e == 4 }), 1, lastFinal-1)
+	for id := range histories {
+		roster := strangers()
+		roster[3], _ = meshtest.Auditor(20 + id)
+		p.machines[0].Prove(p.now, w.certificate(lastFinal, roster), w.certificate(1001, roster))
+	}
+	p.machines[0].Examine(p.now, w.certificate(1000, w.genesis.Charter.Roster))
+	p.walk(lastFinal, nil)
+	return p
+}
+
+// shownTheLastHead returns a pair of which auditor 0 was sent the true head, with or without the charter of its signers. Auditor 1 has that charter.
+func shownTheLastHead(w *world, withCharter bool) *restoredPair {
+	p := newRestoredPair(w, newChain(w.genesis, func(e mesh.Epoch) bool { return e == 4 }), 1, lastFinal-1)
+	p.apply(0, p.machines[0].Examine(p.now, &p.heads[lastFinal].Certificate))
+	lacks := p.charters[lastFinal]
+	if withCharter {
+		lacks = nil
+	}
+	p.walk(lastFinal, lacks)
+	return p
+}
+
+func (p *restoredPair) tellOverHTTP() { p.machines[1].Examine(p.now, p.machines[0].Proofs()...) }
+
 func TestManyForgedRostersGetNoRestoredPeerToSignAgain(t *testing.T) {
-	w := newWorld(t, 4, 2)
-	c := newChain(w.genesis, func(e mesh.Epoch) bool { return e == 4 })
 	for _, histories := range []mesh.AuditorID{5, 6, 12} {
-		p := newRestoredPair(w, c, 1, lastFinal-1)
-		for id := range histories {
-			roster := strangers()
-			roster[3], _ = meshtest.Auditor(20 + id)
-			p.machines[0].Prove(p.now, w.certificate(lastFinal, roster), w.certificate(1001, roster))
-		}
-		p.machines[0].Examine(p.now, w.certificate(1000, w.genesis.Charter.Roster))
-		p.walk(lastFinal, nil)
-		p.expectRestoredPeerWaits(func() { p.machines[1].Examine(p.now, p.machines[0].Proofs()...) })
-		if histories == 5 && !p.machines[1].lacksVerdict() {
-			t.Error("five forged histories hid the true head")
-		}
+		p := shownForgedHistories(newWorld(t, 4, 2), histories)
+		p.expectRestoredPeerWaits(p.tellOverHTTP)
 	}
 }
 
-// Auditor 0 is sent a true head without the charter of its signers. Auditor 1 has that charter.
 func TestAHeadThatCannotBeVerifiedGetsNoRestoredPeerToSignAgain(t *testing.T) {
-	w := newWorld(t, 4, 2)
-	c := newChain(w.genesis, func(e mesh.Epoch) bool { return e == 4 })
-	for _, lacks := range []*mesh.Charter{nil, c.charters[lastFinal]} {
-		p := newRestoredPair(w, c, 1, lastFinal-1)
-		p.apply(0, p.machines[0].Examine(p.now, &c.heads[lastFinal].Certificate))
-		p.walk(lastFinal, lacks)
-		if p.expectRestoredPeerWaits(p.talk); lacks == nil && !p.machines[1].lacksVerdict() {
-			t.Error("a verified head was not passed on")
-		}
+	p := shownTheLastHead(newWorld(t, 4, 2), false)
+	p.expectRestoredPeerWaits(p.talk)
+}
+
+// Known issue (harm): A quorum whose disks are rolled back whole is not marked, and depends on being shown a later head. If its only source is a peer from before a change of roster, retired keys can crowd that head out with six or more forged histories. The quorum then signs its epoch again.
+// To avoid it: Delete `stamp` after rolling back a disk, and destroy keys that are replaced.
+func TestKnownBugManyForgedRostersCrowdOutATrueHead(t *testing.T) {
+	warnsPeer := func(histories mesh.AuditorID) bool {
+		p := shownForgedHistories(newWorld(t, 4, 2), histories)
+		p.tellOverHTTP()
+		return p.machines[1].lacksVerdict()
 	}
+	if !warnsPeer(5) {
+		t.Fatal("five forged histories hid the true head")
+	}
+	if !warnsPeer(6) {
+		t.Skip("known bug: the peer may sign the last epoch again")
+	}
+	t.Fatal("the bug is gone: make this an ordinary test")
+}
+
+// Known issue (harm): A quorum whose disks are rolled back whole is not marked, and depends on being shown a later head. A peer passes on only the heads that it can verify. If it is the quorum's only source, and lacks the charter of the head's signers, the quorum signs that epoch again.
+// To avoid it: Delete `stamp` after rolling back a disk.
+func TestKnownBugAHeadThatCannotBeVerifiedIsNotPassedOn(t *testing.T) {
+	warnsPeer := func(withCharter bool) bool {
+		p := shownTheLastHead(newWorld(t, 4, 2), withCharter)
+		p.talk()
+		return p.machines[1].lacksVerdict()
+	}
+	if !warnsPeer(true) {
+		t.Fatal("a verified head was not passed on")
+	}
+	if !warnsPeer(false) {
+		t.Skip("known bug: the peer may sign the last epoch again")
+	}
+	t.Fatal("the bug is gone: make this an ordinary test")
 }

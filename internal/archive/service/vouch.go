@@ -35,7 +35,10 @@ func (s *Service) noteVerdict(e mesh.Epoch) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(deliver.NoteVerdict(a, e), a.Close())
+	if a.Genesis.Schedule == s.schedule { // or else the mesh has been founded anew
+		err = deliver.NoteVerdict(a, e)
+	}
+	return errors.Join(err, a.Close())
 }
 
 // vouch gives the word if the mesh waits for it and that is safe.

@@ -28,10 +28,11 @@ func (w *world) planDisasters() {
 		w.planRollback()
 		return
 	}
-	for _, p := range w.processes {
-		w.at(w.upTo(2*epochLength), p.backUp)
-	}
 	first := mesh.Epoch(2 + w.rng.IntN(2))
+	oldest := pick(w.rng, cutoff(first), epochLength-grace)
+	for _, p := range w.processes {
+		w.at(cutoff(first)-w.between(grace, oldest), p.backUp)
+	}
 	for _, e := range []mesh.Epoch{first, first + 1 + mesh.Epoch(w.rng.IntN(3))} {
 		w.at(cutoff(e)-grace, func() { w.approachDisaster(e) })
 	}
