@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 )
 
 func TestPlaceAnswersForWhatItDidNotDoItself(t *testing.T) {
@@ -20,11 +21,13 @@ func TestPlaceAnswersForWhatItDidNotDoItself(t *testing.T) {
 			t.Fatalf("%s exits with %d:\n%s", line, code, out)
 		}
 	}
-	// One server is the provider and all the auditors. It takes everything, and serves nothing.
+	// One server is the provider and all the auditors. It takes everything, and serves only the genesis.
 	var changes atomic.Int64
 	var down atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
+		case strings.HasSuffix(r.URL.Path, layout.Genesis):
+			http.ServeFile(w, r, "archive/genesis.json")
 		case r.Method == http.MethodGet:
 			http.NotFound(w, r)
 		case r.Method == http.MethodPost && down.Load():
