@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -17,8 +18,12 @@ import (
 // A relay asks the auditors once a slot, and at least every eagerPause while a newcomer waits or the last try failed.
 const leastPause, eagerPause = 200 * time.Millisecond, 30 * time.Second
 
+// A Recorder looks for the latest verdict, and keeps it across restarts. It returns the
+// charters of the newest that it has, or nil if it has none.
+type Recorder func(context.Context) (*mesh.Charters, error)
+
 // Follow keeps the relay's list of providers up to date, until ctx ends.
-func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remote.Options) {
+func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remote.Options, record Recorder) {
 	f := newFollower(genesis, options)
 	slot := max(genesis.Schedule.SlotLength(), leastPause)
 	var succeeded time.Time
@@ -27,13 +32,14 @@ func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remot
 		if newcomers == 0 && time.Since(succeeded) < slot {
 			continue
 		}
+		unrecorded := f.findAuditors(ctx, record)
 		behind := f.readVerdict(ctx)
 		incomplete := f.pending.Read(ctx, f.auditors, func(mesh.ItemID) {})
 		// A list that may lack the newest providers replaces no older one, which may have them.
 		if incomplete == nil || !known && len(f.keys) > 0 {
 			r.SetProviders(maps.Clone(f.keys))
 		}
-		if err := errors.Join(behind, incomplete); err == nil {
+		if err := errors.Join(unrecorded, behind, incomplete); err == nil {
 			succeeded = time.Now()
 		} else if ctx.Err() == nil {
 			r.config.Log.Warn("cannot bring the list of providers up to date", "error", err)
@@ -77,6 +83,17 @@ func (f *follower) setRoster(roster mesh.Roster) {
 	for _, a := range roster {
 		f.auditors = append(f.auditors, remote.NewServer(a.URL, f.options.RosterHTTP))
 	}
+}
+
+// findAuditors turns to the auditors that the recorded verdict names. After a
+// restart the follower knows only those of the genesis, who may all have gone.
+func (f *follower) findAuditors(ctx context.Context, record Recorder) error {
+	charters, err := record(ctx)
+	if charters == nil || charters.Epoch <= f.head.Epoch {
+		return err
+	}
+	f.pool.SetRoster(slices.Concat(charters.Own.Roster, charters.Next.Roster, charters.After.Roster))
+	return nil
 }
 
 func (f *follower) readVerdict(ctx context.Context) error {

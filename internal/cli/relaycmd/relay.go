@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
@@ -45,7 +46,7 @@ It needs no key, stores no items, and forwards for nobody outside the mesh.`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
 	f.mesh.Add(cmd)
-	cmd.Flag("state").Usage = "`folder` for the count of this month's traffic (default: under ~/.local/state/auditmesh)"
+	cmd.Flag("state").Usage = "`folder` for the latest verdict, which names the auditors, and the count of this month's traffic (default: under ~/.local/state/auditmesh)"
 	flags := cmd.Flags()
 	flags.StringVar(&f.config.Address, "address", "", "`host:port` at which others reach the relay")
 	flags.StringVar(&f.listen, "listen", "", "`address` to listen on (default: the port of --address)")
@@ -62,13 +63,14 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 	if err := f.complete(); err != nil {
 		return err
 	}
+	log, flush := streams.StartLog(cmd.ErrOrStderr(), slog.NewJSONHandler, nil)
+	defer flush()
+	f.mesh.Options.Unrecorded = func(err error) { log.Warn("the state folder cannot be written", "error", err) }
 	c, err := f.mesh.Open(cmd)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	log, flush := streams.StartLog(cmd.ErrOrStderr(), slog.NewJSONHandler, nil)
-	defer flush()
 	f.config.Log = log
 	server, err := relay.New(f.config)
 	if err != nil {
@@ -91,10 +93,23 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 	go server.Follow(ctx, c.Genesis(), remote.Options{
 		Servers: f.mesh.Options.Servers, Only: f.mesh.Options.OnlyServers,
 		HTTP: guard.ChosenClient(http.DefaultTransport), RosterHTTP: guard.HTTPClient(),
-	})
+	}, recorder(c))
 	log.Info("relaying", "address", f.config.Address, "listen", public.Addr().String())
 	defer log.Info("stopped")
 	return server.Serve(ctx, public, admin)
+}
+
+// recorder keeps the latest verdict in the client's state folder.
+func recorder(c *client.Client) relay.Recorder {
+	return func(ctx context.Context) (*mesh.Charters, error) {
+		v, err := c.Latest(ctx)
+		if errors.Is(err, client.ErrNoVerdict) {
+			return nil, nil // the relay reports that itself, if one is due
+		} else if err != nil {
+			return nil, err
+		}
+		return v.Charters(ctx)
+	}
 }
 
 // complete checks the flags, and fills in those whose default depends on another.
