@@ -1,0 +1,179 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/gateway"
+	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+func gatewayOver(c *client.Client) http.Handler {
+	return gateway.New(gateway.Config{Source: gateway.NewMesh(c), Log: slog.New(slog.DiscardHandler)}).HTTP()
+}
+
+// A watchedAnswer calls before ahead of each write.
+type watchedAnswer struct {
+	http.ResponseWriter
+	before func()
+}
+
+func (w watchedAnswer) Write(p []byte) (int, error) {
+	w.before()
+	return w.ResponseWriter.Write(p)
+}
+
+// The gateway makes one answer of several reads, and routes each by the latest verdict.
+//
+// Known issue (harm): Dropping a file breaks its running downloads at the gateway. If another is published at its
+// path, `wget` and `rclone sync` resume there, and exit with 0 with the two versions joined.
+// To avoid it: Read by ID, or resume only with `If-Match`.
+func TestKnownBugDroppingAFileBreaksItsRunningDownloads(t *testing.T) {
+	w, data := newWorld(t), make([]byte, 9<<20) // longer than the gateway's first read
+	id, store := content.ID(data), must(folderstore.Open(t.TempDir()))
+	must(0, storage.Put(t.Context(), store, id, uint64(len(data)), bytes.NewReader(data)))
+	w.providers[0].serve(provider.NewServer(provider.Config{
+		Store: store, Secret: catalogtest.ProviderKey(0), Authority: provider.NewAuthority(w.Genesis), Log: slog.New(slog.DiscardHandler),
+	}))
+	w.Change(t, catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: id, Size: uint64(len(data)), Holders: []catalog.Holder{{Provider: 0}}})})
+	w.pass(3)
+	c := w.open(client.Options{})
+	downloadAcrossVerdicts := func() int64 {
+		verdicts := sync.OnceFunc(func() {
+			w.pass(3)
+			must(c.Latest(t.Context()))
+		})
+		site := newHost(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			gatewayOver(c).ServeHTTP(watchedAnswer{out, verdicts}, r)
+		}))
+		answer, err := http.Get(site.URL + "/items/" + id.String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer answer.Body.Close()
+		got, _ := io.Copy(io.Discard, answer.Body)
+		return got
+	}
+	if got := downloadAcrossVerdicts(); got != int64(len(data)) {
+		t.Fatalf("with no drop, %d bytes came", got)
+	}
+	w.Change(t, catalog.Draft{Drop: []client.ItemID{id}})
+	got := downloadAcrossVerdicts()
+	knownbug.Expect(t, got < int64(len(data)), "%d of %d bytes came, and the holder has them all", got, len(data))
+}
+
+// The gateway keeps any success of Confirmed for a minute, whichever verdict it was about.
+//
+// Known issue (harm): For a minute after a gateway has caught up, it takes any late verdict for the latest. If it is
+// cut off then, and epochs are short, it gives 404 for newly published files and says that it is ready.
+func TestKnownBugACutOffGatewayThatHasJustCaughtUpTrustsALateVerdict(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	c := w.open(client.Options{})
+	source := gateway.NewMesh(c)
+	must(source.Current(t.Context()))
+	w.pass(3)
+	must(source.Current(t.Context()))
+	for _, auditor := range w.auditors {
+		auditor.serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	}
+	w.pass(3)
+	if _, err := gateway.NewMesh(c).Current(t.Context()); err == nil {
+		t.Fatal("a gateway that has not just caught up trusts the late verdict too")
+	}
+	v, err := source.Current(t.Context())
+	knownbug.Expect(t, err == nil, "it has verdict %d of %d, and its error is %v", v.Epoch, w.Last.Epoch, err)
+}
+
+// The gateway sets Unrecorded. A lock that cannot be made stands for the full disk.
+//
+// Known issue (harm): A gateway whose state disk is full can go back to an older verdict after a restart, if the
+// servers that it reaches are behind.
+// To avoid it: Free the disk before you restart it.
+func TestKnownBugAGatewayThatCannotRecordGoesBackAfterARestart(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	startAt := func(offered client.Epoch) (client.Summary, error) {
+		options := client.Options{StateDir: dir, OnlyServers: true, Unrecorded: func(error) {}}
+		return gateway.NewMesh(w.open(options, w.offering(must(w.Published.Head(offered))))).Current(t.Context())
+	}
+	w.pass(3)
+	w.skew.Store(int64(-time.Hour)) // so that verdict 2 is not late
+	if first, again := must(startAt(2)), must(startAt(1)); again.Epoch != first.Epoch {
+		t.Fatalf("with a sound disk it went from verdict %d to %d", first.Epoch, again.Epoch)
+	}
+	must(0, errors.Join(os.Remove(filepath.Join(dir, "lock")), os.Symlink("missing/lock", filepath.Join(dir, "lock"))))
+	first, refused := startAt(3)
+	again, err := startAt(2)
+	err = errors.Join(refused, err)
+	knownbug.Expect(t, err == nil && again.Epoch < first.Epoch, "it used verdict %d, and then %d: %v", first.Epoch, again.Epoch, err)
+}
+
+// A strandedAuditor is the first that is asked. It gets no verdict after old.
+type strandedAuditor struct {
+	others http.RoundTripper
+	old    *verdict.Head
+	host   atomic.Pointer[string]
+}
+
+func (s *strandedAuditor) RoundTrip(r *http.Request) (*http.Response, error) {
+	if s.host.CompareAndSwap(nil, &r.URL.Host); *s.host.Load() != r.URL.Host {
+		return s.others.RoundTrip(r)
+	}
+	if r.URL.Query().Has("after") && !wait.For(r.Context(), 25*time.Second) {
+		return nil, r.Context().Err()
+	}
+	w := httptest.NewRecorder()
+	_, _ = w.Write(s.old.Encode())
+	return w.Result(), nil
+}
+
+// Next stays with one auditor until its own clock says that a verdict is due, and reads rely on it meanwhile.
+//
+// Known issue (harm): A gateway with a slow clock waits at an auditor that is cut off from its peers, for as long as
+// the clock is behind. Meanwhile it gives 404 for newly published files, and says that it is ready.
+// To avoid it: Keep the gateway's clock right.
+func TestKnownBugASlowClockKeepsAFollowerAtAStrandedAuditor(t *testing.T) {
+	m := publishtest.New(t, catalogtest.New(t, 4, catalogtest.Providers(1), nil))
+	old, newest := m.Close(publishtest.Epoch{}), m.Close(publishtest.Epoch{})
+	follow := func(slow time.Duration) (err error) {
+		bubble.Test(t, func(t *testing.T) {
+			began, auditors := time.Now(), &http.Client{Transport: &staleFirst{honest: m.Handler(), old: old, liars: 4}}
+			o := client.Options{StateDir: t.TempDir(), HTTPClient: auditors}
+			o.Now = func() time.Time { return m.Genesis.Schedule.Cutoff(newest.Epoch).Add(time.Since(began) - slow) }
+			must(must(client.New(m.Genesis, o)).Latest(t.Context()))
+
+			o.HTTPClient = &http.Client{Transport: &strandedAuditor{others: &staleFirst{honest: m.Handler()}, old: old}}
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			defer cancel()
+			_, err = must(client.New(m.Genesis, o)).Next(ctx, old.Epoch)
+		})
+		return err
+	}
+	if err := follow(0); err != nil {
+		t.Fatal("with a right clock:", err)
+	}
+	err := follow(15 * time.Minute)
+	knownbug.Expect(t, err != nil, "ten minutes after the other auditors had the verdict: %v", err)
+}

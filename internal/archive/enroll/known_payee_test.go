@@ -1,0 +1,35 @@
+package enroll
+
+import (
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+)
+
+// The wait is timed from the first request for that payee, whose entry outlives its being taken back.
+//
+// Known issue (harm): A payee that was asked for and taken back is listed at once if it is asked for again within a
+// week. It then gets the present epoch's pay, which belongs to the old payee.
+func TestKnownBugAPayeeThatWasTakenBackSkipsTheWait(t *testing.T) {
+	t.Parallel()
+	askForBob := func(askedBefore bool) request.Outcome {
+		o := newOffice(t, nil)
+		join := o.joining("attic", o.invite(1))
+		join.Payee = new("ann")
+		o.want(request.Done, "", join)
+		if askedBefore {
+			o.want(request.Waiting, "after the verdict", o.request("attic", request.Change{Payee: new("bob")}))
+			o.want(request.Done, "", o.request("attic", request.Change{Payee: new("ann")}))
+		}
+		o.now = o.now.Add(5 * time.Hour)
+		o.judged = o.now.Add(-50 * time.Minute)
+		return o.ask(o.request("attic", request.Change{Payee: new("bob")})).Outcome
+	}
+	if got := askForBob(false); got != request.Waiting {
+		t.Fatalf("a first request is %s", got)
+	}
+	got := askForBob(true)
+	knownbug.Expect(t, got == request.Done, "before the epoch's verdict, the request is %s", got)
+}

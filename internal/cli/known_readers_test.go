@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+)
+
+// meshInThirdEpoch goes by the real clock, and has no verdict yet. The flags make a client of it.
+func meshInThirdEpoch(t *testing.T, providers []catalog.Provider, items []catalog.Item) (m *publishtest.Mesh, flags []string) {
+	founders := meshtest.New(4)
+	founders.Genesis.Charter.Params.MinRuns = 8
+	founders.Genesis.Schedule.StartMillis = time.Now().Add(-130 * time.Minute).UnixMilli()
+	m = publishtest.New(t, catalogtest.Found(t, founders, providers, items))
+	server := httptest.NewServer(m.Handler())
+	t.Cleanup(server.Close)
+	return m, []string{"--genesis", m.Published.Path(layout.Genesis), "--state", t.TempDir(), "--server", server.URL, "--only"}
+}
+
+// publishFolder stores the names of so many files at provider 0, and makes them the published ones, by a set of pointers.
+func publishFolder(t *testing.T, m *publishtest.Mesh, store storage.Store, set int, folder string, files int) {
+	var pack []byte
+	root, err := nametree.Tree{Cache: new(nametree.Cache)}.Edit(func(data []byte) (uint64, error) {
+		pack = append(pack, data...)
+		return uint64(len(pack) - len(data)), nil
+	}, func(put func(string, []byte) error) (err error) {
+		for i := 0; i < files && err == nil; i++ {
+			err = put(fmt.Sprintf("%s/%04d", folder, i), nametree.PublicFile{ID: catalog.EmptyItem, Modified: time.Unix(1e9, 0)}.Encode())
+		}
+		return err
+	})
+	head := nametree.PublicHead{Root: root, Packs: nametree.Packs{{ID: content.ID(pack), Size: uint64(len(pack))}}}.Encode()
+	items := nametree.PointerTo(set, content.ID(head))
+	for _, data := range [][]byte{pack, head} {
+		item := catalog.Item{ID: content.ID(data), Size: uint64(len(data)), Holders: []catalog.Holder{{Provider: 0}}}
+		items, err = append(items, item), errors.Join(err, storage.Put(t.Context(), store, item.ID, item.Size, bytes.NewReader(data)))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	draft := catalog.Draft{Items: catalog.Sorted(items...)}
+	for word := 0; set > 0 && word < nametree.PointerWords; word++ {
+		draft.Drop = append(draft.Drop, nametree.PointerID(set-1, word))
+	}
+	m.Change(t, draft)
+}
+
+// A slowPipe calls meanwhile before each write.
+type slowPipe struct {
+	lines     int
+	meanwhile func()
+}
+
+func (p *slowPipe) Write(data []byte) (int, error) {
+	p.meanwhile()
+	p.lines += bytes.Count(data, []byte("\n"))
+	return len(data), nil
+}
+
+// Known issue (harm): If a verdict changes the published names during an `ls` of over 1,000 of them, it joins pages
+// of both. It can leave out files that both verdicts have under some name, and exits with 0.
+// To avoid it: List again if a verdict came meanwhile.
+func TestKnownBugAListingJoinsPagesOfTwoVerdicts(t *testing.T) {
+	const files = 1500
+	store, err := folderstore.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	daemon := httptest.NewServer(provider.NewServer(provider.Config{
+		Store: store, Secret: catalogtest.ProviderKey(0), Authority: provider.ArchiveOnly(meshtest.Key("archive").Public().Sign), Log: slog.New(slog.DiscardHandler),
+	}))
+	defer daemon.Close()
+	providers := catalogtest.WithJobs(catalogtest.Providers(1))
+	providers[0].URL = daemon.URL
+	m, flags := meshInThirdEpoch(t, providers, nil)
+	publishFolder(t, m, store, 0, "old", files)
+	m.Close(publishtest.Epoch{})
+	m.Close(publishtest.Epoch{})
+	listAcrossAVerdict := func() (code, lines int) {
+		out := &slowPipe{meanwhile: sync.OnceFunc(func() {
+			m.Close(publishtest.Epoch{})
+			try(t, append([]string{"verdict"}, flags...)...) // which records it in the state folder
+		})}
+		root := newRoot()
+		root.SetArgs(append([]string{"ls", "-r"}, flags...))
+		root.SetOut(out)
+		root.SetErr(io.Discard)
+		code = execute(t.Context(), root)
+		return code, out.lines
+	}
+	if code, lines := listAcrossAVerdict(); code != 0 || lines != files {
+		t.Fatalf("with the names unchanged, it lists %d and exits with %d", lines, code)
+	}
+	publishFolder(t, m, store, 1, "new", files)
+	code, lines := listAcrossAVerdict()
+	knownbug.Expect(t, code == 0 && lines != files, "it lists %d of %d files, and exits with %d", lines, files, code)
+}
+
+// A job that runs late in an epoch is due in the next, so the verdict that bars its provider lacks it.
+//
+// Known issue (harm): Just after a provider is barred, `job results` leaves out its last jobs, which no verdict has
+// counted yet, and gives no warning.
+// To avoid it: Ask again three verdicts later.
+func TestKnownBugJobResultsOmitACheatsLastJobs(t *testing.T) {
+	providers, items := catalogtest.WithJobs(catalogtest.Providers(1)), catalogtest.Items(1, 1, 1)
+	m, flags := meshInThirdEpoch(t, providers, items)
+	record := func(argument string, ran, due mesh.Epoch) job.Record {
+		program := job.Program{Client: job.Tag(m.Archive.Public().Sign)}
+		r := job.Sign(catalogtest.ProviderKey(0), m.Genesis.ID(), program.On(ran, 0, items[0].ID, items[0].Size, argument), job.Digest{2})
+		if err := r.Countersign(m.Archive, m.Genesis.ID(), due); err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	count := func(r job.Record) {
+		m.Close(publishtest.Epoch{Edit: func(h *batch.Header, body *batch.Body) {
+			if h.Slot == 0 {
+				body.Jobs = batch.NewJobList(r)
+			}
+		}})
+	}
+	command := append([]string{"job", "results", providers[0].Name}, flags...)
+	first, last := record("first job", 1, 1), record("last job", 2, 3)
+	count(first)
+	m.Close(publishtest.Epoch{Confirmed: []batch.Claim{batch.ClaimOnJob(batch.WrongJob, &first)}})
+	code, out := try(t, command...)
+	count(last)
+	if _, later := try(t, command...); !strings.Contains(out, "first job") || !strings.Contains(later, "last job") {
+		t.Fatalf("it says:\n%s\nand a verdict later:\n%s", out, later)
+	}
+	knownbug.Expect(t, code == 0 && !strings.Contains(out, "last job") && !strings.Contains(out, "warning"), "it exits with %d, and says:\n%s", code, out)
+}

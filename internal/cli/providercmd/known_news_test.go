@@ -1,0 +1,145 @@
+package providercmd
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/provider/member"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+	"github.com/auditmesh/auditmesh/internal/upkeep/webhook"
+)
+
+// A followingDaemon is provider 0 of a mesh with short slots. Its clock stands just after the latest cutoff.
+type followingDaemon struct {
+	*providerServeFlags
+	published *publishtest.Mesh
+	t         *testing.T
+}
+
+func newFollowingDaemon(t *testing.T) followingDaemon {
+	founders := meshtest.New(4)
+	founders.Genesis.Schedule = mesh.NewSchedule(time.Now(), 5*time.Second)
+	founders.Genesis.Charter.Params.MinRuns, founders.Genesis.Charter.Params.AnswerMillis = 8, 200
+	m := publishtest.New(t, catalogtest.Found(t, founders, catalogtest.WithJobs(catalogtest.Providers(2)), catalogtest.Items(2, 2, 1)))
+	auditor := httptest.NewServer(m.Handler())
+	t.Cleanup(auditor.Close)
+	d := followingDaemon{new(providerServeFlags), m, t}
+	c, err := client.New(m.Genesis, client.Options{StateDir: t.TempDir(), Servers: []string{auditor.URL}, OnlyServers: true, Now: d.now})
+	d.need(err)
+	t.Cleanup(c.Close)
+	d.verdicts, d.config.Log = &ownVerdicts{client: c}, slog.New(slog.DiscardHandler)
+	return d
+}
+
+func (d followingDaemon) need(err error) {
+	d.t.Helper()
+	if err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+func (d followingDaemon) now() time.Time {
+	return d.published.Genesis.Schedule.Cutoff(d.published.Published.Latest().Epoch).Add(time.Second)
+}
+
+// nextVerdict closes an epoch, and tells the daemon.
+func (d followingDaemon) nextVerdict() *client.Provider {
+	d.published.Close(publishtest.Epoch{})
+	v, err := d.verdicts.client.Latest(d.t.Context())
+	d.need(err)
+	row, err := v.Provider(d.t.Context(), 0)
+	d.need(err)
+	d.onVerdict(v, row)
+	return row
+}
+
+// A bulletin stops listing a provider once its verdict has failed it, and the daemon reads bulletins more often than verdicts.
+//
+// Known issue (harm): When a verdict fails a suspended provider, its webhook can first say "ok", although the provider
+// is still down. "failed" follows up to a slot later.
+func TestKnownBugTheWebhookSaysOKWhenASuspendedProviderFails(t *testing.T) {
+	d, events := newFollowingDaemon(t), make(chan webhook.Event, 9)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var event webhook.Event
+		if err := json.NewDecoder(r.Body).Decode(&event); err != nil {
+			t.Error(err)
+		}
+		events <- event
+	}))
+	defer receiver.Close()
+	hook := webhook.New(receiver.URL, "")
+	d.need(hook.Tell(t.Context(), webhook.News{Epoch: 1, Row: d.nextVerdict(), Bulletin: new(client.Down)}))
+	<-events
+	d.published.Close(publishtest.Epoch{Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
+		return []mesh.Outcome{mesh.NoAnswer, mesh.Pass}[target.Provider]
+	}})
+	d.published.Published.Bulletins.Post(d.published.Bulletin(d.now()))
+
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	telling.Go(func() { d.keepTelling(ctx, hook) })
+	var event webhook.Event
+	select {
+	case event = <-events:
+	case <-ctx.Done():
+	}
+	knownbug.Expect(t, event.State == webhook.OK, "the hook is told %+v", event)
+}
+
+// The daemon compares its address only with the first verdict that it sees.
+//
+// Known issue (harm): A volunteer that moves, and goes back to its old machine before the next verdict, stays listed at
+// the closed address, and fails.
+// To avoid it: Restart the daemon after that verdict.
+func TestKnownBugADaemonThatMovedBackStaysListedElsewhere(t *testing.T) {
+	d := newFollowingDaemon(t)
+	home := d.nextVerdict()
+	reception := httptest.NewServer(http.NotFoundHandler())
+	defer reception.Close()
+	var err error
+	d.member, err = member.Create(t.TempDir(), d.published.Genesis, catalogtest.ProviderKey(0))
+	d.need(err)
+	_, err = d.member.Update(func(s *member.State) { s.Name, s.URL, s.Reception = home.Name, home.URL, reception.URL })
+	d.need(err)
+	asksToMove := func(news *memberNews) (asks bool) {
+		for range 2 { // one look to see the verdict, and one to act on it
+			ctx, stop := context.WithCancel(t.Context())
+			agent := &member.Agent{Sender: member.Sender{Folder: d.member, HTTP: reception.Client()}, Log: d.config.Log, Watch: func(s member.State) {
+				news.watch(ctx, s)
+				asks = s.Last(member.Address) != nil
+				stop()
+			}}
+			agent.FoundAt(home.URL)
+			agent.Run(ctx)
+		}
+		return asks
+	}
+	running := &memberNews{providerServeFlags: d.providerServeFlags}
+	if asksToMove(running) {
+		t.Fatal("it asks for the address that is listed")
+	}
+	moved := d.published.Version.Providers()[0]
+	moved.URL = "http://closed.invalid"
+	d.published.Change(t, catalog.Draft{Providers: []catalog.Provider{moved}})
+	d.nextVerdict()
+	asks := asksToMove(running)
+	if !asksToMove(&memberNews{providerServeFlags: d.providerServeFlags}) {
+		t.Fatal("it does not ask after a restart either")
+	}
+	knownbug.Expect(t, !asks, "it does not ask for its own address, and the verdict lists %s", moved.URL)
+}
