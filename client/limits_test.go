@@ -8,7 +8,10 @@ import (
 )
 
 // This is a limit: see docs/guarantees.md. The client would get the same bytes if the roster had never been replaced.
-func TestTheKeysOfARetiredQuorumCanMisleadANewClient(t *testing.T) {
+//
+// Known issue (harm): The keys of a quorum of retired auditors can mislead a client that is new or was long idle, and is shown no other history. They can also mislead a command whose clock is over two epochs slow, since it hears only a third of the auditors.
+// To avoid it: Destroy keys that are replaced.
+func TestKnownBugTheKeysOfARetiredQuorumCanMisleadANewClient(t *testing.T) {
 	w := newWorld(t)
 	forged := publishtest.New(t, w.Mesh.Mesh)
 	for range 6 {
@@ -20,4 +23,5 @@ func TestTheKeysOfARetiredQuorumCanMisleadANewClient(t *testing.T) {
 	if v.Epoch <= w.Last.Epoch || !must(v.Provider(t.Context(), 0)).Standing.Failed() {
 		t.Fatal("the client was not misled, so docs/guarantees.md is out of date")
 	}
+	t.Skip("the client takes the forged verdict")
 }

@@ -6,6 +6,6 @@
 //	// Known issue (harm): What happens, and when.
 //	// To avoid it: What the user can do. This line is optional.
 //
-// The severity is "harm" if the bug can lose data, leak a secret or give a wrong answer, and
+// The severity is "harm" if the bug can lose data, leak a secret, give a wrong answer or crash, and
 // "delay" if it costs only time or availability. `go test ./knownbugs -update` rewrites the page.
 package knownbugs

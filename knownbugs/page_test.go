@@ -70,7 +70,7 @@ func page(all []issue) string {
 		"What no design can do is under the README's [limits](../README.md#limits).\n\n" +
 		"<!-- Written by `go test ./knownbugs -update`, from the comments of the tests. -->\n")
 	for _, section := range []struct{ severity, title string }{
-		{"harm", "Can lose data, leak a secret or give a wrong answer"},
+		{"harm", "Can lose data, leak a secret, give a wrong answer or crash"},
 		{"delay", "Cost only time or availability"},
 	} {
 		var rows strings.Builder

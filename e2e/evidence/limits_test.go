@@ -11,12 +11,16 @@ import (
 
 // These tests show limits: see docs/guarantees.md. Each has one fault more than the promises allow.
 
-func TestFLiarsAndAnUnnoticedOldDiskCanBreakPromise1Or2(t *testing.T) {
+// Known issue (harm): With `f` liars, one more auditor whose disk was rolled back unnoticed can give an epoch two roots, or lose an acknowledged report.
+func TestKnownBugFLiarsAndAnUnnoticedOldDiskCanBreakPromise1Or2(t *testing.T) {
 	expectViolation(t, "-DLIARS=1 -DROUNDS=2 -DLOSS")
+	t.Skip("the model finds such a run")
 }
 
-func TestFLiarsAndANoticedOldDiskCanBreakPromise2(t *testing.T) {
+// Known issue (harm): With `f` liars, an acknowledged report can be left out if one more auditor has lost its record of it, though it knows of the loss.
+func TestKnownBugFLiarsAndANoticedOldDiskCanBreakPromise2(t *testing.T) {
 	expectViolation(t, "-DLIARS=1 -DROUNDS=2 -DLOSS -DNOTICED -DPACED")
+	t.Skip("the model finds such a run")
 }
 
 func expectViolation(t *testing.T, switches string) {

@@ -310,7 +310,7 @@ func TestKnownBugAProviderThatServesTheWholeMeshsNamesIsOnlyUnverified(t *testin
 
 // See journal/bug-private-zone.md.
 //
-// Known issue (delay): While a resolver that once had the public DNS lacks it, reads of private names do not count, unless one domain holds most providers.
+// Known issue (harm): While a resolver that once had the public DNS lacks it, reads of private names do not count, unless one domain holds most providers.
 // If most auditors share that resolver, those providers stay unverified, whether they are sound or dead.
 func TestKnownBugPrivateNamesAreNotJudgedWhileThePublicDNSIsLost(t *testing.T) {
 	onSite(t, "p.east.internal q.west.internal", "", func(s *site) {

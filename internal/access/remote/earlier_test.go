@@ -39,7 +39,7 @@ func TestARosterVouchesByMoreThanFSignersBesideKeysThatAreProved(t *testing.T) {
 
 // By today's roster, all of those founders could be lying. See journal/bug-gap-hides-tied-history.md.
 //
-// Known issue (delay): Once about half of the roster has been replaced, or it has doubled, the verdicts from before
+// Known issue (harm): Once about half of the roster has been replaced, or it has doubled, the verdicts from before
 // are refused if no server has every head since.
 // To avoid it: Leave no gap in a mirror.
 func TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders(t *testing.T) {

@@ -120,7 +120,7 @@ func TestASmallStepBackDoesNotMakeAJumpAheadBelievable(t *testing.T) {
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-clocks-erase-history.md.
 //
-// Known issue (delay): If a quorum of clocks are ahead by under three epochs, the epochs that they pass become final
+// Known issue (harm): If a quorum of clocks are ahead by under three epochs, the epochs that they pass become final
 // early. No verdict is then due until real time catches up.
 // To avoid it: Use several sources of time.
 func TestKnownBugClocksThatAreALittleAheadEndEpochsEarly(t *testing.T) {

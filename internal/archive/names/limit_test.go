@@ -10,7 +10,9 @@ import (
 )
 
 // The encrypted names are public, so whoever copied them before a rotation has them whatever is deleted after it.
-func TestLimitARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
+//
+// Known issue (harm): A retired or stolen key of the archive still opens the names that were stored under it, dropped ones included.
+func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(1)
@@ -21,4 +23,5 @@ func TestLimitARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 	if _, err := retired.OpenSnapshot(must(os.ReadFile(path))); err != nil {
 		t.Error("the retired key does not open the names that were stored under it:", err)
 	}
+	t.Skip("the retired key opens them")
 }

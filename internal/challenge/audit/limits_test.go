@@ -9,10 +9,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
-// These tests state limits that no rule can remove. docs/scoring.md gives the reasons.
+// These tests show what the reports cannot tell apart. docs/scoring.md gives the reasons.
 
 // A sound provider that is cut off with f auditors looks like a dead one with f silent liars.
-func TestLimitASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
+//
+// Known issue (harm): A split with over three-fifths of the auditors on one side fails the sound providers on the other, undisputed.
+func TestKnownBugASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 	var failed bool
 	withRig(t, 6, 5, 5, func(r *rig) {
 		small := func(seat int) bool { return seat < 2 }
@@ -31,10 +33,13 @@ func TestLimitASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 	if !failed {
 		t.Error("the provider on the small side does not fail undisputed")
 	}
+	t.Skip("a sound provider fails")
 }
 
 // No honest auditor reaches it in the split, whether it is dead or sound.
-func TestLimitAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
+//
+// Known issue (harm): A provider that is dead only during a split, or while most auditors are down, is paid for that time.
+func TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 	var paid bool
 	withRig(t, 4, 5, 5, func(r *rig) {
 		r.answer = func(_ int, t batch.Target) mesh.Outcome {
@@ -60,10 +65,13 @@ func TestLimitAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 	if !paid {
 		t.Error("the epoch of the split is not paid")
 	}
+	t.Skip("a dead provider is paid")
 }
 
 // Those f honest auditors report what f slanderers of a perfect provider would.
-func TestLimitAProviderThatShutsOutFAuditorsPasses(t *testing.T) {
+//
+// Known issue (harm): A provider that shuts out up to `f` honest auditors passes, though it fails over a tenth of the honest challenges.
+func TestKnownBugAProviderThatShutsOutFAuditorsPasses(t *testing.T) {
 	var passes bool
 	withRig(t, 4, 5, 5, func(r *rig) {
 		r.answer = func(seat int, t batch.Target) mesh.Outcome {
@@ -76,4 +84,5 @@ func TestLimitAProviderThatShutsOutFAuditorsPasses(t *testing.T) {
 	if !passes {
 		t.Error("it does not pass with a share of the reward")
 	}
+	t.Skip("it passes")
 }

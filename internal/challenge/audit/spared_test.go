@@ -38,7 +38,7 @@ func disputesOfADeadProvider(t *testing.T, rules uint64) (disputes int) {
 // This test is expected to fail, and is skipped when it does. A provider that a thin verdict disputed may still be
 // returning late, and each break makes its verdict thin.
 //
-// Known issue (delay): While the auditors have a break in every epoch, so that every verdict is thin, a dead provider
+// Known issue (harm): While the auditors have a break in every epoch, so that every verdict is thin, a dead provider
 // is only disputed. `repair` replaces its copies if it cannot read them either, but they stay listed.
 func TestKnownBugRepeatedBreaksKeepADeadProviderDisputed(t *testing.T) {
 	if disputes := disputesOfADeadProvider(t, 3); disputes > 0 {

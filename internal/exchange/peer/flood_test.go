@@ -19,7 +19,7 @@ func TestSmallMessagesOnAChannelWaitBehindALargeOne(t *testing.T) {
 
 // This test is expected to fail, and is skipped when it does. See journal/sampled-trials.md.
 //
-// Known issue (delay): Lying auditors can flood a peer with alarms or bulletin messages. It drops them, but each liar's 64 kB a second still crosses its line.
+// Known issue (harm): Lying auditors can flood a peer with alarms or bulletin messages. It drops them, but each liar's 64 kB a second still crosses its line.
 // With 99 liars that is 52 Mbit/s. On a slower line the auditor's reads then do not count, and it is late to sign.
 // To avoid it: Give an auditor of a large roster a line of 100 Mbit/s, and have the archive remove auditors that flood.
 func TestKnownBugAFloodOnAChannelCrossesTheLineWhileItsSenderRests(t *testing.T) {

@@ -72,7 +72,7 @@ func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *te
 // This test is expected to fail, and is skipped when it does. It has the first release's target, which the cap on
 // a provider's load rules out where several losses are hit late in an epoch. See journal/bug-losses-and-repairs-late.md.
 //
-// Known issue (delay): Where several lost copies at a small provider are hit late in an epoch, some are marked one
+// Known issue (harm): Where several lost copies at a small provider are hit late in an epoch, some are marked one
 // verdict late: 1 to 4% with 31 auditors, and 20% with 300. So is about one in 1,000 first losses, with 31.
 func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
@@ -94,7 +94,7 @@ func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 // This test is expected to fail, and is skipped when it does. A vote on restoring a copy of
 // over 16 KiB takes two reads. See journal/bug-damaged-copy-restored.md.
 //
-// Known issue (delay): At a small provider, about 13% of many copies that are put back together stay out of
+// Known issue (harm): At a small provider, about 13% of many copies that are put back together stay out of
 // use for over two epochs, if auditors had confirmed their loss.
 func TestKnownBugManyRepairsAreLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()

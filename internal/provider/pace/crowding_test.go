@@ -284,7 +284,7 @@ func (s *proxiedSocket) sending() (seen sendState, known bool) {
 	return seen, true
 }
 
-// Known issue (delay): Behind a reverse proxy, or on macOS or Windows, a daemon cannot see its line, so uploads and reads can
+// Known issue (harm): Behind a reverse proxy, or on macOS or Windows, a daemon cannot see its line, so uploads and reads can
 // crowd out challenges.
 // To avoid it: Serve directly, on Linux. `--download-rate` bounds large reads.
 func TestKnownBugBehindAReverseProxyReadsFillTheUplink(t *testing.T) {

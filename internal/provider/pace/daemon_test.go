@@ -59,11 +59,14 @@ func TestAllTransfersButChallengesGiveWayOnTheLine(t *testing.T) {
 }
 
 // A daemon that could tell these reads from challenges could serve auditors alone. docs/provider.md states the limit.
-func TestLimitAFloodOfReadsAsShortAsChallengesFillsTheUplink(t *testing.T) {
+//
+// Known issue (harm): Anyone can fail a sound provider on a slow line or disk, with a flood of reads of up to 4 KiB.
+func TestKnownBugAFloodOfReadsAsShortAsChallengesFillsTheUplink(t *testing.T) {
 	d, data := newDaemon(t), make([]byte, 100_000)
 	send(t, new(pace.AskedSocket).Client(d), data)
 	path := string(content.AppendRead(nil, content.ID(data), content.Range{Length: batch.MaxChunks * batch.ChunkBytes}))
 	if longest := pace.Flood(t, d, path); longest <= fetch.DefaultTimeout {
 		t.Errorf("a challenge would wait only %v, so the limit in docs/provider.md is out of date", longest)
 	}
+	t.Skip("a challenge would time out")
 }

@@ -12,7 +12,7 @@ import (
 // This test is expected to fail, and is skipped when it does. Kept bytes are ordinary slices,
 // so a page that the disk cannot give back ends the process. See journal/bug-mapped-file-sigbus.md.
 //
-// Known issue (delay): During a flood of batches, those beyond 24 MiB are held in mapped files. A bad sector under
+// Known issue (harm): During a flood of batches, those beyond 24 MiB are held in mapped files. A bad sector under
 // one ends the auditor with SIGBUS. Nothing is lost.
 // To avoid it: Restart it.
 func TestKnownBugAPageThatTheDiskLosesEndsTheProcess(t *testing.T) {

@@ -79,7 +79,7 @@ func TestASenderThatFillsTheRoomIsRefusedAndLosesNothingThatWasTaken(t *testing.
 
 // This test is expected to fail, and is skipped when it does. See journal/bug-strangers-alike.md.
 //
-// Known issue (delay): A flood of false reports from a client's own address can crowd out its true report of damage.
+// Known issue (harm): A flood of false reports from a client's own address can crowd out its true report of damage.
 func TestKnownBugAFloodFromItsOwnAddressCrowdsOutATrueReport(t *testing.T) {
 	var tree reportTree
 	from := addresses("192.0.2.1")
