@@ -49,6 +49,14 @@ type Folder struct {
 // MemberDir is where package member keeps a provider's key and settings. Hashing leaves it out.
 const MemberDir = "member"
 
+// MemberKey is the file in MemberDir that tells it from an operator's own folder of that name.
+const MemberKey = "provider.key"
+
+func (f *Folder) hasMember() bool {
+	_, err := os.Lstat(f.path(MemberDir + "/" + MemberKey))
+	return err == nil
+}
+
 // sourcesDir notes, for each link, what its folder was when it was hashed.
 const sourcesDir = "v1/sources"
 
@@ -199,7 +207,7 @@ func (f *Folder) Existing(_ context.Context, under string) iter.Seq2[storage.Ori
 			yield(storage.Original{Name: under}, err)
 			return
 		}
-		own := map[string]bool{f.path(storage.ItemsDir): true, f.path(storage.TreesDir): true, f.path(sourcesDir): true, f.path(aside.LockDir): true, f.Scratch(): true, f.StateDir(): true, f.path(MemberDir): true}
+		own := map[string]bool{f.path(storage.ItemsDir): true, f.path(storage.TreesDir): true, f.path(sourcesDir): true, f.path(aside.LockDir): true, f.Scratch(): true, f.StateDir(): true, f.path(MemberDir): f.hasMember()}
 		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			o := storage.Original{Name: path}
 			switch {

@@ -129,7 +129,7 @@ func (f *Folder) MendLinks(ctx context.Context, under string, found func(mesh.It
 func (f *Folder) UnlinkPrivate(names map[string]bool) error {
 	return f.eachItem(storage.ItemsDir, func(id mesh.ItemID) error {
 		link := f.path(content.ItemPath(id))
-		if target := linkTarget(link); names[target] || within(target, f.path(MemberDir)) {
+		if target := linkTarget(link); names[target] || within(target, f.path(MemberDir)) && f.hasMember() {
 			return f.removeLink(link)
 		}
 		return nil

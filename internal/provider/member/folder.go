@@ -25,7 +25,7 @@ import (
 // The folder inside a store, and its files.
 const (
 	FolderName   = folderstore.MemberDir
-	KeyFile      = "provider.key"
+	KeyFile      = folderstore.MemberKey
 	GenesisFile  = "genesis.json"
 	SettingsFile = "settings.yaml"
 	stateFile    = "requests.json"
