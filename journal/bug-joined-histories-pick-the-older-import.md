@@ -17,7 +17,7 @@ Where both histories have one for a path, the later stands whole. A rival's vers
 So both must agree. If they do not, an unsent import still wins the paths that the other left as they were. On the rest the chain's version stays, nothing is deleted,
 and `restore` names the path and exits with 1 until it is imported again. The same holds where the two found different disks.
 
-**A wrong first version** did not carry a joined history's scopes along, so a third history revived files. It also let a clock alone settle a tie in the chain, which hid a dropped file. The test against a model found both.
+**A wrong first version** did not carry a joined history's scopes along, so a third history revived files. It also let a clock alone settle a tie in the chain, which hid a dropped file. And a drop ended an interrupted import only if that was in the shorter history. The test against a model found all three, the last at seed 108.
 
 **Cost.** About 80 bytes and a path for each import. Scopes are keys that the last release passes over, so it reads the history still, but not a record that is marked as disputed.
 Its own imports have no scope, and are joined by revisions as before. So is an import that could not read over 1,000 paths, and a drop by ID.

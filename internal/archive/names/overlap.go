@@ -49,7 +49,7 @@ func (e *Edit) findOverlap(history nametree.Tree, listed bool) (*overlap, error)
 
 // settleOverlap decides the paths in which two trees differ, once the changes from base to theirs have been replayed on ours.
 func (e *Edit) settleOverlap(ctx context.Context, o *overlap, base, ours, theirs nametree.Tree) error {
-	if len(o.ours) == 0 {
+	if len(o.ours)+len(o.theirs) == 0 {
 		return nil
 	}
 	replayed, folder := e.paths(), ""
@@ -61,7 +61,8 @@ func (e *Edit) settleOverlap(ctx context.Context, o *overlap, base, ours, theirs
 				return err
 			}
 			versions := o.decide(slices.Clone(merged), finished(was), finished(our), finished(their))
-			o.endUnfinished(versions, our)
+			o.ours.endUnfinished(versions)
+			o.theirs.endUnfinished(versions)
 			if slices.SortStableFunc(versions, readFirst); slices.Equal(versions, merged) {
 				return nil
 			}
@@ -131,10 +132,10 @@ func (o *overlap) isOnTwoDisks(path string) bool {
 	return o.twoDisks != "" && strings.HasPrefix(path, o.twoDisks)
 }
 
-// endUnfinished makes earlier versions of what their interrupted imports read before we imported or dropped the path.
-func (o *overlap) endUnfinished(versions, our []File) {
+// endUnfinished makes earlier versions of what an interrupted import read before the path was imported or dropped.
+func (all scopes) endUnfinished(versions []File) {
 	for i, f := range versions {
-		if m, covered := o.ours.last(f); f.Unfinished && covered && f.Imported <= m.clock && !slices.Contains(our, f) {
+		if m, covered := all.last(f); f.Unfinished && f.Deleted == 0 && covered && f.Imported < m.clock {
 			versions[i].Earlier = true
 		}
 	}
