@@ -3,12 +3,9 @@ package place
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -65,8 +62,8 @@ func (r *Copied) countSpread(s plan.Spread) {
 // A copier runs tasks. The catalog names a copy only after its provider has
 // confirmed it, so a new copy is due at once.
 //
-// It holds the folder only to sign. Its tasks come from the version that a pass began
-// with, and what they did is then merged into whatever version is the newest.
+// It holds the folder only to sign. Its tasks come from the version that a pass began with. Each is checked
+// against the newest before it starts, and what it did is then merged into whatever version is the newest.
 type copier struct {
 	transfer.Copying
 	archive  *archive.Archive
@@ -83,8 +80,15 @@ type copier struct {
 	files    map[mesh.ItemID][]string          // of this round's items
 	outdated map[mesh.ItemID]bool              // of those, the ones that are only earlier versions
 	audited  map[mesh.ItemID][]mesh.ProviderID // see findAudited
+	begun    map[mesh.ItemID][]mesh.ProviderID // see findBegun
+	newest   newestVersion
 	uploader upload.Uploader
-	probed   bool
+	// The service's copiers share these. budget has what is left of MaxBytes, after the copies that are made or under way.
+	tasks  *Tasks
+	budget *Budget
+	// superseded reports whether a later round has taken over the items that this one has not begun.
+	superseded func() bool
+	probed     bool
 	// looksUpAll makes it renew networksFile. Repair does, so that other commands need not.
 	looksUpAll bool
 	// unattended marks the service's copier; see placingLock.
@@ -92,7 +96,6 @@ type copier struct {
 
 	mu                sync.Mutex
 	known             []catalog.Provider
-	left              uint64 // of MaxBytes, after the copies that are made or under way
 	report            Copied
 	uploads, uploaded uint64   // the count and bytes of those confirmed, listed or not
 	changed           bool     // whether this pass has done or learnt anything
@@ -110,7 +113,9 @@ func (c *copier) work(ctx context.Context, todo *backlog, g goal) error {
 		if err != nil {
 			return err
 		}
-		if tasks = append(tasks, c.taskFor(g, it)); len(tasks) == itemsPerRound {
+		t := c.taskFor(g, it)
+		t.ofGoal = true
+		if tasks = append(tasks, t); len(tasks) == itemsPerRound {
 			err, tasks = c.round(ctx, tasks), tasks[:0]
 		}
 		return err
@@ -121,91 +126,12 @@ func (c *copier) work(ctx context.Context, todo *backlog, g goal) error {
 	return err
 }
 
-func (c *copier) round(ctx context.Context, tasks []task) error {
-	defer func() { c.report.StruckOut = c.pool.struck }()
-	if err := cmp.Or(c.findFiles(ctx, tasks), c.findAudited(tasks)); err != nil {
-		return err
-	}
-	var later []task
-	err := c.runAll(ctx, tasks, &later)
-	if err == nil {
-		err = c.sign()
-	}
-	if err == nil && len(later) > 0 {
-		if c.Listed != nil {
-			c.Listed()
-		}
-		if err = c.runAll(ctx, later, nil); err == nil {
-			err = c.sign()
-		}
-	}
-	return cmp.Or(err, ctx.Err())
-}
-
-func (c *copier) runAll(ctx context.Context, tasks []task, later *[]task) error {
-	if slices.ContainsFunc(tasks, func(t task) bool { return t.step.Add > 0 }) {
-		c.probeIdle(ctx)
-	}
-	running, stop := context.WithCancel(ctx)
-	defer stop()
-	var workers sync.WaitGroup
-	err := c.launch(running, tasks, later, &workers)
-	if err != nil {
-		stop()
-	}
-	workers.Wait()
-	return err
-}
-
-// launch starts tasks as there is room for them, and waits for them until ctx ends. It signs now
-// and then what they have done. It leaves unpromising ones in later, unless that is nil.
-//
-// Few tasks use the archive's own line at once, while many may wait for their targets' fetches.
-func (c *copier) launch(ctx context.Context, tasks []task, later *[]task, workers *sync.WaitGroup) error {
-	most := transfer.TasksAtOnce(c.Parallel, len(c.pool.inUse)+len(c.pool.idle))
-	running, line := semaphore.NewWeighted(most), semaphore.NewWeighted(transfer.AtOnce(c.Parallel))
-	for _, t := range tasks {
-		if c.outOfTime() {
-			break
-		}
-		t.place = &linePlace{room: line, weight: transfer.Weigh(c.Parallel, t.item.Size)}
-		err := c.signWhile(ctx, func(ctx context.Context) error { return running.Acquire(ctx, 1) })
-		if err == nil {
-			err = c.signWhile(ctx, t.place.take)
-		}
-		if err != nil || ctx.Err() != nil {
-			return err
-		}
-		end := func() { t.place.leave(); running.Release(1) }
-		if t = c.lessenTrimming(c.lessenByNews(t)); !t.owed && !t.hasWork() || c.leavesToPlace(t) {
-			end()
-			continue
-		}
-		if later != nil && c.unpromising(t) {
-			*later = append(*later, t)
-			end()
-			continue
-		}
-		t.tries = c.admit(t, workers)
-		switch t.chosen = c.choose(t); {
-		case t.tries == 0 && t.step.Add > 0:
-			end()
-		case c.DryRun: // in order, so that the plan is repeatable
-			c.run(ctx, t)
-			end()
-		default:
-			workers.Go(func() { c.run(ctx, t); end() })
-		}
-	}
-	return c.signWhile(ctx, func(ctx context.Context) error { return running.Acquire(ctx, most) })
-}
-
 // leavesToPlace reports whether a task is the service's, for an item that a running place is to upload.
 func (c *copier) leavesToPlace(t task) bool {
 	return c.unattended && len(t.item.Holders) == 0 && isPlacing(c.archive)
 }
 
-func (c *copier) outOfTime() bool { return !c.Until.IsZero() && time.Now().After(c.Until) }
+func (c *copier) stall() time.Duration { return cmp.Or(c.Stall, DefaultStall) }
 
 // lessenByNews plans a task again if it now needs fewer copies, as when its holders have returned during a long pass.
 func (c *copier) lessenByNews(t task) task {
@@ -216,7 +142,7 @@ func (c *copier) lessenByNews(t task) task {
 	if now.step.Add >= t.step.Add {
 		return t
 	}
-	now.only, now.place = t.only, t.place
+	now.only, now.place, now.ofGoal = t.only, t.place, t.ofGoal
 	return now
 }
 
@@ -227,27 +153,8 @@ func (c *copier) lessenTrimming(t task) task {
 	}
 	t.aim.leaving = c.pool.trim(t, c.TrimAll)
 	now := c.newTask(t.aim, t.item)
-	now.place = t.place
+	now.place, now.ofGoal = t.place, t.ofGoal
 	return now
-}
-
-// signWhile calls wait until it succeeds or ctx ends, and signs whenever a change is due. It fails only if signing does.
-func (c *copier) signWhile(ctx context.Context, wait func(context.Context) error) error {
-	for over := false; !over && ctx.Err() == nil; {
-		brief, cancel := context.WithTimeout(ctx, time.Second)
-		over = wait(brief) == nil
-		cancel()
-		if !c.changeIsDue() {
-			continue
-		}
-		if err := c.sign(); err != nil {
-			return err
-		}
-		if c.Listed != nil && !c.DryRun {
-			c.Listed()
-		}
-	}
-	return nil
 }
 
 // provider returns a provider's record, as of the last change signed.
@@ -288,7 +195,8 @@ func looksUnchanged(ctx context.Context, f names.File) bool {
 
 // newCopier returns a copier that is ready once refresh has run.
 func newCopier(a *archive.Archive, how transfer.Copying) *copier {
-	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq, left: how.MaxBytes, signed: a.Now(), networks: map[string]string{}}
+	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq, signed: a.Now(), networks: map[string]string{}}
+	c.tasks, c.budget, c.superseded = new(Tasks), NewBudget(how.MaxBytes), func() bool { return false }
 	c.pool = &pool{insist: how.Insist, busyPatience: cmp.Or(how.Busy, defaultBusy), records: map[mesh.ProviderID]*record{}}
 	c.uploader.HTTP = how.Fetcher.HTTPClientFor(int(transfer.AtOnce(c.Parallel)))
 	return c
@@ -320,38 +228,7 @@ func (c *copier) readNewest() (err error) {
 		return err
 	}
 	c.known, c.uploader.Secret = a.Version.Providers(), a.Secret
+	c.newest.startAt(a)
 	c.reader, err = transfer.NewReader(a, c.Fetcher, nil)
 	return err
-}
-
-// admit returns how many of a task's copies may be tried, and sets their bytes
-// aside. Copies that fail give theirs back, or items that cannot be read would
-// starve the repair of all others. So it waits for those under way before it
-// leaves any for later.
-func (c *copier) admit(t task, underWay *sync.WaitGroup) int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	size := t.item.Size
-	if len(t.item.Holders)+len(c.files[t.item.ID]) == 0 && size > 0 {
-		if c.outdated[t.item.ID] {
-			c.report.Outdated++
-		} else {
-			c.report.Failed.Add(archive.Problem{What: t.item.ID.String(), Why: "no local file or holder is left to read it from"})
-		}
-		return 0
-	}
-	if c.MaxBytes == 0 || size == 0 {
-		return t.step.Add
-	}
-	if c.left/size < uint64(t.step.Add) {
-		c.mu.Unlock()
-		t.place.leave() // they may need it
-		underWay.Wait()
-		c.mu.Lock()
-	}
-	fit := min(c.left/size, uint64(t.step.Add))
-	if c.left -= fit * size; fit < uint64(t.step.Add) && t.owed {
-		c.report.Deferred++
-	}
-	return int(fit)
 }

@@ -2,55 +2,25 @@ package place
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
+	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/access/assign"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-const (
-	// damageDir has a note for each copy that the archive's own read found missing or wrong, with the offset. Each is a
-	// file of its own, so commands need no lock. Without a note the copy counts until a verdict marks it,
-	// but no release leaves it as the only one, since one copy is always verified first. So errors are not fatal here.
-	damageDir = "damaged"
-	// recheckBytes is how much is read to see whether damage is still there.
-	recheckBytes = 32 << 10
-)
-
-func damageNote(c health.Placed) string {
-	return filepath.Join(damageDir, fmt.Sprintf("%s.%d", c.Item, c.Provider))
-}
-
-func forgetDamage(a *archive.Archive, c health.Placed) { _ = os.Remove(a.Path(damageNote(c))) }
-
-// notedDamage returns the copies that have a note.
-func notedDamage(a *archive.Archive) map[health.Placed]bool {
-	damaged := map[health.Placed]bool{}
-	entries, _ := os.ReadDir(a.Path(damageDir))
-	for _, entry := range entries {
-		var id mesh.ItemID
-		item, provider, _ := strings.Cut(entry.Name(), ".")
-		if p, err := strconv.ParseUint(provider, 10, 32); err == nil && p < catalog.MaxProviders && id.UnmarshalText([]byte(item)) == nil {
-			damaged[health.Placed{Item: id, Provider: mesh.ProviderID(p)}] = true
-		}
-	}
-	return damaged
-}
+// recheckBytes is how much is read to see whether damage is still there.
+const recheckBytes = 32 << 10
 
 // forgetUnlistedDamage removes the notes on copies that the catalog no longer lists. The caller holds the folder.
 func forgetUnlistedDamage(a *archive.Archive) {
-	for c := range notedDamage(a) {
+	for c := range damageNotes.list(a) {
 		it, _, err := a.Version.Item(c.Item)
 		if _, holds := it.Holder(c.Provider); err == nil && !holds {
-			forgetDamage(a, c)
+			damageNotes.remove(a, c)
 		}
 	}
 }
@@ -59,7 +29,7 @@ func forgetUnlistedDamage(a *archive.Archive) {
 // the damage that its reads have met, and which providers are listed at one address.
 func WithOwnKnowledge(a *archive.Archive, h *health.Health) *health.Health {
 	all := *h
-	all.Damaged, all.SharedAddresses = notedDamage(a), sharedAddresses(a.Version)
+	all.Damaged, all.SharedAddresses = damageNotes.list(a), sharedAddresses(a.Version)
 	return &all
 }
 
@@ -85,8 +55,8 @@ func (c *copier) noteIfDamaged(ctx context.Context, it catalog.Item, holder mesh
 	if listed, _ := it.Holder(holder); fetch.OutcomeOf(failure) != mesh.BadData || h.Lost[placed] || !h.Finished(listed) {
 		return
 	}
-	if durable.MkdirAll(c.archive.Path(damageDir)) == nil {
-		_ = c.archive.WriteNote(damageNote(placed), offset)
+	if damageNotes.write(c.archive, placed, offset); !h.Damaged[placed] {
+		c.noteChanged()
 	}
 	if c.ReportDamage != nil {
 		c.ReportDamage(ctx, placed, offset)
@@ -110,11 +80,22 @@ func (c *copier) recheckDamage(ctx context.Context, t task) (cleared bool) {
 		return false
 	}
 	for _, holder := range t.recheck {
-		var offset uint64
-		_, _ = c.archive.ReadNote(damageNote(health.Placed{Item: t.item.ID, Provider: holder}), &offset) // it only spares a whole read
+		offset := damageNotes.read(c.archive, health.Placed{Item: t.item.ID, Provider: holder})
 		cleared = c.recheck(ctx, t, holder, offset) == nil && c.readWhole(ctx, t, holder) == nil || cleared
 	}
 	return cleared
+}
+
+// recheckSources reads where a daemon says that it met damage, since its word alone proves nothing.
+func (c *copier) recheckSources(ctx context.Context, t task, sources []assign.SourceReport) {
+	h := c.health.Load()
+	for _, holder := range archive.HolderIDs(t.item) {
+		placed, name := health.Placed{Item: t.item.ID, Provider: holder}, c.provider(holder).Name
+		i := slices.IndexFunc(sources, func(s assign.SourceReport) bool { return s.Damaged && s.Name == name })
+		if i >= 0 && !h.Lost[placed] && !h.Damaged[placed] {
+			_ = c.recheck(ctx, t, holder, sources[i].FailedAt) // it notes and reports what it finds
+		}
+	}
 }
 
 // holderNamed returns the holder of an item that has a name.

@@ -1,23 +1,18 @@
 package place
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/auditmesh/auditmesh/internal/access/assign"
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
-	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 const (
@@ -28,17 +23,6 @@ const (
 	largeItem = 256 << 20
 	// maxStalls is how many targets may stall on an item before its holders are blamed, and the archive sends it.
 	maxStalls = 2
-	// A target is asked how far it is after a quarter of the time so far, within these bounds.
-	shortestPoll = 5 * time.Millisecond
-	longestPoll  = 15 * time.Second
-	// slowestFetch, in bytes a second, is the mean pace below which a target counts as stalled.
-	slowestFetch = 16 << 10
-)
-
-var (
-	// errCannotFetch means that a target may take an upload, though it could not fetch the item.
-	errCannotFetch = errors.New("it cannot fetch from the other holders")
-	errFetchStalls = errors.New("its fetch from the other holders stalled")
 )
 
 // copyTo stores a source's item at a provider. The provider fetches it from other holders if
@@ -49,44 +33,49 @@ func (c *copier) copyTo(ctx context.Context, s *source, target mesh.ProviderID) 
 	}
 	err := errCannotFetch
 	serving := s.servingHolders(target)
-	assigned := len(serving) > 0 && c.pool.fetches(target)
+	assigned := len(serving) > 0 && (c.pool.fetches(target) || slices.Contains(c.begun[s.task.item.ID], target))
 	if assigned {
 		err = c.assignInTurn(ctx, s, c.provider(target), serving)
 	}
-	uploaded := errors.Is(err, errCannotFetch)
-	if uploaded {
+	unfetched := errors.Is(err, errCannotFetch)
+	if unfetched {
 		err = c.upload(ctx, s, target)
 	}
-	if errors.Is(err, errFetchStalls) {
-		s.stalls++
+	switch {
+	case errors.Is(err, errDropped):
+		s.err = errDropped
+	case errors.Is(err, errFetchSlow):
+		s.slow = append(s.slow, target)
+	case errors.Is(err, errFetchStalls):
+		s.stalled = append(s.stalled, target)
+	case err == nil:
+		if s.copiedTo = append(s.copiedTo, target); assigned {
+			c.pool.noteAssigned(target, unfetched)
+		}
 	}
-	if err != nil {
-		return err
-	}
-	s.copiedTo = append(s.copiedTo, target)
-	if uploaded {
-		s.uploadedTo = append(s.uploadedTo, target)
-	}
-	if assigned {
-		c.pool.noteAssigned(target, uploaded)
-	}
-	return nil
+	return err
 }
 
-// servingHolders returns the holders that a target can probably fetch from, or nil if the archive should upload.
-func (s *source) servingHolders(target mesh.ProviderID) []mesh.ProviderID {
-	if s.stalls >= maxStalls || s.task.item.Size <= tinyItem && s.ready() {
-		return nil
-	}
-	mayServe := plan.Holders(s.task.copies, func(c plan.Copy) bool {
-		return c.Provider != target && !c.State.Gone() && c.State != plan.Assigned && c.Outage == plan.NoOutage
+// serving returns the holders of a task's item that a target can probably fetch from, given those that the task has added.
+func (t task) serving(added []mesh.ProviderID) []mesh.ProviderID {
+	mayServe := plan.Holders(t.copies, func(c plan.Copy) bool {
+		return !c.State.Gone() && c.State != plan.Assigned && c.Outage == plan.NoOutage
 	})
-	doubtful := s.task.doubtful()
-	sure := slices.DeleteFunc(slices.Concat(s.copiedTo, mayServe), func(p mesh.ProviderID) bool { return slices.Contains(doubtful, p) })
+	doubtful := t.doubtful()
+	sure := slices.DeleteFunc(slices.Concat(added, mayServe), func(p mesh.ProviderID) bool { return slices.Contains(doubtful, p) })
 	if len(sure) > 0 {
 		return sure
 	}
 	return mayServe
+}
+
+// servingHolders is task.serving for a source's next copy. It returns nil if the archive should upload that.
+func (s *source) servingHolders(target mesh.ProviderID) []mesh.ProviderID {
+	hopeless := len(s.stalled)+len(s.slow) >= maxStalls && !slices.Contains(s.slow, target)
+	if hopeless || slices.Contains(s.stalled, target) || s.task.item.Size <= tinyItem && s.ready() {
+		return nil
+	}
+	return s.task.serving(s.copiedTo)
 }
 
 // sourcesFor lists all the holders for a target's assignment. The target reads from the chosen ones
@@ -112,22 +101,10 @@ func (c *copier) assignInTurn(ctx context.Context, s *source, to *catalog.Provid
 	if s.fetched == nil { // otherwise the place also bounds the archive's temporary files
 		s.task.place.leave()
 	}
-	first, served, err := c.pool.takeHolder(ctx, serving)
-	if err != nil {
-		return err
-	}
-	defer served()
-	end, err := c.pool.takeTurn(ctx, to.ID)
-	if err == nil {
-		chosen := []mesh.ProviderID{first}
-		for _, id := range serving {
-			if id != first && s.task.item.Size > largeItem && c.pool.tryHolder(id) {
-				defer c.pool.freeHolder(id)
-				chosen = append(chosen, id)
-			}
-		}
-		err = c.assign(ctx, s.task.item, to, s.sourcesFor(to.ID, chosen, serving), c.pool.holding[to.ID])
-		end(err)
+	f := &fetching{source: s, target: to.ID}
+	err := f.inTurn(ctx, to, serving)
+	if f.order != nil {
+		c.recheckSources(ctx, s.task, f.order.last.Sources)
 	}
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
@@ -135,78 +112,44 @@ func (c *copier) assignInTurn(ctx context.Context, s *source, to *catalog.Provid
 	return nil
 }
 
-// assign gives a target an assignment, and waits for its end. That the copy is whole is only the target's word.
-func (c *copier) assign(ctx context.Context, it catalog.Item, to *catalog.Provider, holders []download.Holder, holds bool) error {
-	c.mu.Lock()
-	uploader := c.uploader
-	c.mu.Unlock()
-	stall := cmp.Or(c.Stall, DefaultStall)
-	client, target := assign.Client{HTTP: uploader.HTTP, Secret: uploader.Secret}, assign.Target{URL: to.URL, Key: to.Key}
-	assignment := assign.Assignment{
-		Item: it.ID, Size: it.Size, Sources: holders, Basis: uploader.Basis, Capacity: to.Capacity, Holds: holds,
-		Within: min(DefaultStall+time.Duration(it.Size/slowestFetch)*time.Second, 7*24*time.Hour),
+func (f *fetching) inTurn(ctx context.Context, to *catalog.Provider, serving []mesh.ProviderID) (err error) {
+	c, turns := f.copier, &f.copier.tasks.turns
+	first, served, err := turns.takeHolder(ctx, serving, f.task.class())
+	if err != nil {
+		return err
 	}
-	err := awaitFetch(ctx, it.Size, stall, func(ctx context.Context, assigned bool) (assign.Status, error) {
-		if assigned {
-			return client.Status(ctx, target, it.ID)
+	defer served()
+	fetches := turns.at(to.ID).fetches
+	if f.task.class().small {
+		fetches = turns.at(to.ID).smallFetches
+	}
+	if f.leaveTurn, err = c.pool.enter(ctx, to.ID, fetches, f.task.class()); err != nil {
+		return err
+	}
+	defer func() { f.leaveTurn() }()
+	chosen := []mesh.ProviderID{first}
+	for _, id := range serving {
+		if id == first || f.task.item.Size <= largeItem {
+			continue
 		}
-		return client.Assign(ctx, target, assignment)
-	})
-	if errors.Is(err, errFetchStalls) {
-		ctx, cancel := context.WithTimeout(ctx, min(stall, transfer.AskTimeout))
-		defer cancel()
-		_, _ = client.Cancel(ctx, target, it.ID) // if it does not hear, the assignment expires
+		if served, free := turns.tryHolder(id); free {
+			defer served()
+			chosen = append(chosen, id)
+		}
 	}
+	f.holder, f.order = first, c.newOrder(f.task.item, to, f.sourcesFor(to.ID, chosen, serving), c.pool.holding[to.ID])
+	err = f.follow(ctx)
+	c.pool.judge(ctx, to.ID, err)
 	return err
 }
 
-// awaitFetch follows one fetch to its end. ask gives the assignment, or asks for its status once it is assigned.
-// A target is given up on if it makes no progress for stall, is too slow on the whole, or does not answer for an eighth of stall.
-func awaitFetch(ctx context.Context, size uint64, stall time.Duration, ask func(ctx context.Context, assigned bool) (assign.Status, error)) error {
-	began := time.Now()
-	var answered time.Time
-	var last assign.Status
-	for progressed, most := began, uint64(0); ; {
-		asking, cancel := context.WithTimeout(ctx, min(stall, 3*transfer.AskTimeout))
-		status, err := ask(asking, !answered.IsZero() && last.State != assign.Unknown)
-		cancel()
-		switch {
-		case errors.Is(err, assign.ErrUnsupported):
-			return fmt.Errorf("%w: %w", errCannotFetch, err)
-		case err == nil:
-			last, answered = status, time.Now()
-		case time.Since(answered) > stall/8: // so one that restarts may go on where it was
-			return err
-		}
-		if ended, err := outcomeOf(last); ended {
-			return err
-		}
-		if bytes := min(last.Bytes, size); bytes > most {
-			most, progressed = bytes, time.Now()
-		}
-		limit := stall
-		if most == size {
-			limit += time.Duration(size/storeRate) * time.Second
-		}
-		if time.Since(progressed) > limit || time.Since(began) > limit+time.Duration(most/slowestFetch)*time.Second {
-			return errFetchStalls
-		}
-		if !wait.For(ctx, min(max(time.Since(began)/4, shortestPoll), longestPoll, stall/16)) {
-			return ctx.Err()
-		}
+// callOff ends the fetches that were left running in case no other target did better.
+func (s *source) callOff(ctx context.Context) {
+	c := s.copier
+	for _, target := range slices.Concat(s.slow, s.stalled) {
+		c.newOrder(s.task.item, c.provider(target), nil, false).cancel(ctx, c.stall())
 	}
-}
-
-func outcomeOf(s assign.Status) (ended bool, err error) {
-	switch {
-	case s.State == assign.Done:
-		return true, nil
-	case s.State != assign.Failed && s.State != assign.Cancelled:
-		return false, nil
-	case s.Cause == assign.NoRoom:
-		return true, upload.ErrNoRoom
-	case s.Cause == assign.NoSource:
-		return true, errCannotFetch
+	for _, target := range slices.Concat(s.slow, s.stalled, c.begun[s.task.item.ID], s.uploadedTo) {
+		fetchNotes.remove(c.archive, health.Placed{Item: s.task.item.ID, Provider: target})
 	}
-	return true, fmt.Errorf("its fetch has ended as %v: %.200q", s.State, s.Detail)
 }

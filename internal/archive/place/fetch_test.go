@@ -111,7 +111,7 @@ func TestAFetchIsGivenUpOnOnlyIfItStalls(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began, asked := time.Now(), 0
-			err := awaitFetch(t.Context(), size, stall, func(context.Context, bool) (assign.Status, error) { asked++; return c.answer(time.Since(began)) })
+			err := awaitFetch(t.Context(), size, stall, func(context.Context, bool) (assign.Status, error) { asked++; return c.answer(time.Since(began)) }, func(uint64, float64) bool { return true })
 			if !errors.Is(err, c.want) || time.Since(began) > c.within || asked > 150 {
 				t.Errorf("%s: %v, after %v and %d requests", name, err, time.Since(began), asked)
 			}
@@ -121,11 +121,11 @@ func TestAFetchIsGivenUpOnOnlyIfItStalls(t *testing.T) {
 
 func TestNoHolderIsAskedForMoreFetchesThanAHomeLineCarries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, began := &pool{records: map[mesh.ProviderID]*record{}}, time.Now()
+		p, began := new(turns), time.Now()
 		var fetches sync.WaitGroup
 		for range 6 * servedEach {
 			fetches.Go(func() {
-				_, served, _ := p.takeHolder(t.Context(), []mesh.ProviderID{0, 1})
+				_, served, _ := p.takeHolder(t.Context(), []mesh.ProviderID{0, 1}, class{})
 				time.Sleep(time.Minute)
 				served()
 			})

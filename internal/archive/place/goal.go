@@ -64,6 +64,9 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 	r.Shared, r.AtNewcomers = 0, 0
 	err = g.each(func(it catalog.Item) error {
 		t := c.taskFor(g, it)
+		if (t.owed || t.hasWork()) && c.tasks.has(t.claim()) {
+			return nil // an earlier round answers for it
+		}
 		if g.mend {
 			r.countSpread(c.pool.spread(plan.Holders(t.copies, plan.Copy.Stays), g.aim.policy.Wanted(it)))
 		}
@@ -97,7 +100,7 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 		defer c.archive.Expect(0, 0)
 	}
 	err = c.work(ctx, todo, g)
-	return c.changed && !c.DryRun && !c.outOfTime(), err
+	return c.changed && !c.DryRun && !c.superseded(), err
 }
 
 // taskFor returns the work that a goal has for an item, which may be none. Upkeep waits while the item is short of copies.

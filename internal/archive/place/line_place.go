@@ -24,6 +24,12 @@ func (p *linePlace) take(ctx context.Context) error {
 	return err
 }
 
+// tryTake takes the place if it is free.
+func (p *linePlace) tryTake() bool {
+	p.held = p.held || p.room.TryAcquire(p.weight)
+	return p.held
+}
+
 // leave gives the place up, if the task has it.
 func (p *linePlace) leave() {
 	if p != nil && p.held {

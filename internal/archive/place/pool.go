@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/upload"
@@ -26,11 +25,6 @@ const (
 	maxStrikes = 3
 	// defaultBusy is how long a provider may say that it is busy before it is given up on.
 	defaultBusy = 30 * time.Second
-	// uploadsEach is how many uploads one provider gets at once. It refuses more
-	// than its limit, which others may be using too.
-	uploadsEach = upload.MaxAtOnce / 2
-	// servedEach is how many fetches one holder serves at once. On a line of 2 Mbit/s each then gets twice slowestFetch.
-	servedEach = 8
 )
 
 // A pool chooses providers for a command's new copies, and keeps track of how their
@@ -56,17 +50,11 @@ type pool struct {
 
 // A record is how the uploads to one provider have gone.
 type record struct {
-	turns     chan struct{}
 	strikes   int
 	busySince time.Time // zero unless it has been busy since its last success
 	out       bool
 	// fetched and unfetched count the assignments that it has finished, and those for which it needed an upload.
 	fetched, unfetched int
-	// serving has a token for each fetch from it, and toServe also counts those that wait.
-	serving chan struct{}
-	toServe atomic.Int64
-	// checking has a token for each copy of its own that it is verifying.
-	checking chan struct{}
 }
 
 // fillPool offers the providers of the newest version. Those that were given up on stay so.
@@ -164,45 +152,18 @@ func (p *pool) wouldSpread(id mesh.ProviderID, staying []mesh.ProviderID) bool {
 // recordOf returns a provider's record. The caller holds the lock.
 func (p *pool) recordOf(id mesh.ProviderID) *record {
 	if p.records[id] == nil {
-		p.records[id] = &record{turns: make(chan struct{}, uploadsEach), serving: make(chan struct{}, servedEach), checking: make(chan struct{}, uploadsEach)}
+		p.records[id] = new(record)
 	}
 	return p.records[id]
 }
 
-// takeTurn waits until a provider may be sent another upload. The caller must
-// then tell end why it was not stored, or nil.
-func (p *pool) takeTurn(ctx context.Context, id mesh.ProviderID) (end func(failure error), err error) {
-	p.mu.Lock()
-	turns := p.recordOf(id).turns
-	p.mu.Unlock()
-	select {
-	case turns <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if p.struckOut(id) {
-		<-turns
+// enter waits for a turn at one of a target's gates. It fails if the target has been given up on meanwhile.
+func (p *pool) enter(ctx context.Context, id mesh.ProviderID, g gate, k class) (leave func(), err error) {
+	if leave, err = g.enter(ctx, k); err == nil && p.struckOut(id) {
+		leave()
 		return nil, errors.New("its last uploads failed")
 	}
-	return func(failure error) {
-		if ctx.Err() == nil && !errors.Is(failure, errSpoiled) && !errors.Is(failure, errCannotFetch) { // otherwise the fault is not its own
-			p.judge(id, failure)
-		}
-		<-turns
-	}, nil
-}
-
-// takeCheck waits until a provider may be asked to verify another of its copies. The caller must then call end.
-func (p *pool) takeCheck(ctx context.Context, id mesh.ProviderID) (end func(), err error) {
-	p.mu.Lock()
-	checking := p.recordOf(id).checking
-	p.mu.Unlock()
-	select {
-	case checking <- struct{}{}:
-		return func() { <-checking }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return leave, err
 }
 
 // fetches reports whether a provider is worth an assignment. An old daemon takes none, and one
@@ -223,46 +184,6 @@ func (p *pool) noteAssigned(id mesh.ProviderID, uploaded bool) {
 	} else {
 		p.recordOf(id).fetched++
 	}
-}
-
-// takeHolder picks the least busy of an item's holders, and waits until it may serve another fetch. The caller must call served afterwards.
-func (p *pool) takeHolder(ctx context.Context, holders []mesh.ProviderID) (_ mesh.ProviderID, served func(), err error) {
-	p.mu.Lock()
-	id := slices.MinFunc(holders, func(a, b mesh.ProviderID) int {
-		return int(p.recordOf(a).toServe.Load() - p.recordOf(b).toServe.Load())
-	})
-	r := p.recordOf(id)
-	r.toServe.Add(1)
-	p.mu.Unlock()
-	select {
-	case r.serving <- struct{}{}:
-		return id, func() { p.freeHolder(id) }, nil
-	case <-ctx.Done():
-		r.toServe.Add(-1)
-		return 0, nil, ctx.Err()
-	}
-}
-
-// tryHolder reports whether a holder may serve another fetch now. If so, the caller must call freeHolder afterwards.
-func (p *pool) tryHolder(id mesh.ProviderID) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	r := p.recordOf(id)
-	select {
-	case r.serving <- struct{}{}:
-		r.toServe.Add(1)
-		return true
-	default:
-		return false
-	}
-}
-
-// freeHolder notes that a fetch from a holder has ended.
-func (p *pool) freeHolder(id mesh.ProviderID) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.records[id].toServe.Add(-1)
-	<-p.records[id].serving
 }
 
 func (p *pool) surplus(good []mesh.ProviderID, wanted int, always bool) []mesh.ProviderID {
@@ -289,8 +210,14 @@ func (p *pool) struckOut(id mesh.ProviderID) bool {
 	return p.records[id] != nil && p.records[id].out
 }
 
-// judge records whether a provider stored an upload.
-func (p *pool) judge(id mesh.ProviderID, failure error) {
+// blameless has the failures that say nothing against their target.
+var blameless = []error{errSpoiled, errDropped, errCannotFetch, errFetchSlow, errHolderStalls}
+
+// judge records whether a provider stored a copy. It is not blamed if ctx has ended.
+func (p *pool) judge(ctx context.Context, id mesh.ProviderID, failure error) {
+	if ctx.Err() != nil || slices.ContainsFunc(blameless, func(err error) bool { return errors.Is(failure, err) }) {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch r := p.recordOf(id); {

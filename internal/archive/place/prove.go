@@ -189,14 +189,14 @@ func (c *copier) askToCheck(ctx context.Context, t task, holder mesh.ProviderID)
 		return errCannotCheck
 	}
 	t.place.leave()
-	end, err := c.pool.takeCheck(ctx, holder)
+	leave, err := c.tasks.turns.at(holder).checks.enter(ctx, t.class())
 	if err != nil {
 		return err
 	}
-	defer end()
-	s := &source{copier: c, task: t}
-	serving := s.servingHolders(holder)
-	err = c.assign(ctx, t.item, to, s.sourcesFor(holder, serving[:min(len(serving), 1)], serving), true)
+	o := c.newOrder(t.item, to, (&source{copier: c, task: t}).sourcesFor(holder, nil, t.serving(nil)), true)
+	err = awaitFetch(ctx, t.item.Size, c.stall(), o.ask, func(uint64, float64) bool { return false })
+	leave()
+	c.recheckSources(ctx, t, o.last.Sources)
 	if errors.Is(err, assign.ErrUnsupported) || errors.Is(err, upload.ErrNoRoom) {
 		return errCannotCheck
 	}
@@ -211,7 +211,7 @@ func (c *copier) readWhole(ctx context.Context, t task, holder mesh.ProviderID) 
 	placed := health.Placed{Item: t.item.ID, Provider: holder}
 	err := c.readRange(ctx, t, holder, 0, t.item.Size)
 	if err == nil {
-		forgetDamage(c.archive, placed)
+		damageNotes.remove(c.archive, placed)
 		return nil
 	}
 	if ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -32,8 +33,12 @@ func Repair(ctx context.Context, a *archive.Archive, h *health.Health, policy he
 	return &c.report, c.repairAndKeepUp(ctx, goal{each: eachItem(a), aim: aim{policy: policy}}, 0)
 }
 
-// A Round is one piece of the service's work.
+// A Round is one look of the service at some items. Rounds that share Tasks may overlap.
 type Round struct {
+	// Tasks, unless nil, has what earlier rounds still have under way.
+	Tasks *Tasks
+	// Budget, unless nil, is what is left of MaxBytes.
+	Budget *Budget
 	Policy health.Policy
 	Items  []mesh.ItemID
 	// Upkeep adds what Repair does after its repairs. That goes by the same items, and those of recorded moves.
@@ -43,9 +48,12 @@ type Round struct {
 }
 
 // RepairSome is Repair for some items. Its work does not depend on how many others there are.
+// It starts no more of them once a later round of its kind does, and returns when those that it has started have ended.
 func RepairSome(ctx context.Context, a *archive.Archive, r Round, how transfer.Copying) (*Copied, error) {
 	c := newCopier(a, how)
-	c.unattended = true
+	c.unattended, c.tasks, c.budget = true, cmp.Or(r.Tasks, c.tasks), cmp.Or(r.Budget, c.budget)
+	c.superseded = c.tasks.newRound(r.Upkeep)
+	defer c.tasks.removeAll(c)
 	g := goal{aim: aim{policy: r.Policy}, each: func(visit func(catalog.Item) error) error {
 		ids := slices.Clone(r.Items)
 		if r.Upkeep {

@@ -33,6 +33,15 @@ type result struct {
 	proved          proofs
 	// awaitsAudits means that a release lacks only proofs, which the command may not get by reading.
 	awaitsAudits bool
+	// claim keeps other rounds off the item until the result is signed.
+	claim claim
+}
+
+func (c *copier) leaveToSign(r result, k claim) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r.claim = k
+	c.done = append(c.done, r)
 }
 
 // An edit is what a result changes in the newest version.
@@ -57,6 +66,11 @@ func (c *copier) sign() error {
 	if len(done) == 0 {
 		return nil
 	}
+	defer func() {
+		for _, r := range done {
+			c.tasks.remove(r.claim)
+		}
+	}()
 	if c.DryRun {
 		return c.merge(done)
 	}

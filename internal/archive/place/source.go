@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
@@ -25,7 +26,9 @@ type source struct {
 
 	// copiedTo are the providers that the task has given a copy, and uploadedTo those of them that got it from the archive.
 	copiedTo, uploadedTo []mesh.ProviderID
-	stalls               int // of targets' fetches
+	// The fetches of these targets have stalled, or go on slowly. patient means that no other target is left to try.
+	stalled, slow []mesh.ProviderID
+	patient       bool
 
 	filesTried   int
 	holdersTried bool
@@ -49,14 +52,26 @@ func (s *source) find(ctx context.Context) error {
 			if s.holdersTried || len(s.task.item.Holders) == 0 {
 				patience = transfer.LastPatience
 			}
-			s.filesTried++
-			s.original = &transfer.Original{Path: paths[0], Item: s.task.item, Patience: patience}
-			s.spoiled(ctx)
+			s.tryNextFile(ctx, patience)
 		default:
 			s.err = fmt.Errorf("it cannot be read: %w", errors.Join(s.why...))
 		}
 	}
 	return s.err
+}
+
+// findOriginal is find without the holders. It reports whether an imported file has the bytes.
+func (s *source) findOriginal(ctx context.Context) bool {
+	for s.original == nil && s.filesTried < len(s.copier.files[s.task.item.ID]) && transfer.HungReads.Load() == 0 {
+		s.tryNextFile(ctx, transfer.OriginalPatience)
+	}
+	return s.original != nil
+}
+
+func (s *source) tryNextFile(ctx context.Context, patience time.Duration) {
+	s.original = &transfer.Original{Path: s.copier.files[s.task.item.ID][s.filesTried], Item: s.task.item, Patience: patience}
+	s.filesTried++
+	s.spoiled(ctx)
 }
 
 func (s *source) ready() bool { return s.original != nil || s.fetched != nil }

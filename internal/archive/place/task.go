@@ -52,7 +52,22 @@ type task struct {
 	only []mesh.ProviderID
 	// place must be held to move bytes over the archive's own line.
 	place *linePlace
+	// ofGoal means that a later pass plans the item again, if this task is not run.
+	ofGoal bool
 }
+
+// class is urgent if the item needs a copy, and at most one of those listed can be read.
+func (t task) class() class {
+	readable := 0
+	for _, c := range t.copies {
+		if c.State <= plan.Unverified {
+			readable++
+		}
+	}
+	return class{urgent: t.owed && t.step.Add > 0 && len(t.copies) > 0 && readable <= 1, small: t.item.Size <= transfer.SmallItem}
+}
+
+func (t task) claim() claim { return claim{t.item.ID, t.class().urgent} }
 
 func (c *copier) newTask(a aim, it catalog.Item) task {
 	h := c.health.Load()
@@ -70,12 +85,12 @@ func (t task) doubtful() []mesh.ProviderID {
 }
 
 // run makes a task's copies, and proves those that a release would rely on. It decides
-// nothing about the catalog: it leaves a result for sign.
-func (c *copier) run(ctx context.Context, t task) {
+// nothing about the catalog: it returns a result for sign, or nil.
+func (c *copier) run(ctx context.Context, t task) *result {
 	if c.recheckDamage(ctx, t) {
 		c.unreserve(t, t.chosen)
 		c.noteChanged()
-		return
+		return nil
 	}
 	r := result{item: t.item, aim: t.aim, restored: c.findRestored(ctx, t)}
 	need := max(t.tries-len(r.restored), 0)
@@ -90,6 +105,10 @@ func (c *copier) run(ctx context.Context, t task) {
 		rewritten = c.rewrite(ctx, source, need-len(r.added), r.restored)
 	}
 	made := slices.Concat(r.added, rewritten)
+	dropped := errors.Is(source.err, errDropped)
+	if len(made) > 0 && len(made) == need || dropped {
+		source.callOff(ctx)
+	}
 	c.noteCopies(t, made, source.uploadedTo)
 	c.count([]edit{{item: t.item, added: rewritten}}) // they are listed already
 
@@ -98,7 +117,7 @@ func (c *copier) run(ctx context.Context, t task) {
 	for _, p := range r.added {
 		after.Holders = append(after.Holders, catalog.Holder{Provider: p})
 	}
-	if source.close(); unreadable == nil && slices.ContainsFunc(t.copies, plan.Copy.Unwanted) {
+	if source.close(); unreadable == nil && !dropped && slices.ContainsFunc(t.copies, plan.Copy.Unwanted) {
 		proving := t
 		proving.item = after
 		r.proved, unreadable = c.prove(ctx, proving, proved)
@@ -111,7 +130,7 @@ func (c *copier) run(ctx context.Context, t task) {
 	var why string
 	var awaiting bool
 	switch {
-	case !t.owed || ctx.Err() != nil:
+	case !t.owed || dropped || ctx.Err() != nil:
 	case len(made) < need:
 		why = failure.Error()
 	case t.tries < t.step.Add || unreadable != nil:
@@ -125,9 +144,6 @@ func (c *copier) run(ctx context.Context, t task) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if useful {
-		c.done = append(c.done, r)
-	}
 	c.changed = c.changed || useful || len(made) > 0 || unreadable != nil
 	if awaiting {
 		c.awaiting++
@@ -135,6 +151,10 @@ func (c *copier) run(ctx context.Context, t task) {
 	if why != "" {
 		c.report.Failed.Add(archive.Problem{What: t.item.ID.String(), Why: why})
 	}
+	if !useful {
+		return nil
+	}
+	return &r
 }
 
 // noteCopies reports a task's copies, and gives back the bytes of those that it did not make.
@@ -151,11 +171,11 @@ func (c *copier) noteCopies(t task, made, uploaded []mesh.ProviderID) {
 			c.own.note(placed, true)
 		}
 		if h.Damaged[placed] {
-			forgetDamage(c.archive, placed)
+			damageNotes.remove(c.archive, placed)
 		}
 	}
 	c.report.Uploaded += uint64(len(uploaded)) * t.item.Size
-	c.left += uint64(max(t.tries-len(made), 0)) * t.item.Size
+	c.budget.giveBack(uint64(max(t.tries-len(made), 0)) * t.item.Size)
 	c.archive.Progress(c.uploads, c.uploaded)
 }
 
@@ -184,7 +204,9 @@ func (c *copier) choose(t task) (chosen []mesh.ProviderID) {
 		return nil
 	}
 	for len(chosen) < t.tries {
-		target, found := c.pool.reserve(t.request(chosen, nil))
+		request := t.request(chosen, nil)
+		request.Begun = c.begun[t.item.ID]
+		target, found := c.pool.reserve(request)
 		if !found {
 			break
 		}
@@ -208,7 +230,7 @@ func (c *copier) noteChanged() {
 }
 
 // addCopies copies to new providers, moving on from any that fails. If only busy ones
-// are left, it waits for those. The error says why there are fewer than need.
+// are left, it waits for those. It goes back once to those whose fetches were slow or stalled. The error says why there are fewer than need.
 func (c *copier) addCopies(ctx context.Context, source *source, need int, restored []mesh.ProviderID) (added []mesh.ProviderID, why error) {
 	t := source.task
 	if t.only != nil && need > 0 {
@@ -227,6 +249,11 @@ func (c *copier) addCopies(ctx context.Context, source *source, need int, restor
 			target, chosen = chosen[0], chosen[1:]
 		} else {
 			target, found = c.pool.reserve(t.request(slices.Concat(restored, added), slices.Concat(failed, busy)))
+		}
+		if !found && !source.patient {
+			again := slices.Concat(source.slow, source.stalled)
+			source.patient, failed = true, slices.DeleteFunc(failed, func(p mesh.ProviderID) bool { return slices.Contains(again, p) })
+			continue
 		}
 		if !found {
 			if busy = slices.DeleteFunc(busy, c.pool.struckOut); len(busy) == 0 || !t.owed || !wait.For(ctx, pause) {
@@ -271,7 +298,11 @@ var errSpoiled = errors.New("the imported file changed or failed during the uplo
 // upload sends a source's item to a provider, over the archive's own line.
 func (c *copier) upload(ctx context.Context, source *source, target mesh.ProviderID) error {
 	for {
-		if err := c.tryUpload(ctx, source, c.provider(target)); !errors.Is(err, errSpoiled) {
+		err := c.tryUpload(ctx, source, c.provider(target))
+		if err == nil {
+			source.uploadedTo = append(source.uploadedTo, target)
+		}
+		if !errors.Is(err, errSpoiled) {
 			return err
 		}
 	}
@@ -281,14 +312,15 @@ func (c *copier) tryUpload(ctx context.Context, source *source, to *catalog.Prov
 	if err := source.find(ctx); err != nil {
 		return err
 	}
-	end, err := c.pool.takeTurn(ctx, to.ID)
+	leave, err := c.pool.enter(ctx, to.ID, c.tasks.turns.at(to.ID).uploads, c.lineClass(source.task))
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}
-	if err = c.sendByAnyWay(ctx, source, to); err != nil && ctx.Err() == nil && source.spoiled(ctx) {
+	defer leave()
+	if err = c.sendByAnyWay(ctx, source, to); err != nil && ctx.Err() == nil && !errors.Is(err, errDropped) && source.spoiled(ctx) {
 		err = errSpoiled
 	}
-	end(err)
+	c.pool.judge(ctx, to.ID, err)
 	return err
 }
 
@@ -302,15 +334,30 @@ func (c *copier) sendByAnyWay(ctx context.Context, source *source, to *catalog.P
 	return err
 }
 
+// whileListed gives an item's bytes only for as long as the newest version lists it.
+type whileListed struct {
+	bytes  io.Reader
+	newest *newestVersion
+	item   mesh.ItemID
+}
+
+func (r whileListed) Read(p []byte) (int, error) {
+	n, err := r.bytes.Read(p)
+	if _, unlisted := r.newest.item(r.item); unlisted != nil {
+		return 0, unlisted
+	}
+	return n, err
+}
+
 func (c *copier) send(ctx context.Context, source *source, to *catalog.Provider) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	it, stall, file := source.task.item, cmp.Or(c.Stall, DefaultStall), source.open(ctx)
+	it, stall, file := source.task.item, c.stall(), source.open(ctx)
 	defer file.Close()
 	watchdog := time.AfterFunc(stall, func() { cancel(fmt.Errorf("%w for %v", transfer.ErrStalled, stall)) })
 	defer watchdog.Stop()
 	unsent := it.Size
-	data := io.TeeReader(file, transfer.OnWrite(func(n int) {
+	data := io.TeeReader(whileListed{file, &c.newest, it.ID}, transfer.OnWrite(func(n int) {
 		limit := stall
 		if unsent -= uint64(n); unsent == 0 {
 			limit += time.Duration(it.Size/storeRate) * time.Second
@@ -322,12 +369,16 @@ func (c *copier) send(ctx context.Context, source *source, to *catalog.Provider)
 	c.mu.Unlock()
 	uploader.Holds, uploader.Capacity = c.pool.holding[to.ID], to.Capacity
 	err := uploader.Upload(ctx, to.URL, to.Key, it.ID, it.Size, data)
+	if err == nil {
+		return nil
+	}
+	if _, unlisted := c.newest.item(it.ID); errors.Is(unlisted, errDropped) {
+		return errDropped
+	}
 	if errors.Is(err, fetch.ErrForbidden) {
 		return fmt.Errorf("provider %q at %s: %w", to.Name, to.URL, fetch.ErrForbidden)
-	} else if err != nil {
-		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}
-	return nil
+	return fmt.Errorf("provider %q: %w", to.Name, err)
 }
 
 // noteBasis makes later uploads name the newest change, so that no earlier drop or release

@@ -92,9 +92,14 @@ func (c *copier) giveExtras(ctx context.Context, g goal, e extras) error {
 	if len(waiting) == 0 {
 		return nil
 	}
+	waiting = slices.DeleteFunc(waiting, func(p mesh.ProviderID) bool { return !c.tasks.mayFill(p, c) })
 	if err := c.readNewest(); err != nil {
 		return err
 	}
+	waiting = slices.DeleteFunc(waiting, func(p mesh.ProviderID) bool { // another round may just have filled it
+		held, err := c.archive.Version.Holdings(p, catalog.Eventually)
+		return err != nil || held.Bytes > c.pool.offers[p].Held
+	})
 	var tasks []task
 	given, errEnough := map[mesh.ProviderID]catalog.Holdings{}, errors.New("every provider has enough")
 	err := g.each(func(it catalog.Item) error {
@@ -112,7 +117,7 @@ func (c *copier) giveExtras(ctx context.Context, g goal, e extras) error {
 		t := c.newTask(aim{policy: c.policy, at: func(id mesh.ProviderID) bool { return id == p }, optional: true}, it)
 		_, holds := it.Holder(p)
 		got := catalog.Holdings{Placements: given[p].Placements + 1, Bytes: given[p].Bytes + it.Size}
-		if it.Size == 0 || holds || t.step.Add != 1 || !slices.ContainsFunc(t.copies, plan.Copy.CanCover) || got.Bytes > c.pool.offers[p].Room {
+		if it.Size == 0 || holds || c.tasks.has(t.claim()) || t.step.Add != 1 || !slices.ContainsFunc(t.copies, plan.Copy.CanCover) || got.Bytes > c.pool.offers[p].Room {
 			return nil
 		}
 		t.only, given[p] = []mesh.ProviderID{p}, got

@@ -49,6 +49,8 @@ type Request struct {
 	Absent []mesh.ProviderID
 	// Barred must not get the copy. It includes every holder.
 	Barred []mesh.ProviderID
+	// Begun have fetched part of the item already. One that can take the copy is chosen before all others.
+	Begun []mesh.ProviderID
 	// AllowNewcomer lets the copy go to a provider on probation, if no staying one is at such a provider.
 	AllowNewcomer bool
 	// Mending asks for no provider at all, unless one meets every preference and allows mending.
@@ -215,6 +217,14 @@ func (c *Chooser) weight(id mesh.ProviderID) uint64 { return max(min(c.seats[id]
 // Choose picks a provider, and takes the copy's size off its room. It reports false if none can take the copy.
 func (c *Chooser) Choose(r Request) (mesh.ProviderID, bool) {
 	r.AllowNewcomer = r.AllowNewcomer && !slices.ContainsFunc(r.Staying, func(p mesh.ProviderID) bool { return c.seats[p].tier > 0 })
+	for _, id := range r.Begun {
+		if int(id) >= len(c.seats) {
+			continue
+		}
+		if f := c.flawOf(id, &r); f == 0 || f != unfit && !r.Mending {
+			return c.take(id, r.Size), true
+		}
+	}
 	least, heaviest := flaw(0), c.median
 	common := func(id mesh.ProviderID) bool { return c.weight(id) > c.median/4 && c.flawOf(id, &r) == 0 }
 	if !c.atAGlance(common) {
@@ -258,12 +268,16 @@ func (c *Chooser) draw(size, heaviest uint64, suits func(mesh.ProviderID) bool) 
 		}
 		id := c.deck[c.next]
 		if c.next++; suits(id) && c.random.Uint64N(heaviest) >= heaviest-c.weight(id) {
-			if s := &c.seats[id]; s.Room != Unlimited {
-				s.Room -= size
-			}
-			return id
+			return c.take(id, size)
 		}
 	}
+}
+
+func (c *Chooser) take(id mesh.ProviderID, size uint64) mesh.ProviderID {
+	if s := &c.seats[id]; s.Room != Unlimited {
+		s.Room -= size
+	}
+	return id
 }
 
 // GiveBack returns the room of a copy that was chosen and not made.

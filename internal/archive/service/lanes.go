@@ -22,42 +22,39 @@ const (
 	retryEvery = 5 * time.Minute
 	// signEvery bounds both the work that a crash wastes, and the changes that auditors must take.
 	signEvery = time.Minute
-	// After roundTime a round starts no more copies, so that the next can put newer trouble first.
-	roundTime = time.Hour
 	// Upkeep looks at every item about once in sweepEpochs verdicts, and at no fewer than leastSweep copies in each.
 	sweepEpochs = 168
 	leastSweep  = 20_000
 )
 
-// A lane works on one round at a time.
+// A lane starts rounds of one kind. It does not wait for their copies: those stay in the
+// service's set of tasks, and each round starts only what is not in that.
 type lane struct {
 	name string
-	// next returns the round that is due by the census, or nil. done tells it that the round was tried.
-	next func(*health.Census) (r *place.Round, done func(failure error))
+	// next returns the round that is due by the census, or nil. With retry, one is due if there is any work. begun tells it that the round was started.
+	next func(c *health.Census, retry bool) (r *place.Round, begun func())
 	wake chan struct{}
+	// retryAt, unless it is zero, is when work that has failed is tried again. Service.mu guards it.
+	retryAt time.Time
 }
 
-// lastCopies returns the lane's next for items that are down to their last copy. Each is tried
-// once, until the next verdict or retry.
-func (s *Service) lastCopies() func(*health.Census) (*place.Round, func(error)) {
+// lastCopies returns the lane's next for items that are down to their last copy. A round is due for
+// each item that comes to that, after each verdict, and every retryEvery.
+func (s *Service) lastCopies() func(*health.Census, bool) (*place.Round, func()) {
 	var tried map[mesh.ItemID]bool
 	var epoch mesh.Epoch
-	var cleared, began time.Time
-	return func(c *health.Census) (*place.Round, func(error)) {
-		if now := c.Judge.Health.Epoch; now != epoch || time.Since(cleared) >= retryEvery {
-			tried, epoch, cleared = map[mesh.ItemID]bool{}, now, time.Now()
-		}
-		ids := c.Open(health.LastCopy)
+	var began time.Time
+	return func(c *health.Census, retry bool) (*place.Round, func()) {
+		ids, now := c.Open(health.LastCopy), c.Judge.Health.Epoch
 		if len(ids) == 0 {
 			s.metrics.setTrouble("last copies", nil)
 		}
-		ids = slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return tried[id] })
-		if len(ids) == 0 || time.Since(began) < s.within(0.25, signEvery) {
+		due := retry || now != epoch || time.Since(began) >= retryEvery || slices.ContainsFunc(ids, func(id mesh.ItemID) bool { return !tried[id] })
+		if !due || len(ids) == 0 || time.Since(began) < s.within(0.25, signEvery) {
 			return nil, nil
 		}
-		now := time.Now()
-		return &place.Round{Items: ids}, func(error) {
-			began = now
+		return &place.Round{Items: ids}, func() {
+			tried, epoch, began = make(map[mesh.ItemID]bool, len(ids)), now, time.Now()
 			for _, id := range ids {
 				tried[id] = true
 			}
@@ -66,24 +63,20 @@ func (s *Service) lastCopies() func(*health.Census) (*place.Round, func(error)) 
 }
 
 // afterVerdicts returns the lane's next for all other work.
-func (s *Service) afterVerdicts() func(*health.Census) (*place.Round, func(error)) {
+func (s *Service) afterVerdicts() func(*health.Census, bool) (*place.Round, func()) {
 	var epoch, filled mesh.Epoch
-	var failed time.Time
 	var listed mesh.ProviderID // how many providers there were in epoch filled
-	return func(c *health.Census) (*place.Round, func(error)) {
+	return func(c *health.Census, retry bool) (*place.Round, func()) {
 		now, providers := c.Judge.Health.Epoch, mesh.ProviderID(len(c.Version.Providers()))
-		if now == epoch && (failed.IsZero() || time.Since(failed) < retryEvery) {
+		if now == epoch && !retry {
 			return nil, nil
 		}
 		r, fill := &place.Round{Items: c.Open(health.Short, health.Waiting), Upkeep: true}, filled == 0 || now >= filled+place.TrialEvery
 		if fill { // a provider that was just added may be meant for a move
 			r.FillBelow = listed
 		}
-		return r, func(failure error) {
-			if epoch, failed = now, (time.Time{}); failure != nil {
-				failed = time.Now()
-			}
-			if fill {
+		return r, func() {
+			if epoch = now; fill {
 				filled, listed = now, providers
 			}
 		}
@@ -91,6 +84,8 @@ func (s *Service) afterVerdicts() func(*health.Census) (*place.Round, func(error
 }
 
 func (s *Service) runLane(ctx context.Context, l *lane) {
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
 	var due time.Time // since when a round has been waiting, or zero
 	for {
 		select {
@@ -98,7 +93,7 @@ func (s *Service) runLane(ctx context.Context, l *lane) {
 			return
 		case <-l.wake:
 		}
-		r, done := s.nextRound(l)
+		r, begun := s.nextRound(l)
 		if r == nil {
 			due = time.Time{}
 			continue
@@ -108,36 +103,63 @@ func (s *Service) runLane(ctx context.Context, l *lane) {
 		if s.standby.defers(due) {
 			continue
 		}
-		err := s.runRound(ctx, *r)
-		if errors.Is(err, errOvertaken) || ctx.Err() != nil {
-			continue
-		}
-		if s.metrics.setTrouble(l.name, err); err != nil {
-			s.Log.Error("repair is incomplete", "work", l.name, "error", err)
-		}
-		done(err)
+		begun()
 		due = time.Time{}
+		// The lane waits until the round may copy, so that rounds do not pile up while the folder or the auditors are busy.
+		copying := make(chan struct{})
+		ready := sync.OnceFunc(func() { close(copying) })
+		rounds.Go(func() {
+			defer ready()
+			if err := s.runRound(ctx, *r, ready); ctx.Err() == nil {
+				s.noteOutcome(l, err)
+			}
+		})
+		<-copying
 	}
 }
 
-func (s *Service) nextRound(l *lane) (*place.Round, func(error)) {
+func (s *Service) nextRound(l *lane) (_ *place.Round, begun func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.census.Version == nil {
 		return nil, nil
 	}
-	return l.next(&s.census)
+	r, tell := l.next(&s.census, !l.retryAt.IsZero() && !time.Now().Before(l.retryAt))
+	return r, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		tell()
+		l.retryAt = time.Time{}
+	}
+}
+
+// noteOutcome shows how a round has ended, and has the lane try again if it fell short.
+func (s *Service) noteOutcome(l *lane, err error) {
+	retryAt := time.Now()
+	if !errors.Is(err, errOvertaken) {
+		if s.metrics.setTrouble(l.name, err); err == nil {
+			return
+		}
+		s.Log.Error("repair is incomplete", "work", l.name, "error", err)
+		retryAt = retryAt.Add(retryEvery)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.retryAt.IsZero() || retryAt.Before(l.retryAt) {
+		l.retryAt = retryAt
+	}
 }
 
 // errOvertaken means that another folder has signed, and that this one has caught up.
 var errOvertaken = errors.New("another folder has signed")
 
-func (s *Service) runRound(ctx context.Context, r place.Round) error {
+// runRound does a round to its end. It calls ready once it has found that the folder can sign.
+func (s *Service) runRound(ctx context.Context, r place.Round, ready func()) error {
 	a, err := s.Open()
 	if err != nil {
 		return err
 	}
-	return s.finish(ctx, a, s.work(ctx, a, r))
+	return s.finish(ctx, a, s.work(ctx, a, r, ready))
 }
 
 // finish ends a piece of work that gave err. If the folder was out of date, it catches up and returns errOvertaken.
@@ -168,11 +190,11 @@ func (s *Service) checkCurrent(ctx context.Context, a *archive.Archive) error {
 }
 
 // work does a round, and delivers its changes.
-func (s *Service) work(ctx context.Context, a *archive.Archive, r place.Round) error {
+func (s *Service) work(ctx context.Context, a *archive.Archive, r place.Round, ready func()) error {
 	if err := s.checkCurrent(ctx, a); err != nil {
 		return err
 	}
-	err := s.copy(ctx, a, r)
+	err := s.copy(ctx, a, r, ready)
 	if errors.Is(err, deliver.ErrStale) || ctx.Err() != nil {
 		return err
 	}
@@ -197,7 +219,7 @@ func (s *Service) submit(ctx context.Context, a *archive.Archive) error {
 	return err
 }
 
-func (s *Service) copy(ctx context.Context, a *archive.Archive, r place.Round) error {
+func (s *Service) copy(ctx context.Context, a *archive.Archive, r place.Round, ready func()) error {
 	if err := a.Ready(); err != nil {
 		return err
 	}
@@ -215,20 +237,12 @@ func (s *Service) copy(ctx context.Context, a *archive.Archive, r place.Round) e
 		}
 	}
 	how := s.How
-	how.Until, how.Made = time.Now().Add(roundTime), s.metrics.count
+	how.Made = s.metrics.count
 	how.Verdict = func() *health.Health { return s.Verdicts.LatestOrLate(a) }
 	how.Listed = func() { _ = s.submit(ctx, a) } // one that fails goes with the last
-	if how.MaxBytes > 0 {
-		s.budget.Lock()
-		defer s.budget.Unlock()
-		if how.MaxBytes = s.budget.left(how.MaxBytes, s.Epoch()); how.MaxBytes == 0 {
-			return nil
-		}
-	}
+	r.Tasks, r.Budget = &s.tasks, s.budgetOfVerdict()
+	ready()
 	got, err := place.RepairSome(ctx, a, r, how)
-	if how.MaxBytes > 0 {
-		s.budget.spent += got.Bytes
-	}
 	if got.Copies.Count+got.Failed.Count > 0 || got.Released+got.Deferred+got.Restored > 0 {
 		s.Log.Info("repaired", "epoch", s.Epoch(), "copies", got.Copies.Count, "bytes", got.Bytes, "uploaded", got.Uploaded, "released", got.Released, "left_for_later", got.Deferred)
 	}
@@ -238,17 +252,14 @@ func (s *Service) copy(ctx context.Context, a *archive.Archive, r place.Round) e
 	return err
 }
 
-// A budget shares MaxBytes between the lanes. A lane holds it for a whole round.
-type budget struct {
-	sync.Mutex
-	epoch, spent uint64
-}
-
-func (b *budget) left(limit, epoch uint64) uint64 {
-	if epoch != b.epoch {
-		b.epoch, b.spent = epoch, 0
+// budgetOfVerdict returns what is left of MaxBytes for the rounds that start under the newest verdict.
+func (s *Service) budgetOfVerdict() *place.Budget {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if epoch := s.Epoch(); s.budget == nil || epoch != s.budgetEpoch {
+		s.budget, s.budgetEpoch = place.NewBudget(s.How.MaxBytes), epoch
 	}
-	return limit - min(b.spent, limit)
+	return s.budget
 }
 
 // appendSweep appends the items of some providers that are drawn at random. No verdict shows that

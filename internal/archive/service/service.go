@@ -3,6 +3,7 @@
 // Five loops run side by side. The watcher follows verdicts, bulletins and the catalog, and keeps
 // a census of the copies (watch.go). One lane copies the items that are down to their last copy, as
 // soon as the census has any. The other does all the rest, after each verdict (lanes.go).
+// They share one set of the tasks that are under way, and neither waits for a transfer.
 // The fourth answers the requests of providers (requests.go), and the fifth gives the archive's word after a long outage (vouch.go).
 //
 // The service keeps no state that matters. What the archive wants is in the signed catalog, and
@@ -60,10 +61,12 @@ type Service struct {
 	schedule mesh.Schedule
 	metrics  *metrics
 	standby  standby
-	budget   budget
+	tasks    place.Tasks
 
-	mu     sync.Mutex
-	census health.Census
+	mu          sync.Mutex
+	census      health.Census
+	budget      *place.Budget
+	budgetEpoch uint64
 }
 
 // New brings the folder up to date, stores what the command line asks for, and returns a service that is ready to run.
@@ -77,7 +80,7 @@ func New(ctx context.Context, config Config) (*Service, error) {
 	}
 	s := &Service{Config: config, schedule: a.Genesis.Schedule}
 	s.metrics = newMetrics(s.schedule)
-	s.How.MayRead, s.How.SignEvery, s.How.Lookup = place.ReadAllowance(), signEvery, cachedLookup(s.How.Lookup)
+	s.How.MayRead, s.How.SignEvery, s.How.Lookup = place.ReadAllowance(), s.within(2, signEvery), cachedLookup(s.How.Lookup)
 	if s.How.DryRun {
 		return s, nil
 	}

@@ -72,7 +72,7 @@ func TestAnItemThatIsDownToItsLastCopyDoesNotWaitForAVerdict(t *testing.T) {
 	if round := r.suspend(1); round != nil {
 		t.Fatalf("one holder's outage starts %+v", round)
 	}
-	if err := r.service.runRound(t.Context(), *r.suspend(2)); err != nil || r.copiesThatAuditorsKnow() != 4 {
+	if err := r.service.runRound(t.Context(), *r.suspend(2), func() {}); err != nil || r.copiesThatAuditorsKnow() != 4 {
 		t.Errorf("the item has %d copies, after %v", r.copiesThatAuditorsKnow(), err)
 	}
 }
@@ -91,7 +91,7 @@ func TestAServiceOnARivalChainSignsNothingMoreAndComesOver(t *testing.T) {
 		for _, k := range r.keepers {
 			k.Down.Store(down)
 		}
-		if err := r.service.runRound(t.Context(), round); err == nil || errors.Is(err, errOvertaken) == down || down && head() != rival {
+		if err := r.service.runRound(t.Context(), round, func() {}); err == nil || errors.Is(err, errOvertaken) == down || down && head() != rival {
 			t.Fatalf("with the auditors down (%t): %v", down, err)
 		}
 	}
@@ -101,7 +101,7 @@ func TestAServiceOnARivalChainSignsNothingMoreAndComesOver(t *testing.T) {
 	if first, second := recovery.ReportSetAside(r.Archive), recovery.ReportSetAside(r.Archive); first == nil || second != nil {
 		t.Errorf("the change that was set aside is reported as %v, and then as %v", first, second)
 	}
-	if err := r.service.runRound(t.Context(), round); err != nil || r.copiesThatAuditorsKnow() != 4 || r.service.standby.defers(time.Now()) {
+	if err := r.service.runRound(t.Context(), round, func() {}); err != nil || r.copiesThatAuditorsKnow() != 4 || r.service.standby.defers(time.Now()) {
 		t.Errorf("it has not taken over: %v", err)
 	}
 }

@@ -14,10 +14,10 @@ import (
 
 const (
 	// How many items are copied at once, unless Copying says. One of up to
-	// smallItem bytes spends its time waiting for round trips and syncs.
+	// SmallItem bytes spends its time waiting for round trips and syncs.
 	LargeAtOnce = 8
 	smallAtOnce = 64
-	smallItem   = 1 << 20
+	SmallItem   = 1 << 20
 	// maxFetches bounds the fetches that the archive follows at once. Each costs it a request every few seconds.
 	maxFetches = 1024
 )
@@ -66,8 +66,6 @@ type Copying struct {
 	Unstated bool
 	// TrimAll makes a repair release every surplus copy, even where there is room for it.
 	TrimAll bool
-	// Until, unless it is zero, is when to start no more copies.
-	Until time.Time
 	// SignEvery is how often the copies made so far are signed. The default is ten minutes.
 	SignEvery time.Duration
 	// Busy is how long a provider may say that it is busy before it is given up on. The default is 30 seconds.
@@ -96,7 +94,7 @@ func TasksAtOnce(parallel, providers int) int64 {
 }
 
 func Weigh(parallel int, size uint64) int64 {
-	if parallel <= 0 && size > smallItem {
+	if parallel <= 0 && size > SmallItem {
 		return smallAtOnce / LargeAtOnce
 	}
 	return 1

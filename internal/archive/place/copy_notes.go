@@ -1,0 +1,60 @@
+package place
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// copyNotes names a folder in the archive's, in which commands leave each other what they have learnt about copies.
+// Each note is a file with one number, so no lock is needed. No last copy depends on a note, so errors are ignored.
+type copyNotes string
+
+const (
+	// damageNotes has the copies that the archive's own read found missing or wrong, with the offset.
+	// Without a note such a copy counts as good until a verdict marks it.
+	damageNotes copyNotes = "damaged"
+	// fetchNotes has the copies that a target has fetched in part, with the time of the note in Unix seconds.
+	// Without a note the next task may choose another target, which starts from nothing.
+	fetchNotes copyNotes = "fetching"
+)
+
+func (n copyNotes) name(c health.Placed) string {
+	return filepath.Join(string(n), fmt.Sprintf("%s.%d", c.Item, c.Provider))
+}
+
+func (n copyNotes) write(a *archive.Archive, c health.Placed, number uint64) {
+	if durable.MkdirAll(a.Path(string(n))) == nil {
+		_ = a.WriteNote(n.name(c), number)
+	}
+}
+
+// read returns a note's number, or 0.
+func (n copyNotes) read(a *archive.Archive, c health.Placed) (number uint64) {
+	_, _ = a.ReadNote(n.name(c), &number)
+	return number
+}
+
+func (n copyNotes) remove(a *archive.Archive, c health.Placed) { _ = os.Remove(a.Path(n.name(c))) }
+
+// list returns the copies that have a note.
+func (n copyNotes) list(a *archive.Archive) map[health.Placed]bool {
+	noted := map[health.Placed]bool{}
+	entries, _ := os.ReadDir(a.Path(string(n)))
+	for _, entry := range entries {
+		var id mesh.ItemID
+		item, provider, _ := strings.Cut(entry.Name(), ".")
+		if p, err := strconv.ParseUint(provider, 10, 32); err == nil && p < catalog.MaxProviders && id.UnmarshalText([]byte(item)) == nil {
+			noted[health.Placed{Item: id, Provider: mesh.ProviderID(p)}] = true
+		}
+	}
+	return noted
+}
