@@ -31,6 +31,8 @@ type Policy struct {
 	Copies int
 	// More, unless nil, has the items that are to have more copies than that.
 	More *Exceptions
+	// AsListed means that an item also wants as many copies as it lists.
+	AsListed bool
 	// Patience replaces both DefaultPatience and DefaultLongPatience.
 	Patience uint32
 	// LongPatience replaces DefaultLongPatience, whatever Patience is.
@@ -50,6 +52,9 @@ type Exceptions struct {
 
 // Wanted returns how many copies an item should have.
 func (p Policy) Wanted(it catalog.Item) int {
+	if p.AsListed {
+		p.Copies = max(p.Copies, len(it.Holders))
+	}
 	switch {
 	case p.needsNoCopy(it):
 		return 0

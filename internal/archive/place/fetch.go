@@ -123,7 +123,7 @@ func (f *fetching) inTurn(ctx context.Context, to *catalog.Provider, serving []m
 	if f.task.class().small {
 		fetches = turns.at(to.ID).smallFetches
 	}
-	if f.leaveTurn, err = c.pool.enter(ctx, to.ID, fetches, f.task.class()); err != nil {
+	if f.leaveTurn, err = c.enter(ctx, to.ID, fetches, f.task.class()); err != nil {
 		return err
 	}
 	defer func() { f.leaveTurn() }()

@@ -41,6 +41,22 @@ func sharedAddresses(v *catalog.Version) health.SharedAddresses {
 	return shared
 }
 
+// leavers returns the providers that have asked to leave. It includes any other at a leaver's
+// address, since its copies may be in the store that the leaver will delete.
+func leavers(v *catalog.Version, stored map[mesh.ProviderID]settings.Member) map[mesh.ProviderID]bool {
+	leaving := map[mesh.ProviderID]bool{}
+	addresses := sync.OnceValue(func() health.SharedAddresses { return sharedAddresses(v) })
+	for id, member := range stored {
+		if member.Leaving {
+			leaving[id] = true
+			for _, other := range addresses()[id] {
+				leaving[other] = true
+			}
+		}
+	}
+	return leaving
+}
+
 func readMembers(a *archive.Archive) (m members, err error) {
 	m.addresses = sharedAddresses(a.Version)
 	stored, errMembers := settings.Members(a.Version)
@@ -48,15 +64,9 @@ func readMembers(a *archive.Archive) (m members, err error) {
 	if err := cmp.Or(errMembers, errInvitations); err != nil || len(stored) == 0 {
 		return m, err
 	}
-	m.invited, m.leaving, m.owners = map[mesh.ProviderID]bool{}, map[mesh.ProviderID]bool{}, map[mesh.ProviderID]uint32{}
+	m.invited, m.leaving, m.owners = map[mesh.ProviderID]bool{}, leavers(a.Version, stored), map[mesh.ProviderID]uint32{}
 	for id, member := range stored {
 		m.invited[id] = member.Invitation != 0
-		if member.Leaving {
-			m.leaving[id] = true
-			for _, other := range m.addresses[id] {
-				m.leaving[other] = true
-			}
-		}
 		if !invitations[member.Invitation].Open {
 			m.owners[id] = member.Invitation
 		}
@@ -79,20 +89,16 @@ func (m members) shareOwner(p mesh.ProviderID, others []mesh.ProviderID) bool {
 
 // ReadSettings is settings.Read with the moves that providers have asked for: all copies of one that leaves,
 // and those beyond a capacity that it has set. They are not stored, so they end when the provider changes its mind.
-// The copies of any other provider at a leaver's address move too, since they may be in the store that it will delete.
 func ReadSettings(v *catalog.Version) (*settings.Settings, error) {
 	s, errSettings := settings.Read(v)
 	stored, errMembers := settings.Members(v)
 	if err := cmp.Or(errSettings, errMembers); err != nil {
 		return nil, err
 	}
-	addresses := sync.OnceValue(func() health.SharedAddresses { return sharedAddresses(v) })
+	leaving := leavers(v, stored)
 	for _, p := range v.Providers() {
-		if member := stored[p.ID]; member.Leaving {
+		if member := stored[p.ID]; leaving[p.ID] {
 			s.Moves[settings.Move{From: p.ID}] = true
-			for _, other := range addresses()[p.ID] {
-				s.Moves[settings.Move{From: other}] = true
-			}
 		} else if member.SetCapacity && p.Capacity > 0 {
 			if err := moveExcess(v, s, p); err != nil {
 				return nil, err

@@ -2,7 +2,9 @@ package place
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -60,6 +62,8 @@ type notedNetworks struct {
 func (c *copier) lookUpMany(ctx context.Context, names []string) map[string]string {
 	var noted notedNetworks
 	found, _ := c.archive.ReadNote(networksFile, &noted) // a damaged cache is made anew
+	networks := map[string]string{}
+	maps.Copy(networks, noted.Networks) // an old answer is better than none
 	if now := c.archive.Now(); c.looksUpAll || !found || noted.Networks == nil || now.Sub(noted.Since).Abs() > networksLast {
 		noted = notedNetworks{now, map[string]string{}}
 	}
@@ -67,10 +71,11 @@ func (c *copier) lookUpMany(ctx context.Context, names []string) map[string]stri
 	if maps.Copy(noted.Networks, fresh); len(fresh) > 0 && !c.DryRun {
 		_ = c.archive.WriteNote(networksFile, noted) // otherwise the next command looks them up again
 	}
-	return noted.Networks
+	maps.Copy(networks, noted.Networks)
+	return networks
 }
 
-// lookUp returns each name's network, or the name itself if its lookup fails. It leaves out those that it had no time for.
+// lookUp returns each name's network, or the name itself if that has no address. It leaves out those that got no answer.
 func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, allLookupsTime)
 	defer cancel()
@@ -82,12 +87,12 @@ func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
 		lookups.Go(func() error {
 			brief, cancel := context.WithTimeout(ctx, lookupTime)
 			defer cancel()
-			addresses, _ := c.Lookup(brief, name)
+			addresses, err := c.Lookup(brief, name)
 			mu.Lock()
 			defer mu.Unlock()
 			if len(addresses) > 0 { // the least address, so that the order of the answer does not matter
 				networks[name] = mesh.Network(slices.MinFunc(addresses, netip.Addr.Compare)).String()
-			} else if ctx.Err() == nil {
+			} else if brief.Err() == nil && !Unanswered(err) {
 				networks[name] = name
 			}
 			return nil
@@ -95,6 +100,12 @@ func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
 	}
 	_ = lookups.Wait()
 	return networks
+}
+
+// Unanswered reports whether a lookup failed for want of an answer. That says nothing about the name, so it must not be cached.
+func Unanswered(err error) bool {
+	lookup, ok := errors.AsType[*net.DNSError](err)
+	return ok && !lookup.IsNotFound
 }
 
 // whereIs returns a provider's network, and its relays if only those reach it. The network of

@@ -87,11 +87,11 @@ func (c *copier) fillPool(h *health.Health) error {
 		if host.Capacity > 0 {
 			offer.Room = host.Capacity - min(held.Bytes, host.Capacity)
 		}
-		emptying := c.settings.Moves[settings.Move{From: host.ID}]
-		offer.Leaving = emptying || !leaving[host.ID].IsZero()
+		emptying, lately := c.settings.Moves[settings.Move{From: host.ID}], !leaving[host.ID].IsZero()
+		offer.Leaving = emptying || lately && held.Placements == 0
 		// Otherwise it would get back just what a move has taken off it.
-		offer.Draining = emptying || offer.Leaving && held.Placements == 0 || v.ReleasedSince(host.ID, c.began)
-		offer.NoMending = offer.Leaving || !h.Vouches(host.ID)
+		offer.Draining = offer.Leaving || v.ReleasedSince(host.ID, c.began)
+		offer.NoMending = emptying || lately || !h.Vouches(host.ID)
 		switch {
 		case offer.Open && held.Placements == 0:
 			p.idle = append(p.idle, host.ID)
@@ -157,13 +157,26 @@ func (p *pool) recordOf(id mesh.ProviderID) *record {
 	return p.records[id]
 }
 
-// enter waits for a turn at one of a target's gates. It fails if the target has been given up on meanwhile.
-func (p *pool) enter(ctx context.Context, id mesh.ProviderID, g gate, k class) (leave func(), err error) {
-	if leave, err = g.enter(ctx, k); err == nil && p.struckOut(id) {
+// enter waits for a turn at one of a target's gates. It fails if the target has been given up on meanwhile, or is leaving.
+func (c *copier) enter(ctx context.Context, id mesh.ProviderID, g gate, k class) (leave func(), err error) {
+	if leave, err = g.enter(ctx, k); err != nil {
+		return nil, err
+	}
+	if err = c.newest.checkStays(id); err != nil {
+		c.pool.close(id)
+	} else if c.pool.struckOut(id) {
+		err = errors.New("its last uploads failed")
+	}
+	if err != nil {
 		leave()
-		return nil, errors.New("its last uploads failed")
 	}
 	return leave, err
+}
+
+func (p *pool) close(id mesh.ProviderID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.chooser.Close(id)
 }
 
 // fetches reports whether a provider is worth an assignment. An old daemon takes none, and one

@@ -312,7 +312,7 @@ func (c *copier) tryUpload(ctx context.Context, source *source, to *catalog.Prov
 	if err := source.find(ctx); err != nil {
 		return err
 	}
-	leave, err := c.pool.enter(ctx, to.ID, c.tasks.turns.at(to.ID).uploads, c.lineClass(source.task))
+	leave, err := c.enter(ctx, to.ID, c.tasks.turns.at(to.ID).uploads, c.lineClass(source.task))
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}

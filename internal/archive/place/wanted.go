@@ -198,11 +198,11 @@ func adoptWithLastPatience(a *archive.Archive, copies int, dryRun bool) (health.
 }
 
 // PolicyToJudge is AdoptPolicy for a look that changes nothing, with the numbers of folders.
-// If the archive has no number, the one that most items list will do for that.
+// If the archive has no number, each item should have what most items list, or what it lists itself if that is more.
 func PolicyToJudge(a *archive.Archive, asked health.Policy) (health.Policy, error) {
 	policy, err := AdoptPolicy(a, asked, true)
 	if policy.More = Exceptions(a); errors.Is(err, ErrCopiesUnknown) {
-		err = nil
+		policy.AsListed, err = true, nil
 	}
 	return policy, err
 }

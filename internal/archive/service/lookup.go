@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 )
 
 // An address is kept for one to two times lookupLasts, so that not all are looked up in one round.
@@ -33,6 +35,9 @@ func cachedLookup(look lookup) lookup {
 			return kept.(answer).addresses, kept.(answer).err
 		}
 		addresses, err := look(ctx, host)
+		if err != nil && (ctx.Err() != nil || place.Unanswered(err)) {
+			return nil, err
+		}
 		lasts := lookupLasts
 		if err != nil {
 			lasts = failedLookupLasts

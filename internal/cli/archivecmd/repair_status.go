@@ -23,9 +23,11 @@ import (
 )
 
 type copiesStatus struct {
-	Epoch   mesh.Epoch         `json:"epoch"`
-	Copies  int                `json:"copies"`
-	Folders place.FolderCopies `json:"folders,omitempty"`
+	Epoch  mesh.Epoch `json:"epoch"`
+	Copies int        `json:"copies"`
+	// AsListed means that nobody has stated Copies, and that an item which lists more wants as many.
+	AsListed bool               `json:"as_listed,omitempty"`
+	Folders  place.FolderCopies `json:"folders,omitempty"`
 	health.Counts
 	// Moving counts, by provider, the copies that recorded moves have yet to release.
 	Moving map[string]int `json:"moving,omitempty"`
@@ -67,7 +69,7 @@ imported and not yet placed, or has one while the archive wants more.`,
 }
 
 func statusOf(a *archive.Archive, judge *health.Judge) (*copiesStatus, error) {
-	s, providers := &copiesStatus{Epoch: judge.Health.Epoch, Copies: judge.Policy.Copies, Moving: map[string]int{}}, a.Version.Providers()
+	s, providers := &copiesStatus{Epoch: judge.Health.Epoch, Copies: judge.Policy.Copies, AsListed: judge.Policy.AsListed, Moving: map[string]int{}}, a.Version.Providers()
 	s.Folders, _ = place.LoadFolderCopies(a) // a folder without the key cannot read them
 	wanted, err := place.ReadSettings(a.Version)
 	if err == nil {
@@ -96,6 +98,9 @@ func statusOf(a *archive.Archive, judge *health.Judge) (*copiesStatus, error) {
 
 func (s *copiesStatus) print(w io.Writer) {
 	fmt.Fprintf(w, "The archive wants %d copies of each item. By the verdict of epoch %d, %d items need repair.\n", s.Copies, s.Epoch, s.ToRepair)
+	if s.AsListed {
+		fmt.Fprintln(w, "Nobody has stated that number, so items that list more are judged by their own; 'repair --copies N' states it.")
+	}
 	for _, line := range slices.Concat(sortedLines(s.Folders, "The files in %q are to have %d."), sortedLines(s.Moving, "Provider %q is to give up %d more copies.")) {
 		fmt.Fprintln(w, line)
 	}
