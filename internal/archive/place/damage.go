@@ -43,6 +43,17 @@ func (c *copier) readRange(ctx context.Context, t task, holder mesh.ProviderID, 
 	return err
 }
 
+// checkSize fails if a copy's file is longer than its item. A download takes the right bytes from such a file, but auditors will mark it lost.
+func (c *copier) checkSize(ctx context.Context, it catalog.Item, holder mesh.ProviderID) error {
+	p := c.provider(holder)
+	_, outcome, err := c.Fetcher.Challenge(ctx, fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, it.ID, it.Size, it.Size-1, 1)
+	if outcome != mesh.BadData {
+		return nil
+	}
+	c.noteIfDamaged(ctx, it, holder, it.Size-1, err)
+	return err
+}
+
 // recheck reads a copy at an offset where damage is suspected.
 func (c *copier) recheck(ctx context.Context, t task, holder mesh.ProviderID, offset uint64) error {
 	offset = min(offset, t.item.Size-min(t.item.Size, recheckBytes))

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -217,4 +219,20 @@ func TestALeaverStaysUntilTheCopiesOfItsEarlierNameHaveMoved(t *testing.T) {
 	if wantAfter(f, repair(f, calm()), 1, 1, 0, id, 2); len(retired()) != 1 {
 		t.Error("the leaver is kept waiting")
 	}
+}
+
+func TestACacheInFrontOfARottenCopyDoesNotProveIt(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	must(Place(t.Context(), f.Archive, 2, f.How))
+	cache := httputil.NewSingleHostReverseProxy(must(url.Parse(f.Version.Providers()[0].URL))) // it has the sound bytes
+	front(f, "p1", func(w http.ResponseWriter, r *http.Request) bool {
+		cached := !r.URL.Query().Has("fresh")
+		if cached {
+			cache.ServeHTTP(w, r)
+		}
+		return cached
+	})
+	rot(f, 1, id)
+	wantError(t, tryRelease(f, "p0", nil, calm()), "cannot be read whole")
 }

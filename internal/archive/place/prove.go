@@ -210,8 +210,8 @@ func (c *copier) readWhole(ctx context.Context, t task, holder mesh.ProviderID) 
 	}
 	placed := health.Placed{Item: t.item.ID, Provider: holder}
 	err := c.readRange(ctx, t, holder, 0, t.item.Size)
-	if err == nil && t.item.Size > probeBytes { // a daemon serves long reads of a copy that it knows to be damaged, and refuses short ones
-		err = c.readRange(ctx, t, holder, 0, probeBytes)
+	if err == nil && t.item.Size > 0 {
+		err = c.checkSize(ctx, t.item, holder)
 	}
 	if err == nil {
 		damageNotes.remove(c.archive, placed)
