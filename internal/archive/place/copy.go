@@ -39,7 +39,7 @@ type Copied struct {
 	// those with more than one at providers on probation. Only place and repair count them.
 	Shared      uint64 `json:"shared,omitempty"`
 	AtNewcomers uint64 `json:"at_newcomers,omitempty"`
-	// Outdated counts the items that were replaced before they got any copy.
+	// Outdated counts the items that were replaced or deleted before they got any copy.
 	Outdated uint64 `json:"outdated"`
 	// Relisted counts the imported files' items that the catalog lacked, or had with a wrong size.
 	Relisted uint64 `json:"relisted,omitempty"`
@@ -78,7 +78,7 @@ type copier struct {
 	networks map[string]string // by host
 	reader   *transfer.Reader
 	files    map[mesh.ItemID][]string          // of this round's items
-	outdated map[mesh.ItemID]bool              // of those, the ones that are only earlier versions
+	outdated map[mesh.ItemID]bool              // of those, the ones that are only earlier or deleted versions
 	audited  map[mesh.ItemID][]mesh.ProviderID // see findAudited
 	begun    map[mesh.ItemID][]mesh.ProviderID // see findBegun
 	newest   newestVersion
@@ -179,7 +179,7 @@ func (c *copier) findFiles(ctx context.Context, tasks []task) error {
 		}
 	}
 	return names.FilesOf(c.archive, ids, func(f names.File) error {
-		if paths := c.files[f.ID]; f.Earlier {
+		if paths := c.files[f.ID]; f.Earlier || f.Deleted != 0 && !looksUnchanged(ctx, f) {
 			c.outdated[f.ID] = true
 		} else if len(paths) < maxPaths/2 || len(paths) < maxPaths && looksUnchanged(ctx, f) {
 			c.files[f.ID] = append(paths, f.Path)

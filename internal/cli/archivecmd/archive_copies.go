@@ -134,7 +134,7 @@ func (f *copyFlags) print(w io.Writer, got *place.Copied) {
 		fmt.Fprintf(w, "Read the lost copies of %d items whole, and listed them again.\n", got.Restored)
 	}
 	if got.Outdated > 0 {
-		fmt.Fprintf(w, "%d earlier versions of files were replaced before they got a copy; 'archive files --all' lists them.\n", got.Outdated)
+		fmt.Fprintf(w, "%d earlier versions of files were replaced or deleted before they got a copy; 'archive files --all' lists them.\n", got.Outdated)
 	}
 	if got.Deferred > 0 {
 		fmt.Fprintf(w, "--max-bytes leaves %d items for later.\n", got.Deferred)
