@@ -227,7 +227,7 @@ func TestACacheInFrontOfARottenCopyDoesNotProveIt(t *testing.T) {
 	must(Place(t.Context(), f.Archive, 2, f.How))
 	cache := httputil.NewSingleHostReverseProxy(must(url.Parse(f.Version.Providers()[0].URL))) // it has the sound bytes
 	front(f, "p1", func(w http.ResponseWriter, r *http.Request) bool {
-		cached := !r.URL.Query().Has("fresh")
+		cached := r.Header.Get("Cache-Control") == ""
 		if cached {
 			cache.ServeHTTP(w, r)
 		}

@@ -109,7 +109,8 @@ func TestACopyThatTakesLongHoldsUpNoOtherAndIsStartedOnce(t *testing.T) {
 			}
 		}
 	}
-	loseTwoUntil(slow, "the first item is not assigned", func() bool { return orders.Load() > 0 })
+	verdictsSince := 0
+	loseTwoUntil(slow, "the first item is not assigned", func() bool { verdictsSince += int(min(orders.Load(), 1)); return verdictsSince > 5 })
 	before := r.Item(r.item)
 	loseTwoUntil(r.item, "the second item waits for the first", func() bool {
 		return slices.ContainsFunc(r.Item(r.item).Holders, func(h catalog.Holder) bool { return !slices.Contains(before.Holders, h) })
