@@ -23,7 +23,7 @@ import (
 type Reader struct {
 	Line    *line.Line      // shared by its reads, and by the uploads of what it reads
 	Fetcher download.Reader // reads over line
-	fresh   download.Reader // likewise, and past any cache
+	plain   *fetch.Fetcher  // what Fetcher is made from
 	Version *catalog.Version
 	health  *health.Health // nil if there is no verdict to go by
 	poor    sync.Map       // a set of the names of providers that have failed it, or been slow
@@ -37,7 +37,7 @@ func NewReader(a *archive.Archive, fetcher *fetch.Fetcher, health *health.Health
 		defer client.CloseIdleConnections()
 		return Silence(ctx, client, strings.TrimPrefix(name, UploadsTo)) != nil
 	}
-	return &Reader{Line: shared, Fetcher: download.Over(shared, fetcher), fresh: download.Over(shared, fetcher.Fresh()), Version: a.Version, health: health}, a.Version.KeepItems()
+	return &Reader{Line: shared, Fetcher: download.Over(shared, fetcher), plain: fetcher, Version: a.Version, health: health}, a.Version.KeepItems()
 }
 
 // Read calls run with an item's holders, and learns from how they do. The doubtful
@@ -79,7 +79,7 @@ func (r *Reader) Whole(ctx context.Context, id mesh.ItemID) ([]byte, error) {
 // It then returns the offset that failed.
 func (r *Reader) Verify(ctx context.Context, p *catalog.Provider, id mesh.ItemID, size, offset, length uint64) (failedAt uint64, err error) {
 	only := download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name}
-	shares, err := download.Range(ctx, r.fresh, download.Item{ID: id, Size: size, Holders: []download.Holder{only}}, offset, length, io.Discard)
+	shares, err := download.Range(ctx, download.Over(r.Line, r.plain.Fresh()), download.Item{ID: id, Size: size, Holders: []download.Holder{only}}, offset, length, io.Discard)
 	if err != nil && len(shares) > 0 && shares[0].Err != nil {
 		return shares[0].FailedAt, shares[0].Err
 	}
