@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 const (
@@ -110,6 +111,8 @@ type Health struct {
 	// Unreachable has the providers that verdicts have disputed for the whole patience,
 	// and that the archive cannot read from either.
 	Unreachable map[mesh.ProviderID]bool
+	// ArchiveKey is the one that providers take uploads from, by this verdict, or zero if that is not known.
+	ArchiveKey keys.SignKey
 	// Damaged has the copies that the archive's own reads have found missing or wrong.
 	Damaged map[Placed]bool
 	// SharedAddresses is from the archive's newest catalog.

@@ -163,7 +163,7 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 	}
 	h := health.NewHealth(table.Epoch, table.Providers, table.Findings, table.Postponed)
 	h.EpochLength, h.PassedEpochs = schedule.EpochLength(), table.Passed
-	h.Suspect = table.LargeLosses
+	h.Suspect, h.ArchiveKey = table.LargeLosses, v.Charter().Archive
 	h.Sleeps = service.Sleeps(w.archive)
 	h.Audits = w.audits(v)
 	if disputed := w.longDisputed(h); len(disputed) > 0 {
