@@ -126,8 +126,8 @@ func TestABucketIsAProvider(t *testing.T) {
 		for name, data := range l.files {
 			put(t, "private", name, data)
 		}
-		l.hash("4 items", "", "--bucket", url+"/private")
-		l.hash("from 4 files; 0 B had to be read", "", "--bucket", url+"/private")
+		l.hash("4 items", "*", "--bucket", url+"/private")
+		l.hash("from 4 files; 0 B had to be read", "*", "--bucket", url+"/private")
 		l.provider(1, "bucket absent", "serve", "--bucket", url+"/absent", "--listen", "127.0.0.1:0")
 
 		dir, ports := t.TempDir(), stage.Ports(t, 2)
