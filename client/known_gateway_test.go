@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -176,4 +177,78 @@ func TestKnownBugASlowClockKeepsAFollowerAtAStrandedAuditor(t *testing.T) {
 	}
 	err := follow(15 * time.Minute)
 	knownbug.Expect(t, err != nil, "ten minutes after the other auditors had the verdict: %v", err)
+}
+
+// A lineToAuditors can be cut.
+type lineToAuditors struct {
+	http.RoundTripper
+	cut atomic.Bool
+}
+
+func (l *lineToAuditors) RoundTrip(r *http.Request) (*http.Response, error) {
+	if l.cut.Load() {
+		return nil, syscall.ECONNREFUSED
+	}
+	return l.RoundTripper.RoundTrip(r)
+}
+
+// The quorum's word is kept until a time on the wall clock. Each bubble begins at the same time, which sets the clock back.
+//
+// Known issue (harm): After one request under a clock that was ahead, a gateway trusts any late verdict for as long as the
+// clock was ahead by. If it is cut off then, it gives 404 for new files and lists withdrawn ones.
+// To avoid it: Restart the gateway once its clock is right.
+func TestKnownBugAGatewayWhoseClockWasAheadTrustsALateVerdict(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	askCutOff := func(ahead time.Duration) (err error) {
+		line := &lineToAuditors{RoundTripper: &staleFirst{honest: w.Handler()}}
+		source := gateway.NewMesh(w.open(client.Options{HTTPClient: &http.Client{Transport: line}}))
+		w.skew.Store(int64(ahead))
+		bubble.Test(t, func(t *testing.T) {
+			time.Sleep(ahead)
+			must(source.Current(t.Context()))
+		})
+		w.skew.Store(0)
+		line.cut.Store(true)
+		w.pass(3)
+		bubble.Test(t, func(t *testing.T) {
+			time.Sleep(3 * time.Hour)
+			_, err = source.Current(t.Context())
+		})
+		return err
+	}
+	if askCutOff(0) == nil {
+		t.Fatal("it trusts the late verdict although its clock was always right")
+	}
+	err := askCutOff(24 * time.Hour)
+	knownbug.Expect(t, err == nil, "it is three verdicts behind, and its error is %v", err)
+}
+
+// Announced charters are kept only on disk. A folder that cannot be made stands for the full disk.
+//
+// Known issue (delay): A gateway whose state disk is full does not remember an announced roster. If it misses the
+// handover and the old auditors all stop, it gives 503 from then on.
+// To avoid it: Start it with `--server`.
+func TestKnownBugAGatewayThatCannotRecordIsStrandedByANewRoster(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	founders, full := w.auditors, filepath.Join(t.TempDir(), "state")
+	w.reseatBeside()
+	announcing := w.offering(must(w.Published.Head(w.Last.Terms.CharterSince - 1)))
+	for _, founder := range founders {
+		founder.serve(*announcing.handler.Load())
+	}
+	must(0, os.Symlink("missing/state", full))
+	sound, stranded := w.open(client.Options{}), w.open(client.Options{StateDir: full, Unrecorded: func(error) {}})
+	must(sound.Latest(t.Context()))
+	must(stranded.Latest(t.Context()))
+	must(0, os.Remove(full))
+	for _, founder := range founders {
+		founder.stop()
+	}
+	if v := must(sound.Latest(t.Context())); v.Epoch != w.Last.Epoch {
+		t.Fatalf("with a sound disk it stays at verdict %d", v.Epoch)
+	}
+	v := must(stranded.Latest(t.Context()))
+	knownbug.Expect(t, v.Epoch != w.Last.Epoch, "it has verdict %d of %d", v.Epoch, w.Last.Epoch)
 }

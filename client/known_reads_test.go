@@ -21,9 +21,44 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
+
+func (w *world) countDamageReports() *atomic.Int32 {
+	var count atomic.Int32
+	mux := http.NewServeMux()
+	mux.Handle("/", w.Handler())
+	mux.HandleFunc(path.Join("/", batch.DamagePath), func(http.ResponseWriter, *http.Request) { count.Add(1) })
+	for _, auditor := range w.auditors {
+		auditor.serve(mux)
+	}
+	return &count
+}
+
+// Known issue (harm): Damage that `get` meets is not reported if the copy does not pass just then, as at a stock server
+// that is new or just back from an outage. Later verdicts pass that copy.
+// To avoid it: Read the item again once its holder passes.
+func TestKnownBugDamageAtAHolderThatDoesNotPassIsNotReported(t *testing.T) {
+	w := newWorld(t)
+	w.providers[0].serve(corrupting(w.daemons[0]))
+	w.providers[1].stop()
+	w.providers[2].stop()
+	reports := func(last publishtest.Epoch) int32 {
+		w.Close(last)
+		count := w.countDamageReports()
+		if _, err := w.open(client.Options{}).Get(t.Context(), content.ID(w.data), io.Discard); err == nil {
+			t.Fatal("the read met no damage")
+		}
+		return count.Load()
+	}
+	if reports(publishtest.Epoch{}) == 0 {
+		t.Fatal("damage at a passing holder is not reported either")
+	}
+	got := reports(failing(0))
+	knownbug.Expect(t, got == 0, "the auditors got %d reports", got)
+}
 
 // A quitter calls quit once it has been given so many bytes.
 type quitter struct {
@@ -47,13 +82,7 @@ func TestKnownBugDamageThatACancelledReadMetIsNotReported(t *testing.T) {
 	w.pass(1)
 	w.providers[0].serve(corrupting(w.daemons[0]))
 	reports := func(cancelAfter int) int32 {
-		var count atomic.Int32
-		mux := http.NewServeMux()
-		mux.Handle("/", w.Handler())
-		mux.HandleFunc(path.Join("/", batch.DamagePath), func(http.ResponseWriter, *http.Request) { count.Add(1) })
-		for _, auditor := range w.auditors {
-			auditor.serve(mux)
-		}
+		count := w.countDamageReports()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		if transfer, _ := w.open(client.Options{}).Get(ctx, content.ID(w.data), &quitter{cancelAfter, cancel}); transfer.Attempts[0].Error == "" {

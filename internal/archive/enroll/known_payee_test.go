@@ -33,3 +33,26 @@ func TestKnownBugAPayeeThatWasTakenBackSkipsTheWait(t *testing.T) {
 	got := askForBob(true)
 	knownbug.Expect(t, got == request.Done, "before the epoch's verdict, the request is %s", got)
 }
+
+// The request is timed by the service's clock, and the verdict by the schedule.
+//
+// Known issue (harm): If the service's clock is slow, a new payee can be listed at once, and gets the present epoch's
+// pay, which belongs to the old payee.
+// To avoid it: Keep the service's clock right.
+func TestKnownBugASlowClockLetsAPayeeSkipTheWait(t *testing.T) {
+	t.Parallel()
+	askLateInAnEpoch := func(slow time.Duration) request.Outcome {
+		o := newOffice(t, nil)
+		o.want(request.Done, "", o.joining("attic", o.invite(1)))
+		o.judged = o.now.Add(5 * time.Hour)
+		o.now = o.judged.Add(48 * time.Minute)
+		q := o.request("attic", request.Change{Payee: new("bob")})
+		o.now = o.now.Add(-slow)
+		return o.ask(q).Outcome
+	}
+	if got := askLateInAnEpoch(0); got != request.Waiting {
+		t.Fatalf("with a right clock the request is %s", got)
+	}
+	got := askLateInAnEpoch(time.Hour)
+	knownbug.Expect(t, got == request.Done, "before the epoch's verdict, the request is %s", got)
+}

@@ -14,6 +14,7 @@ import (
 //
 // Known issue (harm): The upgrade of an archive from `840c2e0` raises its number of copies to the most that any `place`
 // ever asked for, even against `--copies`.
+// To avoid it: Give the first `place` both `--copies` and `--fewer`.
 func TestKnownBugAnUpgradeRaisesTheCopiesAboveWhatIsAsked(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 4)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -164,37 +165,105 @@ func TestKnownBugAHeldCheatIsPaidOnceNoAuditorHasTheModule(t *testing.T) {
 	knownbug.Expect(t, paid > rounding, "the wrong result earns %d", paid)
 }
 
+// oldJob returns a job of epoch 2 on item 0 of two, and the terms of epoch 11. In between, an item is dropped and the provider moves.
+func oldJob(t *testing.T, dropped int) (*job.Record, *jobTerms) {
+	items := catalogtest.Items(2, 1, 1)
+	drop := []mesh.ItemID{items[dropped].ID}
+	m := catalogtest.New(t, 7, catalogtest.WithJobs(catalogtest.Providers(1)), items)
+	moved := m.Version.Providers()[0]
+	moved.URL = "http://moved.example.org"
+	headers := []verdict.Header{verdict.Origin(m.Genesis).Header}
+	for e := range 10 {
+		if draft, changes := map[int]catalog.Draft{3: {Drop: drop}, 4: {Providers: []catalog.Provider{moved}}}[e]; changes {
+			m.Change(t, draft)
+		}
+		headers = append(headers, headers[e].Successor(mesh.Hash{}, m.Version.Ref(), m.Version.CharterHash()))
+	}
+	d := NewDesk(setup(m, 0))
+	d.Learn(verdict.NewTable(headers[10], nil), new(docket.State))
+	must(d.Open(11, 0))
+	program := job.Program{Client: job.Tag(m.Archive.Public().Sign)}
+	rec := job.Sign(catalogtest.ProviderKey(0), m.Genesis.ID(), program.On(2, 0, items[0].ID, items[0].Size), job.Digest{1})
+	must(0, rec.Countersign(m.Archive, m.Genesis.ID(), 2))
+	terms := d.jobTerms()
+	terms.header = func(e mesh.Epoch) (*verdict.Header, error) { return &headers[e], nil }
+	return &rec, &terms
+}
+
 // A re-run takes every address from the last version of the catalog that lists its input.
 //
 // Known issue (harm): If a held job's input is dropped and its provider then moves, auditors ask for the input at the old
 // address. The pay for all its jobs stays held, although it serves the input.
 // To avoid it: Do not drop a held job's input.
 func TestKnownBugADroppedHeldInputIsSoughtAtTheOldAddress(t *testing.T) {
-	items := catalogtest.Items(2, 1, 1)
-	address := func(drop ...mesh.ItemID) (asked, listed string) {
-		m := catalogtest.New(t, 7, catalogtest.WithJobs(catalogtest.Providers(1)), items)
-		moved := m.Version.Providers()[0]
-		moved.URL = "http://moved.example.org"
-		headers := []verdict.Header{verdict.Origin(m.Genesis).Header}
-		for e := range 10 {
-			if draft, changes := map[int]catalog.Draft{3: {Drop: drop}, 4: {Providers: []catalog.Provider{moved}}}[e]; changes {
-				m.Change(t, draft)
-			}
-			headers = append(headers, headers[e].Successor(mesh.Hash{}, m.Version.Ref(), m.Version.CharterHash()))
-		}
-		d := NewDesk(setup(m, 0))
-		d.Learn(verdict.NewTable(headers[10], nil), new(docket.State))
-		must(d.Open(11, 0))
-		program := job.Program{Client: job.Tag(m.Archive.Public().Sign)}
-		rec := job.Sign(catalogtest.ProviderKey(0), m.Genesis.ID(), program.On(2, 0, items[0].ID, items[0].Size), job.Digest{1})
-		must(0, rec.Countersign(m.Archive, m.Genesis.ID(), 2))
-		terms := d.jobTerms()
-		terms.header = func(e mesh.Epoch) (*verdict.Header, error) { return &headers[e], nil }
-		return must(terms.viewFor(&rec)).Catalog.Providers()[0].URL, moved.URL
+	address := func(dropped int) (asked, listed string) {
+		rec, terms := oldJob(t, dropped)
+		return must(terms.viewFor(rec)).Catalog.Providers()[0].URL, terms.term.Catalog.Providers()[0].URL
 	}
-	if asked, listed := address(items[1].ID); asked != listed {
+	if asked, listed := address(1); asked != listed {
 		t.Fatalf("with another item dropped, the input is sought at %s", asked)
 	}
-	asked, listed := address(items[0].ID)
+	asked, listed := address(0)
 	knownbug.Expect(t, asked != listed, "the input is sought at %s, and the provider is at %s", asked, listed)
+}
+
+// A re-run needs the verdicts of its job's epoch, and retention takes no account of holds. Here they are simply missing.
+//
+// Known issue (harm): A hold on a provider's job pay never ends if it outlasts the auditors' `--keep`, and its input was
+// dropped or its client's or provider's key changed meanwhile.
+// To avoid it: Keep verdicts for longer than the oldest hold.
+func TestKnownBugAHeldJobCannotBeRerunOnceItsVerdictsAreGone(t *testing.T) {
+	rec, terms := oldJob(t, 0)
+	must(0, exacting(must(terms.viewFor(rec)), rec))
+	terms.header = func(mesh.Epoch) (*verdict.Header, error) { return nil, fs.ErrNotExist }
+	view, err := terms.viewFor(rec)
+	if err == nil {
+		err = exacting(view, rec)
+	}
+	knownbug.Expect(t, err != nil, "the re-run's error is: %v", err)
+}
+
+// The life of a claim counts epochs in which nobody could hear it.
+//
+// Known issue (harm): If the auditors are split for about ten epochs, their claims against a cheat's results from that
+// time expire unheard, and it is never barred.
+func TestKnownBugACheatOutlastsALongSplit(t *testing.T) {
+	barredAfter := func(split mesh.Epoch) (barred bool) {
+		withRig(t, 2, 5, 1, func(r *rig) {
+			r.adjust = func(seat int, c *Config) {
+				c.Publish = func(b *batch.Batch) error {
+					if !r.cut.Load() {
+						return r.publish(b)
+					}
+					r.mu.Lock()
+					defer r.mu.Unlock()
+					r.published[b.Origin()] = b
+					r.runners[seat].Hear(b)
+					return nil
+				}
+			}
+			r.startAll()
+			r.until(1, 0.5)
+			r.cut.Store(true)
+			for seat := range r.runners {
+				r.carry(r.jobOnItem(0, seat, job.Digest{2}), seat)
+			}
+			r.until(split+1, 0.5)
+			r.cut.Store(false)
+			for _, b := range r.batches(func(*batch.Batch) bool { return true }) {
+				for _, runner := range r.runners {
+					runner.Hear(b)
+				}
+			}
+			for range split + docket.Lifetime {
+				r.verdict()
+			}
+			barred = isBarred(r)
+		})
+		return barred
+	}
+	if !barredAfter(2) {
+		t.Fatal("it is not barred after a split of two epochs either")
+	}
+	knownbug.Expect(t, !barredAfter(10), "it is not barred after a split of ten epochs")
 }
