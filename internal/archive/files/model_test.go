@@ -38,6 +38,8 @@ type model struct {
 	excused map[string]bool
 	// unsent has the archive's folders with imports that the mesh lacks.
 	unsent [2]bool
+	// missedDrop has those that may not know of a drop.
+	missedDrop [2]bool
 	// barred has the path of each dropped item that no provider held then, until that path is imported again.
 	barred map[mesh.ItemID]string
 	read   map[mesh.ItemID]string // the path of each item that an import may have read
@@ -80,10 +82,14 @@ func (m *model) runImport(i int, root string, stopAt uint64) {
 		m.read[content.ID([]byte(text))] = name
 		delete(m.barred, content.ID([]byte(text)))
 	}
+	before := m.folders[i].Store.Head()
 	finished := importUntil(m.T, m.folders[i], m.DataPath(root), stopAt)
 	m.log = append(m.log, fmt.Sprintf("(%q finished: %v)", root, finished))
 	if !finished {
 		return
+	}
+	if m.folders[i].Store.Head() == before && m.missedDrop[i] { // it signed nothing, so it takes back no drop
+		maps.DeleteFunc(found, func(name, _ string) bool { return m.want[name] == "" })
 	}
 	maps.DeleteFunc(m.want, func(name, _ string) bool { return under(root, name) })
 	maps.Copy(m.want, found)
@@ -103,7 +109,7 @@ func (m *model) excuse(root string, excused bool) {
 func (m *model) sync(i int) {
 	recoverFolder(m.Fixture, m.folders[i])
 	send(m.Fixture, m.folders[i])
-	m.unsent[i] = false
+	m.unsent[i], m.missedDrop[i] = false, false
 }
 
 func (m *model) isUploaded(id mesh.ItemID) bool {
@@ -120,6 +126,7 @@ func (m *model) drop(i int, top string) {
 		return
 	}
 	m.log = append(m.log, "(dropped "+top+")")
+	m.missedDrop[1-i] = true
 	maps.DeleteFunc(m.want, func(name, _ string) bool { return under(top, name) })
 	for id, name := range m.read {
 		if under(top, name) && !m.isUploaded(id) {
@@ -137,6 +144,7 @@ func (m *model) step() {
 	switch op {
 	case "save":
 		recoverFolder(m.Fixture, m.folders[i])
+		m.missedDrop[i] = false
 		m.runImport(i, root, 0)
 		m.sync(i)
 		m.excuse(root, false)
@@ -147,6 +155,7 @@ func (m *model) step() {
 	case "behind":
 		m.SetDown(true, 0, 1)
 		recoverFolder(m.Fixture, m.folders[i])
+		m.missedDrop[i] = false
 		m.runImport(i, root, 0)
 		m.SetDown(false, 0, 1)
 		m.sync(i)
@@ -163,7 +172,7 @@ func (m *model) step() {
 		m.backups = append(m.backups, copyOfFolder(m.T, m.folders[i].Dir).Dir)
 	case "put back":
 		m.sync(i)
-		m.folders[i] = copyOfFolder(m.T, m.pick(m.backups...))
+		m.folders[i], m.missedDrop[i] = copyOfFolder(m.T, m.pick(m.backups...)), true
 	case "lose":
 		m.sync(i)
 		m.Archive = m.folders[i]
@@ -208,11 +217,15 @@ func (m *model) check() {
 
 func TestRestoreGivesTheLastFinishedImportOrNamesWhatDiffers(t *testing.T) {
 	t.Parallel()
-	seeds := *histories
-	if testing.Short() {
-		seeds = 2
+	seeds := []uint64{15, 108, 139, 157} // these have failed before
+	for seed := range *histories {
+		seeds = append(seeds, seed)
 	}
-	for seed := range seeds {
+	slices.Sort(seeds)
+	if seeds = slices.Compact(seeds); testing.Short() {
+		seeds = seeds[:2]
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f, other := twoFolders(t, "a/first", "b/first", "stays")

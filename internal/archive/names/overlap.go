@@ -99,6 +99,10 @@ func (o *overlap) decide(merged, was, our, their []File) []File {
 	ourMoment, weCover := o.ours.last(either[0])
 	theirMoment, theyCover := o.theirs.last(either[0])
 	if !weCover || !theyCover {
+		// After an earlier join, the two can share versions that their last common snapshot lacks. No replay drops those.
+		if theyCover && o.listed && len(their) == 0 && theirMoment.follows(our[0]) || weCover && len(our) == 0 && ourMoment.follows(their[0]) {
+			return markDeleted(merged, max(ourMoment.clock, theirMoment.clock))
+		}
 		return merged
 	}
 	if either[0].IsFolder() && exists(our) && exists(their) && our[0].Stamp != their[0].Stamp && !o.isOnTwoDisks(path) {

@@ -90,6 +90,9 @@ type moment struct {
 	clock  int64
 }
 
+// follows reports whether both the chain and the clocks put the moment after a version's import.
+func (m moment) follows(f File) bool { return f.precedes(m.change) && f.Imported < m.clock }
+
 // last returns when the last of the scopes that cover a version began, and reports whether any does.
 func (all scopes) last(f File) (m moment, found bool) {
 	for root := slashed.Clean(f.Path); ; root = slashed.Dir(root) {
