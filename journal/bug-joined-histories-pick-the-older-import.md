@@ -17,7 +17,10 @@ Where both histories have one for a path, the later stands whole. A rival's vers
 So both must agree. If they do not, an unsent import still wins the paths that the other left as they were. On the rest the chain's version stays, nothing is deleted,
 and `restore` names the path and exits with 1 until it is imported again. The same holds where the two found different disks.
 
-**A wrong first version** did not carry a joined history's scopes along, so a third history revived files. It also let a clock alone settle a tie in the chain, which hid a dropped file. And a drop ended an interrupted import only if that was in the shorter history. The test against a model found all three, the last at seed 108.
+**A wrong first version** did not carry a joined history's scopes along, so a third history revived files. It also let a clock alone settle a tie in the chain, which hid a dropped file. And a drop ended an interrupted import only if that was in the shorter history.
+Nor did a drop reach versions that both sides had from an earlier join, or keep an unplaced file from being uploaded. The test against a model led to all of these, in 230 seeds.
+
+**What an import cannot do.** One that changes nothing signs nothing. So in a folder that is out of date it takes back no drop, and the model was corrected to expect that.
 
 **Cost.** About 80 bytes and a path for each import. Scopes are keys that the last release passes over, so it reads the history still, but not a record that is marked as disputed.
 Its own imports have no scope, and are joined by revisions as before. So is an import that could not read over 1,000 paths, and a drop by ID.

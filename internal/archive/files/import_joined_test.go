@@ -140,22 +140,22 @@ func TestRestoreNamesAPathIfOnlyAClockPutsAnUnsentImportAfterAConfirmedOne(t *te
 	wantContents(f, "", onDisk(t, f.Data))
 }
 
-func TestADropEndsAnotherFoldersInterruptedImportWhicheverHistoryIsLonger(t *testing.T) {
+func TestADropEndsAnotherFoldersUnsentImportWhicheverHistoryIsLonger(t *testing.T) {
 	t.Parallel()
-	for _, importsBehind := range []int{0, 3} {
+	for _, c := range []struct{ stopAt, importsBehind uint64 }{{2, 0}, {2, 3}, {0, 3}} {
 		f, other := twoFolders(t, "set/old", "stays")
 		private := f.Write("set/private", []byte("private"))
-		importUntil(t, f.Archive, f.DataPath("set"), 2)
+		importUntil(t, f.Archive, f.DataPath("set"), c.stopAt)
 		must(names.DropFolders(t.Context(), other, f.DataPath("set")))
 		send(f, other)
 		f.SetDown(true, 0, 1)
 		recoverFolder(f, f.Archive)
-		for range importsBehind {
+		for range c.importsBehind {
 			importPaths(f, "stays")
 		}
 		f.SetDown(false, 0, 1)
 		if send(f, f.Archive); names.Holders(f.Archive, private) > 0 {
-			t.Errorf("after %d imports, the file is uploaded", importsBehind)
+			t.Errorf("%+v: the file is uploaded", c)
 		}
 		wantRestored(f, "", false, "stays")
 	}

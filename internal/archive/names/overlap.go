@@ -17,6 +17,7 @@ import (
 // The chain alone cannot say which is later, since a folder that is out of date signs after an old change.
 // Nor can the clocks, which may be wrong. Where the two disagree, the path is disputed until it is imported again.
 type overlap struct {
+	archive      *archive.Archive
 	ours, theirs scopes
 	listed       bool // whether the catalog lists their head; if not, no user was told that the mesh has it
 
@@ -26,7 +27,7 @@ type overlap struct {
 
 // findOverlap compares another history with the edit's.
 func (e *Edit) findOverlap(history nametree.Tree, listed bool) (*overlap, error) {
-	o := &overlap{ours: scopes{}, theirs: scopes{}, listed: listed}
+	o := &overlap{archive: e.archive, ours: scopes{}, theirs: scopes{}, listed: listed}
 	for _, key := range e.taken {
 		shared, err := history.Get(key)
 		if err == nil && shared == nil {
@@ -101,7 +102,7 @@ func (o *overlap) decide(merged, was, our, their []File) []File {
 	if !weCover || !theyCover {
 		// After an earlier join, the two can share versions that their last common snapshot lacks. No replay drops those.
 		if theyCover && o.listed && len(their) == 0 && theirMoment.follows(our[0]) || weCover && len(our) == 0 && ourMoment.follows(their[0]) {
-			return markDeleted(merged, max(ourMoment.clock, theirMoment.clock))
+			return o.endUnplaced(markDeleted(merged, max(ourMoment.clock, theirMoment.clock)))
 		}
 		return merged
 	}
@@ -114,10 +115,12 @@ func (o *overlap) decide(merged, was, our, their []File) []File {
 		last, other, lastMoment, otherMoment = their, our, theirMoment, ourMoment
 	}
 	switch certain := lastMoment.clock >= otherMoment.clock && !o.isOnTwoDisks(path); {
-	case certain && !exists(last) && (o.listed || theirsIsLast):
-		return markDeleted(merged, append(last, File{Deleted: lastMoment.clock})[0].Deleted)
-	case certain: // what only an unsent import found becomes an earlier version, so it is never listed
+	case certain && (exists(last) || !o.listed && !theirsIsLast): // what only an unsent import found is never listed
 		return makeCurrent(merged, last)
+	case certain && len(last) > 0:
+		return markDeleted(merged, last[0].Deleted)
+	case certain:
+		return o.endUnplaced(markDeleted(merged, lastMoment.clock))
 	case !o.listed && !theirsIsLast && slices.Equal(our, was), !exists(either):
 		return merged
 	case !exists(last), exists(other) && slices.EqualFunc(last, other, File.SameContent):
@@ -143,6 +146,17 @@ func (all scopes) endUnfinished(versions []File) {
 			versions[i].Earlier = true
 		}
 	}
+}
+
+// endUnplaced makes earlier versions of the deleted files that no provider holds. Their path
+// may have been dropped and still exist, and place uploads a current version from there.
+func (o *overlap) endUnplaced(versions []File) []File {
+	for i, f := range versions {
+		if f.Deleted != 0 && f.IsRegular() && Holders(o.archive, f.ID) == 0 {
+			versions[i].Earlier = true
+		}
+	}
+	return versions
 }
 
 // markDeleted marks the finished versions as deleted at a time, unless they have a mark.
