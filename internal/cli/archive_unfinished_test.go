@@ -56,6 +56,9 @@ func TestAKilledEditIsShownAndFinishedByRunningItAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	inArchive(f, exit.Negative, "archive place", "published")
+	if _, out := try(t, "archive", "submit", "--archive", f.Dir); !strings.Contains(out, "readers do not see") {
+		t.Errorf("submit says only: %s", out)
+	}
 	inArchive(f, exit.Failure, "neither an item ID nor", "drop", f.DataPath("films/a"))
 	wantStoredAndSent(f)
 

@@ -56,6 +56,15 @@ func isCached(a *archive.Archive, p nametree.Pack) bool {
 	return err == nil && uint64(info.Size()) == p.Size
 }
 
+// readCached returns the bytes of an item in the cache, and fails unless they are sound.
+func readCached(a *archive.Archive, id mesh.ItemID) ([]byte, error) {
+	data, err := os.ReadFile(cachePath(a, id))
+	if err == nil && content.ID(data) != id {
+		err = fmt.Errorf("%w: %s has the wrong hash", nametree.ErrDamaged, cachePath(a, id))
+	}
+	return data, err
+}
+
 // isComplete reports whether the cache has all the items of a head.
 func isComplete(a *archive.Archive, h *head) bool { return allCached(a, h.items()) }
 

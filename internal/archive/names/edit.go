@@ -330,10 +330,20 @@ func (e *Edit) listOwnItems() (count uint64, err error) {
 			return 0, err
 		}
 	}
-	unheld := slices.DeleteFunc(slices.Concat(e.next.replaces, e.orphans), func(id mesh.ItemID) bool { return Holders(a, id) > 0 || isNote(a, id) })
+	inline, err := InSettings(a)
+	if err != nil {
+		return 0, err
+	}
+	unheld := slices.DeleteFunc(slices.Concat(e.next.replaces, e.orphans), func(id mesh.ItemID) bool {
+		return Holders(a, id) > 0 || isNote(a, id) || inline[id] && !e.goesInline()
+	})
 	drop, err := e.from.needless(&e.next, unheld)
+	if err != nil {
+		return 0, err
+	}
 	e.drop = append(e.drop, slices.DeleteFunc(drop, func(id mesh.ItemID) bool { return e.named[id] })...)
+	entries, err := e.listInSettings()
 	slices.SortFunc(e.drop, catalog.CompareIDs)
 	e.drop = slices.Compact(e.drop)
-	return count, err
+	return count + entries, err
 }

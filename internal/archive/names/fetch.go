@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -170,6 +171,9 @@ type fetching struct {
 func (f *fetching) item(ctx context.Context, id mesh.ItemID) ([]byte, error) {
 	if data, err := os.ReadFile(cachePath(f.archive, id)); err == nil && content.ID(data) == id {
 		return data, nil
+	}
+	if data, err := settings.ReadInline(f.archive.Version, id); data != nil || err != nil {
+		return data, err
 	}
 	if Holders(f.archive, id) == 0 {
 		return nil, errors.New("they never reached a provider; 'archive place' in the folder that signed them stores them")

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -15,10 +17,20 @@ type NamesKept struct {
 	NamesFailed string `json:"names_failed,omitempty"`
 }
 
-// KeepsNames reports whether providers hold names of this archive, which each later edit should then bring up to date.
+// KeepsNames reports whether the mesh has names of this archive, which each later edit should then bring up to date.
 func KeepsNames(a *archive.Archive) (bool, error) {
+	if items, err := InSettings(a); len(items) > 0 || err != nil {
+		return err == nil, err
+	}
 	copies, err := CopiesOfOwnNames(a, nil)
 	return copies > 0, err
+}
+
+// isInMesh reports whether an item of the names has a holder, or its bytes in the catalog.
+func isInMesh(v *catalog.Version, id mesh.ItemID) bool {
+	it, _, errItem := v.Item(id)
+	inline, errInline := settings.ReadInline(v, id)
+	return len(it.Holders) > 0 || inline != nil || errItem != nil || errInline != nil // fetching it reports an error
 }
 
 // Holders counts an item's holders. One that is not listed has none.

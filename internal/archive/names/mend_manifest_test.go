@@ -90,8 +90,7 @@ func TestRecoverLosesNoNameOfAManifestWhoseDamagedLinesDecode(t *testing.T) {
 		want := archivetest.Entries(f.Archive)
 		f.UseManifest(damage(manifest))
 		must(f.RecoverInPlace(f.Genesis))
-		// Those manifests have no checksums, so nothing shows that the path "s", or a line that was spliced from two, was never imported.
-		got := slices.DeleteFunc(archivetest.Entries(f.Archive), func(file names.File) bool { return file.Earlier || file.Path == f.DataPath("s") })
+		got := archivetest.Entries(f.Archive)
 		if !slices.Equal(got, want) {
 			t.Errorf("%s: the names are %v, not %v", name, got, want)
 		}
@@ -147,20 +146,35 @@ func TestMendingAManifestWithoutChecksumsKeepsEveryLineThatDecodes(t *testing.T)
 	f.WantNames("a b c d")
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/weaker-tests.md.
-//
-// Known issue (harm): The manifest of an earlier release has no checksums. If it is damaged before its conversion, and a
-// damaged line still decodes, `recover` keeps that line. A path can then appear that was never imported, or have another file's contents.
-// To avoid it: If a command says that the manifest is damaged, run `recover` into a new folder, and repeat the imports since the last `place`.
-func TestKnownBugADamagedLineOfAnOldManifestBecomesAName(t *testing.T) {
+func TestADamagedLineOfAnOldManifestIsLeftOutIfTheMeshHasItSound(t *testing.T) {
 	t.Parallel()
-	f, manifest := ofLastRelease(t, "1", "2", "3", "4")
-	f.UseManifest(bytes.Replace(manifest, []byte(`/3"`), []byte(`/s"`), 1))
-	if got := archivetest.Entries(must(f.RecoverWith(f.Secret))); len(got) != 4 {
-		t.Fatalf("a new folder has the names %v", got)
+	for _, path := range []string{"s", "4", "3a"} { // the first is out of order, and the second is another file's
+		f, manifest := ofLastRelease(t, "1", "2", "3", "4")
+		damaged := bytes.Replace(manifest, []byte(`/3"`), []byte("/"+path+`"`), 1)
+		f.UseManifest(damaged)
+		want := archivetest.Entries(must(f.RecoverWith(f.Secret)))
+		must(f.RecoverInPlace(f.Genesis))
+		if f.WantNames("1 2 3 4"); !slices.Equal(archivetest.Entries(f.Archive), want) {
+			t.Errorf("with the path %s, the names differ from those of a new folder", path)
+		}
+		kept := must(filepath.Glob(f.Path(archive.ManifestFile + ".damaged*")))
+		if !slices.ContainsFunc(kept, func(name string) bool { return bytes.Equal(must(os.ReadFile(name)), damaged) }) {
+			t.Errorf("with the path %s, the damaged manifest is not kept", path)
+		}
 	}
+}
+
+// This test is expected to fail, and is skipped when it does. See journal/bug-damaged-line-of-an-old-manifest.md.
+//
+// Known issue (harm): The manifest of an earlier release has no checksums. If it is damaged before its conversion, and a damaged line still decodes, only a copy
+// of that line in the mesh can show it. Without one, a path can appear that was never imported, or have another file's contents.
+// To avoid it: If a command says that the manifest is damaged, run `recover` into a new folder, and repeat the imports since the last `place`.
+func TestKnownBugADamagedLineThatOnlyAnOldManifestHasBecomesAName(t *testing.T) {
+	t.Parallel()
+	f, manifest := ofLastRelease(t, "1", "2", "3-unstored", "4")
+	f.UseManifest(bytes.Replace(manifest, []byte(`/3-unstored"`), []byte(`/s"`), 1))
 	must(f.RecoverInPlace(f.Genesis))
-	if got := f.Names(); got != "1 2 3 4 s" {
+	if got := f.Names(); got != "1 2 4 s" {
 		t.Fatalf("the known bug did not show: the names are %q", got)
 	}
 	t.Skip("known bug: the path s was never imported")

@@ -109,7 +109,7 @@ func (f *fetching) mergeHead(ctx context.Context, id mesh.ItemID, s *stored) (id
 	}
 	defer text.Close()
 	var missing error
-	included := s.Parts()
+	included, whole := s.Parts(), true
 	for i, part := range parts {
 		ids = append(ids, part.ID)
 		var lines []byte
@@ -118,6 +118,7 @@ func (f *fetching) mergeHead(ctx context.Context, id mesh.ItemID, s *stored) (id
 				missing = cmp.Or(missing, fmt.Errorf("part %s: %w", part.ID, err))
 			}
 		}
+		whole = whole && lines != nil
 		if i == 0 && lines == nil { // every part is whole lines, and the first begins with the head line
 			lines = manifestHead{Chain: chainOf(a)}.line()
 		}
@@ -129,8 +130,12 @@ func (f *fetching) mergeHead(ctx context.Context, id mesh.ItemID, s *stored) (id
 	read, err := ordered(func(visit func(File) error) error {
 		return readManifest(a, "the stored manifest", fromStart(text), visit)
 	})
+	var damaged map[File]bool
+	if err == nil && whole {
+		damaged, err = findDamagedLines(allLines(a), read)
+	}
 	if err == nil {
-		err = mergeManifest(a, read)
+		err = mergeManifest(a, read, damaged)
 	}
 	return ids, cmp.Or(err, missing)
 }
@@ -152,12 +157,20 @@ func fetchPart(ctx context.Context, r *transfer.Reader, part sealed.Part) ([]byt
 	return lines, nil
 }
 
-// mergeManifest adds the lines of another manifest to the local one. Where the two differ, the later revision counts.
-func mergeManifest(a *archive.Archive, other func(visit func(File) error) error) error {
+// mergeManifest adds the lines of another manifest to the local one, less its damaged lines. Where the two differ, the later revision counts.
+func mergeManifest(a *archive.Archive, other func(visit func(File) error) error, damaged map[File]bool) error {
+	if len(damaged) > 0 {
+		kept, err := keepDamagedManifest(a)
+		if err != nil {
+			return err
+		}
+		a.Warn(fmt.Sprintf("the names in the mesh show that %d lines of the manifest are damaged, so those are left out; %s has them", len(damaged), kept))
+	}
 	local := func(visit func([]File) error) error { return byPath(allLines(a), visit) }
 	fetched := func(visit func([]File) error) error { return byPath(other, visit) }
 	return replaceManifest(a, func(write func(File) error) error {
 		return PairPaths(local, fetched, func(ours, others []File) error {
+			ours = slices.DeleteFunc(ours, func(f File) bool { return damaged[f] })
 			// Lines without revisions can tie. The local manifest does not descend from
 			// the other, so it is the likelier to be old.
 			for _, f := range MergeVersions(append(others, ours...)) {

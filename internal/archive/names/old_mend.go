@@ -33,8 +33,7 @@ func MendManifest(a *archive.Archive) (kept string, err error) {
 		return "", err
 	}
 	defer damaged.Close()
-	kept = a.Path(archive.ManifestFile + ".damaged-" + rand.Text()[:8])
-	err = durable.Replace(kept, 0o600, func(f *os.File) error { _, err := io.Copy(f, fromStart(damaged)); return err })
+	kept, err = keepDamagedManifest(a)
 	if err != nil {
 		return "", err
 	}
@@ -55,6 +54,17 @@ func MendManifest(a *archive.Archive) (kept string, err error) {
 		return "", err
 	}
 	return kept, replaceManifest(a, read)
+}
+
+// keepDamagedManifest copies the manifest, and returns where to.
+func keepDamagedManifest(a *archive.Archive) (kept string, err error) {
+	damaged, err := os.Open(a.Path(archive.ManifestFile))
+	if err != nil {
+		return "", err
+	}
+	defer damaged.Close()
+	kept = a.Path(archive.ManifestFile + ".damaged-" + rand.Text()[:8])
+	return kept, durable.Replace(kept, 0o600, func(f *os.File) error { _, err := io.Copy(f, damaged); return err })
 }
 
 // ordered returns read if its paths rise. Otherwise it holds the lines in memory,

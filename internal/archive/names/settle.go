@@ -27,6 +27,10 @@ func Settle(ctx context.Context, a *archive.Archive, dryRun bool) (listed uint64
 		}
 		e.changed = e.changed || e.from.current != e.from.signed
 		command := "take in the folder's names"
+		awaits, err := e.from.awaitsSettings()
+		if e.changed = e.changed || awaits; err != nil {
+			return err
+		}
 		if e.isEmpty() {
 			command = "rotate-key"
 		}

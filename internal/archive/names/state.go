@@ -68,7 +68,8 @@ func loadAt(a *archive.Archive, version *catalog.Version) (s *state, err error) 
 		s.current = cmp.Or(first(func(*head) bool { return true }), s.signed)
 	}
 	for _, m := range s.markers {
-		if !s.accountsFor(m.Head) {
+		// A head that was set aside lacks the names of drops that the catalog never made, so the listed one is needed too.
+		if !s.accountsFor(m.Head) || s.signed.number == 0 && isInMesh(version, m.Head) {
 			s.unread = append(s.unread, m)
 		}
 	}

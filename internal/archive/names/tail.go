@@ -1,11 +1,9 @@
 package names
 
 import (
-	"fmt"
 	"os"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -48,10 +46,8 @@ func (t *tail) read(into []byte, offset uint64) error {
 func (t *tail) save(a *archive.Archive) (nametree.Packs, error) {
 	packs := t.packs.Kept(t.size)
 	for _, joined := range t.packs[len(packs):] { // a new ID must not hide damage to these
-		if data, err := os.ReadFile(cachePath(a, joined.ID)); err != nil {
+		if _, err := readCached(a, joined.ID); err != nil {
 			return nil, err
-		} else if content.ID(data) != joined.ID {
-			return nil, fmt.Errorf("%w: %s has the wrong hash", nametree.ErrDamaged, cachePath(a, joined.ID))
 		}
 	}
 	for at, end := packs.Size(), t.start+t.size; at < end; at += nametree.PackSize {

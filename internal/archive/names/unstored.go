@@ -17,6 +17,7 @@ func Unstored(a *archive.Archive) (bool, error) {
 // whether those are the newest published names. If they are older, it knows them only while it has their head.
 func ReadersSee(a *archive.Archive) (folders map[string]string, newest bool, err error) {
 	err = with(a, func(s *state) error {
+		newest = len(s.unread) > 0 // the folder is the one that is behind
 		for _, h := range append([]*head{s.current}, s.heads...) {
 			if seen, err := s.pointsAt(h.public); seen || err != nil {
 				folders, newest = h.public.folders, h == s.current

@@ -66,21 +66,26 @@ func Exceptions(a *archive.Archive) (more *health.Exceptions) {
 	if err == nil {
 		more, err = folders.Items(a)
 	}
-	if err == nil && countDaemons(a) == 0 {
+	if err != nil {
+		more = &health.Exceptions{Unknown: true}
+	}
+	if countDaemons(a) == 0 {
 		more = cmp.Or(more, new(health.Exceptions))
 		more.Unplaceable, err = itemsOfNames(a)
-	}
-	if err != nil {
-		return &health.Exceptions{Unknown: true}
+		more.Unknown = more.Unknown || err != nil
 	}
 	return more
 }
 
+// itemsOfNames also has those that the catalog's settings describe, which a folder knows without reading the names.
 func itemsOfNames(a *archive.Archive) (map[mesh.ItemID]bool, error) {
-	items, err := names.Items(a)
-	set := map[mesh.ItemID]bool{}
+	items, errItems := names.Items(a)
+	set, errSettings := names.InSettings(a)
+	for id := range set {
+		set[id] = true
+	}
 	for _, it := range items {
 		set[it.ID] = true
 	}
-	return set, err
+	return set, cmp.Or(errItems, errSettings)
 }

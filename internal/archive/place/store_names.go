@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // StoreNames gives copies to the items of the newest snapshot, and reports whether it uploaded any. They get
@@ -48,8 +49,14 @@ func storeNames(ctx context.Context, a *archive.Archive, copies int, how transfe
 	if unread != nil && !errors.Is(unread, names.ErrUnreadNames) {
 		return stored, unread
 	}
+	if err := checkKeyInForce(a, how); err != nil {
+		return stored, err
+	}
 	if stored.listed, err = settle(ctx, a, unattended); err != nil {
 		return stored, err
+	}
+	if unplaceable, err := names.Unplaceable(a); unplaceable || err != nil {
+		return stored, cmp.Or(err, unread)
 	}
 	wanted, errWanted := StoredCopies(a)
 	had, errHad := names.CopiesOfOwnNames(a, nil)
@@ -58,6 +65,18 @@ func storeNames(ctx context.Context, a *archive.Archive, copies int, how transfe
 	}
 	stored.uploaded, err = uploadNames(ctx, a, max(copies, cmp.Or(wanted.Copies, had)), how)
 	return stored, cmp.Or(err, unread)
+}
+
+// checkKeyInForce fails while providers refuse uploads after a rotation of the key.
+// A head that was sealed anew then could not be stored, and would keep other folders from reading the names.
+func checkKeyInForce(a *archive.Archive, how transfer.Copying) error {
+	if how.Verdict == nil {
+		return nil
+	}
+	if h := how.Verdict(); h != nil && h.ArchiveKey != (keys.SignKey{}) && h.ArchiveKey != a.Version.Charter().Archive {
+		return errors.New("providers take no uploads under the archive's new key until a verdict is under it")
+	}
+	return nil
 }
 
 // settle is names.Settle. Unattended, it signs nothing after an interrupted import:

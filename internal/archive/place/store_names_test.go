@@ -243,16 +243,13 @@ func TestNamesNeedRepairOnlyOnceADaemonCouldHoldThem(t *testing.T) {
 	}
 }
 
-// Known issue (delay): In an archive with only stock servers, a second or recovered folder has the items of the names on its repair list, since it cannot tell them from files.
-// To avoid it: Run the service in the folder that imports. If that is lost, `drop` the item that `recover` names.
-func TestKnownBugASecondFolderWithOnlyStockServersWantsToRepairTheNames(t *testing.T) {
+func TestASecondFolderWithOnlyStockServersDoesNotWantToRepairTheNames(t *testing.T) {
 	t.Parallel()
-	f, _ := onlyStock(t)
+	f, file := onlyStock(t)
 	check(t, os.RemoveAll(f.Path(names.CacheDir)))
-	if list := must(health.RepairList(f.Version, calm(), policyOfOneCopy(f))); len(list) > 1 {
-		t.Skipf("%d items are on the list", len(list))
+	if list := must(health.RepairList(f.Version, calm(), policyOfOneCopy(f))); len(list) != 1 || list[0].Item.ID != file {
+		t.Errorf("the repair list is %v", list)
 	}
-	t.Fatal("the bug is gone")
 }
 
 // interruptImport leaves the draft of an import that has read one file.

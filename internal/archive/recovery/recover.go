@@ -43,7 +43,7 @@ type Recovered struct {
 	DamagedManifest string `json:"damaged_manifest,omitempty"`
 	// Confirmed reports that a quorum of auditors has no further change.
 	Confirmed bool `json:"confirmed"`
-	// Manifests counts the heads of names that providers hold.
+	// Manifests counts the heads of names that providers hold, or is 1 if only the catalog has them.
 	Manifests int    `json:"manifests"`
 	Files     uint64 `json:"files"`
 }
@@ -159,6 +159,10 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 		return nil, err
 	}
 	got.Catalog, got.SetAside = a.Store.Head(), before.Seq > 0 && a.Store.Expect(before) != nil
+	noted, err := takeSetAside(a)
+	if got.SetAside = got.SetAside || noted; err != nil {
+		return got, err
+	}
 	if got.DamagedManifest, err = names.MendManifest(a); err != nil {
 		return got, err
 	}
@@ -265,7 +269,7 @@ func recoverNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetche
 	}
 	heads, errHeads := archive.FindHeads(a.Version)
 	ours, errOurs := names.KeepsNames(a)
-	if err := cmp.Or(errHeads, errOurs); err != nil || len(heads) == 0 {
+	if err := cmp.Or(errHeads, errOurs); err != nil || len(heads) == 0 && !ours {
 		return err
 	}
 	if !ours && a.Secret.Public().Sign != a.Version.Charter().Archive {
@@ -274,6 +278,6 @@ func recoverNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetche
 		a.Warn(fmt.Sprintf("item %s looks like names that this archive did not store: it is a file, or they are from before starting again", heads[0].ID))
 		return nil
 	}
-	got.Manifests = len(heads)
+	got.Manifests = max(len(heads), 1)
 	return nil
 }

@@ -42,12 +42,15 @@ func FuzzRecords(f *testing.F) {
 			return m.Change(t, d)
 		}
 		raw, again := Edits{}, Edits{}
-		for _, kind := range []byte{kindMember, kindInvitation, kindPolicy, kindRelay, kindNetwork, kindOwedItem, kindOwedParams} {
+		for _, kind := range []byte{kindMember, kindInvitation, kindPolicy, kindRelay, kindNetwork, kindOwedItem, kindOwedParams, kindInventory, kindNamesItem, kindNamesBytes} {
 			raw.put(kind, 0, func(w *wire.Writer) { w.Fixed(record) })
 		}
 		v := write(raw)
 		_, _ = Networks(v, m.Archive) // it must not panic
 		_, _ = ReadOwed(v)
+		_, _ = Inventories(v)
+		items, _ := NamesItems(v)
+		_, _ = ReadInline(v, items[0].ID)
 		must(Read(v))
 		members, _ := Members(v)
 		invitations, _ := Invitations(v)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -192,6 +193,7 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 		if undelivered == nil && deliver.OwesFoundingWord(a) { // this is the mesh's first delivery
 			_, undelivered = deliver.Vouch(cmd.Context(), a, 0)
 		}
+		out.shortfall = errors.Join(out.shortfall, recovery.ReportSetAside(a))
 	}
 	err = display.Show(cmd, result, func(w io.Writer) {
 		if out.text != nil {

@@ -78,11 +78,13 @@ func (k *nameKeeper) refused(cmd *cobra.Command, a *archive.Archive, err error) 
 	return outcome{shortfall: err, text: func(w io.Writer) { fmt.Fprintln(w, "Went on with an earlier edit whose names were not stored.") }}, nil
 }
 
+var errReadersBehind = errors.New("readers do not see the last edit of the published names until 'archive place' has stored it")
+
 // checkReadersSee returns what readers can list by the folder's catalog. It fails, with exit code 3, if an edit has changed that since.
 func checkReadersSee(a *archive.Archive) (folders map[string]string, err error) {
 	folders, newest, err := names.ReadersSee(a)
 	if err == nil && !newest {
-		err = exit.NegativeError(errors.New("readers do not see the last edit of the published names until 'archive place' has stored it"))
+		err = exit.NegativeError(errReadersBehind)
 	}
 	return folders, err
 }

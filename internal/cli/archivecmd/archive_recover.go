@@ -63,6 +63,9 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags) 
 	if !got.Confirmed {
 		cmd.PrintErrln("warning: too few auditors answered to be sure that there is no later change")
 	}
+	if owed, _ := a.Owed(); !owed.IsZero() {
+		a.Warn("the mesh has only the first changes of an interrupted command; 'archive submit' signs the rest")
+	}
 	return errors.Join(err, display.Show(cmd, got, func(w io.Writer) {
 		fmt.Fprintf(w, "%s is at change %d (root %s), and has the names of %d files.\n", f.dir, got.Catalog.Seq, got.Catalog.Root.Short(), got.Files)
 		if got.SetAside {

@@ -114,6 +114,9 @@ func (f *archiveFlags) submit(cmd *cobra.Command, patience time.Duration, vouch 
 			break
 		}
 	}
+	if _, unseen := checkReadersSee(a); errors.Is(unseen, errReadersBehind) {
+		a.Warn(unseen.Error())
+	}
 	return errors.Join(display.Show(cmd, result, func(w io.Writer) {
 		if printDelivery(w, a, result.Delivery); result.Word != nil {
 			fmt.Fprintf(w, "%d auditors have the archive's word to go on from epoch %d.\n", result.Word.Given, result.Word.Epoch+1)
