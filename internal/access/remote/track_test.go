@@ -82,7 +82,7 @@ func TestATrackerLearnsEachVerdictInTimeWithFewRequests(t *testing.T) {
 		name, fault string
 		faulty      int
 		clock       time.Duration
-		// The limits on the delay, and on the requests in an epoch. 27 are one a second on each of 300 auditors, from 40,000 daemons.
+		// The limits on the delay, and on the requests in an epoch beside the one to every auditor. 27 are one a second on each of 300 auditors, from 40,000 daemons.
 		within time.Duration
 		most   float64
 	}{

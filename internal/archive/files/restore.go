@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	slashed "path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -75,6 +76,9 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 	}
 	if err := a.HoldNewest(); err != nil {
 		return nil, err
+	}
+	if resolved, err := filepath.EvalSymlinks(target); err == nil { // joining paths would clean "link/.." away
+		target = resolved
 	}
 	r := &Restorer{Restoring: how, target: target, progress: a.Progress, begun: map[inode]bool{}, firsts: map[inode]string{}, copyless: map[string]wanted{}}
 	if r.reader, err = transfer.NewReader(a, how.Fetcher, how.Health); err != nil {

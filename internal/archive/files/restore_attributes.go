@@ -48,15 +48,23 @@ func keptSetID(info fs.FileInfo, f names.File) fs.FileMode {
 // admitsMore reports whether a mode gives the group or others a right that the old one does not.
 func admitsMore(mode, old fs.FileMode) bool { return mode&^old&0o077 != 0 }
 
-var errMorePrivate = errors.New("it is there, but fewer users may use it than the imported one; --overwrite restores its permissions")
+var errMorePrivate = errors.New("it is there, but the imported permissions could open it to more users; --overwrite restores them")
 
 // isMorePrivate reports whether f's permissions may open the file or folder at path to further users.
 func isMorePrivate(path string, info fs.FileInfo, f names.File) bool {
 	if !osfile.HasModes {
 		return false
 	}
-	list, _ := ReadACL(path, AccessACL)
-	return admitsMore(permWithoutACL(f), info.Mode()) || f.ACL != "" && list != f.ACL && (list != "" || admitsMore(permOf(f), info.Mode()))
+	if list, _ := ReadACL(path, AccessACL); list != "" && recordsACLs(f) {
+		return !sameForOthers(list, f.ACL) // any of its entries may shut somebody out
+	}
+	return admitsMore(permOf(f), info.Mode())
+}
+
+// sameForOthers compares two access control lists, but for their version and the owner's entry, which come first.
+func sameForOthers(a, b string) bool {
+	skipped := hex.EncodedLen(4 + 8)
+	return a[min(skipped, len(a)):] == b[min(skipped, len(b)):]
 }
 
 // openEarly gives a whole part, or a folder that has yet to be filled, f's permissions with the rights that its owner needs to go on.
@@ -104,7 +112,7 @@ func standsFor(target string, info fs.FileInfo, f names.File) bool {
 		return false
 	}
 	for attribute, own := range map[string]string{AccessACL: f.ACL, DefaultACL: f.DefaultACL} {
-		if list, err := ReadACL(target, attribute); err != nil || list != "" && list != own {
+		if list, err := ReadACL(target, attribute); err != nil || list != "" && !sameForOthers(list, own) {
 			return false
 		}
 	}
