@@ -54,7 +54,10 @@ func TestAQuorumOfRecentBackupsThatReachNobodySignsNothing(t *testing.T) {
 	for name, spoil := range map[string]func(stamp string) error{
 		"whole":             func(string) error { return nil },
 		"without the stamp": os.Remove,
-		"damaged stamp":     func(stamp string) error { return os.Truncate(stamp, 50) },
+		"without stamp and log": func(stamp string) error {
+			return errors.Join(os.Remove(stamp), os.RemoveAll(filepath.Join(filepath.Dir(stamp), RecordsDir)))
+		},
+		"damaged stamp": func(stamp string) error { return os.Truncate(stamp, 50) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtual(t, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -148,7 +149,7 @@ func (n *node) loadKept() (kept replica.Log, err error) {
 	}
 	if kept.Stamp != (replica.Stamp{}) {
 		n.stamped.Store(true)
-	} else if kept.Custody == replica.Unknown && n.stamped.Load() {
+	} else if kept.Custody == replica.Unknown && (n.stamped.Load() || n.hasOnlyVerdicts()) {
 		kept.Custody = replica.Copied
 	}
 	if kept.Custody == replica.Copied {
@@ -158,6 +159,12 @@ func (n *node) loadKept() (kept replica.Log, err error) {
 	}
 	kept.Certificates, err = n.certificatesAfter(n.latest.Load())
 	return kept, err
+}
+
+// hasOnlyVerdicts reports whether the folder has verdicts and no log, which no release leaves behind.
+func (n *node) hasOnlyVerdicts() bool {
+	entries, _ := os.ReadDir(filepath.Join(n.cfg.DataDir, RecordsDir)) // opening the log reports what cannot be read
+	return len(entries) == 0 && n.latest.Load().certificate != nil
 }
 
 // resumeFromShelf moves on to a verdict that the last session published just before
@@ -224,6 +231,7 @@ func (s *session) resume(kept replica.Log) *replica.Machine {
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
 	cfg.Vouched = s.vouched
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
+	cfg.Nonce = replica.Tagged(cfg.Nonce)
 	return replica.New(cfg, s.final.summary(), kept)
 }
 

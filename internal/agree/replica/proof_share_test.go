@@ -246,7 +246,7 @@ func (p *restoredPair) expectRestoredPeerWaits(tell func()) {
 	m.Searched(p.now)
 	for _, id := range []mesh.AuditorID{0, 2, m.open[0].ids[3]} {
 		m.PeerUp(p.now, id)
-		if _, err := m.Receive(p.now, id, Packet{lastFinal - 1, &Answer{Marked: true}}.Encode()); err != nil {
+		if _, err := m.Receive(p.now, id, Packet{lastFinal - 1, &Answer{Nonce: m.cfg.Nonce, Marked: true}}.Encode()); err != nil {
 			p.w.t.Fatal(err)
 		}
 	}

@@ -28,6 +28,8 @@ type Stamp struct {
 	MarkedTo mesh.Epoch
 	// Empty says that the folder is marked only because it began empty.
 	Empty bool
+	// Seatless is a hash of the keys under which the mark ended because they had no seat. It is zero once a root is signed.
+	Seatless mesh.Hash
 }
 
 // Custody says whether a folder is the one that the auditor last wrote.
@@ -55,6 +57,12 @@ func (m *Machine) judgeFolder() {
 		return
 	}
 	m.begun, m.begunAt = true, m.now.Mono
+	if m.custody == Kept && m.final.Epoch > max(m.stamp.Final, m.stamp.Signed) && m.stamp != (Stamp{}) {
+		m.custody = Unknown // a release without stamps may have run since, and a restore leaves an unchanged file alone
+	}
+	if seatless := m.stamp.Seatless; seatless != (mesh.Hash{}) && seatless != m.keysHash() {
+		m.stamp.MarkedTo, m.stamp.Empty, m.stamp.Seatless = maxEpoch, true, mesh.Hash{}
+	}
 	switch {
 	case m.custody == Kept:
 	case m.custody == Copied:
@@ -78,8 +86,25 @@ func (m *Machine) founds() bool {
 func (m *Machine) admitNewcomer() {
 	if m.stamp.Empty && m.searched && !m.lacksVerdict() && m.lastSeat() == 0 && m.verdictIsRecent() &&
 		m.now.Wall.After(m.schedule.Start(m.open[0].Epoch).Add(-m.clockSlack())) {
-		m.endMark(0)
+		m.boundMark()
 	}
+}
+
+// boundMark ends the mark with the last open epoch in which we have a seat. Without one, it ends only for our present keys.
+func (m *Machine) boundMark() {
+	if m.marked() && m.lastSeat() == 0 {
+		m.stamp.Seatless = m.keysHash()
+	}
+	m.endMark(m.lastSeat())
+}
+
+func (m *Machine) keysHash() mesh.Hash {
+	var all []byte
+	for _, secret := range m.cfg.Secrets {
+		key := secret.Public().Sign
+		all = append(all, key[:]...)
+	}
+	return mesh.Sum("1/stamp-keys", all)
 }
 
 // lastSeat returns the last open epoch whose roster has one of our keys, or zero.

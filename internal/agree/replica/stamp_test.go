@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
@@ -179,6 +180,69 @@ func TestNewcomersWithEmptyFoldersNeedNoWitnesses(t *testing.T) {
 	if w.expectFinal(5, w.cutoff(5)+5*time.Second); !successors[0].saw(Signed) {
 		t.Error("the newcomers have not taken over")
 	}
+}
+
+func TestAFolderThatWasUnmarkedUnderOtherKeysIsMarkedAgain(t *testing.T) {
+	w := stampedAfterOne(t, 4)
+	n, seated := w.nodes[0], w.nodes[0].secrets
+	w.crash(n)
+	w.empty(n)
+	n.secrets, n.mute = []*keys.Secret{meshtest.Key("new")}, true
+	w.start(n)
+	if w.runUntil(w.now + 5*time.Second); n.base.Epoch != 1 || n.m.marked() {
+		t.Fatal("a key without a seat is marked")
+	}
+	w.crashAll()
+	n.secrets = append(n.secrets, seated...)
+	w.start(n)
+	w.expectMarked(n)
+}
+
+func TestAStampThatHasNotFollowedTheVerdictsCountsAsNone(t *testing.T) {
+	w := stampedAfterOne(t, 4)
+	n, stale := w.nodes[0], w.nodes[0].stamp
+	w.expectFinal(2, w.cutoff(2)+3*time.Second)
+	w.crashAll()
+	n.stamp = stale
+	w.runUntil(w.cutoff(6))
+	w.start(n)
+	w.expectMarked(n)
+}
+
+func TestAMarkedAuditorThatHasRecoveredAnswersAnEarlierRelease(t *testing.T) {
+	w := stampedAfterOne(t, 4)
+	n := w.nodes[0]
+	n.custody = Copied
+	w.restart(n)
+	w.runUntil(w.now + 3*time.Second)
+	marked := map[[16]byte]bool{}
+	w.tamper = func(from, _ *node, p Packet) exchange.Message {
+		if a, ok := p.Message.(*Answer); ok && from == n {
+			marked[a.Nonce] = a.Marked
+		}
+		return p.Message
+	}
+	plain := [16]byte{1}
+	w.inject(w.nodes[1], n, 1, &Question{plain})
+	w.inject(w.nodes[2], n, 1, &Question{Tagged(plain)})
+	if w.runUntil(w.now + time.Second); len(marked) != 2 || marked[plain] || !marked[Tagged(plain)] {
+		t.Errorf("by nonce, these answers were marked: %v", marked)
+	}
+}
+
+// Known issue (delay): A marked folder stays marked while an earlier release runs in it. If a quorum of them are later upgraded within two epochs, the mesh waits for `archive vouch`.
+// To avoid it: Run `archive vouch` in place of going back to the earlier release.
+func TestKnownBugAMarkOutlastsARunOfAnEarlierRelease(t *testing.T) {
+	w := stampedAfterOne(t, 4)
+	w.expectFinal(4, w.cutoff(4)+3*time.Second)
+	for _, n := range w.nodes {
+		n.stamp = &Stamp{Final: 1, MarkedTo: maxEpoch}
+		w.restart(n)
+	}
+	if w.runUntil(w.cutoff(6)); w.nodes[0].base.Epoch > 4 {
+		t.Fatal("the bug is gone: make this an ordinary test")
+	}
+	t.Skip("known bug: the mesh waits for a person's word")
 }
 
 func TestFoldersThatWereCopiedNeedNoWordWhileEnoughOthersWereNot(t *testing.T) {

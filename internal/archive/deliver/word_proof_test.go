@@ -47,6 +47,21 @@ func TestOnlyTheFoundingFolderFoundsAMeshAndOnlyOnce(t *testing.T) {
 	_ = wantWord(t, copied, 0, true)
 }
 
+// Known issue (harm): If a mesh is started from a copy of the archive's folder, the original still owes the founding word until one of its commands sees a verdict. Its `submit` then lets a quorum of emptied founders found the mesh again.
+// To avoid it: Run `archive submit` once in the original folder while the mesh runs, or delete its `founding-word`.
+func TestKnownBugAFolderWhoseCopyStartedTheMeshStillOwesTheFoundingWord(t *testing.T) {
+	m := newWaitingMesh(t)
+	running := &vouch.Request{Final: 3, Vouches: true}
+	m.seats = [4]*vouch.Request{running, running, running, running}
+	_ = wantWord(t, archivetest.BackUp(t, m.Archive), 0, false)
+	m.restart(0, 0, 0)
+	m.markAll()
+	if got, _ := deliver.Vouch(t.Context(), m.Archive, 0); got.Given == 0 {
+		t.Fatal("the bug is gone: make this an ordinary test")
+	}
+	t.Skip("known bug: the emptied founders got the founding word")
+}
+
 func TestASilentSeatCountsUntilAVerdictHasReplacedIt(t *testing.T) {
 	m := newWaitingMesh(t)
 	for _, name := range []string{"x", "y", "z"} {

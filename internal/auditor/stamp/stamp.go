@@ -34,6 +34,7 @@ func (f File) Save(s replica.Stamp) error {
 	w.Fixed(s.Root[:])
 	w.Uint(uint64(s.MarkedTo))
 	w.Bool(s.Empty)
+	w.Fixed(s.Seatless[:])
 	if err := original.Write(f.Path, w.Buf); err != nil {
 		return err
 	}
@@ -56,6 +57,7 @@ func (f File) Load() (replica.Stamp, replica.Custody, error) {
 	s.Final, s.Signed = mesh.Epoch(r.Uint()), mesh.Epoch(r.Uint())
 	r.Fixed(s.Root[:])
 	s.MarkedTo, s.Empty = mesh.Epoch(r.Uint()), r.Bool()
+	r.Fixed(s.Seatless[:])
 	switch err := r.Close(); {
 	case err != nil:
 		return replica.Stamp{}, replica.Copied, err
