@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,14 +85,27 @@ func carriesOn(s *site) {
 	s.convertsItsNames()
 }
 
-// restartMesh takes the changelog's step for a mesh that was down for over two epochs while it was upgraded.
+// restartMesh requires a plain submit to do, unless the last verdict was over two epochs
+// overdue before the auditors had started. Only then does it take the changelog's step.
 func (s *site) restartMesh() {
-	code, _, said := s.try("archive", "submit")
-	if advice := regexp.MustCompile(`restored or empty.*archive vouch --epoch (\d+)`).FindStringSubmatch(said); advice != nil {
-		s.run("archive", "vouch", "--epoch", advice[1])
-	} else if code != 0 {
-		s.Fatalf("archive submit exited with %d: %s", code, said)
+	var final client.Epoch
+	for i := range auditors {
+		s.until("every auditor has read its folder", func() bool {
+			var status struct {
+				Phase string       `json:"phase"`
+				Final client.Epoch `json:"final_epoch"`
+			}
+			_, out, _ := s.try("status", fmt.Sprint("http://", subnet, 10+i, ":28401"), "--json")
+			started := json.Unmarshal([]byte(out), &status) == nil && status.Phase != "" && status.Phase != "stopped"
+			final = max(final, status.Final)
+			return started
+		})
 	}
+	recentUntil := must(client.LoadGenesis(s.path("genesis.json"))).Schedule.Cutoff(final + 3)
+	if time.Now().Add(-time.Duration(s.behind) * time.Second).After(recentUntil) {
+		s.run("archive", "vouch", "--epoch", fmt.Sprint(final))
+	}
+	s.run("archive", "submit")
 }
 
 // convertsItsNames checks that the names are whole before and after place turns the manifest into a snapshot.
