@@ -11,6 +11,8 @@ type Status struct {
 	Detail string `json:"detail,omitempty"`
 	// Sources has what each source did, in the tries that have ended.
 	Sources []SourceReport `json:"sources,omitempty"`
+	// VerifiesInPlace means that an order for an item that the daemon has intact only makes it read that copy.
+	VerifiesInPlace bool `json:"verifies_in_place,omitempty"`
 }
 
 // State is how far an assignment is.

@@ -93,6 +93,8 @@ type ownFindings struct {
 	// whole is true for a copy that was gone, and that the command has written or read
 	// whole. It is false for one that the command could not read.
 	whole map[health.Placed]bool
+	// silent is the set of providers that have stopped answering, so that each costs only one time limit.
+	silent sync.Map
 }
 
 func (f *ownFindings) note(c health.Placed, whole bool) {
@@ -104,6 +106,11 @@ func (f *ownFindings) note(c health.Placed, whole bool) {
 	f.whole[c] = whole
 }
 
+func (f *ownFindings) isSilent(p mesh.ProviderID) bool {
+	_, silent := f.silent.Load(p)
+	return silent
+}
+
 // amend corrects the state that a verdict gives a copy. A failed read is no proof of
 // a loss, and a copy that is whole again is not good until a verdict agrees.
 func (f *ownFindings) amend(c health.Placed, state plan.State) plan.State {
@@ -113,7 +120,7 @@ func (f *ownFindings) amend(c health.Placed, state plan.State) plan.State {
 	switch {
 	case known && whole && state > plan.Assigned:
 		return plan.Unverified
-	case known && !whole:
+	case known && !whole || state == plan.Good && f.isSilent(c.Provider):
 		return max(state, plan.Failing)
 	}
 	return state

@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -17,10 +18,10 @@ const recheckBytes = 32 << 10
 
 // forgetUnlistedDamage removes the notes on copies that the catalog no longer lists. The caller holds the folder.
 func forgetUnlistedDamage(a *archive.Archive) {
-	for c := range damageNotes.list(a) {
+	for c := range transfer.DamageNotes.List(a) {
 		it, _, err := a.Version.Item(c.Item)
 		if _, holds := it.Holder(c.Provider); err == nil && !holds {
-			damageNotes.remove(a, c)
+			transfer.DamageNotes.Remove(a, c)
 		}
 	}
 }
@@ -29,7 +30,7 @@ func forgetUnlistedDamage(a *archive.Archive) {
 // the damage that its reads have met, and which providers are listed at one address.
 func WithOwnKnowledge(a *archive.Archive, h *health.Health) *health.Health {
 	all := *h
-	all.Damaged, all.SharedAddresses = damageNotes.list(a), sharedAddresses(a.Version)
+	all.Damaged, all.SharedAddresses = transfer.DamageNotes.List(a), sharedAddresses(a.Version)
 	return &all
 }
 
@@ -43,11 +44,13 @@ func (c *copier) readRange(ctx context.Context, t task, holder mesh.ProviderID, 
 	return err
 }
 
-// checkSize fails if a copy's file is longer than its item. A download takes the right bytes from such a file, but auditors will mark it lost.
-func (c *copier) checkSize(ctx context.Context, it catalog.Item, holder mesh.ProviderID) error {
+// challenge fails if a copy's file is longer than its item, or its daemon knows it to be damaged.
+// A download takes the right bytes from such a copy, but auditors will mark it lost.
+func (c *copier) challenge(ctx context.Context, it catalog.Item, holder mesh.ProviderID) error {
 	p := c.provider(holder)
 	_, outcome, err := c.Fetcher.Challenge(ctx, fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, it.ID, it.Size, it.Size-1, 1)
 	if outcome != mesh.BadData {
+		c.noteIfSilent(ctx, holder, err)
 		return nil
 	}
 	c.noteIfDamaged(ctx, it, holder, it.Size-1, err)
@@ -66,7 +69,7 @@ func (c *copier) noteIfDamaged(ctx context.Context, it catalog.Item, holder mesh
 	if listed, _ := it.Holder(holder); fetch.OutcomeOf(failure) != mesh.BadData || h.Lost[placed] || !h.Finished(listed) {
 		return
 	}
-	if damageNotes.write(c.archive, placed, offset); !h.Damaged[placed] {
+	if transfer.DamageNotes.Write(c.archive, placed, offset); !h.Damaged[placed] {
 		c.noteChanged()
 	}
 	if c.ReportDamage != nil {
@@ -91,7 +94,7 @@ func (c *copier) recheckDamage(ctx context.Context, t task) (cleared bool) {
 		return false
 	}
 	for _, holder := range t.recheck {
-		offset := damageNotes.read(c.archive, health.Placed{Item: t.item.ID, Provider: holder})
+		offset := transfer.DamageNotes.Read(c.archive, health.Placed{Item: t.item.ID, Provider: holder})
 		cleared = c.recheck(ctx, t, holder, offset) == nil && c.readWhole(ctx, t, holder) == nil || cleared
 	}
 	return cleared

@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 )
 
 func TestDamageThatTheArchiveMeetsIsReportedCountedAndReplaced(t *testing.T) {
@@ -35,7 +36,7 @@ func TestDamageThatTheArchiveMeetsIsReportedCountedAndReplaced(t *testing.T) {
 	}
 	confirmed := archivetest.NewHealth(0, 0, 0, 0)
 	confirmed.Lost[health.Placed{Item: id, Provider: 1}] = true
-	if wantAfter(f, repair(f, confirmed), 0, 1, 0, id, 0, 2); len(damageNotes.list(f.Archive)) > 0 {
+	if wantAfter(f, repair(f, confirmed), 0, 1, 0, id, 0, 2); len(transfer.DamageNotes.List(f.Archive)) > 0 {
 		t.Error("the note outlasts the copy")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -150,6 +151,6 @@ func (s *source) callOff(ctx context.Context) {
 		c.newOrder(s.task.item, c.provider(target), nil, false).cancel(ctx, c.stall())
 	}
 	for _, target := range slices.Concat(s.slow, s.stalled, c.begun[s.task.item.ID], s.uploadedTo) {
-		fetchNotes.remove(c.archive, health.Placed{Item: s.task.item.ID, Provider: target})
+		transfer.FetchNotes.Remove(c.archive, health.Placed{Item: s.task.item.ID, Provider: target})
 	}
 }

@@ -144,7 +144,7 @@ func sayDone(f *archivetest.Fixture, name string, meanwhile func()) {
 		if r.Method == http.MethodPost {
 			meanwhile()
 			w.Header().Set("Auditmesh-Assignments", "1")
-			_, _ = w.Write([]byte(`{"state":"done"}`))
+			_, _ = w.Write([]byte(`{"state":"done","verifies_in_place":true}`))
 		}
 		return r.Method == http.MethodPost
 	})

@@ -138,6 +138,7 @@ func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemI
 			}
 			return &c.report, cmp.Or(err, ctx.Err())
 		}
+		c.own.silent.Clear()
 		c.report.Failed = archive.Listing[archive.Problem]{}
 	}
 }

@@ -10,9 +10,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/access/assign"
+	"github.com/auditmesh/auditmesh/internal/access/line"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -194,7 +196,8 @@ func (c *copier) askToCheck(ctx context.Context, t task, holder mesh.ProviderID)
 		return err
 	}
 	o := c.newOrder(t.item, to, (&source{copier: c, task: t}).sourcesFor(holder, nil, t.serving(nil)), true)
-	err = awaitFetch(ctx, t.item.Size, c.stall(), o.ask, func(uint64, float64) bool { return false })
+	err = c.awaitCheck(ctx, o, holder)
+	c.noteIfSilent(ctx, holder, err)
 	leave()
 	c.recheckSources(ctx, t, o.last.Sources)
 	if errors.Is(err, assign.ErrUnsupported) || errors.Is(err, upload.ErrNoRoom) {
@@ -203,18 +206,45 @@ func (c *copier) askToCheck(ctx context.Context, t task, holder mesh.ProviderID)
 	return err
 }
 
+func (c *copier) awaitCheck(ctx context.Context, o *order, holder mesh.ProviderID) error {
+	if c.own.isSilent(holder) {
+		return errSilent
+	}
+	return awaitFetch(ctx, o.assignment.Size, c.stall(), o.ask, func(uint64, float64) bool { return false })
+}
+
+var errSilent = errors.New("it has stopped answering")
+
+// noteIfSilent takes a holder's failure. If that is a timeout, and the least of requests has one too, the holder's copies cover no more releases.
+func (c *copier) noteIfSilent(ctx context.Context, holder mesh.ProviderID, failure error) {
+	if !line.TimedOut(failure) || c.own.isSilent(holder) {
+		return
+	}
+	calling, cancel := context.WithTimeout(ctx, c.stall())
+	defer cancel()
+	client := c.Fetcher.HTTPClient()
+	defer client.CloseIdleConnections()
+	if transfer.Silence(calling, client, c.provider(holder).URL) != nil && ctx.Err() == nil {
+		c.own.silent.Store(holder, true)
+	}
+}
+
 // readWhole reads all of one copy, and remembers what it finds. A dry run takes every copy to be whole.
 func (c *copier) readWhole(ctx context.Context, t task, holder mesh.ProviderID) error {
 	if c.DryRun {
 		return nil
 	}
 	placed := health.Placed{Item: t.item.ID, Provider: holder}
-	err := c.readRange(ctx, t, holder, 0, t.item.Size)
+	err := errSilent
+	if !c.own.isSilent(holder) {
+		err = c.readRange(ctx, t, holder, 0, t.item.Size)
+		c.noteIfSilent(ctx, holder, err)
+	}
 	if err == nil && t.item.Size > 0 {
-		err = c.checkSize(ctx, t.item, holder)
+		err = c.challenge(ctx, t.item, holder)
 	}
 	if err == nil {
-		damageNotes.remove(c.archive, placed)
+		transfer.DamageNotes.Remove(c.archive, placed)
 		return nil
 	}
 	if ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ func Release(ctx context.Context, a *archive.Archive, provider string, ids []mes
 	r := &release{copier: newCopier(a, how), proved: map[mesh.ItemID]proofs{}}
 	for pass := 0; ; pass++ {
 		if err := r.gatherProofs(ctx, provider, ids); err != nil {
+			return err
+		}
+		if err := r.lookAgain(ctx); err != nil {
 			return err
 		}
 		if err := r.signIfCovered(provider, ids); !errors.Is(err, errProofsOutdated) || pass == maxPasses {
@@ -146,6 +150,24 @@ func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.
 		})
 	}
 	return readers.Wait()
+}
+
+// lookAgain challenges each copy that was verified, since that may be hours ago. A daemon refuses one in which any reader has met damage since.
+func (r *release) lookAgain(ctx context.Context) error {
+	var challenges errgroup.Group
+	challenges.SetLimit(probesAtOnce)
+	for id, proved := range r.proved {
+		challenges.Go(func() error {
+			it, listed, err := r.reader.Version.Item(id)
+			for _, holder := range slices.Compact(slices.Concat(proved.read, proved.checked)) {
+				if listed && it.Size > 0 && !r.own.isSilent(holder) && r.challenge(ctx, it, holder) != nil {
+					r.own.note(health.Placed{Item: id, Provider: holder}, false)
+				}
+			}
+			return cmp.Or(err, ctx.Err())
+		})
+	}
+	return challenges.Wait()
 }
 
 func (r *release) refusal(it catalog.Item, why string) error {

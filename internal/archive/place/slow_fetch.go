@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/assign"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -67,7 +68,7 @@ func (f *fetching) follow(ctx context.Context) error {
 	if err != nil && keepsBytes {
 		f.note()
 	} else if f.noted || len(c.begun[f.task.item.ID]) > 0 {
-		fetchNotes.remove(c.archive, f.placed())
+		transfer.FetchNotes.Remove(c.archive, f.placed())
 	}
 	return err
 }
@@ -80,18 +81,18 @@ func (f *fetching) placed() health.Placed {
 func (f *fetching) note() {
 	if !f.noted && f.order.last.Bytes > 0 {
 		f.noted = true
-		fetchNotes.write(f.copier.archive, f.placed(), uint64(time.Now().Unix()))
+		transfer.FetchNotes.Write(f.copier.archive, f.placed(), uint64(time.Now().Unix()))
 	}
 }
 
 // findBegun reads which targets have fetched part of an item, and removes the notes that are out of date.
 func (c *copier) findBegun() {
 	c.begun = map[mesh.ItemID][]mesh.ProviderID{}
-	for placed := range fetchNotes.list(c.archive) {
-		if time.Since(time.Unix(int64(fetchNotes.read(c.archive, placed)), 0)).Abs() < fetchNoteLasts {
+	for placed := range transfer.FetchNotes.List(c.archive) {
+		if time.Since(time.Unix(int64(transfer.FetchNotes.Read(c.archive, placed)), 0)).Abs() < fetchNoteLasts {
 			c.begun[placed.Item] = append(c.begun[placed.Item], placed.Provider)
 		} else if !c.DryRun {
-			fetchNotes.remove(c.archive, placed)
+			transfer.FetchNotes.Remove(c.archive, placed)
 		}
 	}
 }

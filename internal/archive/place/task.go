@@ -171,7 +171,7 @@ func (c *copier) noteCopies(t task, made, uploaded []mesh.ProviderID) {
 			c.own.note(placed, true)
 		}
 		if h.Damaged[placed] {
-			damageNotes.remove(c.archive, placed)
+			transfer.DamageNotes.Remove(c.archive, placed)
 		}
 	}
 	c.report.Uploaded += uint64(len(uploaded)) * t.item.Size

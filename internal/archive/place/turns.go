@@ -14,7 +14,7 @@ const (
 	// uploadsEach is how many uploads one provider gets at once, and how many fetches of small items. It refuses more
 	// than its limit, which others may be using too.
 	uploadsEach = upload.MaxAtOnce / 2
-	// fetchesEach is how many other fetches it gets. A daemon runs no more, and a long wait in its queue would look like a stall.
+	// fetchesEach is how many other fetches it gets, and how many checks. A daemon runs no more, and a long wait in its queue would look like a stall.
 	fetchesEach = 4
 	// slowEach is how many fetches of one provider may be so slow that they do not count.
 	slowEach = 16
@@ -90,7 +90,7 @@ func (t *turns) at(id mesh.ProviderID) *gates {
 	if t.of[id] == nil {
 		t.of[id] = &gates{
 			uploads: newGate(uploadsEach), fetches: newGate(fetchesEach), smallFetches: newGate(uploadsEach), slowFetches: newGate(slowEach),
-			checks: newGate(uploadsEach), serving: newGate(servedEach),
+			checks: newGate(fetchesEach), serving: newGate(servedEach),
 		}
 	}
 	return t.of[id]

@@ -25,8 +25,9 @@ type Reader struct {
 	Fetcher download.Reader // reads over line
 	plain   *fetch.Fetcher  // what Fetcher is made from
 	Version *catalog.Version
-	health  *health.Health // nil if there is no verdict to go by
-	poor    sync.Map       // a set of the names of providers that have failed it, or been slow
+	archive *archive.Archive // only for its notes
+	health  *health.Health   // nil if there is no verdict to go by
+	poor    sync.Map         // a set of the names of providers that have failed it, or been slow
 }
 
 // NewReader returns a reader of the newest version, which other commands may prune meanwhile.
@@ -37,18 +38,19 @@ func NewReader(a *archive.Archive, fetcher *fetch.Fetcher, health *health.Health
 		defer client.CloseIdleConnections()
 		return Silence(ctx, client, strings.TrimPrefix(name, UploadsTo)) != nil
 	}
-	return &Reader{Line: shared, Fetcher: download.Over(shared, fetcher), plain: fetcher, Version: a.Version, health: health}, a.Version.KeepItems()
+	return &Reader{Line: shared, Fetcher: download.Over(shared, fetcher), plain: fetcher, archive: a, Version: a.Version, health: health}, a.Version.KeepItems()
 }
 
 // Read calls run with an item's holders, and learns from how they do. The doubtful
-// ones are asked last, as are those that the verdict does not pass.
+// ones are asked last, as are those that the verdict does not pass. It notes any damage, so that no release relies on that copy.
 func (r *Reader) Read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(download.Item) ([]download.Share, error)) error {
 	it, err := archive.ListedIn(r.Version, id)
 	if err != nil {
 		return err
 	}
 	from := download.Item{ID: id, Size: it.Size}
-	for _, i := range rand.Perm(len(it.Holders)) {
+	order := rand.Perm(len(it.Holders))
+	for _, i := range order {
 		p, tier := &r.Version.Providers()[it.Holders[i].Provider], download.Preferred
 		if h := r.health; slices.Contains(doubtful, p.ID) || h != nil && (!h.Serves(health.Placed{Item: id, Provider: p.ID}) || h.Lost[health.Placed{Item: id, Provider: p.ID}] || !h.Finished(it.Holders[i])) {
 			tier = download.LastResort
@@ -61,6 +63,10 @@ func (r *Reader) Read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(downl
 	for _, s := range shares {
 		if s.Err != nil || s.Slow {
 			r.poor.Store(from.Holders[s.Holder].Name, true)
+		}
+		holder := it.Holders[order[s.Holder]]
+		if fetch.OutcomeOf(s.Err) == mesh.BadData && (holder.Due == 0 || r.health != nil && r.health.Finished(holder)) {
+			DamageNotes.Write(r.archive, health.Placed{Item: id, Provider: holder.Provider}, s.FailedAt)
 		}
 	}
 	return err

@@ -1,4 +1,4 @@
-package place
+package transfer
 
 import (
 	"fmt"
@@ -14,39 +14,41 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// copyNotes names a folder in the archive's, in which commands leave each other what they have learnt about copies.
-// Each note is a file with one number, so no lock is needed. No last copy depends on a note, so errors are ignored.
-type copyNotes string
+// CopyNotes names a folder in the archive's, in which commands leave each other what they have learnt about copies.
+// Each note is a file with one number, so no lock is needed. Every release verifies a copy anew, so errors are ignored.
+type CopyNotes string
 
 const (
-	// damageNotes has the copies that the archive's own read found missing or wrong, with the offset.
+	// DamageNotes has the copies that the archive's own read found missing or wrong, with the offset.
 	// Without a note such a copy counts as good until a verdict marks it.
-	damageNotes copyNotes = "damaged"
-	// fetchNotes has the copies that a target has fetched in part, with the time of the note in Unix seconds.
+	DamageNotes CopyNotes = "damaged"
+	// FetchNotes has the copies that a target has fetched in part, with the time of the note in Unix seconds.
 	// Without a note the next task may choose another target, which starts from nothing.
-	fetchNotes copyNotes = "fetching"
+	FetchNotes CopyNotes = "fetching"
 )
 
-func (n copyNotes) name(c health.Placed) string {
+func (n CopyNotes) name(c health.Placed) string {
 	return filepath.Join(string(n), fmt.Sprintf("%s.%d", c.Item, c.Provider))
 }
 
-func (n copyNotes) write(a *archive.Archive, c health.Placed, number uint64) {
+// Write leaves a note.
+func (n CopyNotes) Write(a *archive.Archive, c health.Placed, number uint64) {
 	if durable.MkdirAll(a.Path(string(n))) == nil {
 		_ = a.WriteNote(n.name(c), number)
 	}
 }
 
-// read returns a note's number, or 0.
-func (n copyNotes) read(a *archive.Archive, c health.Placed) (number uint64) {
+// Read returns a note's number, or 0.
+func (n CopyNotes) Read(a *archive.Archive, c health.Placed) (number uint64) {
 	_, _ = a.ReadNote(n.name(c), &number)
 	return number
 }
 
-func (n copyNotes) remove(a *archive.Archive, c health.Placed) { _ = os.Remove(a.Path(n.name(c))) }
+// Remove deletes a note, if there is one.
+func (n CopyNotes) Remove(a *archive.Archive, c health.Placed) { _ = os.Remove(a.Path(n.name(c))) }
 
-// list returns the copies that have a note.
-func (n copyNotes) list(a *archive.Archive) map[health.Placed]bool {
+// List returns the copies that have a note.
+func (n CopyNotes) List(a *archive.Archive) map[health.Placed]bool {
 	noted := map[health.Placed]bool{}
 	entries, _ := os.ReadDir(a.Path(string(n)))
 	for _, entry := range entries {
