@@ -97,6 +97,7 @@ func (s *Server) takeOrder(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return fault.WithStatus(http.StatusServiceUnavailable, err)
 	}
+	status.VerifiesInPlace = true
 	w.Header().Set("Content-Type", "application/json")
 	return json.NewEncoder(w).Encode(status)
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/access/assign"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -65,4 +66,18 @@ func TestASilentHolderDoesNotCostAReleaseATimeoutForEachItem(t *testing.T) {
 	if check(t, tryRelease(f, "p0", nil, audited(f))); timeouts.Load() > 2*transfer.LargeAtOnce {
 		t.Errorf("%d items took %d timeouts", items, timeouts.Load())
 	}
+}
+
+func TestADaemonThatWouldWriteItsCopyAnewIsNotAskedToVerifyIt(t *testing.T) {
+	t.Parallel()
+	f, _ := withSpareCopy(t, nil)
+	for _, name := range []string{"p1", "p2"} {
+		answerOrders(f, name, func(o assign.Order) assign.Status {
+			if o.Verb == assign.Fetch {
+				t.Errorf("%s is assigned the item that it holds", name)
+			}
+			return assign.Status{State: assign.Done}
+		})
+	}
+	check(t, tryRelease(f, "p0", nil, audited(f)))
 }
