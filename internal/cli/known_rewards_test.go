@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+)
+
+// Known issue (harm): The summary of `rewards` counts pay that is only held under "nobody earned".
+// To avoid it: Subtract the amount that its warning calls held.
+func TestKnownBugRewardsSaysThatNobodyEarnedHeldPay(t *testing.T) {
+	m := publishtest.New(t, catalogtest.New(t, 7, catalogtest.Providers(3), catalogtest.Items(1, 3, 3)))
+	server := httptest.NewServer(m.Handler())
+	defer server.Close()
+	m.Close(publishtest.Epoch{})
+	m.Close(publishtest.Epoch{Silent: []mesh.AuditorID{4, 5, 6}})
+	code, out := try(t, "rewards", "--budget", "300", "--from", "2", "--to", "2",
+		"--genesis", filepath.Join(m.Root, layout.Genesis), "--state", t.TempDir(), "--server", server.URL, "--only")
+	if code != 0 || !strings.Contains(out, "240 is held") {
+		t.Fatalf("it exits with %d:\n%s", code, out)
+	}
+	knownbug.Expect(t, strings.Contains(out, "nobody earned 300"), "it says %q", out)
+}
