@@ -49,7 +49,7 @@ func TestInventory(t *testing.T) {
 	d.run(nil, "archive", "inventory", "all.csv").print(fmt.Sprintf("archive inventory, %d rows", 3*items))
 
 	version := must(must(catalog.Open(d.path("archive/catalog"))).Latest())
-	d.expect(version.Totals().Items == uint64(items), "the catalog has %d items", version.Totals().Items)
+	d.expect(version.Totals().Items == uint64(items)+1, "the catalog has %d items, with the inventory's mark", version.Totals().Items)
 	for _, want := range sample {
 		got, _, err := version.Item(want.ID)
 		d.expect(err == nil && got.Size == want.Size && slices.Equal(got.Holders, want.Holders), "the catalog has %v, not %v: %v", got, want, err)

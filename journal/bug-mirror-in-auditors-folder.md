@@ -4,6 +4,6 @@
 
 **Cause.** Any folder that has the genesis counted as a mirror.
 
-**Fix.** `mirror` refuses a folder `public` that lies beside an auditor's `records`, unless it has a mirror's catalog. A mark that only mirrors write was not built, since existing mirrors lack it. It costs nothing.
+**Fix.** `mirror` refuses a folder that has a verdict, but neither a mirror's catalog nor its explorer. A first attempt looked for the auditor's `records` beside it, and an independent test got past that with a bind mount. A mark that only mirrors write was not built, since existing mirrors lack it. It costs nothing.
 
 **Test.** `TestAMirrorRefusesAnAuditorsFolder`.

@@ -7,3 +7,4 @@
 - **Cost:** one request to each auditor for a new address. Behind a port that was forwarded by hand, a daemon needs upgraded auditors or `--url`. Someone who controls all of a daemon's line can still forge the answers of auditors that have no HTTPS, but can fail the provider anyway.
 - **Test:** `TestTheReceptionsWordAloneListsNoAddress`, `TestAnAddressNeedsMoreAuditorsThanMayLie`, `TestAnOldListOfRelaysCannotBeReplayed`.
 - **Options that lost:** keeping the listed address while it works relies on the reception's test, and does nothing for a first join. Signing `seen` would still trust the reception.
+- **A failed attempt:** the list of relays first got a field with its date. An independent test of the fix, by a model, found that released daemons refuse unknown fields, and so got no relays at all. The field is gone (`TestTheListOfRelaysHasOnlyItsReleasedField`). A changed list now waits for the next verdict, and an old one can still be replayed once every relay is withdrawn.

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/auditor"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/publish/mirror"
@@ -18,11 +20,11 @@ func TestAMirrorRefusesAnAuditorsFolder(t *testing.T) {
 	g, data, link := meshtest.New(4).Genesis, t.TempDir(), filepath.Join(t.TempDir(), "www")
 	public := filepath.Join(data, auditor.PublicDir)
 	_, err := publish.OpenAt(public, g, 0, 0)
-	if err := errors.Join(err, os.Mkdir(filepath.Join(data, auditor.RecordsDir), 0o700), os.Symlink(public, link)); err != nil {
+	if err := errors.Join(err, os.WriteFile(filepath.Join(public, layout.Latest), nil, 0o600), os.Symlink(public, link)); err != nil {
 		t.Fatal(err)
 	}
 	for root, refused := range map[string]bool{public: true, link: true, filepath.Join(data, "mirror"): false} {
-		if _, err := mirror.Open(root, g, time.Hour, remote.New(g, remote.Options{})); (err != nil) != refused {
+		if _, err := mirror.Open(root, g, time.Hour, remote.New(g, remote.Options{})); (err != nil) != refused || refused && !strings.Contains(err.Error(), "an auditor's") {
 			t.Errorf("%s: %v", root, err)
 		}
 	}

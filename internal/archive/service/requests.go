@@ -43,7 +43,6 @@ type requestLoop struct {
 	// These are from the catalog at the last look.
 	catalog   mesh.CatalogRef
 	reception reception.Client
-	relays    request.Relays
 	directory *reception.Directory
 	digest    mesh.Hash
 }
@@ -152,10 +151,7 @@ func (l *requestLoop) readCatalog(a *archive.Archive) error {
 	if err := a.LoadKey(); err != nil {
 		return err
 	}
-	if !slices.Equal(l.relays.Hosts, policy.Relays) { // otherwise each change would have the directory sent again
-		l.relays = request.Relays{Hosts: policy.Relays, Catalog: a.Version.Ref().Seq}
-	}
-	relays, err := request.Sign(a.Secret, a.Genesis.ID(), l.relays)
+	relays, err := request.Sign(a.Secret, a.Genesis.ID(), request.Relays{Hosts: policy.Relays})
 	if err != nil {
 		return err
 	}

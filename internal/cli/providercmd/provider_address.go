@@ -8,7 +8,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/seen"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
-	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -35,15 +34,19 @@ func (f *providerServeFlags) anyVerdict(ctx context.Context) *client.Verdict {
 }
 
 func (f *providerServeFlags) suggestedRelays(ctx context.Context) []string {
-	return newerRelays(ctx, f.agent.Relays(ctx), f.anyVerdict(ctx))
+	return trustedRelays(ctx, f.agent.Relays(ctx), f.anyVerdict(ctx))
 }
 
-// newerRelays returns the relays of the reception's list or of a verdict, whichever is newer. So replaying an old list gains nothing.
-func newerRelays(ctx context.Context, list request.Relays, v *client.Verdict) []string {
-	if v == nil || list.Catalog > v.CatalogVersion() {
-		return list.Hosts
+// trustedRelays returns the relays of a verdict. The reception's list has no date, and may be
+// a replay, so it counts only until a verdict has any.
+func trustedRelays(ctx context.Context, signed []string, v *client.Verdict) []string {
+	if v == nil {
+		return signed
 	}
-	hosts, _ := settings.FindRelays(nearestIn(ctx, v)) // the daemon asks again while it lacks relays
+	hosts, err := settings.FindRelays(nearestIn(ctx, v)) // the daemon asks again while it lacks relays
+	if err == nil && len(hosts) == 0 {
+		return signed
+	}
 	return hosts
 }
 

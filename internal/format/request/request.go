@@ -118,8 +118,6 @@ type Answer struct {
 type Relays struct {
 	// Hosts has the host:port of each.
 	Hosts []string `json:"hosts"`
-	// Catalog is a change that shows them. A daemon whose verdict has that change goes by the verdict instead.
-	Catalog uint64 `json:"catalog,omitempty"`
 }
 
 // A Message is something that can be signed. Its domain keeps it from passing for another kind.

@@ -165,7 +165,7 @@ func TestOnlyTheArchiveCanSuggestRelays(t *testing.T) {
 			return archiveKey.Public().Sign
 		}}
 		must(sender.Update(func(s *State) { s.Reception = server.URL }))
-		if got := sender.Relays(ctx).Hosts; len(got) != want {
+		if got := sender.Relays(ctx); len(got) != want {
 			t.Errorf("got %v, want %d relays", got, want)
 		}
 	}

@@ -33,20 +33,20 @@ func (s *Sender) Info(ctx context.Context) (reception.Info, error) {
 	return s.reception(state).Info(ctx)
 }
 
-// Relays returns the relays that the archive suggests, or none if the reception has no list with the archive's signature.
+// Relays returns the host:port of each relay that the archive suggests, or none if the reception has no list with the archive's signature.
 // A daemon that has just started may not know the archive's newest key, so it waits for that until ctx ends.
-func (s *Sender) Relays(ctx context.Context) request.Relays {
+func (s *Sender) Relays(ctx context.Context) []string {
 	info, _ := s.Info(ctx) // Agent.PublicIP reports a reception that fails
 	relays, err := info.Relays.Open(s.Genesis.ID())
 	if err != nil {
-		return request.Relays{}
+		return nil
 	}
 	for info.Relays.Key != s.ArchiveKey(ctx) {
 		if !wait.For(ctx, lookEvery) {
-			return request.Relays{}
+			return nil
 		}
 	}
-	return relays
+	return relays.Hosts
 }
 
 // Test has the reception check that the daemon answers at a URL.

@@ -16,14 +16,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
 )
 
-// belongsToAuditor reports whether root is the folder in which an auditor publishes, beside its records.
-// That has all the files by which a mirror is known. The paths are not cleaned, since root may be a link.
+// belongsToAuditor reports whether root has a verdict, but neither of the folders that a mirror makes before its first.
 func belongsToAuditor(root string) bool {
-	own, errOwn := os.Stat(root)
-	public, errPublic := os.Stat(root + "/../public")
-	_, errRecords := os.Stat(root + "/../records")
-	_, errStore := os.Stat(filepath.Join(root, storeDir))
-	return errors.Join(errOwn, errPublic, errRecords) == nil && os.SameFile(own, public) && errStore != nil
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(root, name))
+		return err == nil
+	}
+	return has(layout.Latest) && !has(storeDir) && !has(explorer.Path)
 }
 
 // checkVacant refuses a folder that is no mirror yet, if it has something where a
