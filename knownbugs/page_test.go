@@ -16,7 +16,15 @@ import (
 
 var update = flag.Bool("update", false, "rewrite docs/known-issues.md")
 
-const pagePath = "../docs/known-issues.md"
+const (
+	pagePath, readmePath = "../docs/known-issues.md", "../README.md"
+	listStart, listEnd   = "<!-- Written by `go test ./knownbugs -update`. -->\n", "<!-- End of the written part. -->"
+)
+
+var sections = []struct{ severity, title string }{
+	{"harm", "Can lose data, leak a secret, give a wrong answer or crash"},
+	{"delay", "Cost only time or availability"},
+}
 
 type issue struct{ severity, what, avoid, test, path string }
 
@@ -69,10 +77,7 @@ func page(all []issue) string {
 	b.WriteString("# Known issues\n\nThese bugs are open. Each has a test that is expected to fail, and `make known-bugs` runs only those.\n" +
 		"What no design can do is under the README's [limits](../README.md#limits).\n\n" +
 		"<!-- Written by `go test ./knownbugs -update`, from the comments of the tests. -->\n")
-	for _, section := range []struct{ severity, title string }{
-		{"harm", "Can lose data, leak a secret, give a wrong answer or crash"},
-		{"delay", "Cost only time or availability"},
-	} {
+	for _, section := range sections {
 		var rows strings.Builder
 		for _, i := range all {
 			if i.severity == section.severity {
@@ -86,17 +91,42 @@ func page(all []issue) string {
 	return b.String()
 }
 
+// readme returns the README with a line for each issue.
+func readme(t *testing.T, all []issue) string {
+	old, err := os.ReadFile(readmePath)
+	before, rest, _ := strings.Cut(string(old), listStart)
+	_, after, found := strings.Cut(rest, listEnd)
+	if !found {
+		t.Fatalf("the README has no place for the known issues (%v)", err)
+	}
+	var b strings.Builder
+	for _, section := range sections {
+		var lines []string
+		for _, i := range all {
+			if i.severity == section.severity {
+				lines = append(lines, "- "+i.what+"\n")
+			}
+		}
+		if len(lines) > 0 {
+			fmt.Fprintf(&b, "<details><summary>%s (%d)</summary>\n\n%s\n</details>\n", section.title, len(lines), strings.Join(lines, ""))
+		}
+	}
+	return before + listStart + b.String() + listEnd + after
+}
+
 func TestThePageListsEveryKnownBug(t *testing.T) {
-	want := page(issues(t))
+	all := issues(t)
 	if testing.Short() {
 		return // Branches that are merged side by side would conflict in the page, so only CI compares it.
 	}
-	if *update {
-		if err := os.WriteFile(pagePath, []byte(want), 0o644); err != nil {
-			t.Fatal(err)
+	for path, want := range map[string]string{pagePath: page(all), readmePath: readme(t, all)} {
+		if *update {
+			if err := os.WriteFile(path, []byte(want), 0o644); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if got, err := os.ReadFile(pagePath); err != nil || string(got) != want {
-		t.Errorf("the page is out of date (%v); run `go test ./knownbugs -update`", err)
+		if got, err := os.ReadFile(path); err != nil || string(got) != want {
+			t.Errorf("%s is out of date (%v); run `go test ./knownbugs -update`", path, err)
+		}
 	}
 }
