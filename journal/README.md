@@ -191,6 +191,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [against-earlier-versions](against-earlier-versions.md): This version against the last release and the baseline.
 - [last-records](last-records.md): What the last records under load showed.
 - [weaker-tests](weaker-tests.md): Tests that asked less than their earlier forms.
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes to stores, imports and inventories cost.
 
 ## Bugs
 
@@ -204,6 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [an-older-snapshot-stood-in-for-a-newer](bug-an-older-snapshot-stood-in-for-a-newer.md): An older snapshot stood in for a newer one.
 - [anew-drops-schedule](bug-anew-drops-schedule.md): `found --anew` called off scheduled parameters without a word.
 - [announced-charter-not-retried](bug-announced-charter-not-retried.md): A client did not ask again for an announced charter.
+- [another-disk-marks-files-deleted](bug-another-disk-marks-files-deleted.md): Another disk at a mount point was taken for the deletion of all its files.
 - [any-edit-restarts-probation](bug-any-edit-restarts-probation.md): Any edit of an item restarted the 7 days of all its copies.
 - [archive-clock-ahead](bug-archive-clock-ahead.md): A change signed under a fast clock waited, while `submit` said that it was coming.
 - [archive-live-backup](bug-archive-live-backup.md): `recover` could neither open nor mend a damaged catalog.
@@ -212,8 +214,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [audits-proved-the-only-copy](bug-audits-proved-the-only-copy.md): Twelve epochs of audits let `release` give up the last good copy.
 - [backfill-stops-at-gap](bug-backfill-stops-at-gap.md): History had holes: behind a gap of 8 epochs, or after `--keep` was raised again.
 - [backup-before-anew](bug-backup-before-anew.md): `recover` confirmed a backup from before `found --anew`, and left it on the dead mesh.
+- [backup-opens-the-names](bug-backup-opens-the-names.md): Importing a backup of the archive's folder published the keys to all its names.
 - [batch-full-disk](bug-batch-full-disk.md): After a full disk, `job batch` could never resume.
 - [batch-ignores-new-limits](bug-batch-ignores-new-limits.md): A resumed batch ignored its new limits.
+- [batch-overwrites-outputs](bug-batch-overwrites-outputs.md): A second batch overwrote the large outputs of the first.
 - [batch-pipe](bug-batch-pipe.md): `job batch` hung when its output was a pipe.
 - [batch-power-cut](bug-batch-power-cut.md): After a power cut, `job batch` could not resume.
 - [batch-stuck](bug-batch-stuck.md): `job batch` never got past 20 unrunnable items at the start of its list.
@@ -224,12 +228,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [bucket-maintenance](bug-bucket-maintenance.md): A bucket's copies were admitted lost on a maintenance page, an ignored range or a missing length.
 - [bucket-put-lost](bug-bucket-put-lost.md): An upload to a bucket was confirmed on any status 200.
 - [bucket-stall](bug-bucket-stall.md): A stalled body from a bucket hung `provider hash`.
+- [bucket-unreplaced-copy](bug-bucket-unreplaced-copy.md): A damaged object in a bucket passed for replaced.
 - [bulletin-rounds](bug-bulletin-rounds.md): Clients stopped asking for bulletins by the clock, whoever had answered.
 - [cached-rival](bug-cached-rival.md): A change that could still be replaced was served as immutable.
 - [called-off-raise-freezes](bug-called-off-raise-freezes.md): Calling off a premature raise freed nothing, and silenced the warning.
 - [catalog-claimed](bug-catalog-claimed.md): `verify --catalog` deleted a mirror's files.
 - [catalog-wipes-tmp](bug-catalog-wipes-tmp.md): `verify --catalog` and `mirror` deleted other programs' files in `tmp`.
+- [certificates-had-several-homes](bug-certificates-had-several-homes.md): An auditor dropped or kept back certificates that were on its disk.
 - [certificates-lost-across-a-handover](bug-certificates-lost-across-a-handover.md): Restored auditors lost certificates across a change of roster.
+- [change-set-aside-in-silence](bug-change-set-aside-in-silence.md): A change was set aside, and the next command exited with 0.
 - [changed-file-strikes-providers](bug-changed-file-strikes-providers.md): Files that changed during `place` made it give up on sound providers.
 - [cheat-never-convicted](bug-cheat-never-convicted.md): With one liar, a provider that signed only wrong results was not convicted.
 - [cheat-withholds-input](bug-cheat-withholds-input.md): A cheat that withholds a job's input is paid.
@@ -241,13 +248,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [crash-hides-schedule](bug-crash-hides-schedule.md): After a crash, `archive show` hid parameters that the next command would schedule.
 - [crash-leaves-uploads](bug-crash-leaves-uploads.md): A crash while the names were being stored left uploads that were never pruned.
 - [crowded-challenges](bug-crowded-challenges.md): Uploads, small reads and many downloads crowded out challenges.
+- [daemon-clock-was-wrong](bug-daemon-clock-was-wrong.md): A clock that had been wrong reset the monthly limit, and barred requests.
 - [damage-drops-later](bug-damage-drops-later.md): One flipped bit in an auditor's log dropped all later records.
+- [damage-forgotten](bug-damage-forgotten.md): The archive forgot that it had read wrong bytes.
 - [damaged-charter-on-record](bug-damaged-charter-on-record.md): A damaged charter in a client's state blocked every command.
 - [damaged-copy-restored](bug-damaged-copy-restored.md): A copy that is damaged in the middle was marked restored.
+- [damaged-line-of-an-old-manifest](bug-damaged-line-of-an-old-manifest.md): A damaged line of an old manifest became a name.
 - [damaged-stops](bug-damaged-stops.md): Small damage, or a restore from a live backup, kept an auditor out.
 - [dead-emptied-slow-repair](bug-dead-emptied-slow-repair.md): Every dead provider that `repair` had emptied added 5 seconds to later repairs.
 - [dead-providers-in-turn](bug-dead-providers-in-turn.md): `place` waited for dead providers one after another.
 - [dead-spared](bug-dead-spared.md): A dead provider was only disputed while most runs were unasked.
+- [deleted-before-placed](bug-deleted-before-placed.md): A file that was deleted before it was placed failed every `place` and `repair`.
 - [delivered-by-wrong-roster](bug-delivered-by-wrong-roster.md): Commands took their exit code from the wrong roster's quorum.
 - [demos-share-a-port](bug-demos-share-a-port.md): Two demos that started together could pick the same port.
 - [disputed-false-reason](bug-disputed-false-reason.md): `explain` and the explorer gave a false reason for a dispute.
@@ -259,12 +270,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [drop-pays-held-cheat](bug-drop-pays-held-cheat.md): A held cheat was paid once the archive dropped the input that it withheld.
 - [drop-takes-inventory-item](bug-drop-takes-inventory-item.md): `drop PATH` gave up an item that an inventory had listed.
 - [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
+- [dropped-still-uploaded](bug-dropped-still-uploaded.md): Dropped files were still uploaded, and leavers still filled.
 - [due-before-adopted](bug-due-before-adopted.md): Assigned copies were marked lost at once when their change took force late.
+- [duplicate-loses-hashed-copy](bug-duplicate-loses-hashed-copy.md): Deleting a duplicate got an untouched hashed file admitted lost.
 - [earlier-daemons-admissions-dropped](bug-earlier-daemons-admissions-dropped.md): Auditors dropped the admissions of daemons that had not been upgraded.
 - [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
 - [emptied-excused](bug-emptied-excused.md): Emptying a provider cleared its failure.
+- [empty-argument](bug-empty-argument.md): An unset shell variable imported the present folder.
 - [empty-auditor-follows-retired](bug-empty-auditor-follows-retired.md): An auditor with an empty folder followed retired auditors.
 - [empty-founders](bug-empty-founders.md): Founders with empty folders found the mesh again.
+- [empty-item-stops-requests](bug-empty-item-stops-requests.md): A leaver that held only the empty file stopped every provider's requests.
 - [empty-volume](bug-empty-volume.md): An empty volume was taken for the deletion of all its files.
 - [end-of-history](bug-end-of-history.md): One faulty auditor upset the search for the end of history.
 - [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
@@ -273,13 +288,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [explorer-hides-disputes](bug-explorer-hides-disputes.md): The explorer's list showed a disputed provider as plainly failed.
 - [explorer-misleads](bug-explorer-misleads.md): The explorer misled, or stuck.
 - [explorer-stale-pin](bug-explorer-stale-pin.md): The explorer skipped the fingerprint check on Back and Forward.
+- [export-finishes-assigned-copies](bug-export-finishes-assigned-copies.md): Starting again made assigned copies due.
+- [failed-read-is-eof](bug-failed-read-is-eof.md): A failed read in Go looked like the end of the file.
 - [failed-sync](bug-failed-sync.md): One failed sync stopped a mesh with a bare quorum.
+- [failed-write-stopped-vouching](bug-failed-write-stopped-vouching.md): One failed write stopped an auditor from vouching.
 - [false-missed](bug-false-missed.md): An auditor that was away reported paid job records as missed.
 - [fast-clock-skips-slots](bug-fast-clock-skips-slots.md): An auditor skipped the slots that its fast clock had once run.
+- [fetch-loses-progress](bug-fetch-loses-progress.md): A daemon threw away a slow fetch, and needed room to verify a copy.
 - [few-descriptors](bug-few-descriptors.md): Short of descriptors, an auditor took intact verdicts for damaged and deleted them.
 - [file-hides-folder](bug-file-hides-folder.md): `import` said nothing when a file displaced all the names under a folder.
 - [firewall-admits-only-peers](bug-firewall-admits-only-peers.md): A firewall at most auditors failed good providers undisputed.
 - [first-backup-undoes-drop](bug-first-backup-undoes-drop.md): A backup of the first release brought back a dropped path.
+- [first-of-two-changes-adopted-alone](bug-first-of-two-changes-adopted-alone.md): A service that died between two changes left the only copy unlisted.
 - [first-release-left-behind](bug-first-release-left-behind.md): Newer rules froze an auditor of the first release.
 - [folder-and-link-both-current](bug-folder-and-link-both-current.md): Where a folder became a link, the manifest kept both as current.
 - [folder-becomes-link](bug-folder-becomes-link.md): .
@@ -303,14 +323,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [half-done-move-raises-copies](bug-half-done-move-raises-copies.md): An upgrade in the middle of a move raised the number of copies.
 - [handover-head-deleted](bug-handover-head-deleted.md): One failed read deleted the head of a handover for good.
 - [hang-up-passed-probe](bug-hang-up-passed-probe.md): A firewall that reset connections after the handshake passed every probe.
+- [hard-links-split](bug-hard-links-split.md): Hard links that were imported on different days came back as separate files.
 - [hash-copy-same-size](bug-hash-copy-same-size.md): `hash --copy` left a damaged copy of the right size.
 - [hash-keeps-damaged-upload](bug-hash-keeps-damaged-upload.md): `provider hash` listed an item whose stored upload was damaged.
+- [hash-links-private-files](bug-hash-links-private-files.md): `hash` left links to private files.
 - [hash-own-inventory](bug-hash-own-inventory.md): `provider hash .` overwrote the owner's own `inventory.csv`.
 - [hash-power-cut](bug-hash-power-cut.md): `provider hash` exited 0 before its links were on disk.
 - [hash-publishes-key](bug-hash-publishes-key.md): `provider hash` published a secret key that lay in the folder.
 - [hash-takes-sibling-prefix](bug-hash-takes-sibling-prefix.md): `hash films --bucket` also published `films-private/`.
 - [head-changes](bug-head-changes.md): A published head changed after a restart.
 - [head-needed-more-files](bug-head-needed-more-files.md): A certified head counted as proof only under the founding charter.
+- [head-refused-after-rotation](bug-head-refused-after-rotation.md): After `rotate-key`, other folders could not read names that had not changed.
 - [health-check-outlives-daemon](bug-health-check-outlives-daemon.md): A health check wrote to the store after the daemon was closed.
 - [held-job-pay-lost](bug-held-job-pay-lost.md): Job pay that was held, and then freed, was lost or shrank.
 - [held-job-pay-unseen](bug-held-job-pay-unseen.md): Nothing told a provider that its job pay was held.
@@ -327,10 +350,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [indexes-copied-first](bug-indexes-copied-first.md): A backup that took the catalog's indexes first could not be used.
 - [inputs-lost](bug-inputs-lost.md): Auditors that caught up deleted their own intact input set.
 - [interpreter-too-large](bug-interpreter-too-large.md): A cheat was never convicted on a module that was too large to interpret.
+- [interrupted-import-spoils-restore](bug-interrupted-import-spoils-restore.md): After an interrupted import, `restore` gave a folder that never existed.
 - [inventory-cut-short](bug-inventory-cut-short.md): An inventory that was cut off inside its last size was imported.
+- [inventory-mark-in-the-names](bug-inventory-mark-in-the-names.md): `drop PATH` gave up an inventory's item whose mark was never made, or was lost.
 - [inventory-mark-not-stored](bug-inventory-mark-not-stored.md): After `recover`, `drop PATH` gave up an item that an inventory had listed.
 - [inventory-misread](bug-inventory-misread.md): Inventories were imported with rows missing, or with wrong hashes or sizes.
 - [inventory-rows-above-header](bug-inventory-rows-above-header.md): An inventory's rows above its header were dropped.
+- [inventory-writes-settings](bug-inventory-writes-settings.md): A provider's inventory rewrote the archive's settings.
+- [inventorys-file-taken-for-names](bug-inventorys-file-taken-for-names.md): A file from an inventory was taken for the archive's names.
 - [job-commands-omit](bug-job-commands-omit.md): `export` omitted held job pay, and `job batch` did not warn of a late verdict.
 - [job-inputs-fill-the-disk](bug-job-inputs-fill-the-disk.md): Job inputs filled the disks of all auditors, and stopped the mesh.
 - [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
@@ -338,8 +365,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [job-process-unconfined](bug-job-process-unconfined.md): A job's process could read its parent's key.
 - [job-replayed-after-restart](bug-job-replayed-after-restart.md): A provider forgot the job requests that it had taken when it restarted.
 - [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
+- [joined-histories-pick-the-older-import](bug-joined-histories-pick-the-older-import.md): When two folders' histories were joined, an older import could win.
+- [json-inventory-with-two-sizes](bug-json-inventory-with-two-sizes.md): Of two sizes in a line of JSON, the last was taken.
 - [keep-setting-shortens-prune](bug-keep-setting-shortens-prune.md): A setting for history shortened what `prune` keeps.
 - [key-in-backup](bug-key-in-backup.md): A secret key inside a tar, gzip or zip file was published.
+- [key-in-base64-and-git](bug-key-in-base64-and-git.md): A secret key in base64 or in a Git repository was published.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
 - [key-in-xz-zstd-bzip2](bug-key-in-xz-zstd-bzip2.md): A secret key inside a zstd, xz or bzip2 file was published.
 - [key-search-refused-whole-files](bug-key-search-refused-whole-files.md): The key search refused whole files.
@@ -348,15 +378,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [kill-hides-loss](bug-kill-hides-loss.md): A kill just after damaged records were set aside hid the loss.
 - [kill-while-setting-aside](bug-kill-while-setting-aside.md): A kill while a rival change was set aside locked the catalog for good.
 - [killed-place-fills-providers](bug-killed-place-fills-providers.md): After a killed place, the next run found no room.
+- [killed-unpublish-stays-public](bug-killed-unpublish-stays-public.md): After a killed `unpublish`, `published` listed nothing while strangers listed the folder.
 - [known2-dropped-again](bug-known2-dropped-again.md): `prune` deleted an item that was dropped and then uploaded again.
+- [last-copy-waited](bug-last-copy-waited.md): A last copy waited out the whole patience.
 - [late-moves-interfere](bug-late-moves-interfere.md): Other commands between the two runs of a late `move` upset it.
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
+- [leaver-barred-by-move](bug-leaver-barred-by-move.md): One move barred a provider from taking a leaver's copies.
+- [leaver-deletes-shared-store](bug-leaver-deletes-shared-store.md): A leaver was told to delete a store that another name still needed.
 - [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
+- [liar-holds-catch-up](bug-liar-holds-catch-up.md): One liar kept a restarted auditor from catching up.
 - [liar-leaves-out-drawn-jobs](bug-liar-leaves-out-drawn-jobs.md): A liar could leave out the records that would be drawn.
 - [liar-picks-plan](bug-liar-picks-plan.md): One liar picked the plan while the honest auditors were down.
 - [liar-steers-job-draw](bug-liar-steers-job-draw.md): One liar could steer the draw of held jobs.
+- [liar-vouched-for-clocks](bug-liar-vouched-for-clocks.md): One liar vouched for clocks that were a day ahead.
 - [liars-fill-one-providers-rechecks](bug-liars-fill-one-providers-rechecks.md): Liars could keep one provider's losses from being marked.
 - [liars-take-senders](bug-liars-take-senders.md): 32 auditors that stalled kept a change from all honest ones.
+- [liars-take-turns-as-rivals](bug-liars-take-turns-as-rivals.md): Five liars kept a new client from getting any verdict.
+- [link-imported-by-its-own-path](bug-link-imported-by-its-own-path.md): A link and what was imported through it displaced each other, and `publish` exposed the target.
 - [load-on-arrival](bug-load-on-arrival.md): More than three times a provider's plan could arrive in one slot.
 - [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
 - [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
@@ -366,6 +404,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
 - [lost-and-released-copies-read](bug-lost-and-released-copies-read.md): An auditor that came back read copies that were lost and released.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
+- [lost-pack-of-names](bug-lost-pack-of-names.md): One lost pack of the names held back all the others, and giving it up forgot every snapshot.
 - [lost-read-overloads-thin-line](bug-lost-read-overloads-thin-line.md): One lost read overloaded a thin line.
 - [lowered-module-limit](bug-lowered-module-limit.md): Lowering `job_module_bytes` freed a cheat.
 - [make-ups-overload](bug-make-ups-overload.md): After a break of the auditors, their make-ups failed a faultless provider.
@@ -377,6 +416,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [messages-name-wrong-cause](bug-messages-name-wrong-cause.md): Two messages gave advice that could not be followed.
 - [mirror-cannot-open](bug-mirror-cannot-open.md): Damage to the files that a mirror opens by was never mended.
 - [mirror-in-app-site](bug-mirror-in-app-site.md): A mirror gave no proofs in a site that answers every path with its front page.
+- [mirror-in-auditors-folder](bug-mirror-in-auditors-folder.md): `mirror` deleted a running auditor's verdicts.
 - [mirror-into-site](bug-mirror-into-site.md): `mirror` deleted a folder named `staged` in its target.
 - [mirror-never-mends](bug-mirror-never-mends.md): A mirror kept damaged files and holes, and reported nothing missing.
 - [mirror-repeats-auditors-faults](bug-mirror-repeats-auditors-faults.md): Mirrors kept three faults that auditors had been cured of.
@@ -391,6 +431,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [name-with-no-dot](bug-name-with-no-dot.md): A broken resolver failed every provider whose name has no dot.
 - [named-server-unheard](bug-named-server-unheard.md): History was called absent without the word of the server that had it.
 - [names-lose-copies](bug-names-lose-copies.md): `place --copies 1` cut all the archive's names to one copy.
+- [names-with-only-stock-servers](bug-names-with-only-stock-servers.md): With only stock servers, the names were lost with the archive's folder.
 - [names-without-items](bug-names-without-items.md): `place` skipped files that `archive files` lists.
 - [nan-leak](bug-nan-leak.md): A module could read a raw NaN, and get an honest provider convicted.
 - [network-folder-prune](bug-network-folder-prune.md): On a network folder, dropping an old verdict counted as a failed disk.
@@ -406,6 +447,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [old-mesh-returns](bug-old-mesh-returns.md): After a mesh was founded anew, the old one's verdicts were accepted again.
 - [old-mesh-returns-in-typescript](bug-old-mesh-returns-in-typescript.md): The TypeScript verifier accepted an old mesh again after it was founded anew.
 - [old-rules-stay](bug-old-rules-stay.md): Upgraded meshes stayed on unsafe rules.
+- [one-address-two-copies](bug-one-address-two-copies.md): One file counted as two copies.
 - [one-answer-believed](bug-one-answer-believed.md): Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed.
 - [one-copy-no-trial](bug-one-copy-no-trial.md): With one copy of each item, an emptied provider could never pass again.
 - [one-late-round](bug-one-late-round.md): One late round of pings left passes unverified.
@@ -413,9 +455,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [outage-runs-out-hold](bug-outage-runs-out-hold.md): An outage of the auditors ran out an honest provider's hold.
 - [own-network-accuses](bug-own-network-accuses.md): Auditors with a broken resolver or no IPv6 failed a perfect provider.
 - [packed-files-refused](bug-packed-files-refused.md): The search for keys refuses two kinds of harmless file.
+- [page-names-another](bug-page-names-another.md): The page's command showed another provider's pay.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
 - [passed-over-change-unlisted](bug-passed-over-change-unlisted.md): `status` saw no problem while verdicts passed over a change.
 - [patrol-forgot-missing-copies](bug-patrol-forgot-missing-copies.md): Reads for bulletins met missing copies, and forgot them.
+- [paused-daemon-follows-retired-keys](bug-paused-daemon-follows-retired-keys.md): A daemon whose clock had stood still could follow a retired quorum.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
 - [place-beside-move](bug-place-beside-move.md): `place` beside `move` left items a copy short, and exited with 0.
 - [place-breaks-unread-names](bug-place-breaks-unread-names.md): `place` destroyed stored names that it could not read.
@@ -433,17 +477,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [provider-trusts-its-store](bug-provider-trusts-its-store.md): A provider's tools took what a store states for what it does.
 - [proxy-503-counts](bug-proxy-503-counts.md): A proxy's 503 counted as an auditor's answer.
 - [prune-after-hash](bug-prune-after-hash.md): `prune` deleted what `provider hash` had just listed.
+- [prune-early-after-late-verdict](bug-prune-early-after-late-verdict.md): A late verdict shortened the keep time.
+- [prune-foreign-copies](bug-prune-foreign-copies.md): Pruning deleted another mesh's or another provider's copies.
+- [prune-leaves-unlisted-copy](bug-prune-leaves-unlisted-copy.md): Pruning could leave an item only a copy that was no longer listed.
 - [prune-second-archive](bug-prune-second-archive.md): `prune` deleted the only copies of a second archive that shared the folder.
 - [prune-test-shares-a-health-check](bug-prune-test-shares-a-health-check.md): The test of pruning could share a health check that began too early.
 - [prune-trusts-cache](bug-prune-trusts-cache.md): `prune` deleted a last copy because a cache answered for the other holder.
 - [prune-trusts-open-file](bug-prune-trusts-open-file.md): The daemon deleted last copies that nginx still had open.
 - [prune-undone-drop](bug-prune-undone-drop.md): `prune` deleted copies that a change on its way had listed.
+- [put-back-deletes-copy](bug-put-back-deletes-copy.md): Putting a copy back deleted it in favour of a stub.
 - [raise-holds-changes](bug-raise-holds-changes.md): The automatic raise held back every later change.
 - [raise-lost-in-a-kill](bug-raise-lost-in-a-kill.md): A kill while a raise was signed again left the old rules.
 - [reaching-providers](bug-reaching-providers.md): Datagrams failed providers that connections would pass.
+- [read-error-panics](bug-read-error-panics.md): One passing read error ended `import` and the service in a panic.
 - [readd-new-key](bug-readd-new-key.md): A new key by `remove` and `add` took an auditor out of its seat before adoption.
 - [readers-starve-a-held-input](bug-readers-starve-a-held-input.md): The fetchers of a held input could starve each other for good.
 - [ready-then-silent](bug-ready-then-silent.md): One newcomer's death after adoption stopped the mesh.
+- [reception-lists-proxy](bug-reception-lists-proxy.md): The reception's word alone changed a provider's address.
 - [record-cut-off](bug-record-cut-off.md): Job records that only cut-off auditors hold are never paid.
 - [records-accepted-ahead](bug-records-accepted-ahead.md): Records that were accepted for a later epoch go unpaid after a change of charter.
 - [records-after-failed-sync](bug-records-after-failed-sync.md): Job records that were accepted after a failed sync were lost.
@@ -459,6 +509,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [recovered-folder-guesses-copies](bug-recovered-folder-guesses-copies.md): A recovered folder guessed the number of copies.
 - [rekey-twice](bug-rekey-twice.md): An auditor that lacked its new key counted as ready, and the next change stopped the mesh.
 - [rekeyed-never-admits](bug-rekeyed-never-admits.md): After a change of key, a daemon admitted nothing for an hour.
+- [relay-forgot-roster](bug-relay-forgot-roster.md): A restarted relay forgot the roster, and failed every provider behind it.
 - [relay-spoils-upload](bug-relay-spoils-upload.md): One relay made the archive give up on a provider.
 - [relays-before-rules-5](bug-relays-before-rules-5.md): One relay could fail a provider while the auditors were old.
 - [release-before-new-start](bug-release-before-new-start.md): Between `found --anew` and its start, `release` gave up only copies.
@@ -471,6 +522,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [repair-hung-original](bug-repair-hung-original.md): One imported file on a hung disk stopped all repair.
 - [repair-refilled-an-emptied-provider](bug-repair-refilled-an-emptied-provider.md): Repair refilled a provider that a move had just emptied.
 - [repairs-late](bug-repairs-late.md): Copies that were put back stayed lost for many epochs.
+- [replaced-file-length](bug-replaced-file-length.md): Anyone could learn the length of the file that had replaced a hashed one.
 - [replaced-stays-lost](bug-replaced-stays-lost.md): Lost copies that were released and placed again stayed lost.
 - [replay-takes-room](bug-replay-takes-room.md): Replayed job records took half of an epoch's room.
 - [requests-of-providers](bug-requests-of-providers.md): Bugs in granting providers' requests.
@@ -479,16 +531,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [reset-before-accept](bug-reset-before-accept.md): A caller's reset could end a server under Wine.
 - [restarts-prolong-lost-state](bug-restarts-prolong-lost-state.md): Restarts prolonged lost state.
 - [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
+- [restore-alters-modes](bug-restore-alters-modes.md): Restoring in place changed the modes of what was there.
 - [restore-beside-change](bug-restore-beside-change.md): `restore` failed if another command signed a large change as it began.
+- [restore-confirms-stub](bug-restore-confirms-stub.md): The daemon confirmed a file that it had never verified.
 - [restore-is-not-the-import](bug-restore-is-not-the-import.md): `restore` gave a folder that never existed, or nothing.
 - [restore-mixes-deleted-folder](bug-restore-mixes-deleted-folder.md): `restore` of a deleted folder mixed old files into a newer subfolder.
 - [restore-mixes-folders-by-case](bug-restore-mixes-folders-by-case.md): Restore mixed two folders whose names differ only in case.
 - [restore-modes-and-times](bug-restore-modes-and-times.md): `restore` dropped the sticky bit, widened a file with an ACL, and wrapped far dates.
 - [restore-over-new-file](bug-restore-over-new-file.md): `restore` overwrote files without `--overwrite`.
 - [restore-part-file](bug-restore-part-file.md): `restore` gave a truncated file if an unfinished read of it had been imported.
+- [restore-replaces-saved-file](bug-restore-replaces-saved-file.md): A file that was saved during a restore was destroyed.
+- [restore-short-names](bug-restore-short-names.md): On Windows, a restore could mix a folder with the one whose short name it has.
 - [restore-slow-line](bug-restore-slow-line.md): `restore` and `repair` lost files to their own parallel reads on a slow line or a rate-limited holder.
 - [restore-through-hard-link](bug-restore-through-hard-link.md): `restore` changed, merged and split hard links.
 - [restore-through-link](bug-restore-through-link.md): `restore --overwrite` put old files over the newest, through a link.
+- [restored-quorum-signed-again](bug-restored-quorum-signed-again.md): Restored and emptied auditors signed a final epoch again.
 - [retire-during-place](bug-retire-during-place.md): `place` beside `retire` reported copies that were never listed.
 - [retired-key-admits](bug-retired-key-admits.md): A provider's retired key and one liar marked all its copies lost.
 - [retired-keys](bug-retired-keys.md): Retired keys misled clients that could have told.
@@ -500,10 +557,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
 - [roster-strands-client](bug-roster-strands-client.md): A client that had checked the handover was stranded when the whole roster was replaced.
 - [rotate-keeps-old-names](bug-rotate-keeps-old-names.md): After `rotate-key` and a `place` that succeeded, the retired key still read the names.
+- [round-waits-for-slowest](bug-round-waits-for-slowest.md): One slow copy stopped all other repair.
 - [rules-go-down](bug-rules-go-down.md): The rules in force could still be lowered.
 - [rules-held-in-silence](bug-rules-held-in-silence.md): A choice of older rules was kept in silence, and lost by `recover`.
 - [same-key-new-address](bug-same-key-new-address.md): Two auditors that kept their keys and moved to new addresses stopped the mesh.
 - [samples-cleared-losses](bug-samples-cleared-losses.md): Samples and a provider's word cleared proved losses.
+- [samples-proved-copies](bug-samples-proved-copies.md): Samples and age let a release leave only rotten copies.
 - [samples-starve-claims](bug-samples-starve-claims.md): A backlog of sampled re-runs kept a caught cheat from being barred.
 - [search-and-word-ended-early](bug-search-and-word-ended-early.md): A search or the archive's word still allowed a second root.
 - [search-by-old-roster](bug-search-by-old-roster.md): A new client took an old verdict for the latest.
@@ -517,13 +576,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
 - [short-of-processor](bug-short-of-processor.md): A mesh that was short of processor time stopped finalizing.
 - [silence-taken-for-proof](bug-silence-taken-for-proof.md): Restored or emptied auditors signed final epochs again.
+- [skipped-name-revives-files](bug-skipped-name-revives-files.md): Files came back after a pipe, socket or key had taken their name.
 - [slight-refusals](bug-slight-refusals.md): Probes missed a NAT table that refused a few connections.
 - [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
 - [slow-clock-cuts-walks](bug-slow-clock-cuts-walks.md): With a slow clock, one stale server kept a client on an old verdict.
+- [slow-holder-never-repaired](bug-slow-holder-never-repaired.md): Items whose last holder had a thin uplink were never repaired.
 - [slow-holder-shields-cheat](bug-slow-holder-shields-cheat.md): An honest holder's limit on downloads shielded a cheat from every re-run.
 - [slow-seal-freezes-adoption](bug-slow-seal-freezes-adoption.md): A slow seal froze adoption, and got an undone change adopted.
 - [small-faults](bug-small-faults.md): Small faults that were seen once.
 - [small-open-faults](bug-small-open-faults.md): Two small faults of the archive's commands that are open.
+- [snapshot-under-wrong-clock](bug-snapshot-under-wrong-clock.md): A snapshot made under a clock that was behind stood for every date since.
+- [sound-parts-refused](bug-sound-parts-refused.md): Daemons refused the sound parts of damaged copies.
 - [source-cannot-reach-peers](bug-source-cannot-reach-peers.md): No read counted if the source addresses could not reach the peers.
 - [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
@@ -531,6 +594,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [stalled-body](bug-stalled-body.md): A stalled upload that an auditor meant to refuse was never answered or cut.
 - [start-again-phantom-copies](bug-start-again-phantom-copies.md): Starting again turned assigned copies into finished ones.
 - [starved-fetcher-gives-up-the-line](bug-starved-fetcher-gives-up-the-line.md): A fetcher that won a narrow line gave it up after one turn.
+- [state-on-another-disk](bug-state-on-another-disk.md): The daemon wrote its state to a disk that was not its own.
+- [status-hid-items](bug-status-hid-items.md): `repair status` passed over items in trouble.
 - [steady-jobs-swamp-a-holder](bug-steady-jobs-swamp-a-holder.md): Steady jobs on a slow sole holder swamp its line with re-runs.
 - [stock-other-size](bug-stock-other-size.md): A stock copy of the wrong size passed.
 - [store-on-two-file-systems](bug-store-on-two-file-systems.md): Uploads failed if `v1/items` or `v1/trees` was another file system.
@@ -539,9 +604,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
+- [taken-back-import-is-listed](bug-taken-back-import-is-listed.md): Taking back an interrupted import made its files public.
 - [the-service-forgot-what-was-wanted](bug-the-service-forgot-what-was-wanted.md): The service forgot what the archive wanted.
 - [three-hundred-auditors](bug-three-hundred-auditors.md): With 300 auditors, good providers and jobs failed.
 - [torn-tail](bug-torn-tail.md): A plain power cut stopped a mesh with a bare quorum.
+- [tree-first-byte](bug-tree-first-byte.md): A tree file with a wrong first byte was never built again.
 - [trial-stops-line](bug-trial-stops-line.md): A slow read held the whole line.
 - [truncated-not-admitted](bug-truncated-not-admitted.md): A daemon did not own up when reads found its copies cut short.
 - [ts-drip](bug-ts-drip.md): A dripping server held the TypeScript verifier.
@@ -549,16 +616,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [ts-takes-bad-genesis](bug-ts-takes-bad-genesis.md): The TypeScript verifier took geneses that Go refuses.
 - [tunnel-confirms-admission](bug-tunnel-confirms-admission.md): A tunnel's 404 confirmed a forgotten daemon's admission.
 - [two-worlds](bug-two-worlds.md): Wrong answers that no rule can wholly put right.
+- [unanswered-lookups-cached](bug-unanswered-lookups-cached.md): An outage of the resolver was cached for a day.
 - [unaudited-in-repair](bug-unaudited-in-repair.md): A provider under repair was hardly challenged, so it passed while down.
 - [unavailable-never-replaced](bug-unavailable-never-replaced.md): A provider's last copies, once unavailable, were never replaced.
 - [unavailable-never-rewritten](bug-unavailable-never-rewritten.md): With no spare provider, an unavailable copy was never mended.
+- [unlisted-acl](bug-unlisted-acl.md): A file whose attributes could not be listed was restored open to its group.
+- [unlisted-damage-forgotten](bug-unlisted-damage-forgotten.md): The daemon forgot the damage of a copy that was not listed yet.
 - [unmount-in-upload](bug-unmount-in-upload.md): A bare mount point passed for the store, so confirmed uploads vanished and intact copies were admitted lost.
 - [unmounted-admitted](bug-unmounted-admitted.md): The copies on an unmounted or swapped disk were admitted lost.
+- [unmounted-fan-lost](bug-unmounted-fan-lost.md): Copies on an unmounted disk inside `v1/items` were admitted lost.
 - [unreachable-keeps-passing](bug-unreachable-keeps-passing.md): A dead provider at an IPv6 address passed for good.
 - [unread-heads-prune-catalog](bug-unread-heads-prune-catalog.md): Heads that could not be read for a moment cost kept verdicts their catalog.
 - [unreadable-block](bug-unreadable-block.md): A copy with an unreadable block kept passing.
 - [unreadable-items-delay-repair](bug-unreadable-items-delay-repair.md): Items that could not be read held up the repair of all others.
 - [unreadable-verdict-loses-state](bug-unreadable-verdict-loses-state.md): An unreadable verdict was taken for lost state.
+- [unsigned-heads-fill-memory](bug-unsigned-heads-fill-memory.md): Unsigned heads grew a starting auditor by about 40 MB for each liar.
 - [update-replaces-record](bug-update-replaces-record.md): An update dropped the terms that its record left out.
 - [upgraded-folder-becomes-link](bug-upgraded-folder-becomes-link.md): A folder that the second version had imported kept its old files once it became a link.
 - [v1-kind-change](bug-v1-kind-change.md): After an upgrade from the first version, `restore` left out the newest files in silence.
@@ -566,7 +638,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
 - [void-claim-delays-loss](bug-void-claim-delays-loss.md): One liar delayed a loss by four epochs.
 - [void-votes-delay-losses](bug-void-votes-delay-losses.md): Votes in void batches left deleted copies unmarked for epochs.
+- [webhook-drops-failure](bug-webhook-drops-failure.md): The webhook never told of a failure that ended while its server was down.
 - [whole-copy-stays-lost-at-daemon](bug-whole-copy-stays-lost-at-daemon.md): A whole copy stayed lost at a daemon that does not withdraw.
 - [wiped-called-outage](bug-wiped-called-outage.md): A wiped provider looked like an outage.
 - [wiped-stays-failed](bug-wiped-stays-failed.md): A wiped provider that owned up stayed failed, and never got its copies back.
+- [word-for-forgotten-verdicts](bug-word-for-forgotten-verdicts.md): The archive gave its word for a verdict that was not the last.
 - [zero-key-at-a-relay](bug-zero-key-at-a-relay.md): A relay admitted a login with no key.
