@@ -7,3 +7,4 @@
 - **Cost:** a synced write for each duplicate, up to 16 for an item. The copy is unavailable while its duplicate is read. A bucket gets one more listing for each read of a lost copy. Duplicates that an earlier release hashed are known only after another run.
 - **Test:** `TestAHashedCopyIsLostOnlyWithItsLastDuplicate`, and the others in `duplicates_test.go`.
 - **Options that lost:** keeping the first link while it is sound reads that file in every run, and breaks a stock server whose data was copied to a new disk, hashed there and then deleted from the old one.
+- **A test of the fix,** by another model, found that the daemon forgot an unmounted disk once a duplicate had taken over, and admitted the copy lost when that was deleted. It now notes the absent file and its folder's stamp in `v1/state/awaited`, and that folder must prove itself too before the copy is lost. `hash` clears the note, and so does `accept-loss` in effect, once the duplicate is gone. Until then, rot inside such a duplicate makes the copy unavailable, and not lost. The first test had asked for a loss after the linked file's whole folder had vanished, which cannot be told from an unmounted disk; it now asks for that after `accept-loss` (`TestLosingADuplicateThatStoodInForAnUnmountedDiskLosesNothing`).

@@ -6,3 +6,4 @@
 - **Fix:** the copy that is aside is deleted only if the other file hashes to the ID, and has been synced. If both are proved damaged, the longer stays. If one cannot be read and the other is not intact, both stay. `hash` had the same mistake, and now verifies an original before that replaces a stored file.
 - **Cost:** one or two whole reads in that rare case, during which no upload is installed.
 - **Test:** `TestPuttingACopyBackKeepsTheBetterOfTwoFiles`.
+- **A test of the fix,** by another model, found that the daemon was never ready if root had restored the file, since it opened that for writing to sync it. It now opens it for reading. Windows cannot sync such a file, and goes on without (`TestAReadOnlyFileMayTakeThePlaceOfACopyThatIsAside`).

@@ -133,13 +133,19 @@ func (a assignedStore) Keep(ctx context.Context, order assign.Assignment, progre
 	if err := s.prepareStore(ctx, in); err != nil {
 		return err
 	}
-	if folder, ok := s.config.Store.(*folderstore.Folder); ok {
+	folder, isFolder := s.config.Store.(*folderstore.Folder)
+	if isFolder {
 		if err := cmp.Or(s.noteBasis(in.id, in.basis), folder.Renew(in.id)); err != nil {
 			return err
 		}
 	}
 	if err := s.verifyWhole(ctx, in, progress); err != nil {
 		return err
+	}
+	if isFolder {
+		if err := folder.Sync(ctx, in.id); err != nil {
+			return err
+		}
 	}
 	return s.confirmWhole(ctx, in.id)
 }

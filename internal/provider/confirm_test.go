@@ -178,3 +178,34 @@ func TestHashingMendsADamagedUploadInABucket(t *testing.T) {
 	check(t, err)
 	d.expect("hashed", film, mesh.Pass, "intact", true)
 }
+
+func TestAStoredCopyIsConfirmedOnlyOnceItIsSynced(t *testing.T) {
+	d, uploaded, hashed := start(t, nil), randomBytes(1, 50_000), randomBytes(2, 50_000)
+	for path, data := range map[string][]byte{d.inStore(content.ItemPath(d.add(uploaded).ID)): uploaded, d.hashBeside(hashed): hashed} {
+		for _, result := range []error{io.ErrShortWrite, nil} {
+			d.folder.SyncFile = func(synced string) error {
+				if filepath.Base(synced) == filepath.Base(path) {
+					return result
+				}
+				return nil
+			}
+			if err := (assignedStore{d.Server}).Keep(t.Context(), assignmentOf(data), func(uint64) {}); !errors.Is(err, result) {
+				t.Errorf("syncing %s gives %v, and the order %v", path, result, err)
+			}
+		}
+	}
+}
+
+// Modes do not bind root, so this shows more when another user runs it.
+func TestAReadOnlyFileMayTakeThePlaceOfACopyThatIsAside(t *testing.T) {
+	d, data := start(t, nil), randomBytes(1, 50_000)
+	id := d.add(data).ID
+	d.prune(data, func() bool {
+		check(t, os.WriteFile(d.inStore(content.ItemPath(id)), data, 0o444))
+		return false
+	})
+	if _, err := os.Stat(d.inStore(aside.Name(id))); err == nil {
+		t.Error("the copy is still aside")
+	}
+	d.expect("restored", data, mesh.Pass, "intact", true)
+}

@@ -39,6 +39,12 @@ func TestAHashedCopyIsLostOnlyWithItsLastDuplicate(t *testing.T) {
 				check(t, harm(paths[harmed]))
 				d.survives(name, data)
 				check(t, os.Remove(paths[1-harmed]))
+				if name == "its folder deleted" && harmed == 1 { // the linked one, whose disk may only be unmounted
+					if d.settle(data); d.lost(data) != "unknown" {
+						t.Errorf("before the loss of the folder is accepted, the copy is %s", d.lost(data))
+					}
+					d.acceptLoss()
+				}
 				if d.settle(data); d.lost(data) != "lost" {
 					t.Errorf("%s, and then the other deleted: the copy is %s", name, d.lost(data))
 				}
@@ -102,4 +108,22 @@ func TestADuplicateObjectTakesOverInABucket(t *testing.T) {
 	}
 	s3.set("inbox/1", nil)
 	d.survives("deleted", film)
+}
+
+func TestLosingADuplicateThatStoodInForAnUnmountedDiskLosesNothing(t *testing.T) {
+	d, data := start(t, nil), randomBytes(1, 50_000)
+	duplicate, original := d.hashBeside(data), d.hashBeside(data)
+	disk := filepath.Dir(original)
+	check(t, os.Rename(disk, disk+"~"))
+	d.survives("unmounted", data)
+	check(t, os.Remove(duplicate))
+	if d.settle(data); d.lost(data) != "unknown" {
+		t.Errorf("with the duplicate deleted, the copy is %s", d.lost(data))
+	}
+	check(t, os.Rename(disk+"~", disk))
+	d.survives("mounted again", data)
+	check(t, os.Remove(original))
+	if d.settle(data); d.lost(data) != "lost" {
+		t.Errorf("with both deleted, the copy is %s", d.lost(data))
+	}
 }

@@ -263,6 +263,17 @@ func (f *providerServeFlags) authorize(cmd *cobra.Command) error {
 		return nil
 	}
 	f.config.Users = []folderstore.User{folderstore.KeyUser(f.config.Secret.Public().Sign)}
+	if err := f.chooseAuthority(cmd); err != nil {
+		return err
+	}
+	if folder, ok := f.config.Store.(*folderstore.Folder); ok {
+		return folder.Enter(f.config.Users...)
+	}
+	return nil
+}
+
+// chooseAuthority sets whose orders a daemon with a key takes.
+func (f *providerServeFlags) chooseAuthority(cmd *cobra.Command) error {
 	if f.archiveKey == "" {
 		return f.follow(cmd)
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -16,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 func noError(t *testing.T, err error) {
@@ -68,4 +70,54 @@ func TestAFolderRecordsAMeshOfTheSameNameAndADaemonWithNoKey(t *testing.T) {
 	if serveOnce(t, "--dir", folder.String()); folder.OnlyFor(own...) == nil {
 		t.Error("a daemon with no key has left no record")
 	}
+}
+
+func TestADaemonWithAKeyStartsOnlyIfItsFolderRecordsIt(t *testing.T) {
+	dir := t.TempDir()
+	noError(t, meshtest.Key("provider").Save(filepath.Join(dir, "key")))
+	noError(t, os.WriteFile(filepath.Join(dir, "genesis"), meshtest.New(4).Genesis.Encode(), 0o600))
+	for _, recorded := range []bool{false, true} {
+		folder := filledFolder(t)
+		flags := []string{"--dir", folder.String(), "--key", filepath.Join(dir, "key"), "--genesis", filepath.Join(dir, "genesis"), "--state", t.TempDir()}
+		authorize := func() ([]folderstore.User, error) {
+			f := new(providerServeFlags)
+			cmd := f.command()
+			ended, end := context.WithCancel(t.Context())
+			end()
+			cmd.SetContext(ended)
+			cmd.SetErr(io.Discard)
+			f.config.Log, f.config.Fetch = slog.New(slog.DiscardHandler), new(fetch.Config)
+			noError(t, cmd.ParseFlags(flags))
+			noError(t, f.openStore(t.Context()))
+			err := f.authorize(cmd)
+			return f.config.Users, err
+		}
+		if recorded {
+			users, err := authorize()
+			noError(t, err)
+			for _, user := range users {
+				noError(t, folder.Note(user))
+			}
+		}
+		// Not even root can write through a link that leads nowhere.
+		ostest.NeedUnix(t, "a link in the place of a folder")
+		noError(t, os.RemoveAll(folder.StateDir()))
+		noError(t, os.Symlink(filepath.Join(dir, "no", "where"), folder.StateDir()))
+		if _, err := authorize(); (err == nil) != recorded {
+			t.Errorf("recorded before %v: %v", recorded, err)
+		}
+	}
+}
+
+func TestAUserIsAlsoRecordedWhereEarlierReleasesLook(t *testing.T) {
+	folder := filledFolder(t)
+	noError(t, folder.Note(folderstore.Keyless))
+	for _, name := range []string{"v1/state/users/keyless", "v1/items/user-keyless"} {
+		path := filepath.Join(folder.String(), name)
+		if err := folder.OnlyFor(); err == nil || !strings.Contains(err.Error(), path) {
+			t.Errorf("the refusal does not name %s: %v", name, err)
+		}
+		noError(t, os.Remove(path))
+	}
+	noError(t, folder.OnlyFor())
 }

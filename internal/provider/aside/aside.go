@@ -271,11 +271,7 @@ func (p *Pruner) isReplaced(id mesh.ItemID, aside string, other fs.FileInfo) (bo
 
 // removeReplaced deletes a copy once the file at path is durable, which whoever wrote that may not have seen to.
 func removeReplaced(aside, path string) error {
-	file, err := osfile.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path))); err != nil {
+	if err := durable.SyncFile(path); err != nil {
 		return err
 	}
 	return osfile.Remove(aside)

@@ -32,6 +32,9 @@ func TestACopyIsNotLostWhileTheDiskOfItsFanIsUnmounted(t *testing.T) {
 	if table = nil; isLost() || put() == nil {
 		t.Error("the bare mount point proves a loss, or takes an upload")
 	}
+	if err := f.Link(ctx, id, storage.Original{Name: filepath.Join(t.TempDir(), "hashed")}); !errors.As(err, new(AbsentDiskError)) {
+		t.Errorf("linking into the bare mount point: %v", err)
+	}
 	if _, err := f.AcceptLoss(ctx); err != nil || !isLost() || put() != nil {
 		t.Errorf("the loss cannot be accepted: %v", err)
 	}

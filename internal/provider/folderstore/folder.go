@@ -36,6 +36,8 @@ type Folder struct {
 	trees trees
 	// WholeVolume is volume.Whole. Tests replace it, since they cannot mount a share.
 	WholeVolume func(dir string) (bool, error)
+	// SyncFile is durable.SyncFile. Tests replace it, since they cannot cut the power.
+	SyncFile func(path string) error
 	// expected is the ID of the store that belongs in the folder, if that is known. See CheckOwn.
 	expected atomic.Pointer[string]
 	// away is an item whose disk was absent, if one has been met.
@@ -73,7 +75,7 @@ func OpenExpecting(dir string, id *string) (*Folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), WholeVolume: volume.Whole}
+	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), WholeVolume: volume.Whole, SyncFile: durable.SyncFile}
 	if f.expected.Store(id); id != nil && f.CheckOwn() != nil {
 		return f, nil
 	}

@@ -1,6 +1,7 @@
 package folderstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -32,6 +34,16 @@ func (f *Folder) Install(ctx context.Context, path string, file *os.File, size u
 		return err
 	}
 	return durable.SyncDir(filepath.Dir(path))
+}
+
+// Sync makes a copy durable that may not have come through Install. Its tree file can be built again.
+func (f *Folder) Sync(ctx context.Context, id mesh.ItemID) error {
+	data, err := f.Describe(ctx, id)
+	if err != nil {
+		return err
+	}
+	fan := filepath.Dir(f.path(content.ItemPath(id)))
+	return cmp.Or(f.SyncFile(data.Name), durable.SyncDir(fan), durable.SyncDir(filepath.Dir(fan)))
 }
 
 // prepareToInstall makes the folders above a path. If a link is there, its file becomes a spare.

@@ -24,8 +24,35 @@ import (
 // Link leaves syncing to SyncLinks. A file of the store's own stays, unless it
 // fails to verify and the original has just done so.
 func (f *Folder) Link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
+	if err := f.link(ctx, id, o); err != nil {
+		return err
+	}
+	if awaited, err := f.readMark(awaitedMark, id); awaited == "" {
+		return err
+	}
+	return fault.IgnoreMissing(osfile.Remove(f.markPath(awaitedMark, id)))
+}
+
+// StandIn is Link to a spare, without the operator's word. If the linked file's disk is absent, that
+// file may be intact, so the copy is not lost until the disk has proved itself, whatever happens to the spare.
+func (f *Folder) StandIn(ctx context.Context, id mesh.ItemID, spare storage.Original) error {
+	if target := linkTarget(f.path(content.ItemPath(id))); target != "" {
+		noted, err := f.readSource(id)
+		if err == nil && f.proveFolderOf(ctx, target, noted) != nil {
+			err = f.alone(func() error { return f.addToMark(awaitedMark, id, noted+" "+target) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return f.link(ctx, id, spare)
+}
+
+func (f *Folder) link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
 	path := f.path(content.ItemPath(id))
-	if err := makeFolder(filepath.Dir(path)); err != nil {
+	if err := f.checkMounted(ctx, filepath.Dir(path)); err != nil {
+		return err
+	} else if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
 	err := symlink.Make(o.Name, path)
@@ -71,11 +98,16 @@ func (f *Folder) originals(id mesh.ItemID) (storage.Names, error) {
 
 // noteOriginal adds to an item's originals. It must run within alone.
 func (f *Folder) noteOriginal(id mesh.ItemID, name string) error {
-	names, err := f.originals(id)
+	return f.addToMark(originalMark, id, name)
+}
+
+// addToMark adds to a mark that is a storage.Names.
+func (f *Folder) addToMark(m mark, id mesh.ItemID, name string) error {
+	text, err := f.readMark(m, id)
 	if err != nil {
 		return err
 	}
-	return f.setMark(originalMark, id, names.With(name).String())
+	return f.setMark(m, id, storage.ParseNames(text).With(name).String())
 }
 
 func (f *Folder) AddSpare(_ context.Context, id mesh.ItemID, o storage.Original) error {

@@ -24,6 +24,8 @@ const (
 	basisMark mark = "state/bases"
 	// originalMark is the storage.Names of hashed files that could be linked in the copy's place.
 	originalMark mark = "state/originals"
+	// awaitedMark is a storage.Names of the files on absent disks that a link stands in for. Each has its folder's stamp and a space before it.
+	awaitedMark mark = "state/awaited"
 )
 
 func (f *Folder) markPath(m mark, id mesh.ItemID) string { return f.path(content.Path(string(m), id)) }

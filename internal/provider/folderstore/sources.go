@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -122,24 +123,39 @@ func (f *Folder) provePlace(ctx context.Context, id mesh.ItemID) error {
 	return f.proveSource(ctx, id)
 }
 
-// proveSource returns nil unless an item is a link into a folder that fails to prove itself.
+// proveSource returns nil unless an item is a link into a folder that fails to prove itself, or stands in for one.
 func (f *Folder) proveSource(ctx context.Context, id mesh.ItemID) error {
-	var target, noted, now string
+	var target, noted, awaited string
 	path := f.path(content.ItemPath(id))
 	err := f.disks.do(ctx, filepath.Dir(path), func() (err error) {
 		if target = linkTarget(path); target != "" {
-			noted, err = f.readSource(id)
+			if noted, err = f.readSource(id); err == nil {
+				awaited, err = f.readMark(awaitedMark, id)
+			}
 		}
 		return err
 	})
 	if err != nil || target == "" {
 		return err
 	}
+	for _, entry := range storage.ParseNames(awaited) {
+		if stamp, name, _ := strings.Cut(entry, " "); name != target {
+			if err := f.proveFolderOf(ctx, name, stamp); err != nil {
+				return err
+			}
+		}
+	}
+	return f.proveFolderOf(ctx, target, noted)
+}
+
+// proveFolderOf returns nil if the folder of a hashed file has the stamp that was noted.
+func (f *Folder) proveFolderOf(ctx context.Context, target, noted string) error {
 	if err := f.checkLink(ctx, target); err != nil { // the file was moved, and left a link behind
 		return err
 	}
 	dir := filepath.Dir(target)
-	err = f.disks.do(ctx, dir, func() (err error) {
+	var now string
+	err := f.disks.do(ctx, dir, func() (err error) {
 		if now, err = f.stamp(dir); isGone(err) {
 			return absentAt(dir)
 		}

@@ -39,28 +39,56 @@ const Keyless User = "keyless"
 // userPrefix begins the name of a user's file. That lies beside the identity, so that it comes and goes with the items.
 const userPrefix = "user-"
 
-// Note records a user of the store, which must have an identity.
+// usersDir has a second file for each user. Earlier releases look only there, and it needs no identity.
+const usersDir = "v1/state/users"
+
+// Enter records users in usersDir, unless the store knows them. It does nothing while the store is not there.
+func (f *Folder) Enter(users ...User) (err error) {
+	if f.CheckOwn() == nil {
+		known, _ := UsersOf(f.root) // those that cannot be read are written
+		for _, u := range users {
+			if known[u] == nil {
+				err = cmp.Or(err, f.enter(u))
+			}
+		}
+	}
+	return err
+}
+
+func (f *Folder) enter(u User) error {
+	path := f.path(usersDir + "/" + string(u))
+	err := cmp.Or(makeFolder(f.StateDir()), makeFolder(f.path(usersDir)))
+	if err == nil {
+		err = durable.Ensure(path, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot make the empty file %s, which keeps others from pruning this daemon's copies: %w", path, err)
+	}
+	return nil
+}
+
+// Note records a user of the store, which must have an identity, in both places.
 func (f *Folder) Note(u User) error {
 	if err := f.CheckOwn(); err != nil {
 		return err
 	}
-	return durable.Ensure(f.path(storage.ItemsDir+"/"+userPrefix+string(u)), nil)
+	return cmp.Or(durable.Ensure(f.path(storage.ItemsDir+"/"+userPrefix+string(u)), nil), f.enter(u))
 }
 
-// Users has the path of each user's file.
-type Users map[User]string
+// Users has the paths of each user's files.
+type Users map[User][]string
 
-// UsersOf returns those of the store in a folder. Earlier releases kept their files in v1/state/users.
+// UsersOf returns those of the store in a folder.
 func UsersOf(store string) (Users, error) {
 	users := Users{}
-	for dir, prefix := range map[string]string{storage.ItemsDir: userPrefix, "v1/state/users": ""} {
+	for dir, prefix := range map[string]string{storage.ItemsDir: userPrefix, usersDir: ""} {
 		names, err := someNames(filepath.Join(store, dir), -1)
 		if err != nil {
 			return nil, err
 		}
 		for _, name := range names {
 			if user, ok := strings.CutPrefix(name, prefix); ok && name[0] != '.' {
-				users[User(user)] = filepath.Join(store, dir, name)
+				users[User(user)] = append(users[User(user)], filepath.Join(store, dir, name))
 			}
 		}
 	}
@@ -84,9 +112,10 @@ func (u Users) Only(users ...User) error {
 	for _, user := range users {
 		delete(others, user)
 	}
-	if len(others) > 0 {
+	if paths := slices.Concat(slices.Collect(maps.Values(others))...); len(paths) > 0 {
+		slices.Sort(paths)
 		return fmt.Errorf("this folder has also been served for another provider key or mesh, or another archive, or with no key, and those copies could be deleted; if that is over, remove %s",
-			strings.Join(slices.Sorted(maps.Values(others)), " "))
+			strings.Join(paths, " "))
 	}
 	return nil
 }

@@ -132,6 +132,12 @@ func SyncDir(dir string) error {
 	return nil
 }
 
+// SyncFile makes a file that another program wrote durable, with its name. Except on
+// Windows, where it then does nothing, it works without the right to write the file.
+func SyncFile(path string) error {
+	return cmp.Or(SyncDir(path), SyncDir(filepath.Dir(path))) // the system has one call for files and folders
+}
+
 // Chmod sets the permissions of a file that this process has made, unless its file system
 // refuses that, as many shares do. So it may only widen them: create a private file as private.
 func Chmod(f *os.File, perm os.FileMode) error {
