@@ -39,6 +39,9 @@ func (f *Folder) Install(ctx context.Context, path string, file *os.File, size u
 // Sync makes a copy durable that may not have come through Install. Its tree file can be built again.
 func (f *Folder) Sync(ctx context.Context, id mesh.ItemID) error {
 	data, err := f.Describe(ctx, id)
+	if err == nil {
+		data.Name, err = RealPath(data.Name) // so that a hashed file's own folder is synced
+	}
 	if err != nil {
 		return err
 	}
