@@ -341,7 +341,11 @@ func TestADaemonsAnswersSayWhoseTheyAreAndAreNotCached(t *testing.T) {
 	d, data := start(t, nil), randomBytes(1, 50_000)
 	damaged, missing := d.add(data).ID, mesh.ItemID{1}
 	d.overwrite(content.ItemPath(damaged), 4990)
+	small := d.add(randomBytes(2, 5000)).ID
+	d.overwrite(content.ItemPath(small), 4990)
 	for target, want := range map[string]string{
+		string(content.AppendRead(nil, small, content.Range{Offset: 5000, Length: 1})):     small.String(),
+		string(content.AppendRead(nil, small, content.Range{Length: 5000})):                small.String(), // filler would tell the file's length
 		string(content.AppendRead(nil, missing, content.Range{Length: 1})):                 missing.String(),
 		string(content.AppendRead(nil, damaged, content.Range{Offset: 50_000, Length: 1})): damaged.String(),
 		string(content.AppendRead(nil, damaged, content.Range{Length: 5000})):              "", // 200, with filler

@@ -2,6 +2,7 @@ package folderstore_test
 
 import (
 	"errors"
+	"io"
 	"os"
 	"testing"
 
@@ -33,6 +34,10 @@ func TestAChunkFromMemoryIsNeverServedFromAnItemThatIsGoneOrChanged(t *testing.T
 		}
 		if read() == nil || d.lost(data) != "lost" {
 			t.Errorf("%s: the copy is %s", name, d.lost(data))
+		}
+		// A download may have the sound parts of a file that was cut short.
+		if _, err := fetcher.Read(t.Context(), io.Discard, d.source, id, 3<<20, 5000, 100); (err == nil) != (name == "cut short") {
+			t.Errorf("%s: a download gives %v", name, err)
 		}
 		d.add(data)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/assign"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 func TestAFetchThatRanOutOfTimeGoesOnUnderTheNextOrder(t *testing.T) {
@@ -37,5 +38,26 @@ func TestSlowFetchesHoldUpNoOther(t *testing.T) {
 		w.after(10*time.Second, atOnce, assign.Queued, "")
 		w.after(20*time.Second, atOnce, assign.Done, "")
 		w.after(0, 0, assign.Fetching, "")
+	})
+}
+
+func TestOnlySoManySlowFetchesGiveUpTheirTurns(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for len(w.ids) < 2*atOnce+slowAtOnce {
+			data := make([]byte, itemSize)
+			data[0] = byte(len(w.ids))
+			w.ids, w.items[content.ID(data)] = append(w.ids, content.ID(data)), data
+		}
+		for i := range w.ids {
+			w.order(assign.Fetch, i, time.Hour, "stalls", "stalls", "stalls", "stalls")
+		}
+		most := 0
+		for range 300 {
+			time.Sleep(time.Second)
+			w.locked(func() { most = max(most, len(w.open)) })
+		}
+		if most != atOnce+slowAtOnce {
+			w.t.Errorf("up to %d drafts were open", most)
+		}
 	})
 }

@@ -155,7 +155,7 @@ func (w *world) Begin(_ context.Context, a assign.Assignment, name string) (d Dr
 				inTurn++
 			}
 		}
-		if w.begun[name] = time.Now(); w.open[name] || inTurn == atOnce {
+		if w.begun[name] = time.Now(); w.open[name] || inTurn == atOnce || len(w.open) >= atOnce+slowAtOnce {
 			w.t.Errorf("a draft is opened twice, or %d are open already", len(w.open))
 		}
 		if int(w.IdleBytes())+(len(w.open)+1)*itemSize > w.room {
