@@ -6,7 +6,8 @@
 Running an interrupted import again listed the first run's files in the same way, even if it was stopped once more.
 
 **Fix.** `names.Change` signs nothing before the edit. It joins the unsigned names in a draft, and the edit's one change lists those that are left. The trial run that kept a refused edit from listing anything is deleted.
+A drop that takes back only a part of an interrupted import stays a draft. The first version of the fix signed it, and so listed the part that the next drop was to take back.
 
 **Cost.** An edit that continues a draft reads the draft's new names twice. It signs one change fewer.
 
-**Test.** `TestNoChangeListsAFileOfAnImportThatIsTakenBack`.
+**Tests.** `TestNoChangeListsAFileOfAnImportThatIsTakenBack` and `TestAnImportCanBeTakenBackInSeveralDrops`.

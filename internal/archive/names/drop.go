@@ -54,9 +54,27 @@ func dropNames(ctx context.Context, a *archive.Archive, names []string, recursiv
 		if len(names) > 1 {
 			command += fmt.Sprintf(" and %d more", len(names)-1)
 		}
+		if partly, err := d.takesBackPart(ctx); err != nil {
+			return err
+		} else if partly {
+			return e.SaveDraft(command)
+		}
 		_, err := e.Commit(ctx, command)
 		return err
 	})
+}
+
+// takesBackPart reports whether the drop takes only unsigned names, and leaves files of an interrupted import.
+// Signing it would list those, though the next drop may be about to take them back too.
+func (d *drop) takesBackPart(ctx context.Context) (bool, error) {
+	if d.takesSigned || d.report.Items > 0 {
+		return false, nil
+	}
+	if interrupted, err := HasInterruptedImport(d.archive); !interrupted || err != nil {
+		return false, err
+	}
+	left, err := d.relist(ctx, d.from.signed.paths)
+	return left > 0, err
 }
 
 // knowsAllNames fails if the mesh has names that the folder lacks.
@@ -75,6 +93,8 @@ type drop struct {
 	paths     map[string]bool
 	items     map[mesh.ItemID]*candidate
 	report    Dropped
+	// takesSigned reports that the signed snapshot has a name that goes.
+	takesSigned bool
 }
 
 // apply makes the drop in e. It signs nothing.
@@ -210,12 +230,24 @@ func (d *drop) consider(versions []File) error {
 		case d.takes(f):
 			d.report.Names.Add(f.Path)
 			c.losesName = true
+			if err := d.noteIfSigned(f); err != nil {
+				return err
+			}
 		case f.IsRegular() && (concerned || d.paths[f.Path]):
 			d.report.Kept.Add(f)
 			c.keepsName = true
 		}
 	}
 	return nil
+}
+
+func (d *drop) noteIfSigned(f File) error {
+	if d.takesSigned {
+		return nil
+	}
+	signed, err := versionsAt(d.from.paths.At(d.from.signed.paths), f.Path)
+	d.takesSigned = slices.ContainsFunc(signed, f.SameContent)
+	return err
 }
 
 // itemsThatGo returns the items to take out of the catalog, once every version has been considered.

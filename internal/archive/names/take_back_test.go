@@ -38,3 +38,22 @@ func TestNoChangeListsAFileOfAnImportThatIsTakenBack(t *testing.T) {
 		}
 	}))
 }
+
+func TestAnImportCanBeTakenBackInSeveralDrops(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	f.Write("right", []byte("right"))
+	placeTwoCopies(f)
+	draftFile(f, "wrong/a")
+	private, wanted := draftFile(f, "wrong/b"), draftFile(f, "wanted")
+	for _, name := range []string{"wrong/a", "wrong/b"} {
+		must(names.Drop(t.Context(), f.Archive, f.DataPath(name)))
+		must(place.UpdateNames(t.Context(), f.Archive, f.How))
+		if _, unlisted := f.Listed(private); unlisted == nil {
+			t.Errorf("dropping %s has listed another file of the import", name)
+		}
+	}
+	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	f.WantNames("right wanted")
+	f.WantCopies(2, wanted)
+}
