@@ -134,6 +134,10 @@ func (l *launcher) advanceAll(ctx context.Context, stopped func() bool) error {
 // advance starts the tasks of one queue, until its bottleneck is busy.
 func (l *launcher) advance(ctx context.Context, queue bottleneck, stopped func() bool) error {
 	for ; len(l.queues[queue]) > 0; l.queues[queue] = l.queues[queue][1:] {
+		// Room comes before the line, since the running tasks may need the line to end.
+		if err := l.awaitSome(ctx, 1); err != nil {
+			return err
+		}
 		t := l.queues[queue][0]
 		t.place = l.newLinePlace(t)
 		b, busy := l.bottleneckOf(t)
