@@ -63,10 +63,14 @@ func TestADaemonReportsItsTroubleShowsItsPayAndFreesItsSpace(t *testing.T) {
 	until("the webhook says that this is over", func(client.Provider, int) bool { return told.Load() == webhook.OK })
 
 	s.run("provider", "set", "--dir", "home", "--capacity", fmt.Sprint(smaller))
-	until("its disk is within the smaller offer", func(_ client.Provider, stored int) bool { return stored <= smaller })
+	var id client.ProviderID
+	until("its disk is within the smaller offer", func(row client.Provider, stored int) bool {
+		id = row.ID
+		return stored <= smaller
+	})
 	browser := exec.CommandContext(t.Context(), "node", "--import", "tsx", "--test-reporter", "spec", "explorer/browser/daemon.test.ts")
 	browser.Dir = "../../web"
-	browser.Env = append(s.command().Env, "PAGE=http://"+page, "AUDITOR=http://"+s.host("a0")+":7401", "PROGRAM="+s.program, "GENESIS="+s.path("archive/genesis.json"))
+	browser.Env = append(s.command().Env, "PAGE=http://"+page, fmt.Sprintf("PROVIDER=%d", id), "AUDITOR=http://"+s.host("a0")+":7401", "PROGRAM="+s.program, "GENESIS="+s.path("archive/genesis.json"))
 	if out, err := browser.CombinedOutput(); err != nil {
 		t.Errorf("%v ('make e2e' installs the browser):\n%s", err, out)
 	}

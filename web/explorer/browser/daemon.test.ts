@@ -35,9 +35,7 @@ test("its earnings are those of rewards, and of the explorer", async (t) => {
   };
   assert.deepEqual([found(/(\S+) paid,/), found(/paid, and (\S+) held/)], [slip.payments[0]?.amount, slip.held]);
 
-  await page.goto(
-    `${setting("AUDITOR")}/explorer/#/providers/${found(/--provider (\d+)/)}?epoch=${found(/--to (\d+)/)}`,
-  );
+  await page.goto(`${setting("AUDITOR")}/explorer/#/providers/${setting("PROVIDER")}?epoch=${found(/--to (\d+)/)}`);
   const explored = await figure(page, "Earnings");
   // The explorer stays at that epoch, while a later verdict may have settled held pay for the daemon.
   if (!/is held|also settles/.test(await card(page, "Earnings").innerText())) assert.equal(explored, found(/(\S+%)/));
