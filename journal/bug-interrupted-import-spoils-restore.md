@@ -13,6 +13,9 @@ The fallback to an earlier version waited for one kind of error, which an unlist
 The last release may have stored a deleted folder with two times. So all that was marked no earlier than a folder now counts as gone with it.
 That alone would bring back older files after a clock is put back, so a folder's mark is made later than every mark inside it.
 
+**A later find,** by an independent test of this fix, by a model: the next finished import listed files that only the interrupted one had read, though it found them gone. They were uploaded once they were moved back.
+Such a version now becomes an earlier one, unless its item is listed already. `TestWhatOnlyAnInterruptedImportReadIsNotListedOnceItIsFoundGone` shows it.
+
 **Not taken.** Keeping what was read as earlier versions. `place` does not upload those, and `drop PATH` does not take them.
 
 **Cost.** An interrupted import writes its records twice before it exits. The last release cannot read a record with the new mark.

@@ -162,3 +162,22 @@ func TestAnImportThatWasNeverSignedHidesNoStoredVersion(t *testing.T) {
 		t.Errorf("restore gives %q: %+v", got, report.Failed)
 	}
 }
+
+func TestWhatOnlyAnInterruptedImportReadIsNotListedOnceItIsFoundGone(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	f.Write("placed", []byte("placed"))
+	importUntil(t, f.Archive, f.Data, 1)
+	must(place.PlaceWithNames(t.Context(), f.Archive, 1, f.How))
+	private := f.Write("private", []byte("private"))
+	importUntil(t, f.Archive, f.Data, 2)
+	check(t, errors.Join(os.Remove(f.DataPath("placed")), os.Remove(f.DataPath("private"))))
+	f.Write("stays", []byte("stays"))
+	f.Reimport()
+	f.Write("private", []byte("private"))
+	must(place.PlaceWithNames(t.Context(), f.Archive, 1, f.How))
+	if names.Holders(f.Archive, private) > 0 {
+		t.Error("the file is uploaded")
+	}
+	wantRestored(f, "", true, "placed stays")
+}

@@ -104,6 +104,11 @@ func (e *Edit) relist(ctx context.Context, since nametree.Ref) (count uint64, er
 		}
 		switch lists := false; {
 		case !f.IsRegular() || !f.IsCurrent():
+		case f.Unfinished && f.Deleted != 0: // no finished import found it, so it stays current only if it is listed already
+			var listed bool
+			if _, listed, err = a.Version.Item(f.ID); !listed {
+				f.Earlier, f.Added = true, false
+			}
 		case !f.precedes(dropped[f.ID]):
 			if lists, err = e.List(f); lists {
 				count++
