@@ -11,7 +11,12 @@ A stamp can also change innocently, as for a snapshot or a replaced disk. So a d
 Where stamps say nothing, as between two network mounts, off Linux, or for records of the last release, a disk is refused if none of its files is left.
 A device without birth times, such as a FAT card, needs one file with its size and time, since cameras reuse names.
 
-**What remains.** Two network or FUSE mounts are taken for one if they have a file of the same path, or both have the inner folder that is imported.
+**Two later finds,** by an independent test of this fix, by a model. A folder imported from the second disk passed as proof that the first was there.
+Files in an inner folder with another stamp no longer count (`TestAFolderImportedFromAnotherDiskDoesNotVouchForIt`). A file imported by its own path has no such record, and still does (`TestKnownBugAFileImportedFromAnotherDiskVouchesForIt`).
+And the fix refused an untouched share whose files all had new names. A share's stamp now has a hash of its source, such as `server:/dumps`, and one with the same source needs no proof (`TestAShareIsKnownByItsSource`).
+Where the source names only a driver, and off Linux, such a share still needs `--assume-deleted`: asking nothing would let any other share pass.
+
+**What remains.** Two network or FUSE mounts whose sources do not tell them apart are taken for one if they have a file of the same path, or both have the inner folder that is imported.
 Asking as much of them as of a card would refuse every share whose files are all rewritten daily. `TestKnownBugTwoNetworkMountsWithAPathInCommonAreTakenForOne` shows it.
 
 **Cost.** The first import after the upgrade records every folder again. A replaced disk whose files have changed too needs `--assume-deleted` once, and so does a card whose files have all changed.

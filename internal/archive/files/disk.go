@@ -1,7 +1,9 @@
 package files
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -21,6 +23,17 @@ type disk struct {
 	mount, stamp string
 	// unique means that no other disk has the stamp. Of the others, swappable marks those on a device, such as a camera's card.
 	unique, swappable bool
+	// named marks a network or FUSE mount whose stamp says what was mounted.
+	named bool
+}
+
+// from adds a mount's source to its stamp, if that names a place and not just a driver. It is hashed, since it may hold a password.
+func (d disk) from(source, root string) disk {
+	if strings.ContainsAny(source, ":/") && !strings.HasPrefix(source, "/dev/") {
+		sum := sha256.Sum256([]byte(source + "\x00" + root))
+		d.stamp, d.named = fmt.Sprintf("%s-%x", d.stamp, sum[:8]), true
+	}
+	return d
 }
 
 // describeDisk returns what is mounted at a path. Tests replace it, since they cannot mount.
@@ -82,7 +95,7 @@ func (c diskChange) proof(folder string) proof {
 	switch {
 	case c.was.mount != c.is.mount, c.was.stamp != "" && c.was.stamp != c.is.stamp:
 		return func(f names.File, info fs.FileInfo) bool { return stamp.Of(f.Path, info) == f.Stamp }
-	case c.is.mount == "/", c.is.unique && c.was.stamp != "":
+	case c.is.mount == "/", (c.is.unique || c.is.named) && c.was.stamp != "":
 		return nil
 	case c.is.swappable:
 		return hasSizeAndTime
@@ -97,9 +110,16 @@ func hasSizeAndTime(f names.File, info fs.FileInfo) bool {
 }
 
 // hasFilesOf reports whether one of a folder's imported files gives a proof, or all are there as in a whole copy.
+// Those in an inner folder that was imported from another disk do not count.
 func hasFilesOf(before names.View, folder names.File, proves proof) (bool, error) {
-	all := true
+	all, foreign := true, ""
 	err := before.Tree(filepath.Clean(folder.Path), func(f names.File) error {
+		if foreign != "" && strings.HasPrefix(f.Path, foreign) {
+			return nil
+		}
+		if f.IsFolder() && f.Stamp != "" && folder.Stamp != "" && f.Stamp != folder.Stamp {
+			foreign = f.Path
+		}
 		if !f.IsRegular() || f.Deleted != 0 || f.Unfinished || f.Mount != folder.Mount {
 			return nil
 		}

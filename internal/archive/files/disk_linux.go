@@ -3,6 +3,7 @@ package files
 import (
 	"fmt"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -13,7 +14,13 @@ func systemDisk(mount string) disk {
 		return disk{mount: mount}
 	}
 	if top.Btime.Sec == 0 { // as with FAT, NFS and FUSE, whose IDs are zero or only say where they are attached
-		return disk{mount: mount, stamp: fmt.Sprintf("%x-%d", uint32(system.Type), top.Ino), swappable: top.Dev_major != 0}
+		d := disk{mount: mount, stamp: fmt.Sprintf("%x-%d", uint32(system.Type), top.Ino), swappable: top.Dev_major != 0}
+		stacked, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Mountpoint != mount, false })
+		if d.swappable || len(stacked) == 0 {
+			return d
+		}
+		last := stacked[len(stacked)-1]
+		return d.from(last.Source, last.Root)
 	}
 	id := system.Fsid.Val
 	return disk{mount: mount, stamp: fmt.Sprintf("%x.%x-%d-%d.%d", uint32(id[0]), uint32(id[1]), top.Ino, top.Btime.Sec, top.Btime.Nsec), unique: true}

@@ -146,3 +146,32 @@ func TestKnownBugTwoNetworkMountsWithAPathInCommonAreTakenForOne(t *testing.T) {
 	}
 	t.Fatal("the bug is gone")
 }
+
+// importAfterPart swaps an imported disk for another, imports a path that only the second has, and then the whole.
+func importAfterPart(t *testing.T, part string) *files.Imported {
+	f := archivetest.NewFixture(t, 0)
+	swap := mountAt(f, "usb")
+	f.Write("usb/old", []byte("old"))
+	importPaths(f, "usb")
+	swap()
+	f.Write("usb/holiday/photo", []byte("photo"))
+	f.Write("usb/private", []byte("private"))
+	importPaths(f, part)
+	return importPaths(f, "usb")
+}
+
+func TestAFolderImportedFromAnotherDiskDoesNotVouchForIt(t *testing.T) {
+	if got := importAfterPart(t, "usb/holiday"); got.Unreadable.Count != 1 || got.NewItems != 0 || got.Deleted.Count != 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
+// Known issue (harm): After a single file of another disk is imported by its own path, `import` takes that disk for the one that was at its mount point.
+// It lists the second disk's files, and marks the first one's as deleted. Between two FAT cards, or if an earlier release imported the first disk, importing a folder does the same.
+// To avoid it: Give each disk a mount point of its own. `restore --deleted` gets the files.
+func TestKnownBugAFileImportedFromAnotherDiskVouchesForIt(t *testing.T) {
+	if got := importAfterPart(t, "usb/holiday/photo"); got.Deleted.Count > 0 {
+		t.Skipf("%d paths are marked as deleted", got.Deleted.Count)
+	}
+	t.Fatal("the bug is gone")
+}
