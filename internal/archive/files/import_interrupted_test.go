@@ -174,6 +174,9 @@ func TestWhatOnlyAnInterruptedImportReadIsNotListedOnceItIsFoundGone(t *testing.
 	check(t, errors.Join(os.Remove(f.DataPath("placed")), os.Remove(f.DataPath("private"))))
 	f.Write("stays", []byte("stays"))
 	f.Reimport()
+	if _, listed, err := f.Version.Item(private); listed || err != nil {
+		t.Errorf("listed: %v, %v", listed, err)
+	}
 	f.Write("private", []byte("private"))
 	must(place.PlaceWithNames(t.Context(), f.Archive, 1, f.How))
 	if names.Holders(f.Archive, private) > 0 {
