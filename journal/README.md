@@ -245,6 +245,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [clock-stale-catalog](bug-clock-stale-catalog.md): After a wrong clock was put right, an auditor audited an old catalog, or never pruned its log.
 - [clock-step-stops-auditing](bug-clock-step-stops-auditing.md): A clock that stepped back, or a daemon listed anew as stock, stopped auditing in silence.
 - [clocks-erase-history](bug-clocks-erase-history.md): Clocks that all jumped ahead erased the kept verdicts, and then no verdict was due.
+- [copier-deadlock](bug-copier-deadlock.md): `place` could hang for good.
 - [crash-hides-schedule](bug-crash-hides-schedule.md): After a crash, `archive show` hid parameters that the next command would schedule.
 - [crash-leaves-uploads](bug-crash-leaves-uploads.md): A crash while the names were being stored left uploads that were never pruned.
 - [crowded-challenges](bug-crowded-challenges.md): Uploads, small reads and many downloads crowded out challenges.
