@@ -62,10 +62,11 @@ evidence: tools
 
 # A compiler with an empty cache takes every core, and makes the meshes beside it late. So the
 # program is compiled first, and the suites that compile it in other ways run one at a time.
+# By default Go would start a mesh for each core, and each takes up to three.
 e2e: tools $(NODE_MODULES)
 	go build ./cmd/...
 	$(GO_TEST) -tags e2e -p 1 ./e2e/install ./e2e/upgrade ./e2e/windows
-	$(GO_TEST) -tags e2e -p $(LANES) $$(go list -tags e2e ./e2e/... | grep -Ev '/(evidence|history|scenarios|install|upgrade|windows)$$')
+	$(GO_TEST) -tags e2e -p $(LANES) -parallel $$((2 * $(LANES))) $$(go list -tags e2e ./e2e/... | grep -Ev '/(evidence|history|scenarios|install|upgrade|windows)$$')
 
 # These keep real time. Small ones run side by side, as far as pace.Reserve finds cores for them.
 scenarios: tools

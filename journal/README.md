@@ -606,6 +606,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
 - [taken-back-import-is-listed](bug-taken-back-import-is-listed.md): Taking back an interrupted import made its files public.
+- [test-meshes-starved](bug-test-meshes-starved.md): The tests of real meshes failed now and then.
 - [the-service-forgot-what-was-wanted](bug-the-service-forgot-what-was-wanted.md): The service forgot what the archive wanted.
 - [three-hundred-auditors](bug-three-hundred-auditors.md): With 300 auditors, good providers and jobs failed.
 - [torn-tail](bug-torn-tail.md): A plain power cut stopped a mesh with a bare quorum.
