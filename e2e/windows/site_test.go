@@ -67,7 +67,7 @@ func (s *site) start(address string, cmd *exec.Cmd) (end func(os.Signal) int) {
 		return cmd.ProcessState.ExitCode()
 	}
 	s.t.Cleanup(func() {
-		if end(os.Kill); s.t.Failed() && cmd.Args[0] == "wine" {
+		if end(os.Kill); s.t.Failed() && cmd.Args[0] == "setarch" {
 			s.t.Logf("%v:\n%s", cmd.Args, &log)
 		}
 	})

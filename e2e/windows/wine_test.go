@@ -36,8 +36,9 @@ func TestMain(m *testing.M) {
 }
 
 // tool returns a command for which Go builds for Windows, and Wine uses home.
+// Its addresses are not random, since Wine fails to start if its heap lands on a page that Windows has at a fixed address.
 func tool(name string, args ...string) *exec.Cmd {
-	cmd := exec.Command(name, args...)
+	cmd := exec.Command("setarch", append([]string{"--addr-no-randomize", name}, args...)...)
 	cmd.Env = append(os.Environ(), "GOOS=windows", "WINEPREFIX="+home, "WINEDEBUG=-all", "LC_ALL=C.UTF-8", "XDG_STATE_HOME=",
 		"WINEDLLOVERRIDES=mscoree,mshtml,winemenubuilder.exe=") // so that it downloads nothing, and adds to no menu
 	return cmd
