@@ -642,6 +642,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [void-votes-delay-losses](bug-void-votes-delay-losses.md): Votes in void batches left deleted copies unmarked for epochs.
 - [webhook-drops-failure](bug-webhook-drops-failure.md): The webhook never told of a failure that ended while its server was down.
 - [whole-copy-stays-lost-at-daemon](bug-whole-copy-stays-lost-at-daemon.md): A whole copy stayed lost at a daemon that does not withdraw.
+- [wine-fails-to-start](bug-wine-fails-to-start.md): Wine failed to start now and then.
 - [wiped-called-outage](bug-wiped-called-outage.md): A wiped provider looked like an outage.
 - [wiped-stays-failed](bug-wiped-stays-failed.md): A wiped provider that owned up stayed failed, and never got its copies back.
 - [word-for-forgotten-verdicts](bug-word-for-forgotten-verdicts.md): The archive gave its word for a verdict that was not the last.
