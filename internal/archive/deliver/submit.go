@@ -52,6 +52,9 @@ func Submit(ctx context.Context, a *archive.Archive) (*Delivery, error) {
 	if err := a.FinishNoted(); err != nil {
 		return nil, err
 	}
+	if err := checkMayDeliver(ctx, a); err != nil {
+		return nil, err
+	}
 	s, err := newSurvey(ctx, a, a.Version.Charter().Roster)
 	if err != nil {
 		return nil, err

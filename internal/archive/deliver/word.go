@@ -216,6 +216,9 @@ func (r *round) send(ctx context.Context, words map[string]vouch.Word) error {
 	if len(words) == 0 {
 		return nil
 	}
+	if err := r.checkMayStart(); err != nil {
+		return err
+	}
 	if err := spendFoundingWord(r.archive); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func (m *waitingMesh) markAll() {
@@ -47,19 +48,44 @@ func TestOnlyTheFoundingFolderFoundsAMeshAndOnlyOnce(t *testing.T) {
 	_ = wantWord(t, copied, 0, true)
 }
 
-// Known issue (harm): If a mesh is started from a copy of the archive's folder, the original still owes the founding word until one of its commands sees a verdict. Its `submit` then lets a quorum of emptied founders found the mesh again.
-// To avoid it: Run `archive submit` once in the original folder while the mesh runs, or delete its `founding-word`.
-func TestKnownBugAFolderWhoseCopyStartedTheMeshStillOwesTheFoundingWord(t *testing.T) {
+// The original would not learn of the start, and would give its word to emptied founders.
+func TestACopyStartsNoMeshWhileTheOriginalMayOweTheFoundingWord(t *testing.T) {
 	m := newWaitingMesh(t)
-	running := &vouch.Request{Final: 3, Vouches: true}
-	m.seats = [4]*vouch.Request{running, running, running, running}
-	_ = wantWord(t, archivetest.BackUp(t, m.Archive), 0, false)
+	time.Sleep(20 * time.Millisecond) // times of birth advance only every few milliseconds
+	copied := archivetest.BackUp(t, m.Archive)
+	var err error
+	for up := range m.seats {
+		m.seats[up] = &vouch.Request{Nonce: mesh.Hash{99}}
+		if _, err = deliver.Submit(t.Context(), copied); m.sent {
+			t.Fatalf("with %d founders up, the copy sent the catalog", up+1)
+		}
+	}
+	wantError(t, err, "founding-word")
+	m.restart(0, 0, 0, 0)
+	_, err = deliver.VouchFor(t.Context(), copied, 0, nil)
+	if wantError(t, err, "founding-word"); !m.seats[0].Waits {
+		t.Fatal("the copy gave the word")
+	}
+
+	check(t, os.Remove(m.Path("founding-word")))
+	check(t, os.Remove(copied.Path("founding-word")))
+	if must(deliver.Submit(t.Context(), copied)); !m.sent {
+		t.Error("the copy sends nothing after the step that it asked for")
+	}
 	m.restart(0, 0, 0)
 	m.markAll()
-	if got, _ := deliver.Vouch(t.Context(), m.Archive, 0); got.Given == 0 {
-		t.Fatal("the bug is gone: make this an ordinary test")
+	_ = wantWord(t, m.Archive, 0, true)
+}
+
+func TestACopyFromBeforeTheFirstDeliveryWorksOnceTheMeshHasAVerdict(t *testing.T) {
+	m := newWaitingMesh(t)
+	time.Sleep(20 * time.Millisecond) // times of birth advance only every few milliseconds
+	copied := archivetest.BackUp(t, m.Archive)
+	m.restart(3, 3, 3, 3)
+	if must(deliver.Submit(t.Context(), copied)); !m.sent {
+		t.Error("nothing was sent")
 	}
-	t.Skip("known bug: the emptied founders got the founding word")
+	_ = wantWord(t, copied, 4, false)
 }
 
 func TestASilentSeatCountsUntilAVerdictHasReplacedIt(t *testing.T) {
