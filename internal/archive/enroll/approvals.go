@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -57,7 +58,9 @@ func (list Approvals) ask(e entry, joins, byHand bool, at Moment) error {
 	code := fmt.Sprintf("%x", sum[:8])
 	listed, found := list[code]
 	if !found {
-		listed = Approval{FirstAsked: at.Now.UTC(), Decision: Undecided}
+		// The request came after the last verdict's epoch, whatever a slow clock says.
+		asked := slices.MaxFunc([]time.Time{at.Now, at.Judged.Add(time.Nanosecond)}, time.Time.Compare)
+		listed = Approval{FirstAsked: asked.UTC(), Decision: Undecided}
 	}
 	var reason error
 	switch {
@@ -72,12 +75,17 @@ func (list Approvals) ask(e entry, joins, byHand bool, at Moment) error {
 		delete(list, code)
 		return nil
 	}
-	maps.DeleteFunc(list, func(_ string, other Approval) bool { return other.Key == e.Key }) // so that one key cannot fill the list
+	list.forget(e.Key) // so that one key cannot fill the list
 	if joins && len(list) >= maxApprovals {
 		return delay{errors.New("too many requests wait for approval at the archive")}
 	}
 	list[code] = Approval{e.Key, joins, e.Name, e.payee(), e.Capacity, e.Invitation, e.network, listed.FirstAsked, at.Now.UTC(), listed.Decision}
 	return delay{reason}
+}
+
+// forget removes what a key has asked for, with its wait and any decision on it.
+func (list Approvals) forget(key keys.SignKey) {
+	maps.DeleteFunc(list, func(_ string, listed Approval) bool { return listed.Key == key })
 }
 
 // ReadApprovals returns the requests that wait in an archive's folder.

@@ -76,7 +76,11 @@ func (r *Register) Decide(q Asked, at Moment, approvals Approvals) request.Answe
 	}
 	if _, delayed := errors.AsType[delay](err); delayed {
 		return answer(was, request.Waiting, err.Error())
-	} else if err != nil {
+	}
+	if q.Payee != nil { // it replaces any payee that was asked for earlier
+		approvals.forget(q.Key)
+	}
+	if err != nil {
 		if numbered.LastRefused = true; known { // so that a replay is not granted once the reason has gone
 			r.put(numbered)
 		}

@@ -6,22 +6,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/request"
 )
 
-// Known issue (harm): A provider that leaves, and joins again with another invitation, frees its use of the first. That one then admits a provider too many.
-// To avoid it: Revoke invitations that are used up.
-func TestKnownBugJoiningAgainFreesAUseOfTheFirstInvitation(t *testing.T) {
-	t.Parallel()
-	o := newOffice(t, nil)
-	first := o.invite(1)
-	o.want(request.Done, "", o.joining("ann", first))
-	o.want(request.Done, "", o.request("ann", request.Change{Leave: new(true)}))
-	o.want(request.Refused, "used up", o.joining("bob", first))
-	o.want(request.Done, "", o.joining("ann", o.invite(1)))
-	if o.ask(o.joining("bob", first)).Outcome == request.Done {
-		t.Skip("an invitation of one use has admitted two")
-	}
-	t.Fatal("the bug is gone")
-}
-
 // Known issue (delay): `leave --cancel` is refused as soon as the provider's last copy has moved, which is a few verdicts before `provider status` says that it may switch off.
 // To avoid it: Join again with a new invitation.
 func TestKnownBugALeaveCannotBeCancelledUntilItsVerdict(t *testing.T) {

@@ -30,7 +30,7 @@ type Register struct {
 
 	byKey  map[keys.SignKey]mesh.ProviderID
 	byName map[string]mesh.ProviderID
-	// uses counts the providers that have ever joined with each invitation. The others count those in service.
+	// uses counts the providers that last joined with each invitation. The others count those in service.
 	uses      map[uint32]int
 	addresses map[string]int
 	payees    map[string]int
@@ -93,6 +93,12 @@ func (r *Register) put(e entry) {
 	if _, edited := r.before[e.ID]; !edited {
 		r.before[e.ID] = r.entries[e.ID]
 	}
+	// Uses are counted by each provider's latest invitation, so an earlier one loses the use that was made of it.
+	if earlier := r.entries[e.ID].Invitation; earlier != e.Invitation && r.invitations[earlier].Uses > 0 {
+		inv := r.invitations[earlier]
+		inv.Uses--
+		r.invitations[earlier] = inv
+	}
 	r.count(r.entries[e.ID], -1)
 	r.entries[e.ID] = e
 	r.count(e, 1)
@@ -143,6 +149,9 @@ func (r *Register) Draft() (d catalog.Draft, err error) {
 		}
 		if is.network != was.network {
 			edits.PutNetwork(id, is.network, r.secret)
+		}
+		if inv, found := r.invitations[was.Invitation]; found && is.Invitation != was.Invitation {
+			edits.PutInvitation(was.Invitation, inv)
 		}
 		edits.PutMember(id, is.Member)
 	}

@@ -8,11 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The wait is timed from the first request for that payee, whose entry outlives its being taken back.
-//
-// Known issue (harm): A payee that was asked for and taken back is listed at once if it is asked for again within a
-// week. It then gets the present epoch's pay, which belongs to the old payee.
-func TestKnownBugAPayeeThatWasTakenBackSkipsTheWait(t *testing.T) {
+func TestAPayeeThatWasTakenBackWaitsAgain(t *testing.T) {
 	t.Parallel()
 	askForBob := func(askedBefore bool) request.Outcome {
 		o := newOffice(t, nil)
@@ -30,16 +26,12 @@ func TestKnownBugAPayeeThatWasTakenBackSkipsTheWait(t *testing.T) {
 	if got := askForBob(false); got != request.Waiting {
 		t.Fatalf("a first request is %s", got)
 	}
-	got := askForBob(true)
-	knownbug.Expect(t, got == request.Done, "before the epoch's verdict, the request is %s", got)
+	if got := askForBob(true); got != request.Waiting {
+		t.Errorf("before the epoch's verdict, the request is %s", got)
+	}
 }
 
-// The request is timed by the service's clock, and the verdict by the schedule.
-//
-// Known issue (harm): If the service's clock is slow, a new payee can be listed at once, and gets the present epoch's
-// pay, which belongs to the old payee.
-// To avoid it: Keep the service's clock right.
-func TestKnownBugASlowClockLetsAPayeeSkipTheWait(t *testing.T) {
+func TestAPayeeWaitsForAVerdictThoughTheClockIsSlow(t *testing.T) {
 	t.Parallel()
 	askLateInAnEpoch := func(slow time.Duration) request.Outcome {
 		o := newOffice(t, nil)
@@ -53,6 +45,24 @@ func TestKnownBugASlowClockLetsAPayeeSkipTheWait(t *testing.T) {
 	if got := askLateInAnEpoch(0); got != request.Waiting {
 		t.Fatalf("with a right clock the request is %s", got)
 	}
-	got := askLateInAnEpoch(time.Hour)
+	if got := askLateInAnEpoch(time.Hour); got != request.Waiting {
+		t.Errorf("before the epoch's verdict, the request is %s", got)
+	}
+}
+
+// Known issue (harm): If the service's clock is slow and a verdict is late, a payee that is asked for before that verdict
+// gets the pay of the epoch that has already begun.
+// To avoid it: Keep the service's clock right.
+func TestKnownBugASlowClockAndALateVerdictShortenAPayeesWait(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, nil)
+	o.want(request.Done, "", o.joining("attic", o.invite(1)))
+	o.judged = o.now.Add(5 * time.Hour)
+	o.now = o.judged.Add(70 * time.Minute)
+	q := o.request("attic", request.Change{Payee: new("bob")})
+	o.now = o.now.Add(-20 * time.Minute)
+	o.want(request.Waiting, "after the verdict", q)
+	o.judged = o.judged.Add(time.Hour)
+	got := o.ask(q).Outcome
 	knownbug.Expect(t, got == request.Done, "before the epoch's verdict, the request is %s", got)
 }
