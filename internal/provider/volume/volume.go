@@ -20,3 +20,17 @@ func WholeType(kind, mountPoint string) bool {
 	// An overlay can join disks. As a container's root it joins only the layers of the image.
 	return slices.Contains(wholeTypes, kind) || kind == "overlay" && mountPoint == "/"
 }
+
+// overheadPercent is the most of its partitions that a file system keeps out of its stated size.
+const overheadPercent = 2
+
+// Fills reports whether a file system of so many bytes is as large as the partitions that it says it is on.
+// Those at the end may be mirrors or parity. A pool that calls itself NTFS has no partition, or a
+// virtual one whose size has nothing to do with its own.
+func Fills(size uint64, partitions []uint64) bool {
+	var sum uint64
+	return slices.ContainsFunc(partitions, func(length uint64) bool {
+		sum += length
+		return size <= sum && sum-size <= sum/100*overheadPercent
+	})
+}

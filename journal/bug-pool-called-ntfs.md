@@ -1,0 +1,17 @@
+# A Windows pool admitted copies on a missing disk
+
+**Found by** the project's own notes on Windows.
+
+**How it showed.** By reading: a pool such as DrivePool works on without one of its disks, and calls itself NTFS. The daemon would admit that disk's copies as lost.
+
+**Cause.** On Windows the daemon went by the file system's name and the drive's type.
+
+**Fix.** A volume is a plain disk only if it tells its partitions, and is as large as they are, within 2%. On any other, an absent copy is unavailable until `accept-loss`.
+Asking only whether a disk is behind the volume would not do: notes in a public repository report that DrivePool shows a virtual disk of 2 TB under a far larger volume.
+
+**Not checked** on Windows itself, or on a real pool. The test supplies the sizes. Under Wine the calls succeed and list no partition, which counts as a plain disk.
+A pool that is by chance as large as its virtual disk is still taken for a plain one.
+
+**Cost.** A volume with a quota, or one that does not fill its partition, needs `accept-loss` before the daemon admits an absent file.
+
+**Test.** `TestAPoolThatCallsItselfNTFSAdmitsNoCopyOnAMissingDisk`.
