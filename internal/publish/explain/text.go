@@ -64,6 +64,8 @@ func (x *Explanation) writeReason(w io.Writer) {
 		fmt.Fprintln(w, "The archive has taken it out of service.")
 	case p.Runs == 0 && p.Challenges == 0:
 		fmt.Fprintln(w, "No copy was due from it, so nobody challenged it.")
+	case p.Challenges == 0 && p.Lost+p.Suspect > 0 && p.PassingBytes == 0:
+		fmt.Fprintln(w, "Nobody challenged it. None of its copies passes, and auditors do not ask for lost or unavailable ones.")
 	case p.Standing == verdict.Unproven && p.Challenges == 0 && slices.ContainsFunc(x.Slots, func(s Slot) bool { return s.BadData > 0 }):
 		fmt.Fprintln(w, "The archive has released all its copies, and it no longer serves them. Nothing is held against it, and nothing paid.")
 	case p.Standing == verdict.Unproven && int(p.Reporters) <= f:

@@ -17,12 +17,17 @@ export type Judged = Pick<
   | "endedRuns"
   | "plannedRuns"
   | "shutOutBy"
+  | "lost"
+  | "suspect"
+  | "passingBytes"
 >;
 
 function rule(row: Judged, faulty: number): string {
   const harsh = `${count(row.harshFailures)} of ${count(row.harshChallenges)} challenges failed`;
   if (row.standing === "retired") return "The archive has taken it out of service.";
   if (row.runs === 0 && row.challenges === 0) return "No copy was due from it, so nobody challenged it.";
+  if (row.challenges === 0 && row.lost + row.suspect > 0 && row.passingBytes === 0n)
+    return "Nobody challenged it. None of its copies passes, and auditors do not ask for lost or unavailable ones.";
   if (row.standing === "unproven")
     return `Only ${row.reporters} auditors reported on it, and it takes more than ${faulty}, so it has no pass.`;
   if (row.unverified && row.reporters <= faulty)

@@ -21,6 +21,9 @@ const NOTHING: Judged = {
   plannedRuns: 0,
   shutOutBy: 0,
   accusers: 0,
+  lost: 0,
+  suspect: 0,
+  passingBytes: 0n,
 };
 
 test("each standing has the reason that the explain command gives, and no other", () => {
