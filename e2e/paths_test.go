@@ -100,7 +100,7 @@ func askSteadily(t *testing.T, router *route.Router, version *catalog.Version, i
 	for begun, ended := 0, 0; ended < n; {
 		router.Begin(t.Context(), reads[begun:min(ended+atOnce, n)])
 		begun = min(ended+atOnce, n)
-		router.Wait(t.Context(), tick, func(i audit.ReadID, outcome mesh.Outcome, got []byte, _ int) {
+		router.Wait(t.Context(), tick, func(i audit.ReadID, outcome mesh.Outcome, got []byte, _ audit.Ways) {
 			if ended++; outcome != mesh.Pass || !bytes.Equal(got, data[reads[i].Offset:][:reads[i].Length]) {
 				t.Errorf("%s gave %v", version.Providers()[0].URL, outcome)
 			}

@@ -104,11 +104,13 @@ func (f *Fetcher) wherever(ctx context.Context, from Source, ask func(context.Co
 func doubt(err error) int {
 	switch outcome := OutcomeOf(err); {
 	case outcome == mesh.NotAsked:
-		return 3
-	case outcome == mesh.BadData:
+		return 4
+	case outcome == mesh.BadData && !Hearsay(err):
 		return 0
-	case unreached(err):
+	case outcome == mesh.BadData:
 		return 1
+	case unreached(err):
+		return 2
 	}
-	return 2
+	return 3
 }

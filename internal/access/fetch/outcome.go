@@ -42,6 +42,15 @@ func (e unreachedError) Unwrap() error { return e.error }
 
 func unreached(err error) bool { return errors.As(err, new(unreachedError)) }
 
+// hearsayError marks an answer that came only through relays.
+type hearsayError struct{ error }
+
+func (e hearsayError) Unwrap() error { return e.error }
+
+// Hearsay reports whether only relays showed that a copy is missing or wrong. The read has failed,
+// but they can forge such an answer together, so it proves no loss.
+func Hearsay(err error) bool { return errors.As(err, new(hearsayError)) }
+
 // Denied reports whether a read was refused as if the item were missing, but not provably by its provider.
 func Denied(err error) bool { return errors.Is(err, errDenied) }
 

@@ -150,7 +150,7 @@ func (ps paths) cause() error {
 			return direct[0]
 		}
 		if len(indirect) > 1 && every(indirect, bad) {
-			return indirect[0]
+			return hearsayError{indirect[0]}
 		}
 	}
 	for _, alike := range []func(error) bool{hasOutcome(mesh.NotAsked), is(ErrForbidden)} {

@@ -30,7 +30,7 @@ func (d *Desk) NextRead(now time.Time) (Read, bool) {
 
 // FinishRead takes what a read from NextRead met.
 func (d *Desk) FinishRead(r Read, a Answer) {
-	if d.exams.Finish(r.exam, a) {
+	if a.Hearsay = r.hearsay; d.exams.Finish(r.exam, a) {
 		d.stats.Inquiries++
 	}
 }

@@ -85,6 +85,9 @@ func (m *Machine) stepTrials(now time.Time) {
 	room := 0
 	if len(m.open) > 0 && !m.hushed(now) {
 		s = m.open[len(m.open)-1]
+		for _, p := range m.agenda.Emptied(s.plan) {
+			m.patrol.Emptied(now, p)
+		}
 		m.patrolEnded(s, now)
 		room = readsPerStep - len(m.out.Reads)
 	}

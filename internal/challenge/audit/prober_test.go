@@ -19,6 +19,8 @@ type prober struct {
 	done    chan probed
 	// noStore makes bad data that of a daemon with no store, which only a challenge takes for such.
 	noStore bool
+	// relayed makes all bad data come only through relays.
+	relayed bool
 }
 
 func probing(p probe) *prober { return &prober{probe: p, done: make(chan probed, DefaultMaxInFlight)} }
@@ -68,17 +70,17 @@ func (p *prober) read(ctx context.Context, r Read) {
 	}
 }
 
-func (p *prober) Wait(ctx context.Context, d time.Duration, answer func(ReadID, mesh.Outcome, []byte, int)) {
+func (p *prober) Wait(ctx context.Context, d time.Duration, answer func(ReadID, mesh.Outcome, []byte, Ways)) {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	for {
 		select {
 		case r := <-p.done:
-			answer(r.id, r.outcome, r.data, 0)
+			answer(r.id, r.outcome, r.data, Ways{Hearsay: p.relayed})
 		case <-timer.C:
 			for range len(p.done) {
 				r := <-p.done
-				answer(r.id, r.outcome, r.data, 0)
+				answer(r.id, r.outcome, r.data, Ways{Hearsay: p.relayed})
 			}
 			return
 		case <-ctx.Done():

@@ -42,6 +42,7 @@ type Read struct {
 	// Patience is how long the provider has to answer.
 	Patience time.Duration
 	exam     *exam.Exam // nil for a challenge
+	hearsay  bool       // see Ways
 }
 
 // Answer is what a read met.
@@ -50,7 +51,13 @@ type Answer = exam.Answer
 // LoadFactor is how many challenges and exams' reads a provider may get in a slot, for each of its runs.
 const LoadFactor = exam.LoadFactor
 
-// Charge takes a read's extra tries from what is left of its provider's load in this slot. Call it before Answer.
+// NoteWays takes how a read went. Call it before Answer.
+func (m *Machine) NoteWays(id ReadID, ways Ways) {
+	m.flights[id].hearsay = ways.Hearsay
+	m.Charge(id, ways.ExtraTries)
+}
+
+// Charge takes a read's extra tries from what is left of its provider's load in this slot.
 //
 // It displaces no challenge, or a slow relay could keep a slandered provider from
 // its contest. A trial read's extra tries count towards the trials' own cap.

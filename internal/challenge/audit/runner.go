@@ -252,8 +252,8 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 	rand.Read(setup.Nonce[:])
 	m, transport := NewMachine(setup, c.Seams), c.Transport
 	m.stats = r.Stats()
-	answer := func(id ReadID, outcome mesh.Outcome, data []byte, extraTries int) {
-		m.Charge(id, extraTries)
+	answer := func(id ReadID, outcome mesh.Outcome, data []byte, ways Ways) {
+		m.NoteWays(id, ways)
 		m.Answer(c.Now(), id, outcome, data)
 	}
 	checked := make(chan func(), checksPerStep)

@@ -14,8 +14,15 @@ type Transport interface {
 	// Wait hands over outcomes as they arrive, those that already have included.
 	// It returns after the given time, or when ctx ends. Each read gets one
 	// outcome, within its patience or before its slot must close. Data is valid only during the call.
-	// A read of a relayed provider may have made extra tries, on its other ways.
-	Wait(ctx context.Context, d time.Duration, answer func(id ReadID, outcome mesh.Outcome, data []byte, extraTries int))
+	Wait(ctx context.Context, d time.Duration, answer func(id ReadID, outcome mesh.Outcome, data []byte, ways Ways))
 	// Reset waits for the reads under way, whose context has ended, and drops their outcomes.
 	Reset()
+}
+
+// Ways says how a read of a relayed provider went. It is zero for any other provider.
+type Ways struct {
+	// ExtraTries counts the requests beyond the first.
+	ExtraTries int
+	// Hearsay says that the bad data came only through relays.
+	Hearsay bool
 }

@@ -57,7 +57,7 @@ func (m busyMachine) run(t *testing.T, length time.Duration, extras func(at time
 					lateReads++
 				}
 			}
-			s.Wait(t.Context(), siteTick, func(id audit.ReadID, outcome mesh.Outcome, _ []byte, _ int) {
+			s.Wait(t.Context(), siteTick, func(id audit.ReadID, outcome mesh.Outcome, _ []byte, _ audit.Ways) {
 				if outcome != mesh.Pass && outcome != mesh.NoAnswer {
 					t.Fatalf("read %d ended as %v", id, outcome)
 				}

@@ -112,7 +112,7 @@ func (s *site) expect(t *testing.T, kind audit.Kind, n int, want func(chunk int)
 		if begun < n {
 			s.Begin(t.Context(), []audit.Read{s.readOf(begun, kind)})
 		}
-		s.Wait(t.Context(), siteTick, func(id audit.ReadID, got mesh.Outcome, data []byte, _ int) {
+		s.Wait(t.Context(), siteTick, func(id audit.ReadID, got mesh.Outcome, data []byte, _ audit.Ways) {
 			chunk := int(id) % siteChunks
 			if ended++; got != want(chunk) || got == mesh.Pass && !bytes.Equal(data, s.data[chunk*content.ChunkSize:][:content.ChunkSize]) {
 				t.Fatalf("read %d ended as %v with %d bytes, want %v", id, got, len(data), want(chunk))
@@ -160,7 +160,7 @@ func TestAWorkersPanicReachesTheRunnerAndResetMendsTheRouter(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		s.Begin(ctx, []audit.Read{{Kind: audit.Recheck, View: &s.view, Target: batch.Target{Provider: 5}, Patience: sitePatience}})
 		for audit.Guard(func() {
-			s.Wait(ctx, time.Millisecond, func(audit.ReadID, mesh.Outcome, []byte, int) { t.Fatal("it was answered") })
+			s.Wait(ctx, time.Millisecond, func(audit.ReadID, mesh.Outcome, []byte, audit.Ways) { t.Fatal("it was answered") })
 		}) == nil {
 		}
 		stop()

@@ -274,7 +274,7 @@ func (a *Agenda) moot(c *batch.Claim, made, epoch mesh.Epoch) bool {
 	case batch.WrongJob:
 		return a.state.Barred(c.Provider, epoch)
 	case batch.Unserved:
-		return a.state.Barred(c.Provider, epoch) || a.state.Holding(c.Job)
+		return a.state.Barred(c.Provider, epoch) || a.state.Holding(c.Job) && made <= a.state.Hold(c.Provider, c.Job.ID()).Since
 	case batch.RightJob:
 		return !a.state.Holding(c.Job)
 	case batch.Lost:

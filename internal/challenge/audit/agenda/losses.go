@@ -31,13 +31,18 @@ type losses struct {
 	expected  map[copyID]expectation
 	released  map[copyID]mesh.Epoch // by the verdict of that epoch
 	withdrawn map[copyID]mesh.Epoch // the last in which that was heard, until its verdict
+	// changed has the providers whose losses may have grown since the last call of Emptied.
+	changed map[mesh.ProviderID]bool
 }
 
 // expectation is the first and the last epoch in which a copy was heard to be admitted or confirmed lost.
 type expectation struct{ first, last mesh.Epoch }
 
 func newLosses() losses {
-	return losses{map[mesh.ProviderID]int{}, map[mesh.ProviderID]remainder{}, map[copyID]expectation{}, map[copyID]mesh.Epoch{}, map[copyID]mesh.Epoch{}}
+	return losses{
+		count: map[mesh.ProviderID]int{}, remaining: map[mesh.ProviderID]remainder{}, changed: map[mesh.ProviderID]bool{},
+		expected: map[copyID]expectation{}, released: map[copyID]mesh.Epoch{}, withdrawn: map[copyID]mesh.Epoch{},
+	}
 }
 
 // Lost reports whether a copy is known to be lost.
@@ -94,6 +99,18 @@ func (a *Agenda) Remaining(plan *challenge.Plan, p mesh.ProviderID) int {
 	}
 	a.remaining[p] = r
 	return r.left
+}
+
+// Emptied returns the providers that have no copy remaining in a plan, of those whose
+// losses a batch or a verdict has told of since the last call.
+func (a *Agenda) Emptied(plan *challenge.Plan) []mesh.ProviderID {
+	if len(a.changed) == 0 {
+		return nil
+	}
+	defer clear(a.changed)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.changed)), func(p mesh.ProviderID) bool {
+		return plan.RunsOf(p) == 0 || a.Remaining(plan, p) > 0
+	})
 }
 
 // awaitingVotes returns the row of a copy that votes can restore after a state, or nil.
@@ -163,6 +180,7 @@ func (a *Agenda) expect(c copyID, epoch mesh.Epoch) {
 	heard, known := a.expected[c]
 	if !known && a.released[c] == 0 && a.state.Loss(c.provider, c.item) == nil {
 		a.losses.count[c.provider]++
+		a.changed[c.provider] = true
 	}
 	a.expected[c] = expectation{min(cmp.Or(heard.first, epoch), epoch), max(heard.last, epoch)}
 }
@@ -213,5 +231,8 @@ func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool)
 		if !listed && a.released[c] == 0 {
 			a.losses.count[c.provider]++
 		}
+	}
+	for p := range a.losses.count {
+		a.changed[p] = true
 	}
 }

@@ -77,7 +77,7 @@ func (e *Exam) test(need standard, failed int, since control, done func(finding)
 			return
 		}
 		wanted := anyServed
-		if e.silent = a.Outcome == mesh.NoAnswer; e.silent {
+		if e.noteFailure(a); e.silent {
 			wanted = comparableServed
 		}
 		proved := func() bool { return (lastSilence || a.Outcome == mesh.BadData) && enough(a.Outcome, 0) }
@@ -108,13 +108,16 @@ func (x *Examiner) onlyCopyRefused(p mesh.ProviderID) bool {
 	return x.conduct.refusedFor(p, x.slotNow()) >= x.Schedule.Slots && x.Agenda.Remaining(x.now.Plan, p) == 1
 }
 
-// control asks for other copies than the exam's until one is served. It also
-// tells whether that was the first, asked straight after the exam's last read.
+// control asks for other copies than the exam's until one is served, or if there are none,
+// for another range of it. It also tells whether that was the first, asked straight after the exam's last read.
 func (e *Exam) control(tries int, done func(c control, atOnce bool)) {
 	other, isWitness := e.witness()
 	ok := isWitness
 	if !ok {
 		other, ok = e.otherCopy()
+	}
+	if !ok && e.reads > 0 { // the range in doubt has failed
+		other, ok = e.otherRange()
 	}
 	if !ok {
 		done(uncontrolled, false)
@@ -136,7 +139,7 @@ func (e *Exam) control(tries int, done func(c control, atOnce bool)) {
 			done(comparableServed, atOnce)
 		case a.Outcome == mesh.Pass:
 			done(anyServed, atOnce)
-		case !a.Outcome.Failed():
+		case !a.Outcome.Failed(), other.Item == e.target.Item: // all of that copy may be gone
 			done(uncontrolled, false)
 		case tries > 1:
 			e.control(tries-1, done)
@@ -174,6 +177,17 @@ func (e *Exam) otherCopy() (best batch.Target, ok bool) {
 		}
 	}
 	return best, ok
+}
+
+// otherRange draws a range of the exam's own copy that does not overlap the one in doubt.
+func (e *Exam) otherRange() (batch.Target, bool) {
+	doubted := e.target
+	for range controlDraws {
+		if t := e.asLong(e.x.randomLot().Within(doubted)); t.Offset >= doubted.Offset+doubted.Length || t.Offset+t.Length <= doubted.Offset {
+			return t, true
+		}
+	}
+	return batch.Target{}, false
 }
 
 // asLong widens a range until its answer is as long as that for the exam's, if it can.

@@ -65,6 +65,8 @@ type Answer struct {
 	Outcome mesh.Outcome
 	Data    []byte // of a pass; valid only during the call that takes it
 	Took    time.Duration
+	// Hearsay says that bad data came only through relays, which can forge it together.
+	Hearsay bool
 }
 
 // Exam is one exam, and the read that it is at.
@@ -91,8 +93,9 @@ type Exam struct {
 	// waited says that the latest read did not follow the one before at once.
 	waited   bool
 	controls sample
-	// silent says that the range in doubt last met silence.
-	silent bool
+	// silent says that the range in doubt last met silence, and refused that it met bad data from the
+	// provider itself. Only that can make a copy lost. Any other failure makes it unavailable.
+	silent, refused bool
 	// unserved is the range that testRepair was not served.
 	unserved batch.Target
 	// moot, if not nil, reports whether the exam has ceased to matter.
@@ -102,6 +105,11 @@ type Exam struct {
 // Ask sets the exam's next read. An exam ends with a then that asks nothing.
 func (e *Exam) Ask(t batch.Target, patience time.Duration, then func(Answer)) {
 	e.Target, e.Patience, e.then = t, patience, then
+}
+
+// noteFailure takes the answer with which the range in doubt has failed.
+func (e *Exam) noteFailure(a Answer) {
+	e.silent, e.refused = a.Outcome == mesh.NoAnswer, a.Outcome == mesh.BadData && !a.Hearsay
 }
 
 // Due returns when the exam is to begin.

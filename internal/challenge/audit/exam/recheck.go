@@ -70,12 +70,12 @@ func (e *Exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
 	e.target = target
 	votes := [shutOut + 1]agenda.Vote{served: agenda.Refute, lost: agenda.Confirm}
 	done := func(found finding) {
-		if e.silent && votes[lost] == agenda.Confirm {
+		if !e.refused && votes[lost] == agenda.Confirm {
 			votes[lost] = agenda.Silent
 		}
 		vote := votes[found]
-		// Silence adds nothing to what is listed. If it confirmed, liars could make such claims for good, and never be doubted.
-		if e.silent && c.Kind == batch.Lost && e.x.Agenda.Unavailable(target, c.Epoch()) {
+		// Silence and hearsay add nothing to what is listed. If they confirmed, liars could make such claims for good, and never be doubted.
+		if (e.silent || vote == agenda.Silent) && c.Kind == batch.Lost && e.x.Agenda.Unavailable(target, c.Epoch()) {
 			vote = agenda.Refute
 		}
 		if conclude(vote); found == shutOut {

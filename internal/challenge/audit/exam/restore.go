@@ -60,7 +60,7 @@ func (x *Examiner) lookForRepair(t batch.Target, start time.Time) {
 	e := x.newExam(Sweep, spareLane, t, x.within(start, x.Schedule.SlotLength()/2))
 	onTrial := x.Agenda.State().Trial(t.Provider, t.Item) != nil
 	claimLost := func(found finding) {
-		if found == lost && (onTrial || !e.silent) {
+		if found == lost && (onTrial || e.refused) {
 			x.Agenda.Suspect(docket.ClaimOn(batch.Lost, e.target), x.now.Epoch)
 		}
 	}
@@ -71,7 +71,7 @@ func (x *Examiner) lookForRepair(t batch.Target, start time.Time) {
 		case found == lost && onTrial && !x.Agenda.Claimed(t):
 			e.target = t.Around(e.unserved.Offset+x.now.Rand.Uint64N(e.unserved.Length), 1)
 			e.test(toClaim, 0, uncontrolled, claimLost)
-		case found == lost && !e.silent && x.Agenda.Reclaimable(t, x.now.Epoch):
+		case found == lost && e.refused && x.Agenda.Reclaimable(t, x.now.Epoch):
 			e.test(toClaim, 0, uncontrolled, claimLost)
 		}
 	}
@@ -104,7 +104,8 @@ func (e *Exam) askAll(ranges []batch.Target, done func(finding)) {
 	e.Ask(ranges[0], e.x.answerTime(), func(a Answer) {
 		switch {
 		case a.Outcome.Failed():
-			e.silent, e.unserved = a.Outcome == mesh.NoAnswer, ranges[0]
+			e.noteFailure(a)
+			e.unserved = ranges[0]
 			done(lost)
 		case a.Outcome != mesh.Pass:
 			done(nothing)
