@@ -31,6 +31,8 @@ type Edit struct {
 	drop         []mesh.ItemID
 	// orphans are dropped too, unless they have a name or the new head needs them.
 	orphans []mesh.ItemID
+	// salvaged has the unlisted items that were read from a head that lacks some pack. They may be from a draft that was taken back.
+	salvaged map[mesh.ItemID]bool
 	// named has the items of the listed heads. It is true for those that List was given, as when a backup of the cache is imported.
 	named map[mesh.ItemID]bool
 	// taken has the history keys of the sources that were taken in.
@@ -47,7 +49,7 @@ func newEdit(a *archive.Archive) (*Edit, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Edit{archive: a, from: s, next: *s.current, list: inventory.NewSorter(a.Dir), resize: inventory.NewSorter(a.Dir)}
+	e := &Edit{archive: a, from: s, next: *s.current, list: inventory.NewSorter(a.Dir), resize: inventory.NewSorter(a.Dir), salvaged: map[mesh.ItemID]bool{}}
 	e.next.number++
 	e.next.replaces, e.next.chain = nil, cmp.Or(chainOf(a), e.next.chain)
 	e.next.revision = max(e.next.revision+1, leastRevision(a))

@@ -97,7 +97,10 @@ func (e *Edit) continueLog(ctx context.Context, h *head) (gaps int, err error) {
 	n := &e.next
 	n.paths, n.history, n.converted, n.fallbacks = mended.paths, mended.history, mended.converted, h.fallbacks
 	n.revision, from.paths = max(n.revision, h.revision+1), e.paths()
-	return gaps, cmp.Or(errs[:]...)
+	if err := cmp.Or(errs[:]...); err != nil {
+		return 0, err
+	}
+	return gaps, diffVersions(from.paths.At(nametree.Ref{}), from.paths, func(_ string, _, is []File) error { return e.noteSalvaged(h, is) })
 }
 
 // copyReadable writes as a new tree what scanReadable gives, and adds its gaps to a count.

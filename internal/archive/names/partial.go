@@ -19,9 +19,11 @@ func partialPath(a *archive.Archive) string { return filepath.Join(a.Path(CacheD
 
 // incomplete returns the unread heads of which the cache has a part, the one with the longest history first.
 func (s *state) incomplete() []*head {
-	return slices.DeleteFunc(slices.Clone(s.heads), func(h *head) bool {
-		return !slices.ContainsFunc(s.unread, func(m archive.Marker) bool { return m.Head == h.item.ID }) || isComplete(s.archive, h)
-	})
+	return slices.DeleteFunc(slices.Clone(s.heads), func(h *head) bool { return !s.isUnread(h) || isComplete(s.archive, h) })
+}
+
+func (s *state) isUnread(h *head) bool {
+	return slices.ContainsFunc(s.unread, func(m archive.Marker) bool { return m.Head == h.item.ID })
 }
 
 // partialBasis returns a hash of all that the partial names are made from. It is the base of their head.

@@ -26,11 +26,30 @@ func (e *Edit) salvage(ctx context.Context, h *head) (gaps int, err error) {
 			if err != nil {
 				return err
 			}
-			return visit(path, nil, renumber(versions))
+			return cmp.Or(e.noteSalvaged(h, versions), visit(path, nil, renumber(versions)))
 		})
 		return err
 	})
 	return gaps, err
+}
+
+// noteSalvaged adds the unlisted items of some versions to e.salvaged, if their head is a listed one.
+// Its change listed all its files then, so any other has been dropped since, or comes from a fallback.
+func (e *Edit) noteSalvaged(h *head, versions []File) error {
+	if !e.from.isUnread(h) {
+		return nil
+	}
+	for _, f := range versions {
+		if !f.IsRegular() {
+			continue
+		}
+		if _, listed, err := e.archive.Version.Item(f.ID); err != nil {
+			return err
+		} else if !listed {
+			e.salvaged[f.ID] = true
+		}
+	}
+	return nil
 }
 
 // giveUp stops waiting for a listed head that cannot be read in full. It keeps the names that can be.

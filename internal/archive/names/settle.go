@@ -109,6 +109,9 @@ func (e *Edit) relist(ctx context.Context, since nametree.Ref) (count uint64, er
 			if _, listed, err = a.Version.Item(f.ID); !listed {
 				f.Earlier, f.Added = true, false
 			}
+		case e.salvaged[f.ID] && !f.precedes(dropped[f.ID]):
+			f.Earlier, f.Added = true, false
+			a.Warn(fmt.Sprintf("the lost names may have taken back the import of %q, so it is not listed; import it again to keep it", f.Path))
 		case !f.precedes(dropped[f.ID]):
 			if lists, err = e.List(f); lists {
 				count++

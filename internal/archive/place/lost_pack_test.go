@@ -102,3 +102,40 @@ func TestAFolderThatCannotBeWrittenIsNoReasonToGiveUpNames(t *testing.T) {
 		t.Errorf("fetching: %v", err)
 	}
 }
+
+func TestGivingUpAPackListsNoFileThatWasTakenBack(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	placeInParts(f)
+	var private []mesh.ItemID
+	check(t, names.Change(t.Context(), f.Archive, func(e *names.Edit) error {
+		check(t, e.Update(func(put func(string, []names.File) error) error {
+			for i := range 80 { // so many that the draft ends in another pack than the drop
+				name := fmt.Sprintf("m3-wrong/%02d", i)
+				file := names.File{Path: f.DataPath(name), ID: f.Write(name, []byte(name)), Size: uint64(len(name)), Revision: e.Revision()}
+				private = append(private, file.ID)
+				check(t, put(file.Path, []names.File{file}))
+			}
+			return nil
+		}))
+		return e.SaveDraft("import" + names.Interrupted)
+	}))
+	must(names.DropFolders(t.Context(), f.Archive, f.DataPath("m3-wrong")))
+	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	head, packs := f.StoredNames()
+	for _, id := range packs[len(packs)-3:] {
+		hide(f, id)
+	}
+	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
+		t.Fatalf("fetching: %v", err)
+	}
+	if err := names.Recover(t.Context(), f.Archive, f.How.Fetcher); !errors.Is(err, names.ErrUnreadNames) || len(archivetest.Entries(f.Archive)) == 0 {
+		t.Fatalf("recovering gave no names: %v", err)
+	}
+	must(names.Drop(t.Context(), f.Archive, head.String()))
+	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	for _, id := range private {
+		if _, unlisted := f.Listed(id); unlisted == nil {
+			t.Fatal("a file that was taken back is listed")
+		}
+	}
+}
