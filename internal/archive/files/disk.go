@@ -23,15 +23,13 @@ type disk struct {
 	mount, stamp string
 	// unique means that no other disk has the stamp. Of the others, swappable marks those on a device, such as a camera's card.
 	unique, swappable bool
-	// named marks a network or FUSE mount whose stamp says what was mounted.
-	named bool
 }
 
 // from adds a mount's source to its stamp, if that names a place and not just a driver. It is hashed, since it may hold a password.
 func (d disk) from(source, root string) disk {
 	if strings.ContainsAny(source, ":/") && !strings.HasPrefix(source, "/dev/") {
 		sum := sha256.Sum256([]byte(source + "\x00" + root))
-		d.stamp, d.named = fmt.Sprintf("%s-%x", d.stamp, sum[:8]), true
+		d.stamp = fmt.Sprintf("%s-%x", d.stamp, sum[:8])
 	}
 	return d
 }
@@ -95,7 +93,7 @@ func (c diskChange) proof(folder string) proof {
 	switch {
 	case c.was.mount != c.is.mount, c.was.stamp != "" && c.was.stamp != c.is.stamp:
 		return func(f names.File, info fs.FileInfo) bool { return stamp.Of(f.Path, info) == f.Stamp }
-	case c.is.mount == "/", (c.is.unique || c.is.named) && c.was.stamp != "":
+	case c.is.mount == "/", c.is.unique && c.was.stamp != "":
 		return nil
 	case c.is.swappable:
 		return hasSizeAndTime

@@ -2,21 +2,22 @@ package files
 
 import "testing"
 
-func TestAShareIsKnownByItsSource(t *testing.T) {
-	for _, c := range []struct {
-		was, is    string
-		needsFiles bool
-	}{
-		{"server:/dumps", "server:/dumps", false},
-		{"//server/dumps", "//server/dumps", false},
-		{"server:/dumps", "server:/home", true},
-		{"/dev/fuse", "/dev/fuse", true},
-		{"s3fs", "s3fs", true},
+// A server can put another disk behind the same share, so a source tells disks apart but vouches for none.
+func TestAShareIsToldApartByItsSource(t *testing.T) {
+	for _, c := range [][2]string{
+		{"server:/dumps", "server:/dumps"},
+		{"//server/dumps", "//server/dumps"},
+		{"server:/dumps", "server:/home"},
+		{"/dev/fuse", "/dev/fuse"},
+		{"s3fs", "s3fs"},
 	} {
 		share := disk{mount: "/share", stamp: "alike"}
-		change := diskChange{share.from(c.was, "/"), share.from(c.is, "/")}
-		if got := change.proof("/share") != nil; got != c.needsFiles {
-			t.Errorf("%s, then %s: needs its old files: %v", c.was, c.is, got)
+		change := diskChange{share.from(c[0], "/"), share.from(c[1], "/")}
+		if change.proof("/share") == nil {
+			t.Errorf("%s: the share needs none of its old files", c)
+		}
+		if got := change.proof("/share/inner") != nil; got != (c[0] != c[1]) {
+			t.Errorf("%s: an inner folder needs its old files: %v", c, got)
 		}
 	}
 }
