@@ -14,7 +14,7 @@
 With marks, a first delivery to a minority would have spent the founding word, and left late founders waiting for a person. A first delivery now waits for a quorum, like all others.
 
 A second independent test found that `repair` and `place` did not store the verdicts that they verified. They now do.
-It also found a case that stays open: a copy starts the mesh, and the original still owes the founding word. The original and the emptied founders then have exactly the state of a new mesh that starts late.
+It also found a case that was [fixed later](bug-copy-starts-the-mesh.md): a copy starts the mesh, and the original still owes the founding word. The original and the emptied founders then have exactly the state of a new mesh that starts late.
 Closing it means that every late start needs `vouch`.
 
 **Cost.** `submit` fetches the latest head, for at most 2 s if nobody waits. A folder that is copied between `found` and a late start needs `vouch`.

@@ -55,10 +55,15 @@ func isMorePrivate(path string, info fs.FileInfo, f names.File) bool {
 	if !osfile.HasModes {
 		return false
 	}
+	if list, _ := ReadACL(path, DefaultACL); info.IsDir() && recordsACLs(f) && !sameForOthers(list, f.DefaultACL) {
+		return true // its new files would get other rights
+	}
 	if list, _ := ReadACL(path, AccessACL); list != "" && recordsACLs(f) {
 		return !sameForOthers(list, f.ACL) // any of its entries may shut somebody out
 	}
-	return admitsMore(permOf(f), info.Mode())
+	// The users that a list names get up to the group's bits. Without it, they are sure only of what the group and the others both have.
+	named, sure := permOf(f)>>3&0o7, info.Mode()>>3&info.Mode()
+	return admitsMore(permOf(f), info.Mode()) || f.ACL != "" && named&^sure != 0
 }
 
 // sameForOthers compares two access control lists, but for their version and the owner's entry, which come first.

@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // allButOne is a list that lets everybody but user 1234 read, and nobody write.
@@ -64,5 +66,45 @@ func TestOverwritingFindsATargetThatIsNamedThroughALinksParent(t *testing.T) {
 	check(t, errors.Join(os.WriteFile(target+"/file", nil, 0o644), os.Mkdir(target+"/inside", 0o755), os.Symlink(target+"/inside", link)))
 	if got := restore(f, link+"/..", true); got.Failed.Count > 0 || string(must(os.ReadFile(target+"/file"))) != "data" {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestRestoreGivesBackNoAccessThatWasRevoked(t *testing.T) {
+	t.Parallel()
+	const onlyOne = "02000000" + "01000700ffffffff" + "02000500d2040000" + "04000500ffffffff" + "10000500ffffffff" + "20000000ffffffff"
+	for _, c := range [][2]string{{"folder/file", files.AccessACL}, {"folder", files.AccessACL}, {"folder", files.DefaultACL}} {
+		f := archivetest.NewFixture(t, 2)
+		f.Write("folder/file", []byte("data"))
+		path, attribute := f.DataPath(c[0]), c[1]
+		shutOutOne(t, path) // which skips the test where there are no lists
+		check(t, errors.Join(unix.Removexattr(path, files.AccessACL), os.Chmod(path, 0o750)))
+		check(t, unix.Setxattr(path, attribute, must(hex.DecodeString(onlyOne)), 0))
+		placeTwoCopies(f)
+		check(t, unix.Removexattr(path, attribute))
+		if got := restore(f, f.Data, false); got.Failed.Count != 1 || must(files.ReadACL(path, attribute)) != "" {
+			t.Errorf("%s: %+v", c, got)
+		}
+	}
+}
+
+func TestAnIntactFileKeepsItsOwnerAndGroup(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file away")
+	}
+	for _, stillLinked := range []bool{true, false} {
+		f := archivetest.NewFixture(t, 2)
+		f.Write("a", []byte("data"))
+		check(t, os.Link(f.DataPath("a"), f.DataPath("b")))
+		placeTwoCopies(f)
+		if !stillLinked {
+			check(t, os.Remove(f.DataPath("b")))
+			f.Write("b", []byte("data"))
+		}
+		check(t, errors.Join(os.Chown(f.DataPath("b"), 4242, 5000), os.Chtimes(f.DataPath("b"), time.Time{}, time.Unix(1e9, 0))))
+		got := restore(f, f.Data, false)
+		if user, group := osfile.Owner(must(os.Stat(f.DataPath("b")))); user != 4242 || group != 5000 {
+			t.Errorf("still linked: %v; it now belongs to %d:%d: %+v", stillLinked, user, group, got)
+		}
 	}
 }

@@ -20,8 +20,9 @@ import (
 )
 
 var (
-	errDiffers = errors.New("something else is there; --overwrite replaces a file or link")
-	ErrAlias   = errors.New("this disk takes the name for that of another file, as one does that ignores case")
+	errDiffers    = errors.New("something else is there; --overwrite replaces a file or link")
+	errOtherOwner = errors.New("it is there, but was imported as a hard link to a file that now has another owner or group; --overwrite links them")
+	ErrAlias      = errors.New("this disk takes the name for that of another file, as one does that ignores case")
 )
 
 // file restores a file in its folder, as another name of first unless that is
@@ -36,6 +37,8 @@ func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first s
 		return err
 	}
 	switch {
+	case first != "" && intact && !r.Overwrite && !r.sameOwner(first, old):
+		err = errOtherOwner
 	case first != "" && r.hardLink(w, first, old):
 	case intact && hasAttributes(dir.Root, old.FileInfo, w.File):
 	case intact && hasOneName(dir.Name(), old.FileInfo):
@@ -43,7 +46,7 @@ func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first s
 			err = setAttributes(dir.Root, old.Name(), w.File)
 		}
 	default: // even if it is intact: its other names may be outside the target
-		err = r.fetch(ctx, dir.Root, w, old)
+		err = r.fetch(ctx, dir.Root, w, old, intact && !r.Overwrite)
 	}
 	if err != nil && !errors.As(err, new(incompleteError)) {
 		return err
@@ -70,6 +73,17 @@ func (r *Restorer) examine(ctx context.Context, old *occupant, f names.File) (in
 		err = errMorePrivate
 	}
 	return intact, err
+}
+
+// sameOwner reports whether a restored file has the owner and group of an occupant.
+func (r *Restorer) sameOwner(name string, old *occupant) bool {
+	info, err := r.tree.root.Lstat(name)
+	if err != nil {
+		return false
+	}
+	user, group := osfile.Owner(info)
+	oldUser, oldGroup := osfile.Owner(old.FileInfo)
+	return user == oldUser && group == oldGroup
 }
 
 func hasOneName(dir string, file fs.FileInfo) bool {
@@ -143,8 +157,8 @@ func (r *Restorer) link(w wanted) error {
 	return incomplete(setTime(dir.Root, name, w.File))
 }
 
-// fetch downloads a file, in place of old unless that is nil.
-func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, old *occupant) error {
+// fetch downloads a file, in place of old unless that is nil. With keepOwner, the new file takes its owner and group.
+func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, old *occupant, keepOwner bool) error {
 	file := durable.Resumable{Dir: dir, Name: slashed.Base(w.name), Version: w.ID[:], Perm: 0o600}
 	if old != nil {
 		file.Replace, file.BeforeReplacing = true, old.checkUnchanged
@@ -162,6 +176,9 @@ func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, old *occup
 		err := r.reader.Read(w.ID, nil, func(it download.Item) ([]download.Share, error) {
 			return download.Resume(ctx, r.reader.Fetcher, it, part, progress)
 		})
+		if err == nil && keepOwner && osfile.HasModes {
+			err = part.Chown(osfile.Owner(old.FileInfo))
+		}
 		if err == nil {
 			openEarly(part, w.File)
 		}
