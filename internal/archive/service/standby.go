@@ -60,7 +60,7 @@ func (s *Service) catchUp(ctx context.Context, a *archive.Archive) error {
 	}
 	s.StandBy()
 	s.metrics.catchUps.Inc()
-	s.Log.Warn("another folder has signed with the archive's key; caught up, and standing by", "change", a.Store.Head().Seq)
+	s.Log.Warn("another folder has signed with the archive's key; caught up, and standing by", "after", before.Seq, "change", a.Store.Head().Seq)
 	if setAside {
 		s.Log.Error("this folder had signed changes that no quorum took; they are in catalog/rivals, and a command that failed to deliver one must be run again", "up_to", before.Seq)
 	}

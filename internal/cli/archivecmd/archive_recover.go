@@ -20,6 +20,7 @@ import (
 
 func (f *archiveFlags) recoverCommand() *cobra.Command {
 	var reach connect.ArchiveFlags
+	var backTo uint64
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the archive's folder from the mesh, or bring it up to date",
@@ -28,16 +29,17 @@ the archive's key and the genesis. Run it also on a folder that is damaged, or r
 It signs nothing, removes only names that were dropped, and can be interrupted and run again.`,
 		Example: "  auditmesh archive recover --genesis genesis.json --archive-secret archive.key",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return f.recover(cmd, &reach) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.recover(cmd, &reach, backTo) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&reach.Genesis, "genesis", "", "the mesh's genesis `file` (default: the archive's own)")
 	option.WordListVar(flags, &reach.Options.Servers, "server", "`URL` of an auditor or mirror, if the founding auditors have all left")
 	option.WordListVar(flags, &reach.Allow, "allow", "loopback or private `network` that providers may be in")
+	flags.Uint64Var(&backTo, "back-to", 0, "after a theft of the key: fetch no change, and set aside those after this `number`")
 	return cmd
 }
 
-func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags) error {
+func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags, backTo uint64) error {
 	for _, url := range reach.Options.Servers {
 		if err := mesh.CheckURL(url); err != nil {
 			return exit.UsageError(fmt.Errorf("--server: %w", err))
@@ -56,7 +58,12 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags) 
 	if err != nil {
 		return err
 	}
-	got, err := recovery.Recover(cmd.Context(), a, recovery.Recovery{Servers: reach.Options.Servers, Fetcher: fetcher})
+	var got *recovery.Recovered
+	if cmd.Flags().Changed("back-to") {
+		got, err = recovery.GoBack(cmd.Context(), a, backTo, fetcher)
+	} else {
+		got, err = recovery.Recover(cmd.Context(), a, recovery.Recovery{Servers: reach.Options.Servers, Fetcher: fetcher})
+	}
 	if got == nil {
 		return err
 	}

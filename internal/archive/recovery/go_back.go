@@ -1,0 +1,35 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+)
+
+// GoBack takes the folder back to change seq and its names, and sets the later changes aside. It undoes the fetching
+// of a thief's changes, which only a person can tell from those of another folder. It asks no auditor.
+// If only the names fail, it returns what it did together with the error.
+func GoBack(ctx context.Context, a *archive.Archive, seq uint64, fetcher *fetch.Fetcher) (*Recovered, error) {
+	lock, err := a.LockNames()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if err := a.Exclude(); err != nil {
+		return nil, err
+	}
+	if first, last := a.Genesis.Catalog.Seq, a.Store.Head().Seq; seq < first || seq > last {
+		err = fmt.Errorf("cannot go back to change %d: the mesh was founded at change %d, and the folder is at change %d", seq, first, last)
+	} else if err = names.ForgetAfter(a, seq); err == nil {
+		err = a.Store.GoBack(seq)
+	}
+	if err := errors.Join(err, a.Reload(), a.Close()); err != nil {
+		return nil, err
+	}
+	got := &Recovered{Catalog: a.Store.Head(), Confirmed: true}
+	return got, recoverNames(ctx, a, fetcher, got)
+}
