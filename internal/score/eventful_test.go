@@ -196,8 +196,17 @@ func votesOn(filed []*batch.Batch, seed [32]byte, confirm, silent bool) batch.Vo
 // The root is the one that release 840c2e0 computed, and it commits to all the verdicts
 // before it. No flag remakes it: if it changes, published verdicts no longer recompute.
 func TestPromise3VerdictsUnderRules4Recompute(t *testing.T) {
-	const want = "a90d61318ca93cb980529aa24dd461d25d117b275e7757ed061cac39a73959ca"
-	e, seen := newEventful(t, 4, 1), map[string]int{}
+	recomputes(t, 4, "a90d61318ca93cb980529aa24dd461d25d117b275e7757ed061cac39a73959ca", verdict.TrialsSection)
+}
+
+// The same holds of this root, which release 1cde446b computed.
+func TestPromise3VerdictsUnderRules5Recompute(t *testing.T) {
+	recomputes(t, 5, "a9d9d4b40251afb02587013c0bae4ea39b7a7d3d0fd1b17acd8f6523bf533892", verdict.PassedSection)
+}
+
+// recomputes plays 300 epochs, which must show every kind of event and a section that is the rules' own.
+func recomputes(t *testing.T, rules uint64, want string, own verdict.SectionName) {
+	e, seen := newEventful(t, rules, 1), map[string]int{}
 	for range 300 {
 		for _, row := range e.play() {
 			if row.Disputed {
@@ -215,7 +224,7 @@ func TestPromise3VerdictsUnderRules4Recompute(t *testing.T) {
 		}
 	}
 	for _, event := range []verdict.SectionName{
-		verdict.JobHolds, verdict.JobPaySection, verdict.WrongJobs, verdict.UnavailableSection, verdict.TrialsSection, verdict.ReleasedLosses,
+		verdict.JobHolds, verdict.JobPaySection, verdict.WrongJobs, verdict.UnavailableSection, own, verdict.ReleasedLosses,
 		verdict.PostponedSection, verdict.AwaySection, verdict.ThinSection, verdict.HeldSection, "disputed", "forfeit", "unproven", "failed-rate",
 	} {
 		if seen[string(event)] < 3 {

@@ -30,6 +30,7 @@ func TestPromise3VerdictsUnderReleasedRulesRecompute(t *testing.T) {
 		2: "1bf906016482adffa5cebe6006da2f6f0171e78eaaf97fae0e83765f177cd2dd",
 		3: "71e0ebfb579e7797de2b7ea78e1b1396585be35b595e2aecffe86542f5b13812",
 		4: "088ff25af4fa4821f1e840850df10f8afd477d6a7c72c5d4306354d4a08fc325",
+		5: "56e52ff23ae17331b01e7e6eec5987cfa754bf62e0d1631a404b9865c6d29282",
 	} {
 		c := newChainWith(t, func(g *mesh.Genesis) { g.Charter.Params = releasedParams; g.Charter.Params.Rules = rules })
 		r := rand.New(rand.NewPCG(rules, 6))
