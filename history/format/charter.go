@@ -54,6 +54,9 @@ func (c *Charter) Verifies() bool { return c.Params["rules"] >= 3 }
 // Fifth reports whether they are of version 5 or later.
 func (c *Charter) Fifth() bool { return c.Params["rules"] >= 5 }
 
+// Sixth reports whether they are of version 6 or later.
+func (c *Charter) Sixth() bool { return c.Params["rules"] >= 6 }
+
 // Revised reports whether they are of version 4 or later.
 func (c *Charter) Revised() bool { return c.Params["rules"] >= 4 }
 

@@ -47,6 +47,9 @@ func (p *Params) HoldsAwaitReruns() bool { return p.Rules >= 5 }
 // RerunsInputFiles reports whether every auditor can re-run a job that has its input as a file, as from rules 5 on.
 func (p *Params) RerunsInputFiles() bool { return p.Rules >= 5 }
 
+// Sixth reports whether the rules are of version 6 or later. docs/old-rules.md lists how version 5 differs.
+func (p *Params) Sixth() bool { return p.Rules >= 6 }
+
 // MayFollow reports whether a mesh that has adopted some rules may go on to p's.
 // From version 4 on they never fall. Programs that know only older ones allow it.
 func (p *Params) MayFollow(adopted uint64) bool {
@@ -63,7 +66,7 @@ type param struct {
 // table lists the parameters in their encoded order.
 func (p *Params) table() []param {
 	return []param{
-		{"rules", &p.Rules, 5, 1, 1 << 16},
+		{"rules", &p.Rules, 6, 1, 1 << 16},
 		{"answer_ms", &p.AnswerMillis, 5000, 10, 60_000},
 		{"min_runs", &p.MinRuns, 300, 1, 10_000},
 		{"placements_per_run", &p.PlacementsPerRun, 1800, 100, 1 << 40},

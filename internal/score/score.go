@@ -3,8 +3,8 @@
 //
 // This package only picks the version of the rules that the epoch's charter names:
 //
-//	v5      the newest rules, and the place for any change to scoring or pay
-//	v1to4   the released rules, frozen
+//	v5      rules 5, frozen, and rules 6, the place for any change to scoring or pay
+//	v1to4   the earlier rules, frozen
 //
 // Both use epoch, which opens the input set; tally, which counts its reports; trust; and arith.
 // Everything is integer arithmetic on one goroutine, so any processor gets the same root.
@@ -26,7 +26,7 @@ import (
 )
 
 // NewestRules is the highest version of the scoring rules that this build knows.
-const NewestRules = v5.Version
+const NewestRules = v5.Last
 
 // ErrUnknownRules means that the epoch's charter names a version of the rules
 // that only a newer build can compute.

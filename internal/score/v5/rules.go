@@ -1,6 +1,5 @@
-// Package v5 is rules 5, the newest, which docs/scoring.md and docs/losses.md describe.
-// It never tests a version. Once a release has these rules they are frozen, and the
-// next change copies the package.
+// Package v5 is rules 5 and their revision, rules 6, which docs/scoring.md and docs/losses.md describe.
+// Rules 5 are released and frozen, so every change must depend on [mesh.Params.Sixth].
 //
 // [Compute] has the steps in order. [Settle] decides claims about copies and jobs, and
 // [Rules.Grade] turns the counts of challenges into standings, trust, scores and shares.
@@ -14,8 +13,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score/trust"
 )
 
-// Version is the number of these rules in a charter.
-const Version = 5
+// Last is the newest version of the rules that this package computes.
+const Last = 6
 
 const unit = verdict.Unit
 
