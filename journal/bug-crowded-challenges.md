@@ -25,7 +25,7 @@ With 8 places as the least, a line of 1 Mbit/s stayed too full. Starting at 16 k
 **Still open.** A flood of reads of 4 KiB or less. With 500 at once on 4 Mbit/s, 9 of 197 challenges were late.
 Length cannot tell them from challenges, and rationing by address would hold back all auditors behind one proxy.
 
-Behind a reverse proxy the daemon's socket ends at the proxy, so it sees no queue: `TestKnownBugBehindAReverseProxyReadsFillTheUplink`. No fix was tried for that.
+Behind a reverse proxy the daemon's socket ends at the proxy, so it sees no queue. [That](bug-unseen-line.md) and [the flood](bug-short-reads-fill-the-line.md) were fixed later.
 
 **Tests.** `TestAnyNumberOfReadersLeavesTheUplinkToChallenges`, `TestUploadsFillTheDownlinkAndKeepItsQueueShort`, `TestOpeningDownloadsAndSmallReadsLeaveRoomOnTheDisk`,
-`TestAllTransfersButChallengesGiveWayOnTheLine` and `TestOneSourceDoesNotKeepAnotherWaiting`. Open: `TestKnownBugAFloodOfReadsAsShortAsChallengesFillsTheUplink`.
+`TestAllTransfersButChallengesGiveWayOnTheLine` and `TestOneSourceDoesNotKeepAnotherWaiting`.

@@ -25,7 +25,7 @@ and turned unready after 10 s.
 | a window in the daemon, from `TCP_INFO` | chosen |
 
 Each download keeps under way what its reader took in its bare round trip plus 100 ms. None of the first three was built. The window is a pure
-function, so it was tuned in a simulation (`go test ./internal/provider/pace -run FillTheUplink -v`), in which a download joins every 3 s.
+function, so it was tuned in a simulation (`go test ./internal/access/pace -run FillTheUplink -v`), in which a download joins every 3 s.
 The longest wait in the queue, for 16 downloads from 10 ms away:
 
 | design | 2 Mbit/s | 20 Mbit/s | 100 Mbit/s |

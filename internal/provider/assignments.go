@@ -41,7 +41,7 @@ const (
 func (s *Server) NewFetcher() *fetch.Fetcher {
 	network := *s.config.Fetch
 	network.Timeout = cmp.Or(network.Timeout, stallLimit)
-	network.Dial = s.downlink.Dialer(network.Dial)
+	network.Dial = s.line.Dialer(network.Dial)
 	return fetch.New(network)
 }
 

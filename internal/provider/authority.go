@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -25,6 +26,7 @@ type Authority struct {
 	genesis  *mesh.Genesis // nil before the mesh is founded
 	meshID   mesh.Hash
 	charter  atomic.Pointer[mesh.Charters]
+	auditors atomic.Pointer[pace.Landmarks] // of the latest charter known, which may be the founding one
 	standing atomic.Pointer[Standing]
 	stuck    atomic.Pointer[error] // why it cannot follow the mesh, if that is an ErrState
 }
@@ -71,7 +73,7 @@ func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest
 				if err == nil {
 					a.standing.Store(&standing)
 				}
-				a.charter.Store(charters)
+				a.learn(charters)
 			}
 			if err != nil && ctx.Err() == nil && mayHaveChanged() {
 				log.Warn("cannot follow the mesh's verdicts; reads are not affected", "error", err)
@@ -92,7 +94,16 @@ func ArchiveOnly(archive keys.SignKey) *Authority {
 }
 
 // Update replaces the charter with a later one that has been verified.
-func (a *Authority) Update(charter *mesh.Charter) { a.charter.Store(mesh.Unchanging(charter)) }
+func (a *Authority) Update(charter *mesh.Charter) { a.learn(mesh.Unchanging(charter)) }
+
+func (a *Authority) learn(charters *mesh.Charters) {
+	var urls []string
+	for _, auditor := range charters.Next.Roster {
+		urls = append(urls, auditor.URL)
+	}
+	a.auditors.Store(pace.NewLandmarks(urls...))
+	a.charter.Store(charters)
+}
 
 var errNoCharter = fault.Refuse(http.StatusServiceUnavailable, "this provider has seen no verdict yet, so it cannot tell who is authorized")
 

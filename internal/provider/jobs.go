@@ -106,7 +106,7 @@ func interruptWith(ctx context.Context, control *http.ResponseController) (detac
 }
 
 func (s *Server) receiveModule(ctx context.Context, body io.Reader, params mesh.Params, asked job.Job) ([]byte, error) {
-	module, err := io.ReadAll(io.LimitReader(s.downlink.Receive(ctx, body), int64(params.JobModuleBytes)+1))
+	module, err := io.ReadAll(io.LimitReader(s.line.Receive(ctx, body), int64(params.JobModuleBytes)+1))
 	if err != nil {
 		return nil, err
 	}
@@ -128,9 +128,9 @@ func (s *Server) sendResult(ctx context.Context, w http.ResponseWriter, asked jo
 		w.Header().Set(job.StderrHeader, base64.StdEncoding.EncodeToString(stderr))
 	}
 	answer := flushing{&patientWriter{w: w}}
-	paced := s.uplink.Yielding(ctx, answer)
+	paced := s.line.Yielding(ctx, answer)
 	if size > spool.InMemory {
-		paced = s.uplink.Download(ctx, answer, s.traffic.add)
+		paced = s.line.Download(ctx, answer, s.traffic.add)
 	}
 	out := bufio.NewWriterSize(paced, int(min(length, replyPiece)))
 	_, err := out.ReadFrom(io.MultiReader(bytes.NewReader(head), outcome.Output))

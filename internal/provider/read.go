@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	_ "github.com/auditmesh/auditmesh/internal/format/content/simd" // for faster proofs
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
-	"github.com/auditmesh/auditmesh/internal/provider/pace"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
@@ -47,9 +47,9 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 				return err
 			}
 		}
-		out = s.uplink.Download(r.Context(), flushing{patient}, s.traffic.add)
+		out = s.line.Download(r.Context(), flushing{patient}, s.traffic.add)
 	} else if storage.GivesWay(want) {
-		out = s.uplink.Yielding(r.Context(), flushing{patient})
+		out = s.line.Yielding(r.Context(), flushing{patient})
 	}
 	item, release, err := s.openToServe(r.Context(), id, want)
 	if err != nil {

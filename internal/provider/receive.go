@@ -84,7 +84,7 @@ func (s *Server) receive(w http.ResponseWriter, r *http.Request, in incoming) er
 	}
 	defer s.uploads.end(room)
 
-	body := newPatientBody(w, s.downlink.Receive(r.Context(), r.Body))
+	body := newPatientBody(w, s.line.Receive(r.Context(), r.Body))
 	_ = body.control.SetWriteDeadline(time.Time{})
 	if err := storage.PutIdentified(r.Context(), s.config.Store, in.id, in.size, body); errors.Is(err, content.ErrMismatch) {
 		return fault.WithStatus(http.StatusUnprocessableEntity, err)

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -30,7 +31,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/jobqueue"
 	"github.com/auditmesh/auditmesh/internal/provider/modulecache"
-	"github.com/auditmesh/auditmesh/internal/provider/pace"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
@@ -101,8 +101,7 @@ type Server struct {
 	modules   modulecache.Cache
 	sending   *semaphore.Weighted // large outputs of jobs whose turns have ended
 
-	uplink    *pace.Uplink
-	downlink  *pace.Downlink
+	line      *pace.Line
 	traffic   *traffic
 	jobInputs jobInputs
 	suspects  *suspects
@@ -127,8 +126,7 @@ func NewServer(config Config) *Server {
 		sandbox: sandbox.Pool{AtOnce: config.Jobs},
 		sending: semaphore.NewWeighted(int64(config.Jobs)),
 
-		uplink:   pace.NewUplink(config.DownloadRate),
-		downlink: pace.NewDownlink(config.ReceiveRate),
+		line:     newLine(config),
 		traffic:  &traffic{limit: config.MonthlyDownloads},
 		suspects: newSuspects(),
 		rebuilds: newRebuilds(),
@@ -172,9 +170,8 @@ func (s *Server) Close() {
 	s.stopAssignments()
 	s.awaitHealthCheck()
 	s.rebuilds.close()
+	s.line.Close()
 }
-
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.handler.ServeHTTP(w, r) }
 
 // Serve answers on public, and on admin if that is not nil, until ctx ends.
 // Then it lets requests in flight finish, for a while.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/provider/pace"
 )
 
 func TestTheLimitOnRateSlowsDownloadsAndNoSmallRead(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/access/tunnel"
@@ -40,17 +39,11 @@ type tenant struct {
 	key      keys.SignKey
 	newcomer *crowd.Guest // nil for a listed provider
 
-	mu      sync.Mutex
-	sources map[netip.Prefix]*source
-}
-
-type source struct {
-	places *semaphore.Weighted
-	users  int
+	streams *crowd.Places // by reader
 }
 
 func newTenant(conn net.Conn) *tenant {
-	return &tenant{conn: conn, allowance: rate.NewLimiter(newcomerRate, newcomerBurst), opened: make(chan struct{}), sources: map[netip.Prefix]*source{}}
+	return &tenant{conn: conn, allowance: rate.NewLimiter(newcomerRate, newcomerBurst), opened: make(chan struct{}), streams: crowd.NewPlaces(streamsPerSource)}
 }
 
 func (t *tenant) open(opened *tunnel.Tunnel) {
@@ -60,25 +53,7 @@ func (t *tenant) open(opened *tunnel.Tunnel) {
 
 // inTurn calls forward once the reader has fewer than streamsPerSource under way, unless ctx ends first.
 func (t *tenant) inTurn(ctx context.Context, reader netip.Prefix, forward func()) {
-	t.mu.Lock()
-	s := t.sources[reader]
-	if s == nil {
-		s = &source{places: semaphore.NewWeighted(streamsPerSource)}
-		t.sources[reader] = s
-	}
-	s.users++
-	t.mu.Unlock()
-	defer func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if s.users--; s.users == 0 {
-			delete(t.sources, reader)
-		}
-	}()
-	if s.places.Acquire(ctx, 1) == nil {
-		defer s.places.Release(1)
-		forward()
-	}
+	_ = t.streams.Do(ctx, reader, func() error { forward(); return nil }) // a reader that has gone needs no answer
 }
 
 // tenants has at most one tenant for each key. It is safe for concurrent use.

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/auditmesh/auditmesh/internal/system/crowd"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -31,7 +32,7 @@ type monthCount struct {
 
 // traffic applies the owner's limits on bytes. It is safe for concurrent use, apart from save.
 type traffic struct {
-	limiter *rate.Limiter
+	limit   *crowd.Turnstile // of bytes; nil for none
 	monthly uint64
 	file    string
 	saved   monthCount
@@ -42,9 +43,9 @@ type traffic struct {
 }
 
 func newTraffic(config Config) (*traffic, error) {
-	t := &traffic{limiter: rate.NewLimiter(rate.Inf, piece), monthly: config.Monthly, file: config.CountFile}
+	t := &traffic{monthly: config.Monthly, file: config.CountFile}
 	if config.Rate > 0 {
-		t.limiter = rate.NewLimiter(rate.Limit(config.Rate), int(max(piece, min(config.Rate/10, 1<<30))))
+		t.limit = crowd.NewTurnstile(rate.Limit(config.Rate), int(max(piece, min(config.Rate/10, 1<<30))))
 	}
 	if t.file == "" {
 		return t, nil
@@ -100,7 +101,7 @@ func (t *traffic) save() error {
 
 // meter puts a connection to a daemon under the limits.
 func (t *traffic) meter(conn net.Conn, way trip) net.Conn {
-	m := &meteredConn{Conn: conn, in: conn, traffic: t, paced: !way.short}
+	m := &meteredConn{Conn: conn, in: conn, traffic: t, paced: !way.short && t.limit != nil}
 	m.open, m.closed = context.WithCancel(context.Background())
 	if !way.listed {
 		m.in = io.LimitReader(conn, newcomerBytes)
@@ -121,7 +122,7 @@ func (m *meteredConn) charge(bytes int) error {
 	if err := m.traffic.spend(bytes); err != nil || !m.paced {
 		return err
 	}
-	return m.traffic.limiter.WaitN(m.open, bytes)
+	return m.traffic.limit.PassN(m.open, m, bytes)
 }
 
 func (m *meteredConn) Read(p []byte) (int, error) {

@@ -76,10 +76,11 @@ type Fetcher struct {
 	dialer   *dialer
 	arrivals *arrivals
 	chains   *chains
-	pool     *Pool         // nil unless made by Keeping
-	fresh    bool          // see Fresh
-	header   string        // further lines for each request
-	extra    *atomic.Int32 // see Counting
+	pool     *Pool                   // nil unless made by Keeping
+	fresh    bool                    // see Fresh
+	header   string                  // further lines for each request
+	extra    *atomic.Int32           // see Counting
+	pace     func(net.Conn) net.Conn // see Pacing
 }
 
 // New returns a Fetcher.
@@ -199,6 +200,13 @@ func requests(r content.Range) iter.Seq[content.Range] {
 	}
 }
 
+// Pacing returns a Fetcher whose HTTP clients wrap each connection with pace.
+func (f *Fetcher) Pacing(pace func(net.Conn) net.Conn) *Fetcher {
+	other := *f
+	other.pace = pace
+	return &other
+}
+
 // HTTPClient returns a client for other calls to addresses from the catalog.
 // It has the same guard and sources, uses no proxy and follows no redirect.
 func (f *Fetcher) HTTPClient() *http.Client { return f.HTTPClientFor(2) }
@@ -217,6 +225,9 @@ func (f *Fetcher) HTTPClientFor(calls int) *http.Client {
 				conn, err := f.dialer.dial(ctx, address, time.Now().Add(f.config.Timeout))
 				if err != nil {
 					return nil, err
+				}
+				if f.pace != nil {
+					conn.Conn = f.pace(conn.Conn)
 				}
 				return conn, nil
 			},

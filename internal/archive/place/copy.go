@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
@@ -198,7 +199,7 @@ func newCopier(a *archive.Archive, how transfer.Copying) *copier {
 	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq, signed: a.Now(), networks: map[string]string{}}
 	c.tasks, c.budget, c.superseded = new(Tasks), NewBudget(how.MaxBytes), func() bool { return false }
 	c.pool = &pool{insist: how.Insist, busyPatience: cmp.Or(how.Busy, defaultBusy), records: map[mesh.ProviderID]*record{}}
-	c.uploader.HTTP = how.Fetcher.HTTPClientFor(int(transfer.AtOnce(c.Parallel)))
+	c.uploader.HTTP = how.Fetcher.Pacing(new(pace.Uploads).Pace).HTTPClientFor(int(transfer.AtOnce(c.Parallel)))
 	return c
 }
 

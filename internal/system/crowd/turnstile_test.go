@@ -27,8 +27,8 @@ func TestASourceWaitsOneTurnBehindAFloodAndNoneForThoseThatLeft(t *testing.T) {
 		within("192.0.2.2:1", 2*time.Second)
 		leave()
 		flood.Wait()
-		if within("192.0.2.1:2", time.Second); len(turnstile.lines) != 0 {
-			t.Errorf("%d sources are remembered", len(turnstile.lines))
+		if within("192.0.2.1:2", time.Second); len(turnstile.firsts.parties) != 0 {
+			t.Errorf("%d sources are remembered", len(turnstile.firsts.parties))
 		}
 	})
 }

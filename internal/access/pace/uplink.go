@@ -4,15 +4,16 @@ package pace
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"os"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/system/crowd"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -28,27 +29,22 @@ const (
 	Piece = content.GroupSize + 3<<10
 )
 
+var errStalled = fmt.Errorf("the other end takes no bytes: %w", os.ErrDeadlineExceeded)
+
 // Uplink shares the provider's link among long answers, and leaves room for challenges.
 type Uplink struct {
-	limiter *rate.Limiter // nil for no limit
-	// turn is held by the one download that waits for the limiter. If all waited there,
-	// those that hang up would leave it in debt, and the link idle for as long.
-	turn    *semaphore.Weighted
+	limit   *crowd.Turnstile // the operator's, or nil
+	valve   *valve
 	queue   routerQueue
 	senders senders
 }
 
-// NewUplink returns an Uplink with a limit on downloads. Zero means none.
-func NewUplink(bytesPerSecond uint64) *Uplink {
-	return &Uplink{limiter: newLimiter(bytesPerSecond), turn: semaphore.NewWeighted(1)}
-}
-
-// newLimiter returns a limiter that can grant a Piece at once, or nil for a rate of zero.
-func newLimiter(bytesPerSecond uint64) *rate.Limiter {
+// newLimit returns a turnstile for bytes that can grant a Piece at once, or nil for a rate of zero.
+func newLimit(bytesPerSecond uint64) *crowd.Turnstile {
 	if bytesPerSecond == 0 {
 		return nil
 	}
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(Piece, int(bytesPerSecond/10)))
+	return crowd.NewTurnstile(rate.Limit(bytesPerSecond), max(Piece, int(bytesPerSecond/10)))
 }
 
 // Download returns the writer for an answer that the operator's limit covers. It tells count of the bytes that it sends.
@@ -71,13 +67,19 @@ type download struct {
 }
 
 func (d *download) Write(p []byte) (sent int, err error) {
+	limited, governed := d.count != nil && d.uplink.limit != nil, d.uplink.valve.governs(d.conn)
 	for sent < len(p) && err == nil {
 		n := min(len(p)-sent, Piece)
-		if d.count != nil && d.uplink.limiter != nil {
-			if err := d.awaitRate(n); err != nil {
-				return sent, err
-			}
-		} else if d.room >= len(p)-sent {
+		if limited {
+			err = d.awaitRate(n)
+		}
+		if governed && err == nil {
+			err = d.uplink.valve.pass(d.ctx, d.conn.source, n)
+		}
+		if err != nil {
+			return sent, err
+		}
+		if !limited && !governed && d.room >= len(p)-sent {
 			n = len(p) - sent
 		}
 		n, err = d.sendTurn(p[sent : sent+n])
@@ -88,13 +90,7 @@ func (d *download) Write(p []byte) (sent int, err error) {
 	return sent, err
 }
 
-func (d *download) awaitRate(bytes int) error {
-	if err := d.uplink.turn.Acquire(d.ctx, 1); err != nil {
-		return err
-	}
-	defer d.uplink.turn.Release(1)
-	return d.uplink.limiter.WaitN(d.ctx, bytes)
-}
+func (d *download) awaitRate(bytes int) error { return d.uplink.limit.PassN(d.ctx, d, bytes) }
 
 func (d *download) sendTurn(p []byte) (sent int, err error) {
 	defer d.leaveSeat()
@@ -121,7 +117,7 @@ func (d *download) leaveSeat() {
 func (d *download) awaitRoom() (err error) {
 	for began := time.Now(); d.room == 0; {
 		state, known := sendState{}, false
-		if d.conn != nil {
+		if d.conn != nil && d.conn.socket != nil {
 			state, known = d.conn.socket.sending()
 		}
 		if !known {
@@ -135,7 +131,7 @@ func (d *download) awaitRoom() (err error) {
 		}
 		switch {
 		case room == 0 && now.Sub(began) > stallLimit:
-			return os.ErrDeadlineExceeded
+			return errStalled
 		case room == 0:
 			if !wait.For(d.ctx, pollEvery) {
 				return d.ctx.Err()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,10 +101,11 @@ func (s *routedSocket) offer(int)                    {}
 
 // A rush is readers of one uplink, in virtual time.
 type rush struct {
-	ctx     context.Context
-	uplink  *Uplink
-	router  *router
-	readers sync.WaitGroup
+	ctx       context.Context
+	uplink    *Uplink
+	router    *router
+	readers   sync.WaitGroup
+	strangers atomic.Int32
 
 	mu      sync.Mutex
 	sent    int
@@ -111,7 +113,7 @@ type rush struct {
 }
 
 func newRush(ctx context.Context, mbit int, holds time.Duration) *rush {
-	return &rush{ctx: ctx, uplink: NewUplink(0), router: &router{bytesPerSecond: mbit * 125_000, holds: holds}, slowest: map[byte]time.Duration{}}
+	return &rush{ctx: ctx, uplink: new(Uplink), router: &router{bytesPerSecond: mbit * 125_000, holds: holds}, slowest: map[byte]time.Duration{}}
 }
 
 func (r *rush) answer(source byte, s *routedSocket) *download {
@@ -264,39 +266,4 @@ func TestUploadsFillTheDownlinkAndKeepItsQueueShort(t *testing.T) {
 			}
 		}
 	}
-}
-
-// A proxiedSocket ends at a reverse proxy on the same machine, which takes all at once and sends it on.
-type proxiedSocket struct {
-	*routedSocket
-	taken uint64
-}
-
-func (s *proxiedSocket) Write(p []byte) (int, error) {
-	s.change(func(*sendState) { s.taken += uint64(len(p)) })
-	return s.routedSocket.Write(p)
-}
-
-func (s *proxiedSocket) sending() (seen sendState, known bool) {
-	s.change(func(*sendState) {
-		seen = sendState{segment: testSegment, acknowledged: s.taken, least: time.Microsecond, recent: time.Microsecond}
-	})
-	return seen, true
-}
-
-// Known issue (harm): Behind a reverse proxy, or on macOS or Windows, a daemon cannot see its line, so uploads and reads can
-// crowd out challenges.
-// To avoid it: Serve directly, on Linux. `--download-rate` bounds large reads.
-func TestKnownBugBehindAReverseProxyReadsFillTheUplink(t *testing.T) {
-	r, _ := withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
-		for range 300 {
-			s := &proxiedSocket{routedSocket: &routedSocket{router: r.router}}
-			d := &download{ctx: r.ctx, uplink: r.uplink, w: s, conn: &connection{socket: s}}
-			r.readers.Go(func() { _, _ = d.Write(make([]byte, content.GroupSize)) })
-		}
-	})
-	if r.router.longest > fetch.DefaultTimeout {
-		t.Skipf("known bug: a challenge would wait %v", r.router.longest)
-	}
-	t.Error("the queue stays short: make this a test, and remove the known issue")
 }

@@ -4,5 +4,5 @@ package pace
 
 import "net"
 
-// socketOf knows nothing here, so only --download-rate leaves room on the line.
+// socketOf knows nothing here, so valves pace all transfers.
 func socketOf(net.Conn) socket { return nil }

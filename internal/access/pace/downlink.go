@@ -8,9 +8,8 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
 // leastOffer is the window, in segments, that a sender always has. With
@@ -20,13 +19,9 @@ const leastOffer = spareSegments + 1
 // Downlink keeps the queue before the provider's downlink short, since a challenge waits
 // there twice. It offers each sender the window that a download would allow itself.
 type Downlink struct {
-	queue   routerQueue
-	limiter *rate.Limiter // the operator's limit, or nil
-}
-
-// NewDownlink returns a Downlink with a limit on rate. Zero means none.
-func NewDownlink(bytesPerSecond uint64) *Downlink {
-	return &Downlink{limiter: newLimiter(bytesPerSecond)}
+	queue routerQueue
+	limit *crowd.Turnstile // the operator's, or nil
+	valve *valve
 }
 
 // Receive returns a request's body, paced.
@@ -34,13 +29,16 @@ func (d *Downlink) Receive(ctx context.Context, body io.Reader) io.Reader {
 	return d.pace(ctx, connectionOf(ctx), body)
 }
 
-// pace returns a paced reader of what comes in on conn. That is nil if the system says nothing about it.
+// pace returns a paced reader of what comes in on conn. That may be nil.
 func (d *Downlink) pace(ctx context.Context, conn *connection, in io.Reader) io.Reader {
-	if conn != nil {
+	if conn != nil && conn.socket != nil {
 		in = &pacedBody{body: in, downlink: d, conn: conn}
 	}
-	if d.limiter != nil {
-		in = limitedBody{ctx, in, d.limiter}
+	if d.valve.governs(conn) {
+		in = &limitedBody{ctx, in, d.valve.pass}
+	}
+	if d.limit != nil {
+		in = &limitedBody{ctx, in, d.limit.PassN}
 	}
 	return in
 }
@@ -63,12 +61,8 @@ func (d *Downlink) Dialer(dial dialFunc) dialFunc {
 		if err != nil {
 			return nil, err
 		}
-		var known *connection
-		if s := socketOf(conn); s != nil {
-			known = &connection{socket: s}
-		}
 		open, closed := context.WithCancel(context.Background())
-		return &pacedConn{Conn: conn, in: d.pace(open, known, conn), closed: closed}, nil
+		return &pacedConn{Conn: conn, in: d.pace(open, newConnection(conn), conn), closed: closed}, nil
 	}
 }
 
@@ -91,14 +85,14 @@ func (c *pacedConn) Close() error {
 }
 
 type limitedBody struct {
-	ctx     context.Context
-	body    io.Reader
-	limiter *rate.Limiter
+	ctx   context.Context
+	body  io.Reader
+	await func(ctx context.Context, source any, bytes int) error
 }
 
-func (b limitedBody) Read(p []byte) (int, error) {
+func (b *limitedBody) Read(p []byte) (int, error) {
 	n, err := b.body.Read(p[:min(len(p), Piece)])
-	return n, cmp.Or(err, b.limiter.WaitN(b.ctx, n))
+	return n, cmp.Or(err, b.await(b.ctx, b, n))
 }
 
 type pacedBody struct {

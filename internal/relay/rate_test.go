@@ -7,14 +7,10 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // A cancelled wait at the limiter is not refunded while later ones are queued.
-//
-// Known issue (delay): Readers that hang up put a relay's `--rate` in debt. It can then stand idle for minutes, while
-// downloads and uploads through it wait.
-func TestKnownBugReadersThatHangUpPutTheRateInDebt(t *testing.T) {
+func TestReadersThatHangUpLeaveTheRateNoDebt(t *testing.T) {
 	var took time.Duration
 	bubble.Test(t, func(*testing.T) {
 		limits := must(newTraffic(Config{Rate: piece}))
@@ -38,5 +34,7 @@ func TestKnownBugReadersThatHangUpPutTheRateInDebt(t *testing.T) {
 		must(transfer().Read(make([]byte, piece)))
 		took = time.Since(began)
 	})
-	knownbug.Expect(t, took > 3*time.Second, "on the idle relay, a second's worth of bytes took %v", took)
+	if took > 3*time.Second {
+		t.Errorf("on the idle relay, a second's worth of bytes took %v", took)
+	}
 }

@@ -9,7 +9,7 @@ import (
 
 func TestDownloadsThatHangUpDoNotUseUpTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		u := NewUplink(Piece)
+		u := &NewLine(Config{DownloadRate: Piece}).Uplink
 		await := func(ctx context.Context) error {
 			return (&download{ctx: ctx, uplink: u}).awaitRate(Piece)
 		}

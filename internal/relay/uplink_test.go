@@ -17,11 +17,11 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -29,6 +29,7 @@ import (
 // The relays are modelled by their limit on each reader's requests.
 type uplink struct {
 	data []byte
+	line *pace.Line // the daemon's
 
 	mu     sync.Mutex
 	free   time.Time          // when the queue will be empty
@@ -58,10 +59,13 @@ func (u *uplink) answer(conn net.Conn, relay *tenant, reader netip.Prefix) {
 	_, item := content.InMemory(u.data)
 	var body bytes.Buffer
 	must(0, errors.Join(err, item.WriteSlice(&body, want)))
-	send := func() {
+	write := func() {
 		if wait.For(ctx, u.queue(body.Len()+300)) { // with its headers
 			_, _ = fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s", body.Len(), &body)
 		}
+	}
+	send := func() {
+		_ = u.line.InTurn(request.WithContext(pace.WithConnection(ctx, connFrom{conn, reader.Addr()})), int(want.Length), write)
 	}
 	if relay == nil {
 		send()
@@ -69,6 +73,13 @@ func (u *uplink) answer(conn net.Conn, relay *tenant, reader netip.Prefix) {
 		relay.inTurn(ctx, reader, send)
 	}
 }
+
+type connFrom struct {
+	net.Conn
+	reader netip.Addr
+}
+
+func (c connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.reader.AsSlice()} }
 
 func (u *uplink) fetcher(user byte) *fetch.Fetcher {
 	return fetch.New(fetch.Config{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
@@ -79,16 +90,13 @@ func (u *uplink) fetcher(user byte) *fetch.Fetcher {
 }
 
 // A read tries a further way each second, and all ways share the home's uplink. So a queue multiplies the load.
-//
-// Known issue (harm): Two or three restores of many small files can fail a sound provider on an uplink of 2 Mbit/s.
-// Relays make it worse, since a slow read is answered once through each.
-// To avoid it: Restore with a low `--parallel`.
-func TestKnownBugSmallReadsThroughRelaysFailAThinProvider(t *testing.T) {
+func TestRestoresOfSmallFilesFailNoChallengeOfAThinProvider(t *testing.T) {
 	hosts := []string{"203.0.113.1:7700", "203.0.113.2:7700", "203.0.113.3:7700"}
 	missed := func(url string) int32 {
 		var failures atomic.Int32
 		bubble.Test(t, func(t *testing.T) {
-			u, daemon := &uplink{data: randomBytes(4000), relays: map[string]*tenant{}}, fetch.Source{URL: url}
+			u, daemon := &uplink{data: randomBytes(4000), line: pace.NewLine(pace.Config{}), relays: map[string]*tenant{}}, fetch.Source{URL: url}
+			defer u.line.Close()
 			for _, host := range hosts {
 				u.relays[host] = newTenant(nil)
 			}
@@ -116,6 +124,7 @@ func TestKnownBugSmallReadsThroughRelaysFailAThinProvider(t *testing.T) {
 	if failures := missed("http://203.0.113.9:7500"); failures > 0 {
 		t.Fatalf("at its own port it fails %d challenges", failures)
 	}
-	failures := missed(relayed.Address{Key: daemonKey, Relays: hosts}.String())
-	knownbug.Expect(t, failures > 0, "it fails %d challenges in 20 s", failures)
+	if failures := missed(relayed.Address{Key: daemonKey, Relays: hosts}.String()); failures > 0 {
+		t.Errorf("through relays it fails %d challenges in 20 s", failures)
+	}
 }

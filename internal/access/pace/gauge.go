@@ -1,0 +1,127 @@
+package pace
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// lateBy is how much longer than the shortest a round trip must take to show a queue.
+	lateBy = 2 * queueTarget
+	// firstPatience is how long a round trip may take while the shortest is not known.
+	firstPatience = time.Second
+	// secondOpinions is how many other landmarks are tried when one is late, since it may be at fault itself.
+	secondOpinions = 3
+	// After forgetAfter late rounds in a row the daemon is hardly sending. So the
+	// delay has another cause, such as a new route, and is taken as normal.
+	forgetAfter = 20
+)
+
+// Dialer opens a TCP connection to host:port.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+// lineState is the result of one test of the line.
+type lineState int
+
+const (
+	unknown lineState = iota
+	prompt
+	crowded
+	doubtful // readers meet a queue, which may be on their own lines
+)
+
+// A gauge tells whether packets are waiting at the router. It times handshakes
+// with landmarks, or failing that goes by the readers' own connections.
+type gauge struct {
+	landmarks func() *Landmarks
+	dial      Dialer
+
+	// Only the goroutine that calls read uses these.
+	quickest string        // the landmark that answered last, or empty
+	shortest time.Duration // of the round trips since there has been one
+	late     int           // rounds in a row
+
+	mu sync.Mutex
+	// The readers' connections that were observed since the last read, and those that showed a queue.
+	readers, queued int
+}
+
+func (g *gauge) known() *Landmarks {
+	if g.landmarks != nil {
+		if l := g.landmarks(); l != nil {
+			return l
+		}
+	}
+	return &noLandmarks
+}
+
+// scope returns how far away the mesh is.
+func (g *gauge) scope() scope { return g.known().scope }
+
+// observe takes the state of a reader's connection. The system's mean round trip lags, so a small rise counts.
+func (g *gauge) observe(s sendState) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.readers++; s.queued() || s.least > farthest {
+		g.queued++
+	}
+}
+
+// read tests the line.
+func (g *gauge) read(ctx context.Context) lineState {
+	state := g.askLandmarks(ctx)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if state == unknown && g.readers > 0 {
+		if state = prompt; 4*g.queued > g.readers {
+			state = doubtful
+		}
+	}
+	g.readers, g.queued = 0, 0
+	return state
+}
+
+func (g *gauge) askLandmarks(ctx context.Context) lineState {
+	var others []string
+	all := g.known().addresses
+	for _, i := range rand.Perm(len(all))[:min(len(all), secondOpinions)] {
+		others = append(others, all[i])
+	}
+	switch {
+	case g.quickest != "" && g.race(ctx, g.quickest), g.race(ctx, others...):
+		g.late = 0
+		return prompt
+	case g.quickest == "":
+		return unknown
+	}
+	if g.late++; g.late >= forgetAfter {
+		g.quickest = ""
+	}
+	return crowded
+}
+
+// race connects to some landmarks at once, and reports whether any answered in time.
+func (g *gauge) race(ctx context.Context, addresses ...string) (answered bool) {
+	if g.quickest == "" {
+		g.shortest = firstPatience
+	}
+	ctx, stop := context.WithTimeout(ctx, g.shortest+lateBy)
+	defer stop()
+	var dials sync.WaitGroup
+	var winner sync.Once
+	began := time.Now()
+	for _, address := range addresses {
+		dials.Go(func() {
+			if conn, err := g.dial(ctx, address); err == nil {
+				winner.Do(func() { answered, g.quickest, g.shortest = true, address, min(g.shortest, time.Since(began)) })
+				stop()
+				_ = conn.Close()
+			}
+		})
+	}
+	dials.Wait()
+	return answered
+}

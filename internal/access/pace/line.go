@@ -1,0 +1,134 @@
+package pace
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/system/crowd"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// Windows need the system's view of a connection that crosses the line. There is none behind a
+// proxy or off Linux, and a short answer is over before its window has learned anything. Such
+// traffic is held to a rate instead, which rises while round trips over the line are prompt and
+// falls when they are late. The cake-autorate script tunes a router by the same idea.
+const (
+	// round is the pause between two tests of the line.
+	round = 500 * time.Millisecond
+	// linger is how long the tests go on after the traffic, which a proxy may still be sending.
+	linger = 5 * time.Second
+)
+
+// Config describes a provider's line.
+type Config struct {
+	// DownloadRate and ReceiveRate are the operator's limits, in bytes a second. Zero means none.
+	DownloadRate, ReceiveRate uint64
+	// Landmarks returns servers beyond the line, to which round trips can be timed. It may return nil.
+	Landmarks func() *Landmarks
+	// Dial connects to a landmark.
+	Dial Dialer
+	// Challenges, if not nil, returns the most that all auditors together may make in a second.
+	Challenges func() float64
+	// Untested, if not nil, is called while traffic is held to a guessed rate because the line cannot be tested.
+	Untested func()
+}
+
+// Line shares a provider's connection to the Internet. It is safe for concurrent use.
+type Line struct {
+	Uplink
+	Downlink
+	shortReads
+
+	gauge    gauge
+	untested func()
+	valves   []*valve
+	open     context.Context
+	close    context.CancelFunc
+
+	mu       sync.Mutex
+	steering bool
+	steerer  sync.WaitGroup
+}
+
+// NewLine returns a Line, which must be closed.
+func NewLine(config Config) *Line {
+	l := &Line{gauge: gauge{landmarks: config.Landmarks, dial: config.Dial}, untested: config.Untested}
+	l.open, l.close = context.WithCancel(context.Background())
+	out := l.newValve(leastRate, config.DownloadRate)
+	l.Uplink = Uplink{limit: newLimit(config.DownloadRate), valve: out}
+	l.Downlink = Downlink{limit: newLimit(config.ReceiveRate), valve: l.newValve(leastRate, config.ReceiveRate)}
+	l.shortReads = shortReads{
+		chunks: l.newValve(leastRate, config.DownloadRate), nearChunks: l.newValve(firstRate, config.DownloadRate), others: out,
+		places: crowd.NewPlaces(readsAtOnce), challenges: config.Challenges,
+	}
+	return l
+}
+
+// Close ends the tests of the line.
+func (l *Line) Close() {
+	l.mu.Lock()
+	l.close()
+	l.mu.Unlock()
+	l.steerer.Wait()
+}
+
+// crosses reports whether a connection's traffic may pass the line. That of a private or local
+// peer may if the mesh reaches beyond this machine. Where the mesh is not known, its request decides.
+func (l *Line) crosses(c *connection) bool {
+	if c == nil || c.peer == public {
+		return c != nil
+	}
+	mesh := l.gauge.known()
+	return mesh.scope > machine || c.forDistant && len(mesh.addresses) == 0
+}
+
+// sees reports whether the system can tell how a connection fares on the line. A peer that is nearer
+// than the mesh is taken for a proxy, which accepts all at once and passes it on out of sight.
+func (l *Line) sees(c *connection) bool {
+	return c.socket != nil && !c.forDistant && c.peer >= l.gauge.scope()
+}
+
+// noteTraffic counts bytes that have passed a valve, and has the rates steered from now on.
+func (l *Line) noteTraffic(v *valve, bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if v.passed += bytes; !l.steering && l.open.Err() == nil {
+		l.steering = true
+		l.steerer.Go(l.steer)
+	}
+}
+
+// steer tests the line and adjusts the rates once a round, for as long as some valve is busy.
+func (l *Line) steer() {
+	for began := time.Now(); wait.For(l.open, round); {
+		busy := l.endRound(began)
+		if len(busy) == 0 {
+			return
+		}
+		began = time.Now()
+		state := l.gauge.read(l.open)
+		for _, v := range busy {
+			if v.adjust(state); state == unknown && v.rate == firstRate && v.used >= provingUse*v.rate && l.untested != nil {
+				l.untested()
+			}
+		}
+	}
+}
+
+// endRound works out each valve's use since a time, and returns those that have been busy lately.
+func (l *Line) endRound(began time.Time) (busy []*valve) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for _, v := range l.valves {
+		if v.used, v.passed = float64(v.passed)/now.Sub(began).Seconds(), 0; v.used > leastRate/2 {
+			v.busyAt = now
+		}
+		if now.Sub(v.busyAt) < linger {
+			busy = append(busy, v)
+		}
+	}
+	l.steering = len(busy) > 0
+	return busy
+}
