@@ -31,8 +31,12 @@ func (n *node) openJobInputs() {
 }
 
 // expireJobInputs deletes old inputs once in each epoch, so that an auditor does not keep what the archive has dropped.
+// It then sees to the modules that must not expire.
 func (n *node) expireJobInputs(ctx context.Context) {
 	for epoch := n.schedule.EpochLength(); wait.For(ctx, epoch); {
 		n.jobInputs.Expire(time.Now().Add(-inputEpochs * epoch))
+		turn, end := context.WithTimeout(ctx, epoch)
+		n.keepHeldModules(turn)
+		end()
 	}
 }

@@ -3,12 +3,15 @@ package auditor
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // modulePace has short turns, since re-runs wait for a module one at a time. Turns grow
@@ -22,7 +25,7 @@ func (n *node) module(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte
 	if data, err := n.modules.Get(hash); err == nil {
 		return data, nil
 	}
-	data, err := remote.Seek(ctx, n.pool, modulePace, func(ctx context.Context, s remote.Server) ([]byte, error) {
+	data, err := n.seekModule(ctx, func(ctx context.Context, s remote.Server) ([]byte, error) {
 		data, err := s.Get(ctx, modulePath(hash), int64(limit))
 		if err == nil && job.ModuleHash(data) != hash {
 			return nil, jobfiles.ErrWrongModule
@@ -36,6 +39,54 @@ func (n *node) module(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte
 		n.log.Warn("cannot keep a module", "module", hash.Short(), "error", err)
 	}
 	return data, nil
+}
+
+// sweepAfter is how long a module may take before a second search joins the first.
+const sweepAfter = 5 * time.Second
+
+// seekModule runs two searches, since a turn that runs out may mean a slow link or a liar that drips.
+// The first lengthens its turns quickly, for the link. The second gives every server a short turn before any gets a longer one.
+func (n *node) seekModule(ctx context.Context, get func(context.Context, remote.Server) ([]byte, error)) ([]byte, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var sweeper sync.WaitGroup
+	var swept []byte
+	sweeper.Go(func() {
+		for turn := modulePace.Turn; wait.For(ctx, sweepAfter); turn *= 2 {
+			data, err := remote.Seek(ctx, n.pool, remote.Pace{Hedge: modulePace.Hedge, Width: modulePace.Width}, func(ctx context.Context, s remote.Server) ([]byte, error) {
+				ctx, end := context.WithTimeout(ctx, turn)
+				defer end()
+				return get(ctx, s)
+			})
+			if err == nil {
+				swept = data
+				stop()
+			}
+		}
+	})
+	data, err := remote.Seek(ctx, n.pool, modulePace, get)
+	stop()
+	if sweeper.Wait(); swept != nil {
+		return swept, nil
+	}
+	return data, err
+}
+
+// keepHeldModules fetches the modules of the jobs whose pay the latest verdict holds, and spares them
+// when room is short. A hold can outlast the auditors that were handed its module.
+func (n *node) keepHeldModules(ctx context.Context) {
+	latest := n.latest.Load()
+	state, err := docket.LoadShared(latest.table)
+	if err != nil {
+		return // auditing reports it
+	}
+	hashes := state.HeldModules()
+	n.modules.Need(hashes)
+	for _, hash := range hashes {
+		if !n.modules.Touch(hash) && ctx.Err() == nil {
+			_, _ = n.module(ctx, hash, uint64(latest.largestModule())) // the job's re-run reports a failure
+		}
+	}
 }
 
 func (h *held) largestModule() int64 {

@@ -28,6 +28,17 @@ type Modules struct {
 
 	mu      sync.Mutex
 	invited map[mesh.Hash]struct{}
+	needed  map[string]bool // by file name
+}
+
+// Need names the modules that go last, in place of those that it named before.
+func (m *Modules) Need(hashes []mesh.Hash) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.needed = map[string]bool{}
+	for _, hash := range hashes {
+		m.needed[hash.String()] = true
+	}
 }
 
 // Path returns the path of a module's file.
@@ -99,8 +110,16 @@ func (m *Modules) trim() error {
 		}
 	}
 	slices.SortFunc(files, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	var needed, others []os.FileInfo
+	for _, file := range files {
+		if m.needed[file.Name()] {
+			needed = append(needed, file)
+		} else {
+			others = append(others, file)
+		}
+	}
 	var total int64
-	for i, file := range files {
+	for i, file := range slices.Concat(needed, others) {
 		if total += file.Size(); total > maxModuleBytes || i >= maxModules {
 			err = errors.Join(err, os.Remove(filepath.Join(m.Dir, file.Name())))
 		}

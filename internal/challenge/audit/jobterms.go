@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -16,43 +17,84 @@ import (
 // could rightly have used. The plan's are no guide. A client goes by the newest version
 // that its verdict adopts, which is ahead of the plan, and a claim is heard epochs later.
 type jobTerms struct {
-	mesh   mesh.Hash
-	term   *term          // the running epoch's
-	latest verdict.Header // when the re-run begins
-	view   func(epoch mesh.Epoch, seq uint64) (View, error)
-	header func(mesh.Epoch) (*verdict.Header, error) // of an earlier verdict; may be nil
-	first  mesh.Epoch                                // the first that has a verdict
+	genesis *mesh.Genesis
+	mesh    mesh.Hash
+	term    *term          // the running epoch's
+	latest  verdict.Header // when the re-run begins
+	view    func(epoch mesh.Epoch, seq uint64) (View, error)
+	header  func(mesh.Epoch) (*verdict.Header, error) // of an earlier verdict; may be nil
+	held    bool                                      // the latest verdict holds the job
 }
 
 func (d *Desk) jobTerms() jobTerms {
-	return jobTerms{mesh: d.mesh, term: d.now, latest: d.verdict, view: d.View, first: d.Genesis.Schedule.First}
+	return jobTerms{mesh: d.mesh, term: d.now, latest: d.verdict, view: d.View, genesis: d.Genesis}
+}
+
+// A jobView is what a record is re-run under.
+type jobView struct {
+	View
+	// unproved says why the provider's signature could not be checked, or is nil. Without that, no result is wrong.
+	unproved error
 }
 
 // viewFor returns what to re-run a record under. It returns rerun.ErrUnsigned only if it had
 // every version at hand under which the record could have been signed.
-func (t *jobTerms) viewFor(rec *job.Record) (View, error) {
+//
+// A hold can outlast those versions, so a held job is run without them. A verdict holds only
+// a job whose client's signature it has checked itself, or that an honest auditor has.
+func (t *jobTerms) viewFor(rec *job.Record) (jobView, error) {
 	counting, unseen := t.versions(rec.Due, rec.Due)
 	vouched := func(c challenge.Catalog) bool { return rec.VerifyClient(t.mesh, job.ClientsOf(c.Charter())) }
-	if !rec.VerifyClient(t.mesh, t.term.clients) && !slices.ContainsFunc(counting, vouched) {
-		return View{}, cmp.Or(unseen, t.awaits(rec.Due, adoptionLag), rerun.ErrUnsigned)
+	if !t.held && !rec.VerifyClient(t.mesh, t.term.clients) && !slices.ContainsFunc(counting, vouched) {
+		return jobView{}, cmp.Or(unseen, t.awaits(rec.Due, adoptionLag), rerun.ErrUnsigned)
 	}
 	// The client had the verdict before its job's epoch or, just after a cutoff, the one before that.
 	ordered, unseen := t.versions(max(rec.Epoch, 2)-2, max(rec.Epoch, 1)-1)
 	unseen = cmp.Or(unseen, t.awaits(rec.Epoch, 1))
 	ordered = slices.DeleteFunc(ordered, func(c challenge.Catalog) bool { return int(rec.Provider) >= len(c.Providers()) })
+	outlasted, view := t.held && unseen != nil && len(ordered) > 0, jobView{}
 	if !slices.ContainsFunc(ordered, func(c challenge.Catalog) bool { return rec.VerifyProvider(t.mesh, c.Providers()[rec.Provider].Key) }) {
-		return View{}, cmp.Or(unseen, rerun.ErrUnsigned)
+		if view.unproved = cmp.Or(unseen, rerun.ErrUnsigned); !outlasted {
+			return jobView{}, view.unproved
+		}
 	}
 	charter := *t.term.Charter
 	for _, c := range ordered {
 		charter.Params = job.Widest(charter.Params, c.Charter().Params)
 	}
-	// The newest version that lists the input knows best who holds it. If none does, the re-run says so.
-	listing := slices.IndexFunc(ordered, func(c challenge.Catalog) bool {
-		_, found, _ := c.Item(rec.Input)
-		return found
-	})
-	return View{Catalog: ordered[max(listing, 0)], Charter: &charter, Listings: t.term.Listings}, nil
+	own := job.Widest(charter.Params, mesh.Params{JobInputBytes: rec.InputSize, JobMemoryBytes: rec.MemoryBytes, JobOutputBytes: rec.OutputBytes})
+	if outlasted && own.Check(t.genesis.Schedule, t.genesis.Test) == nil {
+		charter.Params = own
+	}
+	view.View = View{Catalog: t.catalogFor(rec, ordered), Charter: &charter, Listings: t.term.Listings}
+	return view, nil
+}
+
+// catalogFor returns the newest of some versions, which knows where providers are now. It has a job's
+// input as the last to list it did. If none did, the re-run says so, unless the job is held.
+func (t *jobTerms) catalogFor(rec *job.Record, newestFirst []challenge.Catalog) challenge.Catalog {
+	for _, c := range newestFirst {
+		if item, found, _ := c.Item(rec.Input); found {
+			return withItem{newestFirst[0], item}
+		}
+	}
+	if t.held {
+		return withItem{newestFirst[0], catalog.Item{ID: rec.Input, Size: rec.InputSize}}
+	}
+	return newestFirst[0]
+}
+
+// withItem is a catalog version in which one item is found, even if it has been dropped.
+type withItem struct {
+	challenge.Catalog
+	item catalog.Item
+}
+
+func (c withItem) Item(id mesh.ItemID) (catalog.Item, bool, error) {
+	if id == c.item.ID {
+		return c.item, true, nil
+	}
+	return c.Catalog.Item(id)
 }
 
 // awaits returns an error if the verdict that came lag epochs before e is not known yet.
@@ -67,7 +109,7 @@ func (t *jobTerms) awaits(e, lag mesh.Epoch) error {
 // and the verdicts of some epochs put in force. The error says why any is missing.
 func (t *jobTerms) versions(from, to mesh.Epoch) (found []challenge.Catalog, unseen error) {
 	headers := []*verdict.Header{&t.latest}
-	for e := max(from, t.first); e <= to && e < t.latest.Epoch && t.header != nil; e++ {
+	for e := max(from, t.genesis.Schedule.First); e <= to && e < t.latest.Epoch && t.header != nil; e++ {
 		if h, err := t.header(e); err != nil {
 			unseen = fmt.Errorf("verdict %d: %w", e, err)
 		} else {

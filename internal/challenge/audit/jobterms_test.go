@@ -19,7 +19,7 @@ import (
 )
 
 // exacting needs of a view what a real re-run does.
-func exacting(view View, rec *job.Record) error {
+func exacting(view jobView, rec *job.Record) error {
 	if _, found, _ := view.Catalog.Item(rec.Input); !found {
 		return errors.New("no such item")
 	}

@@ -42,9 +42,13 @@ func (q *Inquiry) Run(w World) {
 	case err != nil:
 		q.outcome.Err = err
 	case q.task.Fetch != nil:
-		q.outcome = w.FetchInput(view, rec, q.task.Fetch)
+		q.outcome = w.FetchInput(view.View, rec, q.task.Fetch)
 	default:
-		q.outcome.Digest, q.outcome.Err = w.Rerun(view, rec)
+		view.Charter.Params.JobMillis <<= q.task.Doublings
+		q.outcome.Digest, q.outcome.Err = w.Rerun(view.View, rec)
+		if q.outcome.Err == nil && q.outcome.Digest != rec.Result && view.unproved != nil {
+			q.outcome.Err = fmt.Errorf("%w: %w", rerun.ErrUnproved, view.unproved)
+		}
 	}
 }
 
@@ -58,7 +62,9 @@ func (d *Desk) NextInquiry(now time.Time) *Inquiry {
 	if task == nil {
 		return nil
 	}
-	return &Inquiry{task: task, terms: d.jobTerms()}
+	q := &Inquiry{task: task, terms: d.jobTerms()}
+	q.terms.held = d.agenda.State().Holding(task.Record)
+	return q
 }
 
 // Finish acts on an inquiry that has run. What it found goes into the next batch to be closed.
@@ -117,4 +123,18 @@ func (h rerunHost) PayWaits(p mesh.ProviderID) bool {
 	return state.HeldJobs[p] > 0 || slices.ContainsFunc(state.Holds, func(hold docket.Hold) bool { return hold.Record.Provider == p })
 }
 
-func (h rerunHost) Reaching() bool { return h.reaching }
+// Reaching takes dead providers for no fault of the auditor's, since they fail its peers alike. It is
+// cut off if it passes nothing, or if more than f peers, so an honest one, pass over twice as much.
+func (h rerunHost) Reaching() bool {
+	own := h.lastHeard[h.now.self]
+	if h.reaching || own == nil {
+		return h.reaching
+	}
+	passed, better, f := own.Results.PassedRuns(), 0, h.now.Charter.Roster.Faulty()
+	for _, peer := range h.now.Charter.Roster {
+		if b := h.lastHeard[peer.ID]; passed > 0 && better <= f && b != nil && b.Epoch+1 >= own.Epoch && b.Results.PassedRuns() > 2*passed {
+			better++
+		}
+	}
+	return passed > 0 && better <= f
+}

@@ -53,6 +53,20 @@ func (s *State) Holding(rec *job.Record) bool {
 	return h != nil && h.Record.Result == rec.Result
 }
 
+// HeldModules returns the modules of the jobs that are held, or that the next verdict may draw, in no order.
+func (s *State) HeldModules() []mesh.Hash {
+	modules := map[mesh.Hash]bool{}
+	for _, h := range s.Holds {
+		modules[h.Record.Module] = true
+	}
+	for _, records := range s.Undrawn {
+		for _, rec := range records {
+			modules[rec.Module] = true
+		}
+	}
+	return slices.Collect(maps.Keys(modules))
+}
+
 // Timely reports whether c may be made in an epoch after s. A claim about an old job
 // may not, or anyone could bar its provider again and again. Under the revised rules a
 // job is not old while it is held, can still count, or has lately counted.

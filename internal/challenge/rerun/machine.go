@@ -43,7 +43,7 @@ type Host interface {
 	Holding(*job.Record) bool
 	// PayWaits reports whether the latest verdict holds a provider's pay for jobs. It does so until the second verdict without a hold.
 	PayWaits(mesh.ProviderID) bool
-	// Reaching reports whether the auditor reaches most providers. If not, a missing input may be its own network's fault.
+	// Reaching reports whether the auditor reaches the providers that are up. If not, a missing input may be its own network's fault.
 	Reaching() bool
 }
 
@@ -90,6 +90,7 @@ const (
 	right finding = iota + 1
 	wrong
 	unsigned // the record lacks a signature
+	unproved // the result is wrong, but this auditor cannot tell who signed it
 	endless  // with its input on disk, the job gave no result in maxTries runs
 )
 
@@ -186,6 +187,7 @@ func (m *Machine) Hear(rec *job.Record, c Claim, at time.Time) {
 
 // BeginSlot takes the latest verdict's holds, and drops what can no longer matter.
 func (m *Machine) BeginSlot(s Slot) {
+	newVerdict := s.Final != m.slot.Final
 	m.slot, m.wake = s, time.Time{}
 	since := map[*entry]mesh.Epoch{}
 	for _, i := range s.Rand.Perm(len(s.Holds)) { // so that auditors offer claims about different jobs
@@ -200,6 +202,9 @@ func (m *Machine) BeginSlot(s Slot) {
 	m.queue = slices.DeleteFunc(m.queue, func(e *entry) bool {
 		e.held = since[e]
 		m.review(e)
+		if newVerdict && e.finding == wrong && e.held == 0 && m.worthKeeping(e) {
+			m.accuse(e) // Its claim may have expired unheard, as in a split.
+		}
 		if len(e.claims) > 0 || e.state == fetching || e.state == running || m.worthKeeping(e) {
 			return false
 		}
@@ -242,6 +247,7 @@ var votes = map[finding]map[batch.ClaimKind]agenda.Vote{
 	// A cheat that serves a few auditors must not have them outvote those that it does not serve.
 	wrong:    {batch.WrongJob: agenda.Confirm, batch.Unserved: agenda.Confirm, batch.RightJob: agenda.Refute},
 	unsigned: {batch.WrongJob: agenda.Dismiss, batch.Unserved: agenda.Dismiss, batch.RightJob: agenda.Dismiss},
+	unproved: {batch.WrongJob: agenda.Undecided, batch.Unserved: agenda.Confirm, batch.RightJob: agenda.Refute},
 	// Without a hold such a job would be paid unjudged, and the provider has done its part.
 	endless: {batch.WrongJob: agenda.NoResult, batch.Unserved: agenda.Dismiss, batch.RightJob: agenda.Confirm},
 }
@@ -278,7 +284,7 @@ func (m *Machine) accuse(e *entry) {
 		kind = batch.WrongJob
 	}
 	switch {
-	case e.conclusion() == unsigned || e.claimed(kind):
+	case e.conclusion() == unsigned || e.finding == unproved || e.claimed(kind):
 	case held && m.slot.Rand.IntN(m.slot.Charter.Roster.Quorum()) < accusersPerSlot, !held && kind == batch.WrongJob:
 		m.host.Accuse(kind, &e.record)
 	}

@@ -242,11 +242,12 @@ func TestAStarvedFetcherThatWinsTheLineKeepsItForAWhile(t *testing.T) {
 
 func TestAHeldJobThatNobodyCanRunIsFreed(t *testing.T) {
 	for name, c := range map[string]struct {
-		err           error
-		cutOff, freed bool
+		err                   error
+		cutOff, freed, served bool
 	}{
-		"no module":                 {err: ErrNoModule, freed: true},
-		"no module while it is cut": {err: ErrNoModule, cutOff: true},
+		"no module":                 {err: ErrNoModule, served: true, freed: true},
+		"no module and no input":    {err: ErrNoModule},
+		"no module while it is cut": {err: ErrNoModule, served: true, cutOff: true},
 		"no signature":              {err: ErrUnsigned, freed: true},
 		"no input":                  {err: ErrRefused},
 	} {
@@ -254,7 +255,9 @@ func TestAHeldJobThatNobodyCanRunIsFreed(t *testing.T) {
 		l.cutOff, l.slot.Holds = c.cutOff, []docket.Hold{docket.NewHold(*numbered(1), 1)}
 		l.BeginSlot(l.slot)
 		for now := time.Unix(0, 0); now.Before(time.Unix(3600, 0)); now = now.Add(10 * time.Second) {
-			if task := l.Next(now); task != nil {
+			if task := l.Next(now); task != nil && task.Fetch != nil && c.served {
+				l.Finish(task, Outcome{})
+			} else if task != nil {
 				l.Finish(task, Outcome{Err: c.err})
 			}
 		}

@@ -231,7 +231,7 @@ func (m *Machine) nextFetch() *Task {
 
 // sources says whom to ask for a job's input.
 func (m *Machine) sources(e *entry, isFirst bool) *Fetch {
-	f := &Fetch{Turn: m.turn()}
+	f := &Fetch{Turn: m.turn(), Held: e.held != 0}
 	switch {
 	case !e.contested():
 		f.Holders = true

@@ -18,6 +18,8 @@ const maxTasks = 8
 var (
 	// ErrUnsigned means that the record lacks its client's or its provider's signature.
 	ErrUnsigned = errors.New("the job's record is not properly signed")
+	// ErrUnproved means that a held job gave another result, and that the key to check its provider's signature is not at hand.
+	ErrUnproved = errors.New("the result differs, but its provider's signature cannot be checked")
 	// ErrIncomplete means that a fetch has ended with bytes still to come. It is no sign of a fault.
 	ErrIncomplete = errors.New("the job's input has not all come yet")
 	// ErrRefused means that every holder was asked, and failed by other than slowness.
@@ -34,6 +36,8 @@ var (
 type Task struct {
 	Record *job.Record
 	Fetch  *Fetch // nil for a run
+	// Doublings is how often the time for a run is doubled, since earlier ones did not end.
+	Doublings int
 
 	entry     *entry
 	began     time.Time
@@ -47,6 +51,8 @@ type Fetch struct {
 	Holders bool             // are asked too
 	// Probe ends the fetch at its first bytes. That shows whether the holders refuse, at little cost to them.
 	Probe bool
+	// Held has the input fetched even if the job's module is not to be had.
+	Held bool
 	// Turn is the longest that it may take.
 	Turn time.Duration
 }
@@ -102,7 +108,7 @@ func (m *Machine) stillWanted(e *entry) bool {
 
 func (m *Machine) begin(e *entry, s state) *Task {
 	e.state = s
-	return &Task{Record: &e.record, entry: e, began: m.now, contested: e.contested()}
+	return &Task{Record: &e.record, Doublings: e.endlessRuns, entry: e, began: m.now, contested: e.contested()}
 }
 
 // nextRun runs one job at a time. Contested jobs and samples share the time equally while both
@@ -140,8 +146,6 @@ func (m *Machine) Finish(t *Task, o Outcome) {
 	switch e := t.entry; {
 	case errors.Is(o.Err, ErrUnsigned):
 		m.judge(e, unsigned)
-	case errors.Is(o.Err, ErrNoModule) && e.held != 0 && m.host.Reaching():
-		m.noteEndless(e) // The module is the client's to hand over, and the provider must not wait for it for good.
 	case t.Fetch != nil:
 		m.finishFetch(t, o)
 	default:
@@ -163,8 +167,12 @@ func (m *Machine) finishRun(t *Task, o Outcome) {
 		m.judge(e, wrong)
 	case errors.Is(o.Err, ErrOwnTrouble): // as when the input has gone from the disk
 		e.state, e.next = lacking, m.now.Add(m.pause())
+	case errors.Is(o.Err, ErrUnproved):
+		m.judge(e, unproved)
 	case errors.Is(o.Err, ErrEndless):
 		m.noteEndless(e)
+	case errors.Is(o.Err, ErrNoModule) && e.held != 0 && m.host.Reaching():
+		m.noteEndless(e) // The provider has served the input. The module was for the client and the auditors to keep.
 	default:
 		m.fail(e)
 	}

@@ -25,9 +25,10 @@ import (
 // FetchInput adds to a job's input on disk. It suits audit.Config.FetchInput.
 //
 // It gets the job's module first, so that a job which could not be run anyway holds no pay.
+// One that is held already stays so until its input has come.
 func (n *Network) FetchInput(ctx context.Context, view audit.View, rec *job.Record, order *rerun.Fetch) rerun.Outcome {
 	params := view.Charter.Params
-	if _, err := n.module(ctx, params, rec); err != nil {
+	if _, err := n.module(ctx, params, rec); err != nil && (!order.Held || !errors.Is(err, rerun.ErrNoModule)) {
 		return rerun.Outcome{Err: err}
 	}
 	return fetchInput(ctx, n.Inputs, n.Auditors, n.Fetcher(params.AnswerTime()), view, rec, order)

@@ -12,10 +12,11 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // lastAsked is servers that all drip, but for the one that is asked last. Chance can put a module's holder there.
@@ -39,11 +40,7 @@ func (m *lastAsked) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Request: r, Body: io.NopCloser(body)}, nil
 }
 
-// See journal/bug-modules-dripped.md.
-//
-// Known issue (delay): Many lying auditors that answer slowly can delay another's fetch of a job's module by minutes,
-// and by half an hour if 99 are asked before its holder. Its re-runs wait meanwhile.
-func TestKnownBugManyLiarsThatDripDelayAModuleByMinutes(t *testing.T) {
+func TestManyLiarsThatDripDelayAModuleByUnderAMinute(t *testing.T) {
 	var took time.Duration
 	bubble.Test(t, func(t *testing.T) {
 		g, liars := meshtest.New(4).Genesis, &lastAsked{servers: 100}
@@ -56,5 +53,18 @@ func TestKnownBugManyLiarsThatDripDelayAModuleByMinutes(t *testing.T) {
 		must(n.module(t.Context(), job.ModuleHash(job.WordCount), g.Charter.Params.JobModuleBytes))
 		took = time.Since(began)
 	})
-	knownbug.Expect(t, took > time.Minute, "the fetch takes %v", took)
+	if took > time.Minute {
+		t.Errorf("the fetch takes %v", took)
+	}
+}
+
+func TestAnAuditorFetchesTheModulesOfHeldJobs(t *testing.T) {
+	g, hash := meshtest.New(4).Genesis, job.ModuleHash(job.WordCount)
+	o := remote.Options{Only: true, Servers: []string{"http://24"}, HTTP: &http.Client{Transport: &drippingMesh{job.WordCount}}}
+	n := &node{pool: remote.New(g, o), modules: jobfiles.Modules{Dir: t.TempDir()}}
+	state := docket.State{Holds: []docket.Hold{docket.NewHold(job.Record{Job: job.Job{Program: job.Program{Module: hash}}}, 1)}}
+	n.latest.Store(&held{table: verdict.NewTable(verdict.Origin(g).Header, state.Sections()), next: g.Charter, after: g.Charter})
+	if n.keepHeldModules(t.Context()); !n.modules.Touch(hash) {
+		t.Error("it lacks the module")
+	}
 }
