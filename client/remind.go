@@ -2,12 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
+
+// ErrUncounted means that records have grown too old to be handed over, and no verdict has counted them.
+var ErrUncounted = errors.New("no verdict has counted some job records, and it is too late to hand them to other auditors")
 
 // Remind hands to other auditors those of a module's records that two verdicts could have
 // counted, and have not. Their first auditors may be cut off for longer than a record lasts.
@@ -36,8 +40,15 @@ func (v *Verdict) Remind(ctx context.Context, key *Key, module []byte, records [
 	if err != nil {
 		return records, err
 	}
+	var givenUp error
 	for _, rec := range records {
-		if state.Paid.Has(rec.ID()) || charters.LastFixed() > rec.Epoch+job.MaxDelay {
+		if state.Paid.Has(rec.ID()) {
+			continue
+		}
+		if charters.LastFixed() > rec.Epoch+job.MaxDelay {
+			if state.Paid.First() <= rec.Due { // otherwise a verdict that is no longer listed may have counted it
+				givenUp = ErrUncounted
+			}
 			continue
 		}
 		// After one failure the rest wait for the next verdict, since each could take as long.
@@ -48,5 +59,5 @@ func (v *Verdict) Remind(ctx context.Context, key *Key, module []byte, records [
 		}
 		uncounted = append(uncounted, rec)
 	}
-	return uncounted, err
+	return uncounted, errors.Join(err, givenUp)
 }

@@ -22,6 +22,9 @@ type Results struct {
 	// Missing lists epochs that were not searched: no server gave their inputs, and
 	// over two thirds said that they lack them, as did each of Options.Servers.
 	Missing []Epoch `json:"missing"`
+	// MoreUntil is the epoch of the last verdict in which the record of a job that has run by now is due.
+	// It is 0 if the provider has been barred for so long that all were due by epoch To.
+	MoreUntil Epoch `json:"more_until"`
 }
 
 // Results lists a provider's jobs in the given number of epochs, up to this
@@ -36,6 +39,7 @@ func (v *Verdict) Results(ctx context.Context, provider ProviderID, epochs int) 
 		Provider: provider, From: last + 1 - min(Epoch(max(epochs, 1)), last+1-c.genesis.Schedule.First), To: last,
 		Wrong: append([]WrongJob{}, answer.WrongJobs...), Records: []JobRecord{}, Missing: []Epoch{},
 	}
+	r.MoreUntil = c.moreUntil(ctx, last, provider)
 	seen := map[Hash]bool{}
 	for e := r.To; e >= r.From; e-- {
 		c.options.Progress(fmt.Sprint("searching epoch ", e))
@@ -48,6 +52,30 @@ func (v *Verdict) Results(ctx context.Context, provider ProviderID, epochs int) 
 		r.Records = append(r.Records, records...)
 	}
 	return r, nil
+}
+
+// dueAhead is how many epochs after its client's latest verdict a record can be due.
+const dueAhead = 2
+
+// moreUntil returns Results.MoreUntil, as of the verdict of an epoch.
+func (c *Client) moreUntil(ctx context.Context, last Epoch, provider ProviderID) Epoch {
+	until := last + dueAhead
+	for e := last; e >= c.genesis.Schedule.First && c.barredIn(ctx, e, provider); e-- {
+		if until = e + dueAhead; until <= last {
+			return 0
+		}
+	}
+	return until
+}
+
+// barredIn reports whether an epoch's verdict is known to give a provider no jobs.
+func (c *Client) barredIn(ctx context.Context, e Epoch, provider ProviderID) bool {
+	v, err := c.At(ctx, e)
+	if err != nil {
+		return false
+	}
+	row, err := v.Provider(ctx, provider)
+	return err == nil && row.BarredUntil != 0
 }
 
 // recordsIn returns the provider's records in an epoch, apart from those seen. A batch may

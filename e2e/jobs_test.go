@@ -26,7 +26,13 @@ func (u *user) runBatch() {
 	data := u.run(0, "", "get %s", id)
 	writeTestFile(u.T, filepath.Join(u.dir, "list.csv"), fmt.Appendf(nil, "\ufeffhash,size\r\n%s,1\r\n\r\n%[1]s,1\r\n%s,1\r\n", id, absent))
 	const batch, summary = "job batch wordcount.wasm list.csv --out results.jsonl", "1 of 2 jobs succeeded, 0 failed, 1 gave no result"
-	u.run(3, summary, batch)
+	u.run(3, summary, batch+" --wait")
+	for text := range bytes.Lines(u.read("results.jsonl")) {
+		var line struct{ Due client.Epoch }
+		if u.check(json.Unmarshal(text, &line)); u.epoch("verdict") < line.Due {
+			u.Errorf("the batch ended before verdict %d could count its record", line.Due)
+		}
+	}
 	writeTestFile(u.T, filepath.Join(u.dir, "results.jsonl"), append(u.read("results.jsonl"), `{"input":"12`...))
 	u.run(3, summary, batch)
 	outputs, errors := []string{}, 0

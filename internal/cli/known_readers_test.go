@@ -7,19 +7,15 @@ import (
 	"io"
 	"log/slog"
 	"net/http/httptest"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
@@ -116,39 +112,4 @@ func TestKnownBugAListingJoinsPagesOfTwoVerdicts(t *testing.T) {
 	publishFolder(t, m, store, 1, "new", files)
 	code, lines := listAcrossAVerdict()
 	knownbug.Expect(t, code == 0 && lines != files, "it lists %d of %d files, and exits with %d", lines, files, code)
-}
-
-// A job that runs late in an epoch is due in the next, so the verdict that bars its provider lacks it.
-//
-// Known issue (harm): Just after a provider is barred, `job results` leaves out its last jobs, which no verdict has
-// counted yet, and gives no warning.
-// To avoid it: Ask again three verdicts later.
-func TestKnownBugJobResultsOmitACheatsLastJobs(t *testing.T) {
-	providers, items := catalogtest.WithJobs(catalogtest.Providers(1)), catalogtest.Items(1, 1, 1)
-	m, flags := meshInThirdEpoch(t, providers, items)
-	record := func(argument string, ran, due mesh.Epoch) job.Record {
-		program := job.Program{Client: job.Tag(m.Archive.Public().Sign)}
-		r := job.Sign(catalogtest.ProviderKey(0), m.Genesis.ID(), program.On(ran, 0, items[0].ID, items[0].Size, argument), job.Digest{2})
-		if err := r.Countersign(m.Archive, m.Genesis.ID(), due); err != nil {
-			t.Fatal(err)
-		}
-		return r
-	}
-	count := func(r job.Record) {
-		m.Close(publishtest.Epoch{Edit: func(h *batch.Header, body *batch.Body) {
-			if h.Slot == 0 {
-				body.Jobs = batch.NewJobList(r)
-			}
-		}})
-	}
-	command := append([]string{"job", "results", providers[0].Name}, flags...)
-	first, last := record("first job", 1, 1), record("last job", 2, 3)
-	count(first)
-	m.Close(publishtest.Epoch{Confirmed: []batch.Claim{batch.ClaimOnJob(batch.WrongJob, &first)}})
-	code, out := try(t, command...)
-	count(last)
-	if _, later := try(t, command...); !strings.Contains(out, "first job") || !strings.Contains(later, "last job") {
-		t.Fatalf("it says:\n%s\nand a verdict later:\n%s", out, later)
-	}
-	knownbug.Expect(t, code == 0 && !strings.Contains(out, "last job") && !strings.Contains(out, "warning"), "it exits with %d, and says:\n%s", code, out)
 }

@@ -50,7 +50,7 @@ func TestCommandsFollowAThinVerdictUntilItsPayIsSettled(t *testing.T) {
 	expect(0, "show item "+items[0].ID.String(), "2 of its 3 copies pass", `provider-0 +disputed`)
 	expect(0, "explain provider-0", "failure is disputed", "pay for this epoch is held")
 	expect(0, "explain provider-1", "pass is unverified", "pay for this epoch is held")
-	expect(0, rewards, "240 is held", "nobody earned 300")
+	expect(0, rewards, "240 is held", "nobody earned 60")
 	expect(0, rewards+" --provider provider-0", "80 is held", "PAYEE\n\n")
 
 	m.Close(publishtest.Epoch{Outcome: silence(1, 7)})

@@ -52,7 +52,7 @@ smallest unit more.`,
 	cmd.Flags().Uint64Var(&f.from, "from", 0, "first `epoch` of the range")
 	cmd.Flags().Uint64Var(&f.to, "to", 0, "last `epoch` of the range")
 	cmd.Flags().StringVar(&f.provider, "provider", "", "show only what the provider with this `name` or ID earned")
-	cmd.Flags().BoolVar(&f.csv, "csv", false, "print CSV, in which the row with no payee is what nobody earned")
+	cmd.Flags().BoolVar(&f.csv, "csv", false, "print CSV, in which the row with no payee is what is held or nobody earned")
 	for _, name := range []string{"budget", "from", "to"} {
 		_ = cmd.MarkFlagRequired(name)
 	}
@@ -96,7 +96,11 @@ func (f *rewardsFlags) run(cmd *cobra.Command, _ []string) error {
 			return
 		}
 		printPayments(w, payout.Payments)
-		fmt.Fprintf(w, "\nEpochs %d to %d: %s in all, of which nobody earned %s.\n", payout.From, payout.To, payout.Budget, payout.Unallocated)
+		fmt.Fprintf(w, "\nEpochs %d to %d: %s in all, of which ", payout.From, payout.To, payout.Budget)
+		if ledger.Waiting() {
+			fmt.Fprintf(w, "%s is held and ", payout.Held)
+		}
+		fmt.Fprintf(w, "nobody earned %s.\n", payout.Unearned())
 	})
 }
 

@@ -140,6 +140,10 @@ func newJobResultsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "results PROVIDER",
 		Short: "List a provider's recent results, to redo them after it is caught cheating",
+		Long: `List the results of a provider that verdicts have counted. A job counts up to two
+verdicts after it ran, so the latest are not listed yet.
+
+The exit code is 3 if the provider has just been barred, and more may come.`,
 		Example: `  auditmesh job results north-shelf
   auditmesh job results north-shelf --epochs 168 --json`,
 		Args: cobra.ExactArgs(1),
@@ -155,7 +159,11 @@ func newJobResultsCommand() *cobra.Command {
 			if len(results.Missing) > 0 {
 				fmt.Fprintf(cmd.ErrOrStderr(), "warning: epochs %v were not searched, since no server that answered keeps their inputs\n", results.Missing)
 			}
-			return display.Show(cmd, results, func(w io.Writer) { printResults(w, p, results) })
+			err = display.Show(cmd, results, func(w io.Writer) { printResults(w, p, results) })
+			if err == nil && p.BarredUntil != 0 && results.MoreUntil != 0 {
+				return exit.NegativeError(fmt.Errorf("the list is not complete: %s has just been barred, and verdicts up to epoch %d may count more of its jobs; run this again then", p.Name, results.MoreUntil))
+			}
+			return err
 		}),
 	}
 	cmd.Flags().Uint16Var(&epochs, "epochs", 24, "how many epochs to search; each costs a download of its inputs")
@@ -165,6 +173,9 @@ func newJobResultsCommand() *cobra.Command {
 func printResults(w io.Writer, p *client.Provider, r *client.Results) {
 	printWrongJobs(w, r.Wrong)
 	fmt.Fprintf(w, "Results of %s on record in epochs %d to %d: %d.\n", p.Name, r.From, r.To, len(r.Records))
+	if r.MoreUntil != 0 {
+		fmt.Fprintf(w, "Verdicts up to epoch %d may add jobs that have run already.\n", r.MoreUntil)
+	}
 	if len(r.Records) > 0 {
 		fmt.Fprintln(w, "EPOCH\tJOB\tMODULE\tINPUT\tARGUMENTS")
 	}

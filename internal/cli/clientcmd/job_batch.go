@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,7 +45,11 @@ follow those after "--", and an item runs once with each list of arguments.
 Each job adds a line to --out as it ends. An output of over 1 MiB goes to a file in
 the folder FILE.outputs. Run the same command again to go on: it skips the jobs that
 have a result there, and tries those that gave none. A job that failed runs again
-if --input-file, --memory or --max-output has changed.
+if --input-file, --memory or --max-output has changed, and so does one whose
+output's file is gone.
+
+While it runs, it hands a job's record to other auditors if two verdicts lack it.
+With --wait it goes on until all are counted, which takes two or three epochs.
 
 The exit code is 3 if any job gave no result, or did not exit with 0.`,
 		Example: "  auditmesh job batch count.wasm items.txt --out counts.jsonl --key client.key",
@@ -78,6 +83,7 @@ The exit code is 3 if any job gave no result, or did not exit with 0.`,
 	cmd.Flags().StringVarP(&b.out, "out", "o", "", "`file` to add results to")
 	cmd.Flags().IntVar(&b.parallel, "parallel", 16, "how many jobs run at once")
 	cmd.Flags().Uint8Var(&b.retries, "retries", 3, "further tries of a job that no holder ran, or whose record no auditor took")
+	cmd.Flags().BoolVar(&b.wait, "wait", false, "after the last job, wait until verdicts have counted this run's records")
 	return f.add(cmd)
 }
 
@@ -89,6 +95,7 @@ type jobBatch struct {
 	out      string // the path of the results
 	parallel int
 	retries  uint8
+	wait     bool
 	progress func(string)
 	tries    batchTries
 
@@ -119,10 +126,10 @@ func (b *jobBatch) runAll(ctx context.Context, list []listedJob) error {
 	slices.SortStableFunc(todo, func(x, y listedJob) int { return cmp.Compare(b.results.misses[x.name()], b.results.misses[y.name()]) })
 	b.total = len(list)
 	reminding, stop := context.WithCancel(ctx)
-	var reminder sync.WaitGroup
-	defer reminder.Wait()
 	defer stop()
-	reminder.Go(func() { b.remind(reminding) })
+	var reminder errgroup.Group
+	var allRun atomic.Bool
+	reminder.Go(func() error { return b.remind(reminding, &allRun) })
 	jobs, running := errgroup.WithContext(ctx)
 	jobs.SetLimit(b.parallel)
 	for _, j := range todo {
@@ -137,26 +144,38 @@ func (b *jobBatch) runAll(ctx context.Context, list []listedJob) error {
 			return errors.Join(b.record(j, run, err), b.results.sync())
 		})
 	}
-	return errors.Join(jobs.Wait(), ctx.Err())
+	err := jobs.Wait()
+	if allRun.Store(true); err != nil || !b.wait {
+		stop()
+	}
+	return errors.Join(err, reminder.Wait(), ctx.Err())
 }
 
-// remind follows the batch's records until a verdict counts each, or ctx ends.
-func (b *jobBatch) remind(ctx context.Context) {
+// remind follows the batch's records until all jobs have run and a verdict counts each, or ctx ends.
+// It fails if it has had to give any up.
+func (b *jobBatch) remind(ctx context.Context, allRun *atomic.Bool) (givenUp error) {
 	var uncounted []client.JobRecord
 	var seen client.Epoch
 	for wait.For(ctx, b.client.Genesis().Schedule.SlotLength()) {
-		v, err := b.client.Latest(ctx)
-		if err != nil || v.Epoch == seen {
-			continue
-		}
+		last := allRun.Load()
 		b.mu.Lock()
 		uncounted, b.handedOver = append(uncounted, b.handedOver...), nil
 		b.mu.Unlock()
-		if uncounted, err = v.Remind(ctx, b.key, b.job.Module, uncounted); err != nil && ctx.Err() == nil {
-			b.progress(fmt.Sprint("cannot hand uncounted job records to other auditors yet: ", err))
+		if v, err := b.client.Latest(ctx); err == nil && v.Epoch != seen {
+			if uncounted, err = v.Remind(ctx, b.key, b.job.Module, uncounted); errors.Is(err, client.ErrUncounted) {
+				givenUp = errors.Join(givenUp, err)
+			} else if err != nil && ctx.Err() == nil {
+				b.progress(fmt.Sprint("cannot hand uncounted job records to other auditors yet: ", err))
+			}
+			seen = v.Epoch
 		}
-		seen = v.Epoch
+		if last && len(uncounted) == 0 {
+			break
+		} else if last {
+			b.progress(fmt.Sprintf("waiting for verdicts to count %d job records", len(uncounted)))
+		}
 	}
+	return givenUp
 }
 
 // run tries one job until it has a result that auditors will hear of.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,7 +54,7 @@ type jobResults struct {
 	file    *os.File
 	program jobLine // what all lines share
 	// earlier has the names of the jobs that had a result at the start, and whether each failed.
-	// It leaves out those that failed with other settings, so they run again.
+	// It leaves out those that failed with other settings or whose output's file is gone, so they run again.
 	earlier map[string]bool
 	// misses counts the lines that said, at the start, that a job gave no result.
 	misses map[string]int
@@ -151,6 +152,15 @@ func (r *jobResults) remember(line jobLine) error {
 		r.misses[name]++
 	} else if failed := line.Status != client.JobExited.String() || *line.ExitCode != 0; !failed || line.jobSettings == r.program.jobSettings {
 		r.earlier[name] = failed
+	}
+	if line.OutputFile == "" {
+		return nil
+	}
+	folder, _ := filepath.Split(r.file.Name())
+	if _, err := os.Stat(folder + filepath.FromSlash(line.OutputFile)); errors.Is(err, fs.ErrNotExist) {
+		delete(r.earlier, name)
+	} else if err != nil {
+		return fmt.Errorf("names an output that cannot be found (%w)", err)
 	}
 	return nil
 }

@@ -23,6 +23,9 @@ const (
 	maxRefusal = 4 << 10
 )
 
+// TakenBefore begins a provider's refusal of a request that has reached it twice.
+const TakenBefore = "this request was taken before"
+
 // ErrUnrunnable means that a provider blames the module, which is invalid or
 // needs too much time, stack or memory. Another provider would fare the same.
 var ErrUnrunnable = errors.New("the module gave no result")
@@ -107,6 +110,8 @@ func refusal(resp *http.Response, j Job) error {
 		kind = ErrBusy
 	case status == http.StatusServiceUnavailable:
 		kind = ErrTryAgain
+	case status == http.StatusConflict && bytes.HasPrefix(text, []byte(TakenBefore)):
+		kind = ErrTryAgain // The request was repeated on another way, since the first one broke.
 	case status == http.StatusBadRequest && j.Features != 0:
 		kind = errors.New("provider refused the job, and may be too old to give it a file")
 	}

@@ -184,7 +184,7 @@ func (t *Queue) join(asked job.Job, until time.Time) (*line, error) {
 	l, id := t.lineOf(asked.Client), asked.ID()
 	switch _, replayed := l.taken[id]; {
 	case replayed:
-		return nil, fault.Refuse(http.StatusConflict, "this request was taken before; sign one with a new nonce")
+		return nil, fault.Refuse(http.StatusConflict, job.TakenBefore+"; sign one with a new nonce")
 	case len(l.taken) >= maxRemembered-t.remembered:
 		return nil, fault.Refuse(http.StatusServiceUnavailable, "too many jobs this epoch")
 	case l.waiting >= maxWaiting-t.waiting:

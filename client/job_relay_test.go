@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -13,15 +14,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The client repeats the same signed request on the next way, and takes the daemon's 409 as final.
-//
-// Known issue (delay): If a relay stops during a job, the job fails with status 409, although the provider's other
-// relay works. It takes an input that no other holder runs jobs on.
-// To avoid it: Run the job again.
-func TestKnownBugARelayThatStopsFailsARunningJob(t *testing.T) {
+func TestAJobOutlastsARelayThatStops(t *testing.T) {
 	w := newWorld(t)
 	var stopping atomic.Bool
 	daemon := reach.Handler(catalogtest.ProviderKey(3), w.daemons[3])
@@ -43,5 +38,20 @@ func TestKnownBugARelayThatStopsFailsARunningJob(t *testing.T) {
 	must(c.Run(t.Context(), w.Archive, order))
 	stopping.Store(true)
 	_, err := c.Run(t.Context(), w.Archive, order)
-	knownbug.Expect(t, err != nil, "the job's error is: %v", err)
+	if err != nil {
+		t.Errorf("the job's error is: %v", err)
+	}
+}
+
+func TestRemindSaysWhenItGivesARecordUp(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.taking()
+	c := w.open(client.Options{})
+	rec := must(c.Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.small)})).Record
+	w.pass(job.MaxDelay)
+	left, err := must(c.Latest(t.Context())).Remind(t.Context(), w.Archive, job.WordCount, []client.JobRecord{rec})
+	if len(left) > 0 || !errors.Is(err, client.ErrUncounted) {
+		t.Errorf("%d records are left, and the error is %v", len(left), err)
+	}
 }

@@ -10,12 +10,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Known issue (harm): The summary of `rewards` counts pay that is only held under "nobody earned".
-// To avoid it: Subtract the amount that its warning calls held.
-func TestKnownBugRewardsSaysThatNobodyEarnedHeldPay(t *testing.T) {
+func TestRewardsTellsHeldPayFromWhatNobodyEarned(t *testing.T) {
 	m := publishtest.New(t, catalogtest.New(t, 7, catalogtest.Providers(3), catalogtest.Items(1, 3, 3)))
 	server := httptest.NewServer(m.Handler())
 	defer server.Close()
@@ -26,5 +23,7 @@ func TestKnownBugRewardsSaysThatNobodyEarnedHeldPay(t *testing.T) {
 	if code != 0 || !strings.Contains(out, "240 is held") {
 		t.Fatalf("it exits with %d:\n%s", code, out)
 	}
-	knownbug.Expect(t, strings.Contains(out, "nobody earned 300"), "it says %q", out)
+	if !strings.Contains(out, "of which 240 is held and nobody earned 60.") {
+		t.Errorf("it says %q", out)
+	}
 }

@@ -1,0 +1,42 @@
+package clientcmd
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/client"
+)
+
+func TestAResumedBatchRunsAJobAgainIfItsOutputIsGone(t *testing.T) {
+	dir, listed := t.TempDir(), listedJob{Input: client.ItemID{1}}
+	path := filepath.Join(dir, "out.jsonl")
+	output, err := saveOutput(path+outputsSuffix, listed.name(), io.NewSectionReader(strings.NewReader("large"), 0, 5))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// resume reports whether the job is done, and then takes a step.
+	resume := func(step func(*jobResults) error) bool {
+		r, err := openJobResults(path, client.Job{})
+		if err == nil {
+			err = errors.Join(step(r), r.close())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, done := r.earlier[listed.name()]
+		return done
+	}
+	resume(func(r *jobResults) error {
+		return r.add(listed, &batchRun{&client.JobRun{Attempts: []client.Attempt{{}}}, output}, nil)
+	})
+	if !resume(func(*jobResults) error { return os.Remove(filepath.Join(dir, output)) }) {
+		t.Error("the job runs again although its output is there")
+	}
+	if resume(func(*jobResults) error { return nil }) {
+		t.Error("the job counts as done although its output is gone")
+	}
+}
