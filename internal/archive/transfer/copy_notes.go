@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // CopyNotes names a folder in the archive's, in which commands leave each other what they have learnt about copies.
@@ -31,10 +32,12 @@ func (n CopyNotes) name(c health.Placed) string {
 	return filepath.Join(string(n), fmt.Sprintf("%s.%d", c.Item, c.Provider))
 }
 
-// Write leaves a note.
+// Write leaves a note. Root may do that too, when it restores files.
 func (n CopyNotes) Write(a *archive.Archive, c health.Placed, number uint64) {
-	if durable.MkdirAll(a.Path(string(n))) == nil {
+	if top, err := os.Stat(a.Dir); err == nil && durable.MkdirAll(a.Path(string(n))) == nil {
+		osfile.GiveToOwnerOf(top, a.Path(string(n)))
 		_ = a.WriteNote(n.name(c), number)
+		osfile.GiveToOwnerOf(top, a.Path(n.name(c)))
 	}
 }
 

@@ -182,9 +182,7 @@ func makeFolder(path string) error {
 	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if user, group := osfile.Owner(parent); os.Geteuid() == 0 && user != 0 {
-		_ = os.Lchown(path, user, group) // some file systems have no owners
-	}
+	osfile.GiveToOwnerOf(parent, path)
 	return durable.SyncDir(filepath.Dir(path))
 }
 

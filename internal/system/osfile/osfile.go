@@ -100,6 +100,14 @@ func Names(path string, info fs.FileInfo) (uint64, error) { return names(path, i
 // Owner returns the user and group of a file. On Windows both are -1, as is os.Geteuid.
 func Owner(info fs.FileInfo) (user, group int) { return owner(info) }
 
+// GiveToOwnerOf hands what root has made to the owner of a folder, who could not change it otherwise.
+// For any other user it does nothing.
+func GiveToOwnerOf(folder fs.FileInfo, path string) {
+	if user, group := Owner(folder); os.Geteuid() == 0 && user != 0 {
+		_ = os.Lchown(path, user, group) // some file systems have no owners
+	}
+}
+
 // Map maps the first size bytes of a file, read-only. The file may then be closed.
 func Map(f *os.File, size int64) ([]byte, error) {
 	if size > math.MaxInt {
