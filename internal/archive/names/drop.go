@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -124,7 +125,7 @@ func (d *drop) giveUpHeads(ctx context.Context, names []string, unread []mesh.It
 	for _, name := range names {
 		id, notID := mesh.ParseItemID(name)
 		if notID != nil || !slices.Contains(unread, id) {
-			return unreadError(unread[0], errNotFetched)
+			return errors.Join(d.takeBackUnsigned(names), unreadError(unread[0], errNotFetched))
 		}
 		chosen[id] = true
 	}
@@ -149,6 +150,22 @@ func (d *drop) giveUpHeads(ctx context.Context, names []string, unread []mesh.It
 	}
 	_, err := d.relist(ctx, nametree.Ref{}) // all names, since the lost snapshots may have dropped their items
 	return err
+}
+
+// takeBackUnsigned does the part of a drop that needs none of the unread names: if it takes only files of an
+// interrupted import, it saves the draft without them. Giving up the unread names would otherwise list them.
+func (d *drop) takeBackUnsigned(names []string) error {
+	if interrupted, err := HasInterruptedImport(d.archive); !interrupted || err != nil {
+		return err
+	}
+	if err := d.takeAway(names); err != nil || d.takesSigned || d.report.Items > 0 {
+		return err
+	}
+	if err := d.SaveDraft("drop " + names[0]); err != nil {
+		return err
+	}
+	d.archive.Warn(fmt.Sprintf("took back %d names of the interrupted import", d.report.Names.Count))
+	return nil
 }
 
 func (d *drop) takeAway(names []string) error {
