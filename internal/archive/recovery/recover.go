@@ -261,7 +261,7 @@ func PollNext(ctx context.Context, a *archive.Archive, last mesh.CatalogRef, cha
 // recoverNames fetches the names in the mesh, and counts what the folder then has.
 func recoverNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, got *Recovered) error {
 	if err := names.LoadAnyKey(a); err != nil {
-		return err
+		return errors.Join(err, names.FollowDrops(ctx, a))
 	}
 	unread := names.Recover(ctx, a, fetcher)
 	if err := cmp.Or(names.Files(a, func(names.File) error { got.Files++; return ctx.Err() }), unread); err != nil {
