@@ -52,11 +52,8 @@ func (n *node) confirm(ctx context.Context, a *batch.Admission, newest *catalog.
 			}
 			sample = append(sample, item)
 		}
-		provider, confirm := &newest.Providers()[a.Provider], n.providers.ConfirmLost
-		if a.Catalog == batch.Withdrawal {
-			confirm = n.providers.ConfirmServed
-		}
-		err := confirm(context.WithoutCancel(ctx), newest.Charter(), provider, sample)
+		provider := &newest.Providers()[a.Provider]
+		err := n.providers.Confirm(context.WithoutCancel(ctx), newest.Charter(), provider, a, sample)
 		if err != nil {
 			n.log.Warn("dropping an admission or withdrawal that the provider's address does not confirm; another machine may have its key", "provider", provider.Name, "error", err)
 		}

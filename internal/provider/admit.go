@@ -40,7 +40,8 @@ type Verdicts interface {
 	Placements(ctx context.Context) ([]catalog.Placement, error)
 	// Marked returns the provider's copies that are listed as lost, and those of them that no auditor confirmed.
 	Marked(ctx context.Context) (lost, admitted []mesh.ItemID, err error)
-	// Admit hands auditors the provider's signed word that it has lost copies.
+	// Admit hands auditors the provider's signed word that it has lost copies. It signs
+	// them in the order given, in parts of batch.MaxAdmitted.
 	Admit(ctx context.Context, items []mesh.ItemID) error
 	// Withdraw hands them its word that it has copies again.
 	Withdraw(ctx context.Context, items []mesh.ItemID) error
@@ -117,6 +118,7 @@ func (a *admitter) pause() time.Duration {
 }
 
 func (s *Server) newAdmitter(verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) *admitter {
+	s.stated.note(0, nil, false) // from now on it disowns what it has not said
 	return &admitter{
 		server: s, verdicts: verdicts, schedule: schedule, log: log, lost: map[mesh.ItemID]bool{}, tries: map[mesh.ItemID]try{},
 		withdrawnIn: map[mesh.ItemID]mesh.Epoch{}, proved: map[mesh.ItemID]uint64{}, retryAt: map[mesh.ItemID]time.Time{},
@@ -294,5 +296,6 @@ func (a *admitter) admit(ctx context.Context, epoch, dueBy mesh.Epoch) error {
 	if first > 0 {
 		a.log.Warn("copies are lost; telling the auditors, so that only those are repaired", "copies", first, "epoch", epoch)
 	}
+	a.server.stated.note(epoch, due, false)
 	return a.verdicts.Admit(ctx, due)
 }

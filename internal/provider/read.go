@@ -33,6 +33,9 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
+	if err := s.stated.disown(r); err != nil {
+		return err
+	}
 	if err := s.refuseWithheld(r.Context(), id, want); err != nil {
 		return err
 	}

@@ -106,6 +106,7 @@ type Server struct {
 	jobInputs jobInputs
 	suspects  *suspects
 	withheld  withheld
+	stated    statements
 	rebuilds  *rebuilds
 	probe     atomic.Pointer[probe]
 	checking  singleflight.Group // of health

@@ -78,6 +78,7 @@ type Fetcher struct {
 	chains   *chains
 	pool     *Pool                   // nil unless made by Keeping
 	fresh    bool                    // see Fresh
+	testing  bool                    // see Testing
 	header   string                  // further lines for each request
 	extra    *atomic.Int32           // see Counting
 	pace     func(net.Conn) net.Conn // see Pacing

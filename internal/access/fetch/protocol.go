@@ -57,6 +57,9 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 	if s.damaged = resp.StatusCode == http.StatusGone; s.unnamedMissing(resp) {
 		return fmt.Errorf("status %d: %w", resp.StatusCode, ErrUnnamedMissing)
 	}
+	if resp.StatusCode == http.StatusConflict && s.fetcher.testing {
+		return ErrDisowned
+	}
 	if resp.StatusCode != http.StatusOK {
 		return refusal(resp, http.StatusOK, s.speaksFor(resp.Header, id))
 	}

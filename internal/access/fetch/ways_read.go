@@ -44,7 +44,7 @@ func (f *Fetcher) read(ctx context.Context, w io.Writer, from Source, id mesh.It
 		return errOtherKey
 	}
 	tagged := *f
-	tagged.header = relayed.ReadHeader + ": " + rand.Text() + "\r\n"
+	tagged.header += relayed.ReadHeader + ": " + rand.Text() + "\r\n"
 	read := relayedRead{paths: pathsTo(address), timeout: f.config.Timeout, deadline: deadline, out: countingWriter{w: w}}
 	var tried atomic.Bool
 	read.ask = func(ctx context.Context, p *path, w io.Writer, r content.Range) error {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -19,7 +20,8 @@ import (
 func confirms(t *testing.T, url string, items ...catalog.Item) (lost, served bool) {
 	n, listed := &Network{Fetch: fetch.Config{Allow: fetch.Loopback}}, &catalog.Provider{URL: url}
 	charter := catalogtest.New(t, 4, catalogtest.Providers(1), nil).Genesis.Charter
-	return n.ConfirmLost(t.Context(), charter, listed, items) == nil, n.ConfirmServed(t.Context(), charter, listed, items) == nil
+	return n.Confirm(t.Context(), charter, listed, new(batch.Admission), items) == nil,
+		n.Confirm(t.Context(), charter, listed, &batch.Admission{Catalog: batch.Withdrawal}, items) == nil
 }
 
 func serving(t *testing.T, handler http.Handler) string {
