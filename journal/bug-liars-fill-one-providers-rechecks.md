@@ -31,3 +31,13 @@ Screening still costs something. Under the tightest cap, with 31 auditors and a 
 
 Two attacks were not simulated. Liars can spend themselves a few at a time, which by calculation delays marks by about three epochs in 24.
 A provider can also make honest accusers wrong by refusing a copy once. Once two-thirds of the roster go last there, the record is cleared, and the liars can start again.
+
+## Liars could begin again every 24 epochs
+
+**Found by** the calculation above, and then shown by a test of the order of rechecks. The record of who was wrong at a provider ended with its screening.
+
+**Fix.** The record stays. An accuser leaves it only when the screening is over and one of its claims there proves true. Each new false accuser prolongs the screening, so liars gain less by spending themselves a few at a time.
+
+**Cost.** An honest accuser that was once wrong goes last at that provider until it is right there. The record takes up to 800 bytes a provider, and is lost at a restart.
+
+**Test.** `TestLiarsCannotFillAProvidersRechecksTwice`. [The first time](limit-first-false-claims.md) cannot be prevented.

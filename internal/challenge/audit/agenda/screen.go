@@ -15,19 +15,20 @@ import (
 //
 // Once a claim of loss at a provider has proved false, the others there are screened: a few
 // auditors, whom the accuser cannot choose, recheck each before anything else. If most of them
-// refute it, the accuser's claims of loss at that provider go last. Screening decides no claim.
+// refute it, the accuser's claims of loss at that provider go last, until the screening is over and one of them
+// proves true. Time alone would let the same liars begin again. Screening decides no claim.
 const (
 	// screeners is how many auditors screen a claim. A third of the roster is most of them one time in 12.
 	screeners = 15
-	// screeningEpochs is for how long a provider's claims are screened.
+	// screeningEpochs is for how long after the last false one a provider's claims are screened.
 	screeningEpochs = 24
 )
 
 // screening is what the auditor knows of false claims of loss at one provider.
 type screening struct {
-	since    mesh.Epoch
+	until    mesh.Epoch
 	accusers []mesh.AuditorID // who made them, in rising order
-	// paused says that all of those go last at every provider anyway. Screening would only slow the votes.
+	// paused says that its time is over, or that all of those go last at every provider anyway. Screening would only slow the votes.
 	paused bool
 }
 
@@ -36,11 +37,18 @@ func (a *Agenda) noteFalseClaim(p mesh.ProviderID, accuser mesh.AuditorID, epoch
 	s := a.screenings[p]
 	// A provider can make honest accusers wrong, by refusing a copy once. Some must stay in good standing.
 	if s == nil || len(s.accusers) >= 2*a.faulty {
-		s = &screening{since: epoch}
+		s = new(screening)
 		a.screenings[p] = s
 	}
 	if at, known := slices.BinarySearch(s.accusers, accuser); !known {
-		s.accusers = slices.Insert(s.accusers, at, accuser)
+		s.accusers, s.until = slices.Insert(s.accusers, at, accuser), max(s.until, epoch+screeningEpochs)
+	}
+}
+
+// noteTrueClaim puts an accuser back in good standing at p, once the screening there is over.
+func (a *Agenda) noteTrueClaim(p mesh.ProviderID, accuser mesh.AuditorID) {
+	if s := a.screenings[p]; s != nil && a.settled >= s.until {
+		s.accusers = slices.DeleteFunc(s.accusers, func(id mesh.AuditorID) bool { return id == accuser })
 	}
 }
 
@@ -76,9 +84,9 @@ func (e *entry) screenedBy(seat, auditors int) bool {
 
 // updateScreenings ends those that are over, and applies the screeners' votes heard so far.
 func (a *Agenda) updateScreenings(epoch mesh.Epoch) {
-	maps.DeleteFunc(a.screenings, func(_ mesh.ProviderID, s *screening) bool { return epoch >= s.since+screeningEpochs })
+	maps.DeleteFunc(a.screenings, func(_ mesh.ProviderID, s *screening) bool { return epoch >= s.until && len(s.accusers) == 0 })
 	for _, s := range a.screenings {
-		s.paused = !slices.ContainsFunc(s.accusers, func(id mesh.AuditorID) bool { return !a.doubts(id, epoch) })
+		s.paused = epoch >= s.until || !slices.ContainsFunc(s.accusers, func(id mesh.AuditorID) bool { return !a.doubts(id, epoch) })
 	}
 	for _, e := range a.entries {
 		if e.counts == nil || a.doubts(e.Author, epoch) {

@@ -198,7 +198,9 @@ func (a *Agenda) decide(e *entry, i int, epoch mesh.Epoch, auditors int) {
 		}
 	} else if e.stands&bit == 0 && docket.Stands(c.Kind, yes, no, auditors) {
 		e.stands |= bit
-		a.noteStanding(c, epoch)
+		if a.noteStanding(c, epoch); c.Kind == batch.Lost {
+			a.noteTrueClaim(c.Provider, e.Author)
+		}
 	}
 	silent := int(e.silent[i])
 	hushed := docket.Unavailable(yes, silent, auditors) && silent <= mesh.Faulty(auditors)
