@@ -23,7 +23,7 @@ Simulated in virtual time with 7 auditors and one provider of 1,500 copies, as s
 
 The fix added at most 4% to the provider's reads. No intact copy was marked.
 
-**What remains.** In a large loss, auditors meet more missing copies than votes can mark. The verdict then makes all of that provider's copies suspect.
+**What remained,** and was [mended later](bug-large-loss-marked-late.md). In a large loss, auditors meet more missing copies than votes can mark. The verdict then makes all of that provider's copies suspect.
 On the real processes above it did so from the first verdict on, where the earlier program had at most 7 suspect copies.
 
 | option, not built | why |

@@ -9,13 +9,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// This is TestEveryCopyThatWasRefusedIsLostTwoVerdictsLater with trials on. See journal/bug-patrol-forgot-missing-copies.md.
-//
-// Known issue (harm): When a stock server loses hundreds of copies, auditors meet more of them than they can mark. A
-// third or more of those are only suspect, and not marked lost, two verdicts later.
-func TestKnownBugInALargeLossRefusedCopiesAreMarkedLate(t *testing.T) {
-	var met, late int
-	withRig(t, 1, 1500, 7, func(r *rig) {
+// lateInALargeLoss has a provider lose 39% of its copies, with trials on. It returns how many of those auditors
+// meet in two epochs, and how many of these are not marked two verdicts later.
+func lateInALargeLoss(t *testing.T, runs uint64) (met, late int) {
+	withRig(t, 1, 1500, runs, func(r *rig) {
 		var refused sync.Map // the items, in the first two epochs
 		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			gone := t.Item[9] < 100
@@ -35,5 +32,20 @@ func TestKnownBugInALargeLossRefusedCopiesAreMarkedLate(t *testing.T) {
 			}
 		}
 	})
+	return met, late
+}
+
+func TestInALargeLossRefusedCopiesAreMarkedInTime(t *testing.T) {
+	if met, late := lateInALargeLoss(t, 7); late > 0 || met == 0 {
+		t.Errorf("%d of %d refused copies are not marked", late, met)
+	}
+}
+
+// See journal/limit-votes-under-the-cap.md.
+//
+// Known issue (harm): When a provider with one run from each auditor loses hundreds of copies and does not own up,
+// auditors meet more of them than they can mark. Most of those are only suspect, and not marked lost, two verdicts later.
+func TestKnownBugInALargeLossUnderTheTightestCapRefusedCopiesAreMarkedLate(t *testing.T) {
+	met, late := lateInALargeLoss(t, 1)
 	knownbug.Expect(t, late > 0, "%d of %d refused copies are not marked", late, met)
 }

@@ -27,8 +27,9 @@ const (
 type patrol struct {
 	*trial.Machine
 	rand     *rand.Rand
-	term     *term    // the one that the trials follow
-	failures []flight // until the link around them is judged
+	term     *term     // the one that the trials follow
+	yielded  *openSlot // the last that yieldPatrol has seen
+	failures []flight  // until the link around them is judged
 	// refused has the copies that gave bad data in this epoch. Trials ask for others, since
 	// it takes slots to confirm a loss, and the provider may be sound apart from it.
 	refused map[copyID]bool
@@ -102,6 +103,10 @@ func (m *Machine) admitUncounted() bool { return !m.crowded() && m.link.Admit(fa
 
 // patrolEnded reads once in each slot for each run that has ended, in place of its challenge.
 func (m *Machine) patrolEnded(s *openSlot, now time.Time) {
+	if m.patrol.yielded != s {
+		m.patrol.yielded = s
+		m.yieldPatrol(s)
+	}
 	each := m.Genesis.Schedule.SlotLength() / time.Duration(s.plan.Runs()+1)
 	for ; len(s.round) > 0 && len(m.out.Reads) < readsPerStep; s.round = s.round[1:] {
 		moment, run := s.end.Add(-each*time.Duration(len(s.round))), int(s.round[0])
@@ -112,6 +117,24 @@ func (m *Machine) patrolEnded(s *openSlot, now time.Time) {
 			m.readFor(s, m.patrol.Patrol(now, s.plan.Provider(run)), Patrol, now)
 		}
 	}
+}
+
+// yieldPatrol gives the slot's patrol reads to the examiner, at each provider whose losses it is behind with.
+// They would only meet more missing copies than votes can mark. One is kept, to see whether the provider answers.
+func (m *Machine) yieldPatrol(s *openSlot) {
+	kept := map[mesh.ProviderID]bool{}
+	s.round = slices.DeleteFunc(s.round, func(run int32) bool {
+		p := s.plan.Provider(int(run))
+		if s.runs.state[run] != ended || !m.exams.Behind(p) {
+			return false
+		}
+		if !kept[p] {
+			kept[p] = true
+			return false
+		}
+		m.exams.Inherit(p)
+		return true
+	})
 }
 
 // readFor starts a read that counts for no verdict.

@@ -66,3 +66,11 @@ func (x *Examiner) Forgo(p mesh.ProviderID) bool {
 	x.take(p, -1)
 	return true
 }
+
+// Behind reports whether p has lost copies, and further ones wait for their tests or their votes.
+func (x *Examiner) Behind(p mesh.ProviderID) bool {
+	return x.Agenda.Losses(p) > 0 && (x.Wanted(p) || len(x.refused[p]) > 0)
+}
+
+// Inherit adds to p's allowance a read that the patrol has given up.
+func (x *Examiner) Inherit(p mesh.ProviderID) { x.take(p, -1) }

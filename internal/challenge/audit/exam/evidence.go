@@ -29,6 +29,8 @@ type standard struct {
 	patient            bool // a last silence lasts for longPatience
 	// unaided means that the test's own controls must meet it too, without the provider's earlier conduct.
 	unaided bool
+	// claim means that the result is only a claim, which others will test.
+	claim bool
 }
 
 // metBy reports whether so many failures of one range in a row, of which the last
@@ -78,10 +80,10 @@ func recheckOdds(auditors int) float64 {
 }
 
 // toClaim is what an auditor must see before it makes a claim.
-var toClaim = standard{odds: falseClaimOdds, refusals: 1, silences: 3}
+var toClaim = standard{odds: falseClaimOdds, refusals: 1, silences: 3, claim: true}
 
 // toClaimInHaste fits in the slot of the first silence, at a provider with one run.
-var toClaimInHaste = standard{odds: falseClaimOdds, refusals: 1, silences: 2}
+var toClaimInHaste = standard{odds: falseClaimOdds, refusals: 1, silences: 2, claim: true}
 
 // thorough reports whether so few rechecks decide a claim that each should make
 // more reads, and the cap on p's load has room for them.

@@ -57,10 +57,12 @@ func (e *Exam) test(need standard, failed int, since control, done func(finding)
 	}
 	enough := func(last mesh.Outcome, controlsToCome float64) bool {
 		meets := func(s sample) bool { return need.metBy(failed+1, last, sample{s.served + controlsToCome, s.failed}) }
-		// A control that fails may mean that the provider's conduct has changed just now.
+		// A control that fails may mean that the provider's conduct has changed just now. Ruling that out
+		// takes slots, so near an epoch's end a claim leaves it to the voters.
 		lately, losing := e.x.conduct.beside(e.target, e.x.Agenda)
 		witnessed, known := e.x.conduct.witnessed(e.target.Provider)
-		return (meets(lately) || known && meets(witnessed)) && (!need.unaided && (losing || e.controls.failed == 0) || meets(e.controls))
+		hurried := need.claim && e.x.occasion(e.x.now).Urgent()
+		return (meets(lately) || known && meets(witnessed)) && (!need.unaided && (losing || hurried || e.controls.failed == 0) || meets(e.controls))
 	}
 	patience := e.x.answerTime()
 	lastSilence := !need.patient || enough(mesh.NoAnswer, 1)

@@ -121,6 +121,13 @@ func (x *Examiner) Refused(t batch.Target) {
 	}
 }
 
+// Noticed takes a range that gave bad data to a trial or patrol read.
+func (x *Examiner) Noticed(t batch.Target) {
+	if !x.shutsOut(t.Provider) {
+		x.Refused(t)
+	}
+}
+
 // lookAgain tests the copies that have refused the auditor and that no verdict has
 // judged, once their provider serves others. Nobody else may know of them.
 func (x *Examiner) lookAgain(start time.Time) {
@@ -131,7 +138,7 @@ func (x *Examiner) lookAgain(start time.Time) {
 		}
 	}
 	for _, p := range slices.Sorted(maps.Keys(x.refused)) {
-		if x.shutsOut(p) || !x.conduct.servedLast(p) {
+		if x.shutsOut(p) || !x.conduct.servedLast(p) || x.Agenda.Swamped(x.now.Plan, p) {
 			continue
 		}
 		// One for each run, as challenges could bring, so that rechecks keep their room.

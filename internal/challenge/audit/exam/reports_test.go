@@ -77,7 +77,7 @@ func TestASenderThatFillsTheRoomIsRefusedAndLosesNothingThatWasTaken(t *testing.
 
 // The flood is about the same provider, and about the sound part of the same copy too.
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-strangers-alike.md.
+// This test is expected to fail, and is skipped when it does. See journal/limit-flood-of-reports.md.
 //
 // Known issue (harm): A flood of false reports from a client's own address can crowd out its true report of damage.
 func TestKnownBugAFloodFromItsOwnAddressCrowdsOutATrueReport(t *testing.T) {

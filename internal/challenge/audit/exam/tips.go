@@ -120,15 +120,6 @@ func (x *Examiner) Admissions(s Slot, room int) batch.AdmissionList {
 	return batch.NewAdmissionList(taken...)
 }
 
-// Noticed takes a range that gave bad data to a trial or patrol read. It waits with the
-// reports of damage, as from one more sender, so it is tested only with room that rechecks leave.
-func (x *Examiner) Noticed(t batch.Target) {
-	if x.unreachable(t.Provider) || x.Agenda.Swamped(x.now.Plan, t.Provider) {
-		return
-	}
-	_ = x.Tips.Damaged(docket.ClaimOn(batch.Lost, t), netip.Addr{}) // if too many wait, it is left to a sweep
-}
-
 // followTips queues a slot's share of the reports of damage. A report proves
 // nothing, so the auditor reads the range itself. One such read may wait for each of
 // a provider's runs. The other reports stay where senders take turns, and none expires.

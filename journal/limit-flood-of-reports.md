@@ -1,0 +1,11 @@
+# A flood from a client's own address can crowd out its report of damage
+
+Reports need no key, and the catalog is public. Let one address send `m` reports, each of another range of a provider's real copies. In world `i`, report `i` is the client's and is true, and the rest are false.
+Auditors get the same bytes at the same times in every world, until one of them reads range `i`.
+
+Promise 7 bounds the reads that the provider gets in any time. If `m` is above that bound, some range goes unread, and in that world the true report is crowded out. A provider of 1,800 copies of 160 MB has 17 million
+groups of 16 KiB, and gets at most 9,000 such reads an hour from 300 auditors. More memory or another order changes nothing. Nor does sending the wrong bytes along, since a provider signs none, and anyone can make some.
+
+What can be told apart is already kept apart: reports from other addresses, and reports about other providers, have their own shares.
+
+**Test.** `TestKnownBugAFloodFromItsOwnAddressCrowdsOutATrueReport`.
