@@ -60,7 +60,7 @@ func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *te
 		case steadyFewHit, steadyManyHit: // The next tests ask for none. These limits keep the known issues from growing.
 			wantAtMostPercent(t, row, 4)
 		case steadyManyRepaired:
-			wantAtMostPercent(t, row, 14)
+			wantAtMostPercent(t, row, 3)
 		default:
 			if !strings.HasPrefix(row.Measured, "0 of ") {
 				t.Errorf("missed: %s", row.Name)
@@ -70,10 +70,10 @@ func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *te
 }
 
 // This test is expected to fail, and is skipped when it does. It has the first release's target, which the cap on
-// a provider's load rules out where several losses are hit late in an epoch. See journal/bug-losses-and-repairs-late.md.
+// a provider's load rules out where several losses are hit late in an epoch. See journal/limit-votes-under-the-cap.md.
 //
 // Known issue (harm): Where several lost copies at a small provider are hit late in an epoch, some are marked one
-// verdict late: 1 to 4% with 31 auditors, and 20% with 300. So is about one in 1,000 first losses, with 31.
+// verdict late: 1 to 4% with 31 auditors, and 20% with 300. So is about one in 2,000 first losses, with 31.
 func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
 	if err != nil {
@@ -92,10 +92,10 @@ func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 }
 
 // This test is expected to fail, and is skipped when it does. A vote on restoring a copy of
-// over 16 KiB takes two reads. See journal/bug-damaged-copy-restored.md.
+// over 16 KiB takes two reads. See journal/limit-votes-under-the-cap.md.
 //
-// Known issue (harm): At a small provider, about 13% of many copies that are put back together stay out of
-// use for over two epochs, if auditors had confirmed their loss.
+// Known issue (harm): At a small provider, about 1% of many copies that are put back together stay out of
+// use for over two epochs, if auditors had confirmed their loss and new losses take the same reads.
 func TestKnownBugManyRepairsAreLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
 	if err != nil {

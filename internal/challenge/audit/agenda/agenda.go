@@ -65,6 +65,7 @@ type Agenda struct {
 	// cause that, so their others are put last, and not ignored.
 	alarmists  map[mesh.AuditorID]mesh.Epoch
 	screenings map[mesh.ProviderID]*screening
+	repaired   map[mesh.ProviderID]mesh.Epoch // of the last withdrawal
 	suspicions map[subject]*suspicion
 	// claimed has, for each copy, the oldest reliable claim by an accuser in good
 	// standing. Only that one is rechecked, or the votes would be split. backlog
@@ -86,7 +87,7 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 		filed: map[batch.Origin]*entry{}, accounts: map[author]*docket.Account{}, wrong: map[mesh.AuditorID]mistakes{},
 		slanderers: map[mesh.AuditorID]mesh.Epoch{}, alarmists: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
 		backlog: map[mesh.ProviderID]int{}, pending: map[mesh.ProviderID]int{}, screenings: map[mesh.ProviderID]*screening{},
-		claimed: map[subject]*entry{}, handed: newHanded(), lapses: newLapses(), losses: newLosses(),
+		repaired: map[mesh.ProviderID]mesh.Epoch{}, claimed: map[subject]*entry{}, handed: newHanded(), lapses: newLapses(), losses: newLosses(),
 	}
 }
 

@@ -155,6 +155,7 @@ func (a *Agenda) missed(c copyID) bool { return a.lapses.losses[c.loss()] != 0 }
 // auditor relies only on its own batch, so that no fork is held against the provider.
 func (a *Agenda) noteAdmission(admission *batch.Admission) {
 	if admission.Catalog == batch.Withdrawal { // its copies are drawn once a verdict has it
+		a.noteRepair(admission.Provider, admission.Epoch)
 		for _, item := range admission.Items {
 			c := copyID{admission.Provider, item}
 			a.withdrawn[c] = max(a.withdrawn[c], admission.Epoch)

@@ -27,28 +27,39 @@ const (
 // screening is what the auditor knows of false claims of loss at one provider.
 type screening struct {
 	until    mesh.Epoch
-	accusers []mesh.AuditorID // who made them, in rising order
+	accusers map[mesh.AuditorID]mesh.Epoch // who made them, and when they first did
 	// paused says that its time is over, or that all of those go last at every provider anyway. Screening would only slow the votes.
 	paused bool
 }
 
 // noteFalseClaim records that an accuser was wrong about a loss at p.
 func (a *Agenda) noteFalseClaim(p mesh.ProviderID, accuser mesh.AuditorID, epoch mesh.Epoch) {
+	if epoch < a.repaired[p] {
+		return
+	}
 	s := a.screenings[p]
 	// A provider can make honest accusers wrong, by refusing a copy once. Some must stay in good standing.
 	if s == nil || len(s.accusers) >= 2*a.faulty {
-		s = new(screening)
+		s = &screening{accusers: map[mesh.AuditorID]mesh.Epoch{}}
 		a.screenings[p] = s
 	}
-	if at, known := slices.BinarySearch(s.accusers, accuser); !known {
-		s.accusers, s.until = slices.Insert(s.accusers, at, accuser), max(s.until, epoch+screeningEpochs)
+	if _, known := s.accusers[accuser]; !known {
+		s.accusers[accuser], s.until = epoch, max(s.until, epoch+screeningEpochs)
 	}
 }
 
 // noteTrueClaim puts an accuser back in good standing at p, once the screening there is over.
 func (a *Agenda) noteTrueClaim(p mesh.ProviderID, accuser mesh.AuditorID) {
 	if s := a.screenings[p]; s != nil && a.settled >= s.until {
-		s.accusers = slices.DeleteFunc(s.accusers, func(id mesh.AuditorID) bool { return id == accuser })
+		delete(s.accusers, accuser)
+	}
+}
+
+// noteRepair takes the epoch in which p has withdrawn losses. Claims from shortly
+// before may have been true when they were made, so they count against nobody.
+func (a *Agenda) noteRepair(p mesh.ProviderID, epoch mesh.Epoch) {
+	if a.repaired[p] = epoch; a.screenings[p] != nil {
+		maps.DeleteFunc(a.screenings[p].accusers, func(_ mesh.AuditorID, in mesh.Epoch) bool { return in+1 >= epoch })
 	}
 }
 
@@ -58,7 +69,7 @@ func (a *Agenda) screenedOut(c Case) bool {
 	if s == nil || c.Kind != batch.Lost {
 		return false
 	}
-	_, wrong := slices.BinarySearch(s.accusers, c.Accuser)
+	_, wrong := s.accusers[c.Accuser]
 	return wrong
 }
 
@@ -86,7 +97,7 @@ func (e *entry) screenedBy(seat, auditors int) bool {
 func (a *Agenda) updateScreenings(epoch mesh.Epoch) {
 	maps.DeleteFunc(a.screenings, func(_ mesh.ProviderID, s *screening) bool { return epoch >= s.until && len(s.accusers) == 0 })
 	for _, s := range a.screenings {
-		s.paused = epoch >= s.until || !slices.ContainsFunc(s.accusers, func(id mesh.AuditorID) bool { return !a.doubts(id, epoch) })
+		s.paused = epoch >= s.until || !slices.ContainsFunc(slices.Collect(maps.Keys(s.accusers)), func(id mesh.AuditorID) bool { return !a.doubts(id, epoch) })
 	}
 	for _, e := range a.entries {
 		if e.counts == nil || a.doubts(e.Author, epoch) {

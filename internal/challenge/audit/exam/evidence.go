@@ -86,9 +86,11 @@ var toClaim = standard{odds: falseClaimOdds, refusals: 1, silences: 3, claim: tr
 var toClaimInHaste = standard{odds: falseClaimOdds, refusals: 1, silences: 2, claim: true}
 
 // thorough reports whether so few rechecks decide a claim that each should make
-// more reads, and the cap on p's load has room for them.
+// more reads, and the cap on p's load has room for them. A slot has that for one claim in two runs.
 func (x *Examiner) thorough(p mesh.ProviderID) bool {
-	return x.auditors() < manyAuditors && x.now.Plan.RunsOf(p) > 1
+	runs := x.now.Plan.RunsOf(p)
+	crowded := x.Agenda.Losses(p) > 0 && x.Agenda.Pending(p) > runs/2
+	return x.auditors() < manyAuditors && runs > 1 && !crowded
 }
 
 // toConfirm returns what a recheck must see.

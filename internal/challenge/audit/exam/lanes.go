@@ -347,10 +347,10 @@ func (x *Examiner) hasRoom(e *Exam) bool {
 // Wanted reports whether finding p's losses has need of its room.
 func (x *Examiner) Wanted(p mesh.ProviderID) bool { return x.followed[p]+x.Agenda.Backlog(p) > 0 }
 
-// Idle reports whether p has room for a read that finding its losses will not need.
+// Idle reports whether p has room for a read that finding its losses and repairs will not need.
 // Anyone may report damage, so such reports keep only one read for themselves.
 func (x *Examiner) Idle(p mesh.ProviderID) bool {
-	if x.Wanted(p) {
+	if x.Wanted(p) || x.Agenda.Pending(p) > 0 {
 		return x.Spare(p) > LoadFactor
 	}
 	return x.Spare(p) > min(1, x.deferred[p])
