@@ -230,6 +230,9 @@ func (o *owning) crash() {
 		}
 	}
 	o.stop()
+	o.rebuilds.reading.Lock() // a write that is given up halfway would outlive this daemon, as none outlives a process
+	o.rebuilds.cancel()
+	o.rebuilds.reading.Unlock()
 	o.Server.Close()
 	o.daemon = start(o.t, func(c *Config) { *c = config })
 	o.folder, o.address = folder, o.source.URL
