@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 // Results are one provider's jobs over a range of epochs.
@@ -90,14 +93,36 @@ func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID, se
 		return nil, err
 	}
 	clients := job.ClientsOf(v.charter)
+	formerClients := sync.OnceValues(func() (docket.FormerClients, error) { return v.formerClients(ctx) })
+	var former docket.FormerClients
 	for _, b := range set.Batches {
 		for _, record := range b.Jobs.Records() {
-			if record.Provider == provider && b.MayCount(v.charter, &record) && !seen[record.ID()] && record.VerifyClient(v.head.Mesh, clients) {
+			if record.Provider != provider || !b.MayCount(v.charter, &record) || seen[record.ID()] {
+				continue
+			}
+			if _, known := clients[record.Client]; !known && v.charter.Params.Sixth() {
+				if former, err = formerClients(); err != nil {
+					return nil, err
+				}
+			}
+			if record.VerifyClient(v.head.Mesh, former.ClientsFor(&record, clients)) {
 				seen[record.ID()], records = true, append(records, record)
 			}
 		}
 	}
 	return records, nil
+}
+
+func (v *Verdict) formerClients(ctx context.Context) (docket.FormerClients, error) {
+	table, err := v.client.sections(ctx, &v.head.Header, verdict.JobTermsSection)
+	if err != nil {
+		return nil, err
+	}
+	state, err := docket.Load(table)
+	if err != nil {
+		return nil, err
+	}
+	return state.Former, nil
 }
 
 // orInputsAbsent returns why an epoch's verdict was refused, unless its inputs are gone anyway.

@@ -69,7 +69,7 @@ func payIsHeld(h *History, r *Result) {
 			was, _ := h.before(v, p.ID)
 			total += held + v.table.JobPay[p.ID].Share
 			if v.table.JobPay[p.ID].Share > 0 {
-				r.expect((p.Standing == "passing" || p.Disputed) && p.BarredUntil == 0 && p.Jobs > 0,
+				r.expect((p.Standing == "passing" || p.Disputed) && p.BarredUntil == 0 && (p.Jobs > 0 || v.Charter.Sixth()),
 					"epoch %d holds job pay that provider %d has not earned: %+v", v.Epoch, p.ID, p)
 			}
 			if p.Settled() {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -88,10 +89,14 @@ func (h *held) charters() *mesh.Charters {
 // a verdict has counted go again when auditing learns of it, which is before its first batch.
 func (n *node) restoreRecords() {
 	latest := n.latest.Load()
+	var former docket.FormerClients
+	if state, err := docket.LoadShared(latest.table); err == nil { // otherwise auditing reports it
+		former = state.Former
+	}
 	err := n.recordFiles.Read(latest.table.Epoch, func(record job.Record) {
 		charter := latest.charterFor(record.Due)
 		// A forged record, which a torn write could make, would void the later ones.
-		if batch.LastEpoch(charter, &record) > latest.table.Epoch && record.VerifyClient(n.mesh, job.ClientsOf(charter)) {
+		if batch.LastEpoch(charter, &record) > latest.table.Epoch && record.VerifyClient(n.mesh, former.ClientsFor(&record, job.ClientsOf(charter))) {
 			n.records.Restore(record, charter, n.seams.Now())
 		}
 	})

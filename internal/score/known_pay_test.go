@@ -2,14 +2,11 @@ package score_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
-	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -124,45 +121,4 @@ func TestKnownBugRetiringTakesThePayOfTheLastEpochServed(t *testing.T) {
 	m.pass(1)
 	row, percent := m.pay()
 	knownbug.Expect(t, percent < 99, "it passed %d challenges, and gets %d%% of a sound provider's pay", row.Challenges, percent)
-}
-
-// A hold is given up only if a verdict marked the input lost before the drop. After the drop no loss can be marked.
-//
-// Known issue (harm): If a provider loses a held job's input, and the archive drops that item before a verdict marks
-// the loss, the pay for all its later jobs stays held.
-// To avoid it: Drop a lost item only after a verdict has marked it.
-func TestKnownBugAHeldInputThatIsLostAndDroppedHoldsPayForGood(t *testing.T) {
-	holds := func(droppedFirst bool) int {
-		m := newPaidMesh(t)
-		input := m.items[0]
-		program := job.Program{Client: job.Tag(m.Archive.Public().Sign)}
-		record := job.Sign(catalogtest.ProviderKey(0), m.Genesis.ID(), program.On(1, 0, input.ID, input.Size), job.Digest{1})
-		if err := record.Countersign(m.Archive, m.Genesis.ID(), 1); err != nil {
-			t.Fatal(err)
-		}
-		m.Close(publishtest.Epoch{Confirmed: []batch.Claim{batch.ClaimOnJob(batch.Unserved, &record)}})
-		steps := []func(){func() {
-			m.Close(publishtest.Epoch{Confirmed: []batch.Claim{{Kind: batch.Lost, Item: input.ID, Chunks: 1}}})
-		}, func() {
-			m.Change(t, catalog.Draft{Drop: []mesh.ItemID{input.ID}})
-			m.off(3)
-		}}
-		if droppedFirst {
-			slices.Reverse(steps)
-		}
-		for _, step := range steps {
-			step()
-		}
-		m.pass(docket.Lifetime)
-		state, err := docket.Load(m.Last)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return len(state.Holds)
-	}
-	if holds(false) > 0 {
-		t.Fatal("the hold stays even if the loss is confirmed before the drop")
-	}
-	left := holds(true)
-	knownbug.Expect(t, left > 0, "%d holds are left after auditors have confirmed the loss", left)
 }

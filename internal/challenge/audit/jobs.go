@@ -36,7 +36,8 @@ func (d *Desk) sampleJobs(t *term, b *batch.Batch) {
 	if t.forgers[b.Author] {
 		return
 	}
-	records, ok := d.Vouchers.Check(d.mesh, docket.Counting{Charter: t.Charter, Clients: t.clients, Paid: d.agenda.State().Paid}, b)
+	state := d.agenda.State()
+	records, ok := d.Vouchers.Check(d.mesh, docket.Counting{Charter: t.Charter, Clients: t.clients, Paid: state.Paid, Former: state.Former}, b)
 	t.forgers[b.Author] = !ok
 	for _, rec := range records {
 		id := docket.ShortID(rec.ID())

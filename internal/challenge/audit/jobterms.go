@@ -35,6 +35,8 @@ type jobView struct {
 	View
 	// unproved says why the provider's signature could not be checked, or is nil. Without that, no result is wrong.
 	unproved error
+	// abandoned says that the newest version lists no holder of the input.
+	abandoned bool
 }
 
 // viewFor returns what to re-run a record under. It returns rerun.ErrUnsigned only if it had
@@ -66,6 +68,8 @@ func (t *jobTerms) viewFor(rec *job.Record) (jobView, error) {
 	if outlasted && own.Check(t.genesis.Schedule, t.genesis.Test) == nil {
 		charter.Params = own
 	}
+	listed, _, err := ordered[0].Item(rec.Input)
+	view.abandoned = err == nil && len(listed.Holders) == 0
 	view.View = View{Catalog: t.catalogFor(rec, ordered), Charter: &charter, Listings: t.term.Listings}
 	return view, nil
 }

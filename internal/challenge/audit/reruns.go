@@ -43,6 +43,7 @@ func (q *Inquiry) Run(w World) {
 		q.outcome.Err = err
 	case q.task.Fetch != nil:
 		q.outcome = w.FetchInput(view.View, rec, q.task.Fetch)
+		q.outcome.Gone = q.outcome.Gone && view.abandoned
 	default:
 		view.Charter.Params.JobMillis <<= q.task.Doublings
 		q.outcome.Digest, q.outcome.Err = w.Rerun(view.View, rec)

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -45,6 +46,8 @@ func setup(m *catalogtest.Mesh, seat int) Setup {
 // 5 s, and 200 ms to answer. Batches reach everyone at once.
 type rig struct {
 	rigged
+	adopts mesh.CatalogRef // if set, what the next verdicts adopt
+
 	t        *testing.T
 	schedule mesh.Schedule
 	// answer decides each read. Silence takes the whole time to answer.
@@ -252,7 +255,7 @@ func (r *rig) verdictWith(forks []inputs.Fork) {
 	r.t.Helper()
 	epoch := r.table.Epoch + 1
 	time.Sleep(r.schedule.Cutoff(epoch).Sub(r.now()))
-	set := inputs.New(epoch, r.Genesis.Catalog, r.batches(func(b *batch.Batch) bool { return b.Epoch == epoch }), forks)
+	set := inputs.New(epoch, cmp.Or(r.adopts, r.Genesis.Catalog), r.batches(func(b *batch.Batch) bool { return b.Epoch == epoch }), forks)
 	table, err := score.Compute(score.Input{Genesis: r.Genesis, Prev: r.table, Set: set, Catalogs: r.Store})
 	if err == nil {
 		r.rows, err = table.ProviderRows()

@@ -86,7 +86,7 @@ func tooFewTickets(batches []*batch.Batch) bool {
 // check what they carry, so after one forgery its author's records are not read:
 // otherwise forgeries could cost seconds of signature checks. It returns the new verdict's lists.
 func (e *Evidence) countJobs(in Input, authors [][]*batch.Batch) Paid {
-	counting, lists, records := Counting{in.Charter, job.ClientsOf(in.Charter), in.Prev.Paid}, [][]paidJob{}, 0
+	counting, lists, records := Counting{in.Charter, job.ClientsOf(in.Charter), in.Prev.Paid, in.Prev.Former}, [][]paidJob{}, 0
 	vouchers := in.Vouchers
 	if vouchers == nil {
 		vouchers = vouchInLots(in.Mesh, counting, in.Batches)

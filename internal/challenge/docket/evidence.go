@@ -15,6 +15,8 @@ import (
 type Input struct {
 	Mesh    mesh.Hash
 	Charter *mesh.Charter
+	// NextCharter is that of the following epoch, or nil if it is the same. Only rules 6 ask.
+	NextCharter *mesh.Charter
 	// Plan is the epoch's plan under the newest adopted catalog version, so
 	// that nothing released is held against a provider.
 	Plan *challenge.Plan

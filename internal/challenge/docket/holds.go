@@ -69,20 +69,25 @@ func (s *State) HeldModules() []mesh.Hash {
 
 // Timely reports whether c may be made in an epoch after s. A claim about an old job
 // may not, or anyone could bar its provider again and again. Under the revised rules a
-// job is not old while it is held, can still count, or has lately counted.
+// job is not old while it is held, can still count, or has lately counted. From rules 6 on it
+// ages by the verdicts that were not thin, and not by the clock.
 func (s *State) Timely(c *batch.Claim, epoch mesh.Epoch, charter *mesh.Charter) bool {
+	first, soonest := max(epoch+1, Lifetime)-Lifetime, epoch
+	if charter.Params.Sixth() {
+		first, soonest = min(first, s.ClaimsFrom()), min(epoch, s.Paid.last()+1)
+	}
 	switch rec := c.Job; {
 	case !c.Kind.OfJob():
 		return true
 	case rec.Due > epoch+1:
 		return false
-	case epoch < rec.Due+Lifetime:
+	case rec.Due >= first:
 		return true
 	case !charter.Params.Revised():
 		return false
 	default:
 		id := rec.ID()
-		return s.Holding(rec) || s.Paid.hasSince(id, epoch+1-Lifetime) || epoch <= batch.LastEpoch(charter, rec) && s.Paid.owes(id, rec.Due)
+		return s.Holding(rec) || s.Paid.hasSince(id, first) || soonest <= batch.LastEpoch(charter, rec) && s.Paid.owes(id, rec.Due)
 	}
 }
 

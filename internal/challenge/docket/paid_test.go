@@ -59,8 +59,8 @@ func TestLateRecordsThatWereCheckedBeforeTheLastVerdictAreCheckedAgain(t *testin
 	c.carryJobs(0, paid)
 	c.settle()
 	b, clients := c.carryJobs(0, paid, unpaid), job.ClientsOf(c.Genesis.Charter)
-	vouchers.Check(c.id, Counting{c.Genesis.Charter, clients, earlier}, b)
-	if found := vouchers.jobsIn(c.id, Counting{c.Genesis.Charter, clients, c.state.Paid}, b); len(found.jobs) != 1 || found.jobs[0].provider != 2 {
+	vouchers.Check(c.id, Counting{c.Genesis.Charter, clients, earlier, nil}, b)
+	if found := vouchers.jobsIn(c.id, Counting{c.Genesis.Charter, clients, c.state.Paid, nil}, b); len(found.jobs) != 1 || found.jobs[0].provider != 2 {
 		t.Errorf("found %+v", found.jobs)
 	}
 }

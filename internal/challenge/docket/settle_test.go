@@ -159,7 +159,7 @@ func TestAJobIsPaidOnceAndOnlyIfAClientVouchedForIt(t *testing.T) {
 	c.add(2, 1, batch.Evidence{Jobs: batch.NewJobList(c.record(3, "a"))})
 	vouchers := new(Vouchers)
 	for range 2 {
-		if _, ok := vouchers.Check(c.id, Counting{c.Genesis.Charter, job.ClientsOf(c.Genesis.Charter), nil}, c.batches[2]); ok {
+		if _, ok := vouchers.Check(c.id, Counting{c.Genesis.Charter, job.ClientsOf(c.Genesis.Charter), nil, nil}, c.batches[2]); ok {
 			t.Fatal("a forgery passed")
 		}
 	}

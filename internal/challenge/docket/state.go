@@ -28,6 +28,7 @@ type State struct {
 	Holds      []Hold                     // by provider, then job
 	HeldJobs   map[mesh.ProviderID]uint32 // counted, and not yet paid
 	Undrawn    Undrawn
+	JobTerms
 	// PaidApart says that Paid has its own section. Under rules 3 it is in verdict.Cases,
 	// where clients of the first release refuse it.
 	PaidApart bool
@@ -150,7 +151,7 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	return map[verdict.SectionName]*merkle.Map{
 		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(), verdict.PaidSection: paid.Map(),
 		verdict.PostponedSection: s.Postponed.Section(), verdict.TrialsSection: trials.Map(),
-		verdict.JobHolds: holds.Map(), verdict.UnavailableSection: unavailable.Map(),
+		verdict.JobHolds: holds.Map(), verdict.UnavailableSection: unavailable.Map(), verdict.JobTermsSection: s.section(),
 	}
 }
 
@@ -167,7 +168,10 @@ func Load(t *verdict.Table) (*State, error) {
 	for _, section := range []struct {
 		name verdict.SectionName
 		add  func(key, value []byte) error
-	}{{verdict.TrialsSection, s.addTrial}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase}, {verdict.PaidSection, s.addCase}, {verdict.JobHolds, s.addCase}} {
+	}{
+		{verdict.TrialsSection, s.addTrial}, {verdict.WrongJobs, s.addWrongJob}, {verdict.Cases, s.addCase},
+		{verdict.PaidSection, s.addCase}, {verdict.JobHolds, s.addCase}, {verdict.JobTermsSection, s.addRow},
+	} {
 		for key, value := range t.Section(section.name).All() {
 			if err := section.add(key, value); err != nil {
 				return nil, fmt.Errorf("verdict %d, section %q: %w", t.Epoch, section.name, err)

@@ -62,8 +62,9 @@ type paidJob struct {
 // Counting is what decides which records count in an epoch.
 type Counting struct {
 	Charter *mesh.Charter
-	Clients job.Clients // of Charter
-	Paid    Paid        // by the verdict before
+	Clients job.Clients   // of Charter
+	Paid    Paid          // by the verdict before
+	Former  FormerClients // likewise
 }
 
 // Check returns the records in b that count in its epoch: those that a client
@@ -107,7 +108,7 @@ func (v *Vouchers) gather(meshID mesh.Hash, by Counting, b *batch.Batch) (record
 		if l := lookUp(by.Clients, rec.Client); !slices.Contains(found.clients, l) {
 			found.clients = append(found.clients, l)
 		}
-		if claim, known := rec.ClientClaim(meshID, by.Clients); known {
+		if claim, known := rec.ClientClaim(meshID, by.Former.ClientsFor(rec, by.Clients)); known {
 			records, found.jobs = append(records, rec), append(found.jobs, paidJob{id, rec.Provider, int32(i), rec.Epoch})
 			if !v.has(claim) {
 				unchecked = append(unchecked, claim)

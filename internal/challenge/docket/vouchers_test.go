@@ -20,7 +20,7 @@ func TestABatchIsCheckedAgainUnderOtherClients(t *testing.T) {
 		jobs    int
 		forged  bool
 	}{{nil, 0, false}, {listed, 2, false}, {listed, 2, false}, {job.Clients{tag: c.Auditors[0].Public().Sign}, 0, true}, {listed, 2, false}, {nil, 0, false}} {
-		if found := vouchers.jobsIn(c.id, Counting{c.Genesis.Charter, step.clients, nil}, b); len(found.jobs) != step.jobs || found.forged != step.forged {
+		if found := vouchers.jobsIn(c.id, Counting{c.Genesis.Charter, step.clients, nil, nil}, b); len(found.jobs) != step.jobs || found.forged != step.forged {
 			t.Errorf("step %d found %+v", i, found)
 		}
 	}

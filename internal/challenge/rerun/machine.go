@@ -180,6 +180,9 @@ func (m *Machine) Hear(rec *job.Record, c Claim, at time.Time) {
 	if !e.sampled && !e.contested() {
 		e.next = at
 	}
+	if e.held != 0 && c.Origin.Epoch > e.held {
+		e.input.probed = false // the claim says that the input has gone since
+	}
 	e.claims = append(e.claims, &c)
 	m.review(e)
 	m.vote(e)
@@ -261,9 +264,15 @@ func (e *entry) conclusion() finding {
 	return e.finding
 }
 
+// confirmGone confirms that a held input is unserved, and says that it is gone. A confirmation has one further bit, which for a copy means silence.
+const confirmGone = agenda.Silent
+
 func (e *entry) voteOn(kind batch.ClaimKind) (vote agenda.Vote, known bool) {
 	if e.state == judged {
 		return votes[e.conclusion()][kind], true
+	}
+	if kind == batch.Unserved && e.input.gone {
+		return confirmGone, true
 	}
 	return agenda.Confirm, kind == batch.Unserved && e.input.unserved
 }

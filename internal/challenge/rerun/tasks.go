@@ -64,6 +64,8 @@ type Outcome struct {
 	Givers []mesh.AuditorID // the peers that gave a fetch any bytes, best first
 	// Starved says that a fetch brought no byte.
 	Starved bool
+	// Gone says that the job's provider refused the input as missing or damaged. The host clears it while the archive lists any holder.
+	Gone bool
 }
 
 // Next returns a task to begin now, or nil. Give each one's outcome to Finish.

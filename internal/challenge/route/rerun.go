@@ -55,6 +55,9 @@ func fetchInput(ctx context.Context, inputs *cache.Cache, auditors, providers do
 		panic(crash) // on the caller's goroutine
 	}
 	out.Starved = !slices.ContainsFunc(shares, func(share download.Share) bool { return share.Bytes > 0 })
+	out.Gone = order.Holders && slices.ContainsFunc(shares, func(share download.Share) bool {
+		return share.Holder == len(from.item.Holders)-1 && fetch.OutcomeOf(share.Err) == mesh.BadData
+	})
 	switch out.Givers = from.givers(shares); {
 	case err == nil:
 	case ended == nil || !errors.Is(err, ended):

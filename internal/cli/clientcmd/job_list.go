@@ -89,6 +89,11 @@ func parseListedJob(line string, fields []string, atTop bool) (j listedJob, err 
 	if j.Input == (client.ItemID{}) || strings.TrimSpace(line[object.InputOffset():]) != "" {
 		return j, errors.New(form)
 	}
+	// The decoder puts this character in place of bytes that are not UTF-8, and of half a surrogate pair.
+	const replacement = "\ufffd"
+	if strings.Count(strings.Join(j.Args, ""), replacement) > strings.Count(line, replacement)+strings.Count(strings.ToLower(line), `\ufffd`) {
+		return j, errors.New("an argument is not valid Unicode; save the list as UTF-8")
+	}
 	return j, nil
 }
 

@@ -40,3 +40,12 @@ func TestAResumedBatchRunsAJobAgainIfItsOutputIsGone(t *testing.T) {
 		t.Error("the job counts as done although its output is gone")
 	}
 }
+
+func TestAListIsRefusedIfAnArgumentWouldChangeInReading(t *testing.T) {
+	for arg, valid := range map[string]bool{"f\xf6r": false, `f\udcf6r`: false, "för": true, `\uFFFD`: true, "\ufffd": true, `\ud83d\ude00`: true} {
+		line := `{"input":"` + client.ItemID{1}.String() + `","args":["` + arg + `"]}`
+		if j, err := parseListedJob(line, []string{"{"}, true); err == nil != valid {
+			t.Errorf("%q is read as %q, with the error %v", arg, j.Args, err)
+		}
+	}
+}

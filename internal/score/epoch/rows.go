@@ -24,9 +24,10 @@ type Rows struct {
 	// The parts of verdict.Whole.
 	StorageShare, JobShare, Unallocated uint64
 
-	Held     []uint64        // by provider ID; part of Unallocated
-	JobPays  verdict.JobPays // likewise, beside Held
-	Coverage verdict.Coverage
+	Held      []uint64        // by provider ID; part of Unallocated
+	JobPays   verdict.JobPays // likewise, beside Held
+	JobShares []uint64        // by provider ID: the part of its Share or Held that is for jobs
+	Coverage  verdict.Coverage
 }
 
 // AuditorRows returns a row for each seat, with its last trust and what is

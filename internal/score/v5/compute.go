@@ -24,6 +24,13 @@ func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
 	if cases.Postponed, err = e.postpone(cases.Prev.Postponed); err != nil {
 		return nil, err
 	}
+	if e.Charter.Params.Sixth() && e.Header.Next.Charter != e.Header.Terms.Charter {
+		next, err := epoch.VersionAt(e.Catalogs, e.Header.Next.Catalog)
+		if err != nil {
+			return nil, err
+		}
+		cases.NextCharter = next.Charter()
+	}
 	settled, err := Settle(cases)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
@@ -48,6 +55,9 @@ func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
 	For(e.Genesis).Grade(hearing, &rows, findings, e.Charter.Params.JobRewardPercent)
 	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	if e.Charter.Params.Sixth() {
+		settled.State.Revocable = takeBack(&rows, e.Header.Epoch, cases.Prev.Revocable, settled.State, stopJobs(&rows, settled.State))
 	}
 
 	sections, err := e.sections(&rows, settled)

@@ -30,7 +30,8 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 	for _, row := range d.Prev.WrongJobs {
 		// Outliving the claims that could name it keeps one result from counting twice.
 		claimable := max(row.Caught, batch.LastEpoch(d.Charter, &row.Record))
-		if d.Plan.Epoch < max(row.OutUntil, claimable+2*docket.Lifetime) {
+		stalled := d.Charter.Params.Sixth() && d.next.ClaimsFrom() <= claimable+docket.Lifetime+1
+		if stalled || d.Plan.Epoch < max(row.OutUntil, claimable+2*docket.Lifetime) {
 			d.next.WrongJobs = append(d.next.WrongJobs, row)
 		}
 	}
@@ -51,7 +52,7 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 	}
 	d.next.WrongJobs = firstOfEach(d.next.WrongJobs)
 	d.drawHolds()
-	if err := d.settleHolds(); err != nil {
+	if err := d.settleHolds(d.missingInputs(ballots)); err != nil {
 		return err
 	}
 	d.listUndrawn(evidence)

@@ -47,5 +47,6 @@ func reward(rows *epoch.Rows, findings []epoch.Finding, jobPercent uint64) {
 			rows.StorageShare, rows.JobShare = rows.StorageShare+storage[i], rows.JobShare+jobs[i]
 		}
 	}
+	rows.JobShares = jobs
 	rows.Unallocated = verdict.Whole - rows.StorageShare - rows.JobShare
 }

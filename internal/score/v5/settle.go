@@ -2,6 +2,7 @@ package v5
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -14,6 +15,9 @@ func Settle(in docket.Input) (*docket.Findings, error) {
 	evidence := docket.Count(in)
 	out := &evidence.Findings
 	d := decider{Input: in, providers: out.Providers, next: &docket.State{Catalog: in.Plan.Catalog.Ref().Seq, Postponed: in.Postponed, Paid: evidence.Paid, PaidApart: true}}
+	if in.Charter.Params.Sixth() {
+		d.carryJobTerms()
+	}
 	if err := d.decide(evidence); err != nil {
 		return nil, fmt.Errorf("settling the claims of epoch %d: %w", in.Plan.Epoch, err)
 	}
@@ -21,6 +25,16 @@ func Settle(in docket.Input) (*docket.Findings, error) {
 	summarize(in, out)
 	holdJobPay(in, out)
 	return out, nil
+}
+
+// carryJobTerms moves on what the state knows of thin verdicts and of removed clients.
+func (d *decider) carryJobTerms() {
+	heard := d.Prev.Heard()
+	if !d.AfterThin {
+		heard[0], heard[1] = heard[1], d.Plan.Epoch-1
+	}
+	d.next.SetHeard(heard)
+	d.next.Former = d.Prev.Former.Then(d.Plan.Epoch, d.Charter, cmp.Or(d.NextCharter, d.Charter))
 }
 
 // summarize adds up the new state by provider, and counts jobs on record.
