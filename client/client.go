@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -123,6 +124,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	}
 	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), refreshing: make(chan struct{}, 1)}
 	c.proved, c.names.fetching = newProvedItems(), semaphore.NewWeighted(1)
+	c.names.heads, _ = lru.New[Epoch, publishedHead](keptHeads) // it fails only for a size under 1
 	c.fetcher = fetch.New(fetch.Config{Allow: o.Allow}).Keeping(c.kept)
 	c.guarded = c.fetcher.HTTPClientFor(callsAtOnce)
 	servers := remote.Options{Servers: o.Servers, Only: o.OnlyServers, HTTP: c.fetcher.ChosenClient(http.DefaultTransport), RosterHTTP: c.guarded, Now: o.Now}
@@ -158,6 +160,9 @@ func (o *Options) complete(g *Genesis) (err error) {
 	}
 	return err
 }
+
+// StateDir returns the state folder in use.
+func (c *Client) StateDir() string { return c.options.StateDir }
 
 // Close ends requests for bulletins, and releases idle connections. The client remains usable.
 func (c *Client) Close() {

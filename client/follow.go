@@ -158,18 +158,18 @@ func (c *Client) unheard() bool {
 // many times a second. They share one search, and make none if the recorded verdict is fresh.
 func (c *Client) Recent(ctx context.Context) (*Verdict, error) { return c.recent(ctx) }
 
-// Confirmed is Recent for a caller that must not act on an old verdict. If the next is Overdue, it
+// Confirmed is Recent for a caller that must not act on an old verdict. If a newer one is possible, it
 // asks all auditors, and fails unless it finds that verdict or a quorum says that there is none.
 func (c *Client) Confirmed(ctx context.Context) (*Verdict, error) {
 	v, err := c.recent(ctx)
-	for err == nil && v.Overdue() {
+	for err == nil && v.NextPossible() {
 		doubt := v.confirmLatest(ctx)
 		if doubt == nil {
 			break
 		}
 		doubted := v.Epoch
 		if v, err = c.Latest(ctx); err == nil && v.Epoch == doubted {
-			return nil, fmt.Errorf("a verdict after epoch %d is due: %w", doubted, doubt)
+			return nil, fmt.Errorf("a verdict after epoch %d may exist: %w", doubted, doubt)
 		}
 	}
 	return v, err

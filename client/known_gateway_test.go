@@ -46,12 +46,7 @@ func (w watchedAnswer) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
-// The gateway makes one answer of several reads, and routes each by the latest verdict.
-//
-// Known issue (harm): Dropping a file breaks its running downloads at the gateway. If another is published at its
-// path, `wget` and `rclone sync` resume there, and exit with 0 with the two versions joined.
-// To avoid it: Read by ID, or resume only with `If-Match`.
-func TestKnownBugDroppingAFileBreaksItsRunningDownloads(t *testing.T) {
+func TestDroppingAFileBreaksNoRunningDownload(t *testing.T) {
 	w, data := newWorld(t), make([]byte, 9<<20) // longer than the gateway's first read
 	id, store := content.ID(data), must(folderstore.Open(t.TempDir()))
 	must(0, storage.Put(t.Context(), store, id, uint64(len(data)), bytes.NewReader(data)))
@@ -82,14 +77,12 @@ func TestKnownBugDroppingAFileBreaksItsRunningDownloads(t *testing.T) {
 	}
 	w.Change(t, catalog.Draft{Drop: []client.ItemID{id}})
 	got := downloadAcrossVerdicts()
-	knownbug.Expect(t, got < int64(len(data)), "%d of %d bytes came, and the holder has them all", got, len(data))
+	if got < int64(len(data)) {
+		t.Errorf("%d of %d bytes came, and the holder has them all", got, len(data))
+	}
 }
 
-// The gateway keeps any success of Confirmed for a minute, whichever verdict it was about.
-//
-// Known issue (harm): For a minute after a gateway has caught up, it takes any late verdict for the latest. If it is
-// cut off then, and epochs are short, it gives 404 for newly published files and says that it is ready.
-func TestKnownBugACutOffGatewayThatHasJustCaughtUpTrustsALateVerdict(t *testing.T) {
+func TestACutOffGatewayThatHasJustCaughtUpTrustsNoLateVerdict(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)
 	c := w.open(client.Options{})
@@ -105,7 +98,9 @@ func TestKnownBugACutOffGatewayThatHasJustCaughtUpTrustsALateVerdict(t *testing.
 		t.Fatal("a gateway that has not just caught up trusts the late verdict too")
 	}
 	v, err := source.Current(t.Context())
-	knownbug.Expect(t, err == nil, "it has verdict %d of %d, and its error is %v", v.Epoch, w.Last.Epoch, err)
+	if err == nil {
+		t.Errorf("it has verdict %d of %d, and its error is %v", v.Epoch, w.Last.Epoch, err)
+	}
 }
 
 // The gateway sets Unrecorded. A lock that cannot be made stands for the full disk.
@@ -150,12 +145,7 @@ func (s *strandedAuditor) RoundTrip(r *http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
-// Next stays with one auditor until its own clock says that a verdict is due, and reads rely on it meanwhile.
-//
-// Known issue (harm): A gateway with a slow clock waits at an auditor that is cut off from its peers, for as long as
-// the clock is behind. Meanwhile it gives 404 for newly published files, and says that it is ready.
-// To avoid it: Keep the gateway's clock right.
-func TestKnownBugASlowClockKeepsAFollowerAtAStrandedAuditor(t *testing.T) {
+func TestASlowClockKeepsNoFollowerAtAStrandedAuditor(t *testing.T) {
 	m := publishtest.New(t, catalogtest.New(t, 4, catalogtest.Providers(1), nil))
 	old, newest := m.Close(publishtest.Epoch{}), m.Close(publishtest.Epoch{})
 	follow := func(slow time.Duration) (err error) {
@@ -176,7 +166,9 @@ func TestKnownBugASlowClockKeepsAFollowerAtAStrandedAuditor(t *testing.T) {
 		t.Fatal("with a right clock:", err)
 	}
 	err := follow(15 * time.Minute)
-	knownbug.Expect(t, err != nil, "ten minutes after the other auditors had the verdict: %v", err)
+	if err != nil {
+		t.Errorf("ten minutes after the other auditors had the verdict: %v", err)
+	}
 }
 
 // A lineToAuditors can be cut.
@@ -192,12 +184,8 @@ func (l *lineToAuditors) RoundTrip(r *http.Request) (*http.Response, error) {
 	return l.RoundTripper.RoundTrip(r)
 }
 
-// The quorum's word is kept until a time on the wall clock. Each bubble begins at the same time, which sets the clock back.
-//
-// Known issue (harm): After one request under a clock that was ahead, a gateway trusts any late verdict for as long as the
-// clock was ahead by. If it is cut off then, it gives 404 for new files and lists withdrawn ones.
-// To avoid it: Restart the gateway once its clock is right.
-func TestKnownBugAGatewayWhoseClockWasAheadTrustsALateVerdict(t *testing.T) {
+// Each bubble begins at the same time, which sets the clock back.
+func TestAGatewayWhoseClockWasAheadTrustsNoLateVerdict(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)
 	askCutOff := func(ahead time.Duration) (err error) {
@@ -221,7 +209,9 @@ func TestKnownBugAGatewayWhoseClockWasAheadTrustsALateVerdict(t *testing.T) {
 		t.Fatal("it trusts the late verdict although its clock was always right")
 	}
 	err := askCutOff(24 * time.Hour)
-	knownbug.Expect(t, err == nil, "it is three verdicts behind, and its error is %v", err)
+	if err == nil {
+		t.Errorf("it is three verdicts behind, and its error is %v", err)
+	}
 }
 
 // Announced charters are kept only on disk. A folder that cannot be made stands for the full disk.

@@ -6,9 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -59,6 +59,8 @@ type ListOptions struct {
 	Prefix string
 	// After leaves out the names up to and including this path. Give Page.Next to get the next page.
 	After string
+	// Epoch, if not 0, is that of the verdict to go by. Give Page.Epoch with Page.Next, so that all pages are of one verdict.
+	Epoch Epoch
 	// Recursive lists every file. Otherwise the paths with a delimiter after Prefix are listed as their folder.
 	Recursive bool
 	// Delimiter ends the name of a folder. The default is a slash.
@@ -72,7 +74,7 @@ type Page struct {
 	Names []Name `json:"names"`
 	// Next is empty on the last page.
 	Next string `json:"next,omitempty"`
-	// Epoch is that of the verdict which vouches for the page. A later page may go by a later one.
+	// Epoch is that of the verdict which vouches for the page. Without ListOptions.Epoch, a later page may go by a later one.
 	Epoch Epoch `json:"epoch"`
 }
 
@@ -82,7 +84,26 @@ func (c *Client) List(ctx context.Context, o ListOptions) (*Page, error) {
 	if o.Limit <= 0 {
 		o.Limit = DefaultListLimit
 	}
-	return readPublished(ctx, c, func(tree nametree.Tree, v *Verdict) (*Page, error) { return listNames(tree, v, o) })
+	if o.Epoch == 0 {
+		return readPublished(ctx, c, func(tree nametree.Tree, v *Verdict) (*Page, error) { return listNames(tree, v, o) })
+	}
+	v, err := c.listedAt(ctx, o.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := c.publishedTree(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	return listNames(tree, v, o)
+}
+
+// listedAt is At, without a request if that verdict's names were read lately.
+func (c *Client) listedAt(ctx context.Context, epoch Epoch) (*Verdict, error) {
+	if known, ok := c.names.heads.Get(epoch); ok {
+		return known.verdict, nil
+	}
+	return c.At(ctx, epoch)
 }
 
 func listNames(tree nametree.Tree, v *Verdict, o ListOptions) (*Page, error) {
@@ -109,16 +130,19 @@ func listNames(tree nametree.Tree, v *Verdict, o ListOptions) (*Page, error) {
 	return page, nil
 }
 
+// keptHeads is for how many verdicts a Client remembers the head of the names.
+const keptHeads = 4
+
 // publishedNames is what a Client remembers of the published names.
 type publishedNames struct {
-	head     atomic.Pointer[publishedHead]
+	heads    *lru.Cache[Epoch, publishedHead]
 	nodes    nametree.Cache
 	fetching *semaphore.Weighted // is held while the head is fetched
 }
 
 type publishedHead struct {
 	nametree.PublicHead
-	epoch Epoch
+	verdict *Verdict
 }
 
 // readPublished calls read with the published names by the latest verdict. A newer
@@ -147,7 +171,7 @@ func (c *Client) publishedTree(ctx context.Context, v *Verdict) (nametree.Tree, 
 		return nametree.Tree{}, err
 	}
 	read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error {
-		data, err := c.readNames(ctx, p.ID, offset, uint64(len(into)))
+		data, err := c.readNames(ctx, v, p.ID, offset, uint64(len(into)))
 		copy(into, data)
 		return err
 	})
@@ -156,27 +180,27 @@ func (c *Client) publishedTree(ctx context.Context, v *Verdict) (nametree.Tree, 
 
 // publicHead returns the head of the published names by a verdict. That takes 14 proofs, so callers share one fetch.
 func (c *Client) publicHead(ctx context.Context, v *Verdict) (nametree.PublicHead, error) {
-	if known := c.names.head.Load(); known != nil && known.epoch == v.Epoch {
+	if known, ok := c.names.heads.Get(v.Epoch); ok {
 		return known.PublicHead, nil
 	}
 	if err := c.names.fetching.Acquire(ctx, 1); err != nil {
 		return nametree.PublicHead{}, err
 	}
 	defer c.names.fetching.Release(1)
-	if known := c.names.head.Load(); known != nil && known.epoch == v.Epoch {
+	if known, ok := c.names.heads.Get(v.Epoch); ok {
 		return known.PublicHead, nil
 	}
 	head, err := c.fetchPublicHead(ctx, v)
 	if err == nil {
-		c.names.head.Store(&publishedHead{head, v.Epoch})
+		c.names.heads.Add(v.Epoch, publishedHead{head, v})
 	}
 	return head, err
 }
 
-// readNames reads part of an item of the names. Its absence says nothing of any path, so that is not ErrNotFound.
-func (c *Client) readNames(ctx context.Context, id ItemID, offset, length uint64) ([]byte, error) {
+// readNames reads part of an item of a verdict's names. Its absence says nothing of any path, so that is not ErrNotFound.
+func (c *Client) readNames(ctx context.Context, v *Verdict, id ItemID, offset, length uint64) ([]byte, error) {
 	var data bytes.Buffer
-	if _, err := c.GetRange(ctx, id, offset, length, &data); ctx.Err() != nil {
+	if _, err := c.getRange(ctx, &heldItem{id: id, began: v}, offset, length, &data); ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
 		return nil, fmt.Errorf("the published names cannot be read: %s", err.Error())
@@ -205,7 +229,7 @@ func (c *Client) fetchPublicHead(ctx context.Context, v *Verdict) (nametree.Publ
 	}
 	for _, set := range sizes {
 		if set[0] > 0 {
-			item, err := c.readNames(ctx, nametree.PointedAt(set), 0, nametree.MaxPublicHead)
+			item, err := c.readNames(ctx, v, nametree.PointedAt(set), 0, nametree.MaxPublicHead)
 			if err != nil {
 				return nametree.PublicHead{}, err
 			}

@@ -9,13 +9,14 @@ import (
 	"sync"
 )
 
-// File is an item that is open for reading. Each read is routed and verified as by Get.
-// ReadAt is safe for concurrent use. Read, Seek and Close are not.
+// File is an item that is open for reading. Each read is routed and verified as by Get. If the archive
+// drops the item, it can still be read for as long as its last holders keep it.
+// ReadAt and GetRange are safe for concurrent use. Read, Seek and Close are not.
 type File struct {
 	client *Client
 	ctx    context.Context
 	close  context.CancelCauseFunc
-	id     ItemID
+	item   *heldItem
 	size   int64
 
 	offset int64
@@ -40,17 +41,27 @@ func (e readFailure) As(target any) bool { return errors.As(e.error, target) }
 // Open returns an item as an io.ReaderAt and io.ReadSeekCloser, for zip.NewReader,
 // http.ServeContent and the like. Its reads fail once ctx has ended.
 func (c *Client) Open(ctx context.Context, id ItemID) (*File, error) {
-	_, item, _, err := c.route(ctx, id)
+	v, err := c.recent(ctx)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{client: c, id: id, size: int64(item.Size)}
+	held := &heldItem{id: id}
+	item, err := held.by(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{client: c, item: held, size: int64(item.Size)}
 	f.ctx, f.close = context.WithCancelCause(ctx)
 	return f, nil
 }
 
 // Size returns the item's length in bytes.
 func (f *File) Size() int64 { return f.size }
+
+// GetRange is Client.GetRange for this item. Only its own context ends it.
+func (f *File) GetRange(ctx context.Context, offset, length uint64, w io.Writer) (*Transfer, error) {
+	return f.client.getRange(ctx, f.item, offset, length, w)
+}
 
 // ReadAt implements io.ReaderAt. Each call is one GetRange, so ask for large pieces.
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {
@@ -63,7 +74,7 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, io.EOF
 	}
 	into := bytes.NewBuffer(p[:0:len(p)])
-	_, err := f.client.GetRange(f.ctx, f.id, uint64(offset), uint64(len(p)), into)
+	_, err := f.GetRange(f.ctx, uint64(offset), uint64(len(p)), into)
 	if err != nil {
 		err = readFailure{err}
 	} else if into.Len() < len(p) {
@@ -97,7 +108,7 @@ func (f *File) startStream() {
 	context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
 	offset := uint64(f.offset)
 	f.streams.Go(func() {
-		_, err := f.client.GetRange(ctx, f.id, offset, ToEnd, w)
+		_, err := f.GetRange(ctx, offset, ToEnd, w)
 		if err != nil {
 			err = readFailure{err}
 		}

@@ -44,10 +44,11 @@ type Verdict struct {
 	client  *Client
 	head    *verdict.Head
 	charter *mesh.Charter
+	seen    time.Time // when this client got it, by the monotonic clock
 }
 
 func (c *Client) newVerdict(head *verdict.Head, charter *mesh.Charter) *Verdict {
-	return &Verdict{Summary: summarize(c.genesis, head, charter), client: c, head: head, charter: charter}
+	return &Verdict{Summary: summarize(c.genesis, head, charter), client: c, head: head, charter: charter, seen: time.Now()}
 }
 
 // Age returns the time since the verdict's cutoff.
@@ -62,6 +63,13 @@ func (v *Verdict) Late() bool { return v.Thin || v.Overdue() }
 // cut off from it.
 func (v *Verdict) Overdue() bool {
 	return v.overdue() > max(v.client.genesis.Schedule.SlotLength(), closingTime)
+}
+
+// NextPossible reports whether a newer verdict may exist: its cutoff has passed, or
+// the client's clock is too slow to tell, since this one came before its time.
+func (v *Verdict) NextPossible() bool {
+	leastAge := time.Since(v.seen)
+	return max(v.Age(), leastAge) >= v.client.genesis.Schedule.EpochLength() || v.Age() < leastAge-closingTime
 }
 
 // Ask returns the proved answer to any question.

@@ -98,7 +98,7 @@ func (g *Gateway) fail(p protocol, w *answer, r *http.Request, err error) {
 	if w.broken = !w.begun.IsZero(); w.broken {
 		panic(http.ErrAbortHandler)
 	}
-	for _, header := range []string{"Content-Length", "ETag", "Last-Modified"} {
+	for _, header := range append([]string{"Content-Length", "ETag", "Last-Modified"}, overridable...) {
 		w.Header().Del(header)
 	}
 	if e.status != http.StatusRequestedRangeNotSatisfiable {

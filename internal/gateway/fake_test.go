@@ -80,19 +80,29 @@ func (s *fakeSource) Size(_ context.Context, id client.ItemID) (int64, error) {
 	return int64(len(data)), err
 }
 
-func (s *fakeSource) Read(_ context.Context, id client.ItemID, offset, length int64, w io.Writer) error {
+func (s *fakeSource) Open(_ context.Context, id client.ItemID) (Item, error) {
+	data, err := s.item(id)
+	return fakeItem{s, data}, err
+}
+
+type fakeItem struct {
+	source *fakeSource
+	data   []byte
+}
+
+func (f fakeItem) GetRange(ctx context.Context, offset, length uint64, w io.Writer) (*client.Transfer, error) {
 	const piece = 100_000
-	s.fetched.Add(length)
+	f.source.fetched.Add(int64(length))
 	for end := offset + length; offset < end; offset += piece {
-		data, err := s.item(id)
+		_, err := f.source.Current(ctx) // for its fault
 		if err == nil {
-			_, err = w.Write(data[offset:min(end, offset+piece)])
+			_, err = w.Write(f.data[offset:min(end, offset+piece)])
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return new(client.Transfer), nil
 }
 
 func (s *fakeSource) Lookup(_ context.Context, path string) (*client.Name, error) {

@@ -29,7 +29,7 @@ var listingFormats = map[string]listingFormat{
 }
 
 // serveFolder lists a whole folder in one answer, since tools that follow links would take
-// a first page for all of it. It holds one page in memory at a time.
+// a first page for all of it. It goes by one verdict, and holds one page in memory at a time.
 func (g *Gateway) serveFolder(w *answer, r *http.Request, folder string, query url.Values) error {
 	format, known := listingFormats[cmp.Or(query.Get("format"), "html")]
 	if !known {
@@ -57,7 +57,7 @@ func (g *Gateway) serveFolder(w *answer, r *http.Request, folder string, query u
 		for _, name := range page.Names {
 			text.WriteString(format.row(folder, name))
 		}
-		if options.After = page.Next; options.After == "" {
+		if options.After, options.Epoch = page.Next, page.Epoch; options.After == "" {
 			text.WriteString(format.foot)
 		}
 		if _, err := text.WriteTo(w); err != nil || options.After == "" {
@@ -65,8 +65,6 @@ func (g *Gateway) serveFolder(w *answer, r *http.Request, folder string, query u
 		}
 		if page, err = g.source.List(r.Context(), options); err != nil {
 			return err
-		} else if len(page.Names) == 0 {
-			return fmt.Errorf("the rest of %q was unpublished while it was being listed", folder)
 		}
 	}
 }

@@ -34,12 +34,18 @@ const (
 // Source is an archive. Its errors wrap client.ErrNotFound only for what is proved absent.
 type Source interface {
 	Size(ctx context.Context, id client.ItemID) (int64, error)
-	// Read writes a range of an item to w. After an error, w has a correct prefix of the range.
-	Read(ctx context.Context, id client.ItemID, offset, length int64, w io.Writer) error
+	// Open returns an item that can be read until ctx ends, even if the archive drops it meanwhile.
+	Open(ctx context.Context, id client.ItemID) (Item, error)
 	Lookup(ctx context.Context, path string) (*client.Name, error)
 	List(ctx context.Context, o client.ListOptions) (*client.Page, error)
 	// Current returns the latest verdict, or an error if there may be a newer one.
 	Current(ctx context.Context) (client.Summary, error)
+}
+
+// Item is an open item of a Source.
+type Item interface {
+	// GetRange writes a range to w. After an error, w has a correct prefix of the range.
+	GetRange(ctx context.Context, offset, length uint64, w io.Writer) (*client.Transfer, error)
 }
 
 // Config sets up a Gateway.
@@ -49,7 +55,9 @@ type Config struct {
 	CacheBytes int64
 	// Hosts are the names that requests may use, besides localhost and IP addresses.
 	Hosts []string
-	Log   *slog.Logger
+	// StateDir is where the gateway records which versions it has served. If it is empty, only memory has that.
+	StateDir string
+	Log      *slog.Logger
 }
 
 // Gateway has the handlers, and the memory that they share.
@@ -58,6 +66,7 @@ type Gateway struct {
 	hosts     []string
 	log       *slog.Logger
 	cache     *cache
+	served    *table
 	readAhead *budget
 	metrics   *metrics
 }
@@ -65,6 +74,7 @@ type Gateway struct {
 // New returns a gateway. It makes no request.
 func New(c Config) *Gateway {
 	g := &Gateway{source: c.Source, hosts: c.Hosts, log: c.Log, cache: newCache(c.CacheBytes), readAhead: new(budget)}
+	g.served = newTable(c.StateDir, c.Log)
 	g.metrics = newMetrics(g)
 	return g
 }

@@ -1,40 +1,36 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"mime"
 	"net/http"
 	"path"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 )
 
-// serveItem answers a GET or HEAD of a file, with its conditions and ranges.
-func (g *Gateway) serveItem(w *answer, r *http.Request, file client.Name) error {
+// serveItem answers a GET or HEAD of an item, with its conditions and ranges.
+// Conditions on dates go by changed, unless that is zero.
+func (g *Gateway) serveItem(w *answer, r *http.Request, file client.Name, changed time.Time) error {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	size := int64(file.Size)
 	w.Header().Set("ETag", etag(file.ID))
-	w.Header().Set("Content-Type", contentType(file.Path))
-	if !file.Modified.IsZero() { // ServeContent leaves out 1970, but S3 clients need a time
-		w.Header().Set("Last-Modified", modified(file).Format(http.TimeFormat))
-	}
-	out := &contentWriter{answer: w}
-	http.ServeContent(out, r, "", modified(file), g.newReader(ctx, file.ID, size, rangeEnds(r.Header.Get("Range"))))
+	w.Header().Set("Content-Type", inertType(cmp.Or(w.Header().Get("Content-Type"), mime.TypeByExtension(path.Ext(file.Path)))))
+	out, ranges := &contentWriter{answer: w}, parseRanges(r.Header.Get("Range"))
+	http.ServeContent(out, withRanges(r, ranges), "", changed, g.newReader(ctx, file.ID, size, rangeEnds(ranges)))
 
-	// ServeContent takes "bytes=-0" for a valid range.
-	emptyRange := w.status == http.StatusPartialContent && w.Header().Get("Content-Length") == "0"
-	switch {
-	case w.status == http.StatusPreconditionFailed:
+	switch w.status {
+	case http.StatusPreconditionFailed:
 		return refuse(w.status, "PreconditionFailed", "a condition of the request does not hold")
-	case w.status == http.StatusRequestedRangeNotSatisfiable || emptyRange:
+	case http.StatusRequestedRangeNotSatisfiable:
 		w.Header().Set("Content-Range", fmt.Sprint("bytes */", size))
-		return refuse(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "%q is not a range of this file, which has %d bytes", r.Header.Get("Range"), size)
+		return refuse(w.status, "InvalidRange", "%q is not a range of this file, which has %d bytes", r.Header.Get("Range"), size)
 	}
 	return out.err
 }
@@ -69,9 +65,9 @@ func modified(file client.Name) time.Time {
 	return time.Unix(min(max(file.Modified.Unix(), time.Time{}.Unix()), last.Unix()), 0).UTC()
 }
 
-// contentType returns a type in which a browser runs no script. HTML is served as plain text.
-func contentType(name string) string {
-	media, _, _ := strings.Cut(mime.TypeByExtension(path.Ext(name)), ";")
+// inertType returns the nearest type in which a browser runs no script. HTML is served as plain text.
+func inertType(wanted string) string {
+	media, _, _ := mime.ParseMediaType(wanted) // a malformed type is empty
 	switch kind, _, _ := strings.Cut(media, "/"); {
 	case kind == "text" || strings.HasSuffix(media, "xml"):
 		return "text/plain; charset=utf-8"
@@ -79,19 +75,4 @@ func contentType(name string) string {
 		return media
 	}
 	return "application/octet-stream"
-}
-
-// rangeEnds maps the first byte of each range in a Range header to the byte after its last.
-// ServeContent does not tell a reader how far it will read. A wrong end costs only speed.
-func rangeEnds(header string) map[int64]int64 {
-	ends := map[int64]int64{}
-	for one := range strings.SplitSeq(strings.TrimPrefix(header, "bytes="), ",") {
-		from, to, _ := strings.Cut(one, "-")
-		first, noFirst := strconv.ParseUint(strings.TrimSpace(from), 10, 62)
-		last, noLast := strconv.ParseUint(strings.TrimSpace(to), 10, 62)
-		if noFirst == nil && noLast == nil {
-			ends[int64(first)] = max(ends[int64(first)], int64(last)+1)
-		}
-	}
-	return ends
 }

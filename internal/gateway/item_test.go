@@ -79,7 +79,14 @@ func TestEveryReadIsRightOrVisiblyFails(t *testing.T) {
 func TestConditionsAndRanges(t *testing.T) {
 	g := newRig(t, 0)
 	tag := etag(g.publish("b/f", []byte("0123456789")))
-	const then, before = "Sun, 09 Sep 2001 01:46:40 GMT", "Sat, 08 Sep 2001 01:46:40 GMT"
+	const then, before = "its Last-Modified", "Sat, 08 Sep 2001 01:46:40 GMT"
+	getWith := func(url string, headers []string) reply {
+		headers = slices.Clone(headers)
+		if i := slices.Index(headers, then); i >= 0 {
+			headers[i] = get(url).header.Get("Last-Modified")
+		}
+		return get(url, headers...)
+	}
 	for _, c := range []struct {
 		headers []string
 		status  int
@@ -93,13 +100,18 @@ func TestConditionsAndRanges(t *testing.T) {
 		{[]string{"Range", "bytes=5-2"}, 416, "InvalidRange"},
 		{[]string{"Range", "bytes=1-2", "If-Range", tag}, 206, "12"},
 		{[]string{"Range", "bytes=1-2", "If-Range", `"older"`}, 200, "0123456789"},
+		{[]string{"Range", "bytes=1-2", "If-Range", then}, 206, "12"},
+		{[]string{"Range", "Bytes=1-2"}, 206, "12"},
+		{[]string{"Range", "lines=1-2"}, 200, "0123456789"},
+		{[]string{"Range", "bytes=0-0,-0"}, 206, "0"},
+		{[]string{"If-Unmodified-Since", then}, 200, "0123456789"},
 		{[]string{"If-None-Match", tag}, 304, ""},
 		{[]string{"If-Modified-Since", then}, 304, ""},
 		{[]string{"If-Modified-Since", then, "If-None-Match", `"older"`}, 200, "0123456789"},
 		{[]string{"If-Match", `"older"`}, 412, "PreconditionFailed"},
 		{[]string{"If-Unmodified-Since", before}, 412, "PreconditionFailed"},
 	} {
-		plain, s3 := get(g.plain+"/files/b/f", c.headers...), get(g.s3+"/b/f", c.headers...)
+		plain, s3 := getWith(g.plain+"/files/b/f", c.headers), getWith(g.s3+"/b/f", c.headers)
 		right := plain.body == c.body && s3.body == c.body || strings.Contains(s3.body, "<Code>"+c.body+"<")
 		if plain.status != c.status || s3.status != c.status || !right {
 			t.Errorf("%q gave %v and %v", c.headers, plain, s3)

@@ -8,10 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Known issue (harm): The gateway takes a file's own time for the time at which its path last changed. If a path is
-// republished with an equal or earlier time, `wget -N` keeps the old version, and `If-Range` with an equal date joins the two.
-// To avoid it: Make conditions on the ETag, not on the date.
-func TestKnownBugARepublishedFilePassesConditionsOnItsDate(t *testing.T) {
+func TestARepublishedFileFailsConditionsOnItsOldDate(t *testing.T) {
 	r := newRig(t, 0)
 	r.publish("notes", []byte("withdrawn"))
 	url := r.plain + "/files/notes"
@@ -23,7 +20,9 @@ func TestKnownBugARepublishedFilePassesConditionsOnItsDate(t *testing.T) {
 	for condition, ranges := range map[string]string{"If-Modified-Since": "", "If-Range": "bytes=4-"} {
 		t.Run(condition, func(t *testing.T) {
 			got := get(url, condition, old.Get("Last-Modified"), "Range", ranges)
-			knownbug.Expect(t, got.body != "corrected", "the answer is %d, with %q", got.status, got.body)
+			if got.body != "corrected" {
+				t.Errorf("the answer is %d, with %q", got.status, got.body)
+			}
 		})
 	}
 }

@@ -3,8 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -16,8 +17,10 @@ import (
 const (
 	// lookupTimeout bounds finding an item, a path or a page of names.
 	lookupTimeout = 45 * time.Second
-	// confirmedFor is how long a quorum's word holds that an overdue verdict is still the latest.
-	confirmedFor = time.Minute
+	// wordLifetime is how long the auditors' answer holds, on whether a verdict is still the latest.
+	wordLifetime = time.Second
+	// arrivalCheck is how often a request that is in doubt looks whether a newer verdict has arrived.
+	arrivalCheck = 100 * time.Millisecond
 	// retryPause is the least time between two searches for a verdict that fail.
 	retryPause = time.Second
 )
@@ -26,9 +29,21 @@ const (
 type Mesh struct {
 	client *client.Client
 
-	searching singleflight.Group // guards the fields below
-	searchErr error              // of the last search
-	searchDue time.Time
+	inUse  atomic.Uint64        // the epoch of the last verdict
+	asking singleflight.Group   // by the verdict's root
+	word   atomic.Pointer[word] // the last
+}
+
+// A word is the auditors' answer on whether one verdict is the latest. If a quorum says so, it has no error.
+type word struct {
+	about client.Hash
+	err   error
+	at    time.Time
+}
+
+// covers goes by both clocks, since the monotonic one stands still while a laptop sleeps.
+func (w *word) covers(v *client.Verdict) bool {
+	return w != nil && w.about == v.Root && max(time.Since(w.at), time.Since(w.at.Round(0)).Abs()) < wordLifetime
 }
 
 // NewMesh returns a Source that reads through c. Run Follow beside it.
@@ -64,10 +79,13 @@ func (m *Mesh) Size(ctx context.Context, id client.ItemID) (int64, error) {
 	return int64(size), err
 }
 
-// Read implements Source.
-func (m *Mesh) Read(ctx context.Context, id client.ItemID, offset, length int64, w io.Writer) error {
-	_, err := m.client.GetRange(ctx, id, uint64(offset), uint64(length), w)
-	return err
+// Open implements Source.
+func (m *Mesh) Open(ctx context.Context, id client.ItemID) (Item, error) {
+	file, err := m.client.Open(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
 }
 
 // Lookup implements Source.
@@ -84,8 +102,10 @@ func (m *Mesh) Lookup(ctx context.Context, path string) (*client.Name, error) {
 func (m *Mesh) List(ctx context.Context, o client.ListOptions) (*client.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	if _, err := m.Current(ctx); err != nil {
-		return nil, err
+	if o.Epoch == 0 {
+		if _, err := m.Current(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return m.client.List(ctx, o)
 }
@@ -93,35 +113,51 @@ func (m *Mesh) List(ctx context.Context, o client.ListOptions) (*client.Page, er
 // Current implements Source. The client keeps names in memory, so without this check a
 // gateway that is cut off from the auditors would go on listing old ones.
 func (m *Mesh) Current(ctx context.Context) (client.Summary, error) {
-	v, err := m.client.Recent(ctx)
-	if err != nil {
-		return client.Summary{}, err
-	}
-	if !v.Overdue() {
-		return v.Summary, nil
-	}
-	select {
-	case result := <-m.searching.DoChan("", func() (any, error) { return nil, m.search() }):
-		return v.Summary, result.Err
-	case <-ctx.Done():
-		return v.Summary, ctx.Err()
+	var doubted client.Hash
+	var answers <-chan singleflight.Result
+	for {
+		v, err := m.client.Recent(ctx)
+		if err != nil {
+			return client.Summary{Epoch: client.Epoch(m.inUse.Load())}, err
+		}
+		if m.inUse.Store(uint64(v.Epoch)); !v.NextPossible() {
+			return v.Summary, nil
+		}
+		if answers == nil || v.Root != doubted {
+			doubted, answers = v.Root, m.asking.DoChan(v.Root.String(), func() (any, error) { return m.confirm(v) })
+		}
+		select {
+		case answer := <-answers:
+			if answer.Err == nil || !m.closing(v) || !wait.For(ctx, arrivalCheck) {
+				return answer.Val.(client.Summary), answer.Err
+			}
+			answers = nil
+		case <-time.After(arrivalCheck):
+		case <-ctx.Done():
+			return v.Summary, fmt.Errorf("no quorum has said that verdict %d is the latest: %w", v.Epoch, ctx.Err())
+		}
 	}
 }
 
-// search asks the servers for the latest verdict, unless they were asked a moment ago.
+// closing reports whether the verdict after v is expected at any moment, and so is worth waiting for.
+func (m *Mesh) closing(v *client.Verdict) bool {
+	return v.Age() >= m.client.Genesis().Schedule.EpochLength() && !v.Overdue()
+}
+
+// confirm returns v if a quorum says that it is the latest, or else a newer verdict.
 // Many requests share it, so it has none of their contexts.
-func (m *Mesh) search() error {
-	if time.Now().Before(m.searchDue) {
-		return m.searchErr
+func (m *Mesh) confirm(v *client.Verdict) (client.Summary, error) {
+	if last := m.word.Load(); last.covers(v) {
+		return v.Summary, last.err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	_, err := m.client.Confirmed(ctx)
-	pause := confirmedFor
-	if err != nil {
-		pause = retryPause
+	latest, err := m.client.Confirmed(ctx)
+	if err == nil {
+		v = latest
 	}
-	// Round drops the monotonic clock, which stands still while a laptop sleeps.
-	m.searchErr, m.searchDue = err, time.Now().Add(pause).Round(0)
-	return err
+	if v.NextPossible() { // otherwise no quorum was asked about it
+		m.word.Store(&word{v.Root, err, time.Now()})
+	}
+	return v.Summary, err
 }

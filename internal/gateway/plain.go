@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/system/httpd"
@@ -54,7 +56,7 @@ func (g *Gateway) serveID(w *answer, r *http.Request, text string) error {
 		return err
 	}
 	w.Header().Set("Cache-Control", "max-age=86400, immutable")
-	return g.serveItem(w, r, client.Name{ID: id, Size: uint64(size)})
+	return g.serveItem(w, r, client.Name{ID: id, Size: uint64(size)}, time.Time{})
 }
 
 func (g *Gateway) servePath(w *answer, r *http.Request, path string, query url.Values) error {
@@ -66,17 +68,45 @@ func (g *Gateway) servePath(w *answer, r *http.Request, path string, query url.V
 	if name == "" {
 		return g.serveFolder(w, r, path, query)
 	}
+	// A path may turn from a folder into a file between the two questions, so both must be asked under one verdict.
+	for asked := client.Epoch(0); ; {
+		err := g.serveFileOrFolder(w, r, path)
+		if e, refused := errors.AsType[*refusal](err); !refused || e.status != http.StatusNotFound {
+			return err
+		}
+		now, doubt := g.source.Current(r.Context())
+		if doubt != nil || now.Epoch == asked {
+			return cmp.Or(doubt, err)
+		}
+		asked = now.Epoch
+	}
+}
+
+// serveFileOrFolder serves the file at a path, or redirects to the folder.
+func (g *Gateway) serveFileOrFolder(w *answer, r *http.Request, path string) error {
 	file, err := g.source.Lookup(r.Context(), path)
 	if err == nil {
-		return g.serveItem(w, r, *file)
+		return g.serveFile(w, r, *file, g.versionOf(r.Context(), *file).since)
 	} else if !errors.Is(err, client.ErrNotFound) {
-		return err
+		return answerInDoubt(w, r, err)
 	}
 	if err := g.requireFolder(r, path+"/", refuse(http.StatusNotFound, "", "%v", err)); err != nil {
 		return err
 	}
 	folder := url.URL{Path: r.URL.Path + "/", RawQuery: r.URL.RawQuery}
 	http.Redirect(w, r, folder.String(), http.StatusFound)
+	return nil
+}
+
+// answerInDoubt returns the error of a lookup, except to rclone's HEAD. That takes any failure for
+// an absent file, and a sync then deletes its copy. An answer with no size and no time makes it
+// ask for the file, and the failure of that request it does report.
+func answerInDoubt(w *answer, r *http.Request, err error) error {
+	if r.Method != http.MethodHead || !strings.HasPrefix(r.UserAgent(), "rclone/") {
+		return err
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(http.StatusAccepted)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/download"
@@ -17,7 +18,8 @@ type reader struct {
 	ctx     context.Context
 	id      client.ItemID
 	size    int64
-	ends    map[int64]int64 // see rangeEnds
+	ends    map[int64]int64      // see rangeEnds
+	open    func() (Item, error) // opens the item once
 
 	offset  int64
 	end     int64   // of the range that is being read, or 0 if unknown
@@ -27,7 +29,8 @@ type reader struct {
 }
 
 func (g *Gateway) newReader(ctx context.Context, id client.ItemID, size int64, ends map[int64]int64) *reader {
-	return &reader{gateway: g, ctx: ctx, id: id, size: size, ends: ends}
+	open := sync.OnceValues(func() (Item, error) { return g.source.Open(ctx, id) })
+	return &reader{gateway: g, ctx: ctx, id: id, size: size, ends: ends, open: open}
 }
 
 func (r *reader) Seek(offset int64, whence int) (int64, error) {
@@ -65,10 +68,14 @@ func (r *reader) readOnce(p []byte) (int, error) {
 		return 0, err
 	}
 	if r.stream == nil {
+		// It is opened even if the cache has these bytes, since a later verdict may not list it.
+		item, err := r.open()
 		if n := r.gateway.cache.read(p, r.id, r.offset); n > 0 {
 			return n, nil
+		} else if err != nil {
+			return 0, err
 		}
-		r.stream = r.startStream(min(r.nextLength(), r.end-r.offset))
+		r.stream = r.startStream(item, min(r.nextLength(), r.end-r.offset))
 	}
 	s := r.stream
 	if n, _ := s.out.Read(p); n > 0 {

@@ -23,7 +23,7 @@ func (g *Gateway) serveS3(w *answer, r *http.Request, query url.Values) error {
 	case r.URL.Path == "/" && hasOnly(query, listBucketsParameters...):
 		return g.listBuckets(w, r, query)
 	case key != "" && hasOnly(query):
-		return g.getObject(w, r, bucket, key)
+		return g.getObject(w, r, bucket, key, query)
 	case bucket == "" || key != "":
 		// The remaining calls are about a bucket.
 	case r.Method == http.MethodHead && hasOnly(query):
@@ -56,10 +56,10 @@ func (g *Gateway) requireBucket(r *http.Request, bucket string) error {
 	return g.requireFolder(r, bucket+"/", refuse(http.StatusNotFound, "NoSuchBucket", "no folder is published as %q", bucket))
 }
 
-func (g *Gateway) getObject(w *answer, r *http.Request, bucket, key string) error {
+func (g *Gateway) getObject(w *answer, r *http.Request, bucket, key string, query url.Values) error {
 	file, err := g.source.Lookup(r.Context(), bucket+"/"+key)
 	if err == nil {
-		return g.serveItem(w, r, *file)
+		return g.serveObject(w, r, *file, query)
 	} else if !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
@@ -67,6 +67,30 @@ func (g *Gateway) getObject(w *answer, r *http.Request, bucket, key string) erro
 		return err
 	}
 	return refuse(http.StatusNotFound, "NoSuchKey", "%v", err)
+}
+
+// overridable are the headers that a request may set, each by its name after "response-".
+var overridable = []string{"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
+
+func (g *Gateway) serveObject(w *answer, r *http.Request, file client.Name, query url.Values) error {
+	for _, header := range overridable {
+		if value := query.Get("response-" + header); value != "" {
+			w.Header().Set(header, value)
+		}
+	}
+	r = r.Clone(r.Context())
+	for _, condition := range []string{"If-Match", "If-None-Match", "If-Range"} {
+		if tag := etag(file.ID); `"`+r.Header.Get(condition)+`"` == tag { // S3 takes a tag without its quotes
+			r.Header.Set(condition, tag)
+		}
+	}
+	// Listings show the file's own time, so an object has that too, for as long as it can stand for one version.
+	date := modified(file)
+	if v := g.versionOf(r.Context(), file); v.replacedAnother || date.After(v.since) {
+		date = v.since
+	}
+	w.Header().Set("Last-Modified", date.Format(http.TimeFormat)) // ServeContent leaves out 1970, but S3 clients need a time
+	return g.serveFile(w, r, file, date)
 }
 
 // getBucketLocation gives the empty location, which stands for us-east-1.

@@ -32,7 +32,7 @@ type stream struct {
 }
 
 // startStream begins to download up to length bytes from the reader's offset, or fewer if memory is short.
-func (r *reader) startStream(length int64) *stream {
+func (r *reader) startStream(item Item, length int64) *stream {
 	g := r.gateway
 	from := r.offset / blockSize * blockSize
 	granted, release := g.readAhead.reserve((r.offset+length+blockSize-1)/blockSize*blockSize - from)
@@ -54,7 +54,7 @@ func (r *reader) startStream(length int64) *stream {
 	}
 	unlinkPipe := context.AfterFunc(r.ctx, func() { s.in.Close() })
 	go func() {
-		s.err = g.source.Read(ctx, r.id, from, to-from, s)
+		_, s.err = item.GetRange(ctx, uint64(from), uint64(to-from), s)
 		g.metrics.fetched.Add(float64(s.at - from))
 		release()
 		unlink()

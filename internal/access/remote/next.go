@@ -61,7 +61,7 @@ type answer struct {
 }
 
 // Next waits, until ctx ends, for a verdict after trusted. It holds a request
-// open at one server, and once the verdict is overdue at a few more, which keep
+// open at one server after another, and once the verdict is overdue at a few more, which keep
 // changing, in case they are dead or holding back. The result is newer than
 // trusted, but if the caller has fallen behind it need not be the newest.
 //
@@ -161,6 +161,7 @@ func (v *vigil) hear(a answer) {
 		v.rank(a.server, a.found.Head.Epoch >= v.Due())
 	case nothing && a.took > longPoll/2 && v.beats <= quietBeats: // a full wait, with nothing overdue
 		delete(v.asked, at)
+		v.rank(a.server, false) // it may be cut off from its peers, and our clock too slow to tell
 	default:
 		v.rank(a.server, false)
 		v.causes[at] = fmt.Errorf("%s: %w", at, a.err)

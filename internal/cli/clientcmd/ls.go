@@ -61,7 +61,7 @@ type listedName struct {
 // publicPath returns a path as the published names spell it.
 func publicPath(name string) string { return path.Clean("/" + name)[1:] }
 
-// eachName visits the names on a page, and on all those after it.
+// eachName visits the names on a page, and on all those after it in the same verdict.
 func eachName(ctx context.Context, c *client.Client, how client.ListOptions, page *client.Page, visit func(listedName) error) (err error) {
 	for ; err == nil; page, err = c.List(ctx, how) {
 		for _, name := range page.Names {
@@ -69,7 +69,7 @@ func eachName(ctx context.Context, c *client.Client, how client.ListOptions, pag
 				return err
 			}
 		}
-		if how.After = page.Next; page.Next == "" {
+		if how.After, how.Epoch = page.Next, page.Epoch; page.Next == "" {
 			return nil
 		}
 	}

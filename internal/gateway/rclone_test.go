@@ -1,31 +1,24 @@
 package gateway
 
 import (
-	"bytes"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"sync/atomic"
 	"testing"
-
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The fault is in rclone 1.60, which takes a file whose HEAD fails for absent.
-//
-// Known issue (harm): `rclone sync` from the gateway's plain HTTP deletes your local copy of a file whose `HEAD` gets
-// 503, and exits with 0.
-// To avoid it: Sync through S3, and not with rclone's `http` backend.
-func TestKnownBugRcloneDeletesALocalFileWhoseHeadGets503(t *testing.T) {
+// rclone's http backend takes a file whose HEAD fails for absent.
+func TestRcloneDeletesNothingWhenTheGatewayFallsIntoDoubt(t *testing.T) {
 	home, local := t.TempDir(), t.TempDir()
 	rclone := func(args ...string) ([]byte, error) {
 		cmd := exec.CommandContext(t.Context(), "rclone", args...)
 		cmd.Env = []string{"HOME=" + home}
 		return cmd.CombinedOutput()
 	}
-	if version, _ := rclone("version"); !bytes.Contains(version, []byte("rclone v1.60")) {
-		t.Skip("this needs rclone 1.60")
+	if _, err := exec.LookPath("rclone"); err != nil {
+		t.Skip("this needs rclone")
 	}
 	source := newSource()
 	source.publish("data/notes", []byte("notes"))
@@ -53,5 +46,7 @@ func TestKnownBugRcloneDeletesALocalFileWhoseHeadGets503(t *testing.T) {
 	}
 	flaky.Store(true)
 	hasFile, err := syncs()
-	knownbug.Expect(t, !hasFile, "the local file is gone, and rclone's error is: %v", err)
+	if !hasFile || err == nil {
+		t.Errorf("the local file is there: %v; rclone's error is: %v", hasFile, err)
+	}
 }
