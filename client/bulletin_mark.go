@@ -7,7 +7,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
@@ -75,5 +74,40 @@ func (m *bulletinMark) write(s bulletin.Serial) error {
 		return nil
 	}
 	data, _ := json.Marshal(m.record(s)) // it is plain data
-	return durable.WriteFile(m.path(), data)
+	return writeRecord(m.path(), data)
+}
+
+// A liar can show a bulletin that no other server has. So the list is kept beside the mark, when it was fetched whole.
+
+func (m *bulletinMark) listPath() string { return filepath.Join(m.dir, "bulletin") }
+
+func (m *bulletinMark) listSum(encoded []byte) Hash {
+	return mesh.Sum("client's whole bulletin", m.mesh[:], encoded)
+}
+
+// keepList stores a verified bulletin, unless the mark is newer. After a failure, later clients ask the servers for it.
+func (m *bulletinMark) keepList(b *bulletin.Bulletin) {
+	unlock, err := lock(m.dir, "bulletin.lock", m.checkDir)
+	if err != nil {
+		return
+	}
+	defer unlock()
+	if b.Head.Compare(m.get()) >= 0 {
+		encoded := b.Encode()
+		sum := m.listSum(encoded)
+		_ = replaceFile(m.listPath(), sum[:], encoded)
+	}
+}
+
+// list returns the stored bulletin, or nil unless that is intact and no older than floor.
+func (m *bulletinMark) list(floor bulletin.Serial) *bulletin.Bulletin {
+	data, _ := osfile.ReadFile(m.listPath()) // then it is too short
+	const sumBytes = len(Hash{})
+	if len(data) < sumBytes || Hash(data) != m.listSum(data[sumBytes:]) {
+		return nil
+	}
+	if b, err := bulletin.Decode(data[sumBytes:]); err == nil && b.Head.Compare(floor) >= 0 {
+		return b
+	}
+	return nil
 }

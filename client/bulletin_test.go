@@ -158,6 +158,10 @@ func TestAClientNeverGoesBackToAnOlderBulletin(t *testing.T) {
 	for _, s := range w.auditors {
 		s.serve(w.replaying(old))
 	}
+	if b := must(w.open(options).Bulletin(t.Context())); b.Listed != 0 {
+		t.Error("a new client did not use the recorded bulletin")
+	}
+	must(0, os.Remove(filepath.Join(options.StateDir, "bulletin")))
 	wantError(t, second(w.open(options).Bulletin(t.Context())), client.ErrNoBulletin)
 	w.get(w.open(options), 0)
 

@@ -21,6 +21,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -54,7 +55,7 @@ type Options struct {
 	// Any number of clients and processes may share it. The default is a folder
 	// under $XDG_STATE_HOME/auditmesh or ~/.local/state/auditmesh.
 	StateDir string
-	// Unrecorded, if set, is told when StateDir cannot be written, and the client then
+	// Unrecorded, if set, is told when StateDir cannot be written, not even in place. The client then
 	// goes on from memory. After a restart it could accept an older verdict. It is for
 	// servers, which would otherwise go on acting on an older one.
 	Unrecorded func(error)
@@ -90,6 +91,7 @@ type Client struct {
 	pool     *remote.Pool
 	fetcher  *fetch.Fetcher
 	kept     *fetch.Pool
+	company  *download.Company
 	guarded  *http.Client // for addresses that the mesh lists
 	auditors *http.Client // guarded, unless the caller gave its own
 	state    *state
@@ -122,7 +124,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	if err := o.complete(genesis); err != nil {
 		return nil, err
 	}
-	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), refreshing: make(chan struct{}, 1)}
+	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), company: download.NewCompany(), refreshing: make(chan struct{}, 1)}
 	c.proved, c.names.fetching = newProvedItems(), semaphore.NewWeighted(1)
 	c.names.heads, _ = lru.New[Epoch, publishedHead](keptHeads) // it fails only for a size under 1
 	c.fetcher = fetch.New(fetch.Config{Allow: o.Allow}).Keeping(c.kept)
@@ -134,6 +136,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	c.pool, c.auditors = remote.New(genesis, servers), servers.RosterHTTP
 	c.state = &state{dir: o.StateDir, checkDir: o.CheckStateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin(), unrecorded: o.Unrecorded}
 	c.bulletins, c.bulletinMark = remote.NewBulletins(c.pool), &bulletinMark{dir: o.StateDir, checkDir: o.CheckStateDir, mesh: c.pool.Origin().Mesh}
+	c.bulletins.Record, c.bulletins.Recorded = c.bulletinMark.keepList, c.bulletinMark.list
 	return c, nil
 }
 
@@ -221,6 +224,7 @@ func (c *Client) recorded(ctx context.Context) (*Verdict, error) {
 	if !ok {
 		return v, err
 	}
+	c.askFiledAuditors()
 	if cause := c.keepCharter(ctx, lost.hash); cause != nil {
 		return nil, fmt.Errorf("%w, and fetching it again failed: %w", err, cause)
 	}

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"github.com/gofrs/flock"
 
@@ -74,6 +77,7 @@ type state struct {
 	first      mesh.Epoch // of the mesh
 	mark       *mark      // the highest that this client has found durable, or has reported as unrecorded
 	unrecorded func(error)
+	unfiled    sync.Map // by hash, each *mesh.Charter that could not be written
 }
 
 // unwritten returns the error of a write, unless the client may go on without.
@@ -220,7 +224,11 @@ func (s *state) readCharter(head *verdict.Head) (*mesh.Charter, error) {
 	return s.charter(head.Terms.Charter)
 }
 
+// charter returns a charter from the folder, or from memory if it could not be written there.
 func (s *state) charter(hash Hash) (*mesh.Charter, error) {
+	if charter, ok := s.unfiled.Load(hash); ok {
+		return charter.(*mesh.Charter), nil
+	}
 	data, err := osfile.ReadFile(s.charterPath(hash))
 	if err != nil {
 		return nil, err
@@ -232,19 +240,44 @@ func (s *state) charter(hash Hash) (*mesh.Charter, error) {
 	return charter, err
 }
 
-// write replaces the stored mark, if any. A new charter is durable first, so a
-// crash at any point leaves a mark with its charter.
-func (s *state) write(path string, m, stored *mark) error {
-	if stored != nil && stored.head.Mesh == m.head.Mesh && stored.head.Terms.Charter == m.head.Terms.Charter {
-		return durable.WriteFile(path, m.encoded)
+// keep files a charter. If that fails, memory has it until a later write succeeds.
+// That loses no more than addresses, since a charter can be fetched again by its hash.
+func (s *state) keep(charter *mesh.Charter) {
+	if hash := charter.Hash(); replaceFile(s.charterPath(hash), charter.Encode()) == nil {
+		s.unfiled.Delete(hash)
+	} else {
+		s.unfiled.Store(hash, charter)
 	}
-	if s.filed(m.head) {
-		if err := durable.WriteFile(s.charterPath(m.head.Terms.Charter), m.charter.Encode()); err != nil {
-			return err
+}
+
+// filedAuditors returns those of the genesis, and of every intact charter in the folder.
+func (s *state) filedAuditors() mesh.Roster {
+	auditors := slices.Clone(s.founding.Roster)
+	names, _ := fs.Glob(os.DirFS(s.dir), "charter-*") // the pattern is valid
+	for _, name := range names {
+		data, _ := osfile.ReadFile(filepath.Join(s.dir, name)) // then it does not decode
+		if charter, err := mesh.DecodeCharter(data); err == nil {
+			auditors = append(auditors, charter.Roster...)
 		}
 	}
-	if err := durable.WriteFile(path, m.encoded); err != nil || stored == nil || stored.head.Terms.Charter == m.head.Terms.Charter {
+	return auditors
+}
+
+// write replaces the stored mark, if any. A new charter is filed first, and the old one
+// is deleted only after that, so a crash at any point leaves auditors to ask.
+func (s *state) write(path string, m, stored *mark) error {
+	hash := m.head.Terms.Charter
+	if s.filed(m.head) && (stored == nil || stored.head.Terms.Charter != hash || stored.head.Mesh != m.head.Mesh) {
+		s.unfiled.Store(hash, m.charter)
+	}
+	for _, charter := range s.unfiled.Range {
+		s.keep(charter.(*mesh.Charter))
+	}
+	if err := writeRecord(path, m.encoded); err != nil {
 		return err
+	}
+	if _, unfiled := s.unfiled.Load(hash); unfiled || stored == nil || stored.head.Terms.Charter == hash {
+		return nil
 	}
 	return osfile.RemoveAll(s.charterPath(stored.head.Terms.Charter))
 }

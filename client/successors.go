@@ -9,7 +9,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // successorPatience bounds how long a new verdict waits for the charters that it announces.
@@ -54,12 +53,21 @@ func (c *Client) retryAnnounced(ctx context.Context, v *Verdict) {
 	}
 }
 
+// askFiledAuditors turns a client that has no roster yet to all auditors that its folder knows of.
+func (c *Client) askFiledAuditors() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.newest == nil {
+		c.pool.SetRoster(c.state.filedAuditors())
+	}
+}
+
 func (c *Client) keepCharter(ctx context.Context, hash Hash) error {
 	charter, err := c.pool.Charter(ctx, hash)
-	if err != nil {
-		return err
+	if err == nil {
+		c.state.keep(charter)
 	}
-	return durable.WriteFile(c.state.charterPath(hash), charter.Encode())
+	return err
 }
 
 // Charters are those of a verdict's epoch and of the two after it.

@@ -6,7 +6,7 @@ tools=$1
 
 for_windows=(wine:wine x86_64-w64-mingw32-gcc:gcc-mingw-w64-x86-64-win32 zip:zip)
 missing=()
-for pair in "${for_windows[@]}" curl:curl jq:jq rclone:rclone nginx:nginx-light spin:spin gcc:gcc chromium:chromium qemu-aarch64:qemu-user npm:npm ip:iproute2 nft:nftables systemd-analyze:systemd; do
+for pair in "${for_windows[@]}" curl:curl wget:wget jq:jq rclone:rclone nginx:nginx-light spin:spin gcc:gcc chromium:chromium qemu-aarch64:qemu-user npm:npm ip:iproute2 nft:nftables systemd-analyze:systemd; do
 	command -v "${pair%:*}" >/dev/null || missing+=("${pair#*:}")
 done
 # The gateway's tests use these two from Debian, whatever else is on PATH.

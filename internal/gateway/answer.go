@@ -43,7 +43,7 @@ func (g *Gateway) handler(p protocol) http.Handler {
 		w, began := &answer{ResponseWriter: rw, status: http.StatusOK}, time.Now()
 		defer g.metrics.count(p.name, w, began)
 		// No stored file may run as a page of this origin, and no other site may embed one.
-		w.Header().Set("Content-Security-Policy", "sandbox")
+		w.Header().Set("Content-Security-Policy", "sandbox allow-downloads allow-same-origin") // a player must load its own file
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 

@@ -129,8 +129,27 @@ func TestNamesStayTextAndStoredPagesDoNotRun(t *testing.T) {
 			t.Errorf("the link to %q gave %q", name, got.body)
 		}
 		inert := regexp.MustCompile(`^(text/plain|application/octet-stream)`).MatchString(got.header.Get("Content-Type"))
-		if !inert || got.header.Get("X-Content-Type-Options") != "nosniff" || got.header.Get("Content-Security-Policy") != "sandbox" {
+		if !inert || got.header.Get("X-Content-Type-Options") != "nosniff" || got.header.Get("Content-Security-Policy") != "sandbox allow-downloads allow-same-origin" {
 			t.Errorf("%q came with %v", name, got.header)
 		}
+	}
+}
+
+// e2e/explorer has the test in a browser.
+func TestTheSandboxAllowsDownloadsAndAudio(t *testing.T) {
+	r := newRig(t, 0)
+	r.publish("data/all.gz", []byte("bytes"))
+	r.publish("data/talk.mp3", []byte("sound"))
+	for name, needed := range map[string]string{"data/": "allow-downloads", "data/talk.mp3": "allow-same-origin"} {
+		t.Run(needed, func(t *testing.T) {
+			got := get(r.plain+"/files/"+name, "Accept", "text/html")
+			if got.status != http.StatusOK {
+				t.Fatalf("%s gives %+v", name, got)
+			}
+			policy := got.header.Get("Content-Security-Policy")
+			if strings.Contains(policy, "sandbox") && !strings.Contains(policy, needed) {
+				t.Errorf("%s has the policy %q", name, policy)
+			}
+		})
 	}
 }

@@ -7,10 +7,29 @@ import (
 	"os/exec"
 	"sync/atomic"
 	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// rclone's http backend takes a file whose HEAD fails for absent.
 func TestRcloneDeletesNothingWhenTheGatewayFallsIntoDoubt(t *testing.T) {
+	if hasFile, err := syncAcrossOutage(t, false); !hasFile || err == nil {
+		t.Errorf("the local file is there: %v; rclone's error is: %v", hasFile, err)
+	}
+}
+
+// See journal/limit-rclone-without-answer.md.
+//
+// Known issue (harm): `rclone sync` with its `http` backend deletes your copy of a file if the gateway stops or cannot
+// be reached just after the listing, and exits with 0. It does so with any web server.
+// To avoid it: Sync through S3.
+func TestKnownBugRcloneDeletesAFileWhoseHeadGetsNoAnswer(t *testing.T) {
+	hasFile, err := syncAcrossOutage(t, true)
+	knownbug.Expect(t, !hasFile, "the local file is gone, and rclone's error is: %v", err)
+}
+
+// syncAcrossOutage syncs a file twice with rclone's http backend. The second time,
+// the gateway loses the mesh after the listing, or dies.
+func syncAcrossOutage(t *testing.T, dies bool) (hasFile bool, err error) {
 	home, local := t.TempDir(), t.TempDir()
 	rclone := func(args ...string) ([]byte, error) {
 		cmd := exec.CommandContext(t.Context(), "rclone", args...)
@@ -31,8 +50,10 @@ func TestRcloneDeletesNothingWhenTheGatewayFallsIntoDoubt(t *testing.T) {
 	}
 	plain := newGateway(source, 0).HTTP()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if flaky.Load() && r.Method == http.MethodHead { // The outage begins just after the listing.
-			cutOff.Store(true)
+		if flaky.Load() && r.Method == http.MethodHead {
+			if cutOff.Store(true); dies {
+				panic(http.ErrAbortHandler)
+			}
 		}
 		plain.ServeHTTP(w, r)
 	}))
@@ -45,8 +66,5 @@ func TestRcloneDeletesNothingWhenTheGatewayFallsIntoDoubt(t *testing.T) {
 		t.Fatalf("the first sync made no copy: %v", err)
 	}
 	flaky.Store(true)
-	hasFile, err := syncs()
-	if !hasFile || err == nil {
-		t.Errorf("the local file is there: %v; rclone's error is: %v", hasFile, err)
-	}
+	return syncs()
 }

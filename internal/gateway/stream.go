@@ -75,7 +75,7 @@ func (s *stream) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	if end == s.end {
-		// The request may end with these bytes, and the download has yet to report any damaged copy.
+		// The request may end with these bytes, and the download has yet to finish their block for the cache.
 		s.detach()
 	}
 	patience := time.AfterFunc(streamPatience, s.abort)

@@ -103,7 +103,7 @@ func (t *table) editPage(offset int64, edit func(page []byte) (changed bool)) {
 	page, unwritten := t.unwritten[offset]
 	if !unwritten {
 		if page = make([]byte, pageBytes); err == nil {
-			if _, err = file.ReadAt(page, offset); err == io.EOF {
+			if _, err = file.ReadAt(page, offset); errors.Is(err, io.EOF) {
 				err = nil
 			}
 		}

@@ -161,3 +161,22 @@ func TestATableThatCannotBeWrittenRemembersAndWritesLater(t *testing.T) {
 		t.Errorf("memory has %v, and the file %v", remembered, written)
 	}
 }
+
+func TestARepublishedFileFailsConditionsOnItsOldDate(t *testing.T) {
+	r := newRig(t, 0)
+	r.publish("notes", []byte("withdrawn"))
+	url := r.plain + "/files/notes"
+	old := get(url).header
+	r.publish("notes", []byte("corrected"))
+	if got := get(url, "If-Range", old.Get("ETag"), "Range", "bytes=4-"); got.body != "corrected" {
+		t.Fatalf("resuming by the ETag gives %+v", got)
+	}
+	for condition, ranges := range map[string]string{"If-Modified-Since": "", "If-Range": "bytes=4-"} {
+		t.Run(condition, func(t *testing.T) {
+			got := get(url, condition, old.Get("Last-Modified"), "Range", ranges)
+			if got.body != "corrected" {
+				t.Errorf("the answer is %d, with %q", got.status, got.body)
+			}
+		})
+	}
+}

@@ -34,9 +34,13 @@ func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remot
 		}
 		unrecorded := f.findAuditors(ctx, record)
 		behind := f.readVerdict(ctx)
+		if f.head.Epoch > f.recorded && f.head.Epoch >= genesis.Schedule.First { // it has come meanwhile
+			unrecorded = f.findAuditors(ctx, record)
+		}
 		incomplete := f.pending.Read(ctx, f.auditors, func(mesh.ItemID) {})
 		// A list that may lack the newest providers replaces no older one, which may have them.
-		if incomplete == nil || !known && len(f.keys) > 0 {
+		// After a restart, the first list is by no older verdict than the recorded one.
+		if (incomplete == nil || !known && len(f.keys) > 0) && (known || f.head.Epoch >= f.recorded) {
 			r.SetProviders(maps.Clone(f.keys))
 		}
 		if err := errors.Join(unrecorded, behind, incomplete); err == nil {
@@ -54,6 +58,7 @@ type follower struct {
 	pool     *remote.Pool
 	options  remote.Options
 	head     *verdict.Header
+	recorded mesh.Epoch // of the newest verdict that is kept across restarts
 	auditors []remote.Server
 	pending  *remote.Pending
 	keys     map[keys.SignKey]bool
@@ -89,7 +94,10 @@ func (f *follower) setRoster(roster mesh.Roster) {
 // restart the follower knows only those of the genesis, who may all have gone.
 func (f *follower) findAuditors(ctx context.Context, record Recorder) error {
 	charters, err := record(ctx)
-	if charters == nil || charters.Epoch <= f.head.Epoch {
+	if charters == nil {
+		return err
+	}
+	if f.recorded = charters.Epoch; f.recorded <= f.head.Epoch {
 		return err
 	}
 	f.pool.SetRoster(slices.Concat(charters.Own.Roster, charters.Next.Roster, charters.After.Roster))

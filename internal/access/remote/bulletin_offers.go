@@ -207,6 +207,10 @@ func (s Server) offerBulletin(ctx context.Context) (offer, error) {
 		return offer{}, err
 	}
 	defer body.Close()
+	return s.readOffer(body)
+}
+
+func (s Server) readOffer(body io.Reader) (offer, error) {
 	front, err := io.ReadAll(io.LimitReader(body, offerBytes))
 	if err != nil {
 		return offer{}, err

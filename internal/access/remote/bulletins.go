@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -14,10 +15,17 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// maxEntryBytes is the most that one entry adds to a bulletin's file.
+const maxEntryBytes = bulletin.MaxBytes / bulletin.MaxEntries
+
 var errOlderBulletin = fmt.Errorf("%w: a newer bulletin has been seen", ErrStale)
 
 // Bulletins finds the newest bulletin of a mesh. It is safe for concurrent use.
 type Bulletins struct {
+	// Record, if set, is given each bulletin that is fetched whole. Recorded returns the last, or nil if that is below floor.
+	Record   func(*bulletin.Bulletin)
+	Recorded func(floor bulletin.Serial) *bulletin.Bulletin
+
 	pool   *Pool
 	offers offers
 	turn   chan struct{} // has room for one caller that fetches
@@ -91,7 +99,10 @@ func (b *Bulletins) find(ctx context.Context, search bulletinSearch) (fetchedBul
 	switch {
 	case err != nil && kept != nil:
 		return fetchedBulletin{whole: kept}, nil
-	case got.whole != nil:
+	case got.whole != nil && got.whole != kept:
+		if b.Record != nil {
+			b.Record(got.whole)
+		}
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.kept = got.whole
@@ -103,6 +114,9 @@ func (b *Bulletins) find(ctx context.Context, search bulletinSearch) (fetchedBul
 func (b *Bulletins) usable(search bulletinSearch) *bulletin.Bulletin {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.Recorded != nil && (b.kept == nil || b.kept.Head.Compare(search.floor) < 0) {
+		b.kept = b.Recorded(search.floor)
+	}
 	if b.kept == nil || search.admits(&b.kept.Head) != nil {
 		return nil
 	}
@@ -114,6 +128,10 @@ func (b *Bulletins) fetch(ctx context.Context, search bulletinSearch, kept *bull
 	servers := make([]Server, len(offered))
 	for i, o := range offered {
 		servers[i] = o.server
+	}
+	// A bulletin that some servers lack may be one that only liars have. It is fetched whole, so that it can be recorded.
+	if slices.ContainsFunc(offered, func(o offer) bool { return o.head.Serial != offered[0].head.Serial }) {
+		search.providers = nil
 	}
 	type won struct {
 		fetchedBulletin
@@ -175,23 +193,45 @@ func (q bulletinSearch) verify(ctx context.Context, o offer, head *bulletin.Head
 // take fetches what an offer lacks, and verifies it.
 func (q bulletinSearch) take(ctx context.Context, o offer) (got fetchedBulletin, err error) {
 	// If another client has used a newer bulletin than the offer, the server may have that by now.
-	suffices := o.whole() && o.head.Compare(q.floor) >= 0
+	recent := o.head.Compare(q.floor) >= 0
+	suffices := recent && o.whole()
 	if !suffices && len(q.providers) > 0 {
 		got.excerpt, err = q.takeProof(ctx, o)
 		if !errors.Is(err, fs.ErrNotExist) { // a static mirror builds no proofs
 			return got, err
 		}
 	}
-	data := o.front
-	if !suffices {
-		if data, err = o.server.Get(ctx, layout.Bulletin, bulletin.MaxBytes); err != nil {
+	if recent {
+		if err := q.verify(ctx, o, &o.head); err != nil {
 			return got, err
 		}
 	}
-	if got.whole, err = bulletin.Decode(data); err != nil {
-		return got, err
+	data := o.front
+	if !suffices {
+		if data, err = q.takeWhole(ctx, o); err != nil {
+			return got, err
+		}
 	}
-	return got, q.verify(ctx, o, &got.whole.Head)
+	got.whole, err = bulletin.Decode(data)
+	return got, err
+}
+
+// takeWhole returns a bulletin's file. It verifies the head before it reads the list, which may be long.
+func (q bulletinSearch) takeWhole(ctx context.Context, o offer) ([]byte, error) {
+	body, err := o.server.Stream(ctx, layout.Bulletin)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	sent, err := o.server.readOffer(body)
+	if err != nil {
+		return nil, err
+	}
+	if err := q.verify(ctx, o, &sent.head); err != nil {
+		return nil, err
+	}
+	rest, err := io.ReadAll(io.LimitReader(body, int64(sent.head.List.Count)*maxEntryBytes))
+	return append(sent.front, rest...), err
 }
 
 func (q bulletinSearch) takeProof(ctx context.Context, o offer) (*bulletin.Excerpt, error) {

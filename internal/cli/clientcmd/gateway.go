@@ -71,7 +71,6 @@ func (f *gatewayFlags) serve(cmd *cobra.Command, _ []string) error {
 	log, flush := streams.StartTextLog(cmd)
 	defer flush()
 	f.mesh.Options.Progress = func(string) {}
-	f.mesh.Options.Unrecorded = func(err error) { log.Warn("the state folder cannot be written", "error", err) }
 	c, err := f.mesh.Open(cmd)
 	if err != nil {
 		return err

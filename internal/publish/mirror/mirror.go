@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // storeDir holds the imported catalog, which the published files are hard links into.
@@ -73,7 +74,16 @@ func Open(root string, g *mesh.Genesis, keep time.Duration, pool *remote.Pool) (
 	if m.store, err = catalog.OpenCopy(filepath.Join(root, storeDir)); err != nil {
 		return nil, err
 	}
+	m.posted.Serial = m.storedSerial()
 	return m, nil
+}
+
+// mendFixedFiles puts back the files that no server need give, once in a round of the scrub.
+func (m *Mirror) mendFixedFiles() error {
+	if !m.scrub.turn(layout.Genesis) {
+		return nil
+	}
+	return errors.Join(durable.Ensure(m.dir.Path(layout.Genesis), m.genesis.Encode()), m.dir.AddCharter(m.genesis.Charter), explorer.Write(m.root))
 }
 
 // Result says what one Sync did.
@@ -132,6 +142,9 @@ type pass struct {
 func (p *pass) run(ctx context.Context, head *verdict.Head) error {
 	// By this machine's clock, since the auditors' may be ahead.
 	p.dir.SetPresent(max(p.pool.Due(), p.dir.Vouched()))
+	if err := p.mendFixedFiles(); err != nil {
+		return err
+	}
 	if err := p.mendCatalog(ctx); err != nil {
 		return err
 	}

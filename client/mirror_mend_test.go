@@ -8,12 +8,9 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Known issue (delay): `mirror --follow` never mends a damaged `v1/genesis.json` or explorer.
-// To avoid it: Restart it.
-func TestKnownBugAFollowingMirrorNeverMendsItsGenesis(t *testing.T) {
+func TestAFollowingMirrorMendsItsGenesis(t *testing.T) {
 	w, dir, passes := newWorld(t), t.TempDir(), 0
 	w.pass(1)
 	ctx, stop := context.WithCancel(t.Context())
@@ -39,5 +36,7 @@ func TestKnownBugAFollowingMirrorNeverMendsItsGenesis(t *testing.T) {
 	if _, err := c.Mirror(t.Context(), dir, client.MirrorOptions{}); !mended(layout.Genesis) {
 		t.Fatal("a restart does not mend it either:", err)
 	}
-	knownbug.Expect(t, !following, "the genesis is still damaged after %d verdicts", passes)
+	if !following {
+		t.Errorf("the genesis is still damaged after %d verdicts", passes)
+	}
 }

@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -27,7 +26,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -101,29 +99,6 @@ func TestACutOffGatewayThatHasJustCaughtUpTrustsNoLateVerdict(t *testing.T) {
 	if err == nil {
 		t.Errorf("it has verdict %d of %d, and its error is %v", v.Epoch, w.Last.Epoch, err)
 	}
-}
-
-// The gateway sets Unrecorded. A lock that cannot be made stands for the full disk.
-//
-// Known issue (harm): A gateway whose state disk is full can go back to an older verdict after a restart, if the
-// servers that it reaches are behind.
-// To avoid it: Free the disk before you restart it.
-func TestKnownBugAGatewayThatCannotRecordGoesBackAfterARestart(t *testing.T) {
-	w, dir := newWorld(t), t.TempDir()
-	startAt := func(offered client.Epoch) (client.Summary, error) {
-		options := client.Options{StateDir: dir, OnlyServers: true, Unrecorded: func(error) {}}
-		return gateway.NewMesh(w.open(options, w.offering(must(w.Published.Head(offered))))).Current(t.Context())
-	}
-	w.pass(3)
-	w.skew.Store(int64(-time.Hour)) // so that verdict 2 is not late
-	if first, again := must(startAt(2)), must(startAt(1)); again.Epoch != first.Epoch {
-		t.Fatalf("with a sound disk it went from verdict %d to %d", first.Epoch, again.Epoch)
-	}
-	must(0, errors.Join(os.Remove(filepath.Join(dir, "lock")), os.Symlink("missing/lock", filepath.Join(dir, "lock"))))
-	first, refused := startAt(3)
-	again, err := startAt(2)
-	err = errors.Join(refused, err)
-	knownbug.Expect(t, err == nil && again.Epoch < first.Epoch, "it used verdict %d, and then %d: %v", first.Epoch, again.Epoch, err)
 }
 
 // A strandedAuditor is the first that is asked. It gets no verdict after old.
@@ -214,12 +189,8 @@ func TestAGatewayWhoseClockWasAheadTrustsNoLateVerdict(t *testing.T) {
 	}
 }
 
-// Announced charters are kept only on disk. A folder that cannot be made stands for the full disk.
-//
-// Known issue (delay): A gateway whose state disk is full does not remember an announced roster. If it misses the
-// handover and the old auditors all stop, it gives 503 from then on.
-// To avoid it: Start it with `--server`.
-func TestKnownBugAGatewayThatCannotRecordIsStrandedByANewRoster(t *testing.T) {
+// A folder that cannot be made stands for the full disk.
+func TestAServerThatCannotRecordRemembersAnAnnouncedRoster(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)
 	founders, full := w.auditors, filepath.Join(t.TempDir(), "state")
@@ -240,5 +211,7 @@ func TestKnownBugAGatewayThatCannotRecordIsStrandedByANewRoster(t *testing.T) {
 		t.Fatalf("with a sound disk it stays at verdict %d", v.Epoch)
 	}
 	v := must(stranded.Latest(t.Context()))
-	knownbug.Expect(t, v.Epoch != w.Last.Epoch, "it has verdict %d of %d", v.Epoch, w.Last.Epoch)
+	if v.Epoch != w.Last.Epoch {
+		t.Errorf("it has verdict %d of %d", v.Epoch, w.Last.Epoch)
+	}
 }

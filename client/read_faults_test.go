@@ -23,7 +23,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func (w *world) countDamageReports() *atomic.Int32 {
@@ -37,10 +36,7 @@ func (w *world) countDamageReports() *atomic.Int32 {
 	return &count
 }
 
-// Known issue (harm): Damage that `get` meets is not reported if the copy does not pass just then, as at a stock server
-// that is new or just back from an outage. Later verdicts pass that copy.
-// To avoid it: Read the item again once its holder passes.
-func TestKnownBugDamageAtAHolderThatDoesNotPassIsNotReported(t *testing.T) {
+func TestDamageAtAHolderThatDoesNotPassIsReported(t *testing.T) {
 	w := newWorld(t)
 	w.providers[0].serve(corrupting(w.daemons[0]))
 	w.providers[1].stop()
@@ -57,7 +53,9 @@ func TestKnownBugDamageAtAHolderThatDoesNotPassIsNotReported(t *testing.T) {
 		t.Fatal("damage at a passing holder is not reported either")
 	}
 	got := reports(failing(0))
-	knownbug.Expect(t, got == 0, "the auditors got %d reports", got)
+	if got == 0 {
+		t.Errorf("the auditors got %d reports", got)
+	}
 }
 
 // A quitter calls quit once it has been given so many bytes.
@@ -73,11 +71,7 @@ func (q *quitter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// The report is made after the download, with its context. The gateway cancels that when its reader is slow.
-//
-// Known issue (delay): Damage that a read meets is not reported if the read is then cancelled, as the gateway does
-// for a slow reader. The copy passes until a challenge or another reader meets the damage.
-func TestKnownBugDamageThatACancelledReadMetIsNotReported(t *testing.T) {
+func TestDamageThatACancelledReadMetIsReported(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)
 	w.providers[0].serve(corrupting(w.daemons[0]))
@@ -95,7 +89,9 @@ func TestKnownBugDamageThatACancelledReadMetIsNotReported(t *testing.T) {
 	if reports(math.MaxInt) == 0 {
 		t.Fatal("a read that is not cancelled reports nothing either")
 	}
-	knownbug.Expect(t, cancelled == 0, "the auditors got %d reports", cancelled)
+	if cancelled == 0 {
+		t.Errorf("the auditors got %d reports", cancelled)
+	}
 }
 
 // thinLine returns a dialer whose connections lead to a daemon, and share 20 kB a second.
@@ -124,12 +120,7 @@ func thinLine(daemon http.Handler) func(context.Context, string, string) (net.Co
 	}
 }
 
-// Each call of GetRange makes a line.Line of its own, and so believes that it is alone.
-//
-// Known issue (delay): On a slow line, simultaneous reads through one gateway or Go client starve each other. They
-// fail with "every holder failed", although the holders are sound.
-// To avoid it: Read fewer files at once.
-func TestKnownBugReadsOfOneClientStarveEachOtherOnASlowLine(t *testing.T) {
+func TestReadsOfOneClientDoNotStarveEachOtherOnASlowLine(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)
 	failures := func(readers int) int32 {
@@ -155,5 +146,7 @@ func TestKnownBugReadsOfOneClientStarveEachOtherOnASlowLine(t *testing.T) {
 		t.Fatal("the line is too slow even for two readers")
 	}
 	failed := failures(10)
-	knownbug.Expect(t, failed > 0, "%d of 10 reads failed", failed)
+	if failed > 0 {
+		t.Errorf("%d of 10 reads failed", failed)
+	}
 }
