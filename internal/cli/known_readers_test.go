@@ -75,10 +75,7 @@ func (p *slowPipe) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// Known issue (harm): If a verdict changes the published names during an `ls` of over 1,000 of them, it joins pages
-// of both. It can leave out files that both verdicts have under some name, and exits with 0.
-// To avoid it: List again if a verdict came meanwhile.
-func TestKnownBugAListingJoinsPagesOfTwoVerdicts(t *testing.T) {
+func TestAListingGoesByOneVerdict(t *testing.T) {
 	const files = 1500
 	store, err := folderstore.Open(t.TempDir())
 	if err != nil {
@@ -111,5 +108,7 @@ func TestKnownBugAListingJoinsPagesOfTwoVerdicts(t *testing.T) {
 	}
 	publishFolder(t, m, store, 1, "new", files)
 	code, lines := listAcrossAVerdict()
-	knownbug.Expect(t, code == 0 && lines != files, "it lists %d of %d files, and exits with %d", lines, files, code)
+	if code == 0 && lines != files {
+		t.Errorf("it lists %d of %d files, and exits with %d", lines, files, code)
+	}
 }
