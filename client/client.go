@@ -91,7 +91,7 @@ type Client struct {
 	pool     *remote.Pool
 	fetcher  *fetch.Fetcher
 	kept     *fetch.Pool
-	company  *download.Company
+	company  download.Company
 	guarded  *http.Client // for addresses that the mesh lists
 	auditors *http.Client // guarded, unless the caller gave its own
 	state    *state
@@ -124,7 +124,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	if err := o.complete(genesis); err != nil {
 		return nil, err
 	}
-	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), company: download.NewCompany(), refreshing: make(chan struct{}, 1)}
+	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), refreshing: make(chan struct{}, 1)}
 	c.proved, c.names.fetching = newProvedItems(), semaphore.NewWeighted(1)
 	c.names.heads, _ = lru.New[Epoch, publishedHead](keptHeads) // it fails only for a size under 1
 	c.fetcher = fetch.New(fetch.Config{Allow: o.Allow}).Keeping(c.kept)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 
@@ -27,7 +28,7 @@ func (d *damageReporter) Read(ctx context.Context, w io.Writer, from fetch.Sourc
 		return n, err
 	}
 	for _, h := range d.holders {
-		if h.Provider.URL != from.URL || h.Provider.Key != from.Key || h.Status == CopyLost || h.Status == CopyNotDue {
+		if h.Provider.URL != from.URL || h.Provider.Key != from.Key || h.Status == CopyLost || h.Status == CopyNotDue && errors.Is(err, fetch.ErrMissing) {
 			continue
 		}
 		if _, again := d.reported.LoadOrStore(h.Provider.ID, true); !again {

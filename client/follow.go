@@ -25,7 +25,7 @@ const (
 // new as the client's own record, it returns that record, with Unconfirmed set.
 // Check Age or Late to tell whether the result is fresh enough.
 func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
-	return c.survey(ctx, func(trusted *verdict.Header) (*remote.Found, error) { return c.pool.Latest(ctx, trusted) })
+	return c.survey(ctx, func(trusted *verdict.Header) (*remote.Found, error) { return c.pool.LatestOfAll(ctx, trusted) })
 }
 
 // Poll is Latest for a program that calls it every few minutes for as long as it runs. Its first call is

@@ -7,9 +7,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
-// This is a limit: see docs/guarantees.md. The client would get the same bytes if the roster had never been replaced.
+// This is a limit: see journal/limit-retired-keys.md. The client would get the same bytes if the roster had never been replaced.
 //
-// Known issue (harm): The keys of a quorum of retired auditors can mislead a client that is new or was long idle, and is shown no other history. They can also mislead a command whose clock is over two epochs slow, since it hears only a third of the auditors.
+// Known issue (harm): The keys of a quorum of retired auditors can mislead a client that is new or was long idle, and is shown no other history.
 // To avoid it: Destroy keys that are replaced.
 func TestKnownBugTheKeysOfARetiredQuorumCanMisleadANewClient(t *testing.T) {
 	w := newWorld(t)

@@ -2,7 +2,9 @@ package download
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -10,37 +12,83 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// maxDisturbed is how often a read on the line starts again because reads outside it were starving too.
+// Readers of further dead holders would otherwise keep the earlier ones waiting for ever.
+const maxDisturbed = 3
+
 // A Company is the downloads that a server makes for unrelated readers, over one network.
 //
-// On one line.Line, the trial of a dead holder would stop them all. So each has a line of its own,
-// and only a read that times out beside other downloads goes on to one that they share.
+// If they were all on one line.Line, the trial of a dead holder would stop them all.
+// So a read goes on the line only once its download or its holder has timed out beside other reads.
 type Company struct {
-	starved *line.Line
-	running atomic.Int64
-	begun   atomic.Int64
+	// These count reads. One has arrived if it timed out outside the line.
+	running, begun, arrived atomic.Int64
+
+	mu     sync.Mutex
+	line   *line.Line     // nil while no read is on it, so that a jam is forgotten when it is over
+	onLine map[string]int // reads, by their holder's URL
 }
 
-// NewCompany returns one with no downloads.
-func NewCompany() *Company { return &Company{starved: line.New()} }
+// Join returns the Reader for one download.
+func (c *Company) Join(r Reader) Reader { return &member{Company: c, reader: r} }
 
-// Join returns the Reader for one download, which calls leave when it is over.
-func (c *Company) Join(r Reader) (_ Reader, leave func()) {
-	c.running.Add(1)
-	c.begun.Add(1)
-	return member{c, Over(line.New(), r), Over(c.starved, r)}, func() { c.running.Add(-1) }
+func (c *Company) hasOnLine(url string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.onLine[url] > 0
+}
+
+func (c *Company) enter(url string) *line.Line {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.line == nil {
+		c.line, c.onLine = line.New(), map[string]int{}
+	}
+	c.onLine[url]++
+	return c.line
+}
+
+func (c *Company) leave(url string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.onLine[url]--; c.onLine[url] == 0 {
+		delete(c.onLine, url)
+	}
+	if len(c.onLine) == 0 {
+		c.line = nil
+	}
 }
 
 type member struct {
 	*Company
-	own, shared Reader
+	reader  Reader
+	starved atomic.Bool
 }
 
-func (m member) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (uint64, error) {
-	begun, alone := m.begun.Load(), m.running.Load() == 1
-	written, err := m.own.Read(ctx, w, from, id, size, offset, length)
-	if !line.TimedOut(err) || ctx.Err() != nil || alone && m.begun.Load() == begun {
-		return written, err
+func (m *member) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (written uint64, err error) {
+	timesOut := func(r Reader) bool {
+		var n uint64
+		n, err = r.Read(ctx, w, from, id, size, offset+written, length-written)
+		written += n
+		return line.TimedOut(err) && ctx.Err() == nil
 	}
-	more, err := m.shared.Read(ctx, w, from, id, size, offset+written, length-written)
-	return written + more, err
+	number, first := m.begun.Add(1), m.running.Add(1) == 1
+	defer m.running.Add(-1)
+	if !m.starved.Load() && !m.hasOnLine(from.URL) {
+		if !timesOut(m.reader) || first && m.begun.Load() == number {
+			return written, err
+		}
+		m.starved.Store(true)
+		m.arrived.Add(1)
+	}
+	shared := m.enter(from.URL)
+	defer m.leave(from.URL)
+	for range 1 + maxDisturbed {
+		// Each arrival shows that no trial so far was alone, so holders get new names on the line.
+		arrived := m.arrived.Load()
+		if !timesOut(sharedReader{shared, m.reader, fmt.Sprint(" ", arrived)}) || m.arrived.Load() == arrived {
+			break
+		}
+	}
+	return written, err
 }

@@ -14,16 +14,17 @@ import (
 // Over returns a Reader whose reads share a line, on which holders go by their URLs.
 // A read that the others starve goes on later from the same byte, and does not fail.
 // So does one that makes room for others.
-func Over(l *line.Line, r Reader) Reader { return sharedReader{l, r} }
+func Over(l *line.Line, r Reader) Reader { return sharedReader{line: l, reader: r} }
 
 type sharedReader struct {
 	line   *line.Line
 	reader Reader
+	suffix string // of the holders' names
 }
 
 func (s sharedReader) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (written uint64, err error) {
 	for {
-		err = s.line.Carry(ctx, from.URL, line.TimedOut, func() error {
+		err = s.line.Carry(ctx, from.URL+s.suffix, line.TimedOut, func() error {
 			n, err := s.reader.Read(ctx, &yieldingWriter{w, s.line, time.Now(), length - written}, from, id, size, offset+written, length-written)
 			if written += n; errors.Is(err, errYield) {
 				return nil

@@ -34,6 +34,12 @@ func (p *Pool) Latest(ctx context.Context, trusted *verdict.Header, leads ...Ser
 	return p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, leads: slices.Clone(leads)})
 }
 
+// LatestOfAll is Latest, but asks every server before it takes a newer verdict.
+// A slow clock would hide that trusted is Outdated, and that retired auditors could have signed it.
+func (p *Pool) LatestOfAll(ctx context.Context, trusted *verdict.Header) (*Found, error) {
+	return p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, doubtsClock: true})
+}
+
 // Survey is Latest for a caller that will look again, and so loses little by a verdict that
 // is not the newest. It hears no more than so many auditors, and one that has the verdict that is due.
 func (p *Pool) Survey(ctx context.Context, trusted *verdict.Header, auditors int, leads ...Server) (*Found, error) {
@@ -60,10 +66,11 @@ func (p *Pool) CatchUp(ctx context.Context, trusted *verdict.Header, leads ...Se
 	return found, err
 }
 
-func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*Found, error) {
+func (p *Pool) search(outer context.Context, trusted *verdict.Header, o *poll) (*Found, error) {
 	p.Forget(trusted)
-	ctx, o.stop = context.WithCancel(ctx)
-	defer o.stop()
+	ctx, stop := context.WithCancel(outer)
+	defer stop()
+	o.stop = stop
 	p.mu.Lock()
 	faulty := p.faulty
 	p.mu.Unlock()
@@ -110,6 +117,10 @@ func (p *Pool) search(ctx context.Context, trusted *verdict.Header, o *poll) (*F
 
 	best, current, conflict := o.result()
 	if conflict != nil {
+		stop()
+		if best = p.arbitrate(outer, o.proved()); best != nil {
+			return best, nil
+		}
 		return nil, conflict
 	}
 	for _, s := range slices.Backward(current) {

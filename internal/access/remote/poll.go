@@ -216,3 +216,10 @@ func (o *poll) result() (best *Found, current []Server, conflict error) {
 	defer o.mu.Unlock()
 	return o.best, slices.Clone(o.current), o.conflict
 }
+
+// proved returns the answers so far, one for each root.
+func (o *poll) proved() []*Found {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Clone(o.answers)
+}

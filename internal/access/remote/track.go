@@ -157,8 +157,6 @@ func (p *Pool) askOnly(ctx context.Context, trusted *verdict.Header, servers []S
 	defer cancel()
 	o := &poll{leads: slices.Clone(servers), sampled: true, doubtsClock: true, due: due, earlier: *proved}
 	found, err := p.search(ctx, trusted, o)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	*proved = slices.Clone(o.answers)
+	*proved = o.proved()
 	return found, err
 }
