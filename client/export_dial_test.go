@@ -2,12 +2,22 @@ package client
 
 import (
 	"context"
+	"io"
 	"net"
 
+	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 )
 
 // DialProvidersWith replaces the client's connections to providers.
 func (c *Client) DialProvidersWith(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
 	c.fetcher = fetch.New(fetch.Config{Allow: c.options.Allow, Dial: dial})
+}
+
+// GetInOrder is Get with no races between holders, so that its attempts do not depend on the machine's speed.
+func (c *Client) GetInOrder(ctx context.Context, id ItemID, w io.Writer) (*Transfer, error) {
+	return c.read(ctx, &heldItem{id: id}, func(r download.Reader, it download.Item) ([]download.Share, error) {
+		it.NoRaces = true
+		return download.Range(ctx, r, it, 0, it.Size, w)
+	})
 }

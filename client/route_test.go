@@ -47,7 +47,7 @@ func tried(attempts []client.Attempt) (providers []client.ProviderID) {
 func (w *world) get(c *client.Client, want ...client.ProviderID) *client.Transfer {
 	w.t.Helper()
 	var got bytes.Buffer
-	transfer, err := c.Get(w.t.Context(), content.ID(w.data), &got)
+	transfer, err := c.GetInOrder(w.t.Context(), content.ID(w.data), &got)
 	if err != nil || !bytes.Equal(got.Bytes(), w.data) || !slices.Equal(tried(transfer.Attempts), want) {
 		w.t.Fatalf("got %d bytes by %+v, %v; want providers %v", got.Len(), transfer, err, want)
 	}

@@ -60,6 +60,8 @@ type Item struct {
 	ID      mesh.ItemID
 	Size    uint64
 	Holders []Holder
+	// NoRaces leaves each piece to one holder until that fails, however slow it is.
+	NoRaces bool
 }
 
 // Share is what one holder did in a download.
@@ -84,6 +86,7 @@ func Range(ctx context.Context, r Reader, it Item, offset, length uint64, w io.W
 	}
 	ctx, stop := context.WithCancel(ctx)
 	d := &download{reader: r, item: it, plan: newPlan(it.Holders, offset, offset+length), news: make(chan struct{}, 1)}
+	d.plan.noRaces = it.NoRaces
 	err := d.run(ctx, w)
 	stop()
 	d.transfers.Wait()

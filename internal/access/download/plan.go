@@ -33,6 +33,7 @@ type plan struct {
 	holders []*holder // best first
 	asked   []*holder // in order of first use
 	pieces  []*piece  // not yet wholly written, in order
+	noRaces bool
 	// Bytes up to written have been taken, and those up to planned are in pieces.
 	written, planned, end uint64
 	// The buffer of a piece that was taken whole is lent until the next take, and then spare.
@@ -169,7 +170,7 @@ func (p *plan) bestIdle(now time.Time, fit func(*holder) bool) (idle *holder) {
 
 // racer returns a holder to race for a piece that is kept waiting, or nil.
 func (p *plan) racer(now time.Time, c *piece) *holder {
-	if len(c.transfers) == 0 || now.Sub(c.transfers[len(c.transfers)-1].began) < patience {
+	if p.noRaces || len(c.transfers) == 0 || now.Sub(c.transfers[len(c.transfers)-1].began) < patience {
 		return nil
 	}
 	lead := c.transfers[0]
