@@ -21,7 +21,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // meshInThirdEpoch goes by the real clock, and has no verdict yet. The flags make a client of it.
