@@ -60,7 +60,7 @@ func (n *node) syncCatalog(ctx context.Context) error {
 	if err := n.requireCatalog(ctx, catalog.Goal{Ref: latest.table.After.Catalog, Displace: true}); err != nil {
 		return err
 	}
-	if err := n.pending.Refresh(n.catalog, latest.table.After, latest.after, n.schedule.Upcoming(n.now().Wall), n.supports); err != nil {
+	if err := n.pending.Refresh(n.catalog, latest.table.After, latest.after, n.schedule.Upcoming(n.steadyTime()), n.supports); err != nil {
 		return err
 	}
 	n.refreshPool()

@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
@@ -11,12 +12,25 @@ import (
 // minClockSlack keeps message delays from looking like a wrong clock when slots are short.
 const minClockSlack = 2 * time.Second
 
+// steadyNow is the time by which epochs are planned and run. It leaves out a jump ahead that nobody has confirmed.
+func (n *node) steadyNow() replica.Now {
+	now := n.now()
+	if steady := n.clock.steady.Load(); steady != nil {
+		now.Wall = steady.Read(now)
+	}
+	return now
+}
+
+func (n *node) steadyTime() time.Time { return n.steadyNow().Wall }
+
 // clockGuard stops auditing under a wrong clock. Slots signed under it would be
 // the wrong ones, and could never be signed again.
 type clockGuard struct {
 	// vouched is the wall clock's reading at Mono zero, as of the last time that
 	// it agreed with a quorum. Only a jump changes that reading.
 	vouched time.Time
+	// steady is the machine's, as of its last snapshot. It outlasts a session.
+	steady atomic.Pointer[replica.Steady]
 }
 
 // check refuses a clock that is over a slot from too many peers'. Most clocks

@@ -59,7 +59,7 @@ func (n *node) passedOver() string {
 
 // dueHandovers is Pending.handovers, for every epoch that a seal may soon govern.
 func (n *node) dueHandovers() (adopted *mesh.Charter, others []handover.Change, newest bool) {
-	return n.pending.Handovers(n.schedule.Upcoming(n.now().Wall) + 2)
+	return n.pending.Handovers(n.schedule.Upcoming(n.steadyTime()) + 2)
 }
 
 // heldUpRoster says why the newest pending roster or rules cannot take over, or returns "".
@@ -76,7 +76,7 @@ func (n *node) heldUpRoster() string {
 		return fmt.Sprintf("change %d waits, since it would lower the rules from %d; the archive's next change restores them, and so does 'archive params rules=%[2]d'", c.Ref.Seq, old.Params.Rules)
 	}
 	unasked := slices.ContainsFunc(c.Charter.Roster, func(a mesh.Auditor) bool { _, asked := seen[a]; return !asked })
-	if unasked && n.schedule.Upcoming(n.now().Wall) <= c.KnownFrom {
+	if unasked && n.schedule.Upcoming(n.steadyTime()) <= c.KnownFrom {
 		return "" // the first probes are under way
 	}
 	if err := seen.HoldUp(old, c.Charter); err != nil {

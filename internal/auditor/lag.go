@@ -49,7 +49,7 @@ func (l *lagMeter) judge(due, now time.Time, late bool, tolerance time.Duration)
 // is audited either: its reads would mostly be void, and every peer would have to check its batch.
 func (s *session) yieldToLag(due time.Time) {
 	now := s.now()
-	late := now.Wall.Sub(s.schedule.Cutoff(s.final.table.Epoch+1)) > LateAfter
+	late := s.steadyTime().Sub(s.schedule.Cutoff(s.final.table.Epoch+1)) > LateAfter
 	lag, overloaded := s.lag.judge(due, time.Now(), late, link.Tolerance(s.final.next))
 	s.overloaded.Store(overloaded)
 	s.apply(s.machine.Lagging(now, lag))

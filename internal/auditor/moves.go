@@ -26,7 +26,7 @@ type moves struct {
 
 // noteMoves must see a verdict before it becomes the latest.
 func (n *node) noteMoves(h *held) {
-	m, now, adopted := &n.moves, n.now(), h.table.After.Catalog.Seq
+	m, now, adopted := &n.moves, n.steadyNow(), h.table.After.Catalog.Seq
 	var known uint64 // a process that has just started takes every adoption for news
 	if last := n.latest.Load(); last != nil {
 		known = last.table.After.Catalog.Seq
@@ -74,7 +74,7 @@ func (n *node) directories(h *held, e mesh.Epoch) (all []directory) {
 	tried[h.table.Next.Catalog.Seq] = e <= h.table.Epoch+1
 	tried[h.table.After.Catalog.Seq] = true
 	for _, given := range n.moves.former {
-		if given.runs(e, n.schedule, n.now()) {
+		if given.runs(e, n.schedule, n.steadyNow()) {
 			tried[given.before] = true
 		}
 	}

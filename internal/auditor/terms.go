@@ -29,7 +29,7 @@ type notices [2]notice
 // giveNotice must see a verdict before it becomes the latest.
 func (n *node) giveNotice(h *held) {
 	if adopted, before := h.table.After.Catalog.Seq, h.table.Next.Catalog.Seq; adopted != before {
-		now := n.now()
+		now := n.steadyNow()
 		n.notices.Store(&notices{{adopted, before, n.schedule.Upcoming(now.Wall), now.Mono}, n.givenNotices()[0]})
 	}
 }
@@ -44,7 +44,7 @@ func (n *node) terms(h *held, e mesh.Epoch) (seq uint64, charter *mesh.Charter) 
 		seq, charter = h.table.Next.Catalog.Seq, h.next
 	}
 	for _, given := range n.givenNotices() {
-		if seq == given.adopted && given.runs(e, n.schedule, n.now()) {
+		if seq == given.adopted && given.runs(e, n.schedule, n.steadyNow()) {
 			seq = given.before
 		}
 	}

@@ -34,8 +34,9 @@ func (s *session) watch() {
 	now := s.now()
 	status := s.machine.Status(now)
 	s.snapshot.Store(&snapshot{status, now, s.machine.ClockOffsets(now)})
+	s.clock.steady.Store(new(s.machine.Steady()))
 	// The brake goes on early, so that the flood has drained by cutoff.
-	late := now.Wall.Sub(s.schedule.Cutoff(status.Final + 1))
+	late := s.steadyTime().Sub(s.schedule.Cutoff(status.Final + 1))
 	s.brake.Set(s.signs() && late > -min(2*watchEvery, s.schedule.Grace()) && late < closingWindow)
 
 	if quorum := status.Connected >= status.Quorum; quorum != s.hadQuorum {

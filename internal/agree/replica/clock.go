@@ -22,6 +22,8 @@ type peerClock struct {
 	// soonest is least according to the least delayed of the recent reports.
 	soonest   time.Time
 	soonestAt time.Duration
+	// steady is least for the peer's Steady clock, by its latest voucher. It is zero before the first.
+	steady time.Time
 }
 
 // probe returns the value for Report.Probe.
@@ -44,6 +46,14 @@ func (m *Machine) hearClock(c *peerClock, r *Report) {
 // clockOffset returns the median of how far our clock is surely ahead of a
 // peer's, or negative, behind it. Delays and overload can only shrink that.
 func (m *Machine) clockOffset() time.Duration { return m.medianOffset(sureOffset) }
+
+// meshTime returns the time by which most auditors plan their epochs, if our clock is ahead of that, and otherwise ours.
+func (m *Machine) meshTime() time.Time {
+	if offset := m.clockOffset(); offset > m.largestStep() && !m.steady.doubts(m.now) {
+		return m.now.Wall.Add(-offset)
+	}
+	return m.steady.Read(m.now)
+}
 
 func sureOffset(ours time.Time, c peerClock) time.Duration {
 	if c.most.IsZero() || ours.Before(c.most) {
@@ -99,8 +109,12 @@ func (m *Machine) watchClock() {
 		m.note(ClockJumped, m.open[0].Epoch, mesh.Hash{})
 		m.announce = true
 	}
+	if m.origin.Sub(origin) > m.largestStep() {
+		m.doubtful = nil // the clock that ran them may have been ahead
+	}
 	m.origin = origin
-	// A clock by which the last verdict is recent can end only a few epochs early.
+	m.steadyClock()
+	// While the last verdict is recent, no jump can hide a later roster.
 	if m.recovered && m.verdictIsRecent() {
 		m.believe(origin)
 	}

@@ -38,7 +38,7 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 	}
 	raw := w.sign(w.nodes[0], 1, 0, 5).Bytes()
 	for _, msg := range []exchange.Message{
-		&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, lost{}, bounded{}, voided{1},
+		&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, &timely{raw}, lost{}, bounded{}, voided{1},
 		&Doubt{}, &Vote{Holding: true}, &Voucher{Clock: 1}, &proved{*w.nodes[3].base.Certificate},
 	} {
 		add(Packet{1, msg})

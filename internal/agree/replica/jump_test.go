@@ -118,19 +118,13 @@ func TestASmallStepBackDoesNotMakeAJumpAheadBelievable(t *testing.T) {
 	w.expectFinal(2, w.cutoff(2)+3*time.Second)
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-clocks-erase-history.md.
-//
-// Known issue (harm): If a quorum of clocks are ahead by under three epochs, the epochs that they pass become final
-// early. No verdict is then due until real time catches up.
-// To avoid it: Use several sources of time.
-func TestKnownBugClocksThatAreALittleAheadEndEpochsEarly(t *testing.T) {
-	w := newWorld(t, 4, 1).startAll()
-	w.expectFinal(1, w.cutoff(1)+3*time.Second)
-	skewAll(w, 2*epochLength)
-	if w.runUntil(w.cutoff(2) - time.Millisecond); w.nodes[0].m.final.Epoch == 1 {
-		t.Fatal("the known bug did not show")
+func TestClocksThatJumpALittleAheadEndEachEpochInItsTime(t *testing.T) {
+	for _, jump := range []time.Duration{epochLength / 4, epochLength, 2 * epochLength, 5 * epochLength / 2} {
+		w := newWorld(t, 4, 1).startAll()
+		w.expectFinal(1, w.cutoff(1)+3*time.Second)
+		skewAll(w, jump)
+		w.expectOnTime(2, 8)
 	}
-	t.Skip("known bug: epochs that have yet to pass are final")
 }
 
 func TestOfThreeClocksOnlyTheOneThatDiffersIsOff(t *testing.T) {

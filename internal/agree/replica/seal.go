@@ -77,7 +77,11 @@ func (m *Machine) trySeal(e *epoch) {
 		}
 		return
 	}
-	if m.doubtsClock(e) || !m.due(e.lookAt) {
+	if m.doubtsClock(e) {
+		m.due(m.now.Mono + cutoff.Sub(m.steady.Read(m.now)))
+		return
+	}
+	if !m.due(e.lookAt) {
 		return
 	}
 	e.lookAt = m.now.Mono + lookGap
@@ -156,7 +160,7 @@ func (m *Machine) clocksPass(e *epoch, t time.Time) []time.Duration {
 // So a backlog that is worked off alters no epoch's terms, and a mesh that stays
 // late adopts a change only for epochs that were audited under the one before.
 func (m *Machine) adoptable(e *epoch) mesh.CatalogRef {
-	effective, upcoming := e.Epoch+2, m.schedule.Upcoming(m.now.Wall)
+	effective, upcoming := e.Epoch+2, m.schedule.Upcoming(m.meshTime())
 	if e.timely = upcoming <= effective; e.timely {
 		m.lateFloor = 0
 	} else if m.lateFloor == 0 || m.lateFloor > upcoming {

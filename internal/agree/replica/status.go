@@ -129,6 +129,10 @@ func (m *Machine) explainMark() string {
 }
 
 func (m *Machine) explainWait() string {
+	if !m.needsWord() {
+		return fmt.Sprintf("this auditor's clock has jumped ahead by %v, so it goes by the old time; if the new time is right, "+
+			"confirm it with 'auditmesh archive submit'", m.now.Wall.Sub(m.steady.Read(m.now)).Round(time.Second))
+	}
 	cause := "this auditor's last verdict is old, and its folder may be a backup"
 	switch {
 	case m.jumped():

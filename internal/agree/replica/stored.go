@@ -13,14 +13,14 @@ import (
 // A restarted auditor learns from them which of its runs have ended. Records
 // that do not decode are left for New to notice.
 func StoredBatches(meshID mesh.Hash, log []Record) []*batch.Batch {
-	shown, unshown := SplitBatches(meshID, log)
-	return append(shown, unshown...)
+	lasting, voidable := SplitBatches(meshID, log)
+	return append(lasting, voidable...)
 }
 
-// SplitBatches is StoredBatches, with those apart that are only parked. A slot that a wrong clock
+// SplitBatches is StoredBatches, with those apart that may still be voided. A slot that a wrong clock
 // ran may have been run again, and its batch is then the one that was shown.
-func SplitBatches(meshID mesh.Hash, log []Record) (shown, unshown []*batch.Batch) {
-	var held, waiting []*batch.Batch
+func SplitBatches(meshID mesh.Hash, log []Record) (lasting, voidable []*batch.Batch) {
+	var held, kept, waiting []*batch.Batch
 	reopen := func(to []*batch.Batch, raw []byte) []*batch.Batch {
 		if b, err := batch.Reopen(meshID, raw); err == nil {
 			return append(to, b)
@@ -33,8 +33,10 @@ func SplitBatches(meshID mesh.Hash, log []Record) (shown, unshown []*batch.Batch
 			held = reopen(held, msg.Raw)
 		case *parked:
 			waiting = reopen(waiting, msg.raw)
+		case *timely:
+			kept = reopen(kept, msg.raw)
 		case voided:
-			waiting = slices.DeleteFunc(waiting, func(b *batch.Batch) bool { return b.Epoch == p.Epoch && msg.covers(b) })
+			waiting = slices.DeleteFunc(waiting, func(b *batch.Batch) bool { return b.Epoch == p.Epoch && msg.covers(parkedBatch{Batch: b}) })
 		}
 	}
 	seen := map[batch.Origin]bool{}
@@ -42,8 +44,8 @@ func SplitBatches(meshID mesh.Hash, log []Record) (shown, unshown []*batch.Batch
 		again, seen[b.Origin()] = seen[b.Origin()], true
 		return again
 	}
-	shown = slices.DeleteFunc(held, repeats)
-	return shown, slices.DeleteFunc(waiting, repeats)
+	lasting = slices.DeleteFunc(append(held, kept...), repeats)
+	return lasting, slices.DeleteFunc(waiting, repeats)
 }
 
 // StoredProofs returns the Proofs of a machine that resumes after base with those certificates.

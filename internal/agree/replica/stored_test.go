@@ -96,25 +96,14 @@ func TestASlowClockVoidsNoParkedBatch(t *testing.T) {
 	}
 }
 
-// To them it is the same as clocks that were ahead, and are put right.
-//
-// Known issue (harm): If a quorum of clocks fall back together while verdicts are over two epochs late, the reports
-// of the epochs that they fall back over are dropped, and those verdicts can be thin.
-// To avoid it: Use several sources of time.
-func TestKnownBugClocksThatFallBackTogetherVoidALateMeshsBatches(t *testing.T) {
-	if keepsParked(t, 4) {
-		t.Fatal("the known bug did not show")
+func TestClocksThatFallBackTogetherVoidNoBatchOfALateMesh(t *testing.T) {
+	if !keepsParked(t, 4) {
+		t.Error("sound batches of epochs that are not open yet are dropped")
 	}
-	t.Skip("known bug: sound batches of epochs that are not open yet are dropped")
 }
 
-// This is a limit: see docs/guarantees.md. Nothing in the log says when the batch was made.
-//
-// Known issue (harm): Reads that an auditor made under a clock that was epochs ahead count later as fresh, if it is down or cut off until their time. They can pass a dead provider, or dispute a sound one.
-// To avoid it: Put the clock right while the auditor runs.
-func TestKnownBugABatchThatAFastClockRanCountsIfItsAuditorIsDownUntilItsTime(t *testing.T) {
-	if w, early := ranAhead(t, true); !w.hasAfterRestart(early) {
-		t.Fatal("the batch does not count, so docs/guarantees.md is out of date")
+func TestABatchThatAFastClockRanDoesNotCountThoughItsAuditorIsDownUntilItsTime(t *testing.T) {
+	if w, early := ranAhead(t, true); w.hasAfterRestart(early) {
+		t.Error("the old reads count")
 	}
-	t.Skip("the old reads count")
 }
