@@ -15,8 +15,7 @@ Once a quorum bears its clock out, the machine now voids them with a record in t
 
 **Cost.** The log has one more kind of record, written only then, which an earlier release takes for damage.
 
-**What remains.** If the auditor is down or cut off from before its clock is put right until such a slot's time, the old batch still counts. The log does not say when it was made, and the clock that could have was wrong.
-And if a quorum of clocks fall back together while the mesh is over two epochs late, sound batches that wait are voided: `TestKnownBugClocksThatFallBackTogetherVoidALateMeshsBatches`. A reader of the fix found that, and that its first test of a slow clock never reached the guard.
+**What remained.** The old batch still counted if the auditor was down or cut off until its time, and sound batches were voided if a quorum of clocks fell back. [Both are fixed](bug-parked-batches-and-wrong-clocks.md).
+A reader of the fix found the second, and that its first test of a slow clock never reached the guard.
 
 **Tests.** `TestSlotsThatAFastClockRanAreRunAgainInTheirTime`, `TestABatchThatWasShownComesBeforeOneOfItsSlotThatWasParked`, `TestARestartPublishesNoBatchThatAFastClockRan` and `TestASlowClockVoidsNoParkedBatch`.
-`TestABatchThatAFastClockRanCountsIfItsAuditorIsDownUntilItsTime` shows the rest.

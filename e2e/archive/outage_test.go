@@ -46,7 +46,6 @@ func (s *site) downForLong(returning ...string) (last client.Epoch) {
 
 func (s *site) untilPast(epoch client.Epoch) {
 	s.Helper()
-	s.newest = max(s.newest, epoch) // auditors that still wait serve no table, not even that one
 	s.until("the mesh has gone on", func(v *client.Verdict, _ *client.Table) bool { return v.Epoch > epoch+4 })
 }
 

@@ -108,7 +108,7 @@ func (n *node) publicRoutes() http.Handler {
 	mux := n.healthRoutes()
 	mux.Handle("/", published)
 	mux.Handle("GET /"+layout.Latest, n.withProof(n.whenReady(published)))
-	mux.Handle("GET /"+layout.Epochs+"/", n.whenReady(published))
+	mux.Handle("GET /"+layout.Epochs+"/{epoch}/{file}", n.whenHeld(published))
 	mux.HandleFunc("GET /v1/receipts/{epoch}/{slot}", n.serveReceipt)
 	n.intakeRoutes(mux)
 	serve.Explorer(mux)
@@ -123,6 +123,20 @@ func (n *node) whenReady(next http.Handler) http.Handler {
 			return
 		}
 		busy(w, "this auditor is recovering; ask another")
+	})
+}
+
+// whenHeld serves a verdict that is asked for by its number, since a certified one is right for good.
+// Until the auditor is ready it refuses all others: a 404 would say that they are not published.
+func (n *node) whenHeld(next http.Handler) http.Handler {
+	whenReady := n.whenReady(next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		e, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
+		if err == nil && !n.ready() && n.hung() == nil && n.shelf.serves(mesh.Epoch(e), r.PathValue("file")) {
+			next.ServeHTTP(w, r)
+		} else {
+			whenReady.ServeHTTP(w, r)
+		}
 	})
 }
 

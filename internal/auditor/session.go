@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -140,31 +139,6 @@ func (n *node) runSession(ctx context.Context) error {
 	s.apply(s.machine.Tick(s.now()))
 	s.resubmit(salvaged)
 	return s.loop()
-}
-
-// loadKept reads what the machine keeps apart from its records.
-func (n *node) loadKept() (kept replica.Log, err error) {
-	if kept.Stamp, kept.Custody, err = n.stamp.Load(); err != nil {
-		return kept, err
-	}
-	if kept.Stamp != (replica.Stamp{}) {
-		n.stamped.Store(true)
-	} else if kept.Custody == replica.Unknown && (n.stamped.Load() || n.hasOnlyVerdicts()) {
-		kept.Custody = replica.Copied
-	}
-	if kept.Custody == replica.Copied {
-		n.log.Warn("this folder is a copy, or its stamp is damaged; peers that kept their folders must answer before anything is signed")
-	} else if kept.Custody == replica.Unknown && kept.Stamp != (replica.Stamp{}) {
-		n.log.Warn("this file system keeps no times of birth, so a recent backup that is put back here cannot be noticed")
-	}
-	kept.Certificates, err = n.certificatesAfter(n.latest.Load())
-	return kept, err
-}
-
-// hasOnlyVerdicts reports whether the folder has verdicts and no log, which no release leaves behind.
-func (n *node) hasOnlyVerdicts() bool {
-	entries, _ := os.ReadDir(filepath.Join(n.cfg.DataDir, RecordsDir)) // opening the log reports what cannot be read
-	return len(entries) == 0 && n.latest.Load().certificate != nil
 }
 
 // resumeFromShelf moves on to a verdict that the last session published just before

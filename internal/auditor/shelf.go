@@ -116,6 +116,11 @@ func (s *shelf) holds(e mesh.Epoch) bool {
 	return err == nil && s.HasTable(e) && s.Has(layout.Inputs(e)) && !s.doubted(layout.Epoch(e))
 }
 
+// serves reports whether one of an epoch's files, or its proofs, can be served. An old handover has only its head.
+func (s *shelf) serves(e mesh.Epoch, file string) bool {
+	return s.Has(layout.Head(e)) && (file == "head" || s.HasTable(e)) && (file != "inputs" || s.Has(layout.Inputs(e)))
+}
+
 func (s *shelf) doubted(name string) bool {
 	_, doubted := s.doubts.Load(name)
 	return doubted

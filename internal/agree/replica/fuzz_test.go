@@ -46,7 +46,7 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 	// These share their kind with listings.
 	outline := &exchange.Outline{Seats: exchange.NewInventory(bitset.New(8).FlipRange(1, 5), 4, 2)}
 	packets = append(packets, Packet{1, &exchange.Draft{}}.Encode(), Packet{1, outline}.Encode())
-	if len(count) != 24 {
+	if len(count) != 25 {
 		f.Fatalf("samples of only %d kinds: %v", len(count), count)
 	}
 	return w, packets, log

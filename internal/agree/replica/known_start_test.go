@@ -1,0 +1,22 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+)
+
+// See journal/limit-clocks-ahead-from-the-start.md.
+//
+// Known issue (harm): If a quorum of clocks are ahead by under three epochs, and more than `f` auditors start under
+// them, the epochs that they pass become final early. No verdict is then due until real time catches up.
+// To avoid it: Use several sources of time, and restart no auditor under a wrong clock.
+func TestKnownBugClocksThatAreALittleAheadAtAStartEndEpochsEarly(t *testing.T) {
+	w := newWorld(t, 4, 1).startAll()
+	w.expectFinal(1, w.cutoff(1)+3*time.Second)
+	w.crashAll()
+	skewAll(w, 2*epochLength)
+	w.startAll().runUntil(w.cutoff(2) - time.Millisecond)
+	knownbug.Expect(t, w.sets[2] != nil, "epochs that have yet to pass are final")
+}

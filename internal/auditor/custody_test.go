@@ -1,0 +1,39 @@
+package auditor
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/agree/replica"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+func TestARestoreThatSkipsTheStampIsNoticed(t *testing.T) {
+	cfg, seams := newCluster(t, nil).setup(0)
+	n := newNode(cfg, seams, newMetrics())
+	n.latest.Store(must(n.openDisk()))
+	latest := n.shelf.Path(layout.Latest)
+	after := func(step func() error) replica.Custody {
+		time.Sleep(20 * time.Millisecond) // file times are coarse
+		must(0, step())
+		return must(n.loadKept()).Custody
+	}
+	publish := func() error { return durable.WriteFile(latest, []byte("a head")) }
+	stamp := func() error { return n.stamp.Save(replica.Stamp{Final: 1}) }
+	backdate := func() error { return os.Chtimes(latest, time.Time{}, time.Now().Add(-time.Hour)) }
+
+	if after(publish); after(stamp) != replica.Kept {
+		t.Skip("this file system keeps no times of birth")
+	}
+	if got := after(publish); got != replica.Unknown {
+		t.Errorf("after a restore that keeps no times, custody is %d", got)
+	}
+	if got := after(backdate); got != replica.Copied {
+		t.Errorf("after a restore that keeps times, custody is %d", got)
+	}
+	if got := after(stamp); got != replica.Kept {
+		t.Errorf("once the stamp has recorded that, custody is %d", got)
+	}
+}

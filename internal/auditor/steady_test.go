@@ -1,0 +1,29 @@
+package auditor
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+func TestAuditorsRunEachSlotInItsTimeThoughAllClocksJumpAhead(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		var skew atomic.Int64
+		c := running(t, func(_ mesh.AuditorID, _ *Config, seams *Seams) {
+			seams.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+		})
+		c.await(0, Final, c.progress(0, 1, 2, 3)+2)
+		skew.Store(int64(2500 * time.Millisecond))
+		for range 3 {
+			e := c.await(0, ReceiptObtained, c.current()+1).Epoch
+			if e > c.current() {
+				t.Fatalf("a slot of epoch %d was run in epoch %d", e, c.current())
+			}
+			if c.await(0, Final, e); time.Now().Before(c.Genesis.Schedule.Cutoff(e)) {
+				t.Fatalf("epoch %d is final before its time", e)
+			}
+		}
+	})
+}
