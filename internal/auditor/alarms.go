@@ -2,11 +2,15 @@ package auditor
 
 import (
 	"context"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/trial"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+// junkRate is how many bytes a second of malformed alarms are read from one peer. Sound ones are short.
+const junkRate = 2 << 10
 
 // sendAlarms sends a message of alarms to every connected peer.
 func (n *node) sendAlarms(message []byte) {
@@ -27,8 +31,10 @@ func (n *node) keepHearingAlarms(ctx context.Context) {
 		if e.Kind != peer.Message {
 			return
 		}
-		port.Rest(e.Peer, n.latest.Load().next.Params.AnswerTime()/trial.MessagesPerAnswer/2)
+		rest := n.latest.Load().next.Params.AnswerTime() / trial.MessagesPerAnswer / 2
+		port.Rest(e.Peer, rest)
 		if err := n.runner.HearAlarms(e.Peer, e.Data); err != nil {
+			port.Rest(e.Peer, rest+time.Second*time.Duration(len(e.Data))/junkRate)
 			n.metrics.badMessages.Inc()
 			n.log.Debug("refused a message", "peer", e.Peer, "error", err)
 		}

@@ -9,7 +9,7 @@ import (
 
 // A Channel carries messages that no verdict waits for. It shares each pair's
 // connection, and has its own queues at both ends. When one of them is full the
-// message is dropped, so a channel never blocks or ends a connection.
+// message is dropped, so a channel never ends a connection, and slows only that of a peer that floods it.
 //
 // A peer whose program has no channels is sent nothing on them, and causes no event.
 type Channel uint8

@@ -102,15 +102,19 @@ func (in *inbox) deliver(ctx context.Context, peer mesh.AuditorID, lane Lane, ms
 	return nil
 }
 
-// offer queues a channel's message, or drops it if the peer is over its quota.
-func (in *inbox) offer(peer mesh.AuditorID, msg []byte) {
+// offer queues a channel's message, or drops it if the peer is over its quota. It reports
+// whether that was a flood: the peer was resting, and so the port's reader was not the cause.
+func (in *inbox) offer(peer mesh.AuditorID, msg []byte) (flood bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if box := in.boxes[peer]; box.size+len(msg) < channelQuota+MaxChannelMessage {
-		box.queues[Urgent] = append(box.queues[Urgent], msg)
-		box.size += len(msg) + messageOverhead
-		in.schedule(box)
+	box := in.boxes[peer]
+	if box.size+len(msg) >= channelQuota+MaxChannelMessage {
+		return box.rest > 0
 	}
+	box.queues[Urgent] = append(box.queues[Urgent], msg)
+	box.size += len(msg) + messageOverhead
+	in.schedule(box)
+	return false
 }
 
 // awaitRoom waits until the peer is within its quota.

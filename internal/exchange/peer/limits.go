@@ -37,6 +37,9 @@ const (
 	minPeerRate = 64 << 10
 	messageCost = 1 << 10
 	peerBurst   = 24 << 20
+	// floodCost is how many times more a channel's message costs if it is dropped while its
+	// sender rests. It has crossed the line by then, and only reading less makes TCP push back.
+	floodCost = 32
 	// connectionCost is charged for each incoming connection of a member.
 	connectionCost = 32 << 10
 	// connectionOverhead stands for a handshake and the greetings after it, in Event.Overhead.

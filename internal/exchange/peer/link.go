@@ -150,8 +150,8 @@ func (l *link) readLoop() error {
 			msg = nil
 		}
 		if err == nil && msg != nil && lane >= lanes {
-			if l.hasChannels {
-				network.ports[lane-lanes].inbox.offer(l.remote.ID, msg)
+			if !l.hasChannels || network.ports[lane-lanes].inbox.offer(l.remote.ID, msg) {
+				err = l.remote.budget.WaitN(l.ctx, floodCost*len(msg))
 			}
 			undelivered, msg = undelivered-len(msg), nil
 		}
