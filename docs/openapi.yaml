@@ -267,6 +267,19 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {description: Too many reports from this sender are waiting. Ask another.}
+  /v1/certificate:
+    post:
+      tags: [intake]
+      operationId: showCertificate
+      summary: The certificate of a verdict that this auditor may lack.
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "202": {description: The auditor will check it. A false one has no effect.}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Busy"}
   /v1/word:
     post:
       tags: [intake]

@@ -23,6 +23,10 @@ func (n *node) loadKept() (kept replica.Log, err error) {
 		n.stamped.Store(true)
 	} else if kept.Custody == replica.Unknown && (n.stamped.Load() || n.hasOnlyVerdicts()) {
 		kept.Custody = replica.Copied
+		// Opening the log hides that it was gone, and this start may fail before it has saved a stamp.
+		if err := n.stamp.LeaveTrace(); err != nil {
+			return kept, err
+		}
 	}
 	if kept.Custody == replica.Copied {
 		n.log.Warn("this folder is a copy, or its stamp is damaged; peers that kept their folders must answer before anything is signed")

@@ -1,12 +1,16 @@
 package auditor
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
+	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -35,5 +39,19 @@ func TestARestoreThatSkipsTheStampIsNoticed(t *testing.T) {
 	}
 	if got := after(stamp); got != replica.Kept {
 		t.Errorf("once the stamp has recorded that, custody is %d", got)
+	}
+}
+
+func TestAStartThatFailsOnceItHasMadeALogLeavesTheFolderMarked(t *testing.T) {
+	cfg, seams := newCluster(t, nil).setup(0)
+	for start := range 2 {
+		n := newNode(cfg, seams, newMetrics())
+		n.latest.Store(must(n.openDisk()).certified(new(verdict.Certificate)))
+		if got := must(n.loadKept()).Custody; got != replica.Copied {
+			t.Errorf("at start %d, custody is %d", start, got)
+		}
+		log, _, err := store.Open(filepath.Join(cfg.DataDir, RecordsDir))
+		must(0, err)
+		must(0, errors.Join(log.Commit(nil, 0), log.Close()))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -36,6 +37,14 @@ func (f File) Save(s replica.Stamp) error {
 	w.Bool(s.Empty)
 	w.Fixed(s.Seatless[:])
 	if err := original.Write(f.Path, w.Buf); err != nil {
+		return err
+	}
+	return durable.Ensure(f.Trace, nil)
+}
+
+// LeaveTrace makes every later Load take an absent stamp for a lost one.
+func (f File) LeaveTrace() error {
+	if err := durable.MkdirAll(filepath.Dir(f.Trace)); err != nil {
 		return err
 	}
 	return durable.Ensure(f.Trace, nil)
