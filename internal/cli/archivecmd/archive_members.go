@@ -3,6 +3,7 @@ package archivecmd
 import (
 	"fmt"
 	"io"
+	"net"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -50,6 +51,9 @@ func (f *archiveFlags) withRecords(change func(*archive.Archive, ...archive.Reco
 
 // changeMembers runs change, and reports what it did to the members that the records name.
 func changeMembers(cmd *cobra.Command, a *archive.Archive, records []archive.Record, change func() error) (outcome, error) {
+	if err := archive.CheckProviderNames(cmd.Context(), net.DefaultResolver, records); err != nil {
+		return outcome{}, err
+	}
 	if err := a.Begin(); err != nil { // so that no other command's change is reported as this one's
 		return outcome{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -32,6 +33,9 @@ func (f *archiveFlags) initCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			records, err := archive.LoadRecords(args...)
 			if err != nil {
+				return err
+			}
+			if err := archive.CheckProviderNames(cmd.Context(), net.DefaultResolver, records); err != nil {
 				return err
 			}
 			a, err := archive.Init(f.dir, f.key, records...)
