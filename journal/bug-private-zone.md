@@ -42,7 +42,7 @@ We ask for one domain and not for most, so a provider can hide only while every 
 | It is down with its own small domain. | Its resolver has lost that domain alone. | It fails, since promise 4 wins. This is the fix's cost: it used to be unverified. |
 | It is down, in a closed network whose resolver knows only some of the mesh's names. | Its resolver has answered only those since it started. | It fails. |
 
-While a resolver that once had the public DNS lacks it, reads of private names outside the shared domain do not count, though they may work.
+While a resolver that once had the public DNS lacks it, reads of private names outside the shared domain did not count. [That is fixed](bug-private-names-need-public-dns.md).
 
 **Tests.** `TestReadsOfPrivateNamesCountExactlyWhileTheResolverWorks`, `TestAResolverThatLosesItsUpstreamFailsNoPrivateName`, `TestLosingTheZoneOfMostProvidersFailsNobody`.
 What is left has `TestKnownBugAProviderThatServesTheWholeMeshsNamesIsOnlyUnverified` and `TestKnownBugAResolverThatWasHalfBrokenFromTheStartFailsPrivateNames`.

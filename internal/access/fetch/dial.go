@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -34,7 +33,7 @@ type dialer struct {
 	names   *names
 	traffic traffic
 	connect func(ctx context.Context, source, target netip.AddrPort, deadline time.Time) (Socket, error)
-	worked  sync.Map // each way on which a connection has ever been made
+	routes  routes
 }
 
 // dial connects to one of the permitted addresses of host:port. If the provider
@@ -172,7 +171,7 @@ func (d *dialer) attempt(ctx context.Context, target netip.AddrPort, deadline ti
 		conn, err = d.connect(ctx, source, target, deadline)
 	}
 	if err == nil && source.IsValid() {
-		d.worked.LoadOrStore(way{source: source.Addr()}, true)
+		d.routes.reachedProvider(source.Addr(), time.Now())
 	}
 	// No packet gives these errors, except that an ICMPv6 message can give the second.
 	if oserr.Is(err, syscall.EPERM) || oserr.Is(err, syscall.EACCES) && target.Addr().Is4() {

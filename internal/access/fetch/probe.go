@@ -36,9 +36,8 @@ func (f *Fetcher) Probe(ctx context.Context, address string, within time.Duratio
 
 // probe connects to a peer from a source address, as a read would.
 //
-// Sources are for providers, and may have no way to a peer that is on a VPN. So if the source
-// has reached a provider and never this peer, the default address is tried too, after a head
-// start. A source that has reached nothing, or has lost its way to the peer, gets no such help.
+// Sources are for providers, and may have no way to a peer that is on a VPN. The
+// default address is then tried too, after a head start. See routes.
 func (d *dialer) probe(ctx context.Context, peer netip.AddrPort, deadline time.Time, headStart time.Duration) (net.Conn, error) {
 	if d.config.Dial != nil || len(d.config.Sources) == 0 {
 		return d.attempt(ctx, peer, deadline)
@@ -47,8 +46,8 @@ func (d *dialer) probe(ctx context.Context, peer netip.AddrPort, deadline time.T
 	if err != nil { // no source is of the peer's family
 		return d.connect(ctx, netip.AddrPort{}, peer, deadline)
 	}
-	toPeer, tries := way{source.Addr(), peer}, 1
-	if d.hasWorked(way{source: source.Addr()}) && !d.hasWorked(toPeer) {
+	toPeer, tries := route{source.Addr(), peer}, 1
+	if d.routes.lacks(toPeer) {
 		tries = 2
 	}
 	began := time.Now()
@@ -57,20 +56,7 @@ func (d *dialer) probe(ctx context.Context, peer netip.AddrPort, deadline time.T
 			return d.connect(ctx, netip.AddrPort{}, peer, deadline.Add(time.Since(began)))
 		}
 		conn, err := d.connect(ctx, source, peer, deadline)
-		if err == nil {
-			d.worked.LoadOrStore(toPeer, true)
-		}
+		d.routes.probed(toPeer, err == nil, time.Now())
 		return conn, err
 	})
-}
-
-// way leads from a source address to a peer, or to any provider if peer is zero.
-type way struct {
-	source netip.Addr
-	peer   netip.AddrPort
-}
-
-func (d *dialer) hasWorked(w way) bool {
-	_, worked := d.worked.Load(w)
-	return worked
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // The levels of a resolver's test, best first. No provider has a say in the first two.
@@ -32,7 +34,7 @@ const (
 //
 // For privateZone and bareZone there is no name that every sound resolver answers: one
 // may have no way to the public DNS, or fail for unknown names with no dot. So they are
-// tested at the best level that has ever passed.
+// tested at the best level that has ever passed, unless private names prove to work without it.
 //
 // A resolver can also lose its private domains and keep the public DNS. So where those hold
 // most providers, one of them must answer too. See journal/bug-private-zone.md.
@@ -42,10 +44,11 @@ type ResolverTest struct {
 }
 
 type learned struct {
-	level   int       // the best that has passed, or inMesh
-	name    string    // the one that last passed at that level
-	next    int       // where among the mesh's names the last sample ended
-	retried time.Time // when the better levels were last tried
+	level    int       // the best that has passed, or inMesh
+	name     string    // the one that last passed at that level
+	next     int       // where among the mesh's names the last sample ended
+	retried  time.Time // when the better levels were last tried
+	surveyed time.Time // when all private domains were last tried
 }
 
 // question is one lookup of a test. A "*" in its name stands for a random label.
@@ -62,10 +65,48 @@ func (r *ResolverTest) Passes(ctx context.Context, f *Fetcher, zones *Zones, zon
 		return f.answers(ctx, "*."+zone, deadline)
 	}
 	passes := r.ask(ctx, f, zone, r.questions(zones.names, zone, within), deadline)
+	if !passes && zone == privateZone {
+		r.doWithoutPublicDNS(ctx, f, zones.nearest, within)
+	}
 	if passes && zone == privateZone && len(zones.domains) > 0 {
 		return r.ask(ctx, f, anyDomain, r.questions(zones.domains, anyDomain, within), deadline)
 	}
 	return passes
+}
+
+// doWithoutPublicDNS has private names tested by the mesh's own again, if every domain that is read from answers
+// while the public DNS does not. None of them can then depend on it. It takes two domains, or a
+// provider that serves the only one could fail the test whenever it is down.
+func (r *ResolverTest) doWithoutPublicDNS(ctx context.Context, f *Fetcher, domains []string, within time.Duration) {
+	r.mu.Lock()
+	l := r.learned[privateZone]
+	due := len(domains) > 1 && l.level == inPublicDNS && time.Since(l.surveyed) >= retryBetter*within
+	if due {
+		l.surveyed = time.Now()
+	}
+	r.mu.Unlock()
+	if due && f.allAnswer(ctx, domains, time.Now().Add(within)) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		l.level, l.name = inMesh, ""
+	}
+}
+
+var errNoAnswer = errors.New("no name server answered")
+
+// allAnswer reports whether a name server answers for each of the names. It stops at the first that fails.
+func (f *Fetcher) allAnswer(ctx context.Context, names []string, deadline time.Time) bool {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(meshSample)
+	for _, name := range names {
+		lookups.Go(func() error {
+			if ctx.Err() != nil || !f.answers(ctx, name, deadline) {
+				return errNoAnswer
+			}
+			return nil
+		})
+	}
+	return lookups.Wait() == nil
 }
 
 // ask reports whether any of the questions is answered, at the best level that has ever passed.

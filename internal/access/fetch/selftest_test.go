@@ -308,19 +308,24 @@ func TestKnownBugAProviderThatServesTheWholeMeshsNamesIsOnlyUnverified(t *testin
 	}
 }
 
-// See journal/bug-private-zone.md.
-//
-// Known issue (harm): While a resolver that once had the public DNS lacks it, reads of private names do not count, unless one domain holds most providers.
-// If most auditors share that resolver, those providers stay unverified, whether they are sound or dead.
-func TestKnownBugPrivateNamesAreNotJudgedWhileThePublicDNSIsLost(t *testing.T) {
+func TestPrivateNamesThatDoNotNeedThePublicDNSAreJudgedWithoutIt(t *testing.T) {
 	onSite(t, "p.east.internal q.west.internal", "", func(s *site) {
-		if !s.counts("p.east.internal", ".") || s.counts("p.east.internal", "internal$") {
-			s.t.Fatal("the known bug did not show")
+		settlesAt := func(pattern string) (counts bool) {
+			for range 2 * retryBetter {
+				counts = s.counts("p.east.internal", pattern)
+			}
+			return counts
+		}
+		if !settlesAt(".") || settlesAt(`\.west`) {
+			s.t.Error("a read counts, though its domain was lost with the public DNS")
+		}
+		if !settlesAt("internal$") {
+			s.t.Error("no read counts, though all private domains answer")
+		}
+		if !s.counts("p.east.internal", `\.west`) || s.counts("p.east.internal", noName) {
+			s.t.Error("a provider can then hide with its name server, or a dead resolver passes")
 		}
 	})
-	if !t.Failed() {
-		t.Skip("known bug: its reads do not count")
-	}
 }
 
 type pipeSocket struct{ net.Conn }

@@ -26,17 +26,22 @@ type Zones struct {
 	names []string // the mesh's private domains as "*.domain", and its names with no dot
 	// domains has the providers' private domains as "*.domain", if together they hold most providers and none does alone.
 	domains []string
+	nearest []string // the private domains that hold a provider or a relay, as "*.domain"
 }
 
 // NewZones takes the URLs of a mesh's providers, and the host:port of its auditors.
 func NewZones(providers, peers []string) *Zones {
 	z, names, members := new(Zones), map[string]bool{}, map[string]int{}
+	nearest := map[string]bool{}
 	for _, url := range providers {
 		if domain := addPrivateNames(names, url); domain != "" {
 			members[domain]++
+			nearest["*."+domain] = true
 		}
 		for _, relay := range relayed.Relays(url) {
-			addPrivateNames(names, "http://"+relay)
+			if domain := addPrivateNames(names, "http://"+relay); domain != "" {
+				nearest["*."+domain] = true
+			}
 		}
 	}
 	for _, address := range peers {
@@ -54,7 +59,7 @@ func NewZones(providers, peers []string) *Zones {
 			z.domains = append(z.domains, "*."+domain)
 		}
 	}
-	z.names = slices.Sorted(maps.Keys(names))
+	z.names, z.nearest = slices.Sorted(maps.Keys(names)), slices.Sorted(maps.Keys(nearest))
 	return z
 }
 

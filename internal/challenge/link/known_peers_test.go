@@ -8,11 +8,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The peers still answer pings on the connections that they have. See journal/bug-source-cannot-reach-peers.md.
+// The peers still answer pings on the connections that they have. See journal/limit-own-trouble.md.
 //
-// Known issue (delay): While most of an auditor's peers take no new connections from it, none of its reads counts.
-// A flood can cause that, and so can peers that stop admitting its `--source` addresses.
-// To avoid it: In the second case, restart the auditor.
+// Known issue (delay): While a flood keeps most of an auditor's peers from taking new connections, none of its reads counts.
 func TestKnownBugPeersThatTakeNoConnectionsVoidEveryRead(t *testing.T) {
 	counted := func(flooded mesh.AuditorID) float64 {
 		w := newWorld(7, answer, 1)

@@ -324,7 +324,7 @@ func TestAnAuditorUsesMuchOfALineThatIsTooSlowAndRecovers(t *testing.T) {
 	}
 }
 
-// See journal/link-probes.md.
+// See journal/bug-slow-recovery.md.
 //
 // Known issue (delay): After an overload, auditors can take six minutes to make all their challenges again.
 // With short epochs, a dead provider may be only disputed until then.
