@@ -12,3 +12,19 @@
 and on a roster of 300 one full admission leaves no room for another at that auditor.
 
 **Test.** `TestOneProviderCannotUseUpTheRoomForAdmissions`.
+
+## Several providers could still fill the shares
+
+**Found by** the note above, and then shown by a test. On a roster of 300, two providers that sent every auditor their admissions took all room for the epoch.
+
+**Cause.** The share was for a whole epoch, and was given out on arrival, when an auditor cannot know who else will come.
+
+**Fix.** Under rules 6 an auditor has its share in every batch. It lets each provider's admissions wait, and carries first those of the providers that the whole mesh has carried least for.
+The verdict keeps the bound of 65,536 copies, and divides it equally among providers.
+
+Keeping half of each share for a few chosen providers was not built: by calculation, about 50 providers would defeat it.
+
+**Cost.** Liars can make a verdict check ten times as many signatures on admissions: about 13,000 with 300 auditors, by calculation. Under earlier rules, an admission beyond the share is now dropped in place of being refused, and the daemon tries again.
+If over 512 providers each admit 128 copies in one epoch, some still wait, as they must under any bound on a verdict's growth.
+
+**Tests.** `TestSeveralProvidersCannotUseUpTheRoomForAdmissions`, `TestTheCapOnAdmissionsIsDividedAmongProviders`.

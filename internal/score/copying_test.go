@@ -50,7 +50,7 @@ func TestPromise6TheTimeForCopyingCountsFromWhenAChangeTakesForce(t *testing.T) 
 				seq = 2
 			}
 			batches := c.admitting(1, assigned.ID)
-			row := c.finish(append(c.audit(seq, always, everyone[:6]...), batches[len(batches)-1]))[0]
+			row := c.finish(c.confirmedBy(append(c.audit(seq, always, everyone[:6]...), batches[len(batches)-1]), 1, 2))[0]
 			if (row.Lost == 1) != (epoch == due) || row.PassingBytes == 0 || row.PassingBytes >= assigned.Size {
 				t.Fatalf("%s: in epoch %d, with the copy due in %d, the row is %+v", name, epoch, due, row)
 			}

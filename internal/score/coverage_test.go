@@ -36,7 +36,7 @@ func TestProvidersWithNothingToDrawMakeNoVerdictThin(t *testing.T) {
 		}
 		h := batch.Header{Version: batch.V2, Epoch: 1, Author: 6, Catalog: 1}
 		carrier := batch.Sign(c.Auditors[6], c.last.Mesh, h, batch.Body{Admissions: batch.NewAdmissionList(admissions...)})
-		c.finish(append(c.audit(1, always, everyone[:6]...), carrier))
+		c.finish(c.confirmedBy(append(c.audit(1, always, everyone[:6]...), carrier), 1, 2))
 		if got := must(verdict.FindCoverage(c.last)); got.Providers != 4 || got.Verified != 4 {
 			t.Errorf("%s: while they are verified, the coverage is %+v", name, got)
 		}

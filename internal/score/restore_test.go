@@ -53,7 +53,7 @@ func (c *chain) say(what event, copied catalog.Item) []verdict.ProviderRow {
 			filed = all[len(all)-1:]
 		}
 	}
-	return c.finish(all)
+	return c.finish(c.confirmedBy(all, 1, 2))
 }
 
 // newCopyChain has one run for each provider. It returns provider 0's first copy, which has the given size.

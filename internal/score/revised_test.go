@@ -28,7 +28,7 @@ func (c *chain) admitting(seq uint64, items ...mesh.ItemID) []*batch.Batch {
 	a.Sign(catalogtest.ProviderKey(0), c.last.Mesh)
 	h := batch.Header{Version: batch.V2, Epoch: a.Epoch, Author: 6, Catalog: seq}
 	carrier := batch.Sign(c.Auditors[6], c.last.Mesh, h, batch.Body{Admissions: batch.NewAdmissionList(a)})
-	return append(c.audit(c.last.Next.Catalog.Seq, always, everyone[:6]...), carrier)
+	return c.confirmedBy(append(c.audit(c.last.Next.Catalog.Seq, always, everyone[:6]...), carrier), 1, 2)
 }
 
 // calm closes an epoch in which all is served.

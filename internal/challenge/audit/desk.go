@@ -151,7 +151,8 @@ func NewDesk(setup Setup) *Desk {
 	d.exams = exam.New(exam.Setup{
 		Schedule: setup.Genesis.Schedule, Agenda: d.agenda, Tips: setup.Tips, LeastReads: setup.LeastReads,
 		Released: d.spared, MayBeNewer: d.mayBeNewer, FailedPercent: d.failedPercent, RecheckJob: d.recheckJob, Note: d.note,
-		Down: func(p mesh.ProviderID) bool { return d.now.tally.down(p) },
+		Newest: func() challenge.Catalog { return d.newest },
+		Down:   func(p mesh.ProviderID) bool { return d.now.tally.down(p) },
 	})
 	return d
 }
@@ -290,6 +291,9 @@ func (d *Desk) take(t *term, b *batch.Batch) {
 	}
 	if len(b.Claims) > 0 {
 		d.exams.Heard()
+	}
+	if b.Admissions.Size() > 0 {
+		d.exams.HeardAdmissions()
 	}
 	if t == nil {
 		return

@@ -25,7 +25,7 @@ func (d *Desk) NextRead(now time.Time) (Read, bool) {
 	if e.Catalog.Ref() != view.Catalog.Ref() {
 		view = &View{Catalog: e.Catalog, Charter: view.Charter, Listings: view.Listings}
 	}
-	return Read{Kind: FollowUp + Kind(e.Purpose), View: view, Target: e.Target, Patience: e.Patience, exam: e}, true
+	return Read{Kind: FollowUp + Kind(e.Purpose), View: view, Target: e.Target, Patience: e.Patience, Admission: e.Admission, exam: e}, true
 }
 
 // FinishRead takes what a read from NextRead met.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
-	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
@@ -35,27 +34,6 @@ func TestKnownBugOneLiarGetsProvidersPaidThatAllDieAtOnce(t *testing.T) {
 	}
 	epochs := epochsPaid(1)
 	knownbug.Expect(t, epochs > 2.1, "a provider is paid for %.2f epochs of 3", epochs)
-}
-
-// Only its carrier tests an admission, and this one does not. See journal/bug-earlier-daemons-admissions-dropped.md.
-//
-// Known issue (harm): A daemon that is left running after a move gets intact copies marked lost, if the auditor that
-// carries its admission lies, or if the four copies that this auditor tests are really lost.
-// To avoid it: Stop the old daemon when you move a provider.
-func TestKnownBugOneLiarCanCarryAnOldDaemonsAdmissionOfIntactCopies(t *testing.T) {
-	m := rigMesh(t, 1, 5, 2)
-	m.items[0].Size = docket.ReadWhole + 1
-	m.Mesh = catalogtest.Found(t, m.Mesh.Mesh, catalogtest.WithJobs(catalogtest.Providers(1)), m.items)
-	var lost int
-	onRig(t, m, func(r *rig) {
-		r.startAll()
-		r.ownUp([]mesh.ItemID{r.items[0].ID})
-		for range 3 {
-			r.verdict()
-		}
-		lost = len(r.lostItems())
-	})
-	knownbug.Expect(t, lost > 0, "%d copies are lost in the third verdict, although the listed address serves every read", lost)
 }
 
 // The copy has a billion chunks, so that no sample meets its one bad byte.

@@ -21,6 +21,8 @@ type prober struct {
 	noStore bool
 	// relayed makes all bad data come only through relays.
 	relayed bool
+	// passive has an admission tested by a plain read, as if another machine had made it. Otherwise the address confirms it.
+	passive bool
 }
 
 func probing(p probe) *prober { return &prober{probe: p, done: make(chan probed, DefaultMaxInFlight)} }
@@ -60,7 +62,13 @@ func (p *prober) read(ctx context.Context, r Read) {
 		view.Charter = new(*view.Charter)
 		view.Charter.Params.AnswerMillis = uint64(r.Patience.Milliseconds())
 	}
-	data, outcome, _ := p.probe(ctx, view, r.Target)
+	var data []byte
+	var outcome mesh.Outcome
+	if r.Admission != nil && !p.passive {
+		outcome = r.Admission.Expects()
+	} else {
+		data, outcome, _ = p.probe(ctx, view, r.Target)
+	}
 	if p.noStore && outcome == mesh.BadData && !r.Kind.Challenge() {
 		outcome = mesh.NoAnswer
 	}

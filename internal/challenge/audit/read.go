@@ -41,8 +41,12 @@ type Read struct {
 	batch.Target
 	// Patience is how long the provider has to answer.
 	Patience time.Duration
-	exam     *exam.Exam // nil for a challenge
-	hearsay  bool       // see Ways
+	// Admission, if not nil, is what the read asks the listed address to confirm. The outcome
+	// is the one that it expects only if the address does.
+	Admission *batch.Admission
+
+	exam    *exam.Exam // nil for a challenge
+	hearsay bool       // see Ways
 }
 
 // Answer is what a read met.

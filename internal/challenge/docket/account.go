@@ -22,6 +22,7 @@ const (
 type Account struct {
 	turns    int // batches that may still make claims
 	admitted int // copies that it may still carry admissions of
+	share    int // AdmissionShare
 	claims   map[quota]int
 }
 
@@ -40,7 +41,8 @@ func NewAccount(auditors int) *Account {
 
 // reset makes the account unused again, and keeps its memory.
 func (a *Account) reset(auditors int) {
-	a.turns, a.admitted = MaxFilings/auditors, AdmissionShare(auditors)
+	a.turns, a.share = MaxFilings/auditors, AdmissionShare(auditors)
+	a.admitted = a.share
 	clear(a.claims)
 }
 
@@ -78,18 +80,31 @@ func (a *Account) File(plan *challenge.Plan, b *batch.Batch) (Filing, bool) {
 	return f, true
 }
 
-// AdmissionShare returns each auditor's share of MaxAdmitted.
+// AdmissionShare returns each auditor's share of MaxAdmitted. From rules 6 on it has that in every
+// batch, so that no providers can use it up, and the verdict divides MaxAdmitted among the providers.
 func AdmissionShare(auditors int) int { return max(batch.MaxAdmitted, MaxAdmitted/auditors) }
 
 // Weight returns how much of a share an admission takes.
 func Weight(a *batch.Admission) int { return max(leastAdmitted, len(a.Items)) }
 
+// RoomToAdmit returns the weight of the admissions that the auditor's next batch may carry.
+func (a *Account) RoomToAdmit(params *mesh.Params) int {
+	if params.Sixth() {
+		return a.share
+	}
+	return a.admitted
+}
+
 // Admitted yields the admissions in the auditor's next batch that count: those
-// within its share that their providers signed for the batch's epoch. The plan is
-// the one that b names, and vouchers may be nil.
-func (a *Account) Admitted(meshID mesh.Hash, plan *challenge.Plan, b *batch.Batch, vouchers *Vouchers) iter.Seq[batch.Admission] {
+// within its share that their providers signed for the batch's epoch. The parameters
+// are that epoch's, the plan is the one that b names, and vouchers may be nil.
+func (a *Account) Admitted(meshID mesh.Hash, params *mesh.Params, plan *challenge.Plan, b *batch.Batch, vouchers *Vouchers) iter.Seq[batch.Admission] {
 	return func(yield func(batch.Admission) bool) {
+		a.admitted = a.RoomToAdmit(params)
 		for admission := range b.Admissions.All() {
+			if params.Sixth() && admission.Catalog == batch.Confirmation {
+				continue
+			}
 			if a.admitted -= Weight(&admission); a.admitted < 0 {
 				return
 			}

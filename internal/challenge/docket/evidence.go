@@ -67,7 +67,7 @@ type ProviderFindings struct {
 type Evidence struct {
 	Findings             // with no State, and of each provider only its jobs and who it shut out
 	Ballots    []*Ballot // the filings that are open in the epoch, oldest first
-	Admissions []Carried // by author and slot
+	Admissions []Carried // those that count
 	Paid       Paid      // the lists for the new verdict
 
 	counted  []*paidJob
@@ -91,15 +91,7 @@ func Count(in Input) *Evidence {
 	countShutOuts(authors, e.Providers)
 	e.Paid = e.countJobs(in, authors)
 	e.Ballots = hold(in, authors)
-	for _, batches := range authors {
-		account := NewAccount(len(authors))
-		for _, b := range batches {
-			plan := in.Drawn[b.Catalog]
-			for a := range account.Admitted(in.Mesh, plan, b, in.Vouchers) {
-				e.Admissions = append(e.Admissions, Carried{a, plan.Catalog})
-			}
-		}
-	}
+	e.Admissions = countAdmissions(in, authors)
 	return e
 }
 

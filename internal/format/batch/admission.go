@@ -32,9 +32,27 @@ type Admission struct {
 // to turn it round: its provider has those copies again. Only rules 4 and later read it so.
 const Withdrawal = 1 << 52
 
+// Confirmation stands in the Catalog of an unsigned entry among a batch's admissions. Its items are the digests
+// of the admissions that their providers' addresses have confirmed to the author. Only rules 6 and later read it so.
+const Confirmation = Withdrawal + 1
+
+// NewConfirmation returns that entry for up to MaxAdmitted different digests.
+func NewConfirmation(digests []mesh.Hash) Admission {
+	a := Admission{Catalog: Confirmation}
+	for _, digest := range digests {
+		a.Items = append(a.Items, mesh.ItemID(digest))
+	}
+	a.sortItems()
+	return a
+}
+
+func (a *Admission) sortItems() {
+	slices.SortFunc(a.Items, func(x, y mesh.ItemID) int { return bytes.Compare(x[:], y[:]) })
+}
+
 // Sign sorts the items, which must all differ, and fills in the signature.
 func (a *Admission) Sign(secret *keys.Secret, meshID mesh.Hash) {
-	slices.SortFunc(a.Items, func(x, y mesh.ItemID) int { return bytes.Compare(x[:], y[:]) })
+	a.sortItems()
 	a.Signature = secret.Sign(a.Digest(meshID))
 }
 

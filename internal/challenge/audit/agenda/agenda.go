@@ -4,6 +4,7 @@
 package agenda
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -77,6 +78,7 @@ type Agenda struct {
 	own              mesh.AuditorID // as of the latest Raise
 	expired          []batch.Claim
 	lapses           lapses
+	admissions       map[mesh.Epoch]*admissions
 	losses
 }
 
@@ -88,6 +90,7 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 		slanderers: map[mesh.AuditorID]mesh.Epoch{}, alarmists: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
 		backlog: map[mesh.ProviderID]int{}, pending: map[mesh.ProviderID]int{}, screenings: map[mesh.ProviderID]*screening{},
 		repaired: map[mesh.ProviderID]mesh.Epoch{}, claimed: map[subject]*entry{}, handed: newHanded(), lapses: newLapses(), losses: newLosses(),
+		admissions: map[mesh.Epoch]*admissions{},
 	}
 }
 
@@ -114,9 +117,7 @@ func (a *Agenda) Hear(plan *challenge.Plan, roster mesh.Roster, b *batch.Batch) 
 		}
 	}
 	if b.Admissions.Size() > 0 {
-		for admission := range a.account(b.Epoch, b.Author, len(roster)).Admitted(a.mesh, plan, b, a.vouchers) {
-			a.noteAdmission(&admission)
-		}
+		a.hearAdmissions(plan, roster, b)
 	}
 	for v := range b.Votes.All() {
 		if e := a.filed[v.Origin]; e != nil {
@@ -152,6 +153,7 @@ func (a *Agenda) dropThrough(last mesh.Epoch) {
 		}
 		return e.Epoch <= last
 	})
+	maps.DeleteFunc(a.admissions, func(epoch mesh.Epoch, _ *admissions) bool { return epoch <= last })
 	for who := range a.accounts {
 		if who.epoch <= last {
 			delete(a.accounts, who)
@@ -184,11 +186,12 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 		carried[i] = e
 	}
 	a.noteExpired(carried)
+	late := a.admittedLate()
 	a.dropThrough(epoch)
 	for _, e := range carried {
 		a.insert(e)
 	}
-	a.learnLosses(before, owed)
+	a.learnLosses(before, owed, late)
 	a.reopenLapsed()
 	a.recount(epoch + 1)
 }

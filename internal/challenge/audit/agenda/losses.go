@@ -151,9 +151,9 @@ func (a *Agenda) Admitted(admission *batch.Admission) bool {
 // missed reports whether a copy was lately taken for lost, and the verdict lacked that.
 func (a *Agenda) missed(c copyID) bool { return a.lapses.losses[c.loss()] != 0 }
 
-// noteAdmission takes one that a batch carries. Where a carrier has failed before, the
-// auditor relies only on its own batch, so that no fork is held against the provider.
-func (a *Agenda) noteAdmission(admission *batch.Admission) {
+// noteAdmission takes one that a batch carries. Where a carrier has failed before, the auditor relies only
+// on its own batch, or under rules that need confirmations, on those of a quorum, whose honest members carry it.
+func (a *Agenda) noteAdmission(admission *batch.Admission, params *mesh.Params) {
 	if admission.Catalog == batch.Withdrawal { // its copies are drawn once a verdict has it
 		a.noteRepair(admission.Provider, admission.Epoch)
 		for _, item := range admission.Items {
@@ -162,13 +162,18 @@ func (a *Agenda) noteAdmission(admission *batch.Admission) {
 		}
 		return
 	}
-	missed := func(item mesh.ItemID) bool { return a.missed(copyID{admission.Provider, item}) }
-	carried := a.Carry != nil && slices.ContainsFunc(admission.Items, missed) && a.Carry(*admission)
+	carried := !params.Sixth() && a.carryIfMissed(admission)
 	for _, item := range admission.Items {
-		if carried || !missed(item) {
-			a.expect(copyID{admission.Provider, item}, admission.Epoch)
+		if c := (copyID{admission.Provider, item}); carried || !a.missed(c) {
+			a.expect(c, admission.Epoch)
 		}
 	}
+}
+
+// carryIfMissed has the auditor carry an admission too if one of its copies has lapsed, and reports whether it will.
+func (a *Agenda) carryIfMissed(admission *batch.Admission) bool {
+	missed := func(item mesh.ItemID) bool { return a.missed(copyID{admission.Provider, item}) }
+	return a.Carry != nil && slices.ContainsFunc(admission.Items, missed) && a.Carry(*admission)
 }
 
 func (a *Agenda) noteStanding(c *batch.Claim, epoch mesh.Epoch) {
@@ -200,7 +205,8 @@ func (a *Agenda) Recall(epoch mesh.Epoch, state *docket.State, owed func(batch.T
 }
 
 // learnLosses brings the losses up to date with a verdict that replaces the one before.
-func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool) {
+// The late copies are expected for one more epoch if it lacks them.
+func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool, late map[copyID]bool) {
 	a.Recall(a.settled-1, before, owed)
 	clear(a.losses.count)
 	clear(a.remaining)
@@ -219,14 +225,15 @@ func (a *Agenda) learnLosses(before *docket.State, owed func(batch.Target) bool)
 	}
 	for c, heard := range a.expected {
 		listed := a.state.Loss(c.provider, c.item) != nil
-		if heard.first <= a.settled && !listed && owed(batch.Target{Provider: c.provider, Item: c.item}) {
+		awaited := late[c] && !listed && heard.first == a.settled
+		if heard.first <= a.settled && !listed && !awaited && owed(batch.Target{Provider: c.provider, Item: c.item}) {
 			a.lapses.subjects[c.loss()], a.lapses.losses[c.loss()] = a.settled, a.settled
 		}
-		if heard.last <= a.settled || a.missed(c) {
+		if heard.last <= a.settled && !awaited || a.missed(c) {
 			delete(a.expected, c)
 			continue
 		}
-		if heard.first <= a.settled {
+		if heard.first <= a.settled && !awaited {
 			a.expected[c] = expectation{heard.last, heard.last}
 		}
 		if !listed && a.released[c] == 0 {

@@ -26,6 +26,8 @@ type Setup struct {
 	LeastReads int
 	// Released reports whether the newest catalog version no longer has a copy.
 	Released func(batch.Target) bool
+	// Newest returns that version, or nil before any verdict.
+	Newest func() challenge.Catalog
 	// MayBeNewer reports whether a claim of an epoch may be about a copy that only a
 	// later catalog version than the plan's has.
 	MayBeNewer func(*batch.Claim, mesh.Epoch) bool
@@ -58,6 +60,7 @@ type Examiner struct {
 	sweeps  map[mesh.ProviderID]*sweep
 	refused map[mesh.ProviderID][]batch.Target // for lookAgain
 	shutOuts
+	confirmations
 	returning map[mesh.ProviderID]mesh.Epoch // in which a lost copy was last served
 }
 
@@ -65,11 +68,12 @@ type Examiner struct {
 func New(setup Setup) *Examiner {
 	return &Examiner{
 		Setup: setup, sweeps: map[mesh.ProviderID]*sweep{}, allowance: allowance{beyond: map[mesh.ProviderID]int{}},
-		lanes:     lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, following: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
-		conduct:   conduct{trouble: map[mesh.ProviderID]*trouble{}},
-		refused:   map[mesh.ProviderID][]batch.Target{},
-		returning: map[mesh.ProviderID]mesh.Epoch{},
-		shutOuts:  shutOuts{map[mesh.ProviderID]mesh.SlotNumber{}, map[mesh.ProviderID]mesh.Epoch{}, map[providerEpoch]bool{}},
+		lanes:         lanes{pace: 1, busy: map[mesh.ProviderID]int{}, followed: map[mesh.ProviderID]int{}, following: map[mesh.ProviderID]int{}, deferred: map[mesh.ProviderID]int{}},
+		conduct:       conduct{trouble: map[mesh.ProviderID]*trouble{}},
+		refused:       map[mesh.ProviderID][]batch.Target{},
+		confirmations: confirmations{confirming: map[mesh.ProviderID]bool{}},
+		returning:     map[mesh.ProviderID]mesh.Epoch{},
+		shutOuts:      shutOuts{map[mesh.ProviderID]mesh.SlotNumber{}, map[mesh.ProviderID]mesh.Epoch{}, map[providerEpoch]bool{}},
 	}
 }
 

@@ -58,6 +58,8 @@ type Read struct {
 	Patience time.Duration
 	// Catalog has the provider's address. Next sets it.
 	Catalog challenge.Catalog
+	// Admission, if not nil, is what the read asks that address to confirm.
+	Admission *batch.Admission
 }
 
 // Answer is what a read met.
@@ -226,6 +228,7 @@ func (x *Examiner) queue(e *Exam) bool {
 // The read's catalog version has its provider. A target can come from a verdict or a slot
 // under a later version than the plan's, and then it is not asked.
 func (x *Examiner) Next(now time.Time) *Exam {
+	x.queueConfirmations(now)
 	x.HandOut(now)
 	for x.spent < x.budget && (len(x.ready) > 0 || x.beginExam(now)) {
 		e := x.ready[0]
@@ -289,10 +292,12 @@ func (x *Examiner) Finish(e *Exam, a Answer) (over bool) {
 	r, then := e.Read, e.then
 	e.then = nil
 	decrement(x.busy, r.Provider)
-	if a.Outcome == mesh.Pass {
+	switch {
+	case r.Admission != nil: // its outcome is about the admission
+	case a.Outcome == mesh.Pass:
 		x.conduct.notePass(r.Provider)
 		x.Witness(r.Target)
-	} else if a.Outcome.Failed() && e.Purpose != SpotCheck { // a liar can list tickets that fail
+	case a.Outcome.Failed() && e.Purpose != SpotCheck: // a liar can list tickets that fail
 		x.conduct.noteFailure(r.Target, a.Outcome, x.slotNow())
 	}
 	if a.Outcome == mesh.BadData && r.Item != e.target.Item && e.Catalog.Ref() == x.now.Plan.Catalog.Ref() {
