@@ -144,6 +144,9 @@ func (x *Explanation) writeJobs(w io.Writer) {
 	if pay := x.JobPay; pay != nil && (!pay.Forfeits || pay.Jobs > 0) {
 		fmt.Fprintf(w, "\nIts pay for jobs is held, because no holder served the input of one to the auditors. It is paid once they have re-run the held jobs and found them right.\n"+
 			"  Jobs held: %d. Those of this epoch earned %.4g%% of the reward.\n", pay.Jobs, percent(pay.Share, verdict.Whole))
+		if !x.Provider.RunsJobs {
+			fmt.Fprintln(w, "  It gets no new jobs meanwhile.")
+		}
 	}
 	if until := x.Provider.BarredUntil; until != 0 {
 		fmt.Fprintf(w, "\nIt gets no jobs through epoch %d, because of a wrong result.\n", until)
