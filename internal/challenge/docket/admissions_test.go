@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestTheCapOnAdmissionsIsDividedAmongProviders(t *testing.T) {
@@ -19,4 +20,17 @@ func TestTheCapOnAdmissionsIsDividedAmongProviders(t *testing.T) {
 	if len(kept) != fit+1 || kept[fit].Provider != 0 {
 		t.Errorf("%d are kept, and the last is of provider %d", len(kept), kept[len(kept)-1].Provider)
 	}
+}
+
+// See journal/bug-admissions-crowded-out.md.
+//
+// Known issue (harm): If over 512 providers each own up to 128 copies in one epoch, the verdict has no room for some of
+// them. Those count in a later epoch, and their providers can fail for the lost copies meanwhile.
+func TestKnownBugHundredsOfProvidersCanFillAVerdictsRoomForAdmissions(t *testing.T) {
+	var carried []Carried
+	for p := range mesh.ProviderID(MaxAdmitted/batch.MaxAdmitted + 1) {
+		carried = append(carried, Carried{Admission: batch.Admission{Provider: p, Items: make([]mesh.ItemID, batch.MaxAdmitted)}})
+	}
+	left := len(carried) - len(withinCap(mesh.Hash{}, carried))
+	knownbug.Expect(t, left > 0, "%d providers are left out", left)
 }
