@@ -38,9 +38,10 @@ func (v *Verdict) ReportDamage(ctx context.Context, provider ProviderID, item It
 }
 
 // Admit is a provider's own word that it has lost copies, which the verdict of
-// the running epoch then lists without any check. They must all be due from it.
+// the running epoch then lists. They must all be due from it.
 // Each 128 go to one auditor, which may drop them: if the verdict lacks some, call
-// it again. Latest is the newest verdict, or nil before the first.
+// it again. The provider's listed address must confirm them, and a daemon that owns up by itself
+// confirms only its own. Latest is the newest verdict, or nil before the first.
 func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
 	seq := c.genesis.Catalog.Seq
 	if latest != nil {
