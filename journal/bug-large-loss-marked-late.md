@@ -18,6 +18,13 @@ And what it met waited behind all rechecks, newest first, and expired.
 
 So marking is about a fifth faster, and the larger part of the gain is that fewer copies are met before their turn. The others are suspect meanwhile, as before.
 
+**Its test then failed in 2 of 24 runs,** by one copy, and the reads of such copies showed two more faults:
+
+- Votes that came just after a claim's last epoch count in no verdict, but auditors took the copy for lost on them, and so did not claim it again. They now ignore such votes: `TestVotesThatComeAfterAClaimsLastEpochMakeNoCopyCountAsLost`.
+- Claims waited until nearly their end, partly because a wave of rechecks was rounded up, to five auditors for four votes. It is now rounded down while many wait. Four verdicts then mark about 305.
+
+Claiming strictly oldest first changed nothing, and was not kept.
+
 **Failed attempt.** Dropping what the patrol meets at a provider that is sure to fail, as before, left 24 of 196 late.
 
 **Cost.** A provider in that state gets fewer patrol reads, so a small mesh notices its death a little later. Its load in all is the same.

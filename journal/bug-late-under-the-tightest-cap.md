@@ -15,7 +15,7 @@ Spot checks now also leave a provider's room to restorations. That alone changed
 
 **Cost.** In a small mesh, a vote at a crowded provider rests on as few reads as it does in a large one.
 
-**What is left.** The first release's target was that none is late, and it is not met. About 1% of those repairs and 3% of those losses are. The five first losses were all hit in the eighth slot, and their tests needed more reads than the last slots have.
+**What is left.** The first release's target was that none is late, and it is not met. About 1 to 2% of those repairs and 3% of those losses are. The five first losses were all hit in the eighth slot, and their tests needed more reads than the last slots have.
 [Some lateness cannot be avoided](limit-votes-under-the-cap.md), but that does not prove these rates to be the least.
 
 **Tests.** `TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap`, whose limit for repairs went from 14% to 3%, `TestAClaimThatARepairOvertookPutsNoAccuserLast`, `TestAFirstLossIsInTimeAlthoughItsControlIsLostToo`.

@@ -94,7 +94,7 @@ func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 // This test is expected to fail, and is skipped when it does. A vote on restoring a copy of
 // over 16 KiB takes two reads. See journal/limit-votes-under-the-cap.md.
 //
-// Known issue (harm): At a small provider, about 1% of many copies that are put back together stay out of
+// Known issue (harm): At a small provider, 1 to 2% of many copies that are put back together stay out of
 // use for over two epochs, if auditors had confirmed their loss and new losses take the same reads.
 func TestKnownBugManyRepairsAreLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()

@@ -50,6 +50,7 @@ type Agenda struct {
 	state       *docket.State
 	settled     mesh.Epoch // of the verdict that state came from
 	wholeReads  bool       // as the rules of the current slot say
+	shortLives  bool       // likewise: claims about copies last for docket.CopyLifetime
 	tick        int32      // slots begun
 	silentSlots int32      // of the latest Occasion
 
@@ -95,7 +96,9 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 }
 
 // UseRules takes the parameters of the slot that begins.
-func (a *Agenda) UseRules(params *mesh.Params) { a.wholeReads = params.NeedsWholeReads() }
+func (a *Agenda) UseRules(params *mesh.Params) {
+	a.wholeReads, a.shortLives = params.NeedsWholeReads(), batch.VersionUnder(&mesh.Charter{Params: *params}) >= batch.V2
+}
 
 // State returns the state of the latest verdict learnt.
 func (a *Agenda) State() *docket.State { return a.state }

@@ -14,6 +14,8 @@ import (
 const (
 	// wavePercent of the missing votes is the size of a wave, since some rechecks show nothing.
 	wavePercent = 112
+	// With over queuePerRun undecided losses for each of a provider's runs, that is rounded down.
+	queuePerRun = 3
 	// leastWave keeps a provider's first loss from waiting for two or three rechecks.
 	leastWave = 7
 	// A wave follows every waveSlots, by when the last one's votes are heard.
@@ -232,9 +234,12 @@ func (a *Agenda) inWave(at Occasion, e *entry, i int) bool {
 	if yes > 0 || last { // so the first wave fell short, or must not: expect nothing of liars
 		voters -= max(0, mesh.Faulty(at.Auditors)-no)
 	}
-	size := (max(1, e.missing(i, yes, no, at.Auditors))*wavePercent + 99) / 100
-	if first {
+	hundredths := max(1, e.missing(i, yes, no, at.Auditors)) * wavePercent
+	size := (hundredths + 99) / 100
+	if p := e.Claims[i].Provider; first {
 		size = max(size, leastWave)
+	} else if a.backlog[p] > queuePerRun*at.Plan.RunsOf(p) { // each spare vote is taken from a claim that waits
+		size = hundredths / 100
 	}
 	return e.place(at, max(0, age-1)/apart)*voters < size*at.Auditors
 }

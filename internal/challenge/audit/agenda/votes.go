@@ -186,7 +186,8 @@ func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors 
 // decide notes what the votes heard in an epoch make of claim i. On a lapsed subject only a verdict decides.
 func (a *Agenda) decide(e *entry, i int, epoch mesh.Epoch, auditors int) {
 	c, bit, yes, no := &e.Claims[i], uint32(1)<<i, int(e.confirmers[i]), int(e.refuters[i])
-	if a.lapsed(subjectOf(c)) {
+	expired := a.shortLives && !c.Kind.OfJob() && epoch >= e.Epoch+docket.CopyLifetime // though no verdict has said so yet
+	if expired || a.lapsed(subjectOf(c)) {
 		return
 	}
 	if (e.stands|e.falls)&bit == 0 {
