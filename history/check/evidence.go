@@ -31,7 +31,7 @@ func fewHarmNobody(h *History, r *Result) {
 		for _, p := range v.table.Providers {
 			was, known := h.before(v, p.ID)
 			read := v.inputs.Readings[p.ID]
-			spared := p.Score == was.Score && p.FailedEpochs == was.FailedEpochs
+			spared := (p.Score == was.Score || v.forgetsOutage(was, p)) && p.FailedEpochs == was.FailedEpochs
 			switch {
 			case !v.Verifies() || !known || p.Runs == 0 || was.Standing == "retired":
 			case read.Reporters <= v.F():
@@ -103,7 +103,7 @@ func earned(verdicts []*verdict, provider int) (shares int) {
 		}
 		if p.Reporters > v.F() {
 			fails := p.Failed() || p.HarshFailures > 0 && 10*p.HarshFailures >= p.HarshChallenges
-			forIt := p.Reporters > p.Accusers && (!fails || p.Disputed || p.Accusers <= v.F())
+			forIt := p.Share > 0 || p.Reporters > p.Accusers && (!fails || p.Disputed || p.Accusers <= v.F())
 			if !forIt && !spared && v.Revised() && p.Standing == "retired" && p.BadData == 0 && 2*p.Silences > p.Challenges {
 				spokenFor, spared = false, true
 				continue

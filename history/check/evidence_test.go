@@ -65,6 +65,15 @@ func TestMeasuredFaultsExcuseWhatTheyMust(t *testing.T) {
 var ofNewRules = []doctoring{
 	{"rows-follow-inputs", "a pass verified in a split", func(h *History) { h.row(2, 0).Unverified = false }},
 	{"rows-follow-inputs", "a failure by all marked disputed", func(h *History) { h.row(4, 2).Disputed = true }},
+	{"dead-are-not-paid", "pay held for a provider that is dead at the end", func(h *History) {
+		h.eachAnswers(func(a *record.Answers) {
+			if a.Provider == 1 {
+				a.Served, a.Refused = 0, 1
+			}
+		})
+		h.fail(8, 1, true)
+		h.verdicts[8].Params["rules"], h.verdicts[8].table.Held = 6, map[int]int{1: 1}
+	}},
 	{"dead-are-not-spared", "disputed, with no break to return from", func(h *History) {
 		h.eachAnswers(func(a *record.Answers) {
 			if a.Provider == 1 {

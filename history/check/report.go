@@ -30,6 +30,7 @@ var rules = []struct {
 	{"passes-were-served", 4, passesWereServed},
 	{"bad-providers-fail", 4, badProvidersFail},
 	{"dead-are-not-spared", 4, deadAreNotSpared},
+	{"dead-are-not-paid", 4, deadAreNotPaid},
 	{"droppers-fail", 4, droppersFail},
 	{"shirkers-fail", 4, shirkersFail},
 	{"splits-flatter-nobody", 4, splitsFlatterNobody},

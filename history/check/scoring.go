@@ -126,7 +126,9 @@ func (v *verdict) lapses(was format.Provider) bool {
 func payAndWeight(h *History, r *Result) {
 	for _, v := range h.whole() {
 		for _, p := range v.table.Providers {
-			if p.Standing != "passing" {
+			if v.Sixth() && p.Standing == "retired" && p.Share > 0 {
+				r.expect(p.Runs > 0 && 10*p.HarshFailures < p.HarshChallenges, "epoch %d pays provider %d, which is retired and did not pass: %+v", v.Epoch, p.ID, p)
+			} else if p.Standing != "passing" {
 				r.expect(p.Share == 0, "epoch %d pays provider %d, which is %s", v.Epoch, p.ID, p.Standing)
 			}
 		}
@@ -158,9 +160,15 @@ func scoreIsRate(p format.Provider, auditors []format.Trust, f int) bool {
 	return p.Score > 0 && p.Score <= passes*one/p.Challenges
 }
 
+// forgetsOutage reports whether a row that is not settled has rightly lost the score that failures left, as from rules 6 on.
+func (v *verdict) forgetsOutage(was, p format.Provider) bool {
+	back := p.Standing == "passing" || p.Reporters > v.F() && p.Accusers <= v.F()
+	return v.Sixth() && was.FailedEpochs > 0 && !p.Settled() && (back && p.Score == one || p.FailedEpochs == 0 && p.Score == 0)
+}
+
 // scoresMoveSlowly bounds each epoch's step: a score goes a quarter of the way
 // to its rate, or nowhere if it is unverified or disputed, and trust returns by an eighth.
-// Under rules 5 the first pass after a failure sets the score anew.
+// Under rules 5 the first pass after a failure sets the score anew, and under rules 6 so does a return from retirement.
 func scoresMoveSlowly(h *History, r *Result) {
 	for _, v := range h.whole() {
 		last := h.verdicts[v.Epoch-1]
@@ -172,6 +180,9 @@ func scoresMoveSlowly(h *History, r *Result) {
 			least, most := was.Score-(was.Score+3)/4, was.Score+(one-was.Score+3)/4
 			if p.Unverified || v.Verifies() && p.Disputed {
 				least, most = was.Score, was.Score
+			}
+			if v.Sixth() && (was.Standing == "retired" || p.Standing == "retired") || v.forgetsOutage(was, p) {
+				continue
 			}
 			if v.Fifth() && was.FailedEpochs > 0 && p.Settled() && p.Standing == "passing" {
 				r.expect(scoreIsRate(p, v.table.Auditors, v.F()), "epoch %d gives provider %d, which is back, a score that is not its rate: %+v", v.Epoch, p.ID, p)

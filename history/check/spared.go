@@ -1,6 +1,11 @@
 package check
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/history/format"
+)
 
 // deadAreNotSpared bounds the doubt that a break leaves, since a disputed failure starts no repair. It goes by what
 // providers did, and not by the rule on late returns, which rowsFollowInputs shares with the mesh. A provider
@@ -31,6 +36,40 @@ func deadAreNotSpared(h *History, r *Result) {
 			}
 		}
 	}
+}
+
+// deadAreNotPaid bounds the same doubt within one epoch, from rules 6 on, and knows nothing of breaks. Take a provider
+// that refused every read of the last slots, in which an honest quorum had every pass of all the good ones.
+// Whatever happened earlier, that epoch neither pays it nor holds pay for it.
+func deadAreNotPaid(h *History, r *Result) {
+	for _, v := range h.counted() {
+		if !v.Sixth() || len(v.inputs.CutOff) > 0 || !h.steadyAtEnd(v) {
+			continue
+		}
+		dead := h.deadIn(v)
+		if len(h.pulses) > 0 { // otherwise conduct is known only by whole epochs
+			end := h.g.Start(v.Epoch + 1)
+			of := h.conducts(end.Add(-end.Sub(h.g.Start(v.Epoch))*format.LastSlots/time.Duration(h.g.Schedule.Slots)), end)
+			dead = func(p int) bool { return of(p).served == 0 && of(p).refused > 0 && h.keeps(v, p) }
+		}
+		for _, p := range v.table.Providers {
+			if dead(p.ID) {
+				r.expect(p.Share+v.table.Held[p.ID] == 0, "epoch %d has pay for provider %d, which was dead at its end: %+v", v.Epoch, p.ID, p)
+			}
+		}
+	}
+}
+
+func (h *History) steadyAtEnd(v *verdict) (some bool) {
+	good := h.Good(v.Epoch)
+	for _, p := range v.table.Providers {
+		if good(p.ID) && p.Runs > 0 {
+			if some = true; v.inputs.Readings[p.ID].SteadyAtEnd < v.Quorum() {
+				return false
+			}
+		}
+	}
+	return some
 }
 
 // deadIn returns the test of whether a provider with copies to keep was asked in an epoch, and served nobody.

@@ -35,3 +35,27 @@ func TestADeadProviderIsSparedOnlyBrieflyAndOnlyAfterABreak(t *testing.T) {
 		}
 	}
 }
+
+func TestAProviderThatIsDeadAtTheEndIsNotPaidWhateverBreakCameBefore(t *testing.T) {
+	for what, c := range map[string]struct {
+		rules, held, steady int
+		breaks              bool
+	}{
+		"paid":                  {6, 1, 3, true},
+		"not paid":              {6, 0, 3, false},
+		"under rules 5":         {5, 1, 3, false},
+		"in a break that lasts": {6, 1, 1, false},
+	} {
+		h := simulated(t)
+		v := h.verdicts[2]
+		h.counted()
+		for p := range v.inputs.Readings {
+			v.inputs.Readings[p].SteadyAtEnd = c.steady
+		}
+		h.fail(2, dead, true)
+		v.Params["rules"], v.table.Held = c.rules, map[int]int{dead: c.held}
+		if breaks(h, deadAreNotPaid) != c.breaks {
+			t.Errorf("%s: broken is not %v", what, c.breaks)
+		}
+	}
+}

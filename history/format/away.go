@@ -4,18 +4,19 @@ import "slices"
 
 // followBreaks walks one auditor's slots. It is away from a break, a slot in which it left over a tenth of the runs unasked, until it
 // has had a pass in a slot that is none. It returns, by provider, in how many runs the auditor met
-// silence while away, whether a break leaves it away at the end, and whether it asked at least half of the runs.
-func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent []int, stillAway, askedHalf bool) {
+// silence while away and how many of those failed no more, whether a break leaves it away at the end, and whether it asked at least half of the runs.
+func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent, late []int, stillAway, askedHalf bool) {
 	runs := 0
 	for _, p := range table.Providers {
 		runs = max(runs, p.FirstRun+p.Runs)
 	}
 	failed, silent := make([]bool, runs), make([]int, len(table.Providers))
+	waiting, late, anyBreak := make([]bool, runs), make([]int, len(table.Providers)), false
 	asked, beganAway, missing, most := make([]bool, runs), away, false, 0
 	for slot := range g.Schedule.Slots {
 		i := slices.IndexFunc(batches, func(b *Batch) bool { return b.Slot == slot })
 		unasked, passed := 0, false
-		var fellSilent []int
+		var fellSilent [][2]int // provider and run
 		for id := 0; i >= 0 && id < len(table.Providers); id++ {
 			p := &table.Providers[id]
 			for run := p.FirstRun; run < p.FirstRun+p.Runs; run++ {
@@ -23,24 +24,29 @@ func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, result
 					unasked, passed, failed[run] = unasked+oneIf(result == Result{}), passed || result.Passes > 0, result.End != 0
 					asked[run] = asked[run] || result != Result{}
 					if result == (Result{End: NoAnswer}) {
-						fellSilent = append(fellSilent, id)
+						fellSilent = append(fellSilent, [2]int{id, run})
 					}
+				} else if waiting[run] && result.Passes == 0 && result.End != 0 {
+					waiting[run], late[id] = false, late[id]-1
 				}
 			}
 		}
-		isBreak := i < 0 || 10*unasked > runs
+		isBreak := i < 0 || 10*(unasked-batches[i].Undrawn) > runs
 		for j := 0; (away || isBreak) && j < len(fellSilent); j++ {
-			silent[fellSilent[j]]++
+			id, run := fellSilent[j][0], fellSilent[j][1]
+			silent[id], late[id], waiting[run] = silent[id]+1, late[id]+1, true
 		}
+		anyBreak = anyBreak || isBreak
 		away, missing, most = isBreak || away && !passed, missing || i < 0, max(most, unasked)
 	}
 	// Runs that it never asked may be of providers that have lost everything.
 	never := len(slices.DeleteFunc(asked, func(was bool) bool { return was }))
-	broke := missing || 10*(most-never) > runs || 2*never > runs
+	broke := missing || anyBreak && (10*(most-never) > runs || 2*never > runs)
 	if !broke && !beganAway {
 		clear(silent)
+		clear(late)
 	}
-	return silent, away && broke, 2*never <= runs
+	return silent, late, away && broke, 2*never <= runs
 }
 
 // shouldAnswer returns the providers that others reached, if a whole quorum reached one,

@@ -18,6 +18,7 @@ type Batch struct {
 	Signed
 
 	Encoded []byte // its results, without the evidence; nil in most batches of an abstract
+	Undrawn int    // from rules 6 on, the runs that had nothing to ask for
 }
 
 // Receipt is a batch header that a quorum has acknowledged.
@@ -71,5 +72,55 @@ func (g *Genesis) openBatch(c *Charter, file []byte) (*Batch, error) {
 	start := r.at
 	r.results()
 	b.Encoded = file[start:r.at]
+	if c.Sixth() && file[0] > 1 { // the version
+		if suspects := r.suspects(); len(suspects) > 0 {
+			b.Undrawn = suspects[0] + 1
+		}
+	}
 	return b, r.err
+}
+
+// suspects skips a batch's evidence and its other additions, and reads the gaps of that set.
+func (r *reader) suspects() []int {
+	const setLimit, wrongJob = 1 << 22, 2
+	for range r.count() { // claims
+		if r.uint() >= wrongJob {
+			r.skipJobs()
+			continue
+		}
+		r.uint()
+		r.hash()
+		r.uint()
+	}
+	r.bytes()           // votes
+	r.numbers(setLimit) // shut out
+	r.skipJobs()
+	r.numbers(setLimit) // tickets
+	r.numbers(setLimit) // idle
+	r.uint()            // newest
+	r.bytes()           // redraws
+	r.bytes()           // admissions
+	return r.numbers(setLimit)
+}
+
+func (r *reader) skipJobs() {
+	programs := 0
+	for range r.count() {
+		if r.int() == programs {
+			programs++
+			r.take(8 + 32) // client and module
+			r.uint()
+			r.uint()
+		}
+		r.uint() // epoch
+		r.uint() // provider
+		r.hash() // input
+		r.uint() // its size
+		for range r.count() {
+			r.text()
+		}
+		r.take(4 + 16 + 64) // nonce, result and the provider's signature
+		r.uint()            // delay
+		r.take(64)
+	}
 }

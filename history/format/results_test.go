@@ -30,7 +30,7 @@ func TestSeriesVectors(t *testing.T) {
 			r := &reader{data: batch[signedHeader:]}
 			r.results()
 			valid = valid && r.err == nil
-			in.Batches = append(in.Batches, &Batch{Signed{Slot: int(batch[2]), Catalog: int(batch[4])}, r.data})
+			in.Batches = append(in.Batches, &Batch{Signed: Signed{Slot: int(batch[2]), Catalog: int(batch[4])}, Encoded: r.data})
 		}
 		if valid != c.Valid {
 			t.Errorf("%s: valid is %v", c.Name, valid)

@@ -37,6 +37,7 @@ type Reading struct {
 	Thorough            int  // auditors that asked in nine-tenths of the slots of their runs
 	Missing             int  // the other auditors, apart from liars
 	Doubters            int  // auditors that accuse it, or made fewer challenges than planned
+	SteadyAtEnd         int  // honest auditors that passed all its runs in each of the LastSlots
 	TenPercent          bool // for some choice of up to f auditors to disbelieve, the rest saw a tenth fail
 }
 
@@ -127,10 +128,17 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 		return
 	}
 	last, in.CutOff, in.Away = cmp.Or(last, new(Table)), nil, nil
-	silences, askedHalf := make([][]int, h.N()), make([]bool, h.N())
+	silences, excusable, askedHalf := make([][]int, h.N()), make([][]int, h.N()), make([]bool, h.N())
+	steady := make([]int, len(table.Providers))
 	all := g.tallies(h, table, in, func(seat int, batches []*Batch, results []Results) {
 		id := h.Roster[seat].ID
-		silent, away, half := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
+		silent, late, away, half := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
+		if excusable[seat] = silent; h.Sixth() {
+			excusable[seat] = late
+		}
+		for _, p := range table.Providers {
+			steady[p.ID] += oneIf(g.passedAtEnd(p, batches, results) && !slices.Contains(lying, id))
+		}
 		if silences[seat], askedHalf[seat] = silent, half; away && h.Verifies() {
 			in.Away = append(in.Away, id)
 		}
@@ -147,7 +155,7 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 		honest[seat] = !slices.Contains(lying, a.ID)
 	}
 	for id, tallies := range all {
-		var r Reading
+		r := Reading{SteadyAtEnd: steady[id]}
 		planned := g.Schedule.Slots * table.Providers[id].Runs
 		asPlanned := make([]Tally, len(tallies))
 		for seat, t := range tallies {
@@ -158,7 +166,7 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 				r.Missing += 1 - thorough
 			}
 			r.Reporters, r.Accusers = r.Reporters+min(1, t.Challenges()), r.Accusers+min(1, t.Failures())
-			late := askedHalf[seat] && mayBeLate(h.Charter, last, id) && 2*silences[seat][id] > t.Failures()
+			late := askedHalf[seat] && mayBeLate(h.Charter, last, id) && 2*excusable[seat][id] > t.Failures()
 			r.Counted += oneIf(t.Failures() > 0 && !late && !slices.Contains(in.CutOff, seat))
 			r.CountedAsPlanned += oneIf(t.Ended > 0 && !late && !slices.Contains(in.CutOff, seat))
 			r.Thorough += thorough
@@ -168,6 +176,19 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 		r.TenPercentAsPlanned = r.Ended > 0 && tenPercent(asPlanned, h.F())
 		in.Readings = append(in.Readings, r)
 	}
+}
+
+// LastSlots is how many slots at the end of an epoch Reading.SteadyAtEnd looks at.
+const LastSlots = 4
+
+func (g *Genesis) passedAtEnd(p Provider, batches []*Batch, results []Results) bool {
+	passed := 0
+	for i, b := range batches {
+		for run := p.FirstRun; run < p.FirstRun+p.Runs && b.Slot >= g.Schedule.Slots-LastSlots; run++ {
+			passed += min(1, results[i].At(run).Passes)
+		}
+	}
+	return passed == LastSlots*p.Runs
 }
 
 func oneIf(holds bool) int {

@@ -47,6 +47,12 @@ func plannedReads(t *testing.T, p *challenge.Plan, r *rand.Rand) (reads []planne
 	return reads
 }
 
+// dealtPlan plans an epoch under rules 5, the only ones with a deal.
+func dealtPlan(t *testing.T, m *catalogtest.Mesh, epoch mesh.Epoch) *challenge.Plan {
+	m.SetParams(t, func(p *mesh.Params) { p.Rules = 5 })
+	return plan(t, m, epoch)
+}
+
 func TestCopiesAreDealtEvenlyOverAnyEpochsInARow(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 0))
 	for range 6 {
@@ -54,7 +60,7 @@ func TestCopiesAreDealtEvenlyOverAnyEpochsInARow(t *testing.T) {
 		m, items := found(t, auditors, copies...)
 		dealt, first := map[mesh.ItemID]int{}, 1+r.IntN(10_000)
 		for epochs := 1; epochs <= 6; epochs++ {
-			p := plan(t, m, mesh.Epoch(first+epochs))
+			p := dealtPlan(t, m, mesh.Epoch(first+epochs))
 			for _, read := range plannedReads(t, p, r) {
 				if read.dealt {
 					dealt[read.Item]++
@@ -79,7 +85,7 @@ func TestPromise4TheDealFavoursNoCopyNoByteNoSlotAndNoAuditor(t *testing.T) {
 	m := catalogtest.New(t, 7, catalogtest.Providers(1), items)
 	drawn, total := map[string]map[mesh.ItemID]float64{}, map[string]float64{}
 	for epoch := range mesh.Epoch(100) {
-		for _, read := range plannedReads(t, plan(t, m, 1+epoch), r) {
+		for _, read := range plannedReads(t, dealtPlan(t, m, 1+epoch), r) {
 			for _, part := range []string{fmt.Sprint("seat ", read.seat), fmt.Sprint("slot ", read.slot)} {
 				if total[part]++; drawn[part] == nil {
 					drawn[part] = map[mesh.ItemID]float64{}
@@ -103,7 +109,7 @@ func TestNoTwoAuditorsShareTheirCopiesAtMostProviders(t *testing.T) {
 	m, _ := found(t, auditors, slices.Repeat([]int{75}, providers)...) // each copy is dealt twice
 	m.SetParams(t, func(p *mesh.Params) { p.MinRuns = auditors })
 	first, shared := map[mesh.ItemID]int{}, map[[2]int]int{}
-	for _, read := range plannedReads(t, plan(t, m, 1), rand.New(rand.NewPCG(3, 0))) {
+	for _, read := range plannedReads(t, dealtPlan(t, m, 1), rand.New(rand.NewPCG(3, 0))) {
 		if other, seen := first[read.Item]; read.dealt && seen {
 			shared[[2]int{other, read.seat}]++
 		} else if read.dealt {
@@ -140,7 +146,7 @@ func TestASmallRosterReadsEachCopyAsOftenAsALargeOne(t *testing.T) {
 func TestAnyoneCanTellWhichCopyWasDealt(t *testing.T) {
 	const auditors, prime, epoch, copies = 8, 11, 2000, 1700
 	m, items := found(t, auditors, copies)
-	p := plan(t, m, epoch)
+	p := dealtPlan(t, m, epoch)
 	order := sha256.Sum256(append(binary.BigEndian.AppendUint64([]byte("auditmesh/deal\x00"), epoch), 0, 0, 0, 0))
 	pick := func(at int, n int64) int {
 		v := new(big.Int).SetBytes(order[at : at+8])

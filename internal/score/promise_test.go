@@ -69,7 +69,9 @@ func gradeHearing(rules int, hearing *tally.Hearing, rows *Rows, findings []Find
 	if rules <= v1to4.Last {
 		v1to4.Versions[rules].Grade(hearing, rows, findings, 20)
 	} else {
-		v5.Hourly().Grade(hearing, rows, findings, 20)
+		r := v5.Hourly()
+		r.Fifth = rules == 5
+		r.Grade(hearing, rows, findings, 20)
 	}
 }
 

@@ -21,9 +21,10 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	if s.Slot > 0 { // before this slot's failures count, since the peers' are not in yet
 		d.stats.CutOff = d.cutOff(s.term)
 	}
-	results := s.results()
+	results, toAwait := d.returns.settle(s, d.Genesis.Schedule.Slots)
 	body := batch.Body{Results: d.fit(results, resultBytes(s.Charter)-redrawBytes*len(s.redraws)), Newest: s.drawing.Newest(), Turns: s.turns}
 	body.Redraws = s.redrawn(results)
+	body.SetUndrawn(s.undrawn())
 	for run, result := range results {
 		m := &s.marks[run]
 		d.stats.count(result, m.challenges > 0 && s.runs.state[run] == clean)
@@ -39,6 +40,9 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 		if result.Passes > 0 {
 			d.passed(s, run)
 		}
+	}
+	for _, run := range toAwait {
+		s.runs.state[run] = awaited
 	}
 	passed := body.Results.PassedRuns()
 	body.Tickets, d.reaching = s.tickets(results, passed), 2*passed > len(results)

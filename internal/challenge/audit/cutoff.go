@@ -13,7 +13,7 @@ import (
 func (d *Desk) cutOff(t *term) bool {
 	left := 0
 	for _, state := range t.runs.state {
-		if state != ended {
+		if state < awaited {
 			left++
 		}
 	}

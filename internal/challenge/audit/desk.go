@@ -129,6 +129,7 @@ type Desk struct {
 	agenda   *agenda.Agenda
 	exams    *exam.Examiner
 	reruns   *rerun.Machine
+	returns  returns
 	reaching bool                    // most runs passed in the slot that was last closed
 	idle     map[mesh.AuditorID]bool // found, and not yet reported
 }
@@ -163,7 +164,7 @@ func (d *Desk) Learn(t *verdict.Table, state *docket.State) {
 	if h.Epoch <= d.final {
 		return
 	}
-	d.final, d.verdict = h.Epoch, *h
+	d.final, d.verdict, d.returns.last = h.Epoch, *h, t
 	d.Records.Learn(h.Epoch, state.Paid.Has)
 	d.Records.Forget(state.Paid.First())
 	d.learnLosses(h.Epoch, h.After.Catalog, state)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
@@ -39,6 +40,24 @@ func (d *Desk) newDraws(t *term, slot mesh.Slot, seed challenge.Seed) draws {
 
 // draw returns what a challenge should ask for now, or challenge.ErrNothingToAsk.
 func (s *Sheet) draw(a Ask, lot challenge.Lot) (batch.Target, error) {
+	target, err := s.drawPresent(a, lot)
+	if a.Attempt == 0 && errors.Is(err, challenge.ErrNothingToAsk) {
+		s.marks[a.Run].undrawn = true
+	}
+	return target, err
+}
+
+// undrawn returns the count for batch.Body.SetUndrawn.
+func (s *Sheet) undrawn() (runs int) {
+	for run := range s.marks {
+		if s.marks[run].undrawn && s.runs.state[run] == clean && s.Charter.Params.Sixth() {
+			runs++
+		}
+	}
+	return runs
+}
+
+func (s *Sheet) drawPresent(a Ask, lot challenge.Lot) (batch.Target, error) {
 	if s.drawing.First(a.Run, a.Attempt) && s.inHand(a) {
 		if first := s.plan.Drawn(&s.hand, s.next); s.plan.Version() == batch.V1 || !s.gone(first) {
 			return first, nil

@@ -24,6 +24,8 @@ const (
 	// planned ones, and reports their first failure for rule 2. Otherwise extras
 	// would end the runs that an outage should.
 	failedExtra
+	// A run that met silence just after a break goes on too, and may report one more failure: see returns.
+	awaited
 	ended
 )
 
@@ -67,7 +69,7 @@ func (r *runs) allot(slot mesh.Slot, slots int, contests []contest, budget int) 
 			return
 		}
 		missed, extra := int(slot)-int(r.spent[run]), 0
-		if r.state[run] != failedExtra {
+		if r.state[run] == clean {
 			extra = min(pace(missed+contested, slots-1-int(slot)), budget)
 		}
 		quotas[run] = quota{uint8(1 + extra), uint8(max(0, min(missed, extra)))}
@@ -116,7 +118,12 @@ func (r *runs) recall(plan *challenge.Plan, results *batch.Results) {
 	for run, result := range results.Range(0, plan.Runs()) {
 		p := plan.Provider(run)
 		if nth := run - plan.First(p); nth < r.plan.RunsOf(p) {
-			r.report(r.plan.First(p)+nth, 0, result)
+			own := r.plan.First(p) + nth
+			// The restart is a break, and the auditor no longer knows whether another came before the silence.
+			await := r.state[own] == clean && result == batch.Result{End: mesh.NoAnswer} && r.plan.Catalog.Charter().Params.Sixth()
+			if r.report(own, 0, result); await {
+				r.state[own] = awaited
+			}
 		}
 	}
 }

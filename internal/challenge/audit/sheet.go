@@ -40,7 +40,8 @@ type mark struct {
 	lot       challenge.Lot     // of the planned challenge
 	pursued   bool              // before the slot was closed
 	generated bool              // by Seams.Generate, so with no lookup
-	_         [6]byte           // so that each mark is one cache line
+	undrawn   bool              // the planned challenge had nothing to ask for
+	_         [5]byte           // so that each mark is one cache line
 }
 
 // Ask is one challenge to make.
@@ -116,7 +117,7 @@ func (s *Sheet) Next(now time.Time) (Ask, bool) {
 		s.queue = s.queue[1:]
 		run, attempt := int(uint32(packed)>>8), uint8(packed)
 		m, state := &s.marks[run], s.runs.state[run]
-		if (state == clean || state == failedExtra && attempt == 0) && (!m.end.Failed() || attempt < m.failedAt) {
+		if (state == clean || state != ended && attempt == 0) && (!m.end.Failed() || attempt < m.failedAt) {
 			return Ask{run, int(attempt), s.plan.Provider(run), moment}, true
 		}
 	}
@@ -170,7 +171,7 @@ func (s *Sheet) results() []batch.Result {
 		if m.failedAt == result.Passes && m.voided&(1<<m.failedAt) == 0 {
 			result.End = m.end
 		}
-		if state == clean || state == failedExtra && result.Passes == 0 {
+		if state == clean || state == awaited || state == failedExtra && result.Passes == 0 {
 			results[run] = result
 		}
 	}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -35,14 +36,94 @@ func disputesOfADeadProvider(t *testing.T, rules uint64) (disputes int) {
 	return disputes
 }
 
-// This test is expected to fail, and is skipped when it does. A provider that a thin verdict disputed may still be
-// returning late, and each break makes its verdict thin.
-//
-// Known issue (harm): While the auditors have a break in every epoch, so that every verdict is thin, a dead provider
-// is only disputed. `repair` replaces its copies if it cannot read them either, but they stay listed.
-func TestKnownBugRepeatedBreaksKeepADeadProviderDisputed(t *testing.T) {
+func TestRepeatedBreaksDoNotKeepADeadProviderDisputed(t *testing.T) {
 	if disputes := disputesOfADeadProvider(t, 3); disputes > 0 {
 		t.Fatalf("rules 3 dispute it %d times", disputes)
 	}
-	expectKnownBug(t, disputesOfADeadProvider(t, mesh.DefaultParams().Rules) > 2, "the dead provider is only disputed, in verdict after verdict")
+	if disputes := disputesOfADeadProvider(t, mesh.DefaultParams().Rules); disputes > 2 {
+		t.Errorf("the dead provider is only disputed in %d verdicts", disputes)
+	}
+}
+
+// payForAnOutage runs three epochs, with provider 1 off for the last 70% of the second. It returns how many
+// epochs' pay that provider gets, if provider 2 gets three for each byte. Each function may add trouble to its epoch.
+func payForAnOutage(t *testing.T, itemsEach int, inFirst, inSecond func(*rig)) (epochs float64) {
+	withRig(t, 4, itemsEach, 5, func(r *rig) {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Provider == 1 && r.now().After(r.at(2, 3)) && r.now().Before(r.at(3, 0)), mesh.NoAnswer)
+		}
+		r.startAll()
+		pay := &payroll{rig: r}
+		for _, trouble := range []func(*rig){inFirst, inSecond, nil} {
+			if trouble != nil {
+				trouble(r)
+			}
+			pay.verdict()
+		}
+		perByte := func(p int) float64 { return float64(pay.paid[p]+pay.storage[p]) / float64(r.rows[p].PassingBytes) }
+		epochs = 3 * perByte(1) / perByte(2)
+	})
+	return epochs
+}
+
+func TestAProviderThatDiesAfterABreakIsNotPaid(t *testing.T) {
+	if epochs := payForAnOutage(t, 5, nil, nil); epochs > 2.1 {
+		t.Fatalf("with no break it is paid for %.2f epochs of 3", epochs)
+	}
+	for name, trouble := range map[string]func(*rig){
+		"a rolling restart": func(r *rig) {
+			for seat := range r.runners {
+				r.until(2, 2.2+0.1*float64(seat))
+				r.stop(seat)
+				r.start(seat)
+			}
+		},
+		"a short split": func(r *rig) {
+			r.until(2, 1.5)
+			r.cut.Store(true)
+			r.until(2, 2.7)
+			r.cut.Store(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			epochs := payForAnOutage(t, 5, nil, trouble)
+			if epochs > 2.1 {
+				t.Errorf("it is paid for %.2f epochs of 3", epochs)
+			}
+		})
+	}
+}
+
+// Drawing gives up after 255 lost copies, so many challenges are not asked. That is no break.
+func TestOneProvidersLargeLossPaysForNoOthersOutage(t *testing.T) {
+	losing := func(copies int) func(*rig) { return func(r *rig) { r.ownUp(r.heldBy(0)[:copies]) } }
+	if epochs := payForAnOutage(t, 500, losing(10), nil); epochs > 2.1 {
+		t.Fatalf("beside a small loss it is paid for %.2f epochs of 3", epochs)
+	}
+	epochs := payForAnOutage(t, 500, losing(499), nil)
+	if epochs > 2.1 {
+		t.Errorf("it is paid for %.2f epochs of 3", epochs)
+	}
+}
+
+// The auditors lose each other in slot 1. Provider 0 returns late, and the others answer before they go wrong.
+func TestOnlyAProviderThatHasNotAnsweredSinceTheBreakCanBeLate(t *testing.T) {
+	withRig(t, 5, 5, 20, func(r *rig) {
+		between := func(from, to float64) bool { return r.now().After(r.at(2, from)) && r.now().Before(r.at(2, to)) }
+		r.answer = func(seat int, t batch.Target) mesh.Outcome {
+			drops := mesh.Sum("drop", fmt.Append(nil, seat, t.Item, t.Offset))[0] < 192
+			return outcomeIf([]bool{between(1.1, 8.5), between(2, 5), between(1.1, 10) && drops, false, false}[t.Provider], mesh.NoAnswer)
+		}
+		r.startAll()
+		time.AfterFunc(r.at(2, 1.1).Sub(r.now()), func() { r.cut.Store(true) })
+		time.AfterFunc(r.at(2, 1.4).Sub(r.now()), func() { r.cut.Store(false) })
+		r.verdict()
+		r.verdict()
+		r.expectFailed(0, 1, 2)
+		for p, row := range r.rows[:3] {
+			if row.Disputed != (p == 0) {
+				r.t.Errorf("provider %d has the row %+v", p, row)
+			}
+		}
+	})
 }

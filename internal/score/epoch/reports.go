@@ -18,7 +18,7 @@ func (e *Epoch) Setup(plan *challenge.Plan) tally.Setup {
 func setupOf(g *mesh.Genesis, prev *verdict.Table, charter *mesh.Charter, plan *challenge.Plan) tally.Setup {
 	return tally.Setup{
 		Layout: layoutOf(plan), Seats: len(charter.Roster), Slots: g.Schedule.Slots,
-		Extra: int(charter.Params.ContestExtra), Away: awayAfter(prev, charter.Roster),
+		Extra: int(charter.Params.ContestExtra), Away: awayAfter(prev, charter.Roster), UndrawnAreBreaks: !charter.Params.Sixth(),
 	}
 }
 
@@ -55,7 +55,7 @@ func (e *Epoch) Record(hearing *tally.Hearing, plan *challenge.Plan, release fun
 }
 
 func reportOf(b *batch.Batch) tally.Report {
-	return tally.Report{Batch: b.ID(), Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results}
+	return tally.Report{Batch: b.ID(), Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Undrawn: b.Undrawn()}
 }
 
 // awayAfter returns, by seat, who begins the epoch after prev away.

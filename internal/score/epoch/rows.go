@@ -8,6 +8,7 @@ import (
 // Finding is what the catalog and the rechecks say about one provider.
 type Finding struct {
 	Retired     bool
+	Leaving     bool            // from rules 6 on, in place of Retired while it is still audited
 	Emptied     bool            // all that was due from it is released
 	ShutOut     bool            // more than f auditors were shut out
 	Undrawn     bool            // every copy that is due from it is lost or unavailable

@@ -193,6 +193,7 @@ func (l *Ledger) settleAccounts(charter *mesh.Charter, rows []verdict.ProviderRo
 		retired := row.Standing == verdict.Retired
 		verified := row.Verified() && !retired
 		heard, forIt := score.Speaks(row, auditors)
+		forIt = forIt || row.Share > 0 // A retired provider has one only for a verified pass.
 		if heard && !forIt && retired && charter.Params.Revised() && !a.spared && row.BadData == 0 && 2*row.Silences > row.Challenges {
 			a.good, a.spared = false, true
 			continue

@@ -7,14 +7,16 @@ import (
 )
 
 // absence follows one auditor through its breaks. A break is a slot without a batch,
-// or one in which over one run in missedLine was not asked. The auditor is away from
-// then until the end of a slot that is no break and has a pass: only that shows that
+// or one in which over one run in missedLine was not asked, though it had something to ask for.
+// The auditor is away from then until the end of a slot that is no break and has a pass: only that shows that
 // it has the providers back, as well as its peers.
 type absence struct {
 	away, beganAway bool
 	skipped         bool  // a slot before its last batch
 	mostUnasked     int   // runs, in any one slot
 	silent          plane // the runs that ended in silence while it was away
+	again           plane // those of them that failed once more
+	fellShort       bool  // one of its batches was a break
 
 	// These count the runs that ended in silence, away or not.
 	lastSilences int // in its last report
@@ -26,7 +28,7 @@ type absence struct {
 // unless they are most.
 func (s *Hearing) broke(t *testimony) bool {
 	never, runs := s.neverAsked(t), s.Layout.Total()
-	return t.skipped || t.next < s.Slots || missedLine*(t.mostUnasked-never) > runs || 2*never > runs
+	return t.skipped || t.next < s.Slots || t.fellShort && (missedLine*(t.mostUnasked-never) > runs || 2*never > runs)
 }
 
 // neverAsked counts the runs that t's auditor asked in no slot.
@@ -40,21 +42,35 @@ func (s *Hearing) neverAsked(t *testimony) (never int) {
 
 // MostlySilentAway reports whether over half of the failures that an auditor met at
 // provider p were silence while the auditor was away.
-func (s *Hearing) MostlySilentAway(seat, p int) bool {
+func (s *Hearing) MostlySilentAway(seat, p int) bool { return s.mostlySilentAway(seat, p, nil) }
+
+// ReturnedLate is MostlySilentAway, but takes no run for silent that failed once more.
+func (s *Hearing) ReturnedLate(seat, p int) bool {
+	return s.mostlySilentAway(seat, p, s.testimonies[seat].again)
+}
+
+func (s *Hearing) mostlySilentAway(seat, p int, except plane) bool {
 	t, first, end := s.testimonies[seat], s.Layout[p], s.Layout[p+1]
 	if tile := first / tileRuns; end == first+1 {
-		return (t.silent.at(tile)>>(first%tileRuns))&1 != 0 // One run has at most one failure.
+		return ((t.silent.at(tile)&^except.at(tile))>>(first%tileRuns))&1 != 0 // One run has at most one failure.
 	}
 	silent, failed := 0, 0
 	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
 		runs := runsBelow(tile, end) &^ runsBelow(tile, first)
-		silent, failed = silent+bits.OnesCount64(t.silent.at(tile)&runs), failed+bits.OnesCount64(t.failed(tile)&runs)
+		silent, failed = silent+bits.OnesCount64(t.silent.at(tile)&^except.at(tile)&runs), failed+bits.OnesCount64(t.failed(tile)&runs)
 	}
 	return 2*silent > failed
 }
 
+// failAgain takes the runs that failed a slot's planned challenge, before follow takes the slot.
+func (a *absence) failAgain(runs []batch.Word, tiles int) {
+	for i := 0; i < len(runs) && a.silent != nil; i++ {
+		a.again.set(tiles, batch.Word{Index: runs[i].Index, Bits: runs[i].Bits & a.silent[runs[i].Index]})
+	}
+}
+
 // slotSum counts one report's open runs.
-type slotSum struct{ unasked, passed int }
+type slotSum struct{ unasked, undrawn, passed int }
 
 func (s *slotSum) add(runs []batch.Word, res batch.Result) {
 	count := 0
@@ -78,7 +94,8 @@ func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, 
 	a.mostSilences = max(a.mostSilences, a.lastSilences+silences)
 	a.lastSilences = silences
 
-	isBreak := missedLine*slot.unasked > runs
+	isBreak := missedLine*(slot.unasked-slot.undrawn) > runs
+	a.fellShort = a.fellShort || isBreak
 	a.skipped, a.mostUnasked = a.skipped || skipped, max(a.mostUnasked, slot.unasked)
 	if a.away = a.away || isBreak || skipped; !a.away {
 		return

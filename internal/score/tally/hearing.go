@@ -41,6 +41,7 @@ type Report struct {
 	Slot    mesh.Slot
 	Catalog uint64 // the version that its batch names
 	Results *batch.Results
+	Undrawn int // runs that had nothing to ask for
 	// Layout is the plan that Results follows, or nil for the hearing's own. It is the
 	// same for all reports with the same Catalog.
 	Layout Layout
@@ -64,6 +65,8 @@ type Setup struct {
 	Away         []bool // by seat: the auditors that began the epoch away, or nil for none
 	// ContestsInLastSlot counts every failure before the last slot as one of a planned challenge.
 	ContestsInLastSlot bool
+	// UndrawnAreBreaks ignores Report.Undrawn, as the rules before 6 do.
+	UndrawnAreBreaks bool
 }
 
 // Hearing is an epoch's reports, as a testimony for each auditor and some sums over them.

@@ -64,12 +64,16 @@ func (c *recorder) add(t *testimony, r *Report) {
 	t.missed.add(c.tiles, c.unlisted, int(r.Slot)-t.next)
 
 	c.slot, c.silent = slotSum{}, c.silent[:0]
+	if !c.UndrawnAreBreaks {
+		c.slot.undrawn = r.Undrawn
+	}
 	usual, groups := c.series.Next(r.Catalog, r.Results)
 	plan := c.translation(r)
 	for _, g := range groups {
 		runs := plan.onHearing(g.Runs)
 		if g.Result.End.Failed() && g.Result.Passes == 0 {
 			t.planned.add(c.tiles, runs, r.Slot)
+			t.failAgain(runs, c.tiles)
 			// A run that failed an extra challenge goes on with the planned ones, for rule 2.
 			for i := 0; i < len(runs) && t.inContest != nil; i++ {
 				t.inContest[runs[i].Index] &^= runs[i].Bits

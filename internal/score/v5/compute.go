@@ -52,7 +52,7 @@ func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
 	if rows.Auditors, err = e.AuditorRows(settled); err != nil {
 		return nil, err
 	}
-	For(e.Genesis).Grade(hearing, &rows, findings, e.Charter.Params.JobRewardPercent)
+	e.rules().Grade(hearing, &rows, findings, e.Charter.Params.JobRewardPercent)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func coverage(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cutO
 	c := verdict.Coverage{Planned: uint64(s.Layout.Total() * s.Seats * s.Slots), Made: s.Made()}
 	var undrawn uint64
 	for p := range rows.Providers {
-		if row := &rows.Providers[p]; row.Runs > 0 && row.Standing != verdict.Retired {
+		if row := &rows.Providers[p]; row.Runs > 0 && row.Standing != verdict.Retired && !findings[p].Leaving {
 			if c.Providers++; row.Verified() {
 				c.Verified++
 			} else if findings[p].Undrawn {

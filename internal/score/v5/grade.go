@@ -18,10 +18,15 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	conduct, reach, lapses := trust.NewConduct(r.Trust, s), newReach(s, rows), lapses{seats: s.Seats}
 	all, asPlanned := s.Scan(nil), s.ScanPlanned()
 	carriesScore, surpluses := make([]bool, len(rows.Providers)), make([]tally.Surplus, len(rows.Providers))
+	hadFailed := make([]bool, len(rows.Providers))
 	for p := range rows.Providers {
 		row, id := &rows.Providers[p], mesh.ProviderID(p)
 		lastBand := r.Trust.Band(row)
 		surpluses[p] = all.Count(row, id)
+		if !r.Fifth {
+			resume(row, findings[p])
+			hadFailed[p] = row.FailedEpochs > 0
+		}
 		lapses.add(row)
 		judge(row, findings[p], s.Seats, s.Attended(id))
 		// A failure has cost its epoch's pay. One that passes again starts anew, as a newcomer does.
@@ -32,9 +37,11 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 		}
 		conduct.Add(row, lastBand, all.Marks(), all.Accusers())
 	}
-	cutOff := reach.dispute()
+	cutOff := reach.dispute(r.Fifth)
 	for p := range rows.Providers {
-		conclude(&rows.Providers[p], findings[p])
+		if conclude(&rows.Providers[p], findings[p]); hadFailed[p] {
+			forgetOutage(&rows.Providers[p], mesh.Faulty(s.Seats))
+		}
 	}
 	rows.Coverage = coverage(s, rows, findings, cutOff)
 	lapses.apply(&rows.Coverage)
@@ -42,6 +49,7 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	conduct.Update(rows.Auditors, rows.Coverage.Thin())
 	r.moveScores(s, rows, carriesScore, surpluses)
 	reward(rows, findings, jobPercent)
+	retireLeavers(rows.Providers, findings)
 }
 
 // moveScores moves the score of each verified provider towards its rate in this epoch.

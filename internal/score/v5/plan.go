@@ -15,6 +15,12 @@ type scoring struct {
 	unplanned bool            // too few reported to show that auditors followed any plan
 }
 
+func (e *scoring) rules() Rules {
+	r := For(e.Genesis)
+	r.Fifth = !e.Charter.Params.Sixth()
+	return r
+}
+
 // choosePlan sets the usual plan. Each author has one vote: if liars could pick the plan,
 // they would pick the one with most runs.
 func (e *scoring) choosePlan() (err error) {

@@ -40,12 +40,34 @@ func (e *scoring) providerRows(settled *docket.Findings, auditedLost []uint64) (
 		intact = max(intact, min(row.PassingBytes, less(audited.Bytes, found.LostBytes)))
 		// New bytes do not make up for lost ones.
 		intact = min(intact, less(audited.Bytes, auditedLost[i]))
+		leaving := false
+		if e.Charter.Params.Sixth() {
+			// What was drawn from is paid, whatever the last epoch earned and whatever the archive has signed since.
+			drawn, err := e.drawnBytes(p.ID, audited.Bytes)
+			if err != nil {
+				return nil, nil, err
+			}
+			intact, leaving = max(intact, less(drawn, auditedLost[i])), p.Retired && e.usual.RunsOf(p.ID) > 0
+		}
 		findings[i] = epoch.Finding{
-			Retired: p.Retired, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, JobPay: found.JobPay,
+			Retired: p.Retired && !leaving, Leaving: leaving, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, JobPay: found.JobPay,
 			Undrawn: due.Placements > 0 && uint64(found.Lost)+uint64(found.Unavailable) >= due.Placements,
 		}
 	}
 	return rows, findings, nil
+}
+
+// drawnBytes returns how many of p's audited bytes the auditors drew from. They pass over
+// the copies that the last verdict released, unless it released them all.
+func (e *scoring) drawnBytes(p mesh.ProviderID, audited uint64) (uint64, error) {
+	if audited == 0 || !e.AdoptedBefore.ReleasedSince(p, e.usual.Catalog.Ref().Seq) {
+		return audited, nil
+	}
+	kept, err := e.AdoptedBefore.Holdings(p, e.Header.Epoch)
+	if kept.Placements == 0 {
+		return audited, err
+	}
+	return min(audited, kept.Bytes), err
 }
 
 // less subtracts, and stops at 0.

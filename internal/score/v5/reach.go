@@ -33,8 +33,8 @@ const (
 // provider is their outage, unless some auditor says otherwise: see blocked.
 //
 // Providers need not all return at once. So an auditor is also no
-// accuser of a provider that was mostly silent to it while it was away. That spares one
-// that is really gone for an epoch, or for as long as verdicts are thin. An auditor that
+// accuser of a provider that was mostly silent to it while it was away. From rules 6 on,
+// the auditor ends that by reporting a second failure of those runs. An auditor that
 // never asked most runs spares nobody so: every slot of its counts as a break, even if
 // those runs are only of providers that have lost everything.
 type reach struct {
@@ -154,13 +154,13 @@ func (c *reach) addFailure(p int, row *verdict.ProviderRow, provers []uint64) {
 // spareLate removes from each failed provider's accusers the auditors that came back from an
 // outage before it did, since their failures do not show that it is at fault.
 // It goes seat by seat, which reads each auditor's results in the order of their memory.
-func (c *reach) spareLate() {
+func (c *reach) spareLate(late func(seat, p int) bool) {
 	words := len(c.returned)
 	for i, seats := range c.returned {
 		for ; seats != 0; seats &= seats - 1 {
 			bit := bits.TrailingZeros64(seats)
 			for k, p := range c.failedIDs {
-				if accusers := &c.accusers[k*words+i]; *accusers>>bit&1 != 0 && c.mayBeLate[p] && c.hearing.MostlySilentAway(64*i+bit, p) {
+				if accusers := &c.accusers[k*words+i]; *accusers>>bit&1 != 0 && c.mayBeLate[p] && late(64*i+bit, p) {
 					*accusers &^= 1 << bit
 				}
 			}
@@ -170,8 +170,12 @@ func (c *reach) spareLate() {
 
 // dispute marks the failures that have f accusers or fewer, not counting the
 // auditors that were cut off. It returns their seats.
-func (c *reach) dispute() (cutOff []int) {
-	c.spareLate()
+func (c *reach) dispute(fifth bool) (cutOff []int) {
+	late := c.hearing.ReturnedLate
+	if fifth {
+		late = c.hearing.MostlySilentAway
+	}
+	c.spareLate(late)
 	discounted := make([]uint64, (len(c.accused)+63)/64)
 	up := c.reached
 	if !c.witnessed {

@@ -24,6 +24,8 @@ type Rules struct {
 	// way to each epoch's own figure.
 	ScoreMemory uint64
 	Trust       trust.Params
+	// Fifth leaves out what rules 6 changed.
+	Fifth bool
 }
 
 // Hourly returns the rules for epochs of an hour or more.

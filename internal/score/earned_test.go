@@ -12,7 +12,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/score/arith"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // paidMesh is four auditors and two providers, which each hold one item of the same size.
@@ -68,11 +67,7 @@ func (m *paidMesh) pay() (row verdict.ProviderRow, percent uint64) {
 	return row, arith.MulDiv(row.Share+held[0], 100, rows[1].Share+held[1])
 }
 
-// Only a verified pass resets the score.
-//
-// Known issue (harm): A provider that comes back in an epoch whose passes are unverified is paid for that epoch by
-// the low score of its outage.
-func TestKnownBugAProviderThatReturnsUnverifiedIsPaidByItsOldScore(t *testing.T) {
+func TestAProviderThatReturnsUnverifiedIsPaidInFull(t *testing.T) {
 	payOnReturn := func(silent ...mesh.AuditorID) uint64 {
 		m := newPaidMesh(t)
 		m.pass(1)
@@ -88,14 +83,12 @@ func TestKnownBugAProviderThatReturnsUnverifiedIsPaidByItsOldScore(t *testing.T)
 		t.Fatalf("a verified pass pays %d%%", percent)
 	}
 	percent := payOnReturn(2, 3)
-	knownbug.Expect(t, percent < 99, "it gets %d%% of a sound provider's pay", percent)
+	if percent < 99 {
+		t.Errorf("it gets %d%% of a sound provider's pay", percent)
+	}
 }
 
-// Going from retired to unproven clears FailedEpochs, and keeps the score.
-//
-// Known issue (harm): A provider that is retired during an outage and admitted again keeps its low score, and loses
-// up to three epochs' pay.
-func TestKnownBugAReadmittedProviderKeepsItsOldScore(t *testing.T) {
+func TestAReadmittedProviderStartsAnew(t *testing.T) {
 	m := newPaidMesh(t)
 	m.pass(1)
 	m.off(4)
@@ -104,14 +97,12 @@ func TestKnownBugAReadmittedProviderKeepsItsOldScore(t *testing.T) {
 	m.setRetired(false)
 	m.pass(3)
 	_, percent := m.pay()
-	knownbug.Expect(t, percent < 99, "its first pass gets %d%% of a sound provider's pay", percent)
+	if percent < 99 {
+		t.Errorf("its first pass gets %d%% of a sound provider's pay", percent)
+	}
 }
 
-// A row is retired by the newest version of the catalog, and not by the one that was audited.
-//
-// Known issue (harm): A provider that leaves or is retired is not paid for the last epoch that it served, nor for its jobs in it.
-// To avoid it: Run `retire` three epochs after `move --all`.
-func TestKnownBugRetiringTakesThePayOfTheLastEpochServed(t *testing.T) {
+func TestARetiredProviderIsPaidForTheLastEpochServed(t *testing.T) {
 	m := newPaidMesh(t)
 	m.pass(1)
 	if _, percent := m.pay(); percent < 99 {
@@ -120,5 +111,7 @@ func TestKnownBugRetiringTakesThePayOfTheLastEpochServed(t *testing.T) {
 	m.setRetired(true)
 	m.pass(1)
 	row, percent := m.pay()
-	knownbug.Expect(t, percent < 99, "it passed %d challenges, and gets %d%% of a sound provider's pay", row.Challenges, percent)
+	if percent < 99 {
+		t.Errorf("it passed %d challenges, and gets %d%% of a sound provider's pay", row.Challenges, percent)
+	}
 }

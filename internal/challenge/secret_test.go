@@ -7,15 +7,11 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The provider works out the deal with seeds of its own, and refuses each tiny item once its dealt reads
-// are over. No auditor lies. See journal/dealing-copies.md.
-//
-// Known issue (harm): Anyone can work out which copies each auditor is dealt. A provider that acts on that can refuse
-// about a tenth of clients' reads, and about half or more of those of its tiny items, and still pass.
-func TestKnownBugAProviderThatKnowsTheDealRefusesTinyItemsAndPasses(t *testing.T) {
+// The provider works out the deal of rules 5 with seeds of its own, and refuses each tiny item once its
+// dealt reads are over. Half of the challenges are drawn by copies, so it must fail about half as many as it refuses clients.
+func TestPromise4AProviderCannotTellWhichCopiesWillBeAskedFor(t *testing.T) {
 	items, r := catalogtest.Items(1500, 1, 1), rand.New(rand.NewPCG(1, 0))
 	for i := range items {
 		items[i].Size = 1
@@ -41,5 +37,7 @@ func TestKnownBugAProviderThatKnowsTheDealRefusesTinyItemsAndPasses(t *testing.T
 		}
 		toCome[read.Item]--
 	}
-	knownbug.Expect(t, failed == 0 && 3*refused > len(reads), "of %d each, it fails %d challenges and refuses %d reads by clients", len(reads), failed, refused)
+	if refused == 0 || 100*failed < 45*refused {
+		t.Errorf("of %d each, it fails %d challenges and refuses %d reads by clients", len(reads), failed, refused)
+	}
 }

@@ -1,0 +1,90 @@
+package audit
+
+import (
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// returnSlots is for how many slots after a break a provider may always be on its way back.
+const returnSlots = 2
+
+// returns follows which providers have come back since the auditor's last break.
+//
+// Scoring spares a provider that was silent just after a break, since the same fault may have
+// cut it off for longer. So a run that meets such silence is awaited: it goes on, and reports a
+// second failure once a late return no longer explains it. See docs/scoring.md.
+type returns struct {
+	next     uint64                   // the slot after the last that was closed, counted from epoch 0
+	calm     int                      // slots with a pass since the break
+	answered map[mesh.ProviderID]bool // since the break
+	last     *verdict.Table           // the latest verdict, or nil
+}
+
+// settle returns what a slot reports, and the runs that are awaited from now on.
+func (w *returns) settle(s *Sheet, slots int) (results []batch.Result, toAwait []int) {
+	results = s.results()
+	if !s.Charter.Params.Sixth() {
+		return results, nil
+	}
+	resumed, broke := w.noteBreak(s, results, slots)
+	passed := false
+	for run, result := range results {
+		switch state := s.runs.state[run]; {
+		case result.Passes > 0:
+			passed = true
+		case state == clean && result.End == mesh.NoAnswer && w.calm == 0:
+			toAwait = append(toAwait, run)
+		case state == awaited && !w.overdue(s.plan.Provider(run), int(s.Slot) == slots-1):
+			results[run] = batch.Result{}
+		}
+	}
+	for run, result := range results {
+		waits := s.runs.state[run] == awaited
+		if (waits || w.calm == 0) && result.Passes > 0 && s.marks[run].lot.Phase() >= resumed {
+			w.answered[s.plan.Provider(run)] = true
+		}
+		if waits && result.Passes > 0 {
+			results[run] = batch.Result{}
+		}
+	}
+	if passed && !broke {
+		w.calm++
+	}
+	return results, toAwait
+}
+
+// noteBreak starts afresh if the slot is a break, as scoring sees it, or follows one that the auditor missed.
+// For a break it returns the phase of the last challenge that was not asked.
+func (w *returns) noteBreak(s *Sheet, results []batch.Result, slots int) (resumed uint32, broke bool) {
+	unasked := 0
+	for run, result := range results {
+		if m := &s.marks[run]; result.Challenges() == 0 && s.runs.state[run] == clean && !m.undrawn {
+			unasked, resumed = unasked+1, max(resumed, m.lot.Phase())
+		}
+	}
+	if broke = mesh.FailLine*unasked > len(results); !broke {
+		resumed = 0
+	}
+	slot := uint64(s.Epoch)*uint64(slots) + uint64(s.Slot)
+	if broke || slot != w.next || w.answered == nil {
+		w.calm, w.answered = 0, map[mesh.ProviderID]bool{}
+	}
+	w.next = slot + 1
+	return resumed, broke
+}
+
+// overdue reports whether a provider that fails an awaited run is not just late. It has been back
+// already; or it has had its time, and either the epoch is ending or the last verdict failed it too.
+func (w *returns) overdue(p mesh.ProviderID, lastSlot bool) bool {
+	return w.answered[p] || w.calm >= returnSlots && (lastSlot || w.failedBefore(p))
+}
+
+func (w *returns) failedBefore(p mesh.ProviderID) bool {
+	if w.last == nil {
+		return false
+	}
+	var row verdict.ProviderRow
+	rows := w.last.Section(verdict.Providers)
+	return int(p) < rows.Len() && row.DecodeNumbers(rows.At(int(p)).Value) == nil && row.Standing.Failed()
+}

@@ -1,0 +1,40 @@
+package v5
+
+import (
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/score/epoch"
+)
+
+// This file has what rules 6 do for a provider that leaves or comes back.
+
+// resume readies the last verdict's row for judging.
+func resume(row *verdict.ProviderRow, found epoch.Finding) {
+	switch {
+	case row.Standing != verdict.Retired || found.Retired:
+	case row.PassingBytes > 0:
+		row.Standing = verdict.Passing // It was leaving, and still earned.
+	case row.FailedEpochs == 0:
+		row.Score = 0 // It is admitted again, and starts as a newcomer.
+	}
+}
+
+// forgetOutage drops the score that failures left, from a judged row that no longer shows them.
+// A verified pass does that in any case, but an unverified one is paid by the score too.
+func forgetOutage(row *verdict.ProviderRow, f int) {
+	switch {
+	case row.Verified():
+	case row.FailedEpochs == 0:
+		row.Score = 0
+	case row.Standing.Passes(), int(row.Reporters) > f && int(row.Accusers) <= f:
+		row.Score = unit
+	}
+}
+
+// retireLeavers marks as retired the providers that were judged and paid only because they were still audited.
+func retireLeavers(rows []verdict.ProviderRow, findings []epoch.Finding) {
+	for p := range rows {
+		if row := &rows[p]; findings[p].Leaving {
+			row.Standing, row.Disputed, row.Unverified = verdict.Retired, false, false
+		}
+	}
+}
