@@ -110,7 +110,7 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 	}
 	if !p.Unverified && v.Fifth() {
 		failsAsPlanned := read.TenPercentAsPlanned || 100*read.Ended > 45*v.N()*p.Runs || shutOut
-		p.Disputed = p.Failed() && (!failsAsPlanned || read.CountedAsPlanned <= v.F())
+		p.Disputed = p.Failed() && (!failsAsPlanned || read.CountedAsPlanned <= v.F() || read.OnSmallSide)
 	}
 	return p
 }

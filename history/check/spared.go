@@ -25,7 +25,7 @@ func deadAreNotSpared(h *History, r *Result) {
 			if delete(doubted, p.ID); !v.Verifies() || !dead(p.ID) || h.excused(v, p.ID) {
 				continue
 			}
-			accused := p.Failed() && v.inputs.Readings[p.ID].Accusers-len(v.inputs.CutOff) > v.F()
+			accused := p.Failed() && !v.inputs.Readings[p.ID].OnSmallSide && v.inputs.Readings[p.ID].Accusers-len(v.inputs.CutOff) > v.F()
 			if accused {
 				doubted[p.ID] = before + 1
 			}

@@ -4,14 +4,15 @@ import "slices"
 
 // followBreaks walks one auditor's slots. It is away from a break, a slot in which it left over a tenth of the runs unasked, until it
 // has had a pass in a slot that is none. It returns, by provider, in how many runs the auditor met
-// silence while away and how many of those failed no more, whether a break leaves it away at the end, and whether it asked at least half of the runs.
-func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent, late []int, stillAway, askedHalf bool) {
+// silence while away and how many of those failed no more, the slots whose batches are breaks,
+// whether a break leaves it away at the end, and whether it asked at least half of the runs.
+func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent, late, breaks []int, stillAway, askedHalf bool) {
 	runs := 0
 	for _, p := range table.Providers {
 		runs = max(runs, p.FirstRun+p.Runs)
 	}
 	failed, silent := make([]bool, runs), make([]int, len(table.Providers))
-	waiting, late, anyBreak := make([]bool, runs), make([]int, len(table.Providers)), false
+	waiting, late := make([]bool, runs), make([]int, len(table.Providers))
 	asked, beganAway, missing, most := make([]bool, runs), away, false, 0
 	for slot := range g.Schedule.Slots {
 		i := slices.IndexFunc(batches, func(b *Batch) bool { return b.Slot == slot })
@@ -36,17 +37,19 @@ func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, result
 			id, run := fellSilent[j][0], fellSilent[j][1]
 			silent[id], late[id], waiting[run] = silent[id]+1, late[id]+1, true
 		}
-		anyBreak = anyBreak || isBreak
+		if isBreak && i >= 0 {
+			breaks = append(breaks, slot)
+		}
 		away, missing, most = isBreak || away && !passed, missing || i < 0, max(most, unasked)
 	}
 	// Runs that it never asked may be of providers that have lost everything.
 	never := len(slices.DeleteFunc(asked, func(was bool) bool { return was }))
-	broke := missing || anyBreak && (10*(most-never) > runs || 2*never > runs)
+	broke := missing || len(breaks) > 0 && (10*(most-never) > runs || 2*never > runs)
 	if !broke && !beganAway {
 		clear(silent)
 		clear(late)
 	}
-	return silent, late, away && broke, 2*never <= runs
+	return silent, late, breaks, away && broke, 2*never <= runs
 }
 
 // shouldAnswer returns the providers that others reached, if a whole quorum reached one,
@@ -58,7 +61,7 @@ func shouldAnswer(c *Charter, table, last *Table, all [][]Tally) []int {
 		if most = max(most, content(all[id])); content(all[id]) > c.F() {
 			serving = append(serving, id)
 		}
-		if p.Runs > 0 && (id >= len(last.Providers) || !last.Providers[id].Failed() || last.Providers[id].Disputed) {
+		if p.Runs > 0 && !provenFailed(last, id) {
 			trusted = append(trusted, id)
 		}
 	}
@@ -81,4 +84,23 @@ func widespread(silent []int, among []int) bool {
 // the last verdict did not fail it, or was thin and only disputed it.
 func mayBeLate(c *Charter, last *Table, id int) bool {
 	return c.Revised() && (id >= len(last.Providers) || !last.Providers[id].Failed() || last.Thin && last.Providers[id].Disputed)
+}
+
+func provenFailed(t *Table, id int) bool {
+	return id < len(t.Providers) && t.Providers[id].Failed() && !t.Providers[id].Disputed
+}
+
+// A division has the seats whose batch of some slot is a break, and counts the other batches.
+type division struct {
+	apart  []int
+	linked int
+}
+
+// mayHide reports whether one side had its link, and more than f on the other met no failure in a provider's planned challenges.
+func (s division) mayHide(c *Charter, bySeat []Tally) bool {
+	content := 0
+	for _, seat := range s.apart {
+		content += oneIf(bySeat[seat].Ended == 0)
+	}
+	return s.linked >= c.Link() && content > c.F()
 }

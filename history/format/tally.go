@@ -38,6 +38,7 @@ type Reading struct {
 	Missing             int  // the other auditors, apart from liars
 	Doubters            int  // auditors that accuse it, or made fewer challenges than planned
 	SteadyAtEnd         int  // honest auditors that passed all its runs in each of the LastSlots
+	OnSmallSide         bool // from rules 6 on: a split explains its silence
 	TenPercent          bool // for some choice of up to f auditors to disbelieve, the rest saw a tenth fail
 }
 
@@ -129,10 +130,17 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 	}
 	last, in.CutOff, in.Away = cmp.Or(last, new(Table)), nil, nil
 	silences, excusable, askedHalf := make([][]int, h.N()), make([][]int, h.N()), make([]bool, h.N())
-	steady := make([]int, len(table.Providers))
+	steady, sides := make([]int, len(table.Providers)), make([]division, g.Schedule.Slots)
 	all := g.tallies(h, table, in, func(seat int, batches []*Batch, results []Results) {
 		id := h.Roster[seat].ID
-		silent, late, away, half := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
+		silent, late, breaks, away, half := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
+		for _, b := range batches {
+			if side := &sides[b.Slot]; slices.Contains(breaks, b.Slot) {
+				side.apart = append(side.apart, seat)
+			} else {
+				side.linked++
+			}
+		}
 		if excusable[seat] = silent; h.Sixth() {
 			excusable[seat] = late
 		}
@@ -172,6 +180,8 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 			r.Thorough += thorough
 			r.Doubters += oneIf(t.Failures() > 0 || t.Passes < planned)
 		}
+		r.OnSmallSide = h.Sixth() && r.BadData == 0 && !provenFailed(last, id) &&
+			slices.ContainsFunc(sides, func(s division) bool { return s.mayHide(h.Charter, tallies) })
 		r.TenPercent = r.Accusers > 0 && tenPercent(tallies, h.F())
 		r.TenPercentAsPlanned = r.Ended > 0 && tenPercent(asPlanned, h.F())
 		in.Readings = append(in.Readings, r)

@@ -355,14 +355,14 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 		}
 		faulty := mesh.Faulty(len(all))
 		rows, released := gradeUnder(4, freshRows(len(all), 8), layout, all), gradeUnder(3, freshRows(len(all), 8), layout, all)
-		newest := grade(freshRows(len(all), 8), layout, all)
+		fifth, newest := gradeUnder(5, freshRows(len(all), 8), layout, all), grade(freshRows(len(all), 8), layout, all)
 		cutOff, blocked := slowCutOff(layout, all), slowBlocked(layout, all, rows.Providers)
 		if want := len(slices.DeleteFunc(slices.Clone(cutOff), func(c bool) bool { return !c })); len(rows.Coverage.CutOff) != want || len(released.Coverage.CutOff) != want {
 			t.Fatalf("%d auditors are cut off, and %d under rules 3, want %d", len(rows.Coverage.CutOff), len(released.Coverage.CutOff), want)
 		}
 		for p, row := range rows.Providers {
 			var tallies, asPlanned []Tally
-			var ended, challenges, failures, reporters, accusers, notLate, provers int64
+			var ended, challenges, failures, reporters, accusers, notLate, provers, proversNow int64
 			for seat, s := range all {
 				tally, e := slowTally(s, layout[p], layout[p+1]-layout[p])
 				tallies, asPlanned = append(tallies, tally), append(asPlanned, slowAsPlanned(s, layout[p], layout[p+1]))
@@ -370,6 +370,9 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 				if reporters += min(tally.Challenges, 1); !cutOff[seat] {
 					accusers += min(tally.Failures, 1)
 					silent, askedHalf := slowSilentAway(layout, s)
+					if !blocked(seat, p) && (!askedHalf || 2*slowStillLate(s, silent, layout[p], layout[p+1]) <= tally.Failures) {
+						proversNow += min(e, 1)
+					}
 					away := slices.DeleteFunc(silent[layout[p]:layout[p+1]], func(met bool) bool { return !met })
 					if !askedHalf || 2*int64(len(away)) <= tally.Failures {
 						notLate += min(tally.Failures, 1)
@@ -397,8 +400,12 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 				t.Fatalf("provider %d: want %v from %v with %d runs ended, got %+v", p, want, tallies, ended, row)
 			}
 			failsAsPlanned := slowRule1(asPlanned, faulty) || float64(ended)/float64(row.PlannedRuns) > 0.45
-			if got := newest.Providers[p]; got.Standing != want || got.Challenges != row.Challenges || got.EndedRuns != row.EndedRuns ||
+			if got := fifth.Providers[p]; got.Standing != want || got.Challenges != row.Challenges || got.EndedRuns != row.EndedRuns ||
 				got.Disputed != (want.Failed() && (!failsAsPlanned || int(provers) <= faulty)) {
+				t.Fatalf("provider %d: the planned challenges are %v, and rules 5 give %+v", p, asPlanned, got)
+			}
+			if got := newest.Providers[p]; got.Standing != want || got.Challenges != row.Challenges || got.EndedRuns != row.EndedRuns ||
+				got.Disputed != (want.Failed() && (!failsAsPlanned || int(proversNow) <= faulty || row.BadData == 0 && slowOnSmallSide(layout, all, asPlanned))) {
 				t.Fatalf("provider %d: the planned challenges are %v, and the newest rules give %+v", p, asPlanned, got)
 			}
 		}

@@ -21,7 +21,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	if s.Slot > 0 { // before this slot's failures count, since the peers' are not in yet
 		d.stats.CutOff = d.cutOff(s.term)
 	}
-	results, toAwait := d.returns.settle(s, d.Genesis.Schedule.Slots)
+	results, toAwait := d.returns.settle(s, d.Genesis.Schedule)
 	body := batch.Body{Results: d.fit(results, resultBytes(s.Charter)-redrawBytes*len(s.redraws)), Newest: s.drawing.Newest(), Turns: s.turns}
 	body.Redraws = s.redrawn(results)
 	body.SetUndrawn(s.undrawn())
@@ -41,9 +41,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 			d.passed(s, run)
 		}
 	}
-	for _, run := range toAwait {
-		s.runs.state[run] = awaited
-	}
+	s.runs.await(toAwait)
 	passed := body.Results.PassedRuns()
 	body.Tickets, d.reaching = s.tickets(results, passed), 2*passed > len(results)
 	body.Idle = d.idleSeats(s.term)

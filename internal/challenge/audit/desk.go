@@ -145,6 +145,7 @@ func NewDesk(setup Setup) *Desk {
 		verdict: verdict.Origin(setup.Genesis).Header,
 		idle:    map[mesh.AuditorID]bool{}, lastHeard: map[mesh.AuditorID]*batch.Batch{},
 	}
+	d.returns = newReturns()
 	d.reruns = rerun.New(setup.Genesis.Schedule, rerunHost{d})
 	d.agenda.Carry = func(a batch.Admission) bool {
 		return a.Epoch == d.now.plan.Epoch && d.Tips.Admit(a, len(d.now.Charter.Roster)) == nil
@@ -344,7 +345,7 @@ func (d *Desk) termOf(epoch mesh.Epoch) *term {
 
 func (d *Desk) recall(t *term, own *batch.Batch) {
 	if plan := d.planOf(t, own); plan != nil {
-		t.runs.recall(plan, &own.Results)
+		t.runs.recall(plan, own)
 	}
 }
 

@@ -15,19 +15,21 @@ const returnSlots = 2
 // cut it off for longer. So a run that meets such silence is awaited: it goes on, and reports a
 // second failure once a late return no longer explains it. See docs/scoring.md.
 type returns struct {
-	next     uint64                   // the slot after the last that was closed, counted from epoch 0
+	next     uint64                   // the slot after the last that was closed, counted from the mesh's first
 	calm     int                      // slots with a pass since the break
 	answered map[mesh.ProviderID]bool // since the break
 	last     *verdict.Table           // the latest verdict, or nil
 }
 
+func newReturns() returns { return returns{calm: returnSlots, answered: map[mesh.ProviderID]bool{}} }
+
 // settle returns what a slot reports, and the runs that are awaited from now on.
-func (w *returns) settle(s *Sheet, slots int) (results []batch.Result, toAwait []int) {
+func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Result, toAwait []int) {
 	results = s.results()
 	if !s.Charter.Params.Sixth() {
 		return results, nil
 	}
-	resumed, broke := w.noteBreak(s, results, slots)
+	resumed, broke := w.noteBreak(s, results, schedule)
 	passed := false
 	for run, result := range results {
 		switch state := s.runs.state[run]; {
@@ -35,7 +37,7 @@ func (w *returns) settle(s *Sheet, slots int) (results []batch.Result, toAwait [
 			passed = true
 		case state == clean && result.End == mesh.NoAnswer && w.calm == 0:
 			toAwait = append(toAwait, run)
-		case state == awaited && !w.overdue(s.plan.Provider(run), int(s.Slot) == slots-1):
+		case state == awaited && !w.overdue(s.plan.Provider(run), int(s.Slot) == schedule.Slots-1):
 			results[run] = batch.Result{}
 		}
 	}
@@ -56,23 +58,25 @@ func (w *returns) settle(s *Sheet, slots int) (results []batch.Result, toAwait [
 
 // noteBreak starts afresh if the slot is a break, as scoring sees it, or follows one that the auditor missed.
 // For a break it returns the phase of the last challenge that was not asked.
-func (w *returns) noteBreak(s *Sheet, results []batch.Result, slots int) (resumed uint32, broke bool) {
+func (w *returns) noteBreak(s *Sheet, results []batch.Result, schedule mesh.Schedule) (resumed uint32, broke bool) {
 	unasked := 0
 	for run, result := range results {
 		if m := &s.marks[run]; result.Challenges() == 0 && s.runs.state[run] == clean && !m.undrawn {
 			unasked, resumed = unasked+1, max(resumed, m.lot.Phase())
 		}
 	}
-	if broke = mesh.FailLine*unasked > len(results); !broke {
+	if broke = isBreak(unasked, len(results)); !broke {
 		resumed = 0
 	}
-	slot := uint64(s.Epoch)*uint64(slots) + uint64(s.Slot)
-	if broke || slot != w.next || w.answered == nil {
+	slot := uint64(s.Epoch-schedule.First)*uint64(schedule.Slots) + uint64(s.Slot)
+	if broke || slot != w.next {
 		w.calm, w.answered = 0, map[mesh.ProviderID]bool{}
 	}
 	w.next = slot + 1
 	return resumed, broke
 }
+
+func isBreak(unasked, runs int) bool { return mesh.FailLine*unasked > runs }
 
 // overdue reports whether a provider that fails an awaited run is not just late. It has been back
 // already; or it has had its time, and either the epoch is ending or the last verdict failed it too.

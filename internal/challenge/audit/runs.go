@@ -34,6 +34,8 @@ type runs struct {
 	plan  *challenge.Plan
 	state []runState
 	spent []uint8 // challenges reported, or allotted to a slot that is still open
+
+	afterWhole mesh.Slot // follows the last recalled slot that was no break
 }
 
 // quota is a run's challenges in one slot: the planned one, then make-ups, then those of a contest.
@@ -50,7 +52,7 @@ func (q quota) kind(attempt int) Kind {
 }
 
 func newRuns(plan *challenge.Plan) *runs {
-	return &runs{plan, make([]runState, plan.Runs()), make([]uint8, plan.Runs())}
+	return &runs{plan: plan, state: make([]runState, plan.Runs()), spent: make([]uint8, plan.Runs())}
 }
 
 // pace returns how many of the extra challenges that a run is owed to make in a
@@ -114,16 +116,34 @@ func (r *runs) report(run int, allotted uint8, result batch.Result) {
 
 // recall takes a batch that the auditor signed before it last started. Its
 // plan may be of another catalog version, so runs are matched by provider.
-func (r *runs) recall(plan *challenge.Plan, results *batch.Results) {
-	for run, result := range results.Range(0, plan.Runs()) {
+func (r *runs) recall(plan *challenge.Plan, own *batch.Batch) {
+	var silent []int
+	unasked := 0
+	for run, result := range own.Results.Range(0, plan.Runs()) {
 		p := plan.Provider(run)
-		if nth := run - plan.First(p); nth < r.plan.RunsOf(p) {
-			own := r.plan.First(p) + nth
-			// The restart is a break, and the auditor no longer knows whether another came before the silence.
-			await := r.state[own] == clean && result == batch.Result{End: mesh.NoAnswer} && r.plan.Catalog.Charter().Params.Sixth()
-			if r.report(own, 0, result); await {
-				r.state[own] = awaited
-			}
+		nth := run - plan.First(p)
+		if nth >= r.plan.RunsOf(p) {
+			continue
 		}
+		if run = r.plan.First(p) + nth; r.state[run] == clean && result == (batch.Result{}) {
+			unasked++
+		} else if r.state[run] == clean && result == (batch.Result{End: mesh.NoAnswer}) {
+			silent = append(silent, run)
+		}
+		r.report(run, 0, result)
+	}
+	broke := isBreak(unasked-own.Undrawn(), plan.Runs())
+	if (broke || own.Slot != r.afterWhole) && plan.Catalog.Charter().Params.Sixth() {
+		r.await(silent)
+	}
+	if !broke {
+		r.afterWhole = own.Slot + 1
+	}
+}
+
+// await lets runs go on that have just ended in silence.
+func (r *runs) await(silent []int) {
+	for _, run := range silent {
+		r.state[run] = awaited
 	}
 }

@@ -16,7 +16,8 @@ type absence struct {
 	mostUnasked     int   // runs, in any one slot
 	silent          plane // the runs that ended in silence while it was away
 	again           plane // those of them that failed once more
-	fellShort       bool  // one of its batches was a break
+
+	breakSlots, wholeSlots uint64 // a bit for the slot of each batch that is a break, and of each other one
 
 	// These count the runs that ended in silence, away or not.
 	lastSilences int // in its last report
@@ -28,7 +29,7 @@ type absence struct {
 // unless they are most.
 func (s *Hearing) broke(t *testimony) bool {
 	never, runs := s.neverAsked(t), s.Layout.Total()
-	return t.skipped || t.next < s.Slots || t.fellShort && (missedLine*(t.mostUnasked-never) > runs || 2*never > runs)
+	return t.skipped || t.next < s.Slots || t.breakSlots != 0 && (missedLine*(t.mostUnasked-never) > runs || 2*never > runs)
 }
 
 // neverAsked counts the runs that t's auditor asked in no slot.
@@ -70,7 +71,7 @@ func (a *absence) failAgain(runs []batch.Word, tiles int) {
 }
 
 // slotSum counts one report's open runs.
-type slotSum struct{ unasked, undrawn, passed int }
+type slotSum struct{ number, unasked, undrawn, passed int }
 
 func (s *slotSum) add(runs []batch.Word, res batch.Result) {
 	count := 0
@@ -95,7 +96,11 @@ func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, 
 	a.lastSilences = silences
 
 	isBreak := missedLine*(slot.unasked-slot.undrawn) > runs
-	a.fellShort = a.fellShort || isBreak
+	if isBreak {
+		a.breakSlots |= 1 << slot.number
+	} else {
+		a.wholeSlots |= 1 << slot.number
+	}
 	a.skipped, a.mostUnasked = a.skipped || skipped, max(a.mostUnasked, slot.unasked)
 	if a.away = a.away || isBreak || skipped; !a.away {
 		return

@@ -63,7 +63,7 @@ func (c *recorder) add(t *testimony, r *Report) {
 	}
 	t.missed.add(c.tiles, c.unlisted, int(r.Slot)-t.next)
 
-	c.slot, c.silent = slotSum{}, c.silent[:0]
+	c.slot, c.silent = slotSum{number: int(r.Slot)}, c.silent[:0]
 	if !c.UndrawnAreBreaks {
 		c.slot.undrawn = r.Undrawn
 	}

@@ -168,14 +168,31 @@ func (c *reach) spareLate(late func(seat, p int) bool) {
 	}
 }
 
+// spareSmallSides clears the accusers of each silent provider that may have been on the small side
+// of a split, since more than f auditors of that side do not accuse it.
+func (c *reach) spareSmallSides() {
+	for _, side := range c.hearing.SmallSides() {
+		for k, p := range c.failedIDs {
+			accusers, others := c.accusers[k*len(side):][:len(side)], 0
+			for i, seats := range side {
+				others += bits.OnesCount64(seats &^ accusers[i])
+			}
+			if others > mesh.Faulty(len(c.accused)) && c.expected.has[p] && c.failed[k].BadData == 0 {
+				clear(accusers)
+			}
+		}
+	}
+}
+
 // dispute marks the failures that have f accusers or fewer, not counting the
 // auditors that were cut off. It returns their seats.
 func (c *reach) dispute(fifth bool) (cutOff []int) {
-	late := c.hearing.ReturnedLate
 	if fifth {
-		late = c.hearing.MostlySilentAway
+		c.spareLate(c.hearing.MostlySilentAway)
+	} else {
+		c.spareSmallSides()
+		c.spareLate(c.hearing.ReturnedLate)
 	}
-	c.spareLate(late)
 	discounted := make([]uint64, (len(c.accused)+63)/64)
 	up := c.reached
 	if !c.witnessed {
