@@ -36,7 +36,7 @@ type file struct {
 
 // The recorded meshes share their addresses, so they run one after another.
 func TestAMeshOfEachReleaseCarriesOn(t *testing.T) {
-	for _, release := range []string{"first-release", "928f8b1", "840c2e0"} {
+	for _, release := range []string{"first-release", "928f8b1", "840c2e0", "1cde446b"} {
 		t.Run(release, func(t *testing.T) { carriesOn(newSite(t, "testdata/"+release+".tar.gz")) })
 	}
 }
