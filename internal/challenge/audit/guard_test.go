@@ -12,6 +12,21 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// risingPings wants each round to be newer than the last, so that no answer is taken for another round's.
+type risingPings struct {
+	rigPeers
+	t    *testing.T
+	last uint64
+}
+
+func (p *risingPings) Ping(round uint64) {
+	if round <= p.last {
+		p.t.Errorf("round %d follows round %d", round, p.last)
+	}
+	p.last = round
+	p.rigPeers.Ping(round)
+}
+
 func TestAuditingBeginsAgainAfterAPanic(t *testing.T) {
 	for name, plant := range map[string]func(c *Config, fault func()){
 		"in a step": func(c *Config, fault func()) { c.Observe = func(challenge.Observation) { fault() } },
@@ -26,6 +41,7 @@ func TestAuditingBeginsAgainAfterAPanic(t *testing.T) {
 				var troubles []error
 				r.adjust = func(_ int, c *Config) {
 					c.Trouble = func(err error) { troubles = append(troubles, err) }
+					c.Peers = &risingPings{rigPeers: rigPeers{cut: never}, t: r.t}
 					plant(c, func() {
 						if armed.Swap(false) {
 							panic(context.Canceled)

@@ -77,6 +77,7 @@ type Seams struct {
 // Runner drives a Machine by the clock, against real peers and providers. Its
 // methods are safe for concurrent use, and only Run blocks.
 type Runner struct {
+	pinged uint64 // the last round of any Machine; only Run uses it
 	config Config
 	found  map[mesh.ProviderID]bool // those with a finding; only Run uses it
 
@@ -252,6 +253,7 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 	rand.Read(setup.Nonce[:])
 	m, transport := NewMachine(setup, c.Seams), c.Transport
 	m.stats = r.Stats()
+	m.link.CountFrom(r.pinged)
 	answer := func(id ReadID, outcome mesh.Outcome, data []byte, ways Ways) {
 		m.NoteWays(id, ways)
 		m.Answer(c.Now(), id, outcome, data)
@@ -268,6 +270,7 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 		now := c.Now()
 		effects := m.Step(now, c.Peers)
 		if effects.Ping != 0 {
+			r.pinged = effects.Ping
 			c.Peers.Ping(effects.Ping)
 		}
 		for _, check := range effects.Checks {

@@ -131,6 +131,9 @@ func New(c *mesh.Charter, r *rand.Rand) *Link {
 	return l
 }
 
+// CountFrom makes a new link number its rounds after those of an earlier one, which the peers still remember.
+func (l *Link) CountFrom(round uint64) { l.round = round }
+
 // Follow sets the roster and the time to answer for the rounds to come.
 func (l *Link) Follow(c *mesh.Charter) {
 	if !slices.Equal(l.roster, c.Roster) {
