@@ -12,5 +12,4 @@
 
 **Tests.** `TestPromise4RunsThatNobodyAsksSpareNoDeadProvider`, `TestAnAuditorThatNeverAsksMostRunsIsToldFromOneThatReturns`.
 
-**Still open,** and found by an independent check of the tests, by a model. A break in every epoch makes every verdict thin, with the same effect. A fix needs verdicts to count how long a provider has been spared, and was not tried.
-`TestKnownBugRepeatedBreaksKeepADeadProviderDisputed` shows it.
+A break in every epoch had the same effect, until [rules 6](bug-dead-paid-after-break.md).

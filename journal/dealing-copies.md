@@ -1,5 +1,7 @@
 # Dealing copies out among the auditors
 
+Rules 6 [deal nothing](bug-public-deal.md).
+
 ## The problem
 
 An epoch makes about three reads for each copy, but drew them with replacement. At a provider with 1,800 copies and 99 liars of 300, no honest auditor read a given copy in a third of the epochs.

@@ -12,18 +12,24 @@ import (
 const (
 	// proofDeals is how often a copy must have been dealt to an auditor, on average, for a release to rely on it.
 	proofDeals = 10
+	// proofDraws is the same under rules 6, which draw at random and so miss a copy more often.
+	proofDraws = 15
 	// lookBacks is how many earlier verdicts passed epochs are counted from. Each is twice as old as
 	// the last, so that a provider that is off at night gets its epochs together too.
 	lookBacks = 4
 )
 
 // AuditEpochs returns for how many epochs a holder must pass, while it is audited for a copy, for that copy to count.
-// It is 12 with the default parameters, and never under proofDeals.
+// It is 18 with the default parameters, and 12 under rules 5.
 func AuditEpochs(p *mesh.Params, slots int) uint64 {
-	// A provider gets at least MinRuns runs for so many copies, and a run is dealt one in every second slot.
+	// A provider gets at least MinRuns runs for so many copies, and a run draws one by copies in every second slot.
 	copies := max(p.PlacementsPerRun, challenge.PlacementsPerMinRuns)
-	dealtInTwoEpochs := p.MinRuns * uint64(slots)
-	return max(proofDeals, (2*proofDeals*copies+dealtInTwoEpochs-1)/dealtInTwoEpochs)
+	readInTwoEpochs := p.MinRuns * uint64(slots)
+	reads := uint64(proofDeals)
+	if p.Sixth() {
+		reads = proofDraws
+	}
+	return max(proofDeals, (2*reads*copies+readInTwoEpochs-1)/readInTwoEpochs)
 }
 
 // LookBack returns the epochs for the Audits of verdict now, newest first.

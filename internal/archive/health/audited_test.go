@@ -16,6 +16,9 @@ func TestAMeshThatAuditsLessNeedsMoreEpochsToProveACopy(t *testing.T) {
 			t.Errorf("%+v: %d epochs", c, got)
 		}
 	}
+	if got := AuditEpochs(new(mesh.DefaultParams()), mesh.StandardSlots); got != 18 {
+		t.Errorf("with random draws it takes %d epochs", got)
+	}
 }
 
 func TestPassesDoNotProveACopyThatWasNotDrawnOrHasAFinding(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 
 // These tests show what the reports cannot tell apart. docs/scoring.md gives the reasons.
 
-// A sound provider that is cut off with f auditors looks like a dead one with f silent liars.
+// A sound provider that is cut off with f auditors looks like a dead one with f silent liars. See journal/limit-splits-and-the-dead.md.
 //
-// Known issue (harm): A split with over three-fifths of the auditors on one side fails the sound providers on the other, undisputed.
+// Known issue (harm): A split with at most `f` auditors on its small side fails the sound providers there, undisputed.
 func TestKnownBugASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 	var failed bool
 	withRig(t, 6, 5, 5, func(r *rig) {
@@ -39,6 +39,7 @@ func TestKnownBugASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 // No honest auditor reaches it in the split, whether it is dead or sound.
 //
 // Known issue (harm): A provider that is dead only during a split, or while most auditors are down, is paid for that time.
+// So is one that goes off then, and is back before the epoch ends.
 func TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 	var paid bool
 	withRig(t, 4, 5, 5, func(r *rig) {

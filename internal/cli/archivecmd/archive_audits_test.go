@@ -19,8 +19,8 @@ import (
 )
 
 // Provider 1 always holds one item. Its copy of another comes and goes, while it passes, fails or is not verified.
-func TestACopyIsProvedByTwelveEpochsInWhichItsHolderPassedWithIt(t *testing.T) {
-	const needed, randomEpochs = 12, 30
+func TestACopyIsProvedByEighteenEpochsInWhichItsHolderPassedWithIt(t *testing.T) {
+	const needed, randomEpochs = 18, 30
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		other := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}

@@ -1,0 +1,22 @@
+# A provider that died just after a break was paid in full
+
+**Found by** two independent tests, of pay and of the record of requests, by models. An earlier check of the tests found the form with repeated breaks.
+
+**How it showed.** After a rolling restart of the auditors, or a split of 4% of an epoch, a provider was off for 70 to 90% of it. It was only disputed, and got a sound provider's pay.
+With a break in every epoch, a dead provider stayed disputed for good. This also explains the two paid providers in [the last records](last-records.md).
+
+**Cause.** Silence just after a break is taken for [a late return](bug-late-return.md). A run ended at its first failure, so nothing later could show that the provider never returned.
+
+**Fix,** in rules 6. Such a run goes on, and its auditor reports a second failure once a late return cannot explain it. [Scoring](../docs/scoring.md#standing) says when. Batches could already hold a second failure, so no format changes.
+
+| option | why not |
+|---|---|
+| Spare only after a break that most auditors had together. | Both finds had such a break: four restarts fit in one slot. And a dead provider is spared only if all but `f` of its accusers were away when it fell silent, so the condition already holds. |
+| Spare only if the run later reports a pass. | A restart or a second break would then fail a sound provider. With a second failure, such trouble only delays the proof. |
+| Never spare a provider that the last verdict disputed. | A return that is late by half a slot would fail whenever it crosses the end of an epoch. |
+
+The history checker shared the product's rule, and so saw nothing. Its rule `dead-are-not-paid` goes by what providers served, and knows nothing of breaks. It does not bound a provider that only drops some reads.
+
+**Cost.** A sound provider that stays cut off to the end of an epoch loses that epoch's pay, if the break ended three slots before. The reads replace the patrol's, so the load is the same. [What is left](limit-splits-and-the-dead.md) cannot be told from a late return.
+
+**Tests.** `TestAProviderThatDiesAfterABreakIsNotPaid`, `TestRepeatedBreaksDoNotKeepADeadProviderDisputed`, `TestOnlyAProviderThatHasNotAnsweredSinceTheBreakCanBeLate`, `FuzzStandingMatchesBruteForce`.
