@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/gateway"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestACutOffGatewayDoubtsItsVerdictFromTheNextCutoffOn(t *testing.T) {
@@ -45,4 +46,26 @@ func TestACutOffGatewayDoubtsAVerdictThatCameBeforeItsTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// See journal/bug-gateway-trusts-old-verdict.md.
+//
+// Known issue (harm): A gateway that starts with a slow clock, and is cut off before a new verdict has shown that,
+// lists its old names until that clock reaches the next cutoff.
+// To avoid it: Keep the gateway's clock right.
+func TestKnownBugAGatewayThatStartsWithASlowClockDoubtsTooLate(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	var err error
+	bubble.Test(t, func(t *testing.T) {
+		line := &lineToAuditors{RoundTripper: &staleFirst{honest: w.Handler()}}
+		source := gateway.NewMesh(must(client.New(w.Genesis, client.Options{
+			StateDir: t.TempDir(), HTTPClient: &http.Client{Transport: line}, Now: func() time.Time { return w.Genesis.Schedule.Cutoff(2).Add(-15 * time.Minute) },
+		})))
+		must(source.Current(t.Context()))
+		line.cut.Store(true)
+		time.Sleep(time.Minute)
+		_, err = source.Current(t.Context())
+	})
+	knownbug.Expect(t, err == nil, "a minute after the true cutoff, its error is %v", err)
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -152,16 +153,21 @@ func TestCommonToolsNeitherJoinNorKeepAReplacedFileAcrossARestart(t *testing.T) 
 	}
 	refresh(0)
 
-	// Each tool is held up by its unread output, and resumes by itself once that is read.
+	// Each tool is paused once it has some bytes, and resumes by itself after the restart.
 	var finish []func()
-	for _, command := range [][]string{{"wget", "-qO-", url}, {"rclone", "cat", "--buffer-size=0", "mesh:data/film"}} {
-		tool := s.tool(command[0], command[1:]...)
-		out, first := must(tool.StdoutPipe()), make([]byte, 1)
+	for name, args := range map[string][]string{
+		"wget":   {"-q", "--limit-rate=20m", "-P", "wget", url},
+		"rclone": {"copy", "--max-depth=1", "--bwlimit=20M", "--buffer-size=0", "mesh:data", "rclone"},
+	} {
+		tool := s.tool(name, args...)
 		s.check(tool.Start())
-		must(out.Read(first))
+		for deadline := time.Now().Add(patience); !hasBytes(s.path(name, "film*")) && time.Now().Before(deadline); {
+			time.Sleep(5 * time.Millisecond)
+		}
+		s.check(tool.Process.Signal(syscall.SIGSTOP))
 		finish = append(finish, func() {
-			if got := append(first, must(io.ReadAll(out))...); tool.Wait() == nil && !isOneFilm(got) {
-				t.Errorf("%s succeeded with %d bytes that are not one whole version", command[0], len(got))
+			if s.check(tool.Process.Signal(syscall.SIGCONT)); tool.Wait() == nil && !isOneFilm(must(os.ReadFile(s.path(name, "film")))) {
+				t.Errorf("%s succeeded with a file that is not one whole version", name)
 			}
 		})
 	}
@@ -181,4 +187,11 @@ func TestCommonToolsNeitherJoinNorKeepAReplacedFileAcrossARestart(t *testing.T) 
 	if got := s.use(python, "-c", botoConditions, s.s3); got != "sent\nPreconditionFailed\n304\nsent\n" {
 		t.Errorf("boto3 gave:\n%s", got)
 	}
+}
+
+func hasBytes(pattern string) bool {
+	return slices.ContainsFunc(must(filepath.Glob(pattern)), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Size() > 0
+	})
 }

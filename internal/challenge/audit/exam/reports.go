@@ -36,7 +36,8 @@ type reportTree struct {
 	parent   *reportTree
 	waiting  int
 	branches []*reportTree
-	claims   []batch.Claim // on the last level, oldest first
+	claims   []batch.Claim              // on the last level, oldest first
+	since    map[batch.Claim]mesh.Epoch // when each of those was first put off
 }
 
 // report is a claim, and where it waits.
@@ -111,7 +112,22 @@ func (t *reportTree) fullest() *reportTree {
 	return t
 }
 
+// putOffEpochs is how long a report may wait for its copy to be audited. A change is in force two epochs after it is adopted.
+const putOffEpochs = 3
+
+// putOff notes that the copy cannot be read in an epoch, and reports whether the report may still wait.
+func (r report) putOff(now mesh.Epoch) bool {
+	if r.leaf.since == nil {
+		r.leaf.since = map[batch.Claim]mesh.Epoch{}
+	}
+	if _, before := r.leaf.since[r.Claim]; !before {
+		r.leaf.since[r.Claim] = now
+	}
+	return now < r.leaf.since[r.Claim]+putOffEpochs
+}
+
 func (r report) remove() {
+	delete(r.leaf.since, r.Claim)
 	i := slices.Index(r.leaf.claims, r.Claim)
 	r.leaf.claims = slices.Delete(r.leaf.claims, i, i+1)
 	r.leaf.count(-1)

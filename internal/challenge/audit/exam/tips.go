@@ -54,9 +54,12 @@ func (x *Examiner) followTips(start time.Time) {
 		if n := x.deferred[r.Provider]; n > 0 && n >= x.now.Plan.RunsOf(r.Provider) {
 			continue
 		}
-		r.remove()
 		target, owed, err := docket.Locate(x.now.Plan, &r.Claim)
-		if x.Note(err); owed && x.queue(x.look(FollowUp, target, start)) {
+		// A client can read a copy before auditors do: it may be new, or its provider just back.
+		if x.Note(err); (!owed || x.unreachable(r.Provider)) && r.putOff(x.now.Epoch) {
+			continue
+		}
+		if r.remove(); owed && x.queue(x.look(FollowUp, target, start)) {
 			left--
 		}
 	}
