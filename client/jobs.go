@@ -39,9 +39,9 @@ const (
 // handOverPace leaves a distant auditor time for a new connection and its answer.
 var handOverPace = remote.Pace{Hedge: 600 * time.Millisecond, Width: remote.Small.Width}
 
-// ErrUnaudited means that a job ran, but no auditor took its record. Nobody
-// will re-run it, and its provider will not be paid.
-var ErrUnaudited = errors.New("no auditor took the job's record")
+// ErrUnaudited means that a job ran, but that too few auditors took its record. It may
+// never be re-run, nor its provider paid.
+var ErrUnaudited = errors.New("too few auditors took the job's record")
 
 // ErrFull means that auditors take no more records until the next verdict: the epochs whose
 // charters are fixed are full, or over. It comes with ErrUnaudited if the job has run.
@@ -251,7 +251,7 @@ func (c *Client) handOver(ctx context.Context, key *Key, rec *JobRecord, module 
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var full atomic.Int32
-	taken, err := remote.Spread(ctx, auditors, witnesses, handOverPace, func(ctx context.Context, to remote.Copy) error {
+	offer := func(ctx context.Context, to remote.Copy) error {
 		signature := job.Witness{Auditor: ids[to.URL], Rank: to.Rank}.Sign(key, c.pool.Origin().Mesh, &signed)
 		status, err := to.SendOften(ctx, http.MethodPost, fmt.Sprintf("v1/jobs?rank=%d&signature=%x", to.Rank, signature[:]), record)
 		if refusal, ok := errors.AsType[*remote.StatusError](err); ok && refusal.Code == http.StatusTooManyRequests && full.Add(1) == fullAuditors {
@@ -262,14 +262,23 @@ func (c *Client) handOver(ctx context.Context, key *Key, rec *JobRecord, module 
 			err = c.modules.send(ctx, to, signed.Module, module)
 		}
 		return err
-	})
+	}
+	isFull := func() bool { return int(full.Load()) >= min(fullAuditors, roster.Faulty()+1) }
+	needed := min(witnesses, roster.Faulty()+1) // fewer could all be liars, though honest ones are there to be had
+	taken, err := remote.Spread(ctx, auditors, witnesses, handOverPace, offer)
+	for round := 0; err == nil && taken < needed && !isFull() && round < jobRounds-1 && wait.For(ctx, firstJobPause<<round); round++ {
+		full.Store(0) // so that no auditor's word counts twice
+		taken, err = remote.Spread(ctx, auditors, witnesses, handOverPace, offer)
+	}
 	// Backups are refused first, so most records move on before any is refused altogether.
-	if refused := int(full.Load()); taken < witnesses && refused >= min(fullAuditors, roster.Faulty()+1) {
+	if taken < witnesses && isFull() {
 		for old := c.fullThrough.Load(); old < uint64(due) && !c.fullThrough.CompareAndSwap(old, uint64(due)); old = c.fullThrough.Load() {
 		}
 		if err != nil {
 			err = ErrFull
 		}
+	} else if err == nil && taken < needed {
+		err = fmt.Errorf("%d did, and %d must", taken, needed)
 	}
 	if err != nil {
 		return taken, fmt.Errorf("%w: %w", ErrUnaudited, err)

@@ -25,4 +25,6 @@ The rows are in `job holds`, which only the next verdict reads, so the TypeScrip
 | A threshold signature on the input set | Every change of the roster would need a joint key generation. |
 
 **What is left.** Liars still know their own seeds beforehand, as [the earlier entry](bug-liar-steers-job-draw.md) says.
-We did not test a verdict that is a whole epoch late, when the next epoch's seeds are out before its input set is agreed.
+When a verdict is a whole epoch late, the next epoch's seeds are out before its input set is agreed. Liars can then leave out a drawn record if all its three auditors lie.
+`TestLiarsThatKnowTheSeedsOfALateVerdictDoNotMakeWrongResultsPay` simulates that. With 1, 5 and 9 results of 10 wrong, 8.6, 3.1 and 0.1 jobs are paid, so cheating still loses.
+A client that hands its records only to liars is not covered. It could as well order jobs that take no work.

@@ -10,6 +10,7 @@
 - Each verdict lists the job shares that can still be claimed. While a provider is barred or its jobs are stopped, those are deducted from its share for storage. Without a conviction they join its held pay, so an honest provider gets them back.
 
 Our first design set `barred_until`. But the history checker and several tests rightly read a bar as an accusation, and a slow line is not one.
+Our second deducted from every provider whose jobs were stopped. One that had honestly lost the input would then forfeit earlier pay with its held pay, so a known loss or a drop now spares it.
 
 | option not taken, by argument | why |
 |---|---|

@@ -10,7 +10,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Known issue (harm): A job that its provider can finish, and that auditors cannot within three times `job_ms`, is
+// See journal/limit-job-too-slow-to-judge.md.
+//
+// Known issue (harm): A job that its provider can finish, and that auditors cannot within twelve times `job_ms`, is
 // never judged. It is paid, even if its result is wrong.
 func TestKnownBugAWrongJobThatAuditorsCannotFinishIsPaid(t *testing.T) {
 	getsAway := func(endless bool) (free bool) {

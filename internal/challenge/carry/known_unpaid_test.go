@@ -9,10 +9,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Verdicts list paid jobs only for so long, so a later record could be paid twice. See journal/bug-record-cut-off.md.
+// Verdicts list paid jobs only for so long, so a later record could be paid twice. See journal/limit-record-outlasts-paid-list.md.
 //
 // Known issue (harm): An accepted job record is never paid if its three auditors lie or are cut off for over 34
-// epochs, and its client has ended. `job batch` does not wait for its last records to count.
+// epochs, and its client has ended.
+// To avoid it: Run `job batch --wait`, which hands such a record to other auditors.
 func TestKnownBugARecordIsLostIfItsAuditorsAreCutOffForOver34Epochs(t *testing.T) {
 	isCarriedIn := func(back mesh.Epoch) bool {
 		book, c := New(schedule), charter(4)

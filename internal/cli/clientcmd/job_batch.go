@@ -82,7 +82,7 @@ The exit code is 3 if any job gave no result, or did not exit with 0.`,
 	}
 	cmd.Flags().StringVarP(&b.out, "out", "o", "", "`file` to add results to")
 	cmd.Flags().IntVar(&b.parallel, "parallel", 16, "how many jobs run at once")
-	cmd.Flags().Uint8Var(&b.retries, "retries", 3, "further tries of a job that no holder ran, or whose record no auditor took")
+	cmd.Flags().Uint8Var(&b.retries, "retries", 3, "further tries of a job that no holder ran, or whose record too few auditors took")
 	cmd.Flags().BoolVar(&b.wait, "wait", false, "after the last job, wait until verdicts have counted this run's records")
 	return f.add(cmd)
 }

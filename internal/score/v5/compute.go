@@ -57,7 +57,11 @@ func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
 		return nil, err
 	}
 	if e.Charter.Params.Sixth() {
-		settled.State.Revocable = takeBack(&rows, e.Header.Epoch, cases.Prev.Revocable, settled.State, stopJobs(&rows, settled.State))
+		withholding, err := e.stopJobs(&rows, settled.State)
+		if err != nil {
+			return nil, err
+		}
+		settled.State.Revocable = takeBack(&rows, e.Header.Epoch, cases.Prev.Revocable, settled.State, withholding)
 	}
 
 	sections, err := e.sections(&rows, settled)

@@ -2,28 +2,46 @@ package v5
 
 import (
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
 )
 
-// stopJobs gives no more jobs to the providers with a hold that has outlasted the time for claims, and
-// returns them. That accuses nobody, and ends with the hold. Clients would otherwise go on getting results that nobody can check.
-func stopJobs(rows *epoch.Rows, state *docket.State) (stopped map[mesh.ProviderID]bool) {
-	stopped = map[mesh.ProviderID]bool{}
+// stopJobs gives no more jobs to the providers with a hold that has outlasted the time for claims. That accuses
+// nobody, and ends with the hold. Clients would otherwise go on getting results that nobody can check.
+//
+// It returns those that withhold: they passed in the last verdict too, and by the catalog and
+// the findings they have every held input. The others may have lost one, and so forfeit what is held.
+func (e *scoring) stopJobs(rows *epoch.Rows, state *docket.State) (withholding map[mesh.ProviderID]bool, err error) {
+	withholding = map[mesh.ProviderID]bool{}
 	for _, h := range state.Holds {
 		if row := &rows.Providers[h.Record.Provider]; h.Since < state.ClaimsFrom() && row.Standing.Passes() {
-			row.RunsJobs, stopped[row.ID] = false, true
+			var last verdict.ProviderRow
+			if err := last.DecodeNumbers(e.Prev.Section(verdict.Providers).At(int(row.ID)).Value); err != nil {
+				return nil, err
+			}
+			row.RunsJobs, withholding[row.ID] = false, last.Standing.Passes()
 		}
 	}
-	return stopped
+	for _, h := range state.Holds {
+		if p := h.Record.Provider; withholding[p] {
+			item, _, err := e.Newest.Catalog.Item(h.Record.Input)
+			if err != nil {
+				return nil, err
+			}
+			_, listed := item.Holder(p)
+			withholding[p] = listed && state.Loss(p, item.ID) == nil
+		}
+	}
+	return withholding, nil
 }
 
-// takeBack takes the pay for a provider's latest jobs out of its share, if it is convicted or its jobs are stopped.
+// takeBack takes the pay for a provider's latest jobs out of its share, if it is convicted or withholds an input.
 // A convict's goes to nobody. The other's joins its held pay, and so returns if its jobs prove right.
 //
 // It returns the pay that the next verdict can take back: that for jobs which can still be claimed,
 // and whatever is left of a provider that is barred or whose pay is held.
-func takeBack(rows *epoch.Rows, now mesh.Epoch, before []docket.JobShares, state *docket.State, stopped map[mesh.ProviderID]bool) (after []docket.JobShares) {
+func takeBack(rows *epoch.Rows, now mesh.Epoch, before []docket.JobShares, state *docket.State, withholding map[mesh.ProviderID]bool) (after []docket.JobShares) {
 	keep := func(e mesh.Epoch, s docket.JobShare) {
 		if len(after) == 0 || after[len(after)-1].Epoch != e {
 			after = append(after, docket.JobShares{Epoch: e})
@@ -36,7 +54,7 @@ func takeBack(rows *epoch.Rows, now mesh.Epoch, before []docket.JobShares, state
 			row := &rows.Providers[s.Provider]
 			held, isHeld := rows.JobPays[s.Provider]
 			convicted := row.BarredUntil != 0
-			if convicted || stopped[s.Provider] {
+			if convicted || withholding[s.Provider] {
 				taken := min(s.Share, row.Share) // all of which is for storage
 				s.Share, row.Share = s.Share-taken, row.Share-taken
 				rows.StorageShare, rows.Unallocated = rows.StorageShare-taken, rows.Unallocated+taken

@@ -55,3 +55,17 @@ func TestRemindSaysWhenItGivesARecordUp(t *testing.T) {
 		t.Errorf("%d records are left, and the error is %v", len(left), err)
 	}
 }
+
+func TestOneAuditorsWordIsNotEnoughForARecord(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	c, order := w.open(client.Options{}), client.Job{Module: job.WordCount, Input: content.ID(w.small)}
+	w.auditors[0].serve(new(intake).before(w.Handler()))
+	if run, err := c.Run(t.Context(), w.Archive, order); run == nil || !errors.Is(err, client.ErrUnaudited) {
+		t.Errorf("with one auditor that takes it, the job gave %+v, %v", run, err)
+	}
+	for _, s := range w.auditors[:w.Genesis.Charter.Roster.Faulty()+1] {
+		s.serve(new(intake).before(w.Handler()))
+	}
+	must(c.Run(t.Context(), w.Archive, order))
+}
