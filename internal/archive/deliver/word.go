@@ -145,6 +145,7 @@ func (r *round) prove(ctx context.Context, f *finality, mirrors []string) (err e
 	}
 	r.Proved = f.epoch()
 	_ = f.save() // a folder that cannot be written must still be able to restart the mesh
+	r.show(ctx, f.certificate())
 	return nil
 }
 

@@ -25,6 +25,7 @@ type finality struct {
 	head    *verdict.Head        // the latest that was followed from the genesis, or nil
 	later   *verdict.Certificate // one after head, by a roster that may be in office, or nil
 	seen    mesh.Epoch           // the latest verdict that the service has verified
+	shown   *verdict.Certificate // the latest that a command has verified, or nil
 	changed bool                 // since it was loaded
 }
 
@@ -33,6 +34,16 @@ type storedFinality struct {
 	Seen  mesh.Epoch `json:"seen_epoch,omitzero"`
 	Head  []byte     `json:"head,omitempty"`
 	Later []byte     `json:"later_certificate,omitempty"`
+	Shown []byte     `json:"seen_certificate,omitempty"`
+}
+
+// NoteCertificate is NoteVerdict with the proof, which no honest auditor may have.
+func NoteCertificate(a *archive.Archive, c *verdict.Certificate) error {
+	f, _ := loadFinality(a) // one that cannot be read is replaced
+	if f.see(c.Epoch); f.shown == nil || c.Epoch > f.shown.Epoch {
+		f.shown, f.changed = c, true
+	}
+	return f.save()
 }
 
 // NoteVerdict stores that the caller has verified the verdict of epoch e.
@@ -53,11 +64,16 @@ func loadFinality(a *archive.Archive) (*finality, error) {
 	if stored.Head != nil {
 		f.head, err = verdict.DecodeHead(stored.Head)
 	}
-	if stored.Later != nil {
-		r := wire.NewReader("certificate", stored.Later)
-		f.later = new(verdict.ReadCertificate(r))
+	read := func(data []byte) *verdict.Certificate {
+		if data == nil {
+			return nil
+		}
+		r := wire.NewReader("certificate", data)
+		c := verdict.ReadCertificate(r)
 		err = errors.Join(err, r.Close())
+		return &c
 	}
+	f.later, f.shown = read(stored.Later), read(stored.Shown)
 	if err != nil {
 		return &finality{archive: a}, fmt.Errorf("%s: %w", a.Path(finalityFile), err)
 	}
@@ -68,16 +84,32 @@ func (f *finality) save() error {
 	if !f.changed {
 		return nil
 	}
-	stored := storedFinality{Mesh: f.archive.Genesis.ID(), Seen: f.seen}
+	stored := storedFinality{Mesh: f.archive.Genesis.ID(), Seen: f.seen, Later: encodeCertificate(f.later), Shown: encodeCertificate(f.shown)}
 	if f.head != nil {
 		stored.Head = f.head.Encode()
 	}
-	if f.later != nil {
-		var w wire.Writer
-		f.later.Write(&w)
-		stored.Later = w.Buf
-	}
 	return f.archive.WriteNote(finalityFile, stored)
+}
+
+func encodeCertificate(c *verdict.Certificate) []byte {
+	var w wire.Writer
+	if c != nil {
+		c.Write(&w)
+	}
+	return w.Buf
+}
+
+// certificate returns that of the latest epoch that is known to be final, or nil.
+func (f *finality) certificate() *verdict.Certificate {
+	for _, c := range []*verdict.Certificate{f.later, f.shown} {
+		if c != nil && c.Epoch == f.epoch() {
+			return c
+		}
+	}
+	if f.head != nil && f.head.Epoch == f.epoch() {
+		return &f.head.Certificate
+	}
+	return nil
 }
 
 func (f *finality) see(e mesh.Epoch) {

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 func (m *waitingMesh) markAll() {
@@ -86,6 +87,21 @@ func TestACopyFromBeforeTheFirstDeliveryWorksOnceTheMeshHasAVerdict(t *testing.T
 		t.Error("nothing was sent")
 	}
 	_ = wantWord(t, copied, 4, false)
+}
+
+func TestAuditorsAreShownACertificateThatOnlyTheArchiveHasSeen(t *testing.T) {
+	m := newWaitingMesh(t)
+	c := &m.head(3).Certificate
+	check(t, deliver.NoteCertificate(m.Archive, c))
+	m.restart(2, 2, 2)
+	_ = wantWord(t, m.Archive, 0, true)
+	var want wire.Writer
+	c.Write(&want)
+	for i, got := range m.shown[:3] {
+		if !slices.Equal(got, want.Buf) {
+			t.Errorf("seat %d was shown %x", i, got)
+		}
+	}
 }
 
 func TestASilentSeatCountsUntilAVerdictHasReplacedIt(t *testing.T) {

@@ -3,6 +3,7 @@ package deliver_test
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -26,8 +27,9 @@ type waitingMesh struct {
 	mu     sync.Mutex
 	seats  [4]*vouch.Request // nil while down
 	starts byte
-	sent   bool    // a change was posted to a seat
-	boasts [4]bool // the seat has no head for the verdict that it claims
+	sent   bool      // a change was posted to a seat
+	boasts [4]bool   // the seat has no head for the verdict that it claims
+	shown  [4][]byte // the certificate that was posted to the seat
 	later  [4][]*verdict.Certificate
 }
 
@@ -59,6 +61,8 @@ func (m *waitingMesh) serve(i int, w http.ResponseWriter, r *http.Request) {
 		}{*seat, m.Genesis.ID()})
 	case r.URL.Path == "/"+layout.Genesis:
 		_, _ = w.Write(m.Genesis.Encode())
+	case r.URL.Path == "/"+remote.CertificatePath:
+		m.shown[i] = must(io.ReadAll(r.Body))
 	case r.URL.Path == "/"+layout.Changes:
 		m.sent = true
 		w.WriteHeader(http.StatusBadGateway)

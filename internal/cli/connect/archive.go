@@ -70,6 +70,8 @@ func someSuccessors(founders, now mesh.Roster) (urls []string) {
 // CheckAdopted returns deliver.ErrStale if the folder is behind a verdict, or on a rival chain.
 // It also notes the verdict in the folder, so that no later word goes against it.
 func CheckAdopted(a *archive.Archive, v *client.Verdict) error {
-	_ = deliver.NoteVerdict(a, v.Epoch) // a folder that cannot be written can still be read
+	if certificate, meshID := v.Certificate(); a.Genesis != nil && meshID == a.Genesis.ID() {
+		_ = deliver.NoteCertificate(a, certificate) // a folder that cannot be written can still be read
+	}
 	return deliver.CheckAdopted(a, mesh.CatalogRef{Seq: v.CatalogVersion(), Root: v.CatalogRoot()})
 }

@@ -34,4 +34,12 @@ func TestAVerdictThatACommandPlansByIsNotedInTheFolder(t *testing.T) {
 	if note, err := os.ReadFile(a.Path("last-verdict.json")); !strings.Contains(string(note), `"seen_epoch":1`) {
 		t.Errorf("the note is %q, with error %v", note, err)
 	}
+
+	other := *m.Genesis
+	other.Name = "other"
+	a = &archive.Archive{Dir: t.TempDir(), Genesis: &other, Store: m.Store}
+	_ = CheckAdopted(a, v)
+	if note, absent := os.ReadFile(a.Path("last-verdict.json")); absent == nil {
+		t.Errorf("the folder of another mesh has the note %q", note)
+	}
 }
