@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,7 +66,9 @@ func TestAStalledBodyThatNobodyReadsIsCut(t *testing.T) {
 		listener.conns <- theirs
 		close(listener.conns)
 		n := &node{log: slog.New(slog.DiscardHandler), fail: func(error) {}}
-		go n.server(listener, 4, http.NotFoundHandler())(t.Context())
+		var serving sync.WaitGroup
+		serving.Go(func() { n.server(listener, 4, http.NotFoundHandler())(t.Context()) })
+		t.Cleanup(serving.Wait) // its shutdown may sleep, and time stops with the test
 		must(io.WriteString(ours, "POST /v1/jobs HTTP/1.1\r\nHost: a\r\nContent-Length: 100\r\n\r\n1"))
 		must(0, ours.SetReadDeadline(time.Now().Add(time.Minute)))
 		if answer, err := io.ReadAll(ours); err != nil || !bytes.Contains(answer, []byte("404")) {
