@@ -8,6 +8,8 @@
 
 The service still follows. A thief's changes are signed as a second folder's are, so only a person can say where they begin. Refusing just a change of key would not help: the drops come before it.
 
+An independent test of this fix, by a model, found that a draft kept the thief's names, and that going back past the owner's own rotation succeeded without the key that the next steps need. Drafts now go too, and the command fails without that key.
+
 **Cost.** One more flag. Copies that providers have pruned meanwhile are gone.
 
 **Test.** `TestAFolderThatFetchedAThiefsChangesCanGoBack`.

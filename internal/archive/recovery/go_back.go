@@ -31,5 +31,9 @@ func GoBack(ctx context.Context, a *archive.Archive, seq uint64, fetcher *fetch.
 		return nil, err
 	}
 	got := &Recovered{Catalog: a.Store.Head(), Confirmed: true}
+	a.Warn(fmt.Sprintf("all that was done after change %d is set aside; repeat those commands that were yours", seq))
+	if err := a.LoadKey(); err != nil {
+		return got, fmt.Errorf("%w; run this again with the key of change %d, or start again if that is gone", err, seq)
+	}
 	return got, recoverNames(ctx, a, fetcher, got)
 }

@@ -1,6 +1,8 @@
 package recovery_test
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -31,6 +33,11 @@ func TestAFolderThatFetchedAThiefsChangesCanGoBack(t *testing.T) {
 	follow()
 	check(t, names.CatchUp(ctx, f.Archive, f.How.Fetcher))
 	f.WantNames("planted")
+	check(t, names.Change(ctx, f.Archive, func(e *names.Edit) error { // a draft on top of the thief's names
+		link := names.File{Path: f.DataPath("link"), Link: "planted", Revision: e.Revision()}
+		check(t, e.Update(func(put func(string, []names.File) error) error { return put(link.Path, []names.File{link}) }))
+		return e.SaveDraft("import" + names.Interrupted)
+	}))
 	check(t, thief.RotateKey(keys.Generate()))
 	follow()
 
@@ -42,5 +49,9 @@ func TestAFolderThatFetchedAThiefsChangesCanGoBack(t *testing.T) {
 	must(place.PlaceWithNames(ctx, f.Archive, 2, f.How))
 	f.WantNames("film")
 	f.WantCopies(2, id)
-	check(t, f.RotateKey(keys.Generate()))
+	next := keys.Generate()
+	check(t, errors.Join(f.RotateKey(next), f.Close(), os.Remove(f.KeyPath), next.Save(f.KeyPath)))
+	f.Secret = nil
+	_, err = recovery.GoBack(ctx, f.Archive, own.Seq, f.How.Fetcher)
+	wantError(t, err, "with the key of change")
 }
