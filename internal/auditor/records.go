@@ -62,7 +62,7 @@ func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
 		answer(w, http.StatusUnprocessableEntity, "the client has not chosen this auditor for the job record, at this rank")
 		return
 	}
-	switch err := n.records.Accept(record, int(rank), charter, n.seams.Now()); {
+	switch err := n.records.Accept(record, int(rank), charter, n.steadyTime()); {
 	case errors.Is(err, carry.ErrFull):
 		answer(w, http.StatusTooManyRequests, err.Error())
 	case err != nil:
@@ -97,7 +97,7 @@ func (n *node) restoreRecords() {
 		charter := latest.charterFor(record.Due)
 		// A forged record, which a torn write could make, would void the later ones.
 		if batch.LastEpoch(charter, &record) > latest.table.Epoch && record.VerifyClient(n.mesh, former.ClientsFor(&record, job.ClientsOf(charter))) {
-			n.records.Restore(record, charter, n.seams.Now())
+			n.records.Restore(record, charter, n.steadyTime())
 		}
 	})
 	if err != nil {
