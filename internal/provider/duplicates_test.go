@@ -39,7 +39,7 @@ func TestAHashedCopyIsLostOnlyWithItsLastDuplicate(t *testing.T) {
 				check(t, harm(paths[harmed]))
 				d.survives(name, data)
 				check(t, os.Remove(paths[1-harmed]))
-				if name == "its folder deleted" && harmed == 1 { // the linked one, whose disk may only be unmounted
+				if name == "its folder deleted" { // its disk may only be unmounted
 					if d.settle(data); d.lost(data) != "unknown" {
 						t.Errorf("before the loss of the folder is accepted, the copy is %s", d.lost(data))
 					}

@@ -148,11 +148,7 @@ func (s *Server) runRebuild(ctx context.Context, key rebuildKey, attempt *rebuil
 	began := time.Now()
 	err := s.buildTree(ctx, key.id, attempt.data)
 	if err == nil && key.spare != "" {
-		link := s.config.Store.Link
-		if folder, ok := s.config.Store.(*folderstore.Folder); ok {
-			link = folder.StandIn
-		}
-		err = link(ctx, key.id, attempt.data)
+		err = s.config.Store.Link(ctx, key.id, attempt.data)
 	} else if err == nil && s.logRate.Allow() {
 		s.config.Log.Warn("built a tree file again, which was missing or wrong", "item", key.id)
 	}

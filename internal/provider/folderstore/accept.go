@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,13 +16,25 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
+
+// A reference is something by which the store waits for a disk.
+type reference struct {
+	path   string // of a link, or of a mount point's note; empty for a spare
+	target string // where the link leads, or the spare's name
+	id     mesh.ItemID
+	isItem bool // id is set
+}
+
+func referenceAt(path string) reference { return reference{path: path, target: linkTarget(path)} }
 
 // AcceptLoss records that a disk is gone for good, so that its copies count as lost. It
 // deletes no data, and returns how many links it removed.
 //
 // Each of gone is a folder that the store links into, or one above it: the links into it
-// are removed if their disk is absent, unless their files are there and right. The store's own folder stands for a store that
+// are removed and the spares in it forgotten if their disk is absent, unless their files are there and right.
+// The store's own folder stands for a store that
 // takes the place of another. With none it does both, but refuses if several disks are
 // absent, since some may only be unmounted.
 func (f *Folder) AcceptLoss(ctx context.Context, gone ...string) (links int, err error) {
@@ -35,7 +48,7 @@ func (f *Folder) AcceptLoss(ctx context.Context, gone ...string) (links int, err
 		}
 		return f.forget(ctx, slices.Concat(slices.Collect(maps.Values(absent))...), true)
 	}
-	var dead []string
+	dead := map[reference]bool{}
 	replaced := false
 	for _, name := range gone {
 		path, err := resolveExisting(name)
@@ -45,10 +58,10 @@ func (f *Folder) AcceptLoss(ctx context.Context, gone ...string) (links int, err
 		_, unproved := absent[f.root]
 		found := path == f.root || unproved && within(path, f.path("v1"))
 		replaced = replaced || found
-		for folder, paths := range absent {
-			for _, link := range paths {
-				if within(folder, path) || within(linkTarget(link), path) {
-					found, dead = true, append(dead, link)
+		for folder, refs := range absent {
+			for _, ref := range refs {
+				if within(folder, path) || within(ref.target, path) {
+					found, dead[ref] = true, true
 				}
 			}
 		}
@@ -56,17 +69,16 @@ func (f *Folder) AcceptLoss(ctx context.Context, gone ...string) (links int, err
 			return 0, fmt.Errorf("the store links into no absent folder at or under %s", path)
 		}
 	}
-	slices.Sort(dead)
-	return f.forget(ctx, slices.Compact(dead), replaced)
+	return f.forget(ctx, slices.Collect(maps.Keys(dead)), replaced)
 }
 
-// absentDisks returns the store's links by the absent folder that they lead into. It
+// absentDisks returns the store's references by the absent folder that they lead into. It
 // lists the store's own folder too, if that has items and fails to prove itself.
-func (f *Folder) absentDisks(ctx context.Context) (map[string][]string, error) {
-	absent := map[string][]string{}
-	note := func(link string, err error) error {
+func (f *Folder) absentDisks(ctx context.Context) (map[string][]reference, error) {
+	absent := map[string][]reference{}
+	note := func(ref reference, err error) error {
 		if disk, ok := errors.AsType[AbsentDiskError](err); ok {
-			absent[disk.folder] = append(absent[disk.folder], link)
+			absent[disk.folder] = append(absent[disk.folder], ref)
 			return nil
 		}
 		return err
@@ -74,7 +86,7 @@ func (f *Folder) absentDisks(ctx context.Context) (map[string][]string, error) {
 	for _, dir := range []string{storage.ItemsDir, storage.TreesDir} {
 		fans, err := f.fans(dir)
 		for _, path := range append(fans, f.path(dir)) {
-			err = errors.Join(err, note(path, f.checkLink(ctx, path)))
+			err = errors.Join(err, note(referenceAt(path), f.checkLink(ctx, path)))
 		}
 		if err != nil {
 			return nil, err
@@ -84,11 +96,9 @@ func (f *Folder) absentDisks(ctx context.Context) (map[string][]string, error) {
 	for i := 0; i < len(fans) && err == nil; i++ {
 		var ids []mesh.ItemID
 		ids, err = itemsIn(fans[i], -1)
-		err = cmp.Or(err, note(f.mountNote(fans[i]), f.checkMounted(ctx, fans[i])))
-		for _, id := range ids {
-			if link := f.path(content.ItemPath(id)); err == nil && errors.As(f.proveSource(ctx, id), new(AbsentDiskError)) {
-				err = note(link, f.checkReach(ctx, id))
-			}
+		err = cmp.Or(err, note(referenceAt(f.mountNote(fans[i])), f.checkMounted(ctx, fans[i])))
+		for j := 0; j < len(ids) && err == nil; j++ {
+			err = f.checkSources(ctx, ids[j], note)
 		}
 	}
 	if err != nil {
@@ -100,17 +110,62 @@ func (f *Folder) absentDisks(ctx context.Context) (map[string][]string, error) {
 	return absent, nil
 }
 
-// forget removes links, and notes of mount points. If the store was replaced, it tells the daemon to take it for its own.
-func (f *Folder) forget(ctx context.Context, links []string, replaced bool) (int, error) {
-	links = slices.DeleteFunc(links, func(link string) bool { // an item that has a spare is not lost
-		id, err := mesh.ParseItemID(filepath.Base(link))
-		if err != nil {
-			return false
+// checkSources calls note for each source of an item whose folder is not proved, unless the file is there and right.
+func (f *Folder) checkSources(ctx context.Context, id mesh.ItemID, note func(reference, error) error) error {
+	files, err := f.sources(ctx, id)
+	for i, file := range files {
+		ref, unproved := reference{target: file.name, id: id, isItem: true}, f.proveFolderOf(ctx, file)
+		switch {
+		case err != nil || !errors.As(unproved, new(AbsentDiskError)):
+		case i == 0:
+			ref.path = f.path(content.ItemPath(id))
+			err = note(ref, f.checkReach(ctx, id))
+		case f.verify(ctx, id, file.name) != nil:
+			err = note(ref, unproved)
 		}
-		linked, err := f.linkSpare(ctx, id)
-		return linked && err == nil
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// forgetSources forgets the hashed files among some references. It returns the links and notes that are
+// left to remove: an item that has a spare is not lost, and is linked to that.
+func (f *Folder) forgetSources(ctx context.Context, dead []reference) (left []string, _ error) {
+	slices.SortFunc(dead, func(a, b reference) int { return cmp.Compare(a.path, b.path) }) // so spares come first
+	for _, ref := range dead {
+		if ref.path != "" && (!ref.isItem || !f.linkElsewhere(ctx, ref.id)) {
+			left = append(left, ref.path)
+		}
+		if ref.isItem {
+			if err := cmp.Or(ctx.Err(), f.forgetOriginal(ref.id, ref.target)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return left, ctx.Err()
+}
+
+// linkElsewhere links an item to a spare that is intact, or else to one on an absent disk, and reports whether it did.
+func (f *Folder) linkElsewhere(ctx context.Context, id mesh.ItemID) bool {
+	if linked, err := f.linkSpare(ctx, id); linked {
+		return err == nil
+	}
+	path := f.path(content.ItemPath(id))
+	files, _ := f.sources(ctx, id) // absentDisks has just read them
+	return len(files) > 1 && slices.ContainsFunc(files[1:], func(spare hashedFile) bool {
+		_, err := os.Stat(spare.name)
+		return isGone(err) && f.proveFolderOf(ctx, spare) != nil && f.locked(func() error {
+			if linkTarget(path) == "" {
+				return nil // an upload has taken its place
+			}
+			return cmp.Or(f.writeSource(id, spare.stamp), symlink.Replace(spare.name, path))
+		}) == nil
 	})
-	if err := ctx.Err(); err != nil {
+}
+
+// forget removes references, and counts the links among them. If the store was replaced, it tells the daemon to take it for its own.
+func (f *Folder) forget(ctx context.Context, dead []reference, replaced bool) (int, error) {
+	links, err := f.forgetSources(ctx, dead)
+	if err != nil {
 		return 0, err
 	}
 	for i, link := range links {

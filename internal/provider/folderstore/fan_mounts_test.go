@@ -39,3 +39,28 @@ func TestACopyIsNotLostWhileTheDiskOfItsFanIsUnmounted(t *testing.T) {
 		t.Errorf("the loss cannot be accepted: %v", err)
 	}
 }
+
+func TestACopyIsNotLostWhileAnotherDiskIsMountedAtItsFan(t *testing.T) {
+	for _, c := range []struct{ stamps, empty bool }{{true, false}, {true, true}, {false, false}} {
+		f, err := Open(t.TempDir())
+		check(t, err)
+		f.WholeVolume = func(string) (bool, error) { return c.stamps, nil }
+		ctx, id, other := t.Context(), content.ID([]byte("data")), content.ID([]byte("more"))
+		a, b := filepath.Dir(f.path(content.ItemPath(id))), filepath.Dir(f.path(content.ItemPath(other)))
+		f.disks = newDisks(func() (mounts, error) { return mounts{a: "second", b: "third"}, nil })
+		check(t, errors.Join(storage.Put(ctx, f, id, 4, bytes.NewReader([]byte("data"))), storage.Put(ctx, f, other, 4, bytes.NewReader([]byte("more"))), f.Health(ctx)))
+		if c.empty {
+			check(t, os.Remove(f.path(content.ItemPath(other))))
+		}
+		swapAndLook := func() error {
+			check(t, errors.Join(os.Rename(a, a+"~"), os.Rename(b, a), os.Rename(a+"~", b)))
+			f.noteMounts(ctx, []string{a, b})
+			_, err := storage.Look(ctx, f.OpenProven, id, content.Range{})
+			return err
+		}
+		if err := swapAndLook(); !errors.As(err, new(AbsentDiskError)) {
+			t.Errorf("%+v, swapped: %v", c, err)
+		}
+		check(t, swapAndLook())
+	}
+}

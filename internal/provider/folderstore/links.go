@@ -24,31 +24,6 @@ import (
 // Link leaves syncing to SyncLinks. A file of the store's own stays, unless it
 // fails to verify and the original has just done so.
 func (f *Folder) Link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
-	if err := f.link(ctx, id, o); err != nil {
-		return err
-	}
-	if awaited, err := f.readMark(awaitedMark, id); awaited == "" {
-		return err
-	}
-	return fault.IgnoreMissing(osfile.Remove(f.markPath(awaitedMark, id)))
-}
-
-// StandIn is Link to a spare, without the operator's word. If the linked file's disk is absent, that
-// file may be intact, so the copy is not lost until the disk has proved itself, whatever happens to the spare.
-func (f *Folder) StandIn(ctx context.Context, id mesh.ItemID, spare storage.Original) error {
-	if target := linkTarget(f.path(content.ItemPath(id))); target != "" {
-		noted, err := f.readSource(id)
-		if err == nil && f.proveFolderOf(ctx, target, noted) != nil {
-			err = f.alone(func() error { return f.addToMark(awaitedMark, id, noted+" "+target) })
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return f.link(ctx, id, spare)
-}
-
-func (f *Folder) link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
 	path := f.path(content.ItemPath(id))
 	if err := f.checkMounted(ctx, filepath.Dir(path)); err != nil {
 		return err
@@ -90,49 +65,21 @@ func (f *Folder) verify(ctx context.Context, id mesh.ItemID, path string) error 
 	return storage.Verify(ctx, f, id, file)
 }
 
-// originals returns the files in which hashing has found an item. It may lack the linked one.
-func (f *Folder) originals(id mesh.ItemID) (storage.Names, error) {
-	text, err := f.readMark(originalMark, id)
-	return storage.ParseNames(text), err
-}
-
-// noteOriginal adds to an item's originals. It must run within alone.
-func (f *Folder) noteOriginal(id mesh.ItemID, name string) error {
-	return f.addToMark(originalMark, id, name)
-}
-
-// addToMark adds to a mark that is a storage.Names.
-func (f *Folder) addToMark(m mark, id mesh.ItemID, name string) error {
-	text, err := f.readMark(m, id)
-	if err != nil {
-		return err
-	}
-	return f.setMark(m, id, storage.ParseNames(text).With(name).String())
-}
-
-func (f *Folder) AddSpare(_ context.Context, id mesh.ItemID, o storage.Original) error {
-	if names, err := f.originals(id); err != nil || len(names) >= storage.MaxSpares || slices.Contains(names, o.Name) {
-		return err
-	}
-	return f.alone(func() error { return f.noteOriginal(id, o.Name) })
-}
-
 // Spares returns none for an item whose link has been removed, since the operator may have meant to withdraw it.
 func (f *Folder) Spares(ctx context.Context, id mesh.ItemID) (spares []storage.Original, err error) {
-	var names storage.Names
+	var files []hashedFile
 	path := f.path(content.ItemPath(id))
 	err = f.disks.do(ctx, filepath.Dir(path), func() (err error) {
 		if _, err := os.Lstat(path); err != nil {
 			return fault.IgnoreMissing(err)
 		}
-		linked := linkTarget(path)
-		names, err = f.originals(id)
-		names = slices.DeleteFunc(names, func(name string) bool { return name == linked })
+		files, err = f.originals(id)
+		files = slices.DeleteFunc(files, named(linkTarget(path)))
 		return err
 	})
-	for _, name := range names {
-		_ = f.disks.do(ctx, name, func() error { // one that is out of reach is no help now
-			spare, err := describePath(name)
+	for _, file := range files {
+		_ = f.disks.do(ctx, file.name, func() error { // one that is out of reach is no help now
+			spare, err := describePath(file.name)
 			if err == nil {
 				spares = append(spares, spare)
 			}

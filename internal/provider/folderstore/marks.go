@@ -23,9 +23,8 @@ const (
 	// basisMark is the upload.Basis of the copy's last upload.
 	basisMark mark = "state/bases"
 	// originalMark is the storage.Names of hashed files that could be linked in the copy's place.
+	// Each path follows its folder's stamp and a space, unless an earlier release wrote it.
 	originalMark mark = "state/originals"
-	// awaitedMark is a storage.Names of the files on absent disks that a link stands in for. Each has its folder's stamp and a space before it.
-	awaitedMark mark = "state/awaited"
 )
 
 func (f *Folder) markPath(m mark, id mesh.ItemID) string { return f.path(content.Path(string(m), id)) }

@@ -69,12 +69,12 @@ func (f prunedFolder) Verify(id mesh.ItemID, path string) error {
 // LinkOriginal serves an item that is set aside from the operator's own file, if
 // hashing found one while the store had a copy, and it is still intact.
 func (f prunedFolder) LinkOriginal(id mesh.ItemID) error {
-	names, err := f.originals(id)
-	i := slices.IndexFunc(names, func(name string) bool { return f.Verify(id, name) == nil })
+	files, err := f.originals(id)
+	i := slices.IndexFunc(files, func(file hashedFile) bool { return f.Verify(id, file.name) == nil })
 	if i < 0 {
 		return err
 	}
-	name, path := names[i], f.path(content.ItemPath(id))
+	name, path := files[i].name, f.path(content.ItemPath(id))
 	if err := symlink.Make(name, path); errors.Is(err, fs.ErrExist) {
 		return nil // it has been uploaded or linked again
 	} else if err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -20,8 +19,8 @@ import (
 
 // A hashed file that is absent or wrong may be lost, or its disk may be unmounted or swapped.
 // The daemon writes nothing on that disk, so hashing notes a stamp of the file's folder. The
-// copy counts as lost only while the folder has that stamp. Otherwise it is unavailable, until
-// the disk is back or the operator runs `hash` or `accept-loss`.
+// copy counts as lost only while the folders of all its hashed files have their stamps. Otherwise
+// it is unavailable, until the disk is back or the operator runs `hash` or `accept-loss`.
 
 // noStamp is the stamp of a folder whose file system has nothing to tell it from another disk's.
 const noStamp = "none"
@@ -43,13 +42,25 @@ func (f *Folder) readSource(id mesh.ItemID) (string, error) {
 	return string(data[bytes.LastIndexByte(data, ' ')+1:]), fault.IgnoreMissing(err)
 }
 
-// noteSource records the folder of a link whose file has just been found right.
-// It does not sync: a copy whose link loses its note is only never called lost.
-func (f *Folder) noteSource(id mesh.ItemID, target string) error {
-	now, err := f.stamp(filepath.Dir(target))
-	if _, gone := os.Lstat(target); err != nil || gone != nil {
-		return nil // the stamp may already be that of a bare mount point
+// stampAbove returns the stamp of a file's folder, or "" if that cannot be told.
+func (f *Folder) stampAbove(name string) string {
+	now, err := f.stamp(filepath.Dir(name))
+	if _, gone := os.Lstat(name); err != nil || gone != nil {
+		return "" // the stamp may already be that of a bare mount point
 	}
+	return now
+}
+
+// noteSource records the folder of a link whose file has just been found right.
+func (f *Folder) noteSource(id mesh.ItemID, target string) error {
+	if now := f.stampAbove(target); now != "" {
+		return f.writeSource(id, now)
+	}
+	return nil
+}
+
+// writeSource does not sync: a copy whose link loses its note is only never called lost.
+func (f *Folder) writeSource(id mesh.ItemID, now string) error {
 	if noted, err := f.readSource(id); err != nil || noted == now {
 		return err
 	}
@@ -123,37 +134,21 @@ func (f *Folder) provePlace(ctx context.Context, id mesh.ItemID) error {
 	return f.proveSource(ctx, id)
 }
 
-// proveSource returns nil unless an item is a link into a folder that fails to prove itself, or stands in for one.
+// proveSource returns nil unless an item is a link, and the folder of one of its sources fails to prove itself.
 func (f *Folder) proveSource(ctx context.Context, id mesh.ItemID) error {
-	var target, noted, awaited string
-	path := f.path(content.ItemPath(id))
-	err := f.disks.do(ctx, filepath.Dir(path), func() (err error) {
-		if target = linkTarget(path); target != "" {
-			if noted, err = f.readSource(id); err == nil {
-				awaited, err = f.readMark(awaitedMark, id)
-			}
-		}
-		return err
-	})
-	if err != nil || target == "" {
-		return err
+	files, err := f.sources(ctx, id)
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = f.proveFolderOf(ctx, files[i])
 	}
-	for _, entry := range storage.ParseNames(awaited) {
-		if stamp, name, _ := strings.Cut(entry, " "); name != target {
-			if err := f.proveFolderOf(ctx, name, stamp); err != nil {
-				return err
-			}
-		}
-	}
-	return f.proveFolderOf(ctx, target, noted)
+	return err
 }
 
 // proveFolderOf returns nil if the folder of a hashed file has the stamp that was noted.
-func (f *Folder) proveFolderOf(ctx context.Context, target, noted string) error {
-	if err := f.checkLink(ctx, target); err != nil { // the file was moved, and left a link behind
+func (f *Folder) proveFolderOf(ctx context.Context, file hashedFile) error {
+	if err := f.checkLink(ctx, file.name); err != nil { // the file was moved, and left a link behind
 		return err
 	}
-	dir := filepath.Dir(target)
+	dir := filepath.Dir(file.name)
 	var now string
 	err := f.disks.do(ctx, dir, func() (err error) {
 		if now, err = f.stamp(dir); isGone(err) {
@@ -161,7 +156,7 @@ func (f *Folder) proveFolderOf(ctx context.Context, target, noted string) error 
 		}
 		return err
 	})
-	if err == nil && (now != noted || now == noStamp) {
+	if err == nil && (now != file.stamp || now == noStamp) {
 		return AbsentDiskError{dir}
 	}
 	return err
