@@ -10,17 +10,17 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/auditor"
-	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/publish/mirror"
 )
 
+// The auditor has no verdict yet, and nothing is beside its folder, as through a bind mount.
 func TestAMirrorRefusesAnAuditorsFolder(t *testing.T) {
 	g, data, link := meshtest.New(4).Genesis, t.TempDir(), filepath.Join(t.TempDir(), "www")
 	public := filepath.Join(data, auditor.PublicDir)
 	_, err := publish.OpenAt(public, g, 0, 0)
-	if err := errors.Join(err, os.WriteFile(filepath.Join(public, layout.Latest), nil, 0o600), os.Symlink(public, link)); err != nil {
+	if err := errors.Join(err, os.Symlink(public, link)); err != nil {
 		t.Fatal(err)
 	}
 	for root, refused := range map[string]bool{public: true, link: true, filepath.Join(data, "mirror"): false} {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -52,7 +53,13 @@ func (n *node) openShelf() (*shelf, error) {
 		r = reckoning{}
 	}
 	dir, err := publish.OpenAt(filepath.Join(n.cfg.DataDir, PublicDir), n.cfg.Genesis, n.cfg.Keep, r.present(n.schedule, n.now().Wall))
-	return &shelf{Dir: dir, reckoned: r}, err
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.Ensure(dir.Path(layout.AuditorsMark), nil); err != nil { // a full disk must not keep it from serving
+		n.log.Warn("cannot mark the published folder, to keep mirrors out of it", "error", err)
+	}
+	return &shelf{Dir: dir, reckoned: r}, nil
 }
 
 // keepRetention ages the kept verdicts. A failure costs only space, and so only warns.

@@ -22,6 +22,9 @@ const (
 	Holdings = "v1/holdings"
 )
 
+// AuditorsMark is an empty file in the folder that an auditor publishes in. A mirror refuses such a folder.
+const AuditorsMark = ".auditor"
+
 // ProofHeader holds, in base64, the proof that a request for Latest asked for.
 const ProofHeader = "Auditmesh-Proof"
 

@@ -14,19 +14,21 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// belongsToAuditor reports whether root has a verdict, but neither of the folders that a mirror makes before its first.
+// belongsToAuditor reports whether a folder with a mesh's files has an auditor's mark, or has neither of a mirror's
+// own folders, one of which a mirror makes before anything else. Earlier releases of the auditor leave no mark.
 func belongsToAuditor(root string) bool {
 	has := func(name string) bool {
 		_, err := os.Stat(filepath.Join(root, name))
 		return err == nil
 	}
-	return has(layout.Latest) && !has(storeDir) && !has(explorer.Path)
+	return has(layout.AuditorsMark) || !has(storeDir) && !has(explorer.Path)
 }
 
 // checkVacant refuses a folder that is no mirror yet, if it has something where a
-// mirror writes and deletes. The rest of a web site may be beside it.
+// mirror writes and deletes. The rest of a web site may be beside it. It makes storeDir in a folder that it finds vacant.
 func checkVacant(root string, g *mesh.Genesis) error {
 	// A mirror has both from its first run on, and may lose either.
 	for _, name := range []string{layout.Genesis, layout.Charter(g.Charter.Hash())} {
@@ -48,5 +50,5 @@ func checkVacant(root string, g *mesh.Genesis) error {
 			return fmt.Errorf("%s is in use, and a mirror needs that name; give the mirror a folder of its own", dir)
 		}
 	}
-	return nil
+	return durable.MkdirAll(filepath.Join(root, storeDir))
 }
