@@ -170,15 +170,7 @@ func (r *Release) survey(ctx context.Context, v *Verdict) error {
 	if age := began.Sub(r.surveyed); age >= 0 && age < surveyLife {
 		return nil
 	}
-	charter, err := v.announcedCharter(ctx, v.head.Next.Charter)
-	if err != nil {
-		return err
-	}
-	var auditors []remote.Server
-	for _, a := range charter.Roster {
-		auditors = append(auditors, remote.NewServer(a.URL, r.client.auditors))
-	}
-	err = r.pending.Read(ctx, auditors, func(id ItemID) {
+	err := v.readPending(ctx, r.pending, func(id ItemID) {
 		if r.since[id] > 0 {
 			r.edited[id] = true
 		}

@@ -18,6 +18,8 @@ import (
 type Pending struct {
 	// Listed, if not nil, is called with each provider's record in a change that Read has verified.
 	Listed func(catalog.Provider)
+	// Awaited loses each of its items that is listed or dropped in a change that Read has verified.
+	Awaited map[mesh.ItemID]bool
 
 	seq uint64
 	// tips has the root of each change seq that was met, and the key that may sign the next.
@@ -127,9 +129,17 @@ func (p *Pending) changeEdits(ctx context.Context, s Server, h *catalog.Header, 
 	if p.Listed == nil {
 		keep = nil
 	}
-	charter, err := catalog.ReadEdits(h, body, keep, func(id mesh.ItemID, _ bool) { edited(id) })
+	met := map[mesh.ItemID]bool{}
+	charter, err := catalog.ReadEdits(h, body, keep, func(id mesh.ItemID, _ bool) {
+		if edited(id); p.Awaited[id] {
+			met[id] = true
+		}
+	})
 	if err != nil {
 		return nil, err
+	}
+	for id := range met {
+		delete(p.Awaited, id)
 	}
 	for _, record := range providers {
 		p.Listed(record)

@@ -18,3 +18,22 @@ func FindRelays(nearest Nearest) (hosts []string, _ error) {
 		}
 	}
 }
+
+// RelayEdits returns the entries that the archive lists or drops when it replaces one list of relays by another.
+func RelayEdits(old, hosts []string) map[mesh.ItemID]bool {
+	differing := map[mesh.ItemID]bool{}
+	for _, list := range [][]string{old, hosts} {
+		records := Edits{}
+		records.ReplacePolicy(Policy{}, Policy{Relays: list})
+		for prefix, record := range records {
+			for _, id := range entriesOf(prefix, record) {
+				if differing[id] {
+					delete(differing, id)
+				} else {
+					differing[id] = true
+				}
+			}
+		}
+	}
+	return differing
+}

@@ -3,6 +3,7 @@ package providercmd
 import (
 	"context"
 	"net/netip"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -37,17 +38,20 @@ func (f *providerServeFlags) suggestedRelays(ctx context.Context) []string {
 	return trustedRelays(ctx, f.agent.Relays(ctx), f.anyVerdict(ctx))
 }
 
-// trustedRelays returns the relays of a verdict. The reception's list has no date, and may be
-// a replay, so it counts only until a verdict has any.
+// trustedRelays returns the relays of a verdict, or the reception's list if that is newer. The list has no date, and
+// may be a replay. So it counts only if the changes that the archive has sent since the verdict lead to it.
 func trustedRelays(ctx context.Context, signed []string, v *client.Verdict) []string {
 	if v == nil {
 		return signed
 	}
 	hosts, err := settings.FindRelays(nearestIn(ctx, v)) // the daemon asks again while it lacks relays
-	if err == nil && len(hosts) == 0 {
-		return signed
+	if err != nil || len(signed) == 0 || slices.Equal(hosts, signed) {
+		return hosts
 	}
-	return hosts
+	if newer, _ := v.EditedSince(ctx, settings.RelayEdits(hosts, signed)); !newer {
+		return hosts
+	}
+	return signed
 }
 
 // nearestIn reads the settings of a verdict's catalog.

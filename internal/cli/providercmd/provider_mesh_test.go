@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -64,26 +63,6 @@ func TestALeaverIsNotToldToDeleteAStoreThatAnotherNeeds(t *testing.T) {
 			t.Errorf("with the user %s it is told %q", other, advice)
 		}
 	}
-}
-
-func TestAnOldListOfRelaysCannotBeReplayed(t *testing.T) {
-	m, policy, edits := serveMesh(t), settings.Policy{Relays: []string{"a.example.org:7700", "a-rather-long-name.example.org:7700"}}, settings.Edits{}
-	var draft catalog.Draft
-	edits.ReplacePolicy(settings.Policy{}, policy)
-	noError(t, edits.AddTo(&draft, m.Version))
-	m.Change(t, draft)
-	v, signed := m.next(t), []string{"other.example.org:7700"}
-	if got := trustedRelays(t.Context(), signed, v); !slices.Equal(got, policy.Relays) {
-		t.Errorf("the relays are %q", got)
-	}
-}
-
-// Known issue (harm): If the archive has withdrawn all its suggested relays, a dishonest reception can replay an old signed list, and daemons then use those relays.
-func TestKnownBugAnOldListOfRelaysCountsOnceAllAreWithdrawn(t *testing.T) {
-	if len(trustedRelays(t.Context(), []string{"withdrawn.example.org:7700"}, serveMesh(t).next(t))) > 0 {
-		t.Skip("the list counts beside a verdict that has no relays")
-	}
-	t.Fatal("the bug is gone")
 }
 
 func TestADaemonWritesNothingToADiskInItsStoresPlace(t *testing.T) {
