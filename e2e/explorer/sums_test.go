@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
@@ -24,6 +25,7 @@ const (
 
 // longMesh has pay that is held across the ends of periods, and then paid, refused or still held.
 // At its end a provider has failed, one is suspended, a copy is lost, and one is not due yet.
+// Two items have no finished copy, and some entries are no items.
 func longMesh(t *testing.T) *publishtest.Mesh {
 	founders, items := onSchedule(4, longEpochs), catalogtest.Items(600, 12, 3)
 	founders.Genesis.Charter.Params.MinRuns = 8
@@ -41,7 +43,13 @@ func longMesh(t *testing.T) *publishtest.Mesh {
 		case longEpochs - 1:
 			epoch.Confirmed = []batch.Claim{{Kind: batch.Lost, Provider: items[0].Holders[2].Provider, Item: items[0].ID, Chunks: 1}}
 			items[1].Holders = []catalog.Holder{{Provider: 10}, {Provider: 11, Due: longEpochs + 10}}
-			m.Change(t, catalog.Draft{NotBefore: longEpochs, Items: catalog.Sorted(items[1])})
+			items[2].Holders, items[3].Holders = items[1].Holders[1:], nil
+			note := catalog.Item{ID: mesh.ItemID{7}, Size: catalog.MaxItemSize}
+			draft := catalog.Draft{NotBefore: longEpochs, Items: catalog.Sorted(items[1], items[2], items[3], note)}
+			edits := settings.Edits{}
+			edits.ReplacePolicy(settings.Policy{}, settings.Policy{Relays: []string{"relay.example.org:7700"}})
+			check(t, edits.AddTo(&draft, m.Version))
+			m.Change(t, draft)
 		}
 		m.Close(epoch)
 	}

@@ -33,7 +33,7 @@ for (const [device, viewport] of Object.entries({ desktop: DESKTOP, phone: PHONE
     await page.goto(`${PAGE}#/items`);
     await page.getByRole("button", { name: "Count copies" }).click();
     await sees(page, "the verdict and the bulletin have nothing against it");
-    await sees(page, /^All .* items with a finished copy/);
+    await sees(page, /^All .* items$/);
     assert.deepEqual(await card(page, "Items by good copies").locator("li b").allInnerTexts(), BY_GOOD.map(count));
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), viewport.width);
     await shoot(page, `${device}-copies`);

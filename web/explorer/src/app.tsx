@@ -5,7 +5,7 @@ import { useMemo } from "preact/hooks";
 import { cutoff, isLate } from "../../verifier/src/schedule.js";
 import { server, useCall } from "./client.js";
 import { type Mesh, type Shown, useLatest, useNow } from "./follow.js";
-import { duration, short } from "./format.js";
+import { duration, isWebAddress, short } from "./format.js";
 import { AuditorPage } from "./pages/auditor.js";
 import { AuditorsPage } from "./pages/auditors.js";
 import { Mismatch, TrustPage } from "./pages/fingerprint.js";
@@ -26,6 +26,15 @@ export function App() {
   const mesh = done?.value;
   const pin = useMemo(() => mesh && checkPin(mesh.id, route.meshes), [mesh, route]);
 
+  if (!isWebAddress(server))
+    return (
+      <Frame route={route}>
+        <Notice tone="warn" title="That is not a server's address">
+          “<bdi>{server}</bdi>” follows ?server= in this page's address. Give a whole URL, such as
+          https://auditor.example.org/, or leave that part out.
+        </Notice>
+      </Frame>
+    );
   if (!mesh || !pin) return <Frame route={route}>{failure ? <Problem failure={failure} /> : <Waiting />}</Frame>;
   if (pin.id !== mesh.id)
     return (

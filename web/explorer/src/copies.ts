@@ -1,5 +1,6 @@
 // Items by their number of good copies, as `auditmesh repair status` counts them.
 
+import { toHex } from "../../verifier/src/wire.js";
 import { hasFailed, type Item } from "../../verifier/src/index.js";
 
 /** The last count is of the items with this many good copies or more. */
@@ -12,10 +13,20 @@ function isGood({ status, provider, due, largeLoss }: Item["holders"][number], e
   return served && due <= epoch && !largeLoss && !lapsed;
 }
 
-/** Leaves out the empty item, and those that have no finished copy yet. */
+/** The starts of the IDs of the archive's settings, and of its pointer to the published names. */
+const SETTING = toHex(new TextEncoder().encode("\0\0\0\0am"));
+const POINTER = toHex(new TextEncoder().encode("auditmesh/published/1/"));
+/** The archive's notes state a larger size than this. */
+const LARGEST_ITEM = 2 ** 46 - 2 ** 16;
+
+/** Some entries of the catalog are listed like items, and have no bytes to copy. */
+const needsNoCopy = ({ id, size, holders }: Item) =>
+  holders.length === 0 && (size > LARGEST_ITEM || id.startsWith(POINTER) || (size === 1 && id.startsWith(SETTING)));
+
+/** Leaves out the empty item, which cannot be lost. */
 export function countCopies(items: Item[], epoch: number, suspended: Set<number>) {
   const counted = items
-    .filter(({ size, holders }) => size > 0 && holders.some(({ due }) => due <= epoch))
+    .filter((item) => item.size > 0 && !needsNoCopy(item))
     .map(({ id, size, holders }) => {
       const good = holders.filter((holder) => isGood(holder, epoch) && !suspended.has(holder.provider.id));
       return { id, size, listed: holders.length, good: Math.min(good.length, MOST_GOOD) };

@@ -40,3 +40,11 @@ export function parseHash(text: string): string | undefined {
   const hex = text.replace(/\s/g, "").toLowerCase();
   return /^[0-9a-f]{64}$/.test(hex) ? hex : undefined;
 }
+
+export function isWebAddress(text: string): boolean {
+  try {
+    return ["http:", "https:"].includes(new URL(text).protocol);
+  } catch {
+    return false;
+  }
+}

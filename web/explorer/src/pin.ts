@@ -9,6 +9,8 @@ export interface Pin {
   id: string;
   /** The user gave this fingerprint. Otherwise it is only the first that was seen. */
   confirmed: boolean;
+  /** It is only in the address, and was not pinned, since it does not match. */
+  linked?: boolean;
   /** The browser would not store it. */
   unsaved?: boolean;
 }
@@ -48,7 +50,7 @@ export function checkPin(id: string, linked: string[]): Pin {
   const other = linked.find((text) => parseHash(text) !== id);
   if (other !== undefined) {
     keepInAddress(other);
-    return { id: other, confirmed: true };
+    return { id: other, confirmed: true, linked: true };
   }
   const pin = { id, confirmed: linked.length > 0 || (stored?.confirmed ?? false) };
   return { ...pin, unsaved: !savePin(pin) };

@@ -14,7 +14,7 @@ import {
 import { toColumns } from "./columns.js";
 import { countCopies } from "./copies.js";
 import { type FindingState, stateOf } from "./finding.js";
-import { periodsOf, settle, sumOver } from "./pay.js";
+import { periodsOf, settle, sumOver, total } from "./pay.js";
 import { Recent } from "./recent.js";
 
 /** How many epochs a history shows. */
@@ -59,6 +59,15 @@ async function earningOf(verdict: Verdict, id: number) {
     verdict.header.sections.some(({ name, count }) => name === "job pay" && count > 0);
   const account = mayHold ? (await verdict.ask({ kind: "account", id })).account : undefined;
   return { ...row, held: account?.held ?? 0, jobPay: account?.jobPay };
+}
+
+/** A provider's pay in a verdict and those back to `from`, oldest first, and the first epoch that the server has. */
+async function payBackTo(verdict: Verdict, id: number, from: number) {
+  const entries = await verdict.pay(id, from);
+  const history = entries.flatMap(({ header: { epoch }, provider, held, jobPay }) =>
+    provider ? [{ epoch, value: { ...provider, held, jobPay } }] : [],
+  );
+  return { history: history.reverse(), first: verdict.epoch - entries.length + 1 };
 }
 
 export type Service = Awaited<ReturnType<typeof openService>>;
@@ -118,9 +127,18 @@ export async function openService(server: string, onBytes: (count: number) => vo
     return row;
   }
 
+  /** The newest verdict that the page has. Until it has one, this waits for its first request. */
+  let newest: Promise<Verdict | undefined> | undefined;
+
   return {
     mesh: () => ({ id: genesis.id, name: genesis.name, test: genesis.test, schedule: genesis.schedule }),
-    latest: async (after?: number) => describe(await verifier.latest(after)),
+    async latest(after?: number) {
+      const asked = verifier.latest(after);
+      newest ??= asked.catch(() => undefined);
+      const view = describe(await asked);
+      newest = asked;
+      return view;
+    },
     async at(epoch: number) {
       const verdict = await verifier.at(epoch);
       verdicts.hold(verdict.header.root);
@@ -155,16 +173,18 @@ export async function openService(server: string, onBytes: (count: number) => vo
     },
     wrongJobs: async (root: string, id: number) => (await under(root).ask({ kind: "wrong-jobs", id })).wrongJobs ?? [],
     earning: (root: string, id: number) => earningOf(under(root), id),
-    /** A provider's pay by period, oldest first, for as far back as the server has statements. */
+    /**
+     * A provider's pay by period, oldest first, for as far back as the server has statements. Later verdicts settle
+     * what was held, as for `auditmesh rewards`.
+     */
     async earnings(root: string, id: number) {
       const verdict = under(root);
       const ranges = periodsOf(genesis.schedule.firstEpoch, verdict.epoch);
-      const entries = await verdict.pay(id, ranges[0]?.from ?? verdict.epoch);
-      const history = entries.flatMap(({ header: { epoch }, provider, held, jobPay }) =>
-        provider ? [{ epoch, value: { ...provider, held, jobPay } }] : [],
-      );
-      const pays = settle(history.reverse());
-      return ranges.filter(({ from }) => from > verdict.epoch - entries.length).map((range) => sumOver(range, pays));
+      const { history, first } = await payBackTo(verdict, id, ranges[0]?.from ?? verdict.epoch);
+      const last = total(settle(history), "held") > 0 && (await newest);
+      if (last) history.push(...(await payBackTo(last, id, verdict.epoch + 1)).history);
+      const pays = settle(history);
+      return ranges.filter(({ from }) => from >= first).map((range) => sumOver(range, pays));
     },
     async copies(root: string, suspended: { epoch: number; providers: number[] } | undefined) {
       const verdict = under(root);

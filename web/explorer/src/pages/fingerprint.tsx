@@ -1,13 +1,16 @@
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { Mesh } from "../follow.js";
 import { HashForm } from "../parts/hashform.js";
 import { Card, Facts, Heading, Notice } from "../parts/ui.js";
 import { type Pin, repin } from "../pin.js";
 
-function PinForm({ mesh }: { mesh: Mesh }) {
+/** Its children say how the pin stands, and are not shown beside a refusal. */
+function PinForm({ mesh, children }: { mesh: Mesh; children?: ComponentChildren }) {
   const [other, setOther] = useState<string>();
   return (
     <>
+      {!other && children}
       <p>Get the fingerprint from the archive, not from this server. The page will refuse any other mesh.</p>
       <HashForm
         label="The mesh's fingerprint"
@@ -32,17 +35,18 @@ export function TrustPage({ mesh, pin }: { mesh: Mesh; pin: Pin }) {
       </Heading>
       <Card title="Genesis fingerprint">
         <code class="fingerprint">{mesh.id.replace(/.{8}(?!$)/g, "$& ")}</code>
-        {pin.confirmed ? (
-          <Notice tone="good" title="Pinned">
-            It matches the fingerprint that you gave.
-          </Notice>
-        ) : (
-          <Notice tone="warn" title="First seen">
-            It came from this server on your first visit. A change will be refused, but it has not been compared with
-            anything.
-          </Notice>
-        )}
-        <PinForm mesh={mesh} />
+        <PinForm mesh={mesh}>
+          {pin.confirmed ? (
+            <Notice tone="good" title="Pinned">
+              It matches the fingerprint that you pinned.
+            </Notice>
+          ) : (
+            <Notice tone="warn" title="First seen">
+              It came from this server on your first visit. A change will be refused, but it has not been compared with
+              anything.
+            </Notice>
+          )}
+        </PinForm>
       </Card>
       <Card title="What is checked">
         <Facts
@@ -72,7 +76,12 @@ export function Mismatch({ mesh, pin }: { mesh: Mesh; pin: Pin }) {
         Nothing from this server is shown.
       </Notice>
       <Card title="Genesis fingerprint">
-        <Facts facts={{ Pinned: <code>{pin.id}</code>, Offered: <code>{mesh.id}</code> }} />
+        <Facts
+          facts={{
+            [pin.linked ? "In the address" : pin.confirmed ? "Pinned" : "First seen"]: <code>{pin.id}</code>,
+            Offered: <code>{mesh.id}</code>,
+          }}
+        />
         <PinForm mesh={mesh} />
       </Card>
     </>

@@ -42,7 +42,7 @@ export function OverviewPage({ mesh, view, isLatest }: Shown & { isLatest: boole
                   {count(totals.passingCopies)} of {count(totals.copies)} · {bytes(totals.passingBytes)}
                 </Stat>
               </div>
-              <BulletinCard root={view.root} />
+              <BulletinCard root={view.root} failed={failed(totals)} />
               <Breakdown totals={totals} unallocated={view.unallocated} />
               <History root={view.root} />
             </>

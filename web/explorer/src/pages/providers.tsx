@@ -1,9 +1,11 @@
 import { useEffect, useMemo, useState } from "preact/hooks";
-import { UNIT, WHOLE } from "../../../verifier/src/rows.js";
+import type { Reason } from "../../../verifier/src/index.js";
+import { hasFailed, UNIT, WHOLE } from "../../../verifier/src/rows.js";
 import { useCall } from "../client.js";
 import { type Columns, type Filter, select, type Selection, type SortKey } from "../columns.js";
 import type { Shown } from "../follow.js";
 import { bytes, count, percent } from "../format.js";
+import { useFreshBulletin } from "../parts/bulletin.js";
 import { Badge, Checked, Heading } from "../parts/ui.js";
 import { VirtualList } from "../parts/virtual.js";
 import { link } from "../route.js";
@@ -39,6 +41,7 @@ function List({ columns }: { columns: Columns }) {
   const [selection, setSelection] = useState(lastSelection);
   useEffect(() => void (lastSelection = selection), [selection]);
   const ids = useMemo(() => select(columns, selection), [columns, selection]);
+  const news = useFreshBulletin()?.entries;
   const change = (part: Partial<Selection>) => setSelection({ ...selection, ...part });
   const { search, filter, sort, descending } = selection;
   return (
@@ -73,20 +76,37 @@ function List({ columns }: { columns: Columns }) {
           ))}
         </div>
         {ids.length === 0 && <p class="waiting">No provider matches.</p>}
-        <VirtualList ids={ids} resetOn={selection} row={(id) => <Cells columns={columns} id={id} />} />
+        <VirtualList
+          ids={ids}
+          resetOn={selection}
+          row={(id) => <Cells columns={columns} id={id} news={news?.get(id)} />}
+        />
       </div>
     </>
   );
 }
 
-function Cells({ columns: { names, standings, doubts, values }, id }: { columns: Columns; id: number }) {
+function Cells({
+  columns: { names, standings, doubts, values },
+  id,
+  news,
+}: {
+  columns: Columns;
+  id: number;
+  news: Reason | undefined;
+}) {
+  const standing = standings[id] ?? "unproven";
   const value = (key: SortKey) => values[key][id] ?? 0;
   return [
     id,
     <a href={link({ page: "providers", subject: String(id) })}>
       <bdi>{names[id]}</bdi>
     </a>,
-    <Badge status={standings[id] ?? "unproven"} doubt={doubts[id]} />,
+    news && news !== "answering" && !hasFailed(standing) ? (
+      <Badge status={news} />
+    ) : (
+      <Badge status={standing} doubt={doubts[id]} />
+    ),
     percent(value("score"), UNIT),
     percent(value("failures"), 1),
     count(value("lost")),

@@ -31,24 +31,29 @@ export function WithBulletins({ root, children }: { root: string; children: Comp
   return <News.Provider value={news}>{children}</News.Provider>;
 }
 
-/** A badge, if a fresh bulletin lists the provider. */
-export function Suspension({ id }: { id: number }) {
+/** The newest bulletin, unless it is stale. */
+export function useFreshBulletin(): Bulletin | undefined {
   const bulletin = useContext(News).done?.value;
   const now = useNow();
-  const reason = bulletin && !isStale(bulletin, now) && bulletin.entries.get(id);
+  return bulletin && !isStale(bulletin, now) ? bulletin : undefined;
+}
+
+/** A badge, if a fresh bulletin lists the provider. */
+export function Suspension({ id }: { id: number }) {
+  const reason = useFreshBulletin()?.entries.get(id);
   return reason ? <Badge status={reason} /> : null;
 }
 
 /** The providers that a fresh bulletin suspends, with the epoch that it builds on. */
 export function useSuspended(): { epoch: number; providers: number[] } | undefined {
-  const bulletin = useContext(News).done?.value;
-  const now = useNow();
-  if (!bulletin || isStale(bulletin, now)) return undefined;
+  const bulletin = useFreshBulletin();
+  if (!bulletin) return undefined;
   const providers = [...bulletin.entries].filter(([, reason]) => reason !== "answering").map(([id]) => id);
   return { epoch: bulletin.epoch, providers };
 }
 
-export function BulletinCard({ root }: { root: string }) {
+/** `failed` counts the providers that the verdict has failed, which a bulletin does not list as down. */
+export function BulletinCard({ root, failed }: { root: string; failed: number }) {
   const { done, failure } = useContext(News);
   if (!done && !failure) return null;
   return (
@@ -59,6 +64,12 @@ export function BulletinCard({ root }: { root: string }) {
       ) : (
         <p>This server gives no bulletin. Clients that get none route by the verdict alone.</p>
       )}
+      {failed > 0 && (
+        <p>
+          The verdict itself has failed {plural(failed, "provider")}, which may still be down. A failed provider needs
+          no suspension.
+        </p>
+      )}
     </Card>
   );
 }
@@ -68,7 +79,7 @@ function Entries({ root, bulletin }: { root: string; bulletin: Bulletin }) {
   if (isStale(bulletin, now))
     return <p>By your clock this bulletin is stale, so clients route by the verdict alone.</p>;
   const suspended = [...bulletin.entries].filter(([, reason]) => reason !== "answering");
-  if (suspended.length === 0) return <p>No provider has been suspended since the verdict.</p>;
+  if (suspended.length === 0) return <p>No provider that passed in the verdict has been suspended since.</p>;
   return (
     <>
       <p>

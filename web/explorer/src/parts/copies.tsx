@@ -49,10 +49,7 @@ function Counts({ root }: { root: string }) {
 
 function Scope({ whole, items, byBulletin }: Result<"copies">) {
   return (
-    <Notice
-      tone="plain"
-      title={whole ? `All ${plural(items, "item")} with a finished copy` : `A sample of ${plural(items, "item")}`}
-    >
+    <Notice tone="plain" title={whole ? `All ${plural(items, "item")}` : `A sample of ${plural(items, "item")}`}>
       A copy is good if the verdict {byBulletin ? "and the bulletin have" : "has"} nothing against it.
       {!byBulletin && " Suspensions are not counted, since the page has no fresh bulletin for this epoch."}
       {!whole && (

@@ -40,7 +40,7 @@ function Earnings({ id, periods }: { id: number; periods: Period[] }) {
         {total(periods, "held") > 0 && ` Another ${share("held")} is held until a later verdict settles it.`} For an
         amount of money, run{" "}
         <code>
-          auditmesh rewards --provider {id} --from {from} --to {to} --budget AMOUNT
+          auditmesh rewards --provider id:{id} --from {from} --to {to} --budget AMOUNT
         </code>
         .{fates.includes("unknown") && " That also settles what was held when the provider was emptied or retired."}
       </p>
