@@ -27,6 +27,7 @@ func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remot
 	f := newFollower(genesis, options)
 	slot := max(genesis.Schedule.SlotLength(), leastPause)
 	var succeeded time.Time
+	caughtUp := false
 	for first := true; first || wait.For(ctx, min(slot, eagerPause)); first = false {
 		_, newcomers, known := r.tenants.count()
 		if newcomers == 0 && time.Since(succeeded) < slot {
@@ -39,9 +40,10 @@ func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remot
 		}
 		incomplete := f.pending.Read(ctx, f.auditors, func(mesh.ItemID) {})
 		// A list that may lack the newest providers replaces no older one, which may have them.
-		// After a restart, the first list is by no older verdict than the recorded one.
-		if (incomplete == nil || !known && len(f.keys) > 0) && (known || f.head.Epoch >= f.recorded) {
-			r.SetProviders(maps.Clone(f.keys))
+		// After a restart, the first new list is by no older verdict than the recorded one.
+		if (incomplete == nil || !known && len(f.keys) > 0) && (caughtUp || f.head.Epoch >= f.recorded) {
+			r.keepProviders(maps.Clone(f.keys))
+			caughtUp = true
 		}
 		if err := errors.Join(unrecorded, behind, incomplete); err == nil {
 			succeeded = time.Now()

@@ -45,10 +45,12 @@ type Config struct {
 	Rate, Monthly uint64
 	// CountFile keeps the month's count across restarts. It may be empty.
 	CountFile string
-	Log       *slog.Logger
+	// ProvidersFile keeps the list of providers across restarts. It may be empty.
+	ProvidersFile string
+	Log           *slog.Logger
 }
 
-// Relay is one relay. It forwards only health checks and dial-backs until SetProviders is called.
+// Relay is one relay. It forwards only health checks and dial-backs until it has a list of providers.
 type Relay struct {
 	config  Config
 	hub     *tunnel.Hub
@@ -77,6 +79,7 @@ func New(config Config) (*Relay, error) {
 		strangers: crowd.NewRoom(cmp.Or(config.Connections, DefaultConnections)),
 	}
 	r.metrics, r.transport = newMetrics(r), r.newTransport()
+	r.loadProviders()
 	return r, nil
 }
 

@@ -46,7 +46,7 @@ It needs no key, stores no items, and forwards for nobody outside the mesh.`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
 	f.mesh.Add(cmd)
-	cmd.Flag("state").Usage = "`folder` for the latest verdict, which names the auditors, and the count of this month's traffic (default: under ~/.local/state/auditmesh)"
+	cmd.Flag("state").Usage = "`folder` for the latest verdict, the list of providers and the count of this month's traffic (default: under ~/.local/state/auditmesh)"
 	flags := cmd.Flags()
 	flags.StringVar(&f.config.Address, "address", "", "`host:port` at which others reach the relay")
 	flags.StringVar(&f.listen, "listen", "", "`address` to listen on (default: the port of --address)")
@@ -71,6 +71,9 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer c.Close()
+	if err := f.nameFiles(c.Genesis().ID()); err != nil {
+		return err
+	}
 	f.config.Log = log
 	server, err := relay.New(f.config)
 	if err != nil {
@@ -113,7 +116,7 @@ func recorder(c *client.Client) relay.Recorder {
 }
 
 // complete checks the flags, and fills in those whose default depends on another.
-func (f *relayFlags) complete() (err error) {
+func (f *relayFlags) complete() error {
 	if err := relayed.CheckHost(f.config.Address); err != nil {
 		return exit.UsageError(fmt.Errorf("--address: %w", err))
 	}
@@ -124,14 +127,22 @@ func (f *relayFlags) complete() (err error) {
 		_, port, _ := net.SplitHostPort(f.config.Address)
 		f.listen = ":" + port
 	}
-	if f.config.Monthly == 0 {
-		return nil
-	}
+	return nil
+}
+
+// nameFiles chooses where in the state folder the relay keeps its own files.
+func (f *relayFlags) nameFiles(meshID mesh.Hash) (err error) {
 	dir := f.mesh.Options.StateDir
 	if dir == "" {
-		if dir, err = durable.StateHome(); err != nil {
+		if dir, err = durable.StateHome(); err != nil && f.config.Monthly > 0 {
 			return fmt.Errorf("--monthly-traffic needs --state for its count: %w", err)
+		} else if err != nil {
+			return nil // the client reports that it has no folder
 		}
+	}
+	f.config.ProvidersFile = filepath.Join(dir, "relay-providers-"+meshID.Short()+".json")
+	if f.config.Monthly == 0 {
+		return nil
 	}
 	f.config.CountFile = filepath.Join(dir, "relay-"+mesh.Sum("relay address", []byte(f.config.Address)).Short()+".json")
 	return durable.MkdirAll(dir)
