@@ -108,3 +108,16 @@ func TestAnIntactFileKeepsItsOwnerAndGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIntactFileWithTwoNamesKeepsItsSetIDBits(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	f.Write("a", []byte("data"))
+	path, mode := f.DataPath("a"), os.ModeSetgid|0o755
+	check(t, errors.Join(os.Chmod(path, mode), os.Link(path, f.DataPath("b"))))
+	placeTwoCopies(f)
+	check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
+	if got := restore(f, f.Data, false); got.Failed.Count > 0 || must(os.Stat(path)).Mode() != mode {
+		t.Errorf("its mode is %v: %+v", must(os.Stat(path)).Mode(), got)
+	}
+}

@@ -157,7 +157,7 @@ func (r *Restorer) link(w wanted) error {
 	return incomplete(setTime(dir.Root, name, w.File))
 }
 
-// fetch downloads a file, in place of old unless that is nil. With keepOwner, the new file takes its owner and group.
+// fetch downloads a file, in place of old unless that is nil. With keepOwner, the new file takes its owner, group and set-ID bits.
 func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, old *occupant, keepOwner bool) error {
 	file := durable.Resumable{Dir: dir, Name: slashed.Base(w.name), Version: w.ID[:], Perm: 0o600}
 	if old != nil {
@@ -177,7 +177,9 @@ func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, old *occup
 			return download.Resume(ctx, r.reader.Fetcher, it, part, progress)
 		})
 		if err == nil && keepOwner && osfile.HasModes {
-			err = part.Chown(osfile.Owner(old.FileInfo))
+			if err = part.Chown(osfile.Owner(old.FileInfo)); err == nil && old.Mode()&setID != 0 {
+				err = part.Chmod(old.Mode())
+			}
 		}
 		if err == nil {
 			openEarly(part, w.File)
