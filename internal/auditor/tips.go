@@ -49,7 +49,7 @@ func (n *node) takeAdmission(w http.ResponseWriter, r *http.Request) {
 
 // checkAdmission refuses one that would take a part of this auditor's share for nothing.
 func (n *node) checkAdmission(a *batch.Admission, latest *held) error {
-	if now, _, _ := n.schedule.At(n.seams.Now()); a.Epoch < now || a.Epoch > now+1 {
+	if now, _, _ := n.schedule.At(n.steadyTime()); a.Epoch < now || a.Epoch > now+1 {
 		return fmt.Errorf("the admission is for epoch %d, and this is epoch %d", a.Epoch, now)
 	}
 	planned, _ := n.terms(latest, a.Epoch)
