@@ -18,10 +18,13 @@ Under rules 6 every auditor makes one such read, and the admission counts only i
 
 Two drafts would have let a provider keep missing copies unasked and paid for. In one, an unconfirmed admission stopped the draws each time that it was heard. In the other, only a liar's forked batch carried a confirmed one. `TestAdmissionsThatNeverCountHideALossForOneVerdictAtMost` covers both.
 
+An independent test of the fix, by a model, found it void behind relays: the daemon dropped all headers of a read whose tries it shares. That header now passes, and is part of what makes tries the same.
+`TestASharedReadNamesItsAdmissionAndSpoilsNoTryThatNamesNone` shows it.
+
 **Cost.** Each admission takes up to one read and 32 bytes from each auditor. One that is handed over in an epoch's last slot counts a verdict later, and so may many at a provider with one run, which has room for two such reads a slot.
 One whose daemon stops or restarts before it is confirmed counts only once it is made again. A provider that owns up only in a last slot is paid for those copies for one more epoch.
 `client.Admit` no longer speaks for a provider whose daemon owns up by itself.
 
-**What is left.** Where the listed daemon has no key or is of an earlier release, a confirmation is still a sample.
+**What is left.** Where the listed daemon has no key or is of an earlier release, a confirmation is still a sample. So it is if one of its relays lies, since letting one relay disown an admission would let it block true ones.
 
 **Tests.** `TestADaemonDisownsAnAdmissionThatItHasNotMade`, `TestOneLiarCannotCarryAnOldDaemonsAdmissionOfIntactCopies`, `TestAnAdmissionCountsOnlyIfMoreThanFAuditorsConfirmIt`.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -18,8 +19,9 @@ const (
 	// sharedTime is how long the store has for a shared read, and how long its answer is then kept.
 	sharedTime = 30 * time.Second
 	// maxShared bounds the answers kept, to about 30 MB. Beyond it, each try reads for itself.
-	maxShared = 4096
-	maxTag    = 32
+	maxShared  = 4096
+	maxTag     = 32
+	maxSubject = 2 * len(mesh.Hash{})
 )
 
 // sharedReads gives all tries of one challenge-sized read the same answer, from one read of the store.
@@ -35,9 +37,10 @@ type sharedReads struct {
 
 // sharedKey has all that the answer depends on. So a relay, which sees the tag first, cannot spoil it for the others.
 type sharedKey struct {
-	tag  string
-	item mesh.ItemID
-	want content.Range
+	tag       string
+	admission string // the subject of the one that the read tests, if any
+	item      mesh.ItemID
+	want      content.Range
 }
 
 func newSharedReads(routes http.Handler) *sharedReads {
@@ -65,12 +68,12 @@ func (s *sharedReads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // find returns nil for a request that is not shared.
 func (s *sharedReads) find(r *http.Request) (answer *sharedAnswer, isFirst bool) {
-	tag := r.Header.Get(relayed.ReadHeader)
+	tag, admission := r.Header.Get(relayed.ReadHeader), r.Header.Get(batch.SubjectHeader)
 	item, want, err := content.ParseRead(r.URL.Path, r.URL.RawQuery)
-	if err != nil || r.Method != http.MethodGet || tag == "" || len(tag) > maxTag || !relayed.IsShort(want) {
+	if err != nil || r.Method != http.MethodGet || tag == "" || len(tag) > maxTag || len(admission) > maxSubject || !relayed.IsShort(want) {
 		return nil, false
 	}
-	key := sharedKey{tag, item, want}
+	key := sharedKey{tag, admission, item, want}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if answer = s.answers[key]; answer != nil || len(s.answers) >= maxShared {
@@ -97,7 +100,7 @@ func (s *sharedReads) fill(answer *sharedAnswer, r *http.Request) {
 		}
 	}()
 	bare := r.WithContext(ctx)
-	bare.Header = http.Header{}
+	bare.Header = http.Header{batch.SubjectHeader: {answer.key.admission}}
 	s.routes.ServeHTTP(answer, bare)
 }
 
