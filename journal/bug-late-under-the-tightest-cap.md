@@ -18,4 +18,6 @@ Spot checks now also leave a provider's room to restorations. That alone changed
 **What is left.** The first release's target was that none is late, and it is not met. About 1 to 2% of those repairs and 3% of those losses are. The five first losses were all hit in the eighth slot, and their tests needed more reads than the last slots have.
 [Some lateness cannot be avoided](limit-votes-under-the-cap.md), but that does not prove these rates to be the least.
 
+The simulation had pinned its genesis, to keep the draws with which a first loss was in time. It founds its mesh under the default rules again. So a change of the defaults draws anew, and can meet the fault that is left.
+
 **Tests.** `TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap`, whose limit for repairs went from 14% to 3%, `TestAClaimThatARepairOvertookPutsNoAccuserLast`, `TestAFirstLossIsInTimeAlthoughItsControlIsLostToo`.

@@ -28,9 +28,6 @@ import (
 )
 
 const (
-	// foundingRules are in the genesis, whose hash seeds every draw. They are fixed so that a
-	// seed draws the same challenges whatever the newest rules are, which every epoch runs under.
-	foundingRules = 4
 	// caseSteps is how often in a slot an auditor is asked for its next reads.
 	caseSteps = 6
 	// leastPlacementsPerRun is the least that a charter may have.
@@ -80,7 +77,6 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 	m := &caseMesh{rand: rand.New(rand.NewPCG(o.Seed, uint64(len(providers)))), providers: providers, name: name, progress: o.Progress}
 	test := meshtest.New(o.Auditors)
 	test.Genesis.Name = fmt.Sprintf("cases %d", o.Seed)
-	test.Genesis.Charter.Params.Rules = foundingRules
 	if o.OneRun {
 		test.Genesis.Charter.Params.MinRuns = uint64(o.Auditors)
 	} else if !o.Defaults { // each provider gets the runs that it would from a full roster, and so the same cap on its load
@@ -94,7 +90,7 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 		return nil, err
 	}
 	m.id, m.table, m.state = m.Genesis.ID(), verdict.Origin(m.Genesis), new(docket.State)
-	if err := m.beginUnderNewestRules(); err != nil {
+	if err := m.giveKeys(); err != nil {
 		return nil, err
 	}
 	view := audit.View{Catalog: m.Version, Charter: m.Version.Charter()}
@@ -110,12 +106,9 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 	return m, nil
 }
 
-// beginUnderNewestRules puts a change of the rules in force from the first epoch.
-// The same change gives a key to each provider that withdraws its losses.
-func (m *caseMesh) beginUnderNewestRules() (err error) {
-	charter := *m.Genesis.Charter
-	charter.Params.Rules = score.NewestRules
-	change := catalog.Draft{Charter: &charter}
+// giveKeys gives one to each provider that withdraws its losses, by a change that is in force from the first epoch.
+func (m *caseMesh) giveKeys() (err error) {
+	var change catalog.Draft
 	for _, p := range m.Version.Providers() {
 		if m.providers[p.ID].withdraws {
 			p.Kind, p.Key = catalog.Daemon, catalogtest.ProviderKey(p.ID).Public().Sign
