@@ -51,8 +51,13 @@ func newSite(t *testing.T, archive string) *site {
 		}
 	}
 	s.build()
-	s.behind = time.Now().Unix() - must(strconv.ParseInt(strings.TrimSpace(s.said("stopped")), 10, 64)) - 1
+	s.rewind()
 	return s
+}
+
+// rewind sets the programs' clock to just after the recording.
+func (s *site) rewind() {
+	s.behind = time.Now().Unix() - must(strconv.ParseInt(strings.TrimSpace(s.said("stopped")), 10, 64)) - 1
 }
 
 // build compiles the program with a clock that SECONDS_BEHIND sets back. With the

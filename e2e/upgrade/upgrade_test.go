@@ -36,24 +36,18 @@ type file struct {
 
 // The recorded meshes share their addresses, so they run one after another.
 func TestAMeshOfEachReleaseCarriesOn(t *testing.T) {
-	for _, release := range []string{"first-release", "928f8b1", "840c2e0", "1cde446b"} {
-		t.Run(release, func(t *testing.T) { carriesOn(newSite(t, "testdata/"+release+".tar.gz")) })
+	for _, release := range []string{"first-release", "928f8b1", "840c2e0", lastRelease} {
+		t.Run(release, func(t *testing.T) { carriesOn(newSite(t, "testdata/"+release+".tar.gz"), release) })
 	}
 }
 
-func carriesOn(s *site) {
+func carriesOn(s *site, release string) {
 	var last verdict
 	s.check(json.Unmarshal([]byte(s.said("verdict.json")), &last))
 	s.opensWithNothingRunning(last)
 
-	for i := range providers {
-		name := fmt.Sprint("p", i)
-		s.start("provider", "serve", "--dir", name, "--key", name+".key", "--jobs", "1", "--listen", fmt.Sprint(subnet, 20+i, ":28500"))
-	}
-	for i := range auditors {
-		name, host := fmt.Sprint("a", i), fmt.Sprint(subnet, 10+i)
-		s.start("auditor", "--data-dir", name, "--key", name+".key", "--peer-listen", host+":28400", "--listen", host+":28401")
-	}
+	s.startProviders()
+	s.startAuditors()
 	s.restartMesh()
 	s.until("every auditor reports under the old rules", func() bool { return s.latest() > last.Epoch+1 && s.allReport() })
 	s.keepsWhatWasStored(last)
@@ -82,7 +76,21 @@ func carriesOn(s *site) {
 		s.run("verify", "--epoch", strconv.Itoa(epoch+1))
 	}
 	s.checksInTypeScript("http://" + subnet + "10:28401")
-	s.convertsItsNames()
+	s.convertsItsNames(release != lastRelease)
+}
+
+func (s *site) startProviders(flags ...string) {
+	for i := range providers {
+		name := fmt.Sprint("p", i)
+		s.start(append([]string{"provider", "serve", "--dir", name, "--key", name+".key", "--jobs", "1", "--listen", fmt.Sprint(subnet, 20+i, ":28500")}, flags...)...)
+	}
+}
+
+func (s *site) startAuditors() {
+	for i := range auditors {
+		name, host := fmt.Sprint("a", i), fmt.Sprint(subnet, 10+i)
+		s.start("auditor", "--data-dir", name, "--key", name+".key", "--peer-listen", host+":28400", "--listen", host+":28401")
+	}
 }
 
 // restartMesh requires a plain submit to do, unless the last verdict was over two epochs
@@ -109,7 +117,7 @@ func (s *site) restartMesh() {
 }
 
 // convertsItsNames checks that the names are whole before and after place turns the manifest into a snapshot.
-func (s *site) convertsItsNames() {
+func (s *site) convertsItsNames(hadManifest bool) {
 	recovered := func(folder string) []file {
 		s.run("archive", "recover", "--archive", folder, "--genesis", "genesis.json", "--archive-secret", "archive/archive.key")
 		return ask[[]file](s, "archive", "files", "--archive", folder)
@@ -124,7 +132,9 @@ func (s *site) convertsItsNames() {
 	if after := s.run("archive", "files", "--all", "--json"); after != before {
 		s.Errorf("the manifest had\n%s\nand the snapshot has\n%s", before, after)
 	}
-	s.check(os.Remove(s.path("archive/manifest.jsonl.converted")))
+	if hadManifest {
+		s.check(os.Remove(s.path("archive/manifest.jsonl.converted")))
+	}
 	if got := recovered("from-snapshot"); !slices.Equal(got, s.files()) {
 		s.Errorf("the stored snapshot gives %v, want %v", got, s.files())
 	}
