@@ -82,7 +82,7 @@ func carriesOn(s *site, release string) {
 func (s *site) startProviders(flags ...string) {
 	for i := range providers {
 		name := fmt.Sprint("p", i)
-		s.start(append([]string{"provider", "serve", "--dir", name, "--key", name+".key", "--jobs", "1", "--listen", fmt.Sprint(subnet, 20+i, ":28500")}, flags...)...)
+		s.start(append([]string{"provider", "serve", "--dir", name, "--key", name + ".key", "--jobs", "1", "--listen", fmt.Sprint(subnet, 20+i, ":28500")}, flags...)...)
 	}
 }
 
