@@ -31,6 +31,10 @@ func (m *Machine) runArchive(ctx context.Context) error {
 	if err := os.CopyFS(folder, os.DirFS(m.path("archive"))); err != nil {
 		return err
 	}
+	// The original folder runs no command, so the copy may start the mesh.
+	if err := os.RemoveAll(filepath.Join(folder, "founding-word")); err != nil {
+		return err
+	}
 	submit := func(ctx context.Context) {
 		for wait.For(ctx, record.Tick) && m.command(ctx, "archive", "submit", "--archive", folder).Run() != nil {
 			continue
