@@ -30,6 +30,12 @@ func (r *Rejection) Temporary() bool {
 	return r.Status == http.StatusTooManyRequests || r.Status >= http.StatusInternalServerError
 }
 
+// Unreached reports whether an error of Client.Test means that the server has tried the address in vain.
+func Unreached(err error) bool {
+	rejection, rejected := errors.AsType[*Rejection](err)
+	return rejected && rejection.Status == http.StatusBadRequest
+}
+
 // A Client calls one server.
 type Client struct {
 	URL  string

@@ -177,6 +177,10 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	}
 	n.checked = v
 	n.followReception(ctx, v.Verdict)
+	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL && n.agent.Test(ctx, v.row.URL) != nil {
+		// Another daemon with this key had its address listed, and has stopped.
+		_, _ = n.member.Update(func(s *member.State) { s.URL = v.row.URL })
+	}
 	if v.row == nil && !n.retired {
 		n.watchRetirement(ctx, v.Verdict, state)
 	}

@@ -102,6 +102,8 @@ func (v *ownVerdict) suspension(ctx context.Context) (client.Reason, error) {
 	b, err := v.Bulletin(ctx, v.row.ID)
 	if err == nil && b.Stale {
 		err = errors.New("the auditors' newest bulletin is stale, or this machine's clock is wrong")
+	} else if err == nil && b.Epoch > v.Epoch && !b.Reason(v.row.ID).Listed() { // a bulletin leaves out those that its verdict has failed
+		err = errors.New("the daemon has yet to read the verdict that the newest bulletin builds on")
 	}
 	return b.Reason(v.row.ID), err
 }
@@ -115,7 +117,7 @@ func (d shownDaemon) Reach(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", page.ErrUntested, cmp.Or(err, errors.New("the archive has yet to list one")))
 	}
 	err = d.agent.Test(ctx, state.URL)
-	if refusal, refused := errors.AsType[*reception.Rejection](err); err == nil || refused && refusal.Status == http.StatusBadRequest {
+	if err == nil || reception.Unreached(err) {
 		return err // the reception has tried the address
 	}
 	return fmt.Errorf("%w: %w", page.ErrUntested, err)

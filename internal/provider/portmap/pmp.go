@@ -23,16 +23,17 @@ func findPMP(context.Context) (router, error) {
 	return pmpRouter{natpmp.NewClientWithTimeout(ip, pmpLimit)}, nil
 }
 
-func (r pmpRouter) forward(_ context.Context, inside, outside uint16) (netip.AddrPort, error) {
+func (r pmpRouter) forward(_ context.Context, inside, outside uint16) (grant, error) {
 	address, err := r.client.GetExternalAddress()
 	if err != nil {
-		return netip.AddrPort{}, err
+		return grant{}, err
 	}
 	mapped, err := r.client.AddPortMapping("tcp", int(inside), int(outside), int(Lease/time.Second))
 	if err != nil {
-		return netip.AddrPort{}, err
+		return grant{}, err
 	}
-	return netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), mapped.MappedExternalPort), nil
+	at := netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), mapped.MappedExternalPort)
+	return grant{at, time.Duration(mapped.PortMappingLifetimeInSeconds) * time.Second}, nil
 }
 
 func (r pmpRouter) remove(_ context.Context, inside, _ uint16) error {

@@ -3,9 +3,11 @@ package portmap
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/huin/goupnp"
@@ -30,17 +32,28 @@ type wanService interface {
 type upnpRouter struct {
 	service wanService
 	local   net.IP // this machine's address towards the router
+	isOwn   func(net.IP) bool
+	seed    uint64 // Mapping.Seed
+}
+
+// isOwn reports false if this machine is known not to have an address.
+func isOwn(ip net.IP) bool {
+	own, err := net.InterfaceAddrs()
+	return err != nil || slices.ContainsFunc(own, func(a net.Addr) bool {
+		network, ok := a.(*net.IPNet)
+		return ok && network.IP.Equal(ip)
+	})
 }
 
 // findUPnP searches the local networks by multicast. Routers of version 2 also answer a search for version 1.
-func findUPnP(ctx context.Context) (router, error) {
+func findUPnP(ctx context.Context, seed uint64) (router, error) {
 	devices, err := goupnp.DiscoverDevicesCtx(ctx, "urn:schemas-upnp-org:device:InternetGatewayDevice:1")
 	if err != nil {
 		return nil, err
 	}
 	for _, device := range devices {
 		for _, service := range wanServices(device) {
-			found := upnpRouter{service, device.LocalAddr}
+			found := upnpRouter{service, device.LocalAddr, isOwn, seed}
 			if ip, err := found.outsideIP(ctx); err == nil && !ip.IsUnspecified() {
 				return found, nil
 			}
@@ -75,25 +88,29 @@ func (r upnpRouter) outsideIP(ctx context.Context) (netip.Addr, error) {
 	return netip.ParseAddr(text)
 }
 
-func (r upnpRouter) forward(ctx context.Context, inside, outside uint16) (netip.AddrPort, error) {
+func (r upnpRouter) forward(ctx context.Context, inside, outside uint16) (grant, error) {
+	if !r.isOwn(r.local) {
+		_ = r.remove(ctx, inside, outside) // some routers let only that address remove it
+		return grant{}, fmt.Errorf("this machine no longer has the address %v", r.local)
+	}
 	ip, err := r.outsideIP(ctx)
 	if err != nil {
-		return netip.AddrPort{}, err
+		return grant{}, err
 	}
-	lease := uint32(Lease / time.Second)
+	lease, ports := uint32(Lease/time.Second), rand.NewPCG(r.seed, uint64(inside))
 	for range portTries {
 		err = r.service.AddPortMappingCtx(ctx, "", outside, "TCP", inside, r.local.String(), true, "auditmesh provider", lease)
 		refusal, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
 		case !refused:
-			return netip.AddrPortFrom(ip, outside), err
+			return grant{netip.AddrPortFrom(ip, outside), Lease}, err
 		case refusal.Detail.UPnPError.Errorcode == onlyPermanentLeases:
 			lease = 0
 		default:
-			outside = 20000 + rand.N[uint16](10000)
+			outside = 20000 + uint16(ports.Uint64()%10000)
 		}
 	}
-	return netip.AddrPort{}, err
+	return grant{}, err
 }
 
 func (r upnpRouter) remove(ctx context.Context, _, outside uint16) error {

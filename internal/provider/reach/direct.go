@@ -2,6 +2,7 @@ package reach
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -10,12 +11,15 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/provider/portmap"
 )
 
 // askLimit is the time for one of Config's functions, and removeLimit for removing the mapping.
 const askLimit, removeLimit = 30 * time.Second, 2 * time.Second
+
+var errNotPublic = errors.New("it is no public IPv4 address")
 
 // directWay finds the address at which the daemon's own port can be reached.
 type directWay struct {
@@ -26,11 +30,14 @@ type directWay struct {
 	mapping        portmap.Mapping
 	candidates     []netip.AddrPort // as of the last test
 	looked, tested time.Time
+	hadRelays      bool
 }
 
 func newDirectWay(l *Listener, listed string) *directWay {
 	own, _ := netip.ParseAddrPort(l.Addr().String())
 	d := &directWay{Listener: l, host: listed, mapping: portmap.Mapping{Inside: own.Port(), Outside: own.Port()}}
+	key := l.config.Secret.Public().Sign
+	d.mapping.Seed = binary.BigEndian.Uint64(key[:])
 	if outside, err := netip.ParseAddrPort(listed); err == nil {
 		d.mapping.Outside = outside.Port()
 	}
@@ -44,7 +51,8 @@ func (d *directWay) tend(hasRelays bool) {
 	if stranded {
 		pause = d.config.checkPause()
 	}
-	if time.Since(d.looked) < pause {
+	lostRelays := d.hadRelays && !hasRelays
+	if d.hadRelays = hasRelays; time.Since(d.looked) < pause && !lostRelays {
 		return
 	}
 	d.looked = time.Now()
@@ -92,7 +100,7 @@ func (d *directWay) seenAt(ask bool) (netip.AddrPort, error) {
 }
 
 // firstWorking returns the first candidate that passes its test and is this machine's, or else adds their errors to reasons.
-// A candidate that may be somebody else's leaves the way as it is.
+// A candidate that could not be tested, or may be somebody else's, leaves the way as it is.
 func (d *directWay) firstWorking(mapped []netip.AddrPort, reasons error) (host string, _ error) {
 	for _, candidate := range slices.Compact(slices.Clone(d.candidates)) {
 		err := d.test(candidate)
@@ -100,6 +108,8 @@ func (d *directWay) firstWorking(mapped []netip.AddrPort, reasons error) (host s
 			if err = d.confirm(candidate, mapped); err == nil {
 				return candidate.String(), nil
 			}
+		}
+		if !errors.Is(err, errNotPublic) && !reception.Unreached(err) {
 			host, d.tested = d.host, time.Time{}
 		}
 		reasons = errors.Join(reasons, fmt.Errorf("%v: %w", candidate, err))
@@ -125,7 +135,7 @@ func (d *directWay) confirm(candidate netip.AddrPort, mapped []netip.AddrPort) e
 
 func (d *directWay) test(candidate netip.AddrPort) error {
 	if !candidate.Addr().Is4() || !fetch.Permitted(candidate.Addr(), d.config.Allow) {
-		return errors.New("it is no public IPv4 address")
+		return errNotPublic
 	}
 	if d.config.Test == nil {
 		return nil

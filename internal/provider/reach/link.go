@@ -117,6 +117,13 @@ func (k *link) works() bool {
 	return err == nil
 }
 
+// mayWork is works without the wait: it is true until the first attempt has failed.
+func (k *link) mayWork() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.err == nil
+}
+
 // spent reports whether the relay has failed for long enough to be replaced.
 func (k *link) spent() bool {
 	lasted, _ := k.trouble()

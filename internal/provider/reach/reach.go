@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,8 @@ type Config struct {
 	// Confirm returns nil if others, who are independent of PublicIP and Test, see this machine at an address.
 	// Anyone who forwards to the daemon's port passes Test. Without Confirm, PublicIP is believed.
 	Confirm func(context.Context, netip.Addr) error
-	// Test has a URL dialled from outside. Without it, the only direct way is a mapped port with a public address.
+	// Test has a URL dialled from outside, as reception.Client.Test does.
+	// Without it, the only direct way is a mapped port with a public address.
 	Test func(ctx context.Context, url string) error
 	// Allow lists private networks that relays, and the router's outside address, may be in.
 	Allow []netip.Prefix
@@ -159,7 +161,7 @@ func (l *Listener) run() {
 	relays, direct := newRelaySet(l, listed.Relays), newDirectWay(l, listed.Direct)
 	defer direct.close()
 	for first := true; first || wait.For(l.ctx, l.config.retryPause()); first = false {
-		direct.tend(len(relays.listed) > 0)
+		direct.tend(slices.ContainsFunc(relays.listed, (*link).mayWork))
 		relays.tend(direct.host != "")
 		if l.ctx.Err() == nil {
 			address := relayed.Address{Key: l.config.Secret.Public().Sign, Direct: direct.host, Relays: relays.hosts()}

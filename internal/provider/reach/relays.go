@@ -20,6 +20,8 @@ const (
 	formerTime = 24 * time.Hour
 	// maxHost is the longest host:port of which three fit in a URL beside a direct way.
 	maxHost = 128
+	// sideBySide is how many suggestions are tried at once after one has failed.
+	sideBySide = 16
 )
 
 // relaySet chooses a daemon's relays, and replaces those that fail.
@@ -32,6 +34,7 @@ type relaySet struct {
 	hasDirect bool
 	untried   []string // of the last list of suggestions
 	asked     time.Time
+	early     map[string]*link // to some of those, opened ahead of their turn
 }
 
 type formerLink struct {
@@ -40,7 +43,7 @@ type formerLink struct {
 }
 
 func newRelaySet(l *Listener, listed []string) *relaySet {
-	s := &relaySet{Listener: l, lacking: errors.New("no relay is known")}
+	s := &relaySet{Listener: l, lacking: errors.New("no relay is known"), early: map[string]*link{}}
 	if len(l.config.Pinned) > 0 {
 		listed = l.config.Pinned
 	}
@@ -68,6 +71,10 @@ func (s *relaySet) tend(hasDirect bool) {
 	}
 	for len(s.listed)-len(s.spent()) < want && s.recruit() { //nolint:revive // recruit does the work
 	}
+	for _, k := range s.early {
+		k.close()
+	}
+	clear(s.early)
 	if len(s.spent()) > 0 && (len(s.listed) > leastRelays || s.listed[0].spent()) {
 		s.dropSpent()
 	}
@@ -115,8 +122,23 @@ func (s *relaySet) recruit() bool {
 			return true
 		}
 		s.lacking = fmt.Errorf("relay %s: %w", relay, err)
+		s.openEarly()
 	}
 	return false
+}
+
+// openEarly tries the next suggestions side by side, so that those that hang cost one time limit together.
+func (s *relaySet) openEarly() {
+	for _, relay := range s.untried[:min(len(s.untried), sideBySide)] {
+		linked := s.early[relay] != nil || slices.Contains(s.hosts(), relay) || s.formerIndex(relay) >= 0
+		if !linked && relayed.CheckHost(relay) == nil {
+			s.early[relay] = s.link(relay)
+		}
+	}
+}
+
+func (s *relaySet) formerIndex(relay string) int {
+	return slices.IndexFunc(s.former, func(f formerLink) bool { return f.relay == relay })
 }
 
 // try lists a relay if it works.
@@ -124,7 +146,7 @@ func (s *relaySet) try(relay string) error {
 	if err := relayed.CheckHost(relay); err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(s.former, func(f formerLink) bool { return f.relay == relay }); i >= 0 {
+	if i := s.formerIndex(relay); i >= 0 {
 		_, err := s.former[i].trouble()
 		if err == nil {
 			s.listed = append(s.listed, s.former[i].link)
@@ -132,7 +154,10 @@ func (s *relaySet) try(relay string) error {
 		}
 		return err
 	}
-	k := s.link(relay)
+	k := s.early[relay]
+	if delete(s.early, relay); k == nil {
+		k = s.link(relay)
+	}
 	if _, err := k.trouble(); err != nil {
 		k.close()
 		return err
@@ -146,7 +171,7 @@ func (s *relaySet) askForSuggestions() {
 	pause := s.config.calmPause()
 	if !slices.ContainsFunc(s.listed, (*link).works) && !s.hasDirect {
 		pause = s.config.checkPause()
-	} else if len(s.spent()) > 0 {
+	} else if len(s.spent()) > 0 || len(s.listed) == 0 {
 		pause = s.config.Patience
 	}
 	if time.Since(s.asked) < pause {

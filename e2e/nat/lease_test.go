@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // shortLeases is a NAT-PMP gateway that grants each mapping for a second. It counts the grants.
@@ -43,12 +42,8 @@ func shortLeases(router *machine) *atomic.Int32 {
 	return grants
 }
 
-// The daemon renews after five minutes, so a slow machine cannot change the result.
-//
-// Known issue (harm): The daemon ignores the lifetime that a NAT-PMP gateway grants. If that is under five minutes, the
-// port closes between renewals, and a provider with no relays fails.
-// To avoid it: Forward the port by hand, or use relays.
-func TestKnownBugAShortLeaseIsNotRenewed(t *testing.T) {
+// A daemon that ignored the lifetime would renew after five minutes. Package portmap tests the exact time.
+func TestAShortLeaseIsRenewed(t *testing.T) {
 	_, router := newInternet(t)
 	home, grants := newHome(router, 2), shortLeases(router)
 	home.shell("mkdir attic")
@@ -59,7 +54,11 @@ func TestKnownBugAShortLeaseIsNotRenewed(t *testing.T) {
 	home.launch("attic", daemon)
 	home.loggedURL("attic")
 	first := grants.Load()
-	time.Sleep(time.Second)
+	for began := time.Now(); grants.Load() == first && time.Since(began) < 30*time.Second; {
+		time.Sleep(100 * time.Millisecond)
+	}
 	renewals := grants.Load() - first
-	knownbug.Expect(t, renewals == 0, "the lease was renewed %d times in its lifetime", renewals)
+	if renewals == 0 {
+		t.Error("the lease was not renewed")
+	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // startWith is start for a daemon with other settings. Its relays refuse connections.
@@ -38,9 +37,7 @@ func (o *outside) startWith(t *testing.T, config Config) *Listener {
 
 var someRelays = []string{"198.51.100.1:7700", "198.51.100.2:7700", "198.51.100.3:7700", "198.51.100.4:7700"}
 
-// Known issue (harm): If the reception is busy when a daemon has its port tested, the daemon takes its open port off
-// its address for an hour. It fails if its relays do meanwhile.
-func TestKnownBugABusyReceptionUnlistsAnOpenPort(t *testing.T) {
+func TestABusyReceptionLeavesAnOpenPortListed(t *testing.T) {
 	var next string
 	bubble.Test(t, func(t *testing.T) {
 		var tests atomic.Int32
@@ -56,14 +53,13 @@ func TestKnownBugABusyReceptionUnlistsAnOpenPort(t *testing.T) {
 		}
 		next, _ = nextWithin(l, 3*time.Hour, first)
 	})
-	knownbug.Expect(t, next != "", "the URL changes to %q", next)
+	if next != "" {
+		t.Errorf("the URL changes to %q", next)
+	}
 }
 
-// The daemon waits for a tunnel to be dialled again as the sign of a new address, and counts relays that are dead.
-//
-// Known issue (harm): A daemon whose relays have all closed takes up to an hour to notice its new address, and fails meanwhile.
-// To avoid it: Restart the daemon.
-func TestKnownBugClosedRelaysHideANewAddress(t *testing.T) {
+// The usual sign of a new address is that a tunnel is dialled again.
+func TestClosedRelaysHideNoNewAddress(t *testing.T) {
 	notices := func(relays []string) (took time.Duration) {
 		bubble.Test(t, func(t *testing.T) {
 			o := &outside{ip: "203.0.113.1"}
@@ -83,14 +79,13 @@ func TestKnownBugClosedRelaysHideANewAddress(t *testing.T) {
 		t.Fatal("with no relays it takes", took)
 	}
 	took := notices(someRelays[:2])
-	knownbug.Expect(t, took > DefaultPatience, "it takes %v", took)
+	if took > DefaultPatience {
+		t.Errorf("it takes %v", took)
+	}
 }
 
-// Relays are tried one by one, and no URL is given until that is over. Join waits for 30 s.
-//
-// Known issue (delay): If three of the suggested relays hang, `provider join` gives up, although another way works.
-// To avoid it: Name working relays with `--relay`.
-func TestKnownBugHungRelaysHoldBackAWayThatWorks(t *testing.T) {
+// Join waits for 30 s.
+func TestHungRelaysDoNotHoldBackAWayThatWorks(t *testing.T) {
 	search := func(dial func(context.Context, string, string) (net.Conn, error)) (err error) {
 		bubble.Test(t, func(t *testing.T) {
 			l := (&outside{ip: "203.0.113.1"}).startWith(t, Config{Dial: dial, Relays: func(context.Context) []string { return someRelays }})
@@ -105,5 +100,7 @@ func TestKnownBugHungRelaysHoldBackAWayThatWorks(t *testing.T) {
 		unanswered, _ := net.Pipe()
 		return unanswered, nil
 	})
-	knownbug.Expect(t, err != nil, "its own port is open, and after 30 s the error is: %v", err)
+	if err != nil {
+		t.Errorf("its own port is open, and after 30 s the error is: %v", err)
+	}
 }
