@@ -156,6 +156,9 @@ func (h *bulletinHost) apply(effects suspend.Effects) {
 	for _, e := range effects.Send {
 		h.sendOn(peer.Bulletins, e.To, e.Data)
 	}
+	if effects.Recalled != nil {
+		h.runner.LearnBulletin(*effects.Recalled)
+	}
 	if effects.Certified != nil {
 		h.bulletins.setStatus(h.machine.Status())
 		h.postBulletin(effects.Certified)

@@ -62,6 +62,8 @@ type Effects struct {
 	Send []Envelope
 	// Certified is a verified bulletin that is newer than all before it, or nil.
 	Certified *bulletin.Bulletin
+	// Recalled, from Restore, is the list of a bulletin that can no longer be served, or nil. Its providers are to be read again.
+	Recalled *bulletin.List
 	// Wake is when to call Tick, by Now.Mono. An early call is harmless.
 	Wake time.Duration
 	// Rest, from Receive, is how long to leave the sender unread.
@@ -197,6 +199,9 @@ var ErrOtherTerms = errors.New("the bulletin is of another roster or a later ver
 func (m *Machine) Restore(now Now, encoded []byte) (Effects, error) {
 	m.now = now
 	err := m.open(encoded)
+	if errors.Is(err, ErrOtherTerms) {
+		m.recall(encoded)
+	}
 	return m.step(), err
 }
 

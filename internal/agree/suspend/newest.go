@@ -45,6 +45,19 @@ func (m *Machine) accept(b *bulletin.Bulletin, entries []bulletin.Entry) {
 	for _, e := range entries {
 		m.listed[e.Reason]++
 	}
+	m.list(entries)
+}
+
+// recall goes by the list of a bulletin that this auditor verified under other terms, as it would have without its restart.
+func (m *Machine) recall(encoded []byte) {
+	if b, err := bulletin.Decode(encoded); err == nil && m.newest == nil {
+		m.out.Recalled = &b.List
+		m.list(b.List.Entries())
+	}
+}
+
+// list makes the entries those of the newest bulletin in the table.
+func (m *Machine) list(entries []bulletin.Entry) {
 	for r, reason := range m.table.beside(entries) {
 		if reason != r.listed {
 			r.listed = reason

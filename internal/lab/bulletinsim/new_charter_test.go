@@ -6,14 +6,10 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// A restarted auditor refuses its saved bulletin if that is of the charter before.
-//
-// Known issue (harm): If all auditors restart just as a new roster or parameter comes into force, the next bulletins
-// leave out the suspended providers, until they are found again.
-func TestKnownBugARestartAtANewCharterEmptiesTheBulletin(t *testing.T) {
+// A restarted auditor cannot serve its saved bulletin if that is of the charter before.
+func TestARestartAtANewCharterKeepsTheBulletinsList(t *testing.T) {
 	emptied := func(roster ...mesh.AuditorID) (left bool) {
 		w := settled(t, Config{Auditors: 4, Spare: 1})
 		saved := w.Honest[0].Newest
@@ -33,5 +29,7 @@ func TestKnownBugARestartAtANewCharterEmptiesTheBulletin(t *testing.T) {
 	if emptied(0, 1, 2, 3) {
 		t.Fatal("a restart under the same charter empties it too")
 	}
-	knownbug.Expect(t, emptied(0, 1, 2, 3, 4), "a bulletin leaves out the dead providers")
+	if emptied(0, 1, 2, 3, 4) {
+		t.Error("a bulletin leaves out the dead providers")
+	}
 }
