@@ -116,7 +116,7 @@ The whole mesh was not simulated with 400,000 providers. The bound there is 1,00
 
 ## What is left
 
-- Several liars together can overload a daemon with room for under 15 reads a second. A rate that each provider declares would fix it, and needs a new catalog format.
+- Several liars together can overload a daemon with room for under 15 reads a second. A rate that each provider declares [now fixes that](bug-trials-overload-thin-lines.md).
 - A dead stock server takes about 50 s. Its sample needs about 33 turns, at 1.1 a second.
 - Liars' floods on a channel cross the line at 64 kB a second each. Slowing the whole connection would let stalled bulletins delay a verdict.
   Each channel needs credit of its own in the peer protocol, and liars could then flood with other frames instead.

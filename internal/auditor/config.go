@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/publish"
@@ -42,6 +43,8 @@ type Config struct {
 	Former *keys.Secret
 	// DataDir holds all state. Only one auditor at a time may use it.
 	DataDir string
+	// TrialRates, if not nil, reads from a catalog the most trial reads a second that providers have room for.
+	TrialRates func(*catalog.Version) (map[mesh.ProviderID]uint32, error)
 
 	// PeerListen and HTTPListen are host:port for other auditors and for clients.
 	PeerListen, HTTPListen string

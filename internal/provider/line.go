@@ -65,3 +65,6 @@ func readOf(r *http.Request) (want content.Range, ok bool) {
 	_, want, err := content.ParseRead(path, r.URL.RawQuery)
 	return want, err == nil
 }
+
+// Breadth returns what the daemon's traffic has shown of its uplink.
+func (s *Server) Breadth() pace.Breadth { return s.line.Breadth() }

@@ -18,6 +18,8 @@ const (
 	// After forgetAfter late rounds in a row the daemon is hardly sending. So the
 	// delay has another cause, such as a new route, and is taken as normal.
 	forgetAfter = 20
+	// baselineEvery is how often an idle line is tested until a landmark has answered.
+	baselineEvery = 10 * time.Minute
 )
 
 // Dialer opens a TCP connection to host:port.
@@ -43,6 +45,7 @@ type gauge struct {
 	quickest string        // the landmark that answered last, or empty
 	shortest time.Duration // of the round trips since there has been one
 	late     int           // rounds in a row
+	readAt   time.Time
 
 	mu sync.Mutex
 	// The readers' connections that were observed since the last read, and those that showed a queue.
@@ -70,8 +73,14 @@ func (g *gauge) observe(s sendState) {
 	}
 }
 
+// wantsBaseline reports whether an idle line is to be tested. Once a thin line is in use, no round trip may be short enough to go by.
+func (g *gauge) wantsBaseline(now time.Time) bool {
+	return g.quickest == "" && now.Sub(g.readAt) > baselineEvery
+}
+
 // read tests the line.
 func (g *gauge) read(ctx context.Context) lineState {
+	g.readAt = time.Now()
 	state := g.askLandmarks(ctx)
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -18,6 +18,8 @@ const (
 	round = 500 * time.Millisecond
 	// linger is how long the tests go on after the traffic, which a proxy may still be sending.
 	linger = 5 * time.Second
+	// busyRound is more bytes than challenges alone are likely to send in a round.
+	busyRound = 9000
 )
 
 // Config describes a provider's line.
@@ -47,6 +49,9 @@ type Line struct {
 	close    context.CancelFunc
 
 	mu       sync.Mutex
+	sent     int       // on the uplink in this round, of all kinds
+	sentAt   time.Time // when a round was last busy
+	survey   survey
 	steering bool
 	steerer  sync.WaitGroup
 }
@@ -89,35 +94,38 @@ func (l *Line) sees(c *connection) bool {
 	return c.socket != nil && !c.forDistant && c.peer >= l.gauge.scope()
 }
 
-// noteTraffic counts bytes that have passed a valve, and has the rates steered from now on.
-func (l *Line) noteTraffic(v *valve, bytes int) {
+// count adds bytes to one of the round's counts, and has the line watched from now on.
+func (l *Line) count(to *int, bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if v.passed += bytes; !l.steering && l.open.Err() == nil {
+	if *to += bytes; !l.steering && l.open.Err() == nil {
 		l.steering = true
 		l.steerer.Go(l.steer)
 	}
 }
 
-// steer tests the line and adjusts the rates once a round, for as long as some valve is busy.
+// steer tests the line and adjusts the rates once a round, for as long as there is traffic.
 func (l *Line) steer() {
 	for began := time.Now(); wait.For(l.open, round); {
-		busy := l.endRound(began)
-		if len(busy) == 0 {
-			return
-		}
+		last, busy, wanted := l.endRound(began)
 		began = time.Now()
-		state := l.gauge.read(l.open)
+		state := unknown
+		if wanted || l.gauge.wantsBaseline(began) {
+			state = l.gauge.read(l.open)
+		}
 		for _, v := range busy {
 			if v.adjust(state); state == unknown && v.rate == firstRate && v.used >= provingUse*v.rate && l.untested != nil {
 				l.untested()
 			}
 		}
+		if last.crowded = state == crowded; !l.goOn(began, last, len(busy) > 0, state) {
+			return
+		}
 	}
 }
 
-// endRound works out each valve's use since a time, and returns those that have been busy lately.
-func (l *Line) endRound(began time.Time) (busy []*valve) {
+// endRound returns what was sent since a time, the valves that have been busy lately, and whether a test is wanted.
+func (l *Line) endRound(began time.Time) (last surveyed, busy []*valve, wanted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
@@ -129,6 +137,21 @@ func (l *Line) endRound(began time.Time) (busy []*valve) {
 			busy = append(busy, v)
 		}
 	}
-	l.steering = len(busy) > 0
-	return busy
+	if last, l.sent = (surveyed{began: began, bytes: l.sent}), 0; last.bytes > busyRound {
+		l.sentAt = now
+	}
+	return last, busy, len(busy) > 0 || now.Sub(l.sentAt) < linger && !l.survey.settled(now)
+}
+
+// goOn gives the survey a round that has ended, and reports whether another is to follow.
+func (l *Line) goOn(now time.Time, last surveyed, busy bool, state lineState) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.steering = busy || now.Sub(l.sentAt) < linger
+	if untested := busy && state != prompt && state != crowded; untested || !l.steering {
+		l.survey.rounds, l.survey.late = nil, 0 // what passed a valve untested may still be waiting somewhere
+	} else {
+		l.survey.add(now, last)
+	}
+	return l.steering
 }

@@ -54,9 +54,13 @@ func (l *Line) Crosses(r *http.Request) bool {
 func (l *Line) InTurn(r *http.Request, bytes int, answer func()) error {
 	ctx, conn := r.Context(), connectionOf(r.Context())
 	in, valve := lane{conn.source, bytes <= batch.ChunkBytes}, l.others
-	if l.isFree(in) {
+	send := func() error {
+		l.count(&l.sent, bytes+answerOverhead)
 		answer()
 		return nil
+	}
+	if l.isFree(in) {
+		return send()
 	}
 	if in.oneChunk && scopeOf(in.source.Addr()) == public {
 		valve = l.chunks
@@ -72,8 +76,7 @@ func (l *Line) InTurn(r *http.Request, bytes int, answer func()) error {
 		if err := valve.pass(ctx, in, bytes+answerOverhead); err != nil {
 			return err
 		}
-		answer()
-		return nil
+		return send()
 	})
 }
 

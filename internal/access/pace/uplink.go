@@ -83,6 +83,7 @@ func (d *download) Write(p []byte) (sent int, err error) {
 			n = len(p) - sent
 		}
 		n, err = d.sendTurn(p[sent : sent+n])
+		d.uplink.valve.noteSent(d.conn, n)
 		if sent += n; d.count != nil {
 			d.count(n)
 		}

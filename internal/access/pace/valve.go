@@ -53,11 +53,18 @@ func burst(bytesPerSecond float64) int { return int(min(max(Piece, bytesPerSecon
 // governs reports whether a long transfer on a connection needs the valve.
 func (v *valve) governs(c *connection) bool { return v != nil && v.line.crosses(c) && !v.line.sees(c) }
 
+// noteSent tells the survey of bytes that were sent on a connection, whether or not they passed the valve.
+func (v *valve) noteSent(c *connection, bytes int) {
+	if v != nil && v.line.crosses(c) {
+		v.line.count(&v.line.sent, bytes)
+	}
+}
+
 // pass waits until at most a Piece may be moved. Sources take turns.
 func (v *valve) pass(ctx context.Context, source any, bytes int) error {
 	err := v.turnstile.PassN(ctx, source, bytes)
 	if err == nil {
-		v.line.noteTraffic(v, bytes)
+		v.line.count(&v.passed, bytes)
 	}
 	return err
 }

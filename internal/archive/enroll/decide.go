@@ -95,7 +95,7 @@ func (r *Register) shows(e entry, q Asked, now time.Time) bool {
 	is, err := r.apply(e, q, now)
 	// An absence counts from when it is granted, so a repeat would end a little later.
 	sameAbsence := time.Unix(is.AwayUntil, 0).Sub(time.Unix(e.AwayUntil, 0)).Abs() < time.Hour
-	return err == nil && is.Provider == e.Provider && is.Leaving == e.Leaving && sameAbsence
+	return err == nil && is.Provider == e.Provider && is.Leaving == e.Leaving && is.trialRate == e.trialRate && sameAbsence
 }
 
 func (e entry) withRequest(number uint64) entry {
@@ -130,7 +130,7 @@ func (r *Register) apply(was entry, q Asked, now time.Time) (is entry, err error
 		return is, errors.New("this provider is retired; it can join again with an invitation")
 	}
 	is.URL, is.Payee, is.RunsJobs = *cmp.Or(q.URL, &is.URL), *cmp.Or(q.Payee, &is.Payee), *cmp.Or(q.RunsJobs, &is.RunsJobs)
-	is.Leaving = *cmp.Or(q.Leave, &is.Leaving)
+	is.Leaving, is.trialRate = *cmp.Or(q.Leave, &is.Leaving), *cmp.Or(q.TrialRate, &is.trialRate)
 	if q.Capacity != nil {
 		if is.Capacity, is.SetCapacity = *q.Capacity, true; is.Capacity == 0 {
 			return is, errors.New("the capacity must be over 0; to hold nothing, leave")
@@ -141,7 +141,7 @@ func (r *Register) apply(was entry, q Asked, now time.Time) (is entry, err error
 			return is, err
 		}
 	}
-	if err := is.Check(); err != nil {
+	if err := cmp.Or(is.Check(), checkTrialRate(is.trialRate)); err != nil {
 		return is, err
 	}
 	if q.URL != nil { // the daemon sends these itself, so they come from where it is

@@ -41,7 +41,8 @@ type Register struct {
 type entry struct {
 	catalog.Provider
 	settings.Member
-	network netip.Prefix
+	network   netip.Prefix
+	trialRate uint32
 }
 
 func (e entry) payee() string { return cmp.Or(e.Payee, e.Name) }
@@ -52,7 +53,8 @@ func Open(v *catalog.Version, secret *keys.Secret) (*Register, error) {
 	invitations, errInvitations := settings.Invitations(v)
 	members, errMembers := settings.Members(v)
 	networks, errNetworks := settings.Networks(v, secret)
-	if err := cmp.Or(errPolicy, errInvitations, errMembers, errNetworks); err != nil {
+	trialRates, errRates := settings.TrialRates(v)
+	if err := cmp.Or(errRates, errPolicy, errInvitations, errMembers, errNetworks); err != nil {
 		return nil, err
 	}
 	r := &Register{
@@ -61,7 +63,7 @@ func Open(v *catalog.Version, secret *keys.Secret) (*Register, error) {
 		uses: map[uint32]int{}, addresses: map[string]int{}, payees: map[string]int{}, networks: map[netip.Prefix]int{},
 	}
 	for _, p := range v.Providers() {
-		r.add(entry{p, members[p.ID], networks[p.ID]})
+		r.add(entry{p, members[p.ID], networks[p.ID], trialRates[p.ID]})
 	}
 	return r, nil
 }
@@ -152,6 +154,9 @@ func (r *Register) Draft() (d catalog.Draft, err error) {
 		}
 		if inv, found := r.invitations[was.Invitation]; found && is.Invitation != was.Invitation {
 			edits.PutInvitation(was.Invitation, inv)
+		}
+		if is.trialRate != was.trialRate {
+			edits.PutTrialRate(id, is.trialRate)
 		}
 		edits.PutMember(id, is.Member)
 	}

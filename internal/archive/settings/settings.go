@@ -3,7 +3,7 @@
 //
 // Each setting is listed like an item of one byte with no holders. Its ID is the setting:
 // a mark, a kind, and a value. No real item of one byte has such an ID, and the mark sorts
-// first, so reading the settings does not read the catalog. Auditors and providers need not know of them.
+// first, so reading the settings does not read the catalog. No verdict depends on them.
 package settings
 
 import (

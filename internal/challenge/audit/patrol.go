@@ -32,8 +32,10 @@ type patrol struct {
 	failures []flight  // until the link around them is judged
 	// refused has the copies that gave bad data in this epoch. Trials ask for others, since
 	// it takes slots to confirm a loss, and the provider may be sound apart from it.
-	refused map[copyID]bool
-	homeOf  func(mesh.ProviderID) uint64 // Seams.Home
+	refused  map[copyID]bool
+	homeOf   func(mesh.ProviderID) uint64                       // Seams.Home
+	ratesIn  func(challenge.Catalog) map[mesh.ProviderID]uint32 // Config.TrialRates
+	recorded time.Time                                          // when the runner last took the records of the findings
 }
 
 type copyID struct {
@@ -68,9 +70,14 @@ func (p *patrol) follow(s *openSlot, schedule mesh.Schedule) {
 	for _, a := range s.Charter.Roster {
 		terms.Roster = append(terms.Roster, a.ID)
 	}
+	var rates map[mesh.ProviderID]uint32
+	if p.ratesIn != nil {
+		rates = p.ratesIn(s.Catalog)
+	}
 	for id := range listed {
 		if s.plan.RunsOf(mesh.ProviderID(id)) > 0 {
 			terms.Providers[id] = trial.At(&listed[id])
+			terms.Providers[id].Rate = rates[mesh.ProviderID(id)]
 		}
 		if p.homeOf != nil {
 			terms.Providers[id].Home = p.homeOf(mesh.ProviderID(id))

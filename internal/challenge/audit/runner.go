@@ -50,6 +50,10 @@ type Config struct {
 	// the changes in the auditor's findings. Neither may block. Both may keep their argument.
 	Alarm func(message []byte)
 	Found func(changes []bulletin.Entry)
+	// TrialRates, if not nil, returns the trial.Provider.Rate of each provider that states one.
+	TrialRates func(challenge.Catalog) map[mesh.ProviderID]uint32
+	// SavedFindings, if not nil, returns what Findings did before a restart.
+	SavedFindings func() []trial.Record
 	// Trouble, if not nil, is told of each Crash, and of nil once a slot has been signed since.
 	Trouble func(error)
 	Log     *slog.Logger
@@ -94,6 +98,7 @@ type Runner struct {
 	alarms    map[mesh.AuditorID][]trial.Alarm // that wait for the machine
 	list      bulletin.List                    // of the newest bulletin
 	listIsNew bool
+	records   atomic.Pointer[[]trial.Record]
 }
 
 // NewRunner returns a runner. Before Run, give it the latest verdict and every
@@ -254,6 +259,7 @@ func (r *Runner) drive(ctx context.Context, start func(work func()), outbox chan
 	m, transport := NewMachine(setup, c.Seams), c.Transport
 	m.stats = r.Stats()
 	m.link.CountFrom(r.pinged)
+	r.beginTrials(m)
 	answer := func(id ReadID, outcome mesh.Outcome, data []byte, ways Ways) {
 		m.NoteWays(id, ways)
 		m.Answer(c.Now(), id, outcome, data)

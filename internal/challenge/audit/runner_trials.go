@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"time"
+
 	"github.com/auditmesh/auditmesh/internal/challenge/trial"
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -34,6 +36,24 @@ func (r *Runner) LearnBulletin(list bulletin.List) {
 	r.list, r.listIsNew = list, true
 }
 
+// Findings returns the records of the auditor's findings as of a moment ago. They are not known until auditing has begun.
+func (r *Runner) Findings() (_ []trial.Record, known bool) {
+	if records := r.records.Load(); records != nil {
+		return *records, true
+	}
+	return nil, false
+}
+
+// beginTrials prepares those of a new Machine.
+func (r *Runner) beginTrials(m *Machine) {
+	if m.patrol == nil {
+		return
+	}
+	if m.patrol.ratesIn = r.config.TrialRates; r.config.SavedFindings != nil {
+		m.patrol.Recall(r.config.SavedFindings())
+	}
+}
+
 // exchangeTrials hands the trials what has come in. Table is nil unless there is a new verdict.
 func (r *Runner) exchangeTrials(m *Machine, table *verdict.Table) {
 	if m.patrol == nil {
@@ -44,6 +64,10 @@ func (r *Runner) exchangeTrials(m *Machine, table *verdict.Table) {
 	r.alarms, r.listIsNew = nil, false
 	r.mu.Unlock()
 	m.stats.Trials = m.patrol.Stats()
+	if now := r.config.Now(); now.Sub(m.patrol.recorded).Abs() >= time.Second {
+		m.patrol.recorded = now
+		r.records.Store(new(m.patrol.Records()))
+	}
 
 	if table != nil {
 		failed, err := table.ProvenFailures()

@@ -26,6 +26,8 @@ type Provider struct {
 	Home uint64
 	// Bytes is what it sends for one read.
 	Bytes uint32
+	// Rate is the most trial reads a second that it has room for, from all auditors together. Zero means that it states none.
+	Rate uint32
 }
 
 func (p Provider) audited() bool { return p.Bytes > 0 }
@@ -54,23 +56,20 @@ func At(listed *catalog.Provider) Provider {
 // home is when this auditor may next read from a home.
 type home struct {
 	free instant
-	// read is when the latest read began, and purpose what it was for.
-	read    instant
-	purpose purpose
-	// late is set once that read is late. It has then drawn nothing from the line.
-	late bool
 	// reserved keeps routine reads waiting for longer, so that an urgent one goes first.
 	reserved instant
-}
-
-// seemsDead reports whether a read for an alarm may begin before the home is free.
-// It may if the latest read is late, and either of the two is for a confirmed alarm.
-func (h home) seemsDead(why purpose) bool {
-	return h.late && (why == confirmed || h.purpose == confirmed)
 }
 
 // gap returns how long an auditor leaves a home alone after reading p. Every auditor does
 // the same, from a random moment, so together they keep to the cap.
 func (l *limits) gap(p Provider) time.Duration {
-	return time.Duration(l.auditors) * time.Duration(p.Bytes) * time.Second / HomeBytesPerSecond
+	return time.Duration(l.auditors) * max(time.Duration(p.Bytes)*time.Second/HomeBytesPerSecond, p.leastTurn())
+}
+
+// leastTurn returns the time between two auditors' reads that a stated Rate asks for, or 0.
+func (p Provider) leastTurn() time.Duration {
+	if p.Rate == 0 {
+		return 0
+	}
+	return time.Second / time.Duration(p.Rate)
 }

@@ -70,6 +70,7 @@ type Machine struct {
 	orders    *Orders
 	providers []provider
 	entries   []bulletin.Entry // of the newest bulletin
+	recalled  []Record         // until the first step under any terms
 
 	flights  flights
 	answered instant // when the latest read that passed began
@@ -88,6 +89,8 @@ type Machine struct {
 	sent      instant
 	findings  []bulletin.Entry
 	out       Effects
+
+	confirmedNext bool // whether that queue goes before the samples
 }
 
 // provider is what is kept about every provider.
@@ -101,6 +104,8 @@ type provider struct {
 	thin uint8
 	// summoned is set once Down alarms from more than f seats have made the auditor read it in this epoch.
 	summoned bool
+	// searched is set once it has had a whole trial for dropping in this epoch.
+	searched bool
 	sibling  uint8  // its number among the machines of its home, modulo siblingShifts
 	watch    *watch // nil while nothing is amiss
 	tallies  *tally // a list, with one for each reason at most
@@ -206,6 +211,7 @@ func (m *Machine) Step(now time.Time, room int, admit func() bool) *Effects {
 	if len(m.roster) == 0 {
 		return &m.out
 	}
+	m.resume()
 	m.findLate()
 	m.wake()
 	m.startReads(room, admit)
@@ -241,7 +247,7 @@ func (m *Machine) sweep() {
 		for id := range m.providers {
 			p := &m.providers[id]
 			p.trials /= 2
-			p.summoned = false
+			p.summoned, p.searched = false, false
 			p.thin = max(p.thin, 1) - 1
 		}
 	}

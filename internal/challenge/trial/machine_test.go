@@ -148,19 +148,15 @@ func (r *rig) until(t *testing.T, reason bulletin.Reason) time.Duration {
 }
 
 // Whatever peers, providers, bulletins, verdicts, the link and the clock do, an accusation
-// rests on a recent failure, and a home is left alone for its gap after each read. Only a
-// confirmed alarm cuts that short, and only if that read was late. Even so, the reads that
-// a home answers are never ahead of its cap by more than one for each of its machines.
+// rests on a recent failure, and a home is left alone for its gap after each read.
 func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 	const providers = 8
 	seen := map[bulletin.Reason]bool{}
 	for seed := range uint64(24) {
 		dice, n := rand.New(rand.NewPCG(seed, 2)), []int{1, 4, 16, 300}[seed%4]
 		r := newRig(seed, n, providers)
-		machines := map[uint64]int{}
 		for id := range r.terms.Providers {
 			r.terms.Providers[id] = Provider{Home: dice.Uint64N(4), Bytes: []uint32{DaemonBytes, StockBytes}[id%2]}
-			machines[r.terms.Providers[id].Home]++
 		}
 		r.Follow(r.terms)
 		var failing [providers]float64
@@ -170,9 +166,7 @@ func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 			}
 			return mesh.Pass, answer >> dice.IntN(8)
 		}
-		failed, free, late := make([]bool, providers), map[uint64]time.Duration{}, map[uint64]bool{}
-		latest := map[uint64]purpose{}
-		drawn := map[uint64][]time.Duration{} // by home: when the cap will have made up for each answered read
+		failed, free := make([]bool, providers), map[uint64]time.Duration{}
 		for r.elapsed < 2*time.Hour {
 			switch p, event := mesh.ProviderID(dice.IntN(providers)), dice.IntN(3000); {
 			case event < 60:
@@ -194,21 +188,11 @@ func TestInvariantsHoldOverRandomHistories(t *testing.T) {
 				r.skew -= time.Hour
 			}
 			for _, read := range r.step().Reads {
-				p, why := r.terms.Providers[read.Provider], r.flights.all[read.index].purpose
-				if r.elapsed < free[p.Home] && (why != confirmed && latest[p.Home] != confirmed || !why.forAlarm() || !late[p.Home]) || !r.linked {
+				p := r.terms.Providers[read.Provider]
+				if r.elapsed < free[p.Home] || !r.linked {
 					t.Fatalf("seed %d: read home %d at %v, which is free at %v; linked: %v", seed, p.Home, r.elapsed, free[p.Home], r.linked)
 				}
-				end := r.pending[slices.IndexFunc(r.pending, func(p reply) bool { return p.Read == read })]
-				late[p.Home], latest[p.Home] = end.at-r.elapsed > answer/lateParts, why
-				gap := time.Duration(n) * time.Duration(p.Bytes) * time.Second / HomeBytesPerSecond
-				free[p.Home] = r.elapsed + gap
-				if end.outcome != mesh.NoAnswer {
-					owed := slices.DeleteFunc(drawn[p.Home], func(at time.Duration) bool { return at <= r.elapsed })
-					drawn[p.Home] = append(owed, slices.Max(append(owed, r.elapsed))+gap)
-					if len(owed) > machines[p.Home] {
-						t.Fatalf("seed %d: at %v home %d, with %d machines, has answered %d reads beyond its cap", seed, r.elapsed, p.Home, machines[p.Home], len(owed))
-					}
-				}
+				free[p.Home] = r.elapsed + time.Duration(n)*time.Duration(p.Bytes)*time.Second/HomeBytesPerSecond
 			}
 			for p := range mesh.ProviderID(providers) {
 				reason := r.said[p]
@@ -408,7 +392,7 @@ func TestABurstOfFalseAlarmsDoesNotBuryATrueOne(t *testing.T) {
 	}
 	r.run(time.Second)
 	r.confirm(bulletin.Down)
-	if took := r.until(t, bulletin.Down); took > r.gap(r.terms.Providers[0])+answer+tick {
+	if took := r.until(t, bulletin.Down); took > answer+time.Second {
 		t.Errorf("the true alarm took %v", took)
 	}
 }
@@ -454,13 +438,13 @@ func (r *rig) outage(t *testing.T, length time.Duration) time.Duration {
 }
 
 func TestAnOutageLeavesNoDropsAtAnAuditorThatWasLateToFindIt(t *testing.T) {
-	for auditors, most := range map[int]time.Duration{30: 7 * time.Second, 300: 61 * time.Second} {
+	for _, auditors := range []int{30, 300} {
 		r := newRig(1, auditors, 1)
 		r.confirm(bulletin.Flaky)
 		r.reply = silent
 		r.list(bulletin.Down)
 		r.run(time.Minute)
-		if took := r.comeBack(t); took > most {
+		if took := r.comeBack(t); took > 7*time.Second {
 			t.Errorf("with %d auditors it stayed accused for %v", auditors, took)
 		}
 	}
@@ -492,10 +476,10 @@ func TestAFlappingProviderWaitsLongerEachTime(t *testing.T) {
 }
 
 func TestAProviderThatSleepsAtNightNeverWaits(t *testing.T) {
-	for auditors, most := range map[int]time.Duration{30: 7 * time.Second, 300: 61 * time.Second} {
+	for _, auditors := range []int{30, 300} {
 		r := newRig(1, auditors, 1)
 		for range 3 {
-			if waited := r.outage(t, 8*time.Hour); waited > most {
+			if waited := r.outage(t, 8*time.Hour); waited > 7*time.Second {
 				t.Errorf("with %d auditors it waited %v", auditors, waited)
 			}
 			r.run(16 * time.Hour)

@@ -136,7 +136,7 @@ func (f *archiveFlags) editProviderCommand() *cobra.Command {
 	var next catalog.Provider
 	cmd := &cobra.Command{
 		Use:     "edit-provider NAME",
-		Short:   "Change a provider's address, payee, capacity or offer of jobs",
+		Short:   "Change a provider's address, payee, capacity, offer of jobs or rate of trials",
 		Example: "  auditmesh archive edit-provider attic --url http://attic.example.net:7500",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -145,11 +145,17 @@ func (f *archiveFlags) editProviderCommand() *cobra.Command {
 	flags.StringVar(&next.Payee, "payee", "", "new `account` for rewards")
 	flags.Var((*option.ByteCount)(&next.Capacity), "capacity", "space offered, such as 4TB; 0 for no limit")
 	flags.BoolVar(&next.RunsJobs, "runs-jobs", false, "whether it runs jobs")
-	cmd.MarkFlagsOneRequired("url", "payee", "capacity", "runs-jobs")
+	trialRate := flags.Uint32("trial-rate", 0, "most trial `reads` a second that its line has room for, from 3; 0 for the usual rates")
+	cobra.CheckErr(flags.SetAnnotation("trial-rate", option.NoSetting, nil))
+	cmd.MarkFlagsOneRequired("url", "payee", "capacity", "runs-jobs", "trial-rate")
 	for _, name := range []string{"url", "payee", "capacity", "runs-jobs"} {
+		cmd.MarkFlagsMutuallyExclusive(name, "trial-rate")
 		cobra.CheckErr(flags.SetAnnotation(name, option.NoSetting, nil))
 	}
 	cmd.RunE = f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+		if flags.Changed("trial-rate") {
+			return outcome{}, enroll.SetTrialRate(a, args[0], *trialRate)
+		}
 		edit := func(p *catalog.Provider) {
 			for name, set := range map[string]func(){
 				"url":       func() { p.URL = next.URL },

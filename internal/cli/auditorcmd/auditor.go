@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/auditor"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
@@ -49,6 +50,7 @@ the data folder may start empty. It logs JSON lines to standard error.`,
 			log, flush := streams.StartLog(cmd.ErrOrStderr(), slog.NewJSONHandler, &slog.HandlerOptions{Level: f.level, ReplaceAttr: readableDurations})
 			defer flush()
 			f.config.Log = log
+			f.config.TrialRates = settings.TrialRates
 			return auditor.Run(cmd.Context(), f.config, auditor.Seams{})
 		},
 	}

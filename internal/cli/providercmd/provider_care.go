@@ -63,6 +63,7 @@ func (f *providerServeFlags) startCare(cmd *cobra.Command, server *provider.Serv
 	}
 	var tasks sync.WaitGroup
 	ctx, cancel := context.WithCancel(cmd.Context())
+	tasks.Go(func() { f.keepTrialsBearable(ctx, server.Breadth) })
 	keeper := f.newKeeper(cmd, server)
 	if keeper != nil {
 		tasks.Go(func() { f.keepPruning(ctx, keeper) })
@@ -131,18 +132,22 @@ func (f *providerServeFlags) carePause() time.Duration {
 func (f *providerServeFlags) keepTelling(ctx context.Context, hook *webhook.Hook) {
 	complain := rate.Sometimes{Interval: time.Hour}
 	for wait.For(ctx, f.carePause()) {
-		v := f.verdicts.newest.Load()
-		if v == nil || v.row == nil {
-			continue
-		}
-		news := webhook.News{Epoch: v.Epoch, Row: v.row}
-		if reason, err := v.suspension(ctx); err == nil {
-			news.Bulletin = &reason
-		}
-		if err := hook.Tell(ctx, news); err != nil && ctx.Err() == nil {
+		if err := f.tellHook(ctx, hook); err != nil && ctx.Err() == nil {
 			complain.Do(func() { f.config.Log.Warn("the webhook failed, and will be called again", "error", err) })
 		}
 	}
+}
+
+func (f *providerServeFlags) tellHook(ctx context.Context, hook *webhook.Hook) error {
+	v := f.verdicts.newest.Load()
+	if v == nil || v.row == nil {
+		return nil
+	}
+	news := webhook.News{Epoch: v.Epoch, Row: v.row}
+	if reason, err := v.suspension(ctx); err == nil {
+		news.Bulletin = &reason
+	}
+	return hook.Tell(ctx, news)
 }
 
 // keepPruning shows the keeper each new verdict, until ctx ends.

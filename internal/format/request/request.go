@@ -29,6 +29,9 @@ type Change struct {
 	// AwayUntil announces an absence. A time in the past ends one.
 	AwayUntil *time.Time `json:"away_until,omitempty"`
 	Leave     *bool      `json:"leave,omitempty"`
+	// TrialRate is the most trial reads a second that its line has room for, or 0 for the usual rates.
+	// It goes in a request of its own, since an older archive cannot read one that has it.
+	TrialRate *uint32 `json:"trial_rate,omitempty"`
 }
 
 // Join asks for a place in the catalog. Its Change needs a URL and a capacity.
@@ -69,6 +72,9 @@ func (c Change) String() string {
 	}
 	if c.Leave != nil {
 		parts = append(parts, either(*c.Leave, "leave", "stay"))
+	}
+	if c.TrialRate != nil {
+		parts = append(parts, either(*c.TrialRate == 0, "trials at the usual rates", fmt.Sprintf("trials at %d reads a second", *c.TrialRate)))
 	}
 	return strings.Join(parts, ", ")
 }

@@ -16,6 +16,8 @@ type Provider struct {
 	From, For, Every time.Duration
 	// Room is how many reads a second it can answer, if that is limited. Further ones queue.
 	Room float64
+	// Rate is the limit on trial reads a second that it states, if any.
+	Rate uint32
 	// Refuses has it drop a read that would queue for a second, as a limit on requests does.
 	Refuses bool
 	// Lying has it provoke false alarms. In each slot it fails 2% of the auditors, drops half of the
@@ -42,7 +44,7 @@ func (p *Provider) faulty(now time.Duration) bool {
 
 func (w *World) listing(id mesh.ProviderID) trial.Provider {
 	p := &w.Providers[id]
-	listed := trial.Provider{Home: uint64(id) - uint64(p.Sibling), Bytes: trial.DaemonBytes}
+	listed := trial.Provider{Home: uint64(id) - uint64(p.Sibling), Bytes: trial.DaemonBytes, Rate: p.Rate}
 	if p.Stock {
 		listed.Bytes = trial.StockBytes
 	}

@@ -87,19 +87,15 @@ func TestOnABadDayTheDeadAreSuspendedAndThePerfectNever(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-lost-read-overloads-thin-line.md.
-//
-// Known issue (delay): If over about 6% of the providers begin to drop part of their reads together, the rations for trials run out. The others then stay listed until the verdict.
-func TestKnownBugRationsRunOutWhenManyProvidersDropReads(t *testing.T) {
+func TestManyProvidersThatDropReadsTogetherAreAllSuspended(t *testing.T) {
 	s := newScene(1, 32, Attack{})
 	s.Liars = 0
 	dropping := s.add(200, Provider{Drop: 0.2}, 0)
 	s.add(300, Provider{}, 0)
 	w := New(s.Config)
-	if w.Run(10 * time.Minute); w.everSuspended(dropping) == len(dropping) {
-		t.Fatal("the known bug did not show")
+	if w.Run(10 * time.Minute); w.everSuspended(dropping) < len(dropping) {
+		t.Errorf("%d of %d were suspended in 10 minutes", w.everSuspended(dropping), len(dropping))
 	}
-	t.Skipf("known bug: %d of %d were suspended in 10 minutes", w.everSuspended(dropping), len(dropping))
 }
 
 const fullScale = 40_000
@@ -255,5 +251,16 @@ func BenchmarkDropping(b *testing.B) {
 	w.Run(7 * time.Minute)
 	for name, ids := range groups {
 		report(b, name, w.times(ids, true))
+	}
+}
+
+// Their trials used to exhaust the ration, which left some of them listed.
+func TestAllOfManyProvidersThatDropATenthAreSuspended(t *testing.T) {
+	s := newScene(3, 300, Attack{})
+	dropping := s.add(100, Provider{Drop: 0.1}, 0)
+	s.add(500, Provider{}, 0)
+	w := New(s.Config)
+	if w.Run(10 * time.Minute); w.everSuspended(dropping) < len(dropping) {
+		t.Errorf("%d of %d were suspended in 10 minutes", w.everSuspended(dropping), len(dropping))
 	}
 }

@@ -2,8 +2,11 @@ package trialsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 const ofEachKind = 4
@@ -57,17 +60,42 @@ func TestAThirdOfTheAuditorsCannotOverloadAProviderWithTheStatedRoom(t *testing.
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/sampled-trials.md.
-//
-// Known issue (harm): Several lying auditors together can keep a trial going whose reads make a provider on a very thin line fail challenges, and so the verdict.
-// One liar can make a daemon with room for under 8 reads a second fail 1 to 2% of an epoch's challenges and be suspended for a while, once in six epochs.
-// An outage of a few seconds can do the same, and so can one lost read if the room is under 4.
-// To avoid it: Leave a daemon room for 15 reads a second, which is 0.4 Mbit/s, and a stock server for 4, which is 8 requests and 0.7 Mbit/s.
-func TestKnownBugManyLiarsTrialsOverloadAVeryThinProvider(t *testing.T) {
-	if failed, _ := hound(99, 20*time.Second, time.Minute, Provider{Room: 5}); len(failed) == 0 {
-		t.Fatal("the known bug did not show")
+func TestManyLiarsCannotOverloadAVeryThinProviderThatStatesARate(t *testing.T) {
+	if failed, suspended := hound(99, 20*time.Second, 3*time.Minute, Provider{Room: 5, Rate: 3}); len(failed) > 0 || suspended > 0 {
+		t.Errorf("failed challenges: %+v; suspended providers: %d", failed, suspended)
 	}
-	t.Skip("known bug: trials made challenges fail")
+}
+
+// Known issue (harm): Several lying auditors' trials can fail a provider on a line of under 0.4 Mbit/s, until its lower rate of
+// trials is in force. That takes two or three epochs from its first overload.
+// To avoid it: Have the archive run `archive edit-provider NAME --trial-rate 3` when the provider joins.
+func TestKnownBugManyLiarsOverloadAVeryThinProviderUntilItsRateIsInForce(t *testing.T) {
+	failed, _ := hound(99, 20*time.Second, time.Minute, Provider{Room: 5})
+	knownbug.Expect(t, len(failed) > 0, "failed challenges: %+v", failed)
+}
+
+// Whether a provider is hounded, dies, returns or drops reads, trials keep to its rate, and still find what is wrong with it.
+func TestTrialsKeepToAStatedRate(t *testing.T) {
+	const rate, span = 3, 20 * time.Second
+	s := newScene(1, 100, Attack{Hound: span})
+	sound := s.add(ofEachKind, Provider{Rate: rate, Room: 5}, 0)
+	dead := s.add(ofEachKind, Provider{Rate: rate, Drop: 1, For: 3 * time.Minute}, span)
+	dropping := s.add(ofEachKind, Provider{Rate: rate, Drop: 0.5}, span)
+	s.add(300, Provider{}, 0)
+	w := New(s.Config)
+	for w.Now < 15*time.Minute {
+		w.Run(span)
+		for _, id := range slices.Concat(sound, dead, dropping) {
+			if reads := w.Loads[id].TrialReads; reads > rate*int(span.Seconds()) {
+				t.Fatalf("%+v got %d trial reads in the %v before %v", w.Providers[id], reads, span, w.Now)
+			}
+			w.Loads[id].TrialReads = 0
+		}
+	}
+	gone, back := w.times(dead, true), w.times(dead, false)
+	if gone[2] > 90*time.Second || back[2] > 90*time.Second || w.everSuspended(dropping) < ofEachKind || w.everSuspended(sound) > 0 {
+		t.Errorf("the dead were suspended in %v and back in %v; %d dropping and %d sound ones were suspended", gone, back, w.everSuspended(dropping), w.everSuspended(sound))
+	}
 }
 
 // thinProviders are those of BenchmarkThin. Their challenges come to 0.8 a second.

@@ -69,12 +69,10 @@ type World struct {
 // Load is what honest auditors have asked of one provider.
 type Load struct {
 	TrialReads int
-	// FailedChallenges is counted only for a provider with a Room. It leaves out
-	// a challenge whose queue was made by other challenges alone, since no trial caused that.
+	// FailedChallenges is counted only for a provider with a Room.
 	FailedChallenges int
 
-	busy  time.Duration // until when
-	tried bool          // whether a trial read has come since the queue was last empty
+	busy time.Duration // until when
 }
 
 // New returns a mesh at time zero.

@@ -24,6 +24,7 @@ const (
 	Jobs     Topic = "jobs"
 	Away     Topic = "away"
 	Leave    Topic = "leave"
+	Trials   Topic = "trials"
 )
 
 // State is a provider's record of its requests.
@@ -76,15 +77,31 @@ func (s *State) Last(topic Topic) *Request {
 // Ask adds a request, in place of those that it overrules.
 func (s *State) Ask(r Request) {
 	s.Requests = slices.DeleteFunc(s.Requests, func(old Request) bool { return r.overrules(old.Topic) })
-	s.Requests = append(s.Requests, r)
+	// An older service never answers a request about trials, so that stays last, where it holds up no other.
+	at := slices.IndexFunc(s.Requests, func(old Request) bool { return old.Topic == Trials })
+	if at < 0 {
+		at = len(s.Requests)
+	}
+	s.Requests = slices.Insert(s.Requests, at, r)
 }
 
-// overrules reports whether a request states a topic anew. A join states all, but for a payee or jobs that it leaves out.
+// WantTrialRate asks for a rate of trials, unless it is the last that was asked for. Zero only takes back the daemon's own request.
+func (s *State) WantTrialRate(rate uint32) {
+	var asked uint32
+	if last := s.Last(Trials); last != nil && last.Change.TrialRate != nil {
+		asked = *last.Change.TrialRate
+	}
+	if rate != asked {
+		s.Ask(Request{Topic: Trials, Change: request.Change{TrialRate: &rate}})
+	}
+}
+
+// overrules reports whether a request states a topic anew. A join states all, but for trials, and a payee or jobs that it leaves out.
 func (r *Request) overrules(topic Topic) bool {
 	if r.Topic != Join {
 		return topic == r.Topic
 	}
-	return (topic != Payee || r.Change.Payee != nil) && (topic != Jobs || r.Change.RunsJobs != nil)
+	return topic != Trials && (topic != Payee || r.Change.Payee != nil) && (topic != Jobs || r.Change.RunsJobs != nil)
 }
 
 // Leaving reports whether the archive has agreed to let the provider go.

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"sync"
 	"testing"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/upkeep/webhook"
 )
 
@@ -58,6 +56,10 @@ func (d followingDaemon) now() time.Time {
 // nextVerdict closes an epoch, and tells the daemon.
 func (d followingDaemon) nextVerdict() *client.Provider {
 	d.published.Close(publishtest.Epoch{})
+	return d.learnVerdict()
+}
+
+func (d followingDaemon) learnVerdict() *client.Provider {
 	v, err := d.verdicts.client.Latest(d.t.Context())
 	d.need(err)
 	row, err := v.Provider(d.t.Context(), 0)
@@ -67,10 +69,7 @@ func (d followingDaemon) nextVerdict() *client.Provider {
 }
 
 // A bulletin stops listing a provider once its verdict has failed it, and the daemon reads bulletins more often than verdicts.
-//
-// Known issue (harm): When a verdict fails a suspended provider, its webhook can first say "ok", although the provider
-// is still down. "failed" follows up to a slot later.
-func TestKnownBugTheWebhookSaysOKWhenASuspendedProviderFails(t *testing.T) {
+func TestTheWebhookSaysFailedWhenASuspendedProviderFails(t *testing.T) {
 	d, events := newFollowingDaemon(t), make(chan webhook.Event, 9)
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var event webhook.Event
@@ -88,25 +87,18 @@ func TestKnownBugTheWebhookSaysOKWhenASuspendedProviderFails(t *testing.T) {
 	}})
 	d.published.Published.Bulletins.Post(d.published.Bulletin(d.now()))
 
-	var telling sync.WaitGroup
-	defer telling.Wait()
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	defer stop()
-	telling.Go(func() { d.keepTelling(ctx, hook) })
-	var event webhook.Event
-	select {
-	case event = <-events:
-	case <-ctx.Done():
+	d.need(d.tellHook(t.Context(), hook))
+	d.learnVerdict()
+	d.need(d.tellHook(t.Context(), hook))
+	if len(events) != 1 {
+		t.Fatalf("the hook is called %d times", len(events))
 	}
-	knownbug.Expect(t, event.State == webhook.OK, "the hook is told %+v", event)
+	if event := <-events; event.State != webhook.Failed {
+		t.Errorf("the hook is told %+v", event)
+	}
 }
 
-// The daemon compares its address only with the first verdict that it sees.
-//
-// Known issue (harm): A volunteer that moves, and goes back to its old machine before the next verdict, stays listed at
-// the closed address, and fails.
-// To avoid it: Restart the daemon after that verdict.
-func TestKnownBugADaemonThatMovedBackStaysListedElsewhere(t *testing.T) {
+func TestADaemonThatMovedBackAsksForItsAddress(t *testing.T) {
 	d := newFollowingDaemon(t)
 	home := d.nextVerdict()
 	reception := httptest.NewServer(http.NotFoundHandler())
@@ -124,6 +116,7 @@ func TestKnownBugADaemonThatMovedBackStaysListedElsewhere(t *testing.T) {
 				asks = s.Last(member.Address) != nil
 				stop()
 			}}
+			d.agent = agent
 			agent.FoundAt(home.URL)
 			agent.Run(ctx)
 		}
@@ -141,5 +134,7 @@ func TestKnownBugADaemonThatMovedBackStaysListedElsewhere(t *testing.T) {
 	if !asksToMove(&memberNews{providerServeFlags: d.providerServeFlags}) {
 		t.Fatal("it does not ask after a restart either")
 	}
-	knownbug.Expect(t, !asks, "it does not ask for its own address, and the verdict lists %s", moved.URL)
+	if !asks {
+		t.Errorf("it does not ask for its own address, and the verdict lists %s", moved.URL)
+	}
 }
