@@ -10,7 +10,7 @@
 A daemon finds out by itself that its line is thin, with the [handshakes that it times](bug-unseen-line.md), and asks the archive. It takes the request back once the line has carried more.
 Slowing all trials was rejected: a review found that a suspension under wrong clocks then took 72 s, against a limit of 45.
 
-On real processes, a daemon on 150 kbit/s that got 15 reads a second for 8 s asked for the rate and was granted it.
+On real processes, a daemon on 150 kbit/s that got 15 reads a second for 8 s asked for the rate and was granted it. It took the request back after downloads on a faster line.
 The last release's reception refuses that request, and its service never answers it. So it always stays behind a daemon's other requests, which were granted in both cases.
 
 **Cost.** A dead provider that has stated 3 stays listed for up to about two minutes with 300 auditors (calculated). Any provider may ask for that, and verdicts are not affected.

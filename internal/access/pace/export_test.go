@@ -100,6 +100,8 @@ func Flood(t *testing.T, daemon func(*testing.T, Dialer) http.Handler, flooder, 
 			slowest = max(slowest, r.ask(d, other))
 		}
 		r.readers.Wait()
+		r.router.mu.Lock() // the daemon still tests its line
+		defer r.router.mu.Unlock()
 		queue = r.router.longest
 	})
 	return queue, slowest

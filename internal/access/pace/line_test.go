@@ -35,6 +35,12 @@ func (r *router) handshake(roundTrip time.Duration) Dialer {
 	}
 }
 
+// Write sends bytes whose acknowledgements nobody looks at.
+func (r *router) Write(p []byte) (int, error) {
+	r.pass(time.Now(), len(p))
+	return len(p), nil
+}
+
 // useLine gives the readers a whole Line, until they are done.
 func (r *rush) useLine(config Config) *Line {
 	line := NewLine(config)
@@ -50,7 +56,7 @@ func (r *rush) useTestedLine(roundTrip time.Duration) *Line {
 // readUnseen starts endless downloads, on connections about which the system says nothing.
 func (r *rush) readUnseen(readers int) {
 	for range readers {
-		d := &download{ctx: r.ctx, uplink: r.uplink, w: &routedSocket{router: r.router}, conn: &connection{peer: public}}
+		d := &download{ctx: r.ctx, uplink: r.uplink, w: r.router, conn: &connection{peer: public}}
 		r.readers.Go(func() {
 			for piece := make([]byte, Piece); ; r.count(Piece) {
 				if _, err := d.Write(piece); err != nil {
@@ -118,13 +124,13 @@ func TestUnseenDownloadsUseTheUplinkAndKeepItsQueueShort(t *testing.T) {
 }
 
 // eagerSender sends through a router as much as is read.
-type eagerSender struct{ *routedSocket }
+type eagerSender struct{ *router }
 
 func (s eagerSender) Read(p []byte) (int, error) { return s.Write(p) }
 
 func TestUnseenUploadsUseTheDownlinkAndKeepItsQueueShort(t *testing.T) {
 	r, used := withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
-		body := r.useTestedLine(30*time.Millisecond).pace(r.ctx, &connection{peer: public}, eagerSender{&routedSocket{router: r.router}})
+		body := r.useTestedLine(30*time.Millisecond).pace(r.ctx, &connection{peer: public}, eagerSender{r.router})
 		for piece := make([]byte, Piece); r.sent < 100<<20; r.count(Piece) {
 			if _, err := body.Read(piece); err != nil {
 				return
@@ -178,7 +184,7 @@ func TestAnIdleLineIsNotTested(t *testing.T) {
 			last = time.Since(began)
 			return r.router.handshake(0)(ctx, address)
 		}})
-		_, _ = (&download{ctx: r.ctx, uplink: r.uplink, w: &routedSocket{router: r.router}, conn: &connection{peer: public}}).Write(make([]byte, 5*Piece))
+		_, _ = (&download{ctx: r.ctx, uplink: r.uplink, w: r.router, conn: &connection{peer: public}}).Write(make([]byte, 5*Piece))
 	})
 	if last == 0 || last > 2*linger {
 		t.Errorf("after a download of a second, the last test came at %v", last)
