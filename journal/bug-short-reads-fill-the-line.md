@@ -15,7 +15,9 @@ Each try of a relayed read waits for itself, and is dropped when its reader hang
 **Wrong guesses.**
 
 - Reads of one KiB first always had 125 kB a second, which is half of the line. A flood of them still failed 2 of 3 epochs. The line carried about twice the bytes that the daemon counted.
-  We take that to be TCP sending answers again, since a connection that has waited still has the short timeout of its handshake. That floor now applies only behind a proxy that names no reader.
+  We take that to be TCP sending answers again, since a connection that has waited still has the short timeout of its handshake. That floor is gone.
+- Reads of one KiB were first paced behind a proxy that names no reader too. Challenges share their lane there. A test of this fix, by another model, failed a daemon that knew no auditor
+  on a fast, idle line, with five restores of 900-byte files. Such reads are no longer held back.
 - A daemon that knows no auditor goes by its readers' round trips. Looking at them after their wait gave a queue of 7 s in simulation, since they were stale.
   Waiting until all showed 200 ms lost 6 challenges in a real run, since the system's mean lags. A rise of 25 ms at a quarter of them now counts.
 

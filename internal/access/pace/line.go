@@ -60,11 +60,11 @@ type Line struct {
 func NewLine(config Config) *Line {
 	l := &Line{gauge: gauge{landmarks: config.Landmarks, dial: config.Dial}, untested: config.Untested}
 	l.open, l.close = context.WithCancel(context.Background())
-	out := l.newValve(leastRate, config.DownloadRate)
+	out := l.newValve(config.DownloadRate)
 	l.Uplink = Uplink{limit: newLimit(config.DownloadRate), valve: out}
-	l.Downlink = Downlink{limit: newLimit(config.ReceiveRate), valve: l.newValve(leastRate, config.ReceiveRate)}
+	l.Downlink = Downlink{limit: newLimit(config.ReceiveRate), valve: l.newValve(config.ReceiveRate)}
 	l.shortReads = shortReads{
-		chunks: l.newValve(leastRate, config.DownloadRate), nearChunks: l.newValve(firstRate, config.DownloadRate), others: out,
+		chunks: l.newValve(config.DownloadRate), others: out,
 		places: crowd.NewPlaces(readsAtOnce), challenges: config.Challenges,
 	}
 	return l

@@ -208,6 +208,19 @@ func TestADaemonThatKnowsNoAuditorKnowsAProxyByItsRequests(t *testing.T) {
 	}
 }
 
+func TestChallengesBehindAProxyThatNamesNoReaderWaitForNoOtherRead(t *testing.T) {
+	withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
+		line, conn, began := r.useLine(Config{}), &connection{forDistant: true}, time.Now()
+		request := new(http.Request).WithContext(context.WithValue(r.ctx, connectionKey{}, func() *connection { return conn }))
+		for range 640 {
+			_ = line.InTurn(request, 900, func() {})
+		}
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("a challenge behind 640 small files waits %v", waited)
+		}
+	})
+}
+
 type ends struct {
 	net.Conn
 	remote, local string

@@ -29,11 +29,10 @@ type lane struct {
 
 // shortReads keeps a reader of many small files, or a flood, from crowding out other readers' short reads.
 type shortReads struct {
-	// Reads of one chunk never take turns with long transfers. Those from no public address have a
-	// valve that never closes far, since behind a proxy that names no reader all challenges are among them.
-	chunks, nearChunks, others *valve
-	places                     *crowd.Places
-	challenges                 func() float64
+	// Reads of one chunk have a valve of their own, so they never take turns with long transfers.
+	chunks, others *valve
+	places         *crowd.Places
+	challenges     func() float64
 
 	mu     sync.Mutex
 	period time.Time // when it began
@@ -59,13 +58,12 @@ func (l *Line) InTurn(r *http.Request, bytes int, answer func()) error {
 		answer()
 		return nil
 	}
-	if l.isFree(in) {
+	// Behind a proxy that names no reader all challenges are in one lane, so holding that back would only delay them.
+	if in.oneChunk && scopeOf(in.source.Addr()) != public || l.isFree(in) {
 		return send()
 	}
-	if in.oneChunk && scopeOf(in.source.Addr()) == public {
+	if in.oneChunk {
 		valve = l.chunks
-	} else if in.oneChunk {
-		valve = l.nearChunks
 	}
 	if l.sees(conn) { // its round trip is fresh only before it waits
 		if state, known := conn.socket.sending(); known {

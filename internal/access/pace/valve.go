@@ -33,16 +33,16 @@ type valve struct {
 	passed    int // bytes in this round; the line's lock guards it
 
 	// Only the goroutine that steers uses these. Rates are in bytes a second.
-	least, first, rate, used float64
-	growth                   float64
-	tooFast                  float64 // the rate that last made a queue
-	busyAt                   time.Time
+	first, rate, used float64
+	growth            float64
+	tooFast           float64 // the rate that last made a queue
+	busyAt            time.Time
 }
 
 // newValve adds a valve. An operator's limit, if there is one, says what the line bears, so the rate begins there.
-func (l *Line) newValve(least float64, limit uint64) *valve {
-	first := max(float64(cmp.Or(limit, firstRate)), least)
-	v := &valve{line: l, turnstile: crowd.NewTurnstile(rate.Limit(first), burst(first)), least: least, first: first, rate: first, growth: mostGrowth}
+func (l *Line) newValve(limit uint64) *valve {
+	first := max(float64(cmp.Or(limit, firstRate)), leastRate)
+	v := &valve{line: l, turnstile: crowd.NewTurnstile(rate.Limit(first), burst(first)), first: first, rate: first, growth: mostGrowth}
 	l.valves = append(l.valves, v)
 	return v
 }
@@ -72,11 +72,11 @@ func (v *valve) pass(ctx context.Context, source any, bytes int) error {
 func (v *valve) adjust(state lineState) {
 	switch {
 	case state == crowded && v.growth > 2*nearGrowth: // it was rising fast, and so is far too high
-		v.lower(max(min(v.rate, 2*v.used)*cut*cut, v.least))
+		v.lower(max(min(v.rate, 2*v.used)*cut*cut, leastRate))
 	case state == crowded:
-		v.lower(max(min(v.rate, 2*v.used)*cut, v.least))
+		v.lower(max(min(v.rate, 2*v.used)*cut, leastRate))
 	case state == doubtful:
-		v.lower(max(v.rate*cut, v.least, firstRate/2))
+		v.lower(max(v.rate*cut, firstRate/2))
 	case state == unknown:
 		v.rate = max(v.rate, v.first)
 	case v.used >= provingUse*v.rate:
