@@ -6,8 +6,8 @@
 
 **Cause.** Pacing went by `TCP_INFO`. The daemon reads that only on Linux, and behind a proxy it describes the connection to the proxy.
 
-**Fix.** Such transfers pass a limit on rate that follows the line. Twice a second a busy daemon times a TCP handshake with an auditor, and with three others if that one is 200 ms late.
-The rate begins at 1 Mbit/s, rises while it is used and handshakes are prompt, and falls when all are late. The archive now also paces its uploads, since nginx takes each whole before the daemon sees it.
+**Fix.** Such transfers pass a limit on rate that follows the line. Twice a second a busy daemon times TCP handshakes with two auditors, and with four more if one is 200 ms late.
+The rate begins at 1 Mbit/s, rises while it is used and handshakes are prompt, and falls when fewer than two are. The archive now also paces its uploads, since nginx takes each whole before the daemon sees it.
 
 | option | verdict |
 |---|---|
@@ -26,8 +26,9 @@ Real processes, on 2 Mbit/s shaped by the kernel, with a queue of 4 s. Each row 
 
 **Wrong guesses.** The first version knew a proxy only by the auditors' addresses, and so did nothing for a daemon that was started with `--archive-key`. That one now goes by the request's HTTP version and headers.
 The rate first grew as fast near the line's speed as far below it, and reads took up to 1.5 s. Growing by 4% there halved that. With only the daemon pacing, uploads through nginx still failed every epoch.
+One prompt auditor was first enough. A test of this fix, by another model, put an auditor in the provider's own home, where it never meets the queue. Two on different hosts must now be prompt.
 
-**Cost.** A busy daemon that cannot see its line makes two to four connections a second to auditors. After a start, its transfers take about 7 s to reach 20 Mbit/s, and 15 s for 1 Gbit/s (calculated).
+**Cost.** A busy daemon that cannot see its line makes four to seven connections a second to auditors. After a start, its transfers take about 7 s to reach 20 Mbit/s, and 15 s for 1 Gbit/s (calculated).
 They use 70 to 90% of the line. One that knows no auditor sends 1 Mbit/s unless it is given `--download-rate`, and logs that.
 
 **Tests.** `TestBehindAReverseProxyReadsLeaveTheUplinkToChallenges`, `TestUnseenDownloadsUseTheUplinkAndKeepItsQueueShort`, `TestUnseenUploadsUseTheDownlinkAndKeepItsQueueShort`,

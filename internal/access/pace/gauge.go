@@ -2,8 +2,8 @@ package pace
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,8 +13,10 @@ const (
 	lateBy = 2 * queueTarget
 	// firstPatience is how long a round trip may take while the shortest is not known.
 	firstPatience = time.Second
-	// secondOpinions is how many other landmarks are tried when one is late, since it may be at fault itself.
-	secondOpinions = 3
+	// secondOpinions is how many landmarks are tried when one is late, since it may be at fault itself.
+	secondOpinions = 4
+	// witnesses is how many hosts must answer in time. One may be on the provider's own side of the line.
+	witnesses = 2
 	// After forgetAfter late rounds in a row the daemon is hardly sending. So the
 	// delay has another cause, such as a new route, and is taken as normal.
 	forgetAfter = 20
@@ -42,7 +44,7 @@ type gauge struct {
 	dial      Dialer
 
 	// Only the goroutine that calls read uses these.
-	quickest string        // the landmark that answered last, or empty
+	quickest []landmark    // those that answered last, or nil
 	shortest time.Duration // of the round trips since there has been one
 	late     int           // rounds in a row
 	readAt   time.Time
@@ -75,7 +77,7 @@ func (g *gauge) observe(s sendState) {
 
 // wantsBaseline reports whether an idle line is to be tested. Once a thin line is in use, no round trip may be short enough to go by.
 func (g *gauge) wantsBaseline(now time.Time) bool {
-	return g.quickest == "" && now.Sub(g.readAt) > baselineEvery
+	return g.quickest == nil && now.Sub(g.readAt) > baselineEvery
 }
 
 // read tests the line.
@@ -94,40 +96,47 @@ func (g *gauge) read(ctx context.Context) lineState {
 }
 
 func (g *gauge) askLandmarks(ctx context.Context) lineState {
-	var others []string
-	all := g.known().addresses
-	for _, i := range rand.Perm(len(all))[:min(len(all), secondOpinions)] {
-		others = append(others, all[i])
-	}
+	known := g.known()
+	need := min(witnesses, len(known.hosts))
 	switch {
-	case g.quickest != "" && g.race(ctx, g.quickest), g.race(ctx, others...):
+	case g.race(ctx, need, g.quickest), g.race(ctx, need, known.sample(secondOpinions)):
 		g.late = 0
 		return prompt
-	case g.quickest == "":
+	case g.quickest == nil:
 		return unknown
 	}
 	if g.late++; g.late >= forgetAfter {
-		g.quickest = ""
+		g.quickest = nil
 	}
 	return crowded
 }
 
-// race connects to some landmarks at once, and reports whether any answered in time.
-func (g *gauge) race(ctx context.Context, addresses ...string) (answered bool) {
-	if g.quickest == "" {
+// race connects to some landmarks at once, and reports whether so many hosts answered in time.
+func (g *gauge) race(ctx context.Context, need int, landmarks []landmark) (answered bool) {
+	if g.quickest == nil {
 		g.shortest = firstPatience
 	}
 	ctx, stop := context.WithTimeout(ctx, g.shortest+lateBy)
 	defer stop()
 	var dials sync.WaitGroup
-	var winner sync.Once
+	var mu sync.Mutex
+	var first []landmark
 	began := time.Now()
-	for _, address := range addresses {
+	for _, l := range landmarks {
 		dials.Go(func() {
-			if conn, err := g.dial(ctx, address); err == nil {
-				winner.Do(func() { answered, g.quickest, g.shortest = true, address, min(g.shortest, time.Since(began)) })
+			conn, err := g.dial(ctx, net.JoinHostPort(l.host, l.port))
+			if err != nil {
+				return
+			}
+			_ = conn.Close()
+			mu.Lock()
+			defer mu.Unlock()
+			if answered || slices.ContainsFunc(first, func(other landmark) bool { return other.host == l.host }) {
+				return
+			}
+			if first = append(first, l); len(first) == need {
+				answered, g.quickest, g.shortest = true, first, min(g.shortest, time.Since(began))
 				stop()
-				_ = conn.Close()
 			}
 		})
 	}

@@ -85,7 +85,7 @@ func (l *Line) crosses(c *connection) bool {
 		return c != nil
 	}
 	mesh := l.gauge.known()
-	return mesh.scope > machine || c.forDistant && len(mesh.addresses) == 0
+	return mesh.scope > machine || c.forDistant && len(mesh.hosts) == 0
 }
 
 // sees reports whether the system can tell how a connection fares on the line. A peer that is nearer

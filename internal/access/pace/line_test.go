@@ -163,6 +163,21 @@ func TestAuditorsThatGoSilentDoNotSlowDownloads(t *testing.T) {
 	}
 }
 
+func TestAnAuditorInTheProvidersOwnHomeHidesNoQueue(t *testing.T) {
+	r, used := withRush(t, 2, time.Minute, 20*time.Second, func(r *rush) {
+		r.useLine(Config{Landmarks: func() *Landmarks { return farAuditors }, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if near, _ := net.Pipe(); address == "203.0.113.1:7401" {
+				return near, nil
+			}
+			return r.router.handshake(250*time.Millisecond)(ctx, address)
+		}})
+		r.readUnseen(3)
+	})
+	if r.router.longest > 1500*time.Millisecond || used < 0.6 {
+		t.Errorf("a wait of %v, and %.2f of the link used", r.router.longest, used)
+	}
+}
+
 func TestALineThatCannotBeTestedKeepsItsFirstRate(t *testing.T) {
 	refuse := func(context.Context, string) (net.Conn, error) { return nil, errors.New("refused") }
 	for limit, want := range map[uint64]int{0: firstRate, 500_000: 500_000} {
