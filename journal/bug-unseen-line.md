@@ -27,6 +27,7 @@ Real processes, on 2 Mbit/s shaped by the kernel, with a queue of 4 s. Each row 
 **Wrong guesses.** The first version knew a proxy only by the auditors' addresses, and so did nothing for a daemon that was started with `--archive-key`. That one now goes by the request's HTTP version and headers.
 The rate first grew as fast near the line's speed as far below it, and reads took up to 1.5 s. Growing by 4% there halved that. With only the daemon pacing, uploads through nginx still failed every epoch.
 One prompt auditor was first enough. A test of this fix, by another model, put an auditor in the provider's own home, where it never meets the queue. Two on different hosts must now be prompt.
+Every local peer was first taken for a proxy if the auditors had public names, even names that never answered, and so was a local source of a fetch. That held the daemon's own tests to 1 Mbit/s.
 
 **Cost.** A busy daemon that cannot see its line makes four to seven connections a second to auditors. After a start, its transfers take about 7 s to reach 20 Mbit/s, and 15 s for 1 Gbit/s (calculated).
 They use 70 to 90% of the line. One that knows no auditor sends 1 Mbit/s unless it is given `--download-rate`, and logs that.

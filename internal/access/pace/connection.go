@@ -24,6 +24,7 @@ type connection struct {
 	socket          socket // nil if the system says nothing about it
 	source          netip.Prefix
 	peer            scope
+	dialled         bool // by the daemon, so the peer is no reverse proxy of its own
 	forDistant      bool // the peer is a proxy that passes the present answer on to a reader who may be anywhere
 	outward, inward window
 	timing          timing

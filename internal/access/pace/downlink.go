@@ -61,8 +61,10 @@ func (d *Downlink) Dialer(dial dialFunc) dialFunc {
 		if err != nil {
 			return nil, err
 		}
+		known := newConnection(conn)
+		known.dialled = true
 		open, closed := context.WithCancel(context.Background())
-		return &pacedConn{Conn: conn, in: d.pace(open, newConnection(conn), conn), closed: closed}, nil
+		return &pacedConn{Conn: conn, in: d.pace(open, known, conn), closed: closed}, nil
 	}
 }
 

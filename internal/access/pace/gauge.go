@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,7 +22,7 @@ const (
 	// delay has another cause, such as a new route, and is taken as normal.
 	forgetAfter = 20
 	// baselineEvery is how often an idle line is tested until a landmark has answered.
-	baselineEvery = 10 * time.Minute
+	baselineEvery = time.Minute
 )
 
 // Dialer opens a TCP connection to host:port.
@@ -42,6 +43,7 @@ const (
 type gauge struct {
 	landmarks func() *Landmarks
 	dial      Dialer
+	reached   atomic.Bool // whether landmarks have ever answered
 
 	// Only the goroutine that calls read uses these.
 	quickest []landmark    // those that answered last, or nil
@@ -101,6 +103,7 @@ func (g *gauge) askLandmarks(ctx context.Context) lineState {
 	switch {
 	case g.race(ctx, need, g.quickest), g.race(ctx, need, known.sample(secondOpinions)):
 		g.late = 0
+		g.reached.Store(true)
 		return prompt
 	case g.quickest == nil:
 		return unknown

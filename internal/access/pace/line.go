@@ -78,14 +78,18 @@ func (l *Line) Close() {
 	l.steerer.Wait()
 }
 
-// crosses reports whether a connection's traffic may pass the line. That of a private or local
-// peer may if the mesh reaches beyond this machine. Where the mesh is not known, its request decides.
+// crosses reports whether a connection's traffic may pass the line. That of a private or local peer may if
+// its request shows a proxy, or if the mesh has answered from beyond this machine. In a mesh on one machine none does.
 func (l *Line) crosses(c *connection) bool {
-	if c == nil || c.peer == public {
+	switch mesh := l.gauge.known(); {
+	case c == nil || c.peer == public:
 		return c != nil
+	case c.dialled && c.peer < mesh.scope:
+		return false
+	case mesh.scope == machine:
+		return c.forDistant && len(mesh.hosts) == 0
 	}
-	mesh := l.gauge.known()
-	return mesh.scope > machine || c.forDistant && len(mesh.hosts) == 0
+	return c.forDistant || l.gauge.reached.Load()
 }
 
 // sees reports whether the system can tell how a connection fares on the line. A peer that is nearer

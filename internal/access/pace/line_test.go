@@ -91,10 +91,28 @@ func (s *proxiedSocket) sending() (seen sendState, known bool) {
 	return seen, true
 }
 
+// challengeThroughProxy shows the line a request from this machine that has no sign of a proxy, and lets a second pass.
+func (r *rush) challengeThroughProxy(line *Line) {
+	line.Crosses((&http.Request{ProtoMajor: 1, ProtoMinor: 1}).WithContext(context.WithValue(r.ctx, connectionKey{}, func() *connection { return new(connection) })))
+	time.Sleep(time.Second)
+}
+
+func TestAPeerOnThisMachineIsNotPacedForAuditorsThatNeverAnswered(t *testing.T) {
+	withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
+		line := r.useLine(Config{Landmarks: func() *Landmarks { return farAuditors }, Dial: r.router.handshake(time.Hour)})
+		if r.challengeThroughProxy(line); line.crosses(new(connection)) || !line.crosses(&connection{forDistant: true}) {
+			t.Error("only a request that shows a proxy should be paced")
+		}
+		if line.gauge.reached.Store(true); line.crosses(&connection{dialled: true}) {
+			t.Error("a fetch from this machine is paced")
+		}
+	})
+}
+
 func TestBehindAReverseProxyReadsLeaveTheUplinkToChallenges(t *testing.T) {
 	const readers = 300
 	r, _ := withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
-		r.useTestedLine(30 * time.Millisecond)
+		r.challengeThroughProxy(r.useTestedLine(30 * time.Millisecond))
 		for range readers {
 			s := &proxiedSocket{routedSocket: &routedSocket{router: r.router}}
 			d := &download{ctx: r.ctx, uplink: r.uplink, w: s, conn: &connection{socket: s}}
@@ -262,7 +280,7 @@ func TestWhichTransfersNeedAValve(t *testing.T) {
 	} {
 		auditors := NewLandmarks("http://" + c.auditor + ":7401")
 		line, conn := NewLine(Config{Landmarks: func() *Landmarks { return auditors }}), newConnection(ends{remote: c.peer, local: "198.51.100.1"})
-		if c.seen {
+		if line.gauge.reached.Store(true); c.seen {
 			conn.socket = new(routedSocket)
 		}
 		if got := line.Uplink.valve.governs(conn); got != c.want {

@@ -44,6 +44,9 @@ func (l *Line) Crosses(r *http.Request) bool {
 	conn := connectionOf(r.Context())
 	if conn != nil {
 		conn.noteReader(r)
+		if l.gauge.scope() > machine && !l.gauge.reached.Load() {
+			l.count(&l.sent, 0) // so that the landmarks are tried
+		}
 	}
 	return l.crosses(conn)
 }
