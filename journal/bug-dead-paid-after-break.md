@@ -15,6 +15,9 @@ With a break in every epoch, a dead provider stayed disputed for good. This also
 | Spare only if the run later reports a pass. | A restart or a second break would then fail a sound provider. With a second failure, such trouble only delays the proof. |
 | Never spare a provider that the last verdict disputed. | A return that is late by half a slot would fail whenever it crosses the end of an epoch. |
 
+The first fix still paid a provider that went off before a rolling restart and was back for the last slot. An independent test of it, by a model, found that.
+A restart cuts no provider off, so it now explains no late return (`TestRestartsAloneExplainNoLateReturn`). An outage that ends within a slot of the restart meets no second read, and is still paid.
+
 The history checker shared the product's rule, and so saw nothing. Its rule `dead-are-not-paid` goes by what providers served, and knows nothing of breaks. It does not bound a provider that only drops some reads.
 
 **Cost.** A sound provider that stays cut off to the end of an epoch loses that epoch's pay, if the break ended three slots before. The reads replace the patrol's, so the load is the same. [What is left](limit-splits-and-the-dead.md) cannot be told from a late return.

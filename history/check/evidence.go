@@ -103,7 +103,7 @@ func earned(verdicts []*verdict, provider int) (shares int) {
 		}
 		if p.Reporters > v.F() {
 			fails := p.Failed() || p.HarshFailures > 0 && 10*p.HarshFailures >= p.HarshChallenges
-			forIt := p.Share > 0 || p.Reporters > p.Accusers && (!fails || p.Disputed || p.Accusers <= v.F())
+			forIt := p.Share > 0 || p.Reporters > p.Accusers && (!fails || p.Disputed || v.table.Held[provider] > 0 || p.Accusers <= v.F())
 			if !forIt && !spared && v.Revised() && p.Standing == "retired" && p.BadData == 0 && 2*p.Silences > p.Challenges {
 				spokenFor, spared = false, true
 				continue

@@ -39,7 +39,7 @@ func TestKnownBugASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 // No honest auditor reaches it in the split, whether it is dead or sound.
 //
 // Known issue (harm): A provider that is dead only during a split, or while most auditors are down, is paid for that time.
-// So is one that goes off then, and is back before the epoch ends.
+// So is one that goes off in a split, and is back before the epoch ends.
 func TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 	var paid bool
 	withRig(t, 4, 5, 5, func(r *rig) {

@@ -18,6 +18,7 @@ type returns struct {
 	next     uint64                   // the slot after the last that was closed, counted from the mesh's first
 	calm     int                      // slots with a pass since the break
 	answered map[mesh.ProviderID]bool // since the break
+	troubled bool                     // the process has had a break other than its own start, which cuts no provider off
 	last     *verdict.Table           // the latest verdict, or nil
 }
 
@@ -69,6 +70,7 @@ func (w *returns) noteBreak(s *Sheet, results []batch.Result, schedule mesh.Sche
 		resumed = 0
 	}
 	slot := uint64(s.Epoch-schedule.First)*uint64(schedule.Slots) + uint64(s.Slot)
+	w.troubled = w.troubled || s.lostPeers || (broke || slot != w.next) && w.calm > 0 && w.next > 0
 	if broke || slot != w.next {
 		w.calm, w.answered = 0, map[mesh.ProviderID]bool{}
 	}
@@ -78,10 +80,10 @@ func (w *returns) noteBreak(s *Sheet, results []batch.Result, schedule mesh.Sche
 
 func isBreak(unasked, runs int) bool { return mesh.FailLine*unasked > runs }
 
-// overdue reports whether a provider that fails an awaited run is not just late. It has been back
-// already; or it has had its time, and either the epoch is ending or the last verdict failed it too.
+// overdue reports whether a provider that fails an awaited run is not just late. Nothing has cut it off;
+// or it has been back already; or it has had its time, and either the epoch is ending or the last verdict failed it too.
 func (w *returns) overdue(p mesh.ProviderID, lastSlot bool) bool {
-	return w.answered[p] || w.calm >= returnSlots && (lastSlot || w.failedBefore(p))
+	return !w.troubled || w.answered[p] || w.calm >= returnSlots && (lastSlot || w.failedBefore(p))
 }
 
 func (w *returns) failedBefore(p mesh.ProviderID) bool {

@@ -23,6 +23,7 @@ type Sheet struct {
 	queue     []uint64      // phase, run and attempt of each challenge, packed so as to sort by moment
 	marks     []mark        // by run
 	lastBegan time.Duration // from start
+	lostPeers bool          // some challenges are void because the network failed
 	warmed    uint8         // keeps the compiler from dropping warm's loads
 }
 

@@ -127,3 +127,21 @@ func TestOnlyAProviderThatHasNotAnsweredSinceTheBreakCanBeLate(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartsAloneExplainNoLateReturn(t *testing.T) {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Provider == 0 && r.now().After(r.at(2, 1.1)) && r.now().Before(r.at(2, 6)), mesh.NoAnswer)
+		}
+		r.startAll()
+		for seat := range r.runners {
+			r.until(2, 1.3+0.05*float64(seat))
+			r.stop(seat)
+			r.start(seat)
+		}
+		r.verdict()
+		if r.verdict(); !r.rows[0].ProvenFailed() {
+			r.t.Errorf("a provider that was off for half of the epoch has the row %+v", r.rows[0])
+		}
+	})
+}

@@ -251,3 +251,17 @@ func TestPromise6HeldPayWaitsForReportsOnAProviderRetiredInASplit(t *testing.T) 
 		}
 	}
 }
+
+func TestPromise6ALeaverThatIsOnlyDisputedIsPaid(t *testing.T) {
+	for _, passingBytes := range []uint64{0, 1} { // undisputed, and disputed
+		row := verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.Retired, Reporters: 7, Accusers: 4, HarshChallenges: 14, HarshFailures: 4, PassingBytes: passingBytes}
+		var ledger Ledger
+		if err := ledger.Add(1, auditors, []verdict.ProviderRow{row}, []uint64{verdict.Whole}, nil, verdict.Whole); err != nil {
+			t.Fatal(err)
+		}
+		budget, _ := ParseAmount("10")
+		if payout, err := ledger.Split(budget); err != nil || uint64(len(payout.Payments)) != passingBytes {
+			t.Errorf("with %d passing bytes the payout is %+v, %v", passingBytes, payout, err)
+		}
+	}
+}
