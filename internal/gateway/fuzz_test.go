@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/xml"
 	"net/http"
@@ -41,16 +42,21 @@ func FuzzAnyListingQueryGetsXML(f *testing.F) {
 	source.publish("b/y", nil)
 	s3 := newGateway(source, 0).S3()
 	f.Add("list-type=2&prefix=x&delimiter=/&max-keys=1&start-after=x&encoding-type=url")
-	// exactText keeps characters that XML forbids, so they are taken out before parsing.
-	unusual := regexp.MustCompile(`&#x[[:xdigit:]]+;|[^[:ascii:]]`)
+	forbidden := regexp.MustCompile(`&#x1?[[:xdigit:]];|[\x{FFFE}\x{FFFF}]`)
+	f.Add("marker=%c3%a9%26%3c&prefix=%ef%bf%be")
+	f.Add("marker=%00%ff&prefix=%ef%bf%be&delimiter=%01&encoding-type=url")
 	f.Add("marker=%00")
 	f.Add("marker=%ff&max-keys=99999999999999999999")
 	f.Fuzz(func(t *testing.T, query string) {
 		got, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/b", nil)
 		request.URL.RawQuery = query
 		s3.ServeHTTP(got, request)
+		body := got.Body.Bytes()
+		if request.URL.Query().Get("encoding-type") != "url" { // exactText then keeps characters that XML forbids
+			body = forbidden.ReplaceAll(bytes.ToValidUTF8(body, []byte("?")), []byte("?"))
+		}
 		var list parsedList
-		if err := xml.Unmarshal(unusual.ReplaceAll(got.Body.Bytes(), nil), &list); err != nil || len(list.Keys) > 2 || got.Code == http.StatusInternalServerError {
+		if err := xml.Unmarshal(body, &list); err != nil || len(list.Keys) > 2 || got.Code == http.StatusInternalServerError {
 			t.Fatalf("%q gave %d: %s", query, got.Code, got.Body)
 		}
 	})

@@ -66,14 +66,14 @@ func TestRoundZeroDecidesInWhateverOrderSealsArrive(t *testing.T) {
 	}
 }
 
-// Liars give their last batches to two auditors each, just before cutoff. Their own
+// Liars give their batches to two auditors each, the last just before cutoff. Their own
 // seals come first, so that they are the first to be asked. They never answer.
 func TestWithheldBatchesAreFetchedWithoutATimeout(t *testing.T) {
 	w := newWorld(t, 13, 2)
 	w.batchDelay = w.genesis.Schedule.Grace() - 2*oneWay
 	honest := w.startAll().mount(func(w *world, liars, honest []*node) {
 		w.edit(liars, func(from, to *node, p Packet) exchange.Message {
-			if p.Message.Kind() == exchange.KindBatch && w.now > epochLength && to != honest[from.id] && to != honest[4+from.id] {
+			if p.Message.Kind() == exchange.KindBatch && to != honest[from.id] && to != honest[4+from.id] {
 				return nil
 			}
 			return p.Message

@@ -63,8 +63,8 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 	}
 }
 
-// folderThatBecomesALink reports what a folder of version 2 restores as, once it has been imported again and is then a link.
-func folderThatBecomesALink(t *testing.T) string {
+// folderThatBecomesALink reports what a folder of version 2 restores as, once it is a link.
+func folderThatBecomesALink(t *testing.T, importBetween bool) string {
 	f := archivetest.NewFixture(t, 0)
 	f.Write("cur/a", []byte("old"))
 	check(t, os.Chtimes(f.DataPath("cur/a"), time.Time{}, time.Unix(1e9, 0)))
@@ -75,7 +75,9 @@ func folderThatBecomesALink(t *testing.T) string {
 		text = append(append(text, '\n'), must(json.Marshal(file))...)
 	}
 	f.UseManifest(text)
-	f.Reimport()
+	if importBetween {
+		f.Reimport()
+	}
 	check(t, errors.Join(os.RemoveAll(f.DataPath("cur")), os.Symlink("elsewhere", f.DataPath("cur"))))
 	f.Reimport()
 	return strings.Join(current(f, "cur"), " ")
@@ -83,7 +85,7 @@ func folderThatBecomesALink(t *testing.T) string {
 
 func TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink(t *testing.T) {
 	t.Parallel()
-	if got := folderThatBecomesALink(t); got != "/cur" {
+	if got := folderThatBecomesALink(t, true); got != "/cur" {
 		t.Errorf("the tree is %q", got)
 	}
 }

@@ -85,8 +85,11 @@ func TestPlaceBesideAMoveToTheSameProviderStillAddsACopy(t *testing.T) {
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(1)
 	must(Place(t.Context(), f.Archive, 1, f.How))
-	got := must(Place(t.Context(), f.Archive, 2, beside(f, func(other *archive.Archive) { must(Move(t.Context(), other, "p0", nil, 0, f.How)) })))
-	if f.WantCopies(2, ids...); got.Failed.Count != 0 || held(f, 0) != 0 {
+	moved := 0
+	got := must(Place(t.Context(), f.Archive, 2, beside(f, func(other *archive.Archive) {
+		moved = must(Move(t.Context(), other, "p0", nil, 0, f.How)).Copies.Count
+	})))
+	if f.WantCopies(2, ids...); moved+got.Copies.Count != 2 || got.Failed.Count != 0 || held(f, 0) != 0 {
 		t.Errorf("the provider that was emptied holds %d after %+v", held(f, 0), got)
 	}
 }

@@ -327,7 +327,7 @@ func TestAnInterruptedImportKeepsTheOldManifestAndWhatItHashed(t *testing.T) {
 	if lost := slices.DeleteFunc(old, func(file names.File) bool { return slices.Contains(kept, file) }); len(lost) > 0 || len(kept) <= 100 {
 		t.Errorf("the manifest has %d files, and lost %v", len(kept), lost)
 	}
-	if got := must(files.ImportFolder(t.Context(), f.Archive, f.Data)); got.Files != 200 || f.FileItems() != 200 || len(must(allFiles(f.Archive))) != 200 {
+	if got := must(files.ImportFolder(t.Context(), f.Archive, f.Data)); got.Files != 200 || got.NewItems != 100 || f.FileItems() != 200 || len(must(allFiles(f.Archive))) != 200 {
 		t.Errorf("the next import gave %+v", got)
 	}
 }

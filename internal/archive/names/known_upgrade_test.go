@@ -1,0 +1,36 @@
+package names_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+)
+
+// Nothing shows whether the newer manifest dropped the name, or descends from a copy that never had it.
+//
+// Known issue (harm): A name that was dropped from a manifest of version 1 or 2 comes back if an older copy of that
+// manifest is merged.
+// To avoid it: Drop it again.
+func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	kept := archivetest.FileLine("/kept", 1, `"mode":33188`)
+	f.StoreManifest(f.Version2(kept))
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), f.Version2(archivetest.FileLine("/dropped", 1, `"mode":33188`), kept), 0o600))
+	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
+	_, err := names.Resolve(f.Archive, f.DataPath("dropped"))
+	knownbug.Expect(t, err == nil, "the name is back")
+}
+
+// Known issue (harm): If a folder in a manifest of version 1 or 2 becomes a link before it is imported again,
+// `restore` of that path gives its old files.
+// To avoid it: Run `import` once after upgrading.
+func TestKnownBugAFolderOfVersion2ThatBecomesALinkKeepsItsOldFiles(t *testing.T) {
+	t.Parallel()
+	got := folderThatBecomesALink(t, false)
+	knownbug.Expect(t, got != "/cur", "the tree is %q", got)
+}
