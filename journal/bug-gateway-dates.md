@@ -10,6 +10,6 @@
 
 **Other ways.** These were reasoned, and not built. A time of publication in the tree of names would be the same at every gateway, but released clients refuse a longer value. The verdict's cutoff needs no state, but has every file fetched again each epoch. With no date, rclone's `http` backend would miss a replacement of equal size.
 
-**Cost.** Plain HTTP no longer gives a download the file's own time, and `wget -N` fetches each file once more after the upgrade or the loss of the state folder. The first request after a replacement waits for up to a second.
+**Cost.** Plain HTTP no longer gives a download the file's own time, and `wget -N` fetches each file once more after the upgrade or the loss of the state folder. The first request after a replacement [may wait](bug-gateway-second-per-file.md) for up to a second.
 
 **Tests.** `TestADateStandsForOneVersionWhateverTheFilesOwnTimes`, `TestConditionsAndRanges`, `TestS3TakesABareTagAndOverridesButServesNoPage` and `TestCommonToolsNeitherJoinNorKeepAReplacedFileAcrossARestart`.

@@ -129,9 +129,10 @@ func fetchWhole(url string) (body []byte, ok bool) {
 }
 
 const botoConditions = `
-import boto3, botocore, sys
+import boto3, botocore, os, sys
 s3, film = boto3.client("s3", endpoint_url=sys.argv[1]), dict(Bucket="data", Key="film")
-own, head = s3.list_objects_v2(Bucket="data", Prefix="film")["Contents"][0]["LastModified"], s3.head_object(**film)
+own, head = int(os.path.getmtime(sys.argv[2])), s3.head_object(**film)
+assert s3.list_objects_v2(Bucket="data", Prefix="film")["Contents"][0]["LastModified"] == head["LastModified"]
 for asked in dict(IfModifiedSince=own), dict(IfUnmodifiedSince=own), dict(IfModifiedSince=head["LastModified"]), dict(IfMatch=head["ETag"].strip('"')):
     try:
         print(s3.get_object(**film, **asked, Range="bytes=0-0", ResponseContentLanguage="sent")["ContentLanguage"])
@@ -184,7 +185,7 @@ func TestCommonToolsNeitherJoinNorKeepAReplacedFileAcrossARestart(t *testing.T) 
 	if first, again := refresh(1), refresh(1); first != "200" || again != "304" {
 		t.Errorf("curl -z got %s, and then %s", first, again)
 	}
-	if got := s.use(python, "-c", botoConditions, s.s3); got != "sent\nPreconditionFailed\n304\nsent\n" {
+	if got := s.use(python, "-c", botoConditions, s.s3, s.path("data", "film")); got != "sent\nPreconditionFailed\n304\nsent\n" {
 		t.Errorf("boto3 gave:\n%s", got)
 	}
 }

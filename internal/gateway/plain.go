@@ -93,16 +93,21 @@ func (g *Gateway) serveFileOrFolder(w *answer, r *http.Request, path string) err
 	if err := g.requireFolder(r, path+"/", refuse(http.StatusNotFound, "", "%v", err)); err != nil {
 		return err
 	}
+	if r.Method == http.MethodGet && fromRclone(r) { // after answerInDoubt, it would save the listing as a file
+		return refuse(http.StatusConflict, "", "%q is a folder, and not a file", path)
+	}
 	folder := url.URL{Path: r.URL.Path + "/", RawQuery: r.URL.RawQuery}
 	http.Redirect(w, r, folder.String(), http.StatusFound)
 	return nil
 }
 
+func fromRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
+
 // answerInDoubt returns the error of a lookup, except to rclone's HEAD. That takes any failure for
 // an absent file, and a sync then deletes its copy. An answer with no size and no time makes it
 // ask for the file, and the failure of that request it does report.
 func answerInDoubt(w *answer, r *http.Request, err error) error {
-	if r.Method != http.MethodHead || !strings.HasPrefix(r.UserAgent(), "rclone/") {
+	if r.Method != http.MethodHead || !fromRclone(r) {
 		return err
 	}
 	w.Header().Set("Cache-Control", "no-store")

@@ -68,3 +68,13 @@ func syncAcrossOutage(t *testing.T, dies bool) (hasFile bool, err error) {
 	flaky.Store(true)
 	return syncs()
 }
+
+func TestRcloneGetsNoListingForAFolderThatItTookForAFile(t *testing.T) {
+	source, rclone := newSource(), visitor{program: "rclone/v1"}
+	source.publish("b/f", []byte("notes"))
+	for request, want := range map[string]int{"GET /files/b": 409, "HEAD /files/b": 302, "GET /files/b/": 200} {
+		if got := rclone.ask(newGateway(source, 0), request); got.Code != want {
+			t.Errorf("%s gave %d", request, got.Code)
+		}
+	}
+}

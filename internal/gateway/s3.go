@@ -84,11 +84,7 @@ func (g *Gateway) serveObject(w *answer, r *http.Request, file client.Name, quer
 			r.Header.Set(condition, tag)
 		}
 	}
-	// Listings show the file's own time, so an object has that too, for as long as it can stand for one version.
-	date := modified(file)
-	if v := g.versionOf(r.Context(), file); v.replacedAnother || date.After(v.since) {
-		date = v.since
-	}
+	date := g.versionOf(r.Context(), file).s3Date
 	w.Header().Set("Last-Modified", date.Format(http.TimeFormat)) // ServeContent leaves out 1970, but S3 clients need a time
 	return g.serveFile(w, r, file, date)
 }

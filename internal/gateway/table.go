@@ -24,15 +24,16 @@ import (
 
 const (
 	tableName = "served-1"
-	// The file has up to 64 MiB, which is room for 1.6 million records.
+	// The file has up to 64 MiB, which is room for 1.4 million records.
 	pageCount, pageBytes = 1 << 14, 4 << 10
 	// A slot is part of a key's hash, and then a record. A free one is zero.
-	tagBytes, slotBytes = 8, 40
+	tagBytes, slotBytes = 8, 48
 )
 
 // A record is what the gateway remembers under one key. It is zero if there is none.
 type record struct {
 	At      int64  // in Unix seconds
+	Last    int64  // when a path was last served, in Unix seconds
 	Version uint64 // the start of a file's ID
 	Size    uint64 // of that file
 	Count   uint64 // its meaning depends on the key

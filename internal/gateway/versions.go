@@ -14,8 +14,9 @@ import (
 type version struct {
 	// since is when it first served the file there. Unlike the file's own time, that
 	// rises with each new version, so it can be a validator (RFC 9110, 8.8.2).
-	since           time.Time
-	replacedAnother bool
+	since time.Time
+	// s3Date is the file's own time for as long as that can stand for one version, and otherwise since.
+	s3Date time.Time
 }
 
 // recordOf returns a record of a file, made now.
@@ -23,22 +24,39 @@ func recordOf(file client.Name) record {
 	return record{At: time.Now().Unix(), Version: binary.BigEndian.Uint64(file.ID[:]), Size: file.Size}
 }
 
+func pathKey(file client.Name) []string { return []string{"path", file.Path} }
+
 // versionOf notes that a file is being served at its path. The record counts the path's earlier versions.
 func (g *Gateway) versionOf(ctx context.Context, file client.Name) version {
-	r := g.served.update([]string{"path", file.Path}, func(r *record) {
-		switch now := recordOf(file); {
-		case *r == record{}:
+	r := g.served.update(pathKey(file), func(r *record) {
+		now, before := recordOf(file), *r
+		switch {
+		case before == record{}:
 			*r = now
-		case r.Version != now.Version: // the last one may have been served in this very second
-			now.At, now.Count = now.At+1, r.Count+1
+		case before.Version != now.Version: // two versions must not share a second
 			*r = now
-		case r.At > now.At+1: // the clock has been set back
+			if r.Count = before.Count + 1; before.Last >= now.At {
+				r.At++
+			}
+		case before.At > now.At+1: // the clock has been set back
 			r.At = now.At
 		}
+		r.Last = max(now.At, r.At)
 	})
-	since := time.Unix(r.At, 0).UTC()
-	wait.For(ctx, min(time.Until(since), time.Second)) // no answer may be dated before its Last-Modified
-	return version{since, r.Count > 0}
+	v := version{time.Unix(r.At, 0).UTC(), modified(file)}
+	if r.Count > 0 || v.s3Date.After(v.since) {
+		v.s3Date = v.since
+	}
+	wait.For(ctx, min(time.Until(v.since), time.Second)) // no answer may be dated before its Last-Modified
+	return v
+}
+
+// listedDate returns the date that S3 would send with a file. It makes no new record if the file's own time will do.
+func (g *Gateway) listedDate(ctx context.Context, file client.Name) time.Time {
+	if own := modified(file); !own.After(time.Now()) && g.served.get(pathKey(file)) == (record{}) {
+		return own
+	}
+	return g.versionOf(ctx, file).s3Date
 }
 
 // serveFile is serveItem for a path, which may have had other versions.
@@ -47,13 +65,8 @@ func (g *Gateway) serveFile(w *answer, r *http.Request, file client.Name, change
 		// Such a date proves nothing, and wget and curl discard a file that is sent with an earlier one.
 		changed = time.Time{}
 	}
-	finished, err := g.beginDownload(r, file)
-	if err != nil {
+	if err := g.beginDownload(r, file); err != nil {
 		return err
 	}
-	err = g.serveItem(w, r, file, changed)
-	if err == nil || w.begun.IsZero() {
-		finished()
-	}
-	return err
+	return g.serveItem(w, r, file, changed)
 }

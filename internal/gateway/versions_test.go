@@ -85,7 +85,7 @@ func TestADownloadIsNotResumedIntoAnotherVersionEvenAfterARestart(t *testing.T) 
 		}
 		want(200, "for another behind the same proxy", wget)
 		want(412, "after that one's download", wget, "Range", "bytes=10-")
-		time.Sleep(brokenFor)
+		time.Sleep(24 * time.Hour)
 		want(206, "a day later", wget, "Range", "bytes=10-")
 	})
 }
@@ -96,7 +96,6 @@ func TestAReaderOfPiecesGetsNoneOfANewVersionUntilItStartsOver(t *testing.T) {
 		piece := func() int { return aws.ask(g, "GET "+path, "Range", "bytes=10-19").Code }
 		piece()
 		for i, startOver := range []func(){
-			func() { aws.ask(g, "HEAD "+path) },
 			func() { aws.ask(g, "GET "+path) },
 			func() { time.AfterFunc(time.Millisecond, func() { aws.ask(g, "GET "+path, "Range", "bytes=0-9") }) },
 			func() { time.Sleep(piecesFor) },
