@@ -59,6 +59,16 @@ func payNeedsEvidence(h *History, r *Result) {
 	}
 }
 
+// ranJobsBefore reports whether an earlier verdict counted jobs of a provider, or may have. Rules 6 can take that pay back, and hold it.
+func (h *History) ranJobsBefore(v *verdict, provider int) bool {
+	for ; v != nil; v = h.verdicts[v.Epoch-1] {
+		if was, known := h.before(v, provider); was.Jobs > 0 || !known {
+			return true
+		}
+	}
+	return false
+}
+
 // payIsHeld wants pay kept for a provider that passes unverified or is disputed,
 // if it was paid for its copies in the verdict before, and for no provider that is settled.
 func payIsHeld(h *History, r *Result) {
@@ -69,7 +79,7 @@ func payIsHeld(h *History, r *Result) {
 			was, _ := h.before(v, p.ID)
 			total += held + v.table.JobPay[p.ID].Share
 			if v.table.JobPay[p.ID].Share > 0 {
-				r.expect((p.Standing == "passing" || p.Disputed) && p.BarredUntil == 0 && (p.Jobs > 0 || v.Charter.Sixth()),
+				r.expect((p.Standing == "passing" || p.Disputed) && p.BarredUntil == 0 && (p.Jobs > 0 || v.Charter.Sixth() && h.ranJobsBefore(v, p.ID)),
 					"epoch %d holds job pay that provider %d has not earned: %+v", v.Epoch, p.ID, p)
 			}
 			if p.Settled() {
