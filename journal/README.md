@@ -192,6 +192,26 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [last-records](last-records.md): What the last records under load showed.
 - [weaker-tests](weaker-tests.md): Tests that asked less than their earlier forms.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes to stores, imports and inventories cost.
+- [checks-of-the-limits](checks-of-the-limits.md): Which arguments for a limit hold.
+- [eased-tests](eased-tests.md): Putting back the tests that were eased.
+- [limit-clocks-ahead-from-the-start](limit-clocks-ahead-from-the-start.md): Auditors that start with clocks a little ahead end epochs early.
+- [limit-first-false-claims](limit-first-false-claims.md): Liars' first false claims at a provider delay a true one.
+- [limit-flood-of-reports](limit-flood-of-reports.md): A flood from a client's own address can crowd out its report of damage.
+- [limit-floods-of-short-reads](limit-floods-of-short-reads.md): A flood of short reads from many addresses can fail a provider.
+- [limit-job-too-slow-to-judge](limit-job-too-slow-to-judge.md): A job that auditors cannot finish is not judged.
+- [limit-own-trouble](limit-own-trouble.md): An auditor's own trouble can be the same as a provider's fault.
+- [limit-rclone-without-answer](limit-rclone-without-answer.md): A gateway that is down cannot keep rclone from deleting.
+- [limit-record-outlasts-paid-list](limit-record-outlasts-paid-list.md): A record whose auditors all lie, or stay away, is not paid.
+- [limit-relays-fail-a-provider](limit-relays-fail-a-provider.md): All of a provider's relays together can fail it.
+- [limit-resume-elsewhere](limit-resume-elsewhere.md): A gateway cannot recognize the resumption of a download that it never saw.
+- [limit-retired-keys](limit-retired-keys.md): Two things that retired keys leave undecidable.
+- [limit-slander-and-shutting-out](limit-slander-and-shutting-out.md): What promises 4 and 6 force on providers near the line.
+- [limit-splits-and-the-dead](limit-splits-and-the-dead.md): Where a dead provider cannot be told from one that is cut off.
+- [limit-trials](limit-trials.md): What trials cannot do.
+- [limit-unread-copies](limit-unread-copies.md): A copy that nobody has read stays in doubt.
+- [limit-unread-damage](limit-unread-damage.md): Damage that nobody has read cannot be known.
+- [limit-unwritable-state](limit-unwritable-state.md): A daemon that can write nothing cannot know what it used before a restart.
+- [limit-votes-under-the-cap](limit-votes-under-the-cap.md): The cap on load bounds how many losses and repairs an epoch can decide.
 
 ## Bugs
 
@@ -217,10 +237,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [backup-opens-the-names](bug-backup-opens-the-names.md): Importing a backup of the archive's folder published the keys to all its names.
 - [batch-full-disk](bug-batch-full-disk.md): After a full disk, `job batch` could never resume.
 - [batch-ignores-new-limits](bug-batch-ignores-new-limits.md): A resumed batch ignored its new limits.
+- [batch-leaves-last-records](bug-batch-leaves-last-records.md): `job batch` could not wait for its last records.
+- [batch-merges-arguments](bug-batch-merges-arguments.md): A batch merged jobs whose arguments were not UTF-8.
 - [batch-overwrites-outputs](bug-batch-overwrites-outputs.md): A second batch overwrote the large outputs of the first.
 - [batch-pipe](bug-batch-pipe.md): `job batch` hung when its output was a pipe.
 - [batch-power-cut](bug-batch-power-cut.md): After a power cut, `job batch` could not resume.
 - [batch-stuck](bug-batch-stuck.md): `job batch` never got past 20 unrunnable items at the start of its list.
+- [batch-trusts-missing-outputs](bug-batch-trusts-missing-outputs.md): A resumed batch counted jobs whose outputs were gone.
 - [behind-then-panics](bug-behind-then-panics.md): Auditors panicked when a verdict listed a lost copy at a provider that their plan lacked.
 - [blind-auditor-no-alert](bug-blind-auditor-no-alert.md): No alert fired for an auditor that challenged nobody.
 - [blocked-streams](bug-blocked-streams.md): Most commands ignored signals while a stream was blocked.
@@ -238,7 +261,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [certificates-lost-across-a-handover](bug-certificates-lost-across-a-handover.md): Restored auditors lost certificates across a change of roster.
 - [change-set-aside-in-silence](bug-change-set-aside-in-silence.md): A change was set aside, and the next command exited with 0.
 - [changed-file-strikes-providers](bug-changed-file-strikes-providers.md): Files that changed during `place` made it give up on sound providers.
+- [channel-flood-fills-the-line](bug-channel-flood-fills-the-line.md): A flood of alarms or bulletin messages crossed the line at full rate.
 - [cheat-never-convicted](bug-cheat-never-convicted.md): With one liar, a provider that signed only wrong results was not convicted.
+- [cheat-outlasts-split](bug-cheat-outlasts-split.md): A cheat that every auditor had caught went free after a long split.
+- [cheat-paid-while-half-are-off](bug-cheat-paid-while-half-are-off.md): A cheat that withheld its inputs was paid while half of the providers were off.
 - [cheat-withholds-input](bug-cheat-withholds-input.md): A cheat that withholds a job's input is paid.
 - [check-mistyped-name](bug-check-mistyped-name.md): `provider check` with a mistyped name found no problems.
 - [claim-exhausts-memory](bug-claim-exhausts-memory.md): One claim about provider 4,294,967,295 exhausted every honest auditor's memory.
@@ -246,17 +272,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [clock-step-stops-auditing](bug-clock-step-stops-auditing.md): A clock that stepped back, or a daemon listed anew as stock, stopped auditing in silence.
 - [clocks-erase-history](bug-clocks-erase-history.md): Clocks that all jumped ahead erased the kept verdicts, and then no verdict was due.
 - [copier-deadlock](bug-copier-deadlock.md): `place` could hang for good.
+- [copy-starts-the-mesh](bug-copy-starts-the-mesh.md): A folder whose copy had started the mesh founded it again.
 - [crash-hides-schedule](bug-crash-hides-schedule.md): After a crash, `archive show` hid parameters that the next command would schedule.
 - [crash-leaves-uploads](bug-crash-leaves-uploads.md): A crash while the names were being stored left uploads that were never pruned.
 - [crowded-challenges](bug-crowded-challenges.md): Uploads, small reads and many downloads crowded out challenges.
 - [daemon-clock-was-wrong](bug-daemon-clock-was-wrong.md): A clock that had been wrong reset the monthly limit, and barred requests.
+- [daemon-misjudged-its-ways](bug-daemon-misjudged-its-ways.md): A daemon misjudged the ways to reach it.
 - [damage-drops-later](bug-damage-drops-later.md): One flipped bit in an auditor's log dropped all later records.
 - [damage-forgotten](bug-damage-forgotten.md): The archive forgot that it had read wrong bytes.
+- [damage-unreported](bug-damage-unreported.md): Readers met damage and did not report it.
 - [damaged-charter-on-record](bug-damaged-charter-on-record.md): A damaged charter in a client's state blocked every command.
 - [damaged-copy-restored](bug-damaged-copy-restored.md): A copy that is damaged in the middle was marked restored.
 - [damaged-line-of-an-old-manifest](bug-damaged-line-of-an-old-manifest.md): A damaged line of an old manifest became a name.
 - [damaged-stops](bug-damaged-stops.md): Small damage, or a restore from a live backup, kept an auditor out.
 - [dead-emptied-slow-repair](bug-dead-emptied-slow-repair.md): Every dead provider that `repair` had emptied added 5 seconds to later repairs.
+- [dead-paid-after-break](bug-dead-paid-after-break.md): A provider that died just after a break was paid in full.
 - [dead-providers-in-turn](bug-dead-providers-in-turn.md): `place` waited for dead providers one after another.
 - [dead-spared](bug-dead-spared.md): A dead provider was only disputed while most runs were unasked.
 - [deleted-before-placed](bug-deleted-before-placed.md): A file that was deleted before it was placed failed every `place` and `repair`.
@@ -274,9 +304,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [dropped-still-uploaded](bug-dropped-still-uploaded.md): Dropped files were still uploaded, and leavers still filled.
 - [due-before-adopted](bug-due-before-adopted.md): Assigned copies were marked lost at once when their change took force late.
 - [duplicate-loses-hashed-copy](bug-duplicate-loses-hashed-copy.md): Deleting a duplicate got an untouched hashed file admitted lost.
+- [duplicates-on-absent-disks](bug-duplicates-on-absent-disks.md): Duplicates on absent disks were lost, unlinked or awaited for ever.
 - [earlier-daemons-admissions-dropped](bug-earlier-daemons-admissions-dropped.md): Auditors dropped the admissions of daemons that had not been upgraded.
+- [eased-tests-of-trials](bug-eased-tests-of-trials.md): Four tests of trials had been eased.
 - [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
 - [emptied-excused](bug-emptied-excused.md): Emptying a provider cleared its failure.
+- [emptied-provider-answering](bug-emptied-provider-answering.md): A dead provider with no copy left stayed listed as answering.
 - [empty-argument](bug-empty-argument.md): An unset shell variable imported the present folder.
 - [empty-auditor-follows-retired](bug-empty-auditor-follows-retired.md): An auditor with an empty folder followed retired auditors.
 - [empty-founders](bug-empty-founders.md): Founders with empty folders found the mesh again.
@@ -284,16 +317,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [empty-volume](bug-empty-volume.md): An empty volume was taken for the deletion of all its files.
 - [end-of-history](bug-end-of-history.md): One faulty auditor upset the search for the end of history.
 - [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
+- [explorer-differed-from-commands](bug-explorer-differed-from-commands.md): The explorer's pay and counts differed from the commands'.
 - [explorer-forgets-fingerprint](bug-explorer-forgets-fingerprint.md): One click made the explorer accept a mesh that it had refused.
 - [explorer-held-pay](bug-explorer-held-pay.md): The explorer showed held pay as nothing, and went blank at each verdict.
+- [explorer-hid-suspensions](bug-explorer-hid-suspensions.md): The explorer made providers that were down look well.
 - [explorer-hides-disputes](bug-explorer-hides-disputes.md): The explorer's list showed a disputed provider as plainly failed.
 - [explorer-misleads](bug-explorer-misleads.md): The explorer misled, or stuck.
 - [explorer-stale-pin](bug-explorer-stale-pin.md): The explorer skipped the fingerprint check on Back and Forward.
+- [explorer-wrong-fingerprint-pinned](bug-explorer-wrong-fingerprint-pinned.md): The explorer called a wrong fingerprint pinned, and showed a raw error for a wrong server.
 - [export-finishes-assigned-copies](bug-export-finishes-assigned-copies.md): Starting again made assigned copies due.
 - [failed-read-is-eof](bug-failed-read-is-eof.md): A failed read in Go looked like the end of the file.
+- [failed-start-unmarks](bug-failed-start-unmarks.md): A start that failed halfway removed the sign of a restore.
 - [failed-sync](bug-failed-sync.md): One failed sync stopped a mesh with a bare quorum.
 - [failed-write-stopped-vouching](bug-failed-write-stopped-vouching.md): One failed write stopped an auditor from vouching.
 - [false-missed](bug-false-missed.md): An auditor that was away reported paid job records as missed.
+- [fast-clock-freezes-adoption](bug-fast-clock-freezes-adoption.md): A fast clock and an auditor down froze adoption.
 - [fast-clock-skips-slots](bug-fast-clock-skips-slots.md): An auditor skipped the slots that its fast clock had once run.
 - [fetch-loses-progress](bug-fetch-loses-progress.md): A daemon threw away a slow fetch, and needed room to verify a copy.
 - [few-descriptors](bug-few-descriptors.md): Short of descriptors, an auditor took intact verdicts for damaged and deleted them.
@@ -304,7 +342,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [first-release-left-behind](bug-first-release-left-behind.md): Newer rules froze an auditor of the first release.
 - [folder-and-link-both-current](bug-folder-and-link-both-current.md): Where a folder became a link, the manifest kept both as current.
 - [folder-becomes-link](bug-folder-becomes-link.md): .
+- [forged-bulletin-hashed](bug-forged-bulletin-hashed.md): Readers hashed a forged bulletin before they checked its signature.
 - [forgotten-common-value](bug-forgotten-common-value.md): Agreement stopped for good after restarts while two input sets were on offer.
+- [forgotten-daemons-admission](bug-forgotten-daemons-admission.md): A forgotten daemon could still get intact copies marked lost.
 - [forgotten-precommit](bug-forgotten-precommit.md): Liars could use a forgotten precommit for a second decision.
 - [forked-carrier](bug-forked-carrier.md): A carrier's fork failed a provider that had owned up.
 - [founders-from-a-backup](bug-founders-from-a-backup.md): Founders that were restored from an old backup signed the history again.
@@ -312,9 +352,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [front-page-as-range](bug-front-page-as-range.md): The explorer refused an honest mirror whose front page came as a range.
 - [full-disk-charter](bug-full-disk-charter.md): With a full or read-only store, the daemon stopped following the mesh.
 - [full-disk-exit](bug-full-disk-exit.md): An auditor exited at its start if its disk had filled just after a verdict's head was written.
+- [full-disk-goes-back](bug-full-disk-goes-back.md): A gateway on a full disk went back after a restart, or lost the roster.
 - [gap-hides-tied-history](bug-gap-hides-tied-history.md): A change of charter in a gap hid a replaced roster's verdicts, and `job results` failed at a handover.
 - [gateway-asks-the-old-roster](bug-gateway-asks-the-old-roster.md): A gateway let the old roster confirm its last verdict.
+- [gateway-dates](bug-gateway-dates.md): The gateway called a withdrawn version "not modified".
+- [gateway-joins-versions](bug-gateway-joins-versions.md): `wget` and `rclone` joined two versions of a file.
+- [gateway-listing-date](bug-gateway-listing-date.md): A sync through S3 fetched a replaced file at every run.
+- [gateway-mistakes-readers](bug-gateway-mistakes-readers.md): The gateway mistook which download a range continued.
+- [gateway-sandbox](bug-gateway-sandbox.md): A browser could not download from the gateway's listing.
+- [gateway-second-per-file](bug-gateway-second-per-file.md): Replaced files were served at one a second.
 - [gateway-stale-auditor](bug-gateway-stale-auditor.md): A gateway took one stale auditor's word that its verdict was the latest.
+- [gateway-trusts-old-verdict](bug-gateway-trusts-old-verdict.md): A cut-off gateway listed old names.
 - [get-after-failed-sync](bug-get-after-failed-sync.md): After a failed sync, a second `get -o` or `restore` called a corrupt file verified.
 - [get-decimal-range](bug-get-decimal-range.md): `--offset 8.2MB` and `--length 8.2MB` were a byte off.
 - [get-ignores-signals](bug-get-ignores-signals.md): `get` ignored SIGINT and SIGTERM while its pipe was full.
@@ -339,7 +387,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [held-job-pay-lost](bug-held-job-pay-lost.md): Job pay that was held, and then freed, was lost or shrank.
 - [held-job-pay-unseen](bug-held-job-pay-unseen.md): Nothing told a provider that its job pay was held.
 - [held-job-too-slow](bug-held-job-too-slow.md): A held job that is too slow for auditors is never freed.
+- [held-pay-called-unearned](bug-held-pay-called-unearned.md): `rewards` said that nobody earned pay that was only held.
+- [hidden-bulletin](bug-hidden-bulletin.md): A bulletin that only a liar had left a client with none.
 - [history-lost-in-handover](bug-history-lost-in-handover.md): Replacing the roster by `add` and `remove` lost old verdicts.
+- [hold-needs-old-versions](bug-hold-needs-old-versions.md): A hold never ended after a move, or once its verdicts were gone.
 - [holds-harm-the-honest](bug-holds-harm-the-honest.md): Holding job pay hurt honest providers, and starved other re-runs.
 - [hung-auditor-ready](bug-hung-auditor-ready.md): An auditor whose disk hung stayed ready.
 - [hung-disk-marked-lost](bug-hung-disk-marked-lost.md): A hung disk's copies were marked lost.
@@ -359,13 +410,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [inventory-rows-above-header](bug-inventory-rows-above-header.md): An inventory's rows above its header were dropped.
 - [inventory-writes-settings](bug-inventory-writes-settings.md): A provider's inventory rewrote the archive's settings.
 - [inventorys-file-taken-for-names](bug-inventorys-file-taken-for-names.md): A file from an inventory was taken for the archive's names.
+- [ipv6-only-name-admitted](bug-ipv6-only-name-admitted.md): The archive admitted a provider whose name had only IPv6.
 - [job-commands-omit](bug-job-commands-omit.md): `export` omitted held job pay, and `job batch` did not warn of a late verdict.
 - [job-inputs-fill-the-disk](bug-job-inputs-fill-the-disk.md): Job inputs filled the disks of all auditors, and stopped the mesh.
 - [job-paid-again](bug-job-paid-again.md): One job was paid in several epochs.
 - [job-process-of-another-release](bug-job-process-of-another-release.md): A job's process could be of another release than its daemon.
 - [job-process-unconfined](bug-job-process-unconfined.md): A job's process could read its parent's key.
 - [job-replayed-after-restart](bug-job-replayed-after-restart.md): A provider forgot the job requests that it had taken when it restarted.
+- [job-results-omit-last-jobs](bug-job-results-omit-last-jobs.md): `job results` left out a cheat's last jobs.
 - [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
+- [join-ignores-new-relays](bug-join-ignores-new-relays.md): `join` failed until the next verdict after the archive had replaced its relays.
 - [joined-histories-pick-the-older-import](bug-joined-histories-pick-the-older-import.md): When two folders' histories were joined, an older import could win.
 - [json-inventory-with-two-sizes](bug-json-inventory-with-two-sizes.md): Of two sizes in a line of JSON, the last was taken.
 - [keep-setting-shortens-prune](bug-keep-setting-shortens-prune.md): A setting for history shortened what `prune` keeps.
@@ -381,9 +435,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [killed-place-fills-providers](bug-killed-place-fills-providers.md): After a killed place, the next run found no room.
 - [killed-unpublish-stays-public](bug-killed-unpublish-stays-public.md): After a killed `unpublish`, `published` listed nothing while strangers listed the folder.
 - [known2-dropped-again](bug-known2-dropped-again.md): `prune` deleted an item that was dropped and then uploaded again.
+- [large-loss-marked-late](bug-large-loss-marked-late.md): In a large loss, missing copies that auditors had met stayed unmarked.
+- [large-loss-pays-the-dead](bug-large-loss-pays-the-dead.md): One provider's large loss got the others' outages paid.
 - [last-copy-waited](bug-last-copy-waited.md): A last copy waited out the whole patience.
+- [last-epoch-unpaid](bug-last-epoch-unpaid.md): Retiring a provider took the pay of its last epoch.
 - [late-moves-interfere](bug-late-moves-interfere.md): Other commands between the two runs of a late `move` upset it.
+- [late-record-of-removed-client](bug-late-record-of-removed-client.md): A late record was never paid once its client was removed.
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
+- [late-under-the-tightest-cap](bug-late-under-the-tightest-cap.md): Losses and repairs were later than the cap on load required.
 - [leaver-barred-by-move](bug-leaver-barred-by-move.md): One move barred a provider from taking a leaver's copies.
 - [leaver-deletes-shared-store](bug-leaver-deletes-shared-store.md): A leaver was told to delete a store that another name still needed.
 - [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
@@ -393,9 +452,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [liar-steers-job-draw](bug-liar-steers-job-draw.md): One liar could steer the draw of held jobs.
 - [liar-vouched-for-clocks](bug-liar-vouched-for-clocks.md): One liar vouched for clocks that were a day ahead.
 - [liars-fill-one-providers-rechecks](bug-liars-fill-one-providers-rechecks.md): Liars could keep one provider's losses from being marked.
+- [liars-foretell-job-draw](bug-liars-foretell-job-draw.md): Liars can foretell the draw of held jobs.
 - [liars-take-senders](bug-liars-take-senders.md): 32 auditors that stalled kept a change from all honest ones.
 - [liars-take-turns-as-rivals](bug-liars-take-turns-as-rivals.md): Five liars kept a new client from getting any verdict.
 - [link-imported-by-its-own-path](bug-link-imported-by-its-own-path.md): A link and what was imported through it displaced each other, and `publish` exposed the target.
+- [listing-joins-verdicts](bug-listing-joins-verdicts.md): `ls` joined the pages of two verdicts.
 - [load-on-arrival](bug-load-on-arrival.md): More than three times a provider's plan could arrive in one slot.
 - [log-reader-gone](bug-log-reader-gone.md): Auditors and daemons died of SIGPIPE, and SIGHUP ended `place` unsigned.
 - [log-reader-stalls](bug-log-reader-stalls.md): A stalled reader of the log froze an auditor.
@@ -404,22 +465,30 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [loss-in-move-stays-unavailable](bug-loss-in-move-stays-unavailable.md): A copy that was deleted during a move stayed unavailable.
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
 - [lost-and-released-copies-read](bug-lost-and-released-copies-read.md): An auditor that came back read copies that were lost and released.
+- [lost-input-holds-pay](bug-lost-input-holds-pay.md): A held input that was lost and dropped held all later job pay.
+- [lost-module-frees-cheat](bug-lost-module-frees-cheat.md): A held cheat was paid once no auditor had the module.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
 - [lost-pack-of-names](bug-lost-pack-of-names.md): One lost pack of the names held back all the others, and giving it up forgot every snapshot.
+- [lost-pack-revives-a-draft](bug-lost-pack-revives-a-draft.md): Giving up a lost pack published files that had been taken back.
 - [lost-read-overloads-thin-line](bug-lost-read-overloads-thin-line.md): One lost read overloaded a thin line.
+- [lost-store-explained](bug-lost-store-explained.md): A lost store was explained by a lack of reports.
 - [lowered-module-limit](bug-lowered-module-limit.md): Lowering `job_module_bytes` freed a cheat.
 - [make-ups-overload](bug-make-ups-overload.md): After a break of the auditors, their make-ups failed a faultless provider.
 - [many-handovers](bug-many-handovers.md): After many changes of charter, a new provider never followed the mesh.
+- [many-liars-drip-modules](bug-many-liars-drip-modules.md): A hundred liars could delay a module by half an hour.
 - [mapped-file](bug-mapped-file.md): `import` missed a file written through a memory mapping.
 - [mapped-file-sigbus](bug-mapped-file-sigbus.md): An auditor died of SIGBUS when a mapped file was cut short or unreadable.
 - [memory-by-epoch](bug-memory-by-epoch.md): An auditor's peak memory seemed to rise by about 1 MB an epoch.
 - [mending-undoes-commands](bug-mending-undoes-commands.md): Mending undid moves, trimmed surplus copies, and never used a new provider.
 - [messages-name-wrong-cause](bug-messages-name-wrong-cause.md): Two messages gave advice that could not be followed.
+- [mirror-bulletin-goes-back](bug-mirror-bulletin-goes-back.md): A mirror replaced its bulletin with an older one.
 - [mirror-cannot-open](bug-mirror-cannot-open.md): Damage to the files that a mirror opens by was never mended.
+- [mirror-enters-new-auditors-folder](bug-mirror-enters-new-auditors-folder.md): One early run let a mirror into an auditor's folder.
 - [mirror-in-app-site](bug-mirror-in-app-site.md): A mirror gave no proofs in a site that answers every path with its front page.
 - [mirror-in-auditors-folder](bug-mirror-in-auditors-folder.md): `mirror` deleted a running auditor's verdicts.
 - [mirror-into-site](bug-mirror-into-site.md): `mirror` deleted a folder named `staged` in its target.
 - [mirror-never-mends](bug-mirror-never-mends.md): A mirror kept damaged files and holes, and reported nothing missing.
+- [mirror-never-mends-genesis](bug-mirror-never-mends-genesis.md): `mirror --follow` never mended its genesis or explorer.
 - [mirror-repeats-auditors-faults](bug-mirror-repeats-auditors-faults.md): Mirrors kept three faults that auditors had been cured of.
 - [missed-admission-ignored](bug-missed-admission-ignored.md): After one admission missed a verdict, owning up no longer saved a provider.
 - [missing-auditors-fail-providers](bug-missing-auditors-fail-providers.md): Missing auditors failed providers that drop a few requests.
@@ -438,6 +507,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [network-folder-prune](bug-network-folder-prune.md): On a network folder, dropping an old verdict counted as a failed disk.
 - [new-copy-counted-as-audited](bug-new-copy-counted-as-audited.md): A new copy counted as long audited.
 - [newcomer-reaches-nobody](bug-newcomer-reaches-nobody.md): A newcomer counted as ready even if it could reach nobody.
+- [no-take-back-while-names-unread](bug-no-take-back-while-names-unread.md): A wrong import could not be taken back while names were unread.
 - [notice-taken-for-absence](bug-notice-taken-for-absence.md): A passing notice counted as the end of a mirror's history.
 - [offline-looks-fresh](bug-offline-looks-fresh.md): With no server or a late verdict, `mirror` and `verdict` could report success.
 - [old-address-passes](bug-old-address-passes.md): A provider whose listed address was dead passed at its old one.
@@ -447,20 +517,27 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [old-drop-breaks-restore](bug-old-drop-breaks-restore.md): Files dropped under the first release were listed again after the upgrade.
 - [old-mesh-returns](bug-old-mesh-returns.md): After a mesh was founded anew, the old one's verdicts were accepted again.
 - [old-mesh-returns-in-typescript](bug-old-mesh-returns-in-typescript.md): The TypeScript verifier accepted an old mesh again after it was founded anew.
+- [old-outage-sets-pay](bug-old-outage-sets-pay.md): A provider that came back was paid by the score of its outage.
 - [old-rules-stay](bug-old-rules-stay.md): Upgraded meshes stayed on unsafe rules.
 - [one-address-two-copies](bug-one-address-two-copies.md): One file counted as two copies.
 - [one-answer-believed](bug-one-answer-believed.md): Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed.
 - [one-copy-no-trial](bug-one-copy-no-trial.md): With one copy of each item, an emptied provider could never pass again.
 - [one-late-round](bug-one-late-round.md): One late round of pings left passes unverified.
+- [one-liar-swallows-record](bug-one-liar-swallows-record.md): One lying auditor could swallow a job's record.
 - [one-stall-hides-history](bug-one-stall-hides-history.md): After one stalled request, a mirror skipped all older history.
+- [only-copy-never-marked](bug-only-copy-never-marked.md): Damage in a provider's only copy was never marked.
 - [outage-runs-out-hold](bug-outage-runs-out-hold.md): An outage of the auditors ran out an honest provider's hold.
 - [own-network-accuses](bug-own-network-accuses.md): Auditors with a broken resolver or no IPv6 failed a perfect provider.
 - [packed-files-refused](bug-packed-files-refused.md): The search for keys refuses two kinds of harmless file.
 - [page-names-another](bug-page-names-another.md): The page's command showed another provider's pay.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
+- [parked-batches-and-wrong-clocks](bug-parked-batches-and-wrong-clocks.md): Wrong clocks made old reads count, and dropped sound ones.
 - [passed-over-change-unlisted](bug-passed-over-change-unlisted.md): `status` saw no problem while verdicts passed over a change.
 - [patrol-forgot-missing-copies](bug-patrol-forgot-missing-copies.md): Reads for bulletins met missing copies, and forgot them.
 - [paused-daemon-follows-retired-keys](bug-paused-daemon-follows-retired-keys.md): A daemon whose clock had stood still could follow a retired quorum.
+- [payee-skips-the-wait](bug-payee-skips-the-wait.md): A new payee got the pay of the present epoch.
+- [peers-shut-out-a-source](bug-peers-shut-out-a-source.md): No read counted until a restart, once peers had shut out a source address.
+- [ping-rounds-after-panic](bug-ping-rounds-after-panic.md): The test of a panic in auditing failed at random.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
 - [place-beside-move](bug-place-beside-move.md): `place` beside `move` left items a copy short, and exited with 0.
 - [place-breaks-unread-names](bug-place-breaks-unread-names.md): `place` destroyed stored names that it could not read.
@@ -469,7 +546,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [place-slow-line](bug-place-slow-line.md): `place` gave up on sound providers on a slow uplink.
 - [poll-takes-first-head](bug-poll-takes-first-head.md): A daemon with a wrong clock took the first head that it was given.
 - [pool-behind-share](bug-pool-behind-share.md): A pool behind a share had its copies admitted as lost.
+- [pool-called-ntfs](bug-pool-called-ntfs.md): A Windows pool admitted copies on a missing disk.
 - [pool-member-admitted](bug-pool-member-admitted.md): A pool with one disk unmounted had its copies admitted as lost.
+- [port-mapping-went-stale](bug-port-mapping-went-stale.md): Port mappings went stale.
+- [private-names-need-public-dns](bug-private-names-need-public-dns.md): Private names were not judged while the public DNS was lost.
 - [private-zone](bug-private-zone.md): A provider can hide behind the private zone that it serves.
 - [probe-on-thin-line](bug-probe-on-thin-line.md): The archive gave up on sound idle providers over a thin line.
 - [proof-from-rival](bug-proof-from-rival.md): A server could remember a proof from a rival catalog.
@@ -486,12 +566,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [prune-trusts-cache](bug-prune-trusts-cache.md): `prune` deleted a last copy because a cache answered for the other holder.
 - [prune-trusts-open-file](bug-prune-trusts-open-file.md): The daemon deleted last copies that nginx still had open.
 - [prune-undone-drop](bug-prune-undone-drop.md): `prune` deleted copies that a change on its way had listed.
+- [public-deal](bug-public-deal.md): Half of the challenges could be predicted.
 - [put-back-deletes-copy](bug-put-back-deletes-copy.md): Putting a copy back deleted it in favour of a stub.
 - [raise-holds-changes](bug-raise-holds-changes.md): The automatic raise held back every later change.
 - [raise-lost-in-a-kill](bug-raise-lost-in-a-kill.md): A kill while a raise was signed again left the old rules.
+- [rations-ran-out-for-flaky-providers](bug-rations-ran-out-for-flaky-providers.md): Many flaky providers used up the ration for trials.
+- [rclone-deletes-in-doubt](bug-rclone-deletes-in-doubt.md): `rclone sync` deleted files when the gateway was in doubt.
+- [rclone-saves-listing](bug-rclone-saves-listing.md): rclone saved a listing in place of a folder.
 - [reaching-providers](bug-reaching-providers.md): Datagrams failed providers that connections would pass.
 - [read-error-panics](bug-read-error-panics.md): One passing read error ended `import` and the service in a panic.
 - [readd-new-key](bug-readd-new-key.md): A new key by `remove` and `add` took an auditor out of its seat before adoption.
+- [readers-starve](bug-readers-starve.md): The gateway's readers starved each other on a slow line.
 - [readers-starve-a-held-input](bug-readers-starve-a-held-input.md): The fetchers of a held input could starve each other for good.
 - [ready-then-silent](bug-ready-then-silent.md): One newcomer's death after adoption stopped the mesh.
 - [reception-lists-proxy](bug-reception-lists-proxy.md): The reception's word alone changed a provider's address.
@@ -508,11 +593,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [recover-place-undoes-drop](bug-recover-place-undoes-drop.md): After `recover`, `place` listed a dropped file again.
 - [recover-stale-names](bug-recover-stale-names.md): `recover` lacked names imported since the last `place`, and had those dropped since.
 - [recovered-folder-guesses-copies](bug-recovered-folder-guesses-copies.md): A recovered folder guessed the number of copies.
+- [rejoining-frees-a-use](bug-rejoining-frees-a-use.md): An invitation of one use admitted two providers.
 - [rekey-twice](bug-rekey-twice.md): An auditor that lacked its new key counted as ready, and the next change stopped the mesh.
 - [rekeyed-never-admits](bug-rekeyed-never-admits.md): After a change of key, a daemon admitted nothing for an hour.
 - [relay-forgot-roster](bug-relay-forgot-roster.md): A restarted relay forgot the roster, and failed every provider behind it.
+- [relay-rate-in-debt](bug-relay-rate-in-debt.md): Readers that hung up put a relay's rate in debt.
 - [relay-spoils-upload](bug-relay-spoils-upload.md): One relay made the archive give up on a provider.
+- [relay-stop-fails-job](bug-relay-stop-fails-job.md): Stopping one of two relays failed a running job.
 - [relays-before-rules-5](bug-relays-before-rules-5.md): One relay could fail a provider while the auditors were old.
+- [relays-mark-copies-lost](bug-relays-mark-copies-lost.md): Relays got intact copies marked lost.
 - [release-before-new-start](bug-release-before-new-start.md): Between `found --anew` and its start, `release` gave up only copies.
 - [release-beside-move](bug-release-beside-move.md): Beside a move, release called a spare copy the only one.
 - [release-by-late-verdict](bug-release-by-late-verdict.md): `release` gave up the last real copy by a verdict that it knew to be late.
@@ -520,6 +609,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [release-last-good](bug-release-last-good.md): `release` gave up the last good copy without `--force`.
 - [release-unadopted-assign](bug-release-unadopted-assign.md): `release` counted on an assignment that no verdict had adopted.
 - [released-losses-forgotten](bug-released-losses-forgotten.md): Restarted auditors failed a provider on copies that were lost and released.
+- [repair-delayed-challenges](bug-repair-delayed-challenges.md): Repair delayed a holder's answers.
 - [repair-hung-original](bug-repair-hung-original.md): One imported file on a hung disk stopped all repair.
 - [repair-refilled-an-emptied-provider](bug-repair-refilled-an-emptied-provider.md): Repair refilled a provider that a move had just emptied.
 - [repairs-late](bug-repairs-late.md): Copies that were put back stayed lost for many epochs.
@@ -530,6 +620,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [rerun-leaves-unsent](bug-rerun-leaves-unsent.md): `add`, `remove` and `drop`, run again after a kill, hid their unsent change.
 - [resent-record](bug-resent-record.md): Anyone who resent one job record filled an auditor's disk.
 - [reset-before-accept](bug-reset-before-accept.md): A caller's reset could end a server under Wine.
+- [restart-at-new-charter-emptied-bulletin](bug-restart-at-new-charter-emptied-bulletin.md): A restart at a new charter emptied the bulletin.
+- [restarted-relay-needs-auditors](bug-restarted-relay-needs-auditors.md): A relay that restarted while the auditors were down forwarded nothing.
+- [restarts-lifted-flaky-suspensions](bug-restarts-lifted-flaky-suspensions.md): A rolling restart lifted flaky suspensions.
 - [restarts-prolong-lost-state](bug-restarts-prolong-lost-state.md): Restarts prolonged lost state.
 - [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
 - [restore-alters-modes](bug-restore-alters-modes.md): Restoring in place changed the modes of what was there.
@@ -541,8 +634,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [restore-modes-and-times](bug-restore-modes-and-times.md): `restore` dropped the sticky bit, widened a file with an ACL, and wrapped far dates.
 - [restore-over-new-file](bug-restore-over-new-file.md): `restore` overwrote files without `--overwrite`.
 - [restore-part-file](bug-restore-part-file.md): `restore` gave a truncated file if an unfinished read of it had been imported.
+- [restore-reopens-files](bug-restore-reopens-files.md): A restore in place opened files to more users.
 - [restore-replaces-saved-file](bug-restore-replaces-saved-file.md): A file that was saved during a restore was destroyed.
 - [restore-short-names](bug-restore-short-names.md): On Windows, a restore could mix a folder with the one whose short name it has.
+- [restore-skips-the-stamp](bug-restore-skips-the-stamp.md): A restore that skipped the stamp gave an epoch two roots.
 - [restore-slow-line](bug-restore-slow-line.md): `restore` and `repair` lost files to their own parallel reads on a slow line or a rate-limited holder.
 - [restore-through-hard-link](bug-restore-through-hard-link.md): `restore` changed, merged and split hard links.
 - [restore-through-link](bug-restore-through-link.md): `restore --overwrite` put old files over the newest, through a link.
@@ -556,6 +651,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [returning-provider-ranks-last](bug-returning-provider-ranks-last.md): A provider that came back got no reads for 15 hours.
 - [right-clocks-blamed](bug-right-clocks-blamed.md): With one auditor down and one clock slow, the right clocks were called wrong.
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
+- [rival-handover](bug-rival-handover.md): Retired keys could stop a new client, or mislead a command with a slow clock.
+- [roots-notes-stay](bug-roots-notes-stay.md): A restore by root left notes of damage that nobody could clear.
 - [roster-strands-client](bug-roster-strands-client.md): A client that had checked the handover was stranded when the whole roster was replaced.
 - [rotate-keeps-old-names](bug-rotate-keeps-old-names.md): After `rotate-key` and a `place` that succeeded, the retired key still read the names.
 - [round-waits-for-slowest](bug-round-waits-for-slowest.md): One slow copy stopped all other repair.
@@ -570,12 +667,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
 - [sender-chose-the-certificate](bug-sender-chose-the-certificate.md): A restored auditor guessed which certificate its peer needed.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
+- [service-follows-a-thief](bug-service-follows-a-thief.md): The service fetched a thief's changes, and the owner could not undo them.
 - [service-starts-empty](bug-service-starts-empty.md): The manual had each auditor throw its state away.
 - [service-uploads-beside-place](bug-service-uploads-beside-place.md): The service uploaded new files while `place` did.
 - [service-waited-with-an-old-folder](bug-service-waited-with-an-old-folder.md): A service with an old folder never ended a long outage.
 - [settings-misread](bug-settings-misread.md): Settings that were read in another way than they were meant.
 - [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
 - [short-of-processor](bug-short-of-processor.md): A mesh that was short of processor time stopped finalizing.
+- [short-reads-fill-the-line](bug-short-reads-fill-the-line.md): Restores of small files, and floods of short reads, failed a provider.
 - [silence-taken-for-proof](bug-silence-taken-for-proof.md): Restored or emptied auditors signed final epochs again.
 - [skipped-name-revives-files](bug-skipped-name-revives-files.md): Files came back after a pipe, socket or key had taken their name.
 - [slight-refusals](bug-slight-refusals.md): Probes missed a NAT table that refused a few connections.
@@ -583,17 +682,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [slow-clock-cuts-walks](bug-slow-clock-cuts-walks.md): With a slow clock, one stale server kept a client on an old verdict.
 - [slow-holder-never-repaired](bug-slow-holder-never-repaired.md): Items whose last holder had a thin uplink were never repaired.
 - [slow-holder-shields-cheat](bug-slow-holder-shields-cheat.md): An honest holder's limit on downloads shielded a cheat from every re-run.
+- [slow-recovery](bug-slow-recovery.md): Auditors take minutes to read fully again after an overload.
 - [slow-seal-freezes-adoption](bug-slow-seal-freezes-adoption.md): A slow seal froze adoption, and got an undone change adopted.
 - [small-faults](bug-small-faults.md): Small faults that were seen once.
+- [small-jump-ends-epochs](bug-small-jump-ends-epochs.md): Clocks that jumped a little ahead ended epochs that had not passed.
 - [small-open-faults](bug-small-open-faults.md): Two small faults of the archive's commands that are open.
 - [snapshot-under-wrong-clock](bug-snapshot-under-wrong-clock.md): A snapshot made under a clock that was behind stood for every date since.
 - [sound-parts-refused](bug-sound-parts-refused.md): Daemons refused the sound parts of damaged copies.
 - [source-cannot-reach-peers](bug-source-cannot-reach-peers.md): No read counted if the source addresses could not reach the peers.
+- [split-fails-small-side](bug-split-fails-small-side.md): A split failed sound providers that more than `f` auditors still had.
 - [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
 - [stale-folder-answers](bug-stale-folder-answers.md): Commands that only read an out-of-date folder gave wrong answers in silence.
 - [stalled-body](bug-stalled-body.md): A stalled upload that an auditor meant to refuse was never answered or cut.
 - [start-again-phantom-copies](bug-start-again-phantom-copies.md): Starting again turned assigned copies into finished ones.
+- [starting-again-undoes-drops](bug-starting-again-undoes-drops.md): Starting again from a backup published dropped files.
 - [starved-fetcher-gives-up-the-line](bug-starved-fetcher-gives-up-the-line.md): A fetcher that won a narrow line gave it up after one turn.
 - [state-on-another-disk](bug-state-on-another-disk.md): The daemon wrote its state to a disk that was not its own.
 - [status-hid-items](bug-status-hid-items.md): `repair status` passed over items in trouble.
@@ -601,10 +704,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [stock-other-size](bug-stock-other-size.md): A stock copy of the wrong size passed.
 - [store-on-two-file-systems](bug-store-on-two-file-systems.md): Uploads failed if `v1/items` or `v1/trees` was another file system.
 - [stored-certificates-needed-a-session](bug-stored-certificates-needed-a-session.md): An auditor that started on a full disk hid its stored certificates.
+- [stored-verdict-bars-the-word](bug-stored-verdict-bars-the-word.md): A verdict that the archive had noted barred every word.
 - [strangers-alike](bug-strangers-alike.md): Floods from a client's own address, and names under a retired key.
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
+- [swapped-fans-lost](bug-swapped-fans-lost.md): Disks that swapped places inside the store had their copies admitted lost.
 - [taken-back-import-is-listed](bug-taken-back-import-is-listed.md): Taking back an interrupted import made its files public.
 - [test-meshes-starved](bug-test-meshes-starved.md): The tests of real meshes failed now and then.
 - [the-service-forgot-what-was-wanted](bug-the-service-forgot-what-was-wanted.md): The service forgot what the archive wanted.
@@ -612,6 +717,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [torn-tail](bug-torn-tail.md): A plain power cut stopped a mesh with a bare quorum.
 - [tree-first-byte](bug-tree-first-byte.md): A tree file with a wrong first byte was never built again.
 - [trial-stops-line](bug-trial-stops-line.md): A slow read held the whole line.
+- [trials-overload-thin-lines](bug-trials-overload-thin-lines.md): Trials overloaded very thin lines.
 - [truncated-not-admitted](bug-truncated-not-admitted.md): A daemon did not own up when reads found its copies cut short.
 - [ts-drip](bug-ts-drip.md): A dripping server held the TypeScript verifier.
 - [ts-goes-back](bug-ts-goes-back.md): The TypeScript verifier's `latest()` went back to an older epoch.
@@ -632,6 +738,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [unreadable-block](bug-unreadable-block.md): A copy with an unreadable block kept passing.
 - [unreadable-items-delay-repair](bug-unreadable-items-delay-repair.md): Items that could not be read held up the repair of all others.
 - [unreadable-verdict-loses-state](bug-unreadable-verdict-loses-state.md): An unreadable verdict was taken for lost state.
+- [unseen-line](bug-unseen-line.md): Downloads failed a provider on Windows, or behind a proxy.
 - [unsigned-heads-fill-memory](bug-unsigned-heads-fill-memory.md): Unsigned heads grew a starting auditor by about 40 MB for each liar.
 - [update-replaces-record](bug-update-replaces-record.md): An update dropped the terms that its record left out.
 - [upgraded-folder-becomes-link](bug-upgraded-folder-becomes-link.md): A folder that the second version had imported kept its old files once it became a link.
@@ -640,10 +747,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
 - [void-claim-delays-loss](bug-void-claim-delays-loss.md): One liar delayed a loss by four epochs.
 - [void-votes-delay-losses](bug-void-votes-delay-losses.md): Votes in void batches left deleted copies unmarked for epochs.
+- [waiting-auditors-serve-nothing](bug-waiting-auditors-serve-nothing.md): Auditors that waited for the archive's word served no verdict.
 - [webhook-drops-failure](bug-webhook-drops-failure.md): The webhook never told of a failure that ended while its server was down.
+- [webhook-said-ok-while-down](bug-webhook-said-ok-while-down.md): The webhook said "ok" about a provider that was down.
 - [whole-copy-stays-lost-at-daemon](bug-whole-copy-stays-lost-at-daemon.md): A whole copy stayed lost at a daemon that does not withdraw.
 - [wine-fails-to-start](bug-wine-fails-to-start.md): Wine failed to start now and then.
 - [wiped-called-outage](bug-wiped-called-outage.md): A wiped provider looked like an outage.
 - [wiped-stays-failed](bug-wiped-stays-failed.md): A wiped provider that owned up stayed failed, and never got its copies back.
+- [withholder-keeps-jobs-and-pay](bug-withholder-keeps-jobs-and-pay.md): A provider that withheld its inputs kept its jobs, and a cheat its first pay.
 - [word-for-forgotten-verdicts](bug-word-for-forgotten-verdicts.md): The archive gave its word for a verdict that was not the last.
 - [zero-key-at-a-relay](bug-zero-key-at-a-relay.md): A relay admitted a login with no key.
