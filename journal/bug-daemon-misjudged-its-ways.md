@@ -10,3 +10,5 @@
 | A volunteer that moved, and went back before the next verdict, stayed listed at the closed address. | The listed address was compared only once, so that two daemons with one key do not take turns. | It is compared at each verdict, and replaced unless the reception reaches a daemon there. | `TestADaemonThatMovedBackAsksForItsAddress` |
 
 **Cost.** A few more tunnels for a moment, and one dial-back an epoch while another address is listed.
+
+An independent test of these fixes, by a model, found that a reception that was down counted as one that reached no daemon. A forgotten old daemon then listed itself again, and intact copies were marked lost. Only the reception's own refusal counts now, and the same test checks that.

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
@@ -177,7 +178,7 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	}
 	n.checked = v
 	n.followReception(ctx, v.Verdict)
-	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL && n.agent.Test(ctx, v.row.URL) != nil {
+	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL && reception.Unreached(n.agent.Test(ctx, v.row.URL)) {
 		// Another daemon with this key had its address listed, and has stopped.
 		_, _ = n.member.Update(func(s *member.State) { s.URL = v.row.URL })
 	}

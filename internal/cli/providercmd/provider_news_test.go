@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,7 +102,9 @@ func TestTheWebhookSaysFailedWhenASuspendedProviderFails(t *testing.T) {
 func TestADaemonThatMovedBackAsksForItsAddress(t *testing.T) {
 	d := newFollowingDaemon(t)
 	home := d.nextVerdict()
-	reception := httptest.NewServer(http.NotFoundHandler())
+	var status atomic.Int32
+	status.Store(http.StatusBadGateway)
+	reception := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(int(status.Load())) }))
 	defer reception.Close()
 	var err error
 	d.member, err = member.Create(t.TempDir(), d.published.Genesis, catalogtest.ProviderKey(0))
@@ -129,6 +132,11 @@ func TestADaemonThatMovedBackAsksForItsAddress(t *testing.T) {
 	moved := d.published.Version.Providers()[0]
 	moved.URL = "http://closed.invalid"
 	d.published.Change(t, catalog.Draft{Providers: []catalog.Provider{moved}})
+	d.nextVerdict()
+	if asksToMove(running) {
+		t.Fatal("it asks although the reception is down, and another daemon may be at the listed address")
+	}
+	status.Store(http.StatusBadRequest) // the reception has tried that address in vain
 	d.nextVerdict()
 	asks := asksToMove(running)
 	if !asksToMove(&memberNews{providerServeFlags: d.providerServeFlags}) {
