@@ -5,13 +5,23 @@ set -euo pipefail
 models=$(realpath "$(dirname "$0")")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-cd "$work"
 status=0
+running=()
 
-# check EXPECTED DESCRIPTION SWITCH...
+# check EXPECTED DESCRIPTION SWITCH... runs up to three searches at once. Each may take 4 GiB.
 check() {
+	if ((${#running[@]} == 3)); then
+		wait "${running[0]}" || status=1
+		running=("${running[@]:1}")
+	fi
+	search "$@" &
+	running+=($!)
+}
+
+search() {
 	local expected=$1 description=$2 result=incomplete
 	shift 2
+	cd "$(mktemp -d "$work/XXXXXX")"
 	spin "${@/#/-D}" -a "$models/$model" >spin.log || { cat spin.log; exit 1; }
 	cc -O1 -w -DSAFETY -DNOFAIR -DNOREDUCE -DMEMLIM=4096 -o pan pan.c
 	./pan -w24 -m100000 >pan.log || true
@@ -24,7 +34,7 @@ check() {
 	if [ "$result" != "$expected" ]; then
 		echo "  expected: $expected" >&2
 		cat pan.log >&2
-		status=1
+		exit 1
 	fi
 }
 
@@ -73,4 +83,8 @@ check broken "a forgotten lock" LIARS=1 ROUNDS=2 BUG_FORGET_LOCK
 check broken "a lock released by an older quorum" LIARS=1 ROUNDS=3 NO_SEALS BUG_STALE_UNLOCK
 check broken "voting at once after a lost disk" LIARS=0 ROUNDS=2 LOSS NO_SEALS PACED BUG_NO_ABSTAINING
 check broken "voting before the others have settled" LIARS=1 ROUNDS=2 LOSS NOTICED NO_SEALS PACED BUG_NO_SETTLING
+
+for process in "${running[@]}"; do
+	wait "$process" || status=1
+done
 exit $status

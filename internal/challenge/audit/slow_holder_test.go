@@ -191,29 +191,39 @@ func TestASeedFixesARunOfSteadyJobs(t *testing.T) {
 	}
 }
 
+// These four are separate tests so that they can run in separate processes.
 func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPay(t *testing.T) {
-	for name, s := range map[string]steadyJobs{
-		"it feeds one at a time": {line: narrowLine},
-		"epochs are shorter":     {line: narrowLine, epoch: 80 * time.Second},
-		"it is shared":           {line: sharedLine},
-		"liars call it unserved": {line: sharedLine, lie: callUnserved},
-	} {
-		s.epoch, s.result = cmp.Or(s.epoch, 90*time.Second), job.Digest{1}
-		eachSteadySeed(t, name, s, func(t *testing.T, s steadyJobs) {
-			var lastPaid, longestWait mesh.Epoch
-			var root mesh.Hash
-			defer func() { t.Logf("pay waits for up to %d epochs; the last verdict is %s", longestWait, root.Short()) }()
-			if s.reaches(t, 40, func(r *rig) bool {
-				if len(r.state.HeldJobs) == 0 {
-					lastPaid = r.table.Epoch
-				}
-				longestWait, root = max(longestWait, r.table.Epoch-lastPaid), r.table.Root()
-				return forfeits(r) || isBarred(r) || r.table.Epoch > lastPaid+24
-			}) {
-				t.Error("the provider loses its pay, or waits a day for it")
+	costsNoPay(t, "it feeds one at a time", steadyJobs{line: narrowLine})
+}
+
+func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPayInShorterEpochs(t *testing.T) {
+	costsNoPay(t, "epochs are shorter", steadyJobs{line: narrowLine, epoch: 80 * time.Second})
+}
+
+func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPayIfTheLineIsShared(t *testing.T) {
+	costsNoPay(t, "it is shared", steadyJobs{line: sharedLine})
+}
+
+func TestSteadyJobsOnANarrowLineCostAnHonestProviderNoPayIfAuditorsLie(t *testing.T) {
+	costsNoPay(t, "liars call it unserved", steadyJobs{line: sharedLine, lie: callUnserved})
+}
+
+func costsNoPay(t *testing.T, name string, s steadyJobs) {
+	s.epoch, s.result = cmp.Or(s.epoch, 90*time.Second), job.Digest{1}
+	eachSteadySeed(t, name, s, func(t *testing.T, s steadyJobs) {
+		var lastPaid, longestWait mesh.Epoch
+		var root mesh.Hash
+		defer func() { t.Logf("pay waits for up to %d epochs; the last verdict is %s", longestWait, root.Short()) }()
+		if s.reaches(t, 40, func(r *rig) bool {
+			if len(r.state.HeldJobs) == 0 {
+				lastPaid = r.table.Epoch
 			}
-		})
-	}
+			longestWait, root = max(longestWait, r.table.Epoch-lastPaid), r.table.Root()
+			return forfeits(r) || isBarred(r) || r.table.Epoch > lastPaid+24
+		}) {
+			t.Error("the provider loses its pay, or waits a day for it")
+		}
+	})
 }
 
 func TestACheatWhoseLineSteadyJobsSwampIsBarred(t *testing.T) {
