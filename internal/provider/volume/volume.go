@@ -34,3 +34,15 @@ func Fills(size uint64, partitions []uint64) bool {
 		return size <= sum && sum-size <= sum/100*overheadPercent
 	})
 }
+
+// A layout is what Windows says of a drive: whether it has a volume's name, and whether that has told its partitions.
+type layout struct {
+	named, told bool
+	size        uint64
+	partitions  []uint64
+}
+
+// isPlain reports whether nothing shows the drive to be a pool. Wine gives a plain disk no name, or no partitions.
+func (l layout) isPlain() bool {
+	return !l.named || l.told && (len(l.partitions) == 0 || Fills(l.size, l.partitions))
+}

@@ -47,9 +47,9 @@ func isPlain(dir string) (bool, error) {
 	if err := windows.GetDiskFreeSpaceEx(&root[0], nil, &size, nil); err != nil {
 		return false, err
 	}
-	_ = windows.GetVolumeNameForVolumeMountPoint(&root[0], &name[0], uint32(len(name))) // a pool may have none, and then no partitions
+	named := windows.GetVolumeNameForVolumeMountPoint(&root[0], &name[0], uint32(len(name))) == nil
 	lengths, told := partitions(strings.TrimSuffix(windows.UTF16ToString(name), osfile.Separator))
-	return told && (len(lengths) == 0 || Fills(size, lengths)), nil // Wine lists none for a plain disk
+	return layout{named, told, size, lengths}.isPlain(), nil
 }
 
 // getDiskExtents is IOCTL_VOLUME_GET_VOLUME_DISK_EXTENTS, which needs no rights.
