@@ -212,6 +212,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [limit-unread-damage](limit-unread-damage.md): Damage that nobody has read cannot be known.
 - [limit-unwritable-state](limit-unwritable-state.md): A daemon that can write nothing cannot know what it used before a restart.
 - [limit-votes-under-the-cap](limit-votes-under-the-cap.md): The cap on load bounds how many losses and repairs an epoch can decide.
+- [cost-of-rules-6](cost-of-rules-6.md): What rules 6 and the fixes to daemons and the gateway cost.
 
 ## Bugs
 
