@@ -6,8 +6,9 @@
 
 **Fix.** Any answered request that names a payee removes the key's entries. A request is never dated before the end of the last verdict's epoch.
 
-A slow clock together with a late verdict still shortens the wait, since the service then has no sign that the next epoch has begun: `TestKnownBugASlowClockAndALateVerdictShortenAPayeesWait`.
+A slow clock together with a late verdict still shortened the wait. The service already learns the median of a quorum's clocks before each batch, so it now dates the request by that. The request's own number was no option, since a thief chooses it.
+The dates of answers show only differences of a minute or more. So a request in an epoch's first minute can still count for the epoch before.
 
 **Cost.** None.
 
-**Tests.** `TestAPayeeThatWasTakenBackWaitsAgain`, `TestAPayeeWaitsForAVerdictThoughTheClockIsSlow`.
+**Tests.** `TestAPayeeThatWasTakenBackWaitsAgain`, `TestAPayeeWaitsForAVerdictThoughTheClockIsSlow`, `TestASlowClockAndALateVerdictDoNotShortenAPayeesWait`, `TestAPayeeWaitsForTheEpochThatTheAuditorsHaveBegun`.

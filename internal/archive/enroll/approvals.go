@@ -58,8 +58,8 @@ func (list Approvals) ask(e entry, joins, byHand bool, at Moment) error {
 	code := fmt.Sprintf("%x", sum[:8])
 	listed, found := list[code]
 	if !found {
-		// The request came after the last verdict's epoch, whatever a slow clock says.
-		asked := slices.MaxFunc([]time.Time{at.Now, at.Judged.Add(time.Nanosecond)}, time.Time.Compare)
+		// The auditors' clocks say which epoch has begun. It is later than the last verdict's in any case.
+		asked := slices.MaxFunc([]time.Time{at.Now.Add(at.Skew), at.Judged.Add(time.Nanosecond)}, time.Time.Compare)
 		listed = Approval{FirstAsked: asked.UTC(), Decision: Undecided}
 	}
 	var reason error

@@ -42,6 +42,8 @@ type Moment struct {
 	Now time.Time
 	// Judged is the end of the last epoch that has a verdict.
 	Judged time.Time
+	// Skew is how far the auditors' clocks are ahead of Now.
+	Skew time.Duration
 }
 
 // A delay is a reason not to grant a request yet. Any other error refuses it for good.
@@ -120,8 +122,12 @@ func (r *Register) apply(was entry, q Asked, now time.Time) (is entry, err error
 	case was.Name == "":
 		return is, errors.New("no provider has this key, and joining needs an invitation")
 	case was.Retired && q.Leave != nil && *q.Leave:
-		is.Vanished = false
+		is.Vanished, is.Left = false, was.Left || was.Vanished
 		return is, nil
+	case was.Retired && was.Left && q.Leave != nil:
+		if is.Retired, is.Left = false, false; q.URL == nil && r.addresses[archive.AddressOf(is.URL)] > 0 {
+			return is, fmt.Errorf("another provider is now listed at %s; join again", is.URL)
+		}
 	case was.Retired && was.Vanished && q.URL != nil:
 		is.Retired, is.Vanished = false, false
 	case was.Retired && was.Vanished:
@@ -183,7 +189,7 @@ func (r *Register) join(e entry, q Asked, now time.Time) (entry, error) {
 	case !plainName.MatchString(name):
 		return e, fmt.Errorf("the name %.80q must begin with a letter, and have at most 63 lower-case letters, digits, dots, hyphens and underscores", name)
 	}
-	e.Name, e.Retired, e.Leaving, e.Vanished, e.AwayUntil = name, false, false, false, 0
+	e.Name, e.Retired, e.Leaving, e.Vanished, e.Left, e.AwayUntil = name, false, false, false, false, 0
 	return e, nil
 }
 

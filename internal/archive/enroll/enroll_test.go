@@ -180,7 +180,7 @@ func TestNoSequenceOfRequestsPassesALimitAndNoReplayChangesAnything(t *testing.T
 			// This register knows only the catalog, as that of a second service would.
 			second := must(Open(o.Version, o.Secret))
 			for _, q := range answered {
-				if second.Decide(q, Moment{o.now, o.now}, Approvals{}); len(second.before) > 0 {
+				if second.Decide(q, Moment{Now: o.now, Judged: o.now}, Approvals{}); len(second.before) > 0 {
 					t.Fatalf("seed %d: a replay of %v was taken", seed, q.Change)
 				}
 			}
@@ -259,7 +259,7 @@ func TestOneThatLeavesIsRetiredOnlyOnceItHoldsNothingAndMayComeBack(t *testing.T
 		t.Fatalf("retired %v (%v)", retired, err)
 	}
 	o.want(request.Done, "", leave)
-	o.want(request.Refused, "is retired", o.request("ann", request.Change{Leave: new(false)}))
+	o.want(request.Refused, "is retired", o.request("ann", request.Change{URL: new("http://ann.example.org:7500")}))
 	if o.want(request.Done, "", o.joining("ann", inv)); len(o.entries()) != 1 || o.entries()[0].Retired {
 		t.Errorf("after it came back, the catalog has %+v", o.entries())
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/request"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestAPayeeThatWasTakenBackWaitsAgain(t *testing.T) {
@@ -50,10 +49,7 @@ func TestAPayeeWaitsForAVerdictThoughTheClockIsSlow(t *testing.T) {
 	}
 }
 
-// Known issue (harm): If the service's clock is slow and a verdict is late, a payee that is asked for before that verdict
-// gets the pay of the epoch that has already begun.
-// To avoid it: Keep the service's clock right.
-func TestKnownBugASlowClockAndALateVerdictShortenAPayeesWait(t *testing.T) {
+func TestASlowClockAndALateVerdictDoNotShortenAPayeesWait(t *testing.T) {
 	t.Parallel()
 	o := newOffice(t, nil)
 	o.want(request.Done, "", o.joining("attic", o.invite(1)))
@@ -61,8 +57,13 @@ func TestKnownBugASlowClockAndALateVerdictShortenAPayeesWait(t *testing.T) {
 	o.now = o.judged.Add(70 * time.Minute)
 	q := o.request("attic", request.Change{Payee: new("bob")})
 	o.now = o.now.Add(-20 * time.Minute)
+	o.Skew.Store(int64(20 * time.Minute)) // the service asks the auditors before each batch
 	o.want(request.Waiting, "after the verdict", q)
 	o.judged = o.judged.Add(time.Hour)
 	got := o.ask(q).Outcome
-	knownbug.Expect(t, got == request.Done, "before the epoch's verdict, the request is %s", got)
+	if got == request.Done {
+		t.Errorf("before the epoch's verdict, the request is %s", got)
+	}
+	o.judged = o.judged.Add(time.Hour)
+	o.want(request.Done, "", q)
 }

@@ -117,6 +117,7 @@ func (r *Register) RetireLeavers() (names []string, err error) {
 			return nil, err
 		}
 		if !holds {
+			e.Left = !e.Retired // or else a person has retired it meanwhile
 			e.Retired, e.Leaving, e.Vanished, e.AwayUntil = true, false, false, 0
 			r.put(e)
 			names = append(names, e.Name)

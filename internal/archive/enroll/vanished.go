@@ -47,7 +47,7 @@ func RetireVanished(a *archive.Archive, silent []catalog.Provider) (names []stri
 	return names, err
 }
 
-// Retire takes a provider that holds nothing out of service, by a person's word. It then cannot return by itself, even if it had vanished.
+// Retire takes a provider that holds nothing out of service, by a person's word. It then cannot return by itself, even if it had vanished or left.
 func Retire(a *archive.Archive, name string) error {
 	err := editRegister(a, func(r *Register) error {
 		p, err := a.Provider(name)
@@ -55,10 +55,10 @@ func Retire(a *archive.Archive, name string) error {
 			return err
 		}
 		e := r.entries[p.ID]
-		if !e.Vanished {
+		if !e.Vanished && !e.Left {
 			return archive.ErrNoChange
 		}
-		e.Retired, e.Vanished = true, false
+		e.Retired, e.Vanished, e.Left = true, false, false
 		r.put(e)
 		return nil
 	})

@@ -191,7 +191,7 @@ func (l *requestLoop) verify(ctx context.Context, listed []catalog.Provider, wai
 			dials.Go(func() error {
 				stillThere := func(p catalog.Provider) bool { return p.Key != q.Key && l.answers(ctx, p.Key, relayed.Ways(p.URL)[:1]) }
 				batch[i].Vacated = !slices.ContainsFunc(listedAt()[archive.AddressOf(*q.URL)], stillThere)
-				batch[i].Unreached = errors.Join(reception.DialBack(ctx, l.DialBack, newWays(*q.URL, q.Key, listed), q.Key)...)
+				batch[i].Unreached = l.checkWays(ctx, *q.URL, q.Key, listed)
 				return nil
 			})
 		}
@@ -214,6 +214,26 @@ func byAddress(listed []catalog.Provider) map[string][]catalog.Provider {
 // answers reports whether one of some ways leads to a daemon with the key.
 func (s *Service) answers(ctx context.Context, key keys.SignKey, ways []string) bool {
 	return len(reception.DialBack(ctx, s.DialBack, ways, key)) < len(ways)
+}
+
+// checkWays returns nil if the daemon answers on each way that is new for its key.
+// The former relays of a provider that returns may be silent if another way answers, since a daemon keeps a closed one in its URL.
+func (s *Service) checkWays(ctx context.Context, url string, key keys.SignKey, listed []catalog.Provider) error {
+	var former []string
+	for i := range listed {
+		if p := &listed[i]; p.Key == key && p.Retired {
+			former = append(former, relayed.Ways(p.URL)...)
+		}
+	}
+	ways := newWays(url, key, listed)
+	needed := slices.DeleteFunc(slices.Clone(ways), func(way string) bool { return relayed.OwnHost(way) == "" && slices.Contains(former, way) })
+	if len(needed) > 0 {
+		return errors.Join(reception.DialBack(ctx, s.DialBack, needed, key)...)
+	}
+	if failures := reception.DialBack(ctx, s.DialBack, ways, key); len(failures) == len(ways) {
+		return errors.Join(failures...)
+	}
+	return nil
 }
 
 // newWays returns the ways in a URL that the catalog does not list for a key yet. A listed relay that is down must not hold up a change.

@@ -125,3 +125,21 @@ func TestAnIdleProviderIsRetiredOnlyIfItDoesNotAnswer(t *testing.T) {
 		present.Clear()
 	}
 }
+
+func TestAPayeeWaitsForTheEpochThatTheAuditorsHaveBegun(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	s, ahead := r.service, time.Until(r.service.schedule.Start(100).Add(r.service.schedule.EpochLength()/2))
+	for _, k := range r.keepers {
+		k.Ahead.Store(int64(ahead))
+	}
+	begun, _, _ := s.schedule.At(time.Now().Add(ahead))
+	q := enroll.Asked{Key: meshtest.Key("p0").Public().Sign}
+	q.Number, q.Payee = uint64(time.Now().UnixMilli()), new("thief")
+	for _, judged := range []uint64{uint64(begun) - 2, uint64(begun) - 1} {
+		s.metrics.epoch.Store(judged)
+		if got := must(s.enroll(t.Context(), must(s.Open()), []enroll.Asked{q}))[0]; got.Outcome != request.Waiting {
+			t.Fatalf("asked for in epoch %d, it is %s after the verdict of %d", begun, got.Outcome, judged)
+		}
+	}
+}

@@ -26,12 +26,14 @@ type Member struct {
 	SetCapacity bool
 	// Vanished means that it was retired only because it had stopped answering. It may return with no invitation.
 	Vanished bool
+	// Left means that it was retired only because it asked to leave. It may take that back.
+	Left bool
 }
 
 // Members returns a version's members.
 func Members(v *catalog.Version) (map[mesh.ProviderID]Member, error) {
 	return readRecords[mesh.ProviderID](v, kindMember, func(r *wire.Reader) Member {
-		return Member{r.Uint32(), r.Uint(), r.Bool(), r.Uint32(), int64(r.Uint()), r.Bool(), r.Bool(), r.Bool()}
+		return Member{r.Uint32(), r.Uint(), r.Bool(), r.Uint32(), int64(r.Uint()), r.Bool(), r.Bool(), r.Bool(), r.Left() > 0 && r.Bool()}
 	})
 }
 
@@ -46,6 +48,7 @@ func (e Edits) PutMember(id mesh.ProviderID, m Member) {
 		w.Bool(m.Leaving)
 		w.Bool(m.SetCapacity)
 		w.Bool(m.Vanished)
+		w.Bool(m.Left)
 	})
 }
 

@@ -182,7 +182,7 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 		// Another daemon with this key had its address listed, and has stopped.
 		_, _ = n.member.Update(func(s *member.State) { s.URL = v.row.URL })
 	}
-	if v.row == nil && !n.retired {
+	if n.retired = n.retired && state.Leaving(); v.row == nil && !n.retired {
 		n.watchRetirement(ctx, v.Verdict, state)
 	}
 }

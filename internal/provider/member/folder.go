@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -131,7 +132,9 @@ func (f *Folder) Update(change func(*State)) (s State, err error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s: %w", f.Path(stateFile), err)
 		}
+		s.inMesh(f.Genesis.ID(), f.Genesis.Schedule.Start(f.Genesis.Schedule.First))
 		change(&s)
+		s.date(time.Now())
 		changed, err := json.MarshalIndent(s, "", "  ")
 		if err != nil || string(changed) == string(data) {
 			return err

@@ -84,7 +84,7 @@ func (s *Sender) send(ctx context.Context, topic Topic) (replied bool, err error
 	state, err := s.Update(func(state *State) {
 		if r := state.Last(topic); r != nil && state.ready(*r) {
 			state.number(r, time.Now())
-			due = &request.Request{Number: r.Number, Change: r.Change}
+			due = r.message(time.Now())
 		}
 	})
 	if err != nil || due == nil {
@@ -98,7 +98,7 @@ func (s *Sender) send(ctx context.Context, topic Topic) (replied bool, err error
 	rejected = rejected && !rejection.Temporary()
 	_, err = s.Update(func(state *State) {
 		if failure == nil {
-			state.answered(due.Number, answer)
+			state.answeredAt(time.Now(), due.Number, answer)
 		} else if r := state.sent(due.Number); r != nil {
 			r.Outcome, r.Reason, r.Rejected = request.Waiting, failure.Error(), rejected
 		}

@@ -1,16 +1,15 @@
 package member
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
-
-// resignAfter is the age at which a request gets a new number. The archive takes none that is a day old.
-const resignAfter = time.Hour
 
 // A Topic is what a request is about. A new request replaces the last one on its topic.
 type Topic string
@@ -31,13 +30,15 @@ const (
 type State struct {
 	// Reception is the URL that takes them.
 	Reception string `json:"reception"`
+	// Mesh is the one whose changes JoinedIn and URLIn count.
+	Mesh mesh.Hash `json:"mesh,omitzero"`
 	// Name is empty until the archive has let the provider join, which change JoinedIn of the catalog shows.
 	Name     string `json:"name,omitempty"`
 	JoinedIn uint64 `json:"joined_in,omitempty"`
 	// URL is the last address that the archive granted. Fixed means that the user chose it, so the daemon asks for no other.
 	URL   string `json:"url,omitempty"`
 	Fixed bool   `json:"fixed,omitempty"`
-	// URLIn is the change that shows the address.
+	// URLIn is the change that shows the provider in service at that address.
 	URLIn uint64 `json:"url_in,omitempty"`
 	// Capacity is the last that the archive granted.
 	Capacity uint64 `json:"capacity,omitempty"`
@@ -59,6 +60,8 @@ type Request struct {
 	Fixed bool `json:"fixed,omitempty"`
 	// Number is the one that it was last sent with, or 0.
 	Number uint64 `json:"number,omitempty"`
+	// AsOf is when it was last known to be the provider's wish, in Unix milliseconds: when it was made, or the archive last answered it.
+	AsOf uint64 `json:"as_of,omitempty"`
 	// Outcome is empty until the first try. Reason says why it waits, or was refused.
 	Outcome request.Outcome `json:"outcome,omitempty"`
 	Reason  string          `json:"reason,omitempty"`
@@ -66,17 +69,30 @@ type Request struct {
 	Rejected bool `json:"rejected,omitempty"`
 }
 
-// Last returns the request on a topic, or nil.
+// Last returns the request on a topic. It returns nil if there is none, or while a later join that overrules it is under way.
 func (s *State) Last(topic Topic) *Request {
-	if i := slices.IndexFunc(s.Requests, func(r Request) bool { return r.Topic == topic }); i >= 0 {
-		return &s.Requests[i]
+	for i, r := range slices.Backward(s.Requests) {
+		if r.Topic == topic {
+			return &s.Requests[i]
+		} else if r.overrules(topic) && !r.Outcome.Final() && !r.Rejected {
+			break
+		}
 	}
 	return nil
 }
 
-// Ask adds a request, in place of those that it overrules.
+// dropBeforeJoin deletes the requests on some topics, if they are older than the join.
+func (s *State) dropBeforeJoin(topics func(Topic) bool) {
+	at := slices.IndexFunc(s.Requests, func(r Request) bool { return r.Topic == Join })
+	s.Requests = append(slices.DeleteFunc(s.Requests[:at], func(r Request) bool { return topics(r.Topic) }), s.Requests[at:]...)
+}
+
+// Ask adds a request, in place of the last on its topic. A join replaces those on other topics only once it is granted.
 func (s *State) Ask(r Request) {
-	s.Requests = slices.DeleteFunc(s.Requests, func(old Request) bool { return r.overrules(old.Topic) })
+	if join := s.Last(Join); r.Topic == Join && join != nil && !join.Outcome.Final() && !join.Rejected { // that one may have been granted
+		s.dropBeforeJoin(func(topic Topic) bool { return join.overrules(topic) && !r.overrules(topic) })
+	}
+	s.Requests = slices.DeleteFunc(s.Requests, func(old Request) bool { return old.Topic == r.Topic })
 	// An older service never answers a request about trials, so that stays last, where it holds up no other.
 	at := slices.IndexFunc(s.Requests, func(old Request) bool { return old.Topic == Trials })
 	if at < 0 {
@@ -112,8 +128,10 @@ func (s *State) Leaving() bool {
 
 // MayReturnAfter reports whether a provider that a change shows retired unasked has been listed again since, or is asking for that.
 func (s *State) MayReturnAfter(change uint64) bool {
-	last := s.Last(Address)
-	return !s.Leaving() && (change < s.URLIn || last != nil && !last.Outcome.Final())
+	asks := func(r Request) bool {
+		return (r.Topic == Address || r.Topic == Leave && !*r.Change.Leave) && !r.Outcome.Final()
+	}
+	return !s.Leaving() && (change < s.URLIn || slices.ContainsFunc(s.Requests, asks))
 }
 
 // HasFixedURL reports whether the user has chosen the address that is listed, or that is being asked for.
@@ -165,6 +183,23 @@ func (s *State) seenIn(network netip.Prefix) {
 	}
 }
 
+// inMesh forgets the numbers of another mesh's changes, since an archive that starts again counts from 1.
+func (s *State) inMesh(id mesh.Hash, began time.Time) {
+	isOwn := func(shown *Request) bool {
+		if s.Mesh == (mesh.Hash{}) && shown != nil { // an earlier release named no mesh
+			return shown.Number >= millis(began)
+		}
+		return s.Mesh == id
+	}
+	if !isOwn(s.Last(Join)) {
+		s.JoinedIn = 0
+	}
+	if !isOwn(cmp.Or(s.Last(Address), s.Last(Join))) {
+		s.URLIn = 0
+	}
+	s.Mesh = id
+}
+
 // ReceptionIn takes the reception's URL from a change of the catalog, unless an invitation may have given a newer one.
 func (s *State) ReceptionIn(change uint64, url string) {
 	if change >= s.JoinedIn {
@@ -184,55 +219,10 @@ func (s *State) RetiredIn(change uint64, now time.Time) {
 	}
 }
 
-func (r *Request) isOld(now time.Time) bool {
-	return now.Sub(time.UnixMilli(int64(r.Number))) > resignAfter
-}
-
 // ready reports whether a request is to be sent. A join waits for its address, and all others for the join.
 func (s *State) ready(r Request) bool {
 	if r.Topic == Join {
 		return !r.Outcome.Final() && r.Change.URL != nil
 	}
-	return !r.Outcome.Final() && s.Name != ""
-}
-
-// number makes sure that a request has the highest number, since the archive takes no lower one.
-func (s *State) number(r *Request, now time.Time) {
-	if limit := uint64(now.Add(request.MaxSkew).UnixMilli()); s.LastNumber > limit && s.LastTaken <= limit { // the clock was ahead, and the archive took none of those
-		s.LastNumber = s.LastTaken
-	}
-	if r.Number == 0 || r.Number != s.LastNumber || r.isOld(now) {
-		s.LastNumber = max(s.LastNumber+1, uint64(now.UnixMilli()))
-		r.Number = s.LastNumber
-	}
-}
-
-// sent returns the request that was sent with a number, or nil if it has been replaced or sent again since.
-func (s *State) sent(number uint64) *Request {
-	if i := slices.IndexFunc(s.Requests, func(r Request) bool { return r.Number == number && !r.Outcome.Final() }); i >= 0 {
-		return &s.Requests[i]
-	}
-	return nil
-}
-
-// answered records the archive's verified answer to the request with a number.
-func (s *State) answered(number uint64, answer request.Answer) {
-	s.LastNumber, s.LastTaken = max(s.LastNumber, answer.Last), answer.Last
-	r := s.sent(number)
-	if r == nil {
-		return
-	} else if answer.Outcome == request.Stale {
-		r.Number = 0
-		return
-	}
-	r.Outcome, r.Reason, r.Rejected = answer.Outcome, answer.Reason, false
-	if r.Outcome == request.Done && r.Change.URL != nil {
-		s.URL, s.Fixed, s.URLIn = *r.Change.URL, r.Fixed, answer.Catalog
-	}
-	if r.Outcome == request.Done && r.Change.Capacity != nil {
-		s.Capacity = *r.Change.Capacity
-	}
-	if r.Outcome == request.Done && r.Topic == Join {
-		s.Name, s.JoinedIn = answer.Name, answer.Catalog
-	}
+	return !r.Outcome.Final() && s.Name != "" && s.Last(r.Topic) != nil
 }

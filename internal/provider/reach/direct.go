@@ -31,6 +31,8 @@ type directWay struct {
 	candidates     []netip.AddrPort // as of the last test
 	looked, tested time.Time
 	hadRelays      bool
+	// denied is since when the archive has denied that host works, and no caller has shown that it does. It is zero if host passed its test.
+	denied time.Time
 }
 
 func newDirectWay(l *Listener, listed string) *directWay {
@@ -47,7 +49,7 @@ func newDirectWay(l *Listener, listed string) *directWay {
 // tend renews the mapping when that is due. It tests the way again if there is a
 // sign of change, and otherwise seldom, since one archive tests for all providers.
 func (d *directWay) tend(hasRelays bool) {
-	pause, stranded := d.config.Patience, d.host == "" && !hasRelays
+	pause, stranded := d.config.Patience, !d.passes() && !hasRelays
 	if stranded {
 		pause = d.config.checkPause()
 	}
@@ -63,6 +65,7 @@ func (d *directWay) tend(hasRelays bool) {
 		seen, err := d.seenAt(due || d.redialled.Swap(false) || !hasRelays)
 		if err != nil { // no test can be had either, and a failed one would prove nothing
 			d.lacking, d.tested = err, time.Time{}
+			d.called.Store(true) // the line may be down, so the lack of callers proves nothing either
 			return
 		}
 		candidates = append(candidates, seen)
@@ -70,12 +73,32 @@ func (d *directWay) tend(hasRelays bool) {
 	if due || !slices.Equal(candidates, d.candidates) {
 		d.candidates, d.tested = candidates, time.Now()
 		logged := d.lacking != nil
-		d.host, d.lacking = d.firstWorking(mapped, unmapped)
+		d.take(d.firstWorking(mapped, unmapped))
 		if d.lacking != nil && !logged && d.ctx.Err() == nil {
 			d.config.Log.Info("the daemon's own port cannot be reached", "reason", d.lacking)
 		}
 	}
 }
+
+// take makes the result of a test the way. The test is the reception's word, so the
+// present way is given up only if nobody from outside calls at the port for denialTime.
+func (d *directWay) take(host string, lacking error) {
+	d.lacking = lacking
+	switch called := d.called.Swap(false); {
+	case lacking == nil || d.host == "":
+		d.host, d.denied = host, time.Time{}
+	case host != "" && d.denied.IsZero(): // it could not be tested
+	case called || d.denied.IsZero():
+		d.denied, d.tested = time.Now(), time.Time{}
+	case host != "" || time.Since(d.denied) < d.config.denialTime():
+		d.tested = time.Time{}
+	default:
+		d.host, d.denied = "", time.Time{}
+	}
+}
+
+// passes reports whether there is a way, and its last test did not fail.
+func (d *directWay) passes() bool { return d.host != "" && d.denied.IsZero() }
 
 func (d *directWay) mapPort() ([]netip.AddrPort, error) {
 	if !d.config.MapPort {

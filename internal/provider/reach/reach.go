@@ -61,6 +61,9 @@ func (c *Config) retryPause() time.Duration { return c.Patience / 60 }
 func (c *Config) checkPause() time.Duration { return c.Patience / 10 }
 func (c *Config) calmPause() time.Duration  { return c.Patience * 12 }
 
+// denialTime is longer than a slot, in which every auditor challenges the provider.
+func (c *Config) denialTime() time.Duration { return c.Patience * 3 / 2 }
+
 // Listener accepts the connections of all ways. Some must be accepted and served
 // before it has a URL, because it tests each way. It is safe for concurrent use.
 type Listener struct {
@@ -72,7 +75,9 @@ type Listener struct {
 	arrivals chan arrival
 	// redialled says that a tunnel broke and was opened again, as when the home's address changes.
 	redialled atomic.Bool
-	warnings  rate.Sometimes
+	// called says that somebody from outside has connected to the daemon's own port.
+	called   atomic.Bool
+	warnings rate.Sometimes
 
 	mu      sync.Mutex
 	url     string
@@ -96,11 +101,20 @@ func Start(config Config) *Listener {
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.tasks.Go(func() {
 		for l.ctx.Err() == nil {
-			l.arrive(config.Listener.Accept())
+			conn, err := config.Listener.Accept()
+			if err == nil && !l.called.Load() && l.isOutside(conn.RemoteAddr()) {
+				l.called.Store(true)
+			}
+			l.arrive(conn, err)
 		}
 	})
 	l.tasks.Go(l.run)
 	return l
+}
+
+func (l *Listener) isOutside(caller net.Addr) bool {
+	from, _ := netip.ParseAddrPort(caller.String())
+	return from.Addr().Unmap().Is4() && fetch.Permitted(from.Addr().Unmap(), l.config.Allow)
 }
 
 func (l *Listener) arrive(conn net.Conn, err error) {
@@ -162,9 +176,12 @@ func (l *Listener) run() {
 	defer direct.close()
 	for first := true; first || wait.For(l.ctx, l.config.retryPause()); first = false {
 		direct.tend(slices.ContainsFunc(relays.listed, (*link).mayWork))
-		relays.tend(direct.host != "")
+		relays.tend(direct.passes())
 		if l.ctx.Err() == nil {
 			address := relayed.Address{Key: l.config.Secret.Public().Sign, Direct: direct.host, Relays: relays.hosts()}
+			if !direct.passes() && len(address.Relays) == 0 {
+				address.Direct = "" // so that a join says why it has no way
+			}
 			l.publish(address, errors.Join(direct.lacking, relays.lacking))
 		}
 	}

@@ -10,14 +10,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// A daemon keeps two relays in its URL even if one is dead, and no way of a retired provider counts as listed.
-//
-// Known issue (delay): A retired volunteer cannot return if one of its two relays has closed, although its other ways work.
-// To avoid it: Suggest a further relay.
-func TestKnownBugAClosedRelayBarsARetiredProvidersReturn(t *testing.T) {
+// A daemon keeps two relays in its URL even if one is dead.
+func TestAClosedRelayBarsNoRetiredProvidersReturn(t *testing.T) {
 	t.Parallel()
 	var present sync.Map
 	r, secret := newRig(t), meshtest.Key("attic")
@@ -34,6 +30,19 @@ func TestKnownBugAClosedRelayBarsARetiredProvidersReturn(t *testing.T) {
 	if err := unreached(false); err != nil {
 		t.Fatal("the closed relay holds up a provider in service too:", err)
 	}
-	err := unreached(true)
-	knownbug.Expect(t, err != nil, "its request for its old address waits for: %v", err)
+	if err := unreached(true); err != nil {
+		t.Errorf("its request for its old address waits for: %v", err)
+	}
+	open, closed := newHome(t, &present), newHome(t, new(sync.Map))
+	for want, addresses := range map[bool][]relayed.Address{
+		true:  {{Relays: []string{closed, open}}},
+		false: {{Relays: []string{closed}}, {Direct: closed, Relays: []string{open}}},
+	} {
+		for _, a := range addresses {
+			a.Key = key
+			if err := l.checkWays(t.Context(), a.String(), key, []catalog.Provider{{Key: key, URL: a.String(), Retired: true}}); (err == nil) != want {
+				t.Errorf("with %s closed, %v gives %v", closed, a, err)
+			}
+		}
+	}
 }
