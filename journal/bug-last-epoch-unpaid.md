@@ -10,8 +10,8 @@ The same mistake was in the bytes: released ones were paid only as far as in the
 **Fix,** in rules 6. A retired provider is judged and paid for as long as the plan gives it runs, and for the bytes that auditors drew from.
 Its row still says `retired` at once. Leaving it `passing` was simpler, but clients would have gone on using it for two epochs.
 
-An independent test of this fix, by a model, found that a disputed leaver was still unpaid, since a retired row has no such flag. Its passing bytes now show the dispute (`TestPromise6ALeaverThatIsOnlyDisputedIsPaid`).
+An independent test of this fix, by a model, found that a disputed leaver was still unpaid, since a retired row had no such flag. It now [keeps its flags](bug-old-rewards-underpay-leaver.md) (`TestPromise6ALeaverThatIsOnlyDisputedIsPaid`).
 
-**Cost.** A retired row can have a share, which code that reads rows must not rule out. The last release's `rewards` leaves out a leaver's held pay if it was disputed, or passed with every auditor as an accuser.
+**Cost.** A retired row can have a share, which code that reads rows must not rule out.
 
 **Tests.** `TestARetiredProviderIsPaidForTheLastEpochServed`, `TestAProviderIsPaidLikeItsEqualsForEachEpochThatItServedAndForNoOther`.

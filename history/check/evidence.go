@@ -79,7 +79,8 @@ func payIsHeld(h *History, r *Result) {
 			was, _ := h.before(v, p.ID)
 			total += held + v.table.JobPay[p.ID].Share
 			if v.table.JobPay[p.ID].Share > 0 {
-				r.expect((p.Standing == "passing" || p.Disputed) && p.BarredUntil == 0 && (p.Jobs > 0 || v.Charter.Sixth() && h.ranJobsBefore(v, p.ID)),
+				leaving := v.Sixth() && p.Standing == "retired" && p.Runs > 0
+				r.expect((p.Standing == "passing" || p.Disputed || leaving) && p.BarredUntil == 0 && (p.Jobs > 0 || v.Charter.Sixth() && h.ranJobsBefore(v, p.ID)),
 					"epoch %d holds job pay that provider %d has not earned: %+v", v.Epoch, p.ID, p)
 			}
 			if p.Settled() {
@@ -113,7 +114,7 @@ func earned(verdicts []*verdict, provider int) (shares int) {
 		}
 		if p.Reporters > v.F() {
 			fails := p.Failed() || p.HarshFailures > 0 && 10*p.HarshFailures >= p.HarshChallenges
-			forIt := p.Share > 0 || p.Reporters > p.Accusers && (!fails || p.Disputed || v.table.Held[provider] > 0 || p.Accusers <= v.F())
+			forIt := p.Reporters > p.Accusers && (!fails || p.Disputed || p.Accusers <= v.F())
 			if !forIt && !spared && v.Revised() && p.Standing == "retired" && p.BadData == 0 && 2*p.Silences > p.Challenges {
 				spokenFor, spared = false, true
 				continue

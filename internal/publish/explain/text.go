@@ -40,7 +40,7 @@ func outcome(p *verdict.ProviderRow) string {
 	switch {
 	case p.Standing.Passes():
 		return "passed"
-	case p.Disputed:
+	case p.Disputed && p.Standing.Failed():
 		return "FAILED, disputed,"
 	case p.Standing.Failed():
 		return "FAILED"

@@ -193,8 +193,6 @@ func (l *Ledger) settleAccounts(charter *mesh.Charter, rows []verdict.ProviderRo
 		retired := row.Standing == verdict.Retired
 		verified := row.Verified() && !retired
 		heard, forIt := score.Speaks(row, auditors)
-		// A retired row shows a verified pass only by its share, and a dispute only by its bytes.
-		forIt = forIt || row.Share > 0 || heard && retired && row.PassingBytes > 0 && row.Accusers < row.Reporters
 		if heard && !forIt && retired && charter.Params.Revised() && !a.spared && row.BadData == 0 && 2*row.Silences > row.Challenges {
 			a.good, a.spared = false, true
 			continue

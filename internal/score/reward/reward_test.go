@@ -254,7 +254,7 @@ func TestPromise6HeldPayWaitsForReportsOnAProviderRetiredInASplit(t *testing.T) 
 
 func TestPromise6ALeaverThatIsOnlyDisputedIsPaid(t *testing.T) {
 	for _, passingBytes := range []uint64{0, 1} { // undisputed, and disputed
-		row := verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.Retired, Reporters: 7, Accusers: 4, HarshChallenges: 14, HarshFailures: 4, PassingBytes: passingBytes}
+		row := verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.Retired, Reporters: 7, Accusers: 4, HarshChallenges: 14, HarshFailures: 4, PassingBytes: passingBytes, Disputed: passingBytes > 0}
 		var ledger Ledger
 		if err := ledger.Add(1, auditors, []verdict.ProviderRow{row}, []uint64{verdict.Whole}, nil, verdict.Whole); err != nil {
 			t.Fatal(err)

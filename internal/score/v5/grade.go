@@ -21,7 +21,7 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	hadFailed := make([]bool, len(rows.Providers))
 	for p := range rows.Providers {
 		row, id := &rows.Providers[p], mesh.ProviderID(p)
-		lastBand := r.Trust.Band(row)
+		lastBand, wasVerified := r.Trust.Band(row), row.Verified()
 		surpluses[p] = all.Count(row, id)
 		if !r.Fifth {
 			resume(row, findings[p])
@@ -29,6 +29,7 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 		}
 		lapses.add(row)
 		judge(row, findings[p], s.Seats, s.Attended(id))
+		showPass(row, &findings[p], wasVerified)
 		// A failure has cost its epoch's pay. One that passes again starts anew, as a newcomer does.
 		carriesScore[p] = hasScore(row) && (row.FailedEpochs == 0 || !row.Standing.Passes())
 		reach.add(p, row, all.Accusers())

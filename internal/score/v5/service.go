@@ -9,8 +9,10 @@ import (
 
 // resume readies the last verdict's row for judging.
 func resume(row *verdict.ProviderRow, found epoch.Finding) {
-	switch {
-	case row.Standing != verdict.Retired || found.Retired:
+	if row.Standing != verdict.Retired || found.Retired {
+		return
+	}
+	switch row.Disputed, row.Unverified = false, false; {
 	case row.PassingBytes > 0:
 		row.Standing = verdict.Passing // It was leaving, and still earned.
 	case row.FailedEpochs == 0:
@@ -30,11 +32,21 @@ func forgetOutage(row *verdict.ProviderRow, f int) {
 	}
 }
 
+// showPass keeps a leaver's judged row from being retired, if held pay waits for a pass that a retired row
+// cannot show. Ledgers read such a row by its counts, and take it for a failure if every reporter accuses.
+func showPass(row *verdict.ProviderRow, found *epoch.Finding, wasVerified bool) {
+	waits := !wasVerified || found.JobPay != nil
+	if found.Leaving && waits && row.Verified() && row.Standing.Passes() && row.Accusers == row.Reporters {
+		found.Leaving, row.RunsJobs = false, false
+	}
+}
+
 // retireLeavers marks as retired the providers that were judged and paid only because they were still audited.
+// One whose pay is held keeps the flag that says so, since readers look for held pay only then.
 func retireLeavers(rows []verdict.ProviderRow, findings []epoch.Finding) {
 	for p := range rows {
 		if row := &rows[p]; findings[p].Leaving {
-			row.Standing, row.Disputed, row.Unverified = verdict.Retired, false, false
+			row.Standing, row.Unverified = verdict.Retired, row.Unverified && row.Standing.Passes()
 		}
 	}
 }
