@@ -69,3 +69,17 @@ func TestOneAuditorsWordIsNotEnoughForARecord(t *testing.T) {
 	}
 	must(c.Run(t.Context(), w.Archive, order))
 }
+
+func TestOneAuditorsWordIsNotEnoughWhileTheOthersAreFull(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.taking()
+	full := http.NewServeMux()
+	full.Handle("/", w.Handler())
+	full.HandleFunc("POST /v1/jobs", func(out http.ResponseWriter, _ *http.Request) { out.WriteHeader(http.StatusTooManyRequests) })
+	for _, s := range w.auditors[1:] {
+		s.serve(full)
+	}
+	_, err := w.open(client.Options{}).Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.small)})
+	wantError(t, err, client.ErrFull)
+}

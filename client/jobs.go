@@ -17,10 +17,8 @@ import (
 )
 
 const (
-	// witnesses is how many auditors get a job's record. The first puts it in a
-	// batch, and each other does if those before it have not.
-	witnesses = 3
-	// leadSlots is the time that they get for that, before the record's epoch ends.
+	witnesses = job.Witnesses
+	// leadSlots is the time that they get to carry a record, before its epoch ends.
 	leadSlots = 5
 	// fullAuditors is how many must say that an epoch's batches are full for the
 	// client to believe it, and ask no others.
@@ -274,7 +272,7 @@ func (c *Client) handOver(ctx context.Context, key *Key, rec *JobRecord, module 
 	if taken < witnesses && isFull() {
 		for old := c.fullThrough.Load(); old < uint64(due) && !c.fullThrough.CompareAndSwap(old, uint64(due)); old = c.fullThrough.Load() {
 		}
-		if err != nil {
+		if taken < needed {
 			err = ErrFull
 		}
 	} else if err == nil && taken < needed {

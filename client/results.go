@@ -92,7 +92,7 @@ func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID, se
 	if err != nil {
 		return nil, err
 	}
-	clients := job.ClientsOf(v.charter)
+	clients, carriers := job.ClientsOf(v.charter), docket.Carriers{}
 	formerClients := sync.OnceValues(func() (docket.FormerClients, error) { return v.formerClients(ctx) })
 	var former docket.FormerClients
 	for _, b := range set.Batches {
@@ -100,12 +100,13 @@ func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID, se
 			if record.Provider != provider || !b.MayCount(v.charter, &record) || seen[record.ID()] {
 				continue
 			}
-			if _, known := clients[record.Client]; !known && v.charter.Params.Sixth() {
+			_, known := clients[record.Client]
+			if !known && v.charter.Params.Sixth() {
 				if former, err = formerClients(); err != nil {
 					return nil, err
 				}
 			}
-			if record.VerifyClient(v.head.Mesh, former.ClientsFor(&record, clients)) {
+			if record.VerifyClient(v.head.Mesh, former.ClientsFor(&record, clients)) && (known || carriers.Add(record.ID(), b.Author, len(v.charter.Roster))) {
 				seen[record.ID()], records = true, append(records, record)
 			}
 		}

@@ -7,7 +7,10 @@
 **Fix.** A verdict lists each removed key, with its last epoch, for as long as a record can be late. Such a key vouches for records that were due by then.
 An auditor that restarts keeps those records, and `job results` lists them.
 
-**Cost.** A removed key can sign records with an old due epoch. No honest auditor takes one, but a lying one can carry it, for 34 epochs.
-No verdict can tell that from an honest auditor that was cut off. The key could do the same before its removal, with no liar.
+**A regression,** found by a review of that fix, by a model. A removed key can sign any due epoch, and one lying auditor could carry such records for 34 epochs.
+A removed client's record now needs `f + 1` carriers, or two where `f` is three or more. Its three auditors each carry a late record, so those that were cut off still get it paid.
+So that a first carrier that forks costs nothing, backups no longer rely on it once they know of the removal.
 
-**Test.** `TestALateRecordCountsIfItWasDueBeforeItsClientWasRemoved`.
+**Cost.** A leaving client's last records are carried three times. [Two cases are left](limit-backdated-records.md).
+
+**Tests.** `TestALateRecordCountsIfItWasDueBeforeItsClientWasRemoved`, `TestARemovedKeyAndOneLiarGetNothingPaid`, `TestABackupReliesOnNobodyOnceItsClientIsLeaving`.

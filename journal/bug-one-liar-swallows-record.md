@@ -8,6 +8,8 @@
 
 **Fix.** It needs three, or `f + 1` if that is fewer. It offers the same record in up to three more rounds, and then fails with `ErrUnaudited`. A batch runs that job again.
 
-**What is left.** Auditors keep the last tenth of an epoch's room for first copies. So while enough of them say that they are full, one acceptance still does.
+At first one acceptance still did while the others said that they were full, since auditors keep the last tenth of an epoch's room for first copies. The job now runs again for the next epoch.
 
-**Test.** `TestOneAuditorsWordIsNotEnoughForARecord`.
+**Cost.** The jobs that are under way as an epoch fills run twice, and both runs can be paid.
+
+**Tests.** `TestOneAuditorsWordIsNotEnoughForARecord`, `TestOneAuditorsWordIsNotEnoughWhileTheOthersAreFull`.

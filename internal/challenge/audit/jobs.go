@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -17,6 +18,9 @@ const (
 
 // recordsFor returns the records for a slot's batch, within room bytes.
 func (d *Desk) recordsFor(s *Sheet, room int) batch.JobList {
+	if d.hasNewest() {
+		d.Records.Staying(job.ClientsOf(d.newest.Charter()))
+	}
 	records, missed := d.Records.Take(s.Epoch, s.Slot, s.Charter, room, func(id mesh.Hash) bool { return s.jobs[docket.ShortID(id)] })
 	if untraced := d.Records.Untraced(); untraced > 0 {
 		d.note(fmt.Errorf("this auditor was away for the verdicts that could count %d of its job records; `job results` lists what they counted", untraced))

@@ -82,6 +82,8 @@ type entry struct {
 	roomIn  mesh.Epoch // where its weight is reserved, or 0
 	unpaid  mesh.Epoch // no verdict before this one's has counted it
 	carried mesh.Epoch // the last epoch in which a batch is known to have it, or 0
+	relied  bool       // that batch is another auditor's
+	leaving bool       // a verdict has fixed its client's removal
 }
 
 // New returns an empty book.
@@ -186,11 +188,11 @@ func (b *Book) remove(e *entry) {
 
 // mayRely reports whether another auditor's batch of the due epoch spares carrying the
 // record in it: if there is room to make up for that batch later, or nothing later counts.
-func (e *entry) mayRely() bool { return e.roomIn > e.due || e.last == e.due }
+func (e *entry) mayRely() bool { return e.roomIn > e.due && !e.leaving || e.last == e.due }
 
 // noteCarried takes word that a batch of an epoch has a record.
 func (b *Book) noteCarried(e *entry, epoch mesh.Epoch) {
-	if e.carried = epoch; e.last == e.due {
+	if e.carried, e.relied = epoch, false; e.last == e.due {
 		b.remove(e) // no verdict will say more
 	} else if e.roomIn == epoch {
 		b.release(e)
@@ -217,6 +219,19 @@ func (b *Book) Learn(final mesh.Epoch, paid func(id mesh.Hash) bool) {
 			b.counts.Untraced++
 		}
 		b.remove(e)
+	}
+}
+
+// Staying takes the clients of the last charter that is fixed. For any other's records the auditor relies on no
+// peer's batch: if that missed the verdict, this auditor's word might no longer be enough.
+func (b *Book) Staying(clients job.Clients) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, e := range b.held {
+		_, stays := clients[e.Client]
+		if e.leaving = !stays; e.leaving && e.relied && e.carried > b.final {
+			e.carried, e.relied = 0, false
+		}
 	}
 }
 
@@ -250,6 +265,7 @@ func (b *Book) Take(epoch mesh.Epoch, slot mesh.Slot, c *mesh.Charter, room int,
 			}
 		case epoch == e.due && e.mayRely() && seen(e.id):
 			b.noteCarried(e, epoch)
+			e.relied = true
 		default:
 			waiting = append(waiting, e)
 		}

@@ -91,6 +91,21 @@ func TestABackupWaitsAndIsNotCarriedOnceSeen(t *testing.T) {
 	})
 }
 
+func TestABackupReliesOnNobodyOnceItsClientIsLeaving(t *testing.T) {
+	book, c, rec := New(schedule), charter(4), record(1, 0, 1)
+	book.Restore(rec, c, schedule.Start(1))
+	for slot, want := range []int{0, 0, 0, 1, 0} {
+		clients := job.Clients{}
+		if slot < 3 {
+			clients[rec.Client] = c.Archive
+		}
+		book.Staying(clients)
+		if got, _ := book.Take(1, mesh.Slot(slot), c, batch.Limit(c), func(mesh.Hash) bool { return true }); len(got) != want {
+			t.Errorf("slot %d carries %d records, want %d", slot, len(got), want)
+		}
+	}
+}
+
 func TestRecordsThatMissTheirEpochAreCounted(t *testing.T) {
 	book, c := New(schedule), older(charter(4))
 	if err := book.Accept(record(1, 0, 1), 0, c, schedule.Start(1)); err != nil {

@@ -87,7 +87,7 @@ func tooFewTickets(batches []*batch.Batch) bool {
 // otherwise forgeries could cost seconds of signature checks. It returns the new verdict's lists.
 func (e *Evidence) countJobs(in Input, authors [][]*batch.Batch) Paid {
 	counting, lists, records := Counting{in.Charter, job.ClientsOf(in.Charter), in.Prev.Paid, in.Prev.Former}, [][]paidJob{}, 0
-	vouchers := in.Vouchers
+	vouchers, ofFormer := in.Vouchers, Carriers{}
 	if vouchers == nil {
 		vouchers = vouchInLots(in.Mesh, counting, in.Batches)
 	}
@@ -97,9 +97,15 @@ func (e *Evidence) countJobs(in Input, authors [][]*batch.Batch) Paid {
 			if found.forged {
 				break
 			}
-			lists, records = append(lists, found.jobs), records+len(found.jobs)
-			if len(found.jobs) > 0 {
-				e.carriers = append(e.carriers, carrier{b, found.jobs})
+			jobs := slices.Clip(found.jobs)
+			for _, j := range found.former {
+				if ofFormer.Add(j.id, b.Author, len(authors)) {
+					jobs = append(jobs, j)
+				}
+			}
+			lists, records = append(lists, jobs), records+len(jobs)
+			if len(jobs) > 0 {
+				e.carriers = append(e.carriers, carrier{b, jobs})
 			}
 		}
 	}

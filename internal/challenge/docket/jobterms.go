@@ -79,6 +79,28 @@ func (f FormerClients) ClientsFor(rec *job.Record, present job.Clients) job.Clie
 	return former
 }
 
+// CarriersAfterRemoval returns how many auditors must carry a former client's record in one epoch, since its key
+// can still sign any date. That is more than f, where a record has so many witnesses. Elsewhere liars could
+// match any number, and it allows for one witness that is gone. See journal/limit-backdated-records.md.
+func CarriersAfterRemoval(auditors int) int {
+	if f := mesh.Faulty(auditors); f < job.Witnesses {
+		return f + 1
+	}
+	return job.Witnesses - 1
+}
+
+// Carriers has the auditors that carry each of some jobs in one epoch.
+type Carriers map[mesh.Hash][]mesh.AuditorID
+
+// Add notes a carrier of a former client's job, and reports whether that now has enough, on a roster of so many.
+func (c Carriers) Add(id mesh.Hash, carrier mesh.AuditorID, auditors int) bool {
+	needed := CarriersAfterRemoval(auditors)
+	if len(c[id]) < needed && !slices.Contains(c[id], carrier) {
+		c[id] = append(c[id], carrier)
+	}
+	return len(c[id]) == needed
+}
+
 func compareKeys(a, b keys.SignKey) int { return bytes.Compare(a[:], b[:]) }
 
 // JobShares is the pay for one epoch's jobs that later verdicts can still take back.

@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // settleWith is settle, with the input changed by edit.
@@ -34,6 +35,7 @@ func TestALateRecordCountsIfItWasDueBeforeItsClientWasRemoved(t *testing.T) {
 	c.Genesis.Charter = &next
 	for _, want := range []uint32{1, 0} {
 		c.carryJobs(0, before, after)
+		c.carryJobs(1, before, after)
 		if found := c.settle().Providers; found[1].Jobs != want || found[2].Jobs > 0 {
 			t.Errorf("verdict %d counts %d jobs from before the removal, and %d from after", c.epoch-1, found[1].Jobs, found[2].Jobs)
 		}
@@ -44,6 +46,40 @@ func TestALateRecordCountsIfItWasDueBeforeItsClientWasRemoved(t *testing.T) {
 	if len(c.state.Former) > 0 {
 		t.Error("the key is listed for good")
 	}
+}
+
+// backdated returns how many jobs count, if so many auditors each carry twice a record that a removed key has backdated.
+func backdated(t *testing.T, liars int) uint32 {
+	c := newRevisedCourt(t)
+	c.settle()
+	rec, next := c.record(1, "a"), *c.Genesis.Charter
+	next.Archive[0]++
+	c.settleWith(func(in *Input) { in.NextCharter = &next })
+	c.Genesis.Charter = &next
+	for liar := range liars {
+		c.carryJobs(liar, rec, rec)
+	}
+	return c.settle().Providers[1].Jobs
+}
+
+func TestARemovedKeyAndOneLiarGetNothingPaid(t *testing.T) {
+	if jobs := backdated(t, 1); jobs > 0 {
+		t.Errorf("%d jobs count", jobs)
+	}
+	for auditors := 4; auditors < 10; auditors++ {
+		if needed := CarriersAfterRemoval(auditors); needed <= mesh.Faulty(auditors) || needed > job.Witnesses {
+			t.Errorf("%d auditors need %d carriers", auditors, needed)
+		}
+	}
+}
+
+// See journal/limit-backdated-records.md.
+//
+// Known issue (harm): On a roster of ten or more, a removed client's key and two lying auditors can backdate job records
+// for 34 epochs, and have them paid.
+func TestKnownBugARemovedKeyAndTwoLiarsCanBackdateRecords(t *testing.T) {
+	jobs := backdated(t, 2)
+	knownbug.Expect(t, jobs > 0, "%d jobs count", jobs)
 }
 
 func TestThinVerdictsNeitherAgeAJobNorLetItBarTwice(t *testing.T) {

@@ -33,6 +33,7 @@ type Vouchers struct {
 type carried struct {
 	clients []lookup
 	jobs    []paidJob
+	former  []paidJob // of clients that have been removed, and not among jobs
 	forged  bool
 	// What the batch's late records come to, if it has any, depends on the verdict of this epoch, and on the rules.
 	late  bool
@@ -69,6 +70,7 @@ type Counting struct {
 
 // Check returns the records in b that count in its epoch: those that a client
 // countersigned, and that are due then or that the last verdict shows to be owed. It reports false if any such is forged.
+// A former client's needs other Carriers too.
 func (v *Vouchers) Check(meshID mesh.Hash, by Counting, b *batch.Batch) (records []*job.Record, ok bool) {
 	records, found := v.check(meshID, by, b)
 	return records, !found.forged
@@ -105,11 +107,16 @@ func (v *Vouchers) gather(meshID mesh.Hash, by Counting, b *batch.Batch) (record
 		if late && !by.Paid.owes(id, rec.Due) {
 			continue
 		}
-		if l := lookUp(by.Clients, rec.Client); !slices.Contains(found.clients, l) {
+		l := lookUp(by.Clients, rec.Client)
+		if !slices.Contains(found.clients, l) {
 			found.clients = append(found.clients, l)
 		}
 		if claim, known := rec.ClientClaim(meshID, by.Former.ClientsFor(rec, by.Clients)); known {
-			records, found.jobs = append(records, rec), append(found.jobs, paidJob{id, rec.Provider, int32(i), rec.Epoch})
+			list := &found.jobs
+			if !l.known {
+				list = &found.former
+			}
+			records, *list = append(records, rec), append(*list, paidJob{id, rec.Provider, int32(i), rec.Epoch})
 			if !v.has(claim) {
 				unchecked = append(unchecked, claim)
 			}
@@ -123,7 +130,7 @@ func (v *Vouchers) check(meshID mesh.Hash, by Counting, b *batch.Batch) ([]*job.
 	defer v.remember(b, found)
 	for claims := range slices.Chunk(unchecked, checkedAtOnce) {
 		if valid, _ := keys.VerifyAll(claims); !valid {
-			found.jobs, found.forged = nil, true
+			found.jobs, found.former, found.forged = nil, nil, true
 			return nil, found
 		}
 		v.add(claims)

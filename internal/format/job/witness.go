@@ -6,6 +6,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
+// Witnesses is how many auditors get a job's record. The first puts it in a
+// batch, and each other does if those before it have not.
+const Witnesses = 3
+
 // Witness is an auditor that a client hands a record to, and its rank among those.
 // Records are public, so only the client's signature on this tells a hand-over from a replay.
 type Witness struct {
