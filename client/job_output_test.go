@@ -1,11 +1,19 @@
 package client
 
 import (
+	"errors"
 	"io"
+	"net/http"
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/provider/reach"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 func TestAJobsTimeInTheQueueIsAllowedForUntilItsOutputBegins(t *testing.T) {
@@ -22,4 +30,31 @@ func TestAJobsTimeInTheQueueIsAllowedForUntilItsOutputBegins(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAJobWhoseReplyARelayDripsIsTriedAgainOnTheNextWay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		genesis, secret := meshtest.New(4).Genesis, meshtest.Key("attic")
+		c, err := New(genesis, Options{StateDir: t.TempDir()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		address := relayed.Address{Key: secret.Public().Sign, Relays: []string{"203.0.113.1:1", "203.0.113.2:1"}}
+		c.guarded = fetch.New(fetch.Config{Dial: bubble.Serve(t, reach.Handler(secret, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodPost || r.Host != address.Relays[0] {
+				w.WriteHeader(http.StatusUnprocessableEntity)
+				return
+			}
+			for http.NewResponseController(w).Flush() == nil && wait.For(r.Context(), time.Hour) {
+				_, _ = w.Write([]byte{0})
+			}
+		})).ServeHTTP)}).HTTPClient()
+		for _, want := range []error{job.ErrTryAgain, ErrUnrunnable} {
+			_, _, err := c.submit(t.Context(), secret, &Provider{URL: address.String(), Key: address.Key}, job.Job{}, nil, genesis.Charter.Params, io.Discard)
+			if !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+	})
 }

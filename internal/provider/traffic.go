@@ -7,31 +7,22 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/system/monthly"
 )
 
 const (
-	// trafficNote, in Config.Notes, holds a monthCount.
+	// trafficNote, in Config.Notes, holds a monthly.Count.
 	trafficNote = "downloads.json"
-	monthLayout = "2006-01"
 	// saveUnlimitedEvery is how often a count is saved that is only shown.
 	saveUnlimitedEvery = time.Minute
 )
-
-// monthCount is the bytes that downloads took in one calendar month, in UTC.
-type monthCount struct {
-	Month string `json:"month"`
-	Bytes uint64 `json:"bytes"`
-	// OtherMonth and OtherBytes are the count before this one. It returns if the clock was only wrong for a while.
-	OtherMonth string `json:"other_month,omitempty"`
-	OtherBytes uint64 `json:"other_bytes,omitempty"`
-}
 
 // traffic counts downloads against a monthly limit. It is safe for concurrent use.
 type traffic struct {
 	limit uint64 // 0 for none
 
 	mu           sync.Mutex
-	count, saved monthCount
+	count, saved monthly.Count
 	savedAt      time.Time
 }
 
@@ -39,12 +30,7 @@ type traffic struct {
 func (t *traffic) used(now time.Time) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if month := now.UTC().Format(monthLayout); month != t.count.Month {
-		was := t.count
-		if t.count = (monthCount{Month: month, OtherMonth: was.Month, OtherBytes: was.Bytes}); month == was.OtherMonth {
-			t.count.Bytes = was.OtherBytes
-		}
-	}
+	t.count.TurnTo(now)
 	return t.count.Bytes
 }
 

@@ -124,3 +124,15 @@ func TestADaemonOpensABrokenTunnelAgain(t *testing.T) {
 		return status == http.StatusOK
 	})
 }
+
+// The archive lists a new relay only if it answers, so this one would hold up a join or a new address for good.
+func TestADaemonDropsARelayThatClosedBeforeItWasListed(t *testing.T) {
+	relays, hosts := startRelays(t, 2)
+	config := suggesting(hosts)
+	config.Patience, config.Granted = 300*time.Millisecond, func() string { return "" }
+	l, daemon := startDaemon(t, folder(t.TempDir()), config)
+	relays[1].stop()
+	for url := daemon.URL; url != listing(hosts[0]); {
+		url = next(t, l, url) // which fails if the URL stops changing
+	}
+}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/monthly"
 )
 
 // piece is the most that a transfer moves in one turn at the limit on rate.
@@ -24,21 +25,15 @@ const piece = 32 << 10
 
 var errMonthUsed = errors.New("this relay has used up its traffic for the month")
 
-// monthCount is the bytes forwarded in one calendar month, in UTC.
-type monthCount struct {
-	Month string `json:"month"`
-	Bytes uint64 `json:"bytes"`
-}
-
 // traffic applies the owner's limits on bytes. It is safe for concurrent use, apart from save.
 type traffic struct {
 	limit   *crowd.Turnstile // of bytes; nil for none
 	monthly uint64
 	file    string
-	saved   monthCount
+	saved   monthly.Count
 
 	mu    sync.Mutex
-	month monthCount
+	month monthly.Count
 	total uint64
 }
 
@@ -61,13 +56,10 @@ func newTraffic(config Config) (*traffic, error) {
 }
 
 // add counts bytes, and returns the counts for this month and since the start.
-func (t *traffic) add(bytes int) (month monthCount, total uint64) {
-	now := time.Now().UTC().Format("2006-01")
+func (t *traffic) add(bytes int) (month monthly.Count, total uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.month.Month != now {
-		t.month = monthCount{Month: now}
-	}
+	t.month.TurnTo(time.Now())
 	t.month.Bytes += uint64(bytes)
 	t.total += uint64(bytes)
 	return t.month, t.total

@@ -30,6 +30,7 @@ type caller struct {
 	timeout time.Duration
 	// doubted has, by provider's key, the URL of the way on which a call last went wrong. It is tried last.
 	doubted sync.Map
+	paces   paces
 }
 
 func (c *caller) RoundTrip(req *http.Request) (*http.Response, error) {
@@ -55,11 +56,19 @@ func (c *caller) RoundTrip(req *http.Request) (*http.Response, error) {
 			return nil, paths.failure()
 		}
 		body := &sentBody{source: source, hash: sha256.New()}
+		if pace := c.paces.of(address.Key); p.Direct == "" && len(paths.open()) > 1 && req.GetBody == nil && req.ContentLength > 0 {
+			body.source = &pacedBody{source: source, length: req.ContentLength, pace: pace, tooSlow: func() { c.paces.lowered.Store(address.Key, pace/2) }}
+		}
+		began, doubt := time.Now(), func() { c.doubted.Store(address.Key, p.String()) }
 		resp, err := c.send(req, p, target.Rest, body)
 		if err != nil || resp.StatusCode >= http.StatusBadRequest && req.ContentLength > 0 {
-			c.doubted.Store(address.Key, p.String())
+			doubt()
 		}
 		if err == nil {
+			if resp.StatusCode < http.StatusBadRequest && float64(req.ContentLength) > leastPace*(time.Since(began)+paceGrace).Seconds() {
+				c.paces.lowered.Delete(address.Key)
+			}
+			resp.Body = watchedReply{resp.Body, doubt}
 			return resp, nil
 		}
 		p.err = err

@@ -124,7 +124,9 @@ func (rr *relayedRead) turn(ctx context.Context, r content.Range, shared bool) (
 			if !win() {
 				return 0, errOvertaken
 			}
+			began := time.Now()
 			n, err := rr.out.Write(data)
+			end = end.Add(time.Since(began)) // the relay is not to blame for a slow reader
 			if err == nil && shared && p.Direct == "" && rr.out.n < r.Length && time.Now().After(end) {
 				err = errTurnOver
 			}

@@ -236,3 +236,13 @@ func TestNoWayIsDialledPastTheGuardOrForAnotherKey(t *testing.T) {
 		t.Errorf("another provider's address gave %v after %d tries", outcome, w.dials.Load())
 	}
 }
+
+func TestASlowReaderDoesNotEndARelaysTurn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := &fakeWays{conducts: []string{forwards, forwards}}
+		slow := writerFunc(func(p []byte) (int, error) { time.Sleep(3 * time.Second); return len(p), nil })
+		if _, err := w.fetcher().Read(t.Context(), slow, w.source(false), relayedID, relayedItem.Size, 0, relayedItem.Size); err != nil || w.dials.Load() != 1 {
+			t.Errorf("it took %d requests: %v", w.dials.Load(), err)
+		}
+	})
+}

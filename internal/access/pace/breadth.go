@@ -27,10 +27,11 @@ const (
 
 // A survey judges an uplink's breadth by what has been sent on it.
 type survey struct {
-	breadth Breadth
-	ampleAt time.Time
-	rounds  []surveyed // the latest, oldest first
-	late    int        // rounds in a row
+	breadth    Breadth
+	ampleAt    time.Time
+	confirming bool
+	rounds     []surveyed // the latest, oldest first
+	late       int        // rounds in a row
 }
 
 type surveyed struct {
@@ -41,8 +42,8 @@ type surveyed struct {
 
 func (s *survey) settled(now time.Time) bool { return now.Sub(s.ampleAt) < ampleFor }
 
-// add takes a round that has just ended.
-func (s *survey) add(now time.Time, r surveyed) {
+// add takes a round that has just ended. It reports whether the line is thin, unless the landmarks are down.
+func (s *survey) add(now time.Time, r surveyed) (seemsThin bool) {
 	for s.rounds = append(s.rounds, r); len(s.rounds) > 1 && now.Sub(s.rounds[1].began) >= judgedOver; {
 		s.rounds = s.rounds[1:]
 	}
@@ -58,8 +59,23 @@ func (s *survey) add(now time.Time, r surveyed) {
 	case span >= judgedOver && rate >= ampleRate && !queued:
 		s.breadth, s.ampleAt = Ample, now
 	case s.late >= thinRounds && rate > quietRate && rate < thinRate && !s.settled(now):
-		s.breadth = Thin
+		return s.breadth != Thin
 	}
+	return false
+}
+
+// confirmThin calls the line thin if the landmarks prove to be behind a queue. The goroutine that steers calls it, with the lock.
+func (l *Line) confirmThin() {
+	hasQueue := l.gauge.queueTest()
+	l.survey.confirming = true
+	l.steerer.Go(func() {
+		thin := hasQueue(l.open)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.survey.confirming = false; thin && !l.survey.settled(time.Now()) {
+			l.survey.breadth = Thin
+		}
+	})
 }
 
 // Breadth returns what the traffic since the start has shown of the uplink.

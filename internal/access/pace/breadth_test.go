@@ -1,6 +1,8 @@
 package pace
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -51,6 +53,27 @@ func TestTrafficShowsWhetherALineIsThin(t *testing.T) {
 		})
 		if got := line.Breadth(); got != c.want {
 			t.Errorf("%s: the breadth is %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAnOutageOfTheAuditorsMakesNoLineThin(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		for _, outage := range []time.Duration{40 * time.Second, time.Hour} {
+			var line *Line
+			withRush(t, 100, time.Minute, time.Minute, func(r *rush) {
+				down := time.Now().Add(3 * time.Second)
+				line = r.useLine(Config{Landmarks: func() *Landmarks { return farAuditors }, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+					if lasted := time.Since(down); lasted > 0 && lasted < outage && (!silent || !wait.Until(ctx, down.Add(outage))) {
+						return nil, net.ErrClosed
+					}
+					return r.router.handshake(20*time.Millisecond)(ctx, address)
+				}})
+				r.try(line, 12)
+			})
+			if line.Breadth() == Thin {
+				t.Errorf("100 Mbit/s are thin after an outage of %v (silent: %t)", outage, silent)
+			}
 		}
 	}
 }

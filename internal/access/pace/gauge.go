@@ -21,6 +21,8 @@ const (
 	// After forgetAfter late rounds in a row the daemon is hardly sending. So the
 	// delay has another cause, such as a new route, and is taken as normal.
 	forgetAfter = 20
+	// longestQueue is how long a round trip may take before its landmark counts as down.
+	longestQueue = 15 * time.Second
 	// baselineEvery is how often an idle line is tested until a landmark has answered.
 	baselineEvery = time.Minute
 )
@@ -115,11 +117,29 @@ func (g *gauge) askLandmarks(ctx context.Context) lineState {
 }
 
 // race connects to some landmarks at once, and reports whether so many hosts answered in time.
-func (g *gauge) race(ctx context.Context, need int, landmarks []landmark) (answered bool) {
+func (g *gauge) race(ctx context.Context, need int, landmarks []landmark) bool {
 	if g.quickest == nil {
 		g.shortest = firstPatience
 	}
-	ctx, stop := context.WithTimeout(ctx, g.shortest+lateBy)
+	first, took := g.connect(ctx, need, landmarks, g.shortest+lateBy)
+	if first != nil {
+		g.quickest, g.shortest = first, min(g.shortest, took)
+	}
+	return first != nil
+}
+
+// queueTest returns a test, for another goroutine, of whether the landmarks that answered last are late rather than down.
+func (g *gauge) queueTest() func(context.Context) bool {
+	landmarks, late := g.quickest, g.shortest+lateBy
+	return func(ctx context.Context) bool {
+		first, took := g.connect(ctx, len(landmarks), landmarks, longestQueue)
+		return first != nil && took > late
+	}
+}
+
+// connect returns the first so many hosts that answer and the time that they took, or nil if too few do within the limit.
+func (g *gauge) connect(ctx context.Context, need int, landmarks []landmark, limit time.Duration) (answered []landmark, took time.Duration) {
+	ctx, stop := context.WithTimeout(ctx, limit)
 	defer stop()
 	var dials sync.WaitGroup
 	var mu sync.Mutex
@@ -134,15 +154,15 @@ func (g *gauge) race(ctx context.Context, need int, landmarks []landmark) (answe
 			_ = conn.Close()
 			mu.Lock()
 			defer mu.Unlock()
-			if answered || slices.ContainsFunc(first, func(other landmark) bool { return other.host == l.host }) {
+			if answered != nil || slices.ContainsFunc(first, func(other landmark) bool { return other.host == l.host }) {
 				return
 			}
 			if first = append(first, l); len(first) == need {
-				answered, g.quickest, g.shortest = true, first, min(g.shortest, time.Since(began))
+				answered, took = first, time.Since(began)
 				stop()
 			}
 		})
 	}
 	dials.Wait()
-	return answered
+	return answered, took
 }

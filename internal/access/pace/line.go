@@ -154,8 +154,8 @@ func (l *Line) goOn(now time.Time, last surveyed, busy bool, state lineState) bo
 	l.steering = busy || now.Sub(l.sentAt) < linger
 	if untested := busy && state != prompt && state != crowded; untested || !l.steering {
 		l.survey.rounds, l.survey.late = nil, 0 // what passed a valve untested may still be waiting somewhere
-	} else {
-		l.survey.add(now, last)
+	} else if l.survey.add(now, last) && !l.survey.confirming {
+		l.confirmThin()
 	}
 	return l.steering
 }

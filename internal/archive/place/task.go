@@ -326,9 +326,12 @@ func (c *copier) tryUpload(ctx context.Context, source *source, to *catalog.Prov
 
 // sendByAnyWay repeats an upload that a relay may have spoiled, until each way has had a try.
 func (c *copier) sendByAnyWay(ctx context.Context, source *source, to *catalog.Provider) (err error) {
-	for range relayed.Ways(to.URL) {
+	for tries := len(relayed.Ways(to.URL)); tries > 0; {
 		if err = c.sendInTurn(ctx, source, to); !errors.Is(err, fetch.ErrWayFailed) || ctx.Err() != nil {
 			break
+		}
+		if tries--; errors.Is(err, fetch.ErrWaySlow) { // that way may yet be the best
+			tries = len(relayed.Ways(to.URL))
 		}
 	}
 	return err

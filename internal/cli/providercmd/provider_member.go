@@ -103,6 +103,14 @@ func (f *providerServeFlags) prepareMember(cmd *cobra.Command) {
 	search := &f.reach.config
 	search.Listed, search.PublicIP, search.Test = state.URL, f.agent.PublicIP, f.agent.Test
 	search.Patience = max(f.member.Genesis.Schedule.EpochLength()/12, 10*time.Second)
+	search.Granted = func() string {
+		now, _ := f.member.State() // the agent reports a folder that fails
+		return cmp.Or(now.URL, state.URL)
+	}
+	search.InService = func() bool {
+		v := f.verdicts.newest.Load()
+		return v != nil && v.row != nil
+	}
 	search.Relays, search.Confirm = f.suggestedRelays, f.confirmAddress
 	if !cmd.Flag("map-port").Changed {
 		search.MapPort = !archive.IsPrivateURL(state.Reception) // a mesh on this network needs no port on the router

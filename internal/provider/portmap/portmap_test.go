@@ -85,3 +85,28 @@ func TestAShortLeaseIsRenewedUntilItIsRemoved(t *testing.T) {
 		}
 	})
 }
+
+func (r fakeRouter) GetSpecificPortMappingEntryCtx(_ context.Context, _ string, outside uint16, _ string) (uint16, string, bool, string, uint32, error) {
+	return 7500, r[outside], true, description, 0, nil
+}
+
+// A onceRouter refuses a port that is forwarded already, even to the same machine.
+type onceRouter struct{ fakeRouter }
+
+func (r onceRouter) AddPortMappingCtx(_ context.Context, _ string, outside uint16, _ string, _ uint16, machine string, _ bool, _ string, _ uint32) error {
+	if r.fakeRouter[outside] != "" {
+		return new(soap.SOAPFaultError)
+	}
+	r.fakeRouter[outside] = machine
+	return nil
+}
+
+func TestARouterThatRenewsNothingKeepsItsPort(t *testing.T) {
+	router := onceRouter{fakeRouter{}}
+	upnp := upnpRouter{router, net.ParseIP("192.168.1.3"), func(net.IP) bool { return true }, 7}
+	for range 3 {
+		if got, err := upnp.forward(t.Context(), 7500, 7500); err != nil || got.outside.Port() != 7500 || len(router.fakeRouter) != 1 {
+			t.Fatalf("it got %v (%v), and the router forwards %v", got.outside, err, router)
+		}
+	}
+}

@@ -20,12 +20,14 @@ const (
 	portTries = 4
 	// onlyPermanentLeases is the error code of a router that takes no lease time.
 	onlyPermanentLeases = 725
+	description         = "auditmesh provider"
 )
 
 // wanService is what UPnP's services for IP and PPP connections have in common.
 type wanService interface {
 	GetExternalIPAddressCtx(ctx context.Context) (string, error)
 	AddPortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string, inside uint16, client string, enabled bool, description string, lease uint32) error
+	GetSpecificPortMappingEntryCtx(ctx context.Context, remote string, outside uint16, protocol string) (inside uint16, client string, enabled bool, description string, lease uint32, err error)
 	DeletePortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string) error
 }
 
@@ -99,18 +101,24 @@ func (r upnpRouter) forward(ctx context.Context, inside, outside uint16) (grant,
 	}
 	lease, ports := uint32(Lease/time.Second), rand.NewPCG(r.seed, uint64(inside))
 	for range portTries {
-		err = r.service.AddPortMappingCtx(ctx, "", outside, "TCP", inside, r.local.String(), true, "auditmesh provider", lease)
+		err = r.service.AddPortMappingCtx(ctx, "", outside, "TCP", inside, r.local.String(), true, description, lease)
 		refusal, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
 		case !refused:
 			return grant{netip.AddrPortFrom(ip, outside), Lease}, err
 		case refusal.Detail.UPnPError.Errorcode == onlyPermanentLeases:
 			lease = 0
+		case r.forwardsHere(ctx, inside, outside) && r.remove(ctx, inside, outside) == nil: // some routers renew nothing
 		default:
 			outside = 20000 + uint16(ports.Uint64()%10000)
 		}
 	}
 	return grant{}, err
+}
+
+func (r upnpRouter) forwardsHere(ctx context.Context, inside, outside uint16) bool {
+	port, machine, _, _, _, err := r.service.GetSpecificPortMappingEntryCtx(ctx, "", outside, "TCP")
+	return err == nil && port == inside && machine == r.local.String()
 }
 
 func (r upnpRouter) remove(ctx context.Context, _, outside uint16) error {

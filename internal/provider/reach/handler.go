@@ -10,7 +10,8 @@ import (
 
 // Handler serves a daemon's routes under its relayed URL too. Other requests go to routes unchanged.
 func Handler(secret *keys.Secret, routes http.Handler) http.Handler {
-	key, reads := secret.Public().Sign, newSharedReads(routes)
+	key := secret.Public().Sign
+	reads := withSample(key, newSharedReads(routes))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		target, ok := relayed.SplitPath(r.URL.EscapedPath())
 		if !ok {

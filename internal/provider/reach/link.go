@@ -62,12 +62,12 @@ func (k *link) serve(ctx context.Context, again bool) error {
 	return client.Serve(ctx, func(conn net.Conn) { l.arrive(conn, nil) })
 }
 
-// check calls the daemon through the relay, as a reader would. The client verifies the daemon's signature.
+// check calls the daemon through the relay, and then reads from it. The client verifies both answers.
 func (k *link) check(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, fetch.DefaultTimeout)
+	calling, cancel := context.WithTimeout(ctx, fetch.DefaultTimeout)
 	defer cancel()
 	way := relayed.Address{Key: k.owner.config.Secret.Public().Sign, Relays: []string{k.relay}}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, way.String()+relayed.HealthPath, nil)
+	req, err := http.NewRequestWithContext(calling, http.MethodGet, way.String()+relayed.HealthPath, nil)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,12 @@ func (k *link) check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return resp.Body.Close()
+	if err := resp.Body.Close(); err != nil || !k.owner.config.InService() { // relays forward no reads for others
+		return err
+	}
+	id, item := sample(way.Key)
+	_, _, err = k.owner.fetcher.Challenge(ctx, fetch.Source{URL: way.String(), Key: way.Key}, id, item.Size, 0, item.Size)
+	return err
 }
 
 func (k *link) note(ctx context.Context, err error) {

@@ -39,6 +39,11 @@ type Config struct {
 	Pinned []string
 	// Listed is the provider's URL in the catalog. Its ways are kept while they work.
 	Listed string
+	// Granted, if not nil, returns the last URL that the archive has agreed to list.
+	Granted func() string
+	// InService reports whether the latest verdict lists the provider, so that relays must forward its reads.
+	// Without it, one with a Listed URL is taken to be.
+	InService func() bool
 	// PublicIP returns the address at which others see this machine.
 	PublicIP func(context.Context) (netip.Addr, error)
 	// Confirm returns nil if others, who are independent of PublicIP and Test, see this machine at an address.
@@ -93,6 +98,9 @@ type arrival struct {
 // Start returns a Listener, which must be closed.
 func Start(config Config) *Listener {
 	config.Log, config.Patience = cmp.Or(config.Log, slog.Default()), cmp.Or(config.Patience, DefaultPatience)
+	if config.InService == nil {
+		config.InService = func() bool { return config.Listed != "" }
+	}
 	l := &Listener{
 		config: config, fetcher: fetch.New(fetch.Config{Allow: config.Allow, OnlyIPv4: true, Dial: config.Dial}),
 		arrivals: make(chan arrival), changed: make(chan struct{}), lacking: errors.New("the search has not ended"),

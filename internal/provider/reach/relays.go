@@ -75,7 +75,7 @@ func (s *relaySet) tend(hasDirect bool) {
 		k.close()
 	}
 	clear(s.early)
-	if len(s.spent()) > 0 && (len(s.listed) > leastRelays || s.listed[0].spent()) {
+	if len(s.spent()) > 0 && (len(s.listed) > leastRelays || s.listed[0].spent() || slices.ContainsFunc(s.spent(), s.isUngranted)) {
 		s.dropSpent()
 	}
 	for ; len(s.listed) > want; s.listed = s.listed[:len(s.listed)-1] {
@@ -99,12 +99,19 @@ func (s *relaySet) dropSpent() {
 	}
 	wait.For(s.ctx, s.config.checkPause())
 	spent := s.spent()
-	s.listed = append(slices.DeleteFunc(s.listed, func(k *link) bool { return slices.Contains(spent, k) }), spent...)
-	keep := min(len(s.listed), max(leastRelays, len(s.listed)-len(spent)))
-	for _, k := range s.listed[keep:] {
-		s.former = append(s.former, formerLink{k, time.Now().Add(formerTime)})
+	s.listed = slices.DeleteFunc(s.listed, func(k *link) bool { return slices.Contains(spent, k) })
+	for _, k := range spent {
+		if len(s.listed) < leastRelays && !s.isUngranted(k) {
+			s.listed = append(s.listed, k)
+		} else {
+			s.former = append(s.former, formerLink{k, time.Now().Add(formerTime)})
+		}
 	}
-	s.listed = s.listed[:keep]
+}
+
+// isUngranted reports whether a relay is new to the archive, which lists no URL with a new way that does not answer.
+func (s *relaySet) isUngranted(k *link) bool {
+	return s.config.Granted != nil && !slices.Contains(relayed.Relays(s.config.Granted()), k.relay)
 }
 
 // recruit lists one more relay that works, and reports whether it found one.

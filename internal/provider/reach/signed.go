@@ -69,6 +69,9 @@ func (w *signingWriter) Write(p []byte) (int, error) {
 
 // send signs no answer to a request that broke off. A relay can cause that, and the caller should then try another.
 func (w *signingWriter) send() {
+	if w.answer.Status == http.StatusInsufficientStorage { // it holds for any body, and the caller cannot know how much was read
+		w.request.hash.Reset()
+	}
 	if !w.request.broken {
 		w.answer.RequestBody = mesh.Hash(w.request.hash.Sum(nil))
 		w.answer.Sign(w.secret)

@@ -1,0 +1,14 @@
+# A stolen provider key
+
+This is an argument from the code, and no test was run for it.
+
+A provider is its key. A thief's request has the same bytes as the owner's, so the archive cannot grant one and refuse the other. A thief can so take future pay, move the address, fail the provider and with that forfeit its held pay, or make it leave.
+Only a second secret would tell them apart. `--approve-payees` puts a person in that place.
+
+That breaks no promise, since providers are not trusted, and a thief can do only what a bad provider can.
+
+- Verdicts judge what answers at the listed address. If the thief has moved it, they are right about the thief.
+- No item loses its last copy. A leaver's copies are released only once others are verified, and the owner's daemon prunes only what it has read whole from another holder.
+- Pay that was earned or is held never goes to the thief, since a new payee [waits for a verdict](bug-payee-skips-the-wait.md).
+- A key makes at most 100 requests a day, and cannot use up its numbers.
+- The owner recovers with `archive update` and `leave --cancel`, [also after the retirement](bug-leave-cannot-be-cancelled.md).
