@@ -11,4 +11,4 @@
 
 **Cost.** A few more tunnels for a moment, and one dial-back an epoch while another address is listed.
 
-An independent test of these fixes, by a model, found that a reception that was down counted as one that reached no daemon. A forgotten old daemon then listed itself again, and intact copies were marked lost. Only the reception's own refusal counts now, and the same test checks that.
+An independent test of these fixes, by a model, found that a reception that was down counted as one that reached no daemon. A forgotten old daemon then listed itself again, and intact copies were marked lost. Only the reception's own refusal counts now, and the same test checks that. That [was not enough](bug-reboot-lets-old-daemon-back.md).

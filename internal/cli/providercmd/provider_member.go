@@ -169,6 +169,8 @@ type memberNews struct {
 	checked  *ownVerdict    // the last that was searched for the reception and a retirement
 	retired  bool
 	compared sync.Once
+	// reclaimsUntil is the last verdict at which the daemon may replace another's address.
+	reclaimsUntil client.Epoch
 }
 
 func (n *memberNews) watch(ctx context.Context, state member.State) {
@@ -184,15 +186,34 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	if v == n.checked || state.Name == "" {
 		return
 	}
+	if n.checked == nil {
+		n.reclaimsUntil = v.Epoch + reclaimVerdicts
+	}
 	n.checked = v
 	n.followReception(ctx, v.Verdict)
-	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL && reception.Unreached(n.agent.Test(ctx, v.row.URL)) {
-		// Another daemon with this key had its address listed, and has stopped.
-		_, _ = n.member.Update(func(s *member.State) { s.URL = v.row.URL })
+	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL {
+		n.watchOtherAddress(ctx, v)
 	}
 	if n.retired = n.retired && state.Leaving(); v.row == nil && !n.retired {
 		n.watchRetirement(ctx, v.Verdict, state)
 	}
+}
+
+// reclaimVerdicts is how many verdicts after a daemon's first can still bring a change from before its start.
+const reclaimVerdicts = 3
+
+// watchOtherAddress handles a verdict that lists another daemon with this key. The one that was started last is
+// the provider. That may be this one, but not once it has seen the other answer, or has run since before the change.
+func (n *memberNews) watchOtherAddress(ctx context.Context, v *ownVerdict) {
+	if v.Epoch <= n.reclaimsUntil {
+		if err := n.agent.Test(ctx, v.row.URL); reception.Unreached(err) {
+			_, _ = n.member.Update(func(s *member.State) { s.URL = v.row.URL }) // so the agent asks for its own
+			return
+		} else if err == nil {
+			n.reclaimsUntil = 0
+		}
+	}
+	n.config.Log.Warn("the verdict lists another address for this key; stop this daemon if you have moved, or restart it if it is the only one", "listed", v.row.URL)
 }
 
 // followReception takes the reception's URL from a verdict's catalog. If that fails, the next verdict is tried.

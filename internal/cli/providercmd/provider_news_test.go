@@ -99,19 +99,23 @@ func TestTheWebhookSaysFailedWhenASuspendedProviderFails(t *testing.T) {
 	}
 }
 
-func TestADaemonThatMovedBackAsksForItsAddress(t *testing.T) {
-	d := newFollowingDaemon(t)
+// newDisplacedDaemon returns a member that has run for so many verdicts when the next lists another address.
+// status is what its reception answers to a test, and asksToMove lets the daemon act.
+func newDisplacedDaemon(t *testing.T, verdicts int) (d followingDaemon, running *memberNews, status *atomic.Int32, asksToMove func(*memberNews) bool) {
+	d, status = newFollowingDaemon(t), new(atomic.Int32)
 	home := d.nextVerdict()
-	var status atomic.Int32
 	status.Store(http.StatusBadGateway)
-	reception := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(int(status.Load())) }))
+	reception := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(int(status.Load()))
+		_, _ = w.Write([]byte("{}"))
+	}))
 	defer reception.Close()
 	var err error
 	d.member, err = member.Create(t.TempDir(), d.published.Genesis, catalogtest.ProviderKey(0))
 	d.need(err)
 	_, err = d.member.Update(func(s *member.State) { s.Name, s.URL, s.Reception = home.Name, home.URL, reception.URL })
 	d.need(err)
-	asksToMove := func(news *memberNews) (asks bool) {
+	asksToMove = func(news *memberNews) (asks bool) {
 		for range 2 { // one look to see the verdict, and one to act on it
 			ctx, stop := context.WithCancel(t.Context())
 			agent := &member.Agent{Sender: member.Sender{Folder: d.member, HTTP: reception.Client()}, Log: d.config.Log, Watch: func(s member.State) {
@@ -125,14 +129,34 @@ func TestADaemonThatMovedBackAsksForItsAddress(t *testing.T) {
 		}
 		return asks
 	}
-	running := &memberNews{providerServeFlags: d.providerServeFlags}
+	running = &memberNews{providerServeFlags: d.providerServeFlags}
 	if asksToMove(running) {
 		t.Fatal("it asks for the address that is listed")
+	}
+	for range verdicts - 1 {
+		d.nextVerdict()
 	}
 	moved := d.published.Version.Providers()[0]
 	moved.URL = "http://closed.invalid"
 	d.published.Change(t, catalog.Draft{Providers: []catalog.Provider{moved}})
 	d.nextVerdict()
+	return d, running, status, asksToMove
+}
+
+func TestAForgottenDaemonLeavesTheAddressToAMachineThatReboots(t *testing.T) {
+	for verdicts, firstTest := range map[int]int32{1: http.StatusOK, 5: http.StatusBadRequest} {
+		d, running, status, asksToMove := newDisplacedDaemon(t, verdicts)
+		status.Store(firstTest)
+		asksToMove(running)
+		status.Store(http.StatusBadRequest)
+		if d.nextVerdict(); asksToMove(running) {
+			t.Errorf("it had run for %d verdicts before the move, and asks for its own address", verdicts)
+		}
+	}
+}
+
+func TestADaemonThatMovedBackAsksForItsAddress(t *testing.T) {
+	d, running, status, asksToMove := newDisplacedDaemon(t, 1)
 	if asksToMove(running) {
 		t.Fatal("it asks although the reception is down, and another daemon may be at the listed address")
 	}
@@ -143,6 +167,6 @@ func TestADaemonThatMovedBackAsksForItsAddress(t *testing.T) {
 		t.Fatal("it does not ask after a restart either")
 	}
 	if !asks {
-		t.Errorf("it does not ask for its own address, and the verdict lists %s", moved.URL)
+		t.Error("it does not ask for its own address, and the verdict lists another")
 	}
 }
