@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -212,7 +213,11 @@ func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Jo
 	defer cancel(nil)
 	timed := newTimedOutput(output, job.LongestWait(params), order.Patience(params), func() { cancel(context.DeadlineExceeded) })
 	defer timed.timer.Stop()
-	return job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module, timed)
+	result, record, err := job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module, timed)
+	if errors.Is(err, fetch.ErrWayFailed) && !errors.Is(err, job.ErrTryAgain) { // a relay may have used up the time
+		err = fmt.Errorf("%w: %w", job.ErrTryAgain, err)
+	}
+	return result, record, err
 }
 
 // dueEpoch returns the epoch that is to count a record that is handed over now. Its charter is

@@ -109,7 +109,7 @@ func newDisplacedDaemon(t *testing.T, verdicts int) (d followingDaemon, running 
 		w.WriteHeader(int(status.Load()))
 		_, _ = w.Write([]byte("{}"))
 	}))
-	defer reception.Close()
+	t.Cleanup(reception.Close)
 	var err error
 	d.member, err = member.Create(t.TempDir(), d.published.Genesis, catalogtest.ProviderKey(0))
 	d.need(err)
