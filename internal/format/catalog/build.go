@@ -1,12 +1,13 @@
 package catalog
 
 import (
+	"fmt"
 	"path/filepath"
-	"runtime"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // When a version is written out whole. The choice depends on the chain alone,
@@ -38,12 +39,15 @@ type build struct {
 // build writes the packs for the staged change. It fills in the hashes of the
 // resulting state in h.
 func (st *staging) build(prev *Version, h *Header) error {
-	defer runtime.KeepAlive(prev)
 	b := &build{prev: prev, tempDir: filepath.Dir(st.tree.Name())}
 	b.transition = transition{h, prev.charter, prev.index.NextAuditor, prev.Providers(), prev.Totals()}
 	b.moves.released = map[mesh.ProviderID]bool{}
 	defer b.moves.close()
-	trees, err := b.writeTrees(st)
+	var trees *pack.Writer
+	var err error
+	if fault := durable.ReadMapped(func() { trees, err = b.writeTrees(st) }); fault != nil {
+		return fmt.Errorf("%s: %w", st.change.Name(), fault)
+	}
 	if err != nil {
 		return err
 	}
@@ -54,6 +58,7 @@ func (st *staging) build(prev *Version, h *Header) error {
 	return b.writeIndex(st, trees.Size())
 }
 
+// writeTrees reads the change from a mapped file, on the caller's goroutine.
 func (b *build) writeTrees(st *staging) (*pack.Writer, error) {
 	file, err := pack.Map(st.change.Name())
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"runtime"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
@@ -21,7 +20,6 @@ func (s *Store) load(seq uint64) (*Version, error) {
 		return nil, err
 	}
 	v := &Version{ref: header.Ref(), header: *header}
-	defer runtime.KeepAlive(v)
 	if err := s.readHead(indexDir, seq, &v.index); errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrPruned
 	} else if err != nil {

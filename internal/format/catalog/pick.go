@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"runtime"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
@@ -27,7 +26,6 @@ type Pick struct {
 // Pick fills in each pick's placement. In a catalog larger than the processor's
 // cache, many at once are faster than one by one.
 func (v *Version) Pick(epoch mesh.Epoch, picks []Pick) (err error) {
-	defer runtime.KeepAlive(v)
 	for some := range slices.Chunk(picks, PicksAtOnce) {
 		if err := v.pick(epoch, some); err != nil {
 			return err
@@ -37,6 +35,9 @@ func (v *Version) Pick(epoch mesh.Epoch, picks []Pick) (err error) {
 }
 
 func (v *Version) pick(epoch mesh.Epoch, picks []Pick) (err error) {
+	indexes, trees := v.indexes.Stepper(), v.trees.Stepper()
+	defer indexes.Release()
+	defer trees.Release()
 	var room [PicksAtOnce]holdings.Search
 	searches := room[:len(picks)]
 	for i := range picks {
@@ -52,7 +53,7 @@ func (v *Version) pick(epoch mesh.Epoch, picks []Pick) (err error) {
 			if s.Next == 0 {
 				continue
 			}
-			if err := s.Step(v.indexes); err != nil {
+			if err := s.Step(indexes); err != nil {
 				return err
 			} else if s.Next != 0 {
 				v.indexes.Warm(s.Next)
@@ -68,7 +69,7 @@ func (v *Version) pick(epoch mesh.Epoch, picks []Pick) (err error) {
 			return ErrPastEnd
 		}
 		p.At, p.Size, p.Due = s.Left, s.Size, mesh.Epoch(s.Due)
-		if p.Item, err = trie.KeyAt(v.trees, s.Item); err != nil {
+		if p.Item, err = trie.KeyAt(trees, s.Item); err != nil {
 			return err
 		}
 	}
@@ -78,7 +79,8 @@ func (v *Version) pick(epoch mesh.Epoch, picks []Pick) (err error) {
 // Find is Item for many IDs, whose waits for memory overlap as in Pick. It calls
 // found in order for those that are listed, and then overwrites the item's Holders.
 func (v *Version) Find(ids []mesh.ItemID, found func(i int, it Item)) error {
-	defer runtime.KeepAlive(v)
+	trees := v.trees.Stepper()
+	defer trees.Release()
 	var room [PicksAtOnce]trie.Search
 	var it Item
 	for first := 0; first < len(ids); first += PicksAtOnce {
@@ -90,9 +92,10 @@ func (v *Version) Find(ids []mesh.ItemID, found func(i int, it Item)) error {
 			going = false
 			for i := range searches {
 				if s := &searches[i]; s.Next != 0 {
-					if err := s.Step(v.trees); err != nil {
+					if err := s.Step(trees); err != nil {
 						return err
 					}
+					s.Value = slices.Clone(s.Value) // the next step overwrites it
 					v.trees.Warm(s.Next)
 					going = true
 				}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
@@ -46,14 +45,16 @@ func (h *treeHead) prove(src pack.Source, t, other trie.Tree, key *trie.Key) ([]
 
 // ProveItem implements Prover.
 func (v *Version) ProveItem(id mesh.ItemID) ([]byte, error) {
-	defer runtime.KeepAlive(v)
-	return v.tree.proveItem(v.trees, id)
+	trees := v.trees.Stepper()
+	defer trees.Release()
+	return v.tree.proveItem(trees, id)
 }
 
 // ProveProvider implements Prover.
 func (v *Version) ProveProvider(id mesh.ProviderID) ([]byte, error) {
-	defer runtime.KeepAlive(v)
-	return v.tree.proveProvider(v.trees, id)
+	trees := v.trees.Stepper()
+	defer trees.Release()
+	return v.tree.proveProvider(trees, id)
 }
 
 // Remote builds proofs from tree files (see Store.TreeFile) that it reads in

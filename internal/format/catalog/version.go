@@ -3,7 +3,6 @@ package catalog
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
@@ -22,8 +21,7 @@ type Version struct {
 	charter   *mesh.Charter
 	providers *providerList
 	directory holdings.Directory
-	// Every method that reads through these keeps the Version alive until it
-	// has copied what it needs, since they are unmapped once they are garbage.
+
 	trees, indexes *pack.Mapped
 }
 
@@ -85,15 +83,15 @@ func (v *Version) HoldsAny(p mesh.ProviderID) (bool, error) {
 // Holdings returns what provider p can be challenged for in an epoch, which leaves out
 // the empty item. It takes constant time unless p has copies that are due later.
 func (v *Version) Holdings(p mesh.ProviderID, epoch mesh.Epoch) (Holdings, error) {
-	defer runtime.KeepAlive(v)
-	count, bytes, err := v.directory.Row(uint32(p)).DueBy(v.indexes, uint64(epoch))
+	indexes := v.indexes.Stepper()
+	defer indexes.Release()
+	count, bytes, err := v.directory.Row(uint32(p)).DueBy(indexes, uint64(epoch))
 	return Holdings{count, bytes}, err
 }
 
 // LastRelease returns the newest change, up to this one, that took a placement
 // away from p, or 0 if none did. It takes constant time.
 func (v *Version) LastRelease(p mesh.ProviderID) uint64 {
-	defer runtime.KeepAlive(v)
 	return v.directory.Row(uint32(p)).LastRelease
 }
 
@@ -120,8 +118,9 @@ func (v *Version) KeepItems() error {
 
 // Item looks an item up, and reports whether the catalog lists it.
 func (v *Version) Item(id mesh.ItemID) (it Item, found bool, err error) {
-	defer runtime.KeepAlive(v)
-	value, _, err := trie.Get(v.trees, v.tree.Items, (*trie.Key)(&id))
+	trees := v.trees.Stepper()
+	defer trees.Release()
+	value, _, err := trie.Get(trees, v.tree.Items, (*trie.Key)(&id))
 	if value == nil {
 		return Item{}, false, err
 	}
@@ -131,13 +130,11 @@ func (v *Version) Item(id mesh.ItemID) (it Item, found bool, err error) {
 // Items calls visit for each item by rising ID, until it returns an error. The
 // item's Holders are overwritten after each call.
 func (v *Version) Items(visit func(Item) error) error {
-	defer runtime.KeepAlive(v)
 	return scanItems(v.trees, v.tree.Items, func(it Item, _ trie.Loc) error { return visit(it) })
 }
 
 // ItemsWithPrefix is Items for those whose IDs begin with some bytes. It reads hardly any others.
 func (v *Version) ItemsWithPrefix(prefix []byte, visit func(Item) error) error {
-	defer runtime.KeepAlive(v)
 	return visitItems(trie.ScanNear(v.trees, v.tree.Items, prefix), func(it Item, _ trie.Loc) error {
 		if !bytes.HasPrefix(it.ID[:], prefix) {
 			return nil

@@ -7,7 +7,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // serveHoldings answers with one page of a provider's listing.
@@ -27,11 +26,10 @@ func (d folder) serveHoldings(store *catalog.Store) http.HandlerFunc {
 			return
 		}
 		var page []byte
-		var fault error
 		if err == nil {
-			fault = durable.ReadMapped(func() { page, err = version.ListingFrom(mesh.ProviderID(provider), first) })
+			page, err = version.ListingFrom(mesh.ProviderID(provider), first)
 		}
-		if err = cmp.Or(fault, err); err != nil {
+		if err != nil {
 			refuseFor(w, err)
 			return
 		}

@@ -24,9 +24,8 @@ type Row struct {
 // A Directory holds every provider's Row, in pages so that an edit rewrites
 // few of them. The zero Directory is empty.
 type Directory struct {
-	refs []pack.Ref
-	// pages are copies, since a mapped file can fail at any later read. One is nil if it has no rows yet.
-	pages [][]byte
+	refs  []pack.Ref
+	pages [][]byte // one is nil if it has no rows yet
 }
 
 // LoadDirectory reads and checks the directory that Write stored at ref.
@@ -52,7 +51,7 @@ func LoadDirectory(src pack.Source, ref pack.Ref, similar Directory) (Directory,
 		if i < len(similar.pages) && bytes.Equal(page, similar.pages[i]) {
 			d.pages[i] = similar.pages[i]
 		} else {
-			d.pages[i] = slices.Clone(page)
+			d.pages[i] = page
 		}
 	}
 	return d, nil

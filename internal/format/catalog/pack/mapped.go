@@ -3,6 +3,7 @@ package pack
 import (
 	"fmt"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -10,8 +11,8 @@ import (
 )
 
 // Mapped is a Source over one generation's files, each mapped on first use.
-// It is safe for concurrent use. The mappings last until the Mapped is garbage,
-// so whoever reads a node must keep it alive (runtime.KeepAlive) until done.
+// It is safe for concurrent use. The mappings last until the Mapped is garbage.
+// Its nodes are copies, since a mapped page can fail at any read.
 type Mapped struct {
 	path  func(pack int) string
 	files *mappings
@@ -45,18 +46,39 @@ func (m *Mapped) Load(pack int) error {
 }
 
 // Node implements Source.
-func (m *Mapped) Node(r Ref) (node []byte, err error) {
-	slot := &m.files[r.Pack()]
-	if slot.Load() == nil {
-		if err := m.Load(r.Pack()); err != nil {
-			return nil, err
-		}
+func (m *Mapped) Node(r Ref) ([]byte, error) { return m.read(nil, r) }
+
+func (m *Mapped) read(buf []byte, r Ref) ([]byte, error) {
+	defer runtime.KeepAlive(m)
+	if err := m.Load(r.Pack()); err != nil {
+		return nil, err
 	}
-	// Checking a node touches all its pages, so any bad one is met here.
-	if fault := durable.ReadMapped(func() { node, err = nodeIn(*slot.Load(), r) }); fault != nil {
-		return nil, Damaged(r, fault.Error())
-	}
-	return node, err
+	return copyNode(buf, *m.files[r.Pack()].Load(), r)
+}
+
+// A Stepper is a Source for a search, which needs one node at a time. Each node overwrites
+// the last, so it leaves no garbage. It is not safe for concurrent use.
+type Stepper struct {
+	from *Mapped
+	buf  [framing + MaxNode]byte
+}
+
+var steppers = sync.Pool{New: func() any { return new(Stepper) }}
+
+// Stepper returns a Stepper over m. Call its Release when done.
+func (m *Mapped) Stepper() *Stepper {
+	s := steppers.Get().(*Stepper)
+	s.from = m
+	return s
+}
+
+// Node implements Source. The result is valid until the next call, or Release.
+func (s *Stepper) Node(r Ref) ([]byte, error) { return s.from.read(s.buf[:], r) }
+
+// Release ends the use of s.
+func (s *Stepper) Release() {
+	s.from = nil
+	steppers.Put(s)
 }
 
 // warmLines is how many cache lines cover a usual node of the holdings or bucket of items.
@@ -82,14 +104,21 @@ func (o *Overlay) Node(r Ref) ([]byte, error) {
 	if r.Pack() != o.Number {
 		return o.Rest.Node(r)
 	}
-	return nodeIn(o.Data, r)
+	return copyNode(nil, o.Data, r)
 }
 
-func nodeIn(data []byte, r Ref) ([]byte, error) {
-	return unframe(data[min(r.offset(), int64(len(data))):], r)
+// copyNode copies a node out of a mapped pack, into buf if it fits, and checks the copy.
+func copyNode(buf, data []byte, r Ref) ([]byte, error) {
+	data, buf = data[min(r.offset(), int64(len(data))):], buf[:0]
+	if len(data) >= framing {
+		if err := durable.ReadMapped(func() { buf = append(buf, data[:min(framedSize(data), len(data))]...) }); err != nil {
+			return nil, Damaged(r, err.Error())
+		}
+	}
+	return unframe(buf, r)
 }
 
-// Map maps a whole file read-only.
+// Map maps a whole file read-only. Read the result only inside durable.ReadMapped.
 func Map(path string) ([]byte, error) {
 	f, err := osfile.Open(path)
 	if err != nil {
