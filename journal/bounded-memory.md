@@ -1,6 +1,6 @@
 # Batches are mapped from files over the heap
 
-*The figures are superseded by [tenfold](tenfold.md).*
+*The figures are superseded by [tenfold](tenfold.md), and the design by [files that are not mapped](bug-values-fill-memory.md).*
 
 ## Problem
 

@@ -10,8 +10,16 @@
 
 **Cost.** By arithmetic, at 40,000 providers: 8 MB for the table, and 2 MB for each of up to 8 loaded versions. Each table and batch is written once less. Batches take up to 64 MiB more under attack.
 
-**Still open.** Batches beyond that room are [mapped](bounded-memory.md), since liars could otherwise exhaust every honest auditor's memory at once, which is worse. A page of one that the kernel has dropped and the disk cannot give back still ends the process.
-Nothing is lost, and a restart mends it, because the files have no names. Go can recover from such a fault only goroutine by goroutine, and batches are read by the protocol, the peers' writers,
-auditing, drafts and scoring, some with locks held. A fault there cannot be survived, so it takes a flood and a bad sector together to end one auditor.
+**Test.** `TestFilesCutShortUnderALoadedVersionAreAnErrorAndNotACrash`.
 
-**Tests.** `TestFilesCutShortUnderALoadedVersionAreAnErrorAndNotACrash` in `internal/format/catalog`. In `internal/system/spill`, `TestOnlyWhatExceedsTheRoomDependsOnTheDisk`, and `TestKnownBugAPageThatTheDiskLosesEndsTheProcess`, which shows what is open.
+## Batches
+
+That left batches beyond the room, later 24 MiB, in [mapped files](bounded-memory.md). Go can recover from a fault only goroutine by goroutine, and batches are read by the protocol, the peers' writers, auditing, drafts and scoring, some with locks held.
+
+**A wrong guess.** We had thought that all those readers would need I/O without the mapping. But they read first versions, which are bounded. Only other versions are not, and those are read in two places: to serve one, and to build a set.
+
+**Fix.** No batch is mapped. First versions stay in memory, and [old values move to files](bug-values-fill-memory.md) that are read with a checksum. After a failed read the auditor begins a new session, which writes the files again from its log.
+
+**Cost.** By arithmetic, 99 liars at every limit can keep about 155 MB of batches and proposals in memory. That was about 63 with one valid value, and 7 more for each further one. First versions are no longer written twice.
+
+**Tests.** `TestAPageThatTheDiskLosesIsAnErrorAndNotACrash` and `TestAFloodOfBatchesIsHeldInFilesAndSurvivesTheirLoss`.

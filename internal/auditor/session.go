@@ -25,9 +25,10 @@ const (
 	// The pause before trying a failed disk again doubles between these.
 	minDiskPause = 250 * time.Millisecond
 	maxDiskPause = 2 * time.Second
-	// batchMemory is over twice what 300 honest auditors send in an epoch about 40,000 providers.
-	// Batches are mapped from files only in a flood, or in a much larger mesh.
-	batchMemory = 24 << 20
+	// replayMemory is over twice what 300 honest auditors send in an epoch about 40,000 providers.
+	// In a longer log, the parts of further values go to overflowDir as they are read.
+	replayMemory = 24 << 20
+	overflowDir  = "overflow" // in RecordsDir
 )
 
 // keepSession takes part in the mesh whenever the disk works.
@@ -54,12 +55,12 @@ func (n *node) keepSession(ctx context.Context) {
 // session is one life of the machine. Only its loop's goroutine touches it.
 type session struct {
 	*node
-	ctx     context.Context
-	tasks   sync.WaitGroup
-	machine *replica.Machine
-	store   Store
-	outbox  outbox
-	arena   *spill.Arena // for batches
+	ctx      context.Context
+	tasks    sync.WaitGroup
+	machine  *replica.Machine
+	store    Store
+	outbox   outbox
+	overflow *spill.Folder
 
 	wake   *time.Timer
 	wakeAt time.Duration
@@ -91,17 +92,15 @@ type session struct {
 	complaints rate.Sometimes
 }
 
-// runSession returns when ctx ends or a write fails.
+// runSession returns when ctx ends or the disk fails.
 func (n *node) runSession(ctx context.Context) error {
-	// A disk that fails the arena fails the store too, which reports it.
-	arena := spill.New(batchMemory, n.cfg.DataDir, func(err error) { n.log.Debug("batches stay in memory", "error", err) })
-	defer arena.Wait()
+	overflow := spill.New(filepath.Join(n.cfg.DataDir, RecordsDir, overflowDir))
 	n.resumeFromShelf()
 	kept, err := n.loadKept()
 	if err != nil {
 		return err
 	}
-	log, replay, err := n.openStore(arena)
+	log, replay, err := n.openStore(overflow)
 	if err != nil {
 		return err
 	}
@@ -110,7 +109,7 @@ func (n *node) runSession(ctx context.Context) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	s := &session{
-		node: n, ctx: ctx, store: log, arena: arena, final: n.latest.Load(), wake: time.NewTimer(0), stopComputing: func() {},
+		node: n, ctx: ctx, store: log, overflow: overflow, final: n.latest.Load(), wake: time.NewTimer(0), stopComputing: func() {},
 		results: make(chan *held), fetched: make(chan *held, 1), outbox: outbox{written: make(chan error, 1)},
 		drafter:    &drafter{due: make(chan struct{}, 1)},
 		complaints: rate.Sometimes{First: 10, Interval: 10 * time.Second},
@@ -120,6 +119,9 @@ func (n *node) runSession(ctx context.Context) error {
 	s.floor = max(replay.Floor, n.shelf.Final()+1, kept.Stamp.Final+1)
 	kept.Records, kept.Floor, kept.Damaged = records, s.floor, replay.Damage != nil
 	s.machine = s.resume(kept)
+	if err := overflow.Err(); err != nil { // the machine would take it for a loss from the log
+		return err
+	}
 	s.connect()
 	defer func() {
 		// Hanging up tells peers at once, and makes them compare holdings with the next session.
@@ -174,11 +176,11 @@ func machineRecords(stored []store.Record) []replica.Record {
 }
 
 // openStore also proves that the disk takes a write, before any peer is called.
-func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
+func (n *node) openStore(overflow *spill.Folder) (Store, store.Replay, error) {
 	open := n.seams.OpenStore
 	if open == nil {
 		open = func(dir string) (Store, store.Replay, error) {
-			log, replay, err := store.OpenKeeping(dir, arena.Keep)
+			log, replay, err := store.OpenKeeping(dir, replica.Loader(n.mesh, overflow, replayMemory))
 			if err == nil {
 				seldom := rate.Sometimes{Interval: time.Minute}
 				log.Warn = func(err error) { seldom.Do(func() { n.log.Warn("cannot delete old records", "error", err) }) }
@@ -201,8 +203,7 @@ func (n *node) openStore(arena *spill.Arena) (Store, store.Replay, error) {
 }
 
 func (s *session) resume(kept replica.Log) *replica.Machine {
-	// Batches are all that liars can make an auditor hold in bulk, so they may go to files.
-	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Keep: s.arena.KeepIf}
+	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Overflow: s.overflow}
 	cfg.Vouched = s.vouched
 	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
 	cfg.Nonce = replica.Tagged(cfg.Nonce)
@@ -215,6 +216,9 @@ func (s *session) loop() error {
 	s.watch()
 	hear := s.hear
 	for {
+		if err := s.overflow.Err(); err != nil { // the next session fills it again from the log
+			return err
+		}
 		s.hearHeads() // before any event that could make the machine sign
 		// A disk that falls behind slows peers down, instead of filling memory.
 		peers := s.network.Ready()
@@ -260,6 +264,7 @@ func (s *session) loop() error {
 			s.startRegaining()
 			s.submitDeferred()
 			s.forgetOlderIDs()
+			s.overflow.DropUpTo(uint64(s.final.table.Epoch))
 			s.endSearchIfCurrent()
 			if s.pending.Charter() != s.expected {
 				s.connect()

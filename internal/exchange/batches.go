@@ -59,24 +59,12 @@ func (p *Pool) hearBatch(from int, m *Batch) error {
 	if !isNew {
 		return err
 	}
-	b, err := p.openKept(m.Raw)
+	b, err := p.Open(m.Raw)
 	if err != nil {
 		return err
 	}
 	p.accept(pos, b)
 	return nil
-}
-
-// openKept opens a batch that is to be held if it is valid.
-func (p *Pool) openKept(raw []byte) (b *batch.Batch, err error) {
-	if p.cfg.Keep == nil {
-		return p.Open(raw)
-	}
-	p.cfg.Keep(raw, func(copied []byte) bool {
-		b, err = p.Open(copied)
-		return err == nil
-	})
-	return b, err
 }
 
 // screen reports whether a batch with this header is worth opening. A repeat

@@ -17,6 +17,8 @@ const (
 	candidatesPerSeat = 2
 	// listingWeight is allowed for the seals and listings of proposals that may never prove valid.
 	listingWeight = 8 << 20
+	// decodedBytes is about what a batch takes in memory beside its bytes, however few those are.
+	decodedBytes = 1 << 10
 	// candidateLife is how long a candidate is pursued after it was last sought.
 	candidateLife = 5 * time.Second
 	// proposalGap is allowed for a proposer to serve each seat, since all ask at once. A
@@ -91,10 +93,10 @@ func (p *Pool) hearProposal(from int, pr *Proposal) error {
 	return nil
 }
 
-// maxWeight bounds the bytes held for proposals that may never prove valid. It has
+// maxWeight bounds the bytes fetched for proposals between two sheddings. It has
 // room for one that names another version of every batch of every liar.
 func (p *Pool) maxWeight() int {
-	return listingWeight + p.Charter.Roster.Faulty()*p.Slots*batch.Limit(p.Charter)
+	return listingWeight + p.Charter.Roster.Faulty()*p.Slots*(batch.Limit(p.Charter)+decodedBytes)
 }
 
 func (p *Pool) examineCandidates() {
@@ -196,18 +198,21 @@ func (p *Pool) candidateNeedsListing(source int, digest mesh.Hash) bool {
 	})
 }
 
-// body returns the batch that v names, or nil.
+// body returns the batch that v names, or nil if it is not in memory.
 func (p *Pool) body(v Version) *batch.Batch {
 	if p.isFirst(v) {
 		return p.batches[v.Position]
 	}
-	// A liar's listing may put a real ID at the wrong position.
-	if s := p.spares[v.ID]; s != nil {
-		if pos, _ := p.locate(&s.Header); pos == v.Position {
-			return s.Batch
-		}
+	if s := p.spares[v.ID]; s != nil && p.isAt(s.Batch, v.Position) {
+		return s.Batch
 	}
 	return nil
+}
+
+// isAt reports whether a batch belongs at pos. A liar's listing may put a real ID at the wrong position.
+func (p *Pool) isAt(b *batch.Batch, pos uint) bool {
+	at, err := p.locate(&b.Header)
+	return err == nil && at == pos
 }
 
 func (p *Pool) hearSpare(m *Spare) error {
@@ -223,12 +228,12 @@ func (p *Pool) hearSpare(m *Spare) error {
 	if p.body(v) != nil || !slices.ContainsFunc(p.candidates, func(c *candidate) bool { return slices.Contains(c.lacks, v) }) {
 		return nil
 	}
-	b, err := p.openKept(m.Raw)
+	b, err := p.Open(m.Raw)
 	if err != nil {
 		return err
 	}
 	p.spares[v.ID] = &spare{Batch: b}
-	p.weight += len(m.Raw)
+	p.weight += len(m.Raw) + decodedBytes
 	p.stir()
 	return p.compare(pos, &header, nil)
 }
@@ -237,12 +242,13 @@ func (p *Pool) restoreSpare(m *Spare) error {
 	b, err := batch.Reopen(p.Mesh, m.Raw)
 	if err == nil {
 		p.spares[b.ID()] = &spare{b, true}
+		p.weight += len(m.Raw) + decodedBytes
 	}
 	return err
 }
 
 // shed drops all candidates but the latest, and what only they needed. Those
-// that matter are sought again.
+// that matter are sought again. Held values, other than ours, move to the overflow.
 func (p *Pool) shed() {
 	p.candidates = slices.Delete(p.candidates, 0, max(len(p.candidates)-1, 0))
 	inUse := map[mesh.Hash]bool{}
@@ -250,6 +256,9 @@ func (p *Pool) shed() {
 		if s != nil {
 			inUse[s.Digest] = true
 		}
+	}
+	for _, digest := range digestsOf(cmp.Or(p.ours, &Proposal{})) {
+		inUse[digest] = true
 	}
 	for _, c := range p.candidates {
 		for _, digest := range c.digests {
@@ -261,8 +270,17 @@ func (p *Pool) shed() {
 			}
 		}
 	}
-	maps.DeleteFunc(p.listings, func(digest mesh.Hash, l *listing) bool { return !l.saved && !inUse[digest] })
-	maps.DeleteFunc(p.spares, func(id mesh.Hash, s *spare) bool { return !s.saved && !inUse[id] })
+	maps.DeleteFunc(p.listings, func(digest mesh.Hash, l *listing) bool {
+		return !inUse[digest] && (!l.saved || p.moveListingOut(l))
+	})
+	maps.DeleteFunc(p.spares, func(id mesh.Hash, s *spare) bool {
+		return !inUse[id] && (!s.saved || p.moveOut(id, &Spare{s.Bytes()}, Inventory{}))
+	})
+	for value, pr := range p.valid {
+		if ours, _ := p.Ours(); pr != nil && value != ours && p.moveOut(value, pr, Inventory{}) {
+			p.valid[value] = nil
+		}
+	}
 	clear(p.askedAt)
 	p.weight = 0
 }

@@ -161,7 +161,7 @@ func (p *Pool) hearListing(from int, m *Listing) error {
 	if err != nil {
 		return err
 	}
-	p.weight += l.size()
+	p.weight += p.sizeOf(l)
 	p.stir()
 	return nil
 }
@@ -179,6 +179,7 @@ func (p *Pool) restoreListing(m *Listing) error {
 	l, err := p.addListing(m)
 	if err == nil {
 		l.saved = true
+		p.weight += p.sizeOf(l)
 	}
 	return err
 }
@@ -187,8 +188,12 @@ func (p *Pool) restoreListing(m *Listing) error {
 func (p *Pool) saveListing(l *listing) {
 	if !l.saved {
 		l.saved = true
-		p.save(&Listing{l.digest, NewInventory(l.positions, p.Seats(), p.Slots), l.others})
+		p.save(p.recordOf(l))
 	}
+}
+
+func (p *Pool) recordOf(l *listing) *Listing {
+	return &Listing{l.digest, NewInventory(l.positions, p.Seats(), p.Slots), l.others}
 }
 
 // dropListing forgets a listing, unless a seal, a draft, a candidate or the log names it.
@@ -201,8 +206,10 @@ func (p *Pool) dropListing(digest mesh.Hash) {
 	}
 }
 
-// size estimates the memory that a listing takes.
-func (l *listing) size() int { return int(l.positions.Len())/8 + otherBytes*len(l.others) }
+// sizeOf estimates the memory that a listing takes, once it has been asked for.
+func (p *Pool) sizeOf(l *listing) int {
+	return p.Positions()/8 + otherBytes*len(l.others) + 2*(p.Seats()+p.Slots)*printSize
+}
 
 // otherBytes is the memory for one of a listing's other versions: a position and a hash.
 const otherBytes = 8 + len(mesh.Hash{})

@@ -46,11 +46,15 @@ func (p *Pool) Outline(value mesh.Hash) {
 		return
 	}
 	p.outlined = true
+	pr := p.heldProposal(value)
+	if pr == nil {
+		return
+	}
 	seats := bitset.New(uint(outlineRows * p.Seats()))
-	for _, s := range p.valid[value].Seals {
+	for _, s := range pr.Seals {
 		seats.Set(uint(s.Seat))
 	}
-	for _, f := range p.valid[value].Forks {
+	for _, f := range pr.Forks {
 		seat, _ := p.Charter.Roster.Seat(f[0].Author)
 		seats.Set(uint(p.Seats() + seat))
 	}

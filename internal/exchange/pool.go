@@ -30,8 +30,8 @@ type Config struct {
 	Scope
 	Seat   int
 	Secret *keys.Secret
-	// Keep, if not nil, lets the host choose where the batches of peers are held.
-	Keep Keeper
+	// Overflow, if not nil, bounds the memory that held values take.
+	Overflow Overflow
 	// Adoptable, if not nil, returns the change that our seal would name if there
 	// were none after limit, or zero.
 	Adoptable func(limit uint64) mesh.CatalogRef
@@ -39,9 +39,6 @@ type Config struct {
 	// adopt a later change. A quick liar can keep changes from any quorum whose last member is slower.
 	AdoptWait time.Duration
 }
-
-// A Keeper calls use with a copy of raw, which lasts if use reports true.
-type Keeper func(raw []byte, use func(copied []byte) bool)
 
 // Send is a message for one seat, or Everyone.
 type Send struct {

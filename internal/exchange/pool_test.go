@@ -19,15 +19,16 @@ import (
 
 // A table is one pool for each seat, joined by a network without delay.
 type table struct {
-	t        testing.TB
-	scope    Scope
-	secrets  []*keys.Secret
-	pools    []*Pool
-	logs     [][]Message
-	receipts []*Receipt
-	now      time.Duration
-	drop     func(from, to int, m Message) bool
-	sent     map[Kind]int
+	t         testing.TB
+	scope     Scope
+	secrets   []*keys.Secret
+	pools     []*Pool
+	logs      [][]Message
+	receipts  []*Receipt
+	now       time.Duration
+	drop      func(from, to int, m Message) bool
+	sent      map[Kind]int
+	overflows map[int]Overflow // by seat
 }
 
 func newTable(t testing.TB, n, slots int) *table {
@@ -42,7 +43,7 @@ func newTable(t testing.TB, n, slots int) *table {
 
 // open starts a pool from its seat's log.
 func (tb *table) open(seat int) *Pool {
-	p := New(Config{Scope: tb.scope, Seat: seat, Secret: tb.secrets[seat]})
+	p := New(Config{Scope: tb.scope, Seat: seat, Secret: tb.secrets[seat], Overflow: tb.overflows[seat]})
 	for _, m := range tb.logs[seat] {
 		if err := p.Restore(recode(tb.t, m)); err != nil {
 			tb.t.Fatal(err)

@@ -76,7 +76,7 @@ func (m *Proposal) size() int { return 144*len(m.Seals) + 400*len(m.Forks) }
 // proposals is a pool's knowledge of values.
 type proposals struct {
 	// valid has each value whose proposal is checked, and saved with all that
-	// it names. These are served until the epoch is final.
+	// it names. These are served until the epoch is final. One that is in the overflow is nil.
 	valid      map[mesh.Hash]*Proposal
 	ours       *Proposal
 	proposedAt time.Duration
@@ -90,7 +90,10 @@ type proposals struct {
 }
 
 // Holds reports whether value is valid, and all of it is in Output.Save or on disk.
-func (p *Pool) Holds(value mesh.Hash) bool { return p.valid[value] != nil }
+func (p *Pool) Holds(value mesh.Hash) bool {
+	_, held := p.valid[value]
+	return held
+}
 
 // Ours returns the value of our own proposal, once a quorum of seals is usable.
 // It changes only when another fork is proved.
@@ -105,13 +108,13 @@ func (p *Pool) Ours() (mesh.Hash, bool) {
 // propose other values.
 func (p *Pool) Diverse() bool { return p.diverse }
 
-// Set returns the input set of a value that the pool holds, or nil.
+// Set returns the input set of a value that the pool holds, or nil. If the overflow
+// has lost part of it, the value is no longer held, and can be sought again.
 func (p *Pool) Set(value mesh.Hash) *inputs.Set {
-	pr := p.valid[value]
-	if pr == nil {
-		return nil
+	set := p.setOf(p.heldProposal(value))
+	if set == nil {
+		delete(p.valid, value)
 	}
-	set, _, _ := p.unite(p.listingsOf(pr), pr.Forks, p.adoption(pr.Seals))
 	return set
 }
 
@@ -270,6 +273,10 @@ func (p *Pool) versions(listings []*listing) []Version {
 
 // unite returns the union of the listings, or the batches that it lacks to build it.
 func (p *Pool) unite(listings []*listing, proofs []Fork, adopt mesh.CatalogRef) (set *inputs.Set, lacks []Version, err error) {
+	return p.uniteFrom(p.body, listings, proofs, adopt)
+}
+
+func (p *Pool) uniteFrom(body func(Version) *batch.Batch, listings []*listing, proofs []Fork, adopt mesh.CatalogRef) (set *inputs.Set, lacks []Version, err error) {
 	forks, forkOf := make([]inputs.Fork, len(proofs)), make([]*inputs.Fork, p.Seats())
 	for i, proof := range proofs {
 		seat, _ := p.Charter.Roster.Seat(proof[0].Author)
@@ -282,7 +289,7 @@ func (p *Pool) unite(listings []*listing, proofs []Fork, adopt mesh.CatalogRef) 
 			f.Sealed = append(f.Sealed, inputs.Sealed{Slot: mesh.Slot(int(v.Position) / p.Seats()), ID: v.ID})
 		} else if i > 0 && all[i-1].Position == v.Position {
 			return nil, nil, invalidf("proposal: its seals disagree about seat %d, and it proves no fork", p.seatAt(v.Position))
-		} else if b := p.body(v); b != nil {
+		} else if b := body(v); b != nil {
 			batches = append(batches, b)
 		} else {
 			lacks = append(lacks, v)
@@ -349,15 +356,16 @@ func (p *Pool) keep(pr *Proposal, set *inputs.Set) {
 }
 
 func (p *Pool) restoreProposal(pr *Proposal) error {
-	listings := p.listingsOf(pr)
+	inMemory := pr
+	if len(pr.Seals) == 0 { // as MoveOut leaves it
+		pr, inMemory = cmp.Or(p.movedProposal(pr.Value), pr), nil
+	}
 	if err := p.verifyProposal(pr); err != nil {
 		return err
 	}
-	if !slices.Contains(listings, nil) {
-		if set, _, _ := p.unite(listings, pr.Forks, p.adoption(pr.Seals)); set != nil && set.Root() == pr.Value {
-			p.valid[pr.Value] = pr
-			return nil
-		}
+	if set := p.setOf(pr); set == nil || set.Root() != pr.Value {
+		return invalidf("log: it lacks part of proposal %s", pr.Value.Short())
 	}
-	return invalidf("log: it lacks part of proposal %s", pr.Value.Short())
+	p.valid[pr.Value] = inMemory
+	return nil
 }

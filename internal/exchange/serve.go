@@ -39,6 +39,9 @@ func (p *Pool) afford(seat, size int) bool {
 	return p.charge(p.peers[seat].other, 0, otherBurst, size)
 }
 
+// inDebt reports whether afford would refuse, so that nothing is read from the overflow in vain.
+func (p *Pool) inDebt(seat int) bool { return p.peers[seat].other.Balance(p.now) < 0 }
+
 // affordBatch is afford for the answer to a request for a batch.
 func (p *Pool) affordBatch(seat, size int) bool {
 	credit := refillTime * time.Duration(max(heldCopies*p.heldBytes-batchBurst, 0)>>10) / (batchBurst >> 10)
@@ -65,7 +68,10 @@ func (p *Pool) hearWant(from int, m *Want) error {
 		return invalidf("request: the epoch has only %d positions", p.Positions())
 	}
 	for _, value := range m.Proposals {
-		if pr := p.valid[value]; pr != nil && p.afford(from, pr.size()) {
+		if p.inDebt(from) {
+			break
+		}
+		if pr := p.heldProposal(value); pr != nil && p.afford(from, pr.size()) {
 			p.send(from, pr)
 		}
 	}
@@ -75,7 +81,10 @@ func (p *Pool) hearWant(from int, m *Want) error {
 		}
 	}
 	for _, v := range m.Spares {
-		if b := p.body(v); b != nil && p.afford(from, len(b.Bytes())) {
+		if p.inDebt(from) {
+			break
+		}
+		if b := p.findBody(v); b != nil && p.afford(from, len(b.Bytes())) {
 			p.send(from, &Spare{b.Bytes()})
 		}
 	}
@@ -124,7 +133,11 @@ func (p *Pool) serveHeaders(to int, positions []uint) {
 // proposal that we hold. A voter may have to ask about hundreds.
 func (p *Pool) Invited(from int, msg Message) bool {
 	q, ok := msg.(*Query)
-	return ok && p.listings[q.Digest] != nil && p.listings[q.Digest].saved && !p.listings[q.Digest].served.Test(uint(from))
+	if !ok {
+		return false
+	}
+	l := p.findListing(q.Digest)
+	return l != nil && l.saved && !l.served.Test(uint(from))
 }
 
 // hearQuery sends a listing as a difference from what the peer holds.
@@ -132,7 +145,7 @@ func (p *Pool) hearQuery(from int, m *Query) error {
 	if len(m.Prints) != (p.Seats()+p.Slots)*printSize {
 		return invalidf("query: %d bytes of prints for %d seats", len(m.Prints), p.Seats())
 	}
-	l := p.listings[m.Digest]
+	l := p.findListing(m.Digest)
 	if l == nil || !p.afford(from, 0) {
 		return nil
 	}
@@ -143,6 +156,9 @@ func (p *Pool) hearQuery(from int, m *Query) error {
 	if !l.served.Test(uint(from)) {
 		l.served.Set(uint(from))
 		charged = max(charged-len(l.others), 0)
+		if p.listings[m.Digest] == nil {
+			p.moveListingOut(l)
+		}
 	}
 	p.afford(from, charged*len(mesh.Hash{}))
 	p.send(from, &Listing{m.Digest, NewInventory(l.positions, p.Seats(), p.Slots), explicit})

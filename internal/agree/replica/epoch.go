@@ -108,7 +108,7 @@ func (m *Machine) newEpoch(number mesh.Epoch, charter *mesh.Charter, neighbours 
 	}
 	e.others = slices.Concat(e.ids[:e.seat], e.ids[e.seat+1:])
 	e.pool = exchange.New(exchange.Config{
-		Scope: e.Scope, Seat: e.seat, Secret: e.secret, Keep: m.cfg.Keep, AdoptWait: m.adoptWait(),
+		Scope: e.Scope, Seat: e.seat, Secret: e.secret, Overflow: m.cfg.Overflow, AdoptWait: m.adoptWait(),
 		Adoptable: func(limit uint64) mesh.CatalogRef { return m.adoptableUpTo(e, limit) },
 	})
 	e.agreement = agree.New(agree.Config{

@@ -43,7 +43,7 @@ func Open(dir string) (*Log, Replay, error) {
 	return OpenKeeping(dir, func(data []byte) []byte { return data })
 }
 
-// OpenKeeping is Open with the records in the copy that keep makes of each file as it is read.
+// OpenKeeping is Open with the data of each record replaced, as its file is read, by what keep returns. Nil leaves the record out.
 func OpenKeeping(dir string, keep func([]byte) []byte) (*Log, Replay, error) {
 	l := &Log{dir: dir, Warn: func(error) {}}
 	replay, err := l.open(keep)
@@ -69,7 +69,7 @@ func (l *Log) open(keep func([]byte) []byte) (Replay, error) {
 		l.segments = []segment{{number: 1}}
 	}
 	last := l.segments[len(l.segments)-1].number
-	if replay.Salvaged, err = l.salvage(suspect, last, len(tail)); err != nil {
+	if replay.Salvaged, err = l.salvage(suspect, last, len(tail), keep); err != nil {
 		return Replay{}, err
 	}
 	if replay.Damage, err = l.markLoss(replay.Damage); err != nil {
@@ -122,7 +122,6 @@ func (l *Log) read(numbers []uint64, keep func([]byte) []byte) (replay Replay, t
 		}
 		// A crash in the middle of discard leaves one segment twice.
 		copied := bytes.Equal(data, tail)
-		data = keep(data)
 		c, damage := decodeSegment(data)
 		if errors.Is(damage, ErrVersion) {
 			return Replay{}, nil, nil, fmt.Errorf("%s: %w", l.path(number), damage)
@@ -136,7 +135,7 @@ func (l *Log) read(numbers []uint64, keep func([]byte) []byte) (replay Replay, t
 		s := segment{number: number}
 		s.cover(c.records)
 		l.segments, l.floor = append(l.segments, s), max(l.floor, c.floor)
-		replay.Records = append(replay.Records, c.records...)
+		replay.Records = appendKept(replay.Records, c.records, keep)
 		if tail = data[:c.intact]; c.intact == 0 {
 			tail = segmentHeader
 		}
@@ -148,8 +147,17 @@ func (l *Log) read(numbers []uint64, keep func([]byte) []byte) (replay Replay, t
 	return replay, tail, nil, nil
 }
 
+func appendKept(kept, read []Record, keep func([]byte) []byte) []Record {
+	for _, r := range read {
+		if r.Data = keep(r.Data); r.Data != nil {
+			kept = append(kept, r)
+		}
+	}
+	return kept
+}
+
 // salvage reads the suspect segments, apart from the first used bytes of the one numbered last.
-func (l *Log) salvage(suspect []uint64, last uint64, used int) (records []Record, err error) {
+func (l *Log) salvage(suspect []uint64, last uint64, used int, keep func([]byte) []byte) (records []Record, err error) {
 	for _, number := range suspect {
 		data, err := os.ReadFile(l.path(number))
 		if err != nil {
@@ -158,7 +166,7 @@ func (l *Log) salvage(suspect []uint64, last uint64, used int) (records []Record
 		if number == last {
 			data = data[min(used, len(data)):]
 		}
-		records = append(records, salvage(data)...)
+		records = appendKept(records, salvage(data), keep)
 	}
 	return records, nil
 }

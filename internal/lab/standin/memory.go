@@ -3,11 +3,9 @@ package main
 import (
 	"fmt"
 	"runtime/metrics"
-
-	"github.com/auditmesh/auditmesh/internal/system/spill"
 )
 
-// memoryUse describes what the runtime's memory is used for, in MB. Objects include garbage, but not what is in files.
+// memoryUse describes what the runtime's memory is used for, in MB. Objects include garbage.
 func memoryUse() string {
 	class := func(name string) uint64 {
 		sample := []metrics.Sample{{Name: "/memory/classes/" + name + ":bytes"}}
@@ -15,5 +13,5 @@ func memoryUse() string {
 		return sample[0].Value.Uint64() / 1e6
 	}
 	return fmt.Sprintf("objects %d, gaps between them %d, free pages %d, stacks %d, the collector's own %d",
-		class("heap/objects")-spill.Bytes()/1e6, class("heap/unused"), class("heap/free"), class("heap/stacks"), class("metadata/other")+class("metadata/mspan/inuse"))
+		class("heap/objects"), class("heap/unused"), class("heap/free"), class("heap/stacks"), class("metadata/other")+class("metadata/mspan/inuse"))
 }
