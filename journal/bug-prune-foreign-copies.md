@@ -6,4 +6,4 @@
 - **Fix:** the daemon also records the archive's key, or that it has no key, and does so beside the identity, once the store has proved itself. The command and the daemon both call `Run.checkStore` before each deletion.
 - **Cost:** a folder that was ever served with no key is not pruned until its operator removes that record. A daemon must run once with this release for the new records to exist. Two meshes with one name and one archive key still count as one that was founded anew.
 - **Test:** `TestTheCommandDeletesNothingFromAnotherProvidersDisk`, `TestAFolderRecordsAMeshOfTheSameNameAndADaemonWithNoKey`.
-- **A test of the fix,** by another model, found two regressions, each of which let `prune` delete a second mesh's copies. A daemon that saw the folder read-only started without a record, and an earlier release's `prune` did not see the records' new place. Each user is now recorded in both places, and a daemon with a key again refuses to start unless it is recorded. So a read-only folder of an earlier release needs the archive's record, whose path the error gives. A daemon with no key still starts, as it always did (`TestADaemonWithAKeyStartsOnlyIfItsFolderRecordsIt`, `TestAUserIsAlsoRecordedWhereEarlierReleasesLook`).
+- **A test of the fix,** by another model, found two regressions, each of which let `prune` delete a second mesh's copies. A daemon that saw the folder read-only started without a record, and an earlier release's `prune` did not see the records' new place. Each user is now recorded in both places, and a daemon with a key again refuses to start unless it is recorded. So a read-only folder of an earlier release needs the archive's record, whose path the error gives. A daemon with no key [still started](bug-keyless-daemon-unrecorded.md), as it always had (`TestADaemonWithAKeyStartsOnlyIfItsFolderRecordsIt`, `TestAUserIsAlsoRecordedWhereEarlierReleasesLook`).

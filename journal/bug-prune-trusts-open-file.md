@@ -23,11 +23,4 @@ So the default changed. `join` closes a new store to other accounts, and the dae
 That includes every store of an earlier release, which never pruned unasked. Turning it off everywhere would fill the disks of volunteers, who are the reason for it.
 
 **Left:** a server that runs as root or as the daemon's user, or on Windows, and an operator who gives `--prune` wrongly: `TestKnownBugPruningDeletesWhatAWebServerServesForAnotherMesh`.
-
-## Why the daemon cannot close that
-
-Take two machines that differ only in that one has a web server on the folder, listed by a mesh that the daemon was never told of. Between two reads such a server holds no file or lock,
-and it writes nothing. It may be stopped, or be on another machine that mounts the folder. So the daemon has the same inputs on both machines, and must delete on both or on neither.
-Only the operator knows, and `--prune` or the command is that word. Closing the folder stands in for it against other accounts, but no permission keeps out root or the daemon's own user.
-
-Windows is not covered by this argument: an access list could close the folder there too. That has not been tried, since Wine cannot show that it keeps others out and lets the service in.
+[No daemon can see such a server.](limit-unseen-web-server.md)

@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // A path or a bucket's name may lead to a bare mount point, or to another store. So a
@@ -103,6 +104,18 @@ func (s *Server) noteUsers() (err error) {
 		}
 	}
 	return err
+}
+
+// watchUsers returns an error once a folder that can be pruned has no record of this daemon, and takes
+// none. That may come about after the start, as when its disk is mounted late. It returns nil when ctx ends.
+func (s *Server) watchUsers(ctx context.Context, folder *folderstore.Folder) error {
+	for more := true; more; more = wait.For(ctx, markEvery) {
+		_, err := storage.OrGiveUp(ctx, func() (any, error) { return nil, folder.EnterIfPruned(s.config.Users...) })
+		if errors.Is(err, folderstore.ErrUnrecorded) {
+			return err
+		}
+	}
+	return nil
 }
 
 // identify returns nil if the store has just proved to be the daemon's own.

@@ -177,7 +177,7 @@ func (s *Server) Close() {
 // Serve answers on public, and on admin if that is not nil, until ctx ends.
 // Then it lets requests in flight finish, for a while.
 func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
-	stopped := make(chan error, 2)
+	stopped := make(chan error, 3)
 	var servers []*http.Server
 	start := func(l net.Listener, handler http.Handler) {
 		server := &http.Server{
@@ -200,6 +200,9 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { s.watch(watching) })
+	if folder, ok := s.config.Store.(*folderstore.Folder); ok {
+		watcher.Go(func() { stopped <- s.watchUsers(watching, folder) })
+	}
 	if s.scrubber != nil {
 		watcher.Go(func() { s.scrubber.Run(watching) })
 	}

@@ -3,6 +3,7 @@ package folderstore
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -42,6 +43,9 @@ const userPrefix = "user-"
 // usersDir has a second file for each user. Earlier releases look only there, and it needs no identity.
 const usersDir = "v1/state/users"
 
+// ErrUnrecorded is wrapped by the errors of Enter.
+var ErrUnrecorded = errors.New("so others could prune this daemon's copies")
+
 // Enter records users in usersDir, unless the store knows them. It does nothing while the store is not there.
 func (f *Folder) Enter(users ...User) (err error) {
 	if f.CheckOwn() == nil {
@@ -55,6 +59,15 @@ func (f *Folder) Enter(users ...User) (err error) {
 	return err
 }
 
+// EnterIfPruned is Enter for a store that records a provider's key. No other is pruned, so it may be served read-only.
+func (f *Folder) EnterIfPruned(users ...User) error {
+	known, _ := UsersOf(f.root) // a failing disk is no reason to stop
+	if len(known.Keys()) == 0 {
+		return nil
+	}
+	return f.Enter(slices.DeleteFunc(slices.Clone(users), func(u User) bool { return known[u] != nil })...)
+}
+
 func (f *Folder) enter(u User) error {
 	path := f.path(usersDir + "/" + string(u))
 	err := cmp.Or(makeFolder(f.StateDir()), makeFolder(f.path(usersDir)))
@@ -62,7 +75,7 @@ func (f *Folder) enter(u User) error {
 		err = durable.Ensure(path, nil)
 	}
 	if err != nil {
-		return fmt.Errorf("cannot make the empty file %s, which keeps others from pruning this daemon's copies: %w", path, err)
+		return fmt.Errorf("cannot make the empty file %s, %w: %w", path, ErrUnrecorded, err)
 	}
 	return nil
 }
