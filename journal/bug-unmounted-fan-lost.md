@@ -6,4 +6,4 @@
 - **Fix:** the daemon notes each such folder that it sees mounted. While one is bare, its copies are unavailable and it takes no upload, until `accept-loss`.
 - **Cost:** each health check looks up 256 names. A disk that was unmounted before this release first saw it is not known.
 - **Test:** `TestACopyIsNotLostWhileTheDiskOfItsFanIsUnmounted`.
-- **A test of the fix,** by another model, found that `hash` put links into the bare folder, which then passed for the disk. `hash` now stops there, and the same test covers it. An item that another program puts into the bare folder still makes it count as moved there.
+- **A test of the fix,** by another model, found that `hash` put links into the bare folder, which then passed for the disk. `hash` now stops there, and the same test covers it. An item that another program put there [did the same](bug-stray-item-proves-disk.md).

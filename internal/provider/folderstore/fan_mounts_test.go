@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestACopyIsNotLostWhileTheDiskOfItsFanIsUnmounted(t *testing.T) {
@@ -29,6 +30,7 @@ func TestACopyIsNotLostWhileTheDiskOfItsFanIsUnmounted(t *testing.T) {
 	if !isLost() {
 		t.Error("a file that was deleted from the mounted disk is not lost")
 	}
+	check(t, errors.Join(os.RemoveAll(filepath.Dir(path)), os.Mkdir(filepath.Dir(path), 0o755))) // the disk takes its files along
 	if table = nil; isLost() || put() == nil {
 		t.Error("the bare mount point proves a loss, or takes an upload")
 	}
@@ -63,4 +65,57 @@ func TestACopyIsNotLostWhileAnotherDiskIsMountedAtItsFan(t *testing.T) {
 		}
 		check(t, swapAndLook())
 	}
+}
+
+func TestOnlyItsOwnDiskOrACopyOfItProvesAFan(t *testing.T) {
+	data := []byte("data")
+	id := content.ID(data)
+	stray := id
+	stray[31]++
+	for name, c := range map[string]struct {
+		mounted, proves bool
+		fill            func(fan, disk string) error
+	}{
+		"a stray item in the bare mount point": {fill: func(fan, _ string) error { return os.WriteFile(filepath.Join(fan, stray.String()), nil, 0o600) }},
+		"an empty disk":                        {mounted: true, fill: func(_, _ string) error { return nil }},
+		"a copy on a new disk":                 {mounted: true, proves: true, fill: func(fan, disk string) error { return os.CopyFS(fan, os.DirFS(disk)) }},
+		"a copy on the store's disk":           {proves: true, fill: func(fan, disk string) error { return os.CopyFS(fan, os.DirFS(disk)) }},
+	} {
+		for _, stamps := range []bool{true, false} {
+			f, err := Open(t.TempDir())
+			check(t, err)
+			f.WholeVolume = func(string) (bool, error) { return stamps, nil }
+			ctx, path := t.Context(), f.path(content.ItemPath(id))
+			fan, disk := filepath.Dir(path), filepath.Join(t.TempDir(), "unmounted")
+			table := mounts{fan: "second"}
+			f.disks = newDisks(func() (mounts, error) { return table, nil })
+			check(t, errors.Join(storage.Put(ctx, f, id, 4, bytes.NewReader(data)), f.Health(ctx)))
+			check(t, errors.Join(os.Rename(fan, disk), os.Mkdir(fan, 0o755), c.fill(fan, disk), os.RemoveAll(path)))
+			if !c.mounted {
+				table = nil
+			}
+			f.noteMounts(ctx, []string{fan})
+			if _, err := storage.Look(ctx, f.OpenProven, id, content.Range{}); fault.IsLoss(err) != c.proves {
+				t.Errorf("%s, stamps %v: %v", name, stamps, err)
+			}
+		}
+	}
+}
+
+// A clone has every byte of its disk, and so its stamp and its ID. See journal/limit-disks-that-look-alike.md.
+//
+// Known issue (harm): If an older clone of a provider's disk is mounted in its place, the daemon admits as lost the
+// copies that only the absent disk has.
+// To avoid it: Keep clones unplugged, since the system may mount either of two disks that have one UUID.
+func TestKnownBugAnOlderCloneOfADiskPassesForIt(t *testing.T) {
+	dir, clone := t.TempDir(), filepath.Join(t.TempDir(), "clone")
+	f, err := Open(dir)
+	check(t, err)
+	ctx, items, id := t.Context(), f.path(storage.ItemsDir), content.ID([]byte("data"))
+	own, err := storage.Claim(ctx, f, true)
+	f.Expect(own.ID)
+	check(t, errors.Join(err, os.CopyFS(clone, os.DirFS(items)), storage.Put(ctx, f, id, 4, bytes.NewReader([]byte("data")))))
+	check(t, errors.Join(os.Rename(items, clone+"~"), os.Rename(clone, items)))
+	_, err = storage.Look(ctx, f.OpenProven, id, content.Range{})
+	knownbug.Expect(t, f.CheckOwn() == nil && fault.IsLoss(err), "the copy gives %v", err)
 }

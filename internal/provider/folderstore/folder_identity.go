@@ -120,8 +120,12 @@ func readStart(path string, limit int64) ([]byte, error) {
 }
 
 func (f *Folder) writeIdentity(dir string, i storage.Identity) error {
-	return durable.Replace(f.path(dir+"/"+storage.IdentityFile), 0o644, func(file *os.File) error {
-		_, err := file.Write(i.Encode())
+	return writeReadable(f.path(dir+"/"+storage.IdentityFile), i.Encode())
+}
+
+func writeReadable(path string, data []byte) error {
+	return durable.Replace(path, 0o644, func(file *os.File) error {
+		_, err := file.Write(data)
 		return errors.Join(err, durable.Chmod(file, 0o644)) // whatever the umask of root, the daemon must read it
 	})
 }
