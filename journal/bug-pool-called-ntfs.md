@@ -10,10 +10,9 @@
 Asking only whether a disk is behind the volume would not do: notes in a public repository report that DrivePool shows a virtual disk of 2 TB under a far larger volume.
 
 **Not checked** on Windows itself, or on a real pool. The test supplies the sizes. Under Wine the calls succeed and list no partition, which counts as a plain disk.
-A drive with no volume name first counted as a pool. Wine's added drives have none, so the test of a Windows provider failed, and asking by drive letter did not help.
-Such a drive counts as plain again: `TestKnownBugAPoolWithNoVolumeNameIsTakenForAPlainDisk`.
-A pool that is by chance as large as its virtual disk is still taken for a plain one.
+A drive with no volume name counts as a pool. That was undone once, because the test of a Windows provider failed: Wine names only the drives that it boots with, and the test added its own later. Asking by drive letter did not help. The test now adds them before Wine boots.
+A pool that is by chance as large as its virtual disk is [still taken for a plain one](limit-disks-that-look-alike.md).
 
-**Cost.** A volume with a quota, or one that does not fill its partition, needs `accept-loss` before the daemon admits an absent file.
+**Cost.** A volume with a quota or no name, or one that does not fill its partition, needs `accept-loss` before the daemon admits an absent file.
 
-**Test.** `TestAPoolThatCallsItselfNTFSAdmitsNoCopyOnAMissingDisk`.
+**Test.** `TestAPoolThatCallsItselfNTFSAdmitsNoCopyOnAMissingDisk`, `TestAPoolWithNoVolumeNameIsNoPlainDisk`.

@@ -48,6 +48,11 @@ func prepare() error {
 	// Wine starts services only from its second boot on.
 	for _, line := range []string{"wine wineboot --init", "wineserver --wait", "wineserver --persistent=120", "wine wineboot"} {
 		args := strings.Fields(line)
+		if line == "wine wineboot" {
+			if err := addDrives(); err != nil {
+				return err
+			}
+		}
 		if err := tool(args[0], args[1:]...).Run(); err != nil { // what it leaves running would hold a pipe for its output open
 			return fmt.Errorf("%s: %w", line, err)
 		}
@@ -61,6 +66,15 @@ func prepare() error {
 		}
 	}
 	_, err := stage.BuildInto(home, "auditmesh")
+	return err
+}
+
+// addDrives makes the drives that tests plug in. Windows gives every disk a volume name, and Wine only those that it boots with.
+func addDrives() (err error) {
+	for _, drive := range []string{"q:", "r:", "s:"} {
+		dir := home + "/drive_" + drive[:1]
+		err = errors.Join(err, os.Mkdir(dir, 0o755), os.Symlink(dir, home+"/dosdevices/"+drive))
+	}
 	return err
 }
 

@@ -42,7 +42,7 @@ type layout struct {
 	partitions  []uint64
 }
 
-// isPlain reports whether nothing shows the drive to be a pool. Wine gives a plain disk no name, or no partitions.
+// isPlain reports whether the drive has shown that it is no pool. Wine lists no partitions for a plain disk.
 func (l layout) isPlain() bool {
-	return !l.named || l.told && (len(l.partitions) == 0 || Fills(l.size, l.partitions))
+	return l.named && l.told && (len(l.partitions) == 0 || Fills(l.size, l.partitions))
 }
