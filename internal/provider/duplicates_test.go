@@ -30,6 +30,7 @@ func TestAHashedCopyIsLostOnlyWithItsLastDuplicate(t *testing.T) {
 		for name, harm := range map[string]func(path string) error{
 			"deleted":            os.Remove,
 			"its folder deleted": func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+			"its disk unplugged": func(path string) error { unplugFolderOf(t, path); return nil },
 			"edited":             func(path string) error { return os.WriteFile(path, randomBytes(2, size), 0o644) },
 			"cut":                func(path string) error { return os.Truncate(path, 150) },
 		} {
@@ -39,7 +40,7 @@ func TestAHashedCopyIsLostOnlyWithItsLastDuplicate(t *testing.T) {
 				check(t, harm(paths[harmed]))
 				d.survives(name, data)
 				check(t, os.Remove(paths[1-harmed]))
-				if name == "its folder deleted" { // its disk may only be unmounted
+				if name == "its disk unplugged" {
 					if d.settle(data); d.lost(data) != "unknown" {
 						t.Errorf("before the loss of the folder is accepted, the copy is %s", d.lost(data))
 					}

@@ -49,7 +49,11 @@ func (f *Folder) noteOriginal(id mesh.ItemID, name string) error {
 	file := hashedFile{name: name}
 	if name != linkTarget(f.path(content.ItemPath(id))) {
 		file.stamp = f.stampAbove(name)
-	} else if file.stamp, err = f.readSource(id); err != nil {
+		err = f.noteParents(filepath.Dir(name), file.stamp)
+	} else {
+		file.stamp, err = f.readSource(id)
+	}
+	if err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(files, named(name)); i >= 0 {

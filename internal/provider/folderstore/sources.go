@@ -2,6 +2,7 @@ package folderstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -54,7 +55,7 @@ func (f *Folder) stampAbove(name string) string {
 // noteSource records the folder of a link whose file has just been found right.
 func (f *Folder) noteSource(id mesh.ItemID, target string) error {
 	if now := f.stampAbove(target); now != "" {
-		return f.writeSource(id, now)
+		return cmp.Or(f.writeSource(id, now), f.noteParents(filepath.Dir(target), now))
 	}
 	return nil
 }
@@ -135,10 +136,13 @@ func (f *Folder) provePlace(ctx context.Context, id mesh.ItemID) error {
 }
 
 // proveSource returns nil unless an item is a link, and the folder of one of its sources fails to prove itself.
+// A spare whose folder was deleted is not awaited.
 func (f *Folder) proveSource(ctx context.Context, id mesh.ItemID) error {
 	files, err := f.sources(ctx, id)
 	for i := 0; i < len(files) && err == nil; i++ {
-		err = f.proveFolderOf(ctx, files[i])
+		if err = f.proveFolderOf(ctx, files[i]); err != nil && i > 0 && f.wasDeleted(ctx, filepath.Dir(files[i].name), files[i].stamp) {
+			err = nil
+		}
 	}
 	return err
 }
