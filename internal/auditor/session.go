@@ -120,6 +120,7 @@ func (n *node) runSession(ctx context.Context) error {
 	kept.Records, kept.Floor, kept.Damaged = records, s.floor, replay.Damage != nil
 	s.machine = s.resume(kept)
 	if err := overflow.Err(); err != nil { // the machine would take it for a loss from the log
+		cancel()
 		return err
 	}
 	s.connect()
