@@ -69,13 +69,13 @@ type follower struct {
 func newFollower(genesis *mesh.Genesis, options remote.Options) *follower {
 	pool := remote.New(genesis, options)
 	f := &follower{pool: pool, options: options, head: pool.Origin()}
-	f.restart(genesis.Charter, mesh.CatalogRef{}, map[keys.SignKey]bool{})
+	f.restart(genesis.Charter, pool.PendingFromStart(genesis.Catalog), map[keys.SignKey]bool{})
 	return f
 }
 
-// restart begins anew from the providers of a catalog version.
-func (f *follower) restart(charter *mesh.Charter, version mesh.CatalogRef, providers map[keys.SignKey]bool) {
-	f.keys, f.pending = providers, remote.PendingAfterRef(version, charter.Archive)
+// restart begins anew from the providers of a catalog version, and the changes after it.
+func (f *follower) restart(charter *mesh.Charter, pending *remote.Pending, providers map[keys.SignKey]bool) {
+	f.keys, f.pending = providers, pending
 	f.pending.Listed = func(p catalog.Provider) { f.keys[p.Key] = true }
 	f.setRoster(charter.Roster)
 }
@@ -137,7 +137,7 @@ func (f *follower) readVerdict(ctx context.Context) error {
 		}
 	}
 	f.head = head
-	f.restart(charter, head.Terms.Catalog, providers)
+	f.restart(charter, remote.PendingAfterRef(head.Terms.Catalog, charter.Archive), providers)
 	f.setRoster(next.Roster)
 	return nil
 }

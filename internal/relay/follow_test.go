@@ -14,21 +14,26 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
+func newServedMesh(t *testing.T, providers []catalog.Provider, items ...catalog.Item) *publishtest.Mesh {
+	founders := meshtest.New(4)
+	founders.Genesis.Charter.Params.MinRuns = 8
+	var m *publishtest.Mesh
+	for i := range founders.Genesis.Charter.Roster {
+		auditor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.Handler().ServeHTTP(w, r) }))
+		t.Cleanup(auditor.Close)
+		founders.Genesis.Charter.Roster[i].URL = auditor.URL
+	}
+	m = publishtest.New(t, catalogtest.Found(t, founders, providers, items))
+	return m
+}
+
 // A provider gets a copy, gives it up and is retired, with or without a verdict before each step.
 func TestARelayKeepsARetiredProviderWhileItIsChallenged(t *testing.T) {
 	for pauses := range 8 {
-		founders := meshtest.New(4)
-		founders.Genesis.Charter.Params.MinRuns = 8
-		var m *publishtest.Mesh
-		for i := range founders.Genesis.Charter.Roster {
-			auditor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.Handler().ServeHTTP(w, r) }))
-			t.Cleanup(auditor.Close)
-			founders.Genesis.Charter.Roster[i].URL = auditor.URL
-		}
 		providers := catalogtest.WithJobs(catalogtest.Providers(2))
 		without := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}}}
 		with := catalog.Item{ID: mesh.ItemID{1}, Size: 1, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
-		m = publishtest.New(t, catalogtest.Found(t, founders, providers, []catalog.Item{without}))
+		m := newServedMesh(t, providers, without)
 		leaver := providers[1]
 		leaver.Retired = true
 
@@ -58,5 +63,20 @@ func TestARelayKeepsARetiredProviderWhileItIsChallenged(t *testing.T) {
 		if epochs(3); forwards(running) {
 			t.Errorf("pauses %03b: the relay still forwards after an epoch in which the retirement was in force", pauses)
 		}
+	}
+}
+
+func TestARelayKnowsProvidersThatAKeyListedWhichWasRetiredBeforeTheFounding(t *testing.T) {
+	providers := catalogtest.WithJobs(catalogtest.Providers(2))
+	m := newServedMesh(t, providers[:1], catalog.Item{ID: mesh.ItemID{1}, Size: 1})
+	next, charter, anew := meshtest.Key("next"), *m.Genesis.Charter, *m.Genesis
+	charter.Archive = next.Public().Sign
+	m.Change(t, catalog.Draft{Charter: &charter})
+	m.Archive, anew.Charter, anew.Catalog = next, &charter, m.Version.Ref()
+	m.Change(t, catalog.Draft{Providers: providers[1:]})
+
+	f := newFollower(&anew, remote.Options{HTTP: http.DefaultClient, RosterHTTP: http.DefaultClient, Now: time.Now})
+	if err := f.pending.Read(t.Context(), f.auditors, func(mesh.ItemID) {}); err != nil || !f.keys[providers[0].Key] || !f.keys[providers[1].Key] {
+		t.Errorf("before the first verdict it knows %d of 2 providers: %v", len(f.keys), err)
 	}
 }

@@ -24,6 +24,39 @@ type Pending struct {
 	seq uint64
 	// tips has the root of each change seq that was met, and the key that may sign the next.
 	tips map[mesh.Hash]keys.SignKey
+
+	// founding has the changes that are known to lead to the genesis. oldest is the one before those, which is yet to be read from pool.
+	founding map[mesh.CatalogRef]bool
+	oldest   mesh.CatalogRef
+	pool     *Pool
+}
+
+// PendingFromStart begins with change 1. The changes up to the founding are known by their hashes, since the archive may have had other keys then.
+func (p *Pool) PendingFromStart(founding mesh.CatalogRef) *Pending {
+	return &Pending{founding: map[mesh.CatalogRef]bool{}, oldest: founding, pool: p}
+}
+
+func (p *Pending) traceFounding(ctx context.Context) error {
+	for p.oldest.Seq > 0 {
+		h, err := p.pool.ChangeHeader(ctx, p.oldest)
+		if err != nil {
+			return err
+		}
+		p.founding[p.oldest] = true
+		p.oldest = mesh.CatalogRef{Seq: h.Seq - 1, Root: h.Prev}
+	}
+	return nil
+}
+
+// follows reports whether a header is that of a next change.
+func (p *Pending) follows(h *catalog.Header) bool {
+	if h == nil || h.Seq != p.seq+1 {
+		return false
+	} else if h.Seq <= uint64(len(p.founding)) {
+		return p.founding[h.Ref()]
+	}
+	signer, found := p.tips[h.Prev]
+	return found && h.Signer == signer
 }
 
 // PendingAfter starts from a trusted version.
@@ -39,6 +72,9 @@ func PendingAfterRef(ref mesh.CatalogRef, archive keys.SignKey) *Pending {
 // later change. Any change that a quorum had taken before has then been read, as an
 // honest auditor is in both. A lying auditor can add items, until it is found out.
 func (p *Pending) Read(ctx context.Context, auditors []Server, edited func(mesh.ItemID)) error {
+	if err := p.traceFounding(ctx); err != nil {
+		return err
+	}
 	for {
 		next, err := p.survey(ctx, auditors)
 		if err != nil || len(next) == 0 {
@@ -77,10 +113,8 @@ func (p *Pending) survey(ctx context.Context, auditors []Server) (map[catalog.He
 			failures.add(a.from, a.err)
 			continue
 		}
-		if h := a.header; h != nil && h.Seq == seq {
-			if signer, follows := p.tips[h.Prev]; follows && h.Signer == signer {
-				next[*h] = append(next[*h], a.from)
-			}
+		if h := a.header; p.follows(h) {
+			next[*h] = append(next[*h], a.from)
 		}
 		if needed--; needed == 0 {
 			return next, nil
