@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 const (
@@ -39,19 +41,47 @@ func StoredCopies(a *archive.Archive) (Wanted, error) {
 	return Wanted{s.Copies, s.Inferred}, err
 }
 
-// UsualCopies returns how many copies place makes if it is given no number. A mesh with too few daemons for DefaultCopies gets one less.
+// UsualCopies returns how many copies place makes if it is given no number: the archive's, or the default if
+// it has never chosen one. A mesh with too few daemons for DefaultCopies gets one less, and so does one that has copies already.
 func UsualCopies(a *archive.Archive) (int, error) {
 	w, err := WantedCopies(a, 0)
-	if errors.Is(err, ErrCopiesUnknown) {
-		err = nil
-	}
 	switch {
-	case !w.Inferred:
+	case !w.Inferred || w.Copies > 1 || err != nil && !errors.Is(err, ErrCopiesUnknown):
 		return w.Copies, err
-	case w.Copies == 0 && countDaemons(a) >= DefaultCopies: // an archive that has copies is not raised to it unasked
-		return DefaultCopies, err
+	case w.Copies == 0 && countDaemons(a) >= DefaultCopies:
+		return DefaultCopies, nil
+	case w.Copies == 1: // which any inventory gives, whatever the archive wants
+		if chosen, unread := placedMost(a); chosen || unread != nil {
+			return w.Copies, cmp.Or(unread, err)
+		}
 	}
-	return max(w.Copies, DefaultCopies-1), err
+	return DefaultCopies - 1, nil
+}
+
+// placedMost reports whether the archive itself made the copies of most items. IDs are hashes, so the first are a fair sample.
+func placedMost(a *archive.Archive) (bool, error) {
+	const sample = 1000
+	var items int
+	var held []mesh.ItemID
+	errEnough := errors.New("the sample is complete")
+	err := a.Version.Items(func(it catalog.Item) error {
+		if settings.Is(it) {
+			return nil
+		}
+		if slices.ContainsFunc(it.Holders, func(h catalog.Holder) bool { return h.Due == 0 }) {
+			held = append(held, it.ID)
+		}
+		if items++; items == sample {
+			return errEnough
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errEnough) {
+		return false, err
+	}
+	inventoried, err := a.Inventoried(held)
+	placed := slices.DeleteFunc(inventoried, func(is bool) bool { return is })
+	return 2*len(placed) > items, err
 }
 
 func countDaemons(a *archive.Archive) (daemons int) {
@@ -144,21 +174,18 @@ func countHolders(a *archive.Archive) (usual, highest int, err error) {
 	return slices.MaxFunc(counts, func(x, y int) int { return items[x] - items[y] }), counts[0], nil
 }
 
-// copiesInCatalog returns the number of holders that most items have, or that the stored
-// names have if that is more. Those have the most that any place has asked for.
+// copiesInCatalog returns the number of holders that most items have. If some have more and no number
+// is asked for, the stored names must confirm it. Those have the most that any place has asked for.
 func copiesInCatalog(a *archive.Archive, asked int) (int, error) {
 	usual, highest, err := countHolders(a)
-	if err != nil || usual == 0 {
-		return 0, err
+	if err != nil || highest == usual || asked > 0 {
+		return usual, err
 	}
 	ofNames, err := names.CopiesOfOwnNames(a, supersededCopies(a))
-	switch {
-	case err != nil || asked > 0:
-		return max(usual, ofNames), err
-	case highest > usual && ofNames != usual:
-		return usual, fmt.Errorf("%w, and most items have %d while some have %d; give the number once, with --copies", ErrCopiesUnknown, usual, highest)
+	if err == nil && ofNames != usual {
+		err = fmt.Errorf("%w, and most items have %d while some have %d; give the number once, with --copies", ErrCopiesUnknown, usual, highest)
 	}
-	return usual, nil
+	return usual, err
 }
 
 // AdoptPolicy returns the policy that a repair works by, given what it asks for. It stores a number of

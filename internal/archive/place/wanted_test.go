@@ -133,3 +133,69 @@ func TestAFolderWithOnlyTheCatalogHasTheNumberOfCopiesWhoeverIsAbsent(t *testing
 		t.Errorf("it works by %+v", got)
 	}
 }
+
+func TestAnUpgradeKeepsTheNumberThatIsAskedThoughTheNamesHaveMore(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 4)
+	f.Write("early", []byte("early"))
+	f.Reimport()
+	must(PlaceWithNames(t.Context(), f.Archive, 4, f.How))
+	for i := range byte(5) {
+		listAt(f, "p0", mesh.ItemID{1 + i})
+		listAt(f, "p1", mesh.ItemID{1 + i})
+	}
+	forgetSettings(f)
+	if w, err := WantedCopies(f.Archive, 0); w.Copies != 2 || !errors.Is(err, ErrCopiesUnknown) {
+		t.Fatalf("unasked, it has %+v, %v", w, err)
+	}
+	got := must(AdoptPolicy(f.Archive, health.Policy{Copies: 2}, false)).Copies
+	if got != 2 {
+		t.Errorf("most items have 2 copies, 2 were asked for, and it keeps %d", got)
+	}
+}
+
+
+func TestAPlainPlaceKeepsTheTwoCopiesThatEveryItemHas(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 4)
+	f.ImportFiles(3)
+	must(Place(t.Context(), f.Archive, 2, f.How))
+	if got := must(UsualCopies(f.Archive)); got != 2 {
+		t.Fatalf("with its settings, it places %d copies", got)
+	}
+	forgetSettings(f)
+	got := must(UsualCopies(f.Archive))
+	if got != 2 {
+		t.Errorf("every item has 2 copies, and it places %d", got)
+	}
+}
+
+func TestAPlainPlaceKeepsOneCopyOnlyIfTheArchiveChoseThat(t *testing.T) {
+	t.Parallel()
+	f, _ := withOneCopy(t)
+	forgetSettings(f)
+	if got := must(UsualCopies(f.Archive)); got != 1 {
+		t.Errorf("the archive placed one copy of everything, and now places %d", got)
+	}
+	listAt(f, "p0", mesh.ItemID{1})
+	listAt(f, "p0", mesh.ItemID{2})
+	if got := must(UsualCopies(f.Archive)); got != 3 {
+		t.Errorf("most items are from an inventory, and it places %d copies", got)
+	}
+	listAt(f, "p1", mesh.ItemID{2})
+	if got, err := UsualCopies(f.Archive); got != 3 || err != nil {
+		t.Errorf("two inventories overlap, and it places %d copies, with %v", got, err)
+	}
+}
+
+func TestAPlainPlaceAsksForANumberThatTheItemsDoNotShow(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 3)
+	ids := f.ImportFiles(3)
+	must(Place(t.Context(), f.Archive, 2, f.How))
+	listAt(f, fmt.Sprint("p", 3-f.Item(ids[0]).Holders[0].Provider-f.Item(ids[0]).Holders[1].Provider), ids[0])
+	forgetSettings(f)
+	if got, err := UsualCopies(f.Archive); !errors.Is(err, ErrCopiesUnknown) {
+		t.Errorf("it places %d copies, with %v", got, err)
+	}
+}

@@ -167,7 +167,11 @@ func chooseCopies(cmd *cobra.Command, a *archive.Archive, copies int, folder str
 	case given:
 		return copies, nil
 	}
-	return place.UsualCopies(a)
+	usual, err := place.UsualCopies(a)
+	if stored, _ := place.StoredCopies(a); err == nil && (stored.Copies == 0 || stored.Inferred) && a.Totals().Placements > 0 {
+		cmd.PrintErrf("Nobody has stated the archive's number of copies, so 'place' takes %d; --copies states another.\n", usual)
+	}
+	return usual, err
 }
 
 // setFolderCopies gives a folder a number of its own, which is no less than the archive's. 0 takes it back.
