@@ -12,6 +12,7 @@
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
 //	damaged/        the copies in which the archive's own reads have met damage
 //	fetching/       the targets of long fetches, so that a later run goes on with them
+//	in-place*.json  caches: which copies inventories have brought to each daemon
 //	networks.json   a cache: the network of each provider's name
 //	founding-word   until a new mesh has been told to start
 //	last-verdict.json  the latest verdict that the archive has verified

@@ -34,6 +34,8 @@ type Copied struct {
 	Released uint64                           `json:"released"` // copies that were given up
 	Deferred uint64                           `json:"deferred"` // items left for later by MaxBytes
 	Failed   archive.Listing[archive.Problem] `json:"failed"`   // items that are not yet as asked
+	// Stuck has the items whose recorded moves cannot go on. Later repairs try them again.
+	Stuck archive.Listing[archive.Problem] `json:"stuck,omitzero"`
 	// Restored counts the items whose lost copies at stock servers were read whole, and listed again.
 	Restored uint64 `json:"restored,omitempty"`
 	// Shared counts the items with two copies that share a payee or a network, and AtNewcomers
@@ -73,6 +75,7 @@ type copier struct {
 	judge    atomic.Pointer[health.Judge]  // a cache; see step
 	settings *settings.Settings            // as of this pass
 	members  members
+	inPlace  *inPlace
 	policy   health.Policy // likewise
 	own      ownFindings
 	pool     *pool
@@ -90,6 +93,7 @@ type copier struct {
 	// superseded reports whether a later round has taken over the items that this one has not begun.
 	superseded func() bool
 	probed     bool
+	shrinking  bool // whether this pass moves some provider's excess
 	// looksUpAll makes it renew networksFile. Repair does, so that other commands need not.
 	looksUpAll bool
 	// unattended marks the service's copier; see placingLock.
@@ -103,6 +107,7 @@ type copier struct {
 	awaiting          int      // the items that this pass failed at only for want of a verdict
 	done              []result // since signed
 	signed            time.Time
+	stuck             map[mesh.ItemID]bool // the items whose recorded moves have failed in any pass
 }
 
 // work does the task that a goal has for each item of todo, in order, and signs what
@@ -196,10 +201,17 @@ func looksUnchanged(ctx context.Context, f names.File) bool {
 
 // newCopier returns a copier that is ready once refresh has run.
 func newCopier(a *archive.Archive, how transfer.Copying) *copier {
+	c := newPlanner(a, how)
+	c.uploader.HTTP = how.Fetcher.Pacing(new(pace.Uploads).Pace).HTTPClientFor(int(transfer.AtOnce(c.Parallel)))
+	return c
+}
+
+// newPlanner returns a copier that can plan tasks, and cannot reach a provider.
+func newPlanner(a *archive.Archive, how transfer.Copying) *copier {
 	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq, signed: a.Now(), networks: map[string]string{}}
 	c.tasks, c.budget, c.superseded = new(Tasks), NewBudget(how.MaxBytes), func() bool { return false }
 	c.pool = &pool{insist: how.Insist, busyPatience: cmp.Or(how.Busy, defaultBusy), records: map[mesh.ProviderID]*record{}}
-	c.uploader.HTTP = how.Fetcher.Pacing(new(pace.Uploads).Pace).HTTPClientFor(int(transfer.AtOnce(c.Parallel)))
+	c.stuck = map[mesh.ItemID]bool{}
 	return c
 }
 
@@ -222,14 +234,20 @@ func (c *copier) readNewest() (err error) {
 	if err := c.noteBasis(); err != nil {
 		return err
 	}
-	if c.settings, err = ReadSettings(a.Version); err != nil {
+	if err := c.readWishes(); err != nil {
 		return err
 	}
-	if c.members, err = readMembers(a); err != nil {
-		return err
-	}
-	c.known, c.uploader.Secret = a.Version.Providers(), a.Secret
+	c.uploader.Secret = a.Secret
 	c.newest.startAt(a)
 	c.reader, err = transfer.NewReader(a, c.Fetcher, nil)
+	return err
+}
+
+// readWishes takes up the providers of the archive's version, and what they and the archive have asked for.
+func (c *copier) readWishes() (err error) {
+	c.known = c.archive.Version.Providers()
+	if c.settings, err = readSettings(c.archive.Version); err == nil {
+		c.members, err = readMembers(c.archive)
+	}
 	return err
 }

@@ -57,6 +57,12 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 	g.aim.policy.Copies = max(g.aim.policy.Copies, c.settings.Copies) // another command may have raised it
 	g.aim.policy.More = Exceptions(c.archive)
 	c.policy = g.aim.policy
+	var blocked archive.Listing[archive.Problem]
+	if g.tidy {
+		if blocked, err = c.moveExcess(); err != nil {
+			return false, err
+		}
+	}
 	var shortIDs []mesh.ItemID
 	allCopies, allBytes := c.uploads, c.uploaded
 	todo, short, r := newBacklog(c.archive.Dir), 0, &c.report
@@ -69,6 +75,9 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 		}
 		if g.mend {
 			r.countSpread(c.pool.spread(plan.Holders(t.copies, plan.Copy.Stays), g.aim.policy.Wanted(it)))
+		}
+		if why := t.whyBlocked(); why != "" {
+			blocked.Add(c.problem(t, why))
 		}
 		if t.owed {
 			if short++; short <= maxShortNoted+1 {
@@ -94,7 +103,7 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 			return nil
 		})
 	}
-	c.changed, c.awaiting = false, 0
+	c.changed, c.awaiting, r.Stuck = false, 0, blocked
 	if c.MaxBytes == 0 {
 		c.archive.Expect(allCopies, allBytes)
 		defer c.archive.Expect(0, 0)
@@ -107,7 +116,7 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 func (c *copier) taskFor(g goal, it catalog.Item) task {
 	t := c.newTask(g.aim, it)
 	if leaving := leavingBy(c.settings, it); g.tidy && !t.owed && len(leaving) > 0 {
-		return c.newTask(aim{policy: g.aim.policy, leaving: leaving, optional: true, recorded: true}, it)
+		return c.moveTask(it, leaving)
 	}
 	if !g.mend || t.hasWork() || slices.ContainsFunc(t.copies, func(c plan.Copy) bool { return c.Stays() && c.State != plan.Good }) {
 		return t
@@ -129,6 +138,11 @@ func (c *copier) taskFor(g goal, it catalog.Item) task {
 	policy := g.aim.policy
 	policy.Copies = len(request.Staying) // so that a surplus is kept
 	return c.newTask(aim{policy: policy, leaving: []mesh.ProviderID{old}, optional: true, mending: true}, it)
+}
+
+// moveTask returns the work of an item's recorded moves.
+func (c *copier) moveTask(it catalog.Item, leaving []mesh.ProviderID) task {
+	return c.newTask(aim{policy: c.policy, leaving: leaving, optional: true, recorded: true}, it)
 }
 
 // leavingBy returns the holders that recorded moves take an item from.

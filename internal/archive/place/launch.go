@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -259,7 +258,7 @@ func (l *launcher) admit(ctx context.Context, t task) (int, error) {
 	case l.MaxBytes == 0 || size == 0 || wanted == 0:
 		return wanted, nil
 	case l.unattended && size > l.MaxBytes:
-		if t.owed {
+		if t.owed || t.aim.recorded {
 			l.fail(t, "it is larger than --max-bytes")
 		}
 		return 0, nil
@@ -283,8 +282,18 @@ func (c *copier) edit(change func(*Copied)) {
 	change(&c.report)
 }
 
+// fail reports a task. After the first failure of a recorded move, another pass may choose a different copy of the excess.
 func (c *copier) fail(t task, why string) {
-	c.edit(func(r *Copied) { r.Failed.Add(archive.Problem{What: t.item.ID.String(), Why: why}) })
+	problem := c.problem(t, why)
+	c.edit(func(r *Copied) {
+		if !t.aim.recorded {
+			r.Failed.Add(problem)
+			return
+		}
+		r.Stuck.Add(problem)
+		c.changed = c.changed || c.shrinking && !c.stuck[t.item.ID]
+		c.stuck[t.item.ID] = true
+	})
 }
 
 func (l *launcher) awaitRunning(ctx context.Context) error { return l.awaitSome(ctx, l.most) }

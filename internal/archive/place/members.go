@@ -14,7 +14,7 @@ import (
 
 // members is what the requests of providers mean for placement.
 type members struct {
-	invited, leaving map[mesh.ProviderID]bool
+	invited, leaving, setCapacity map[mesh.ProviderID]bool
 	// owners has the number of each provider's personal invitation.
 	owners map[mesh.ProviderID]uint32
 	// networks says where each provider's requests come from. A dry run may have no key to read that with.
@@ -65,8 +65,9 @@ func readMembers(a *archive.Archive) (m members, err error) {
 		return m, err
 	}
 	m.invited, m.leaving, m.owners = map[mesh.ProviderID]bool{}, leavers(a.Version, stored), map[mesh.ProviderID]uint32{}
+	m.setCapacity = map[mesh.ProviderID]bool{}
 	for id, member := range stored {
-		m.invited[id] = member.Invitation != 0
+		m.invited[id], m.setCapacity[id] = member.Invitation != 0, member.SetCapacity
 		if !invitations[member.Invitation].Open {
 			m.owners[id] = member.Invitation
 		}
@@ -87,39 +88,15 @@ func (m members) shareOwner(p mesh.ProviderID, others []mesh.ProviderID) bool {
 	return m.addresses.Shares(p, others)
 }
 
-// ReadSettings is settings.Read with the moves that providers have asked for: all copies of one that leaves,
-// and those beyond a capacity that it has set. They are not stored, so they end when the provider changes its mind.
-func ReadSettings(v *catalog.Version) (*settings.Settings, error) {
+// readSettings is settings.Read with a move of all that each leaver holds. That is not stored, so it ends when the provider changes its mind.
+func readSettings(v *catalog.Version) (*settings.Settings, error) {
 	s, errSettings := settings.Read(v)
 	stored, errMembers := settings.Members(v)
 	if err := cmp.Or(errSettings, errMembers); err != nil {
 		return nil, err
 	}
-	leaving := leavers(v, stored)
-	for _, p := range v.Providers() {
-		if member := stored[p.ID]; leaving[p.ID] {
-			s.Moves[settings.Move{From: p.ID}] = true
-		} else if member.SetCapacity && p.Capacity > 0 {
-			if err := moveExcess(v, s, p); err != nil {
-				return nil, err
-			}
-		}
+	for p := range leavers(v, stored) {
+		s.Moves[settings.Move{From: p}] = true
 	}
 	return s, nil
-}
-
-// moveExcess adds moves until a provider's other copies fit its capacity. It takes the copies in the
-// catalog's order, so that releasing some leaves the choice of the rest as it was.
-func moveExcess(v *catalog.Version, s *settings.Settings, p catalog.Provider) error {
-	held, err := v.Holdings(p.ID, catalog.Eventually)
-	if err != nil || held.Bytes <= p.Capacity {
-		return err
-	}
-	return v.HeldBy(p.ID, func(placed catalog.Placement) error {
-		if held.Bytes > p.Capacity {
-			s.Moves[settings.MoveOf(p.ID, placed.Item)] = true
-			held.Bytes -= placed.Size
-		}
-		return nil
-	})
 }

@@ -120,3 +120,20 @@ func TestACopyThatMayStayAfterAllGoesToNoOtherMachineOfItsOwner(t *testing.T) {
 	})
 	wantAfter(f, repair(f, calm()), 1, 1, 0, id, 3)
 }
+
+func TestAProviderThatAMoveEmptiedTakesALeaversCopiesIfNoOtherCan(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	id := f.ImportFiles(1)[0]
+	must(Place(t.Context(), f.Archive, 1, only(f.How, 0)))
+	wantAfter(f, move(f, "p0", f.How), 1, 1, 0, id, 1)
+	putRecords(f, func(e settings.Edits) { e.PutMember(1, settings.Member{Leaving: true}) })
+	got := repair(f, archivetest.NewHealth(0, 0))
+	left := held(f, 1)
+	if left > 0 {
+		wantAfter(f, move(f, "p1", f.How), 1, 1, 0, id, 0)
+	}
+	if left > 0 {
+		t.Errorf("the leaver keeps %d copies, and repair reports %d failures", left, got.Failed.Count)
+	}
+}

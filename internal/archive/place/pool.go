@@ -58,7 +58,10 @@ type record struct {
 }
 
 // fillPool offers the providers of the newest version. Those that were given up on stay so.
-func (c *copier) fillPool(h *health.Health) error {
+func (c *copier) fillPool(h *health.Health) (err error) {
+	if c.inPlace, err = findInPlace(c.archive, c.DryRun); err != nil {
+		return err
+	}
 	p, v := c.pool, c.archive.Version
 	p.providers, p.idle, p.inUse, p.onTrial, p.unused = v.Providers(), nil, nil, nil, nil
 	leaving := leavingProviders(c.archive)
@@ -85,12 +88,12 @@ func (c *copier) fillPool(h *health.Health) error {
 		}
 		offer.Open, offer.Held = p.insist || h.TakesCopies(host.ID), held.Bytes
 		if host.Capacity > 0 {
-			offer.Room = host.Capacity - min(held.Bytes, host.Capacity)
+			offer.Room = host.Capacity - min(c.inPlace.used(host.ID, held), host.Capacity)
 		}
 		emptying, lately := c.settings.Moves[settings.Move{From: host.ID}], !leaving[host.ID].IsZero()
-		offer.Leaving = emptying || lately && held.Placements == 0
+		offer.Leaving = emptying
 		// Otherwise it would get back just what a move has taken off it.
-		offer.Draining = offer.Leaving || v.ReleasedSince(host.ID, c.began)
+		offer.Draining = emptying || lately && held.Placements == 0 || v.ReleasedSince(host.ID, c.began)
 		offer.NoMending = emptying || lately || !h.Vouches(host.ID)
 		switch {
 		case offer.Open && held.Placements == 0:

@@ -88,9 +88,10 @@ func (c *copier) sign() error {
 // present settings. The caller holds the folder.
 func (c *copier) merge(done []result) error {
 	a, h := c.archive, c.askVerdict()
-	stored, errSettings := ReadSettings(a.Version)
+	stored, errSettings := readSettings(a.Version)
 	members, errMembers := readMembers(a)
-	if err := cmp.Or(errSettings, errMembers); err != nil {
+	excess, errExcess := c.excess(members)
+	if err := cmp.Or(errSettings, errMembers, errExcess); err != nil {
 		return err
 	}
 	more := Exceptions(a)
@@ -111,9 +112,13 @@ func (c *copier) merge(done []result) error {
 		}
 		r.aim.policy.Copies, r.aim.policy.More = max(r.aim.policy.Copies, stored.Copies), more
 		if r.aim.recorded { // the move may have been cancelled meanwhile
-			r.aim.leaving = leavingBy(stored, it)
+			fits := func(p mesh.ProviderID) bool { return excess[p] <= 0 }
+			r.aim.leaving = append(slices.DeleteFunc(slices.Clone(r.aim.leaving), fits), leavingBy(stored, it)...)
 		}
 		e := c.apply(h, members, it, r)
+		for _, p := range e.released {
+			excess[p] -= int64(it.Size)
+		}
 		if len(e.added)+len(e.released) > 0 {
 			edits, items = append(edits, e), append(items, e.item)
 		}

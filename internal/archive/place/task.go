@@ -130,26 +130,27 @@ func (c *copier) run(ctx context.Context, t task) *result {
 	var why string
 	var awaiting bool
 	switch {
-	case !t.owed || dropped || ctx.Err() != nil:
+	case !t.owed && !t.aim.recorded || dropped || ctx.Err() != nil:
 	case len(made) < need:
 		why = failure.Error()
+	case !t.owed:
 	case t.tries < t.step.Add || unreadable != nil:
 		// It is counted as deferred, or the next pass plans without the unreadable copy.
 	case t.aim.owes(copies, plan.Step{}) && len(step.Release) == 0 && !c.DryRun && !useful:
 		why = "the old copy stays listed: " + c.whyKept(h, t.item.ID, copies, t.aim.policy.Copies)
 		awaiting = plan.CoveredOnceVerified(copies, t.aim.policy.Copies)
 		if t.aim.numberUnknown() {
-			why, awaiting = "the old copy stays listed: the mesh has names that this folder has not read, and they may want more copies; run 'archive recover'", false
+			why, awaiting = "the old copy stays listed: "+whyNamesUnread, false
 		}
+	}
+	if why != "" {
+		c.fail(t, why)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.changed = c.changed || useful || len(made) > 0 || unreadable != nil
 	if awaiting {
 		c.awaiting++
-	}
-	if why != "" {
-		c.report.Failed.Add(archive.Problem{What: t.item.ID.String(), Why: why})
 	}
 	if !useful {
 		return nil
@@ -277,19 +278,24 @@ func (c *copier) addCopies(ctx context.Context, source *source, need int, restor
 	return added, cmp.Or(why, errNoTarget)
 }
 
-// rewrite overwrites up to need copies that are gone, at daemons that may be up. That includes
-// one that has lost all its copies: it is asked nothing, so it cannot pass until it has some back.
+// rewrite overwrites up to need copies that are gone.
 func (c *copier) rewrite(ctx context.Context, source *source, need int, restored []mesh.ProviderID) (rewritten []mesh.ProviderID) {
-	h := c.health.Load()
-	for _, held := range source.task.copies {
-		p := held.Provider
-		up := (h.Usable(p) || h.Untested(p)) && c.provider(p).Kind == catalog.Daemon
-		gone := held.State.Gone() && !held.Leaving && !slices.Contains(restored, p)
-		if len(rewritten) < need && gone && up && source.task.owed && c.copyTo(ctx, source, p) == nil {
+	for _, p := range c.rewritable(source.task) {
+		if len(rewritten) < need && !slices.Contains(restored, p) && c.copyTo(ctx, source, p) == nil {
 			rewritten = append(rewritten, p)
 		}
 	}
 	return rewritten
+}
+
+// rewritable returns the daemons that may be up, and whose copies of an owed item are gone. That includes
+// one that has lost all its copies: it is asked nothing, so it cannot pass until it has some back.
+func (c *copier) rewritable(t task) []mesh.ProviderID {
+	h := c.health.Load()
+	return plan.Holders(t.copies, func(held plan.Copy) bool {
+		p := held.Provider
+		return t.owed && held.State.Gone() && !held.Leaving && (h.Usable(p) || h.Untested(p)) && c.provider(p).Kind == catalog.Daemon
+	})
 }
 
 // errSpoiled means that an upload failed through no fault of the provider.

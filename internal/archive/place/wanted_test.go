@@ -154,7 +154,6 @@ func TestAnUpgradeKeepsTheNumberThatIsAskedThoughTheNamesHaveMore(t *testing.T) 
 	}
 }
 
-
 func TestAPlainPlaceKeepsTheTwoCopiesThatEveryItemHas(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 4)

@@ -34,7 +34,7 @@ type Provider struct {
 	Sleeps Hours
 	// Draining marks one that another command is emptying, or has just emptied. Others are preferred.
 	Draining bool
-	// Leaving marks one that is to give up all its copies, or has lately done so.
+	// Leaving marks one that is to give up all its copies.
 	Leaving bool
 	// NoMending marks one that no misplaced copy may move to.
 	NoMending bool

@@ -249,6 +249,9 @@ func (s *Service) copy(ctx context.Context, a *archive.Archive, r place.Round, r
 	if failed := got.Failed; failed.Count > 0 {
 		err = errors.Join(err, fmt.Errorf("%d items are still short of copies, such as %s: %s", failed.Count, failed.First[0].What, failed.First[0].Why))
 	}
+	if stuck := got.Stuck; stuck.Count > 0 {
+		err = errors.Join(err, fmt.Errorf("%d moves cannot go on, such as that of %s: %s", stuck.Count, stuck.First[0].What, stuck.First[0].Why))
+	}
 	return err
 }
 

@@ -71,14 +71,15 @@ func (w *watcher) look(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := w.count(a, place.WithOwnKnowledge(a, h).Judge(w.policy), changed); err != nil || !changed {
+	judge := place.WithOwnKnowledge(a, h).Judge(w.policy)
+	if err := w.count(a, judge, changed); err != nil || !changed {
 		return err
 	}
 	if h.Epoch != w.epoch && !w.How.DryRun {
 		observeHabits(a, h, w.schedule.Cutoff(h.Epoch))
 	}
 	w.catalog, w.epoch = a.Version.Ref(), h.Epoch
-	return w.showProviders(a, h)
+	return w.showProviders(ctx, a, judge)
 }
 
 // count updates the census. With note it also saves what the next place needs of that.
@@ -95,18 +96,18 @@ func (s *Service) count(a *archive.Archive, judge *health.Judge, note bool) erro
 	return nil
 }
 
-func (s *Service) showProviders(a *archive.Archive, h *health.Health) error {
-	failing, err := h.Failing(a.Version)
+func (s *Service) showProviders(ctx context.Context, a *archive.Archive, judge *health.Judge) error {
+	failing, err := judge.Health.Failing(a.Version)
 	if err != nil {
 		return err
 	}
 	s.metrics.setFailing(failing)
-	wanted, err := place.ReadSettings(a.Version)
+	outlook, err := place.LookAhead(ctx, a, judge)
 	if err != nil {
 		return err
 	}
 	moving := 0
-	err = place.EachMoving(a.Version, wanted, func(mesh.ProviderID, mesh.ItemID) { moving++ })
+	err = outlook.EachMoving(func(mesh.ProviderID, mesh.ItemID) { moving++ })
 	s.metrics.toMove.Set(float64(moving))
 	return err
 }

@@ -120,6 +120,7 @@ func (f *copyFlags) print(w io.Writer, got *place.Copied) {
 		made, released = "Would make", "release"
 	}
 	printProblems(w, "short of copies:", got.Failed)
+	printProblems(w, "stuck:", got.Stuck)
 	printProblems(w, "gave up on provider", got.StruckOut)
 	fmt.Fprintf(w, "%s %d copies (%s) and %s %d.\n", made, got.Copies.Count, humanize.IBytes(got.Bytes), released, got.Released)
 	if got.NamesStored {

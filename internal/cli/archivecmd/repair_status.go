@@ -2,6 +2,7 @@ package archivecmd
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +32,8 @@ type copiesStatus struct {
 	health.Counts
 	// Moving counts, by provider, the copies that recorded moves have yet to release.
 	Moving map[string]int `json:"moving,omitempty"`
+	// Stuck has the items that cannot get a copy, or cannot move.
+	Stuck archive.Listing[archive.Problem] `json:"stuck,omitzero"`
 	// Unreadable and LastCopy have the items with no good copy, and with one where more are wanted.
 	Unreadable archive.Listing[itemCopies] `json:"no_good_copy"`
 	LastCopy   archive.Listing[itemCopies] `json:"one_good_copy"`
@@ -56,7 +59,7 @@ imported and not yet placed, or has one while the archive wants more.`,
 			if err != nil {
 				return err
 			}
-			s, err := statusOf(a, judge)
+			s, err := statusOf(cmd.Context(), a, judge)
 			if err == nil {
 				err = display.Show(cmd, s, s.print)
 			}
@@ -68,18 +71,22 @@ imported and not yet placed, or has one while the archive wants more.`,
 	}
 }
 
-func statusOf(a *archive.Archive, judge *health.Judge) (*copiesStatus, error) {
+func statusOf(ctx context.Context, a *archive.Archive, judge *health.Judge) (*copiesStatus, error) {
 	s, providers := &copiesStatus{Epoch: judge.Health.Epoch, Copies: judge.Policy.Copies, AsListed: judge.Policy.AsListed, Moving: map[string]int{}}, a.Version.Providers()
 	s.Folders, _ = place.LoadFolderCopies(a) // a folder without the key cannot read them
-	wanted, err := place.ReadSettings(a.Version)
+	outlook, err := place.LookAhead(ctx, a, judge)
 	if err == nil {
-		err = place.EachMoving(a.Version, wanted, func(p mesh.ProviderID, _ mesh.ItemID) { s.Moving[providers[p].Name]++ })
+		err = outlook.EachMoving(func(p mesh.ProviderID, _ mesh.ItemID) { s.Moving[providers[p].Name]++ })
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s, a.Version.Items(func(it catalog.Item) error {
+	var short archive.Listing[mesh.ItemID]
+	err = a.Version.Items(func(it catalog.Item) error {
 		good, counted := s.Count(judge, it)
+		if s.ToRepair > int64(short.Count) {
+			short.Add(it.ID)
+		}
 		if !counted || good > 1 || good >= judge.Policy.Wanted(it) {
 			return nil
 		}
@@ -94,6 +101,10 @@ func statusOf(a *archive.Archive, judge *health.Judge) (*copiesStatus, error) {
 		}
 		return nil
 	})
+	if err == nil {
+		s.Stuck, err = outlook.Stuck(short.First)
+	}
+	return s, err
 }
 
 func (s *copiesStatus) print(w io.Writer) {
@@ -104,6 +115,7 @@ func (s *copiesStatus) print(w io.Writer) {
 	for _, line := range slices.Concat(sortedLines(s.Folders, "The files in %q are to have %d."), sortedLines(s.Moving, "Provider %q is to give up %d more copies.")) {
 		fmt.Fprintln(w, line)
 	}
+	printProblems(w, "stuck:", s.Stuck)
 	fmt.Fprint(w, "\nGOOD COPIES\tITEMS\n")
 	for good, items := range s.ByGood {
 		fmt.Fprintf(w, "%s\t%d\n", s.Label(good), items)

@@ -1,0 +1,42 @@
+package place
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+)
+
+// An export does not say which copies are hashed. See journal/bug-capacity-moves-hashed-copies.md.
+//
+// Known issue (harm): After an archive has started again from an export, it counts hashed data against a capacity
+// that its provider sets. It moves those copies away, and the provider loses their pay.
+// To avoid it: List the provider's own inventory before the export, or give a capacity that includes the hashed data.
+func TestKnownBugAnExportForgetsWhichCopiesAreHashed(t *testing.T) {
+	t.Parallel()
+	f, hashed := archivetest.NewFixture(t, 3), mesh.ItemID{1}
+	f.ImportFiles(1)
+	placeTwoCopies(f)
+	listAt(f, "p2", hashed)
+	var export bytes.Buffer
+	check(t, f.ExportInventory(&export, false))
+	moves := func(ownInventoryFirst bool) (moving bool) {
+		anew := archivetest.NewFixture(t, 3)
+		if ownInventoryFirst {
+			listAt(anew, "p2", hashed)
+		}
+		must(anew.ImportInventory(t.Context(), bytes.NewReader(export.Bytes()), archive.Inventory{}))
+		setCapacity(anew, 2, 1)
+		outlook := must(LookAhead(t.Context(), anew.Archive, calm().Judge(health.Policy{Copies: 1})))
+		check(t, outlook.EachMoving(func(_ mesh.ProviderID, id mesh.ItemID) { moving = moving || id == hashed }))
+		return moving
+	}
+	if moves(true) {
+		t.Fatal("the copy is to move, though its own inventory came first")
+	}
+	knownbug.Expect(t, moves(false), "the hashed copy is to move")
+}

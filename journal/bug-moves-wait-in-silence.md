@@ -1,0 +1,15 @@
+# Leavers and lower capacities waited with no error
+
+**Found by** independent tests of upgrades and of the life of a copy, by models. A volunteer stayed over its new capacity for 32 epochs, though ten small items could have moved. A leaver kept all its copies for 40 epochs, beside an empty provider. Nothing was logged.
+
+| cause | fix |
+|---|---|
+| The excess was the first copies by ID, whether or not they could move. | The planner chooses it: first the copies that are replaced already, then those that have a target. After a refusal it chooses again. |
+| Recorded moves never went to a provider that had been emptied in the last 7 days, though `move` did. | Such a provider is their last choice too. Only one that is still being emptied is barred, or two moves would pass a copy back and forth. |
+| Recorded moves were optional work, whose failures nobody reported. | `repair` and the service report them. `repair status` plans without asking any provider, and lists what has no target. |
+
+The choice of the excess is not stored. It stays the same while a release awaits audits, because replaced copies come first. At signing, a copy is released only while its provider is still over the capacity.
+
+**Cost.** A provider that was emptied and not yet retired can get a leaver's copies, if no other has room. `repair_incomplete` is 1 while a move is stuck.
+
+**Tests.** `TestAnItemThatCannotMoveStallsNoShrink`, `TestAShrinkPassesOverACopyThatItsTargetRefuses`, `TestAProviderThatAMoveEmptiedTakesALeaversCopiesIfNoOtherCan` and `TestWorkThatHasNoTargetIsReportedUntilItHasOne`.
