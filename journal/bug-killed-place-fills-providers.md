@@ -10,3 +10,5 @@ So the second run sent most items to other providers than the first had.
 Hashing each item to its providers would survive any change, but loses the even shares of the shuffled deck. It was not built.
 
 **Left open.** The choices differ once another change is signed, an upload fails, or a verdict changes who is preferred. A run signs every 10 minutes, so that much of its uploads can still lie unlisted until `prune`.
+
+[bug-planner-waits.md](bug-planner-waits.md) has the later work on what was left open.

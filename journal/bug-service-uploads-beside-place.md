@@ -15,3 +15,5 @@
 **Result.** A second run, with 9.1 MiB, took 134 s, and the service uploaded nothing.
 
 **Left open.** A service in another folder does not see the lock, and two runs of `place` still repeat each other's uploads. A `place` that is paused keeps the service from those items.
+
+[bug-planner-waits.md](bug-planner-waits.md) has the later work on what was left open.

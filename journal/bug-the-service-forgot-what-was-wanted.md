@@ -23,3 +23,5 @@ Still open: meanwhile it adds copies only up to the archive's number.
 
 A person signed with `--no-submit`, another folder signed, and the service caught up. Only its log told of the loss. It now leaves `set-aside.json`, and the next `archive submit` fails once.
 The service could have refused to catch up, but then repair would wait for a person. The note does not tell the service's own changes from a person's.
+
+[bug-planner-waits.md](bug-planner-waits.md) has the later work on what was left open.

@@ -20,3 +20,5 @@ A signed notice at the old reception would not reach a daemon that is off meanwh
 In a crit-bit tree a proof of absence ends at a leaf with the longest common prefix. So asking for a piece's prefix gives the piece, with no new format and no change at auditors. That is three or four small proofs for each verdict.
 
 **Left open.** A provider that returns gets copies only from repairs and new items, and no first 16.
+
+[bug-planner-waits.md](bug-planner-waits.md) has the later work on what was left open.

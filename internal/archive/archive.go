@@ -13,6 +13,8 @@
 //	damaged/        the copies in which the archive's own reads have met damage
 //	fetching/       the targets of long fetches, so that a later run goes on with them
 //	in-place*.json  caches: which copies inventories have brought to each daemon
+//	unlisted-copies-*  the copies that a running or killed command has made, and not signed
+//	aliases.json    the providers whose names lead to another's IP address
 //	networks.json   a cache: the network of each provider's name
 //	founding-word   until a new mesh has been told to start
 //	last-verdict.json  the latest verdict that the archive has verified

@@ -159,6 +159,9 @@ func (r *Register) Draft() (d catalog.Draft, err error) {
 		if is.trialRate != was.trialRate {
 			edits.PutTrialRate(id, is.trialRate)
 		}
+		if was.Retired && !is.Retired {
+			edits.PutReturn(id, r.version.Ref().Seq+1)
+		}
 		edits.PutMember(id, is.Member)
 	}
 	err = edits.AddTo(&d, r.version)

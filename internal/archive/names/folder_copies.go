@@ -16,13 +16,12 @@ type folderCopies struct {
 }
 
 // FolderCopies returns the number of copies that is wanted under each folder that has one, by absolute path.
-// It fails while the catalog lists a head that the folder lacks, since that may want more.
+// It fails while the catalog lists a head that the folder lacks, since that may want more. It then still gives the numbers that it has read.
 func FolderCopies(a *archive.Archive) (byFolder map[string]int, err error) {
 	err = with(a, func(s *state) error {
-		if len(s.unread) > 0 {
+		if byFolder = s.current.copies.byFolder; len(s.unread) > 0 {
 			return unreadError(s.unread[0].Head, errNotFetched)
 		}
-		byFolder = s.current.copies.byFolder
 		return nil
 	})
 	return byFolder, err

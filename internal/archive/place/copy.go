@@ -85,6 +85,8 @@ type copier struct {
 	outdated map[mesh.ItemID]bool              // of those, the ones that are only earlier or deleted versions
 	audited  map[mesh.ItemID][]mesh.ProviderID // see findAudited
 	begun    map[mesh.ItemID][]mesh.ProviderID // see findBegun
+	unlisted map[mesh.ItemID][]mesh.ProviderID // see findUnlisted
+	log      unlistedLog
 	newest   newestVersion
 	uploader upload.Uploader
 	// The service's copiers share these. budget has what is left of MaxBytes, after the copies that are made or under way.
@@ -104,6 +106,7 @@ type copier struct {
 	report            Copied
 	uploads, uploaded uint64   // the count and bytes of those confirmed, listed or not
 	changed           bool     // whether this pass has done or learnt anything
+	chooseAgain       bool     // whether a move has failed for the first time, while shrinking
 	awaiting          int      // the items that this pass failed at only for want of a verdict
 	done              []result // since signed
 	signed            time.Time

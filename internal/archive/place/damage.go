@@ -30,7 +30,7 @@ func forgetUnlistedDamage(a *archive.Archive) {
 // the damage that its reads have met, and which providers are listed at one address.
 func WithOwnKnowledge(a *archive.Archive, h *health.Health) *health.Health {
 	all := *h
-	all.Damaged, all.SharedAddresses = transfer.DamageNotes.List(a), sharedAddresses(a.Version)
+	all.Damaged, all.SharedAddresses = transfer.DamageNotes.List(a), sharedAddresses(a.Version, readAliases(a))
 	return &all
 }
 

@@ -32,6 +32,7 @@ func (c *copier) copyTo(ctx context.Context, s *source, target mesh.ProviderID) 
 	if c.DryRun {
 		return nil
 	}
+	c.log.note(c.archive, s.task.item, target, true)
 	err := errCannotFetch
 	serving := s.servingHolders(target)
 	assigned := len(serving) > 0 && (c.pool.fetches(target) || slices.Contains(c.begun[s.task.item.ID], target))
@@ -41,6 +42,9 @@ func (c *copier) copyTo(ctx context.Context, s *source, target mesh.ProviderID) 
 	unfetched := errors.Is(err, errCannotFetch)
 	if unfetched {
 		err = c.upload(ctx, s, target)
+	}
+	if err != nil {
+		c.log.note(c.archive, s.task.item, target, false)
 	}
 	switch {
 	case errors.Is(err, errDropped):

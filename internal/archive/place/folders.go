@@ -60,14 +60,13 @@ func (folders FolderCopies) Items(a *archive.Archive) (*health.Exceptions, error
 
 // Exceptions returns the items that do not get the archive's number of copies, or nil if there are none.
 // Those are the files whose folders have a number, and the items of the names while there is no daemon to upload them to.
-// Names that cannot be read must not stop a repair. They give Unknown, by which nothing is released.
+// Names that cannot be read must not stop a repair. They give Unknown, by which nothing is released. Copies are added by the numbers that were read.
 func Exceptions(a *archive.Archive) (more *health.Exceptions) {
-	folders, err := LoadFolderCopies(a)
-	if err == nil {
-		more, err = folders.Items(a)
-	}
-	if err != nil {
-		more = &health.Exceptions{Unknown: true}
+	folders, errUnread := LoadFolderCopies(a)
+	more, err := folders.Items(a)
+	if errUnread != nil || err != nil {
+		more = cmp.Or(more, new(health.Exceptions))
+		more.Unknown = true
 	}
 	if countDaemons(a) == 0 {
 		more = cmp.Or(more, new(health.Exceptions))

@@ -93,7 +93,10 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 	if err == nil && g.checked != nil {
 		g.checked(shortIDs)
 	}
-	if err != nil || r.Failed.Count > 0 && short == r.Failed.Count+int(r.Deferred+r.Outdated) {
+	if r.Stuck.Count == 0 {
+		r.Stuck = blocked
+	}
+	if err != nil || r.Failed.Count > 0 && short == r.Failed.Count+int(r.Deferred+r.Outdated) && (!c.chooseAgain || giveUp) {
 		return false, err // what the last pass failed at is not tried twice
 	}
 	r.Failed, r.Deferred, r.Outdated = archive.Listing[archive.Problem]{}, 0, 0
@@ -103,13 +106,13 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 			return nil
 		})
 	}
-	c.changed, c.awaiting, r.Stuck = false, 0, blocked
+	c.changed, c.chooseAgain, c.awaiting, r.Stuck = false, false, 0, blocked
 	if c.MaxBytes == 0 {
 		c.archive.Expect(allCopies, allBytes)
 		defer c.archive.Expect(0, 0)
 	}
 	err = c.work(ctx, todo, g)
-	return c.changed && !c.DryRun && !c.superseded(), err
+	return (c.changed || c.chooseAgain) && !c.DryRun && !c.superseded(), err
 }
 
 // taskFor returns the work that a goal has for an item, which may be none. Upkeep waits while the item is short of copies.

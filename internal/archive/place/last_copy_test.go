@@ -1,11 +1,13 @@
 package place
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -204,6 +206,22 @@ func TestTwoHoldersAtOneAddressAreOneCopy(t *testing.T) {
 	for _, name := range []string{"p0", "p1"} {
 		wantError(t, tryRelease(f, name, nil, calm()), "must keep")
 	}
+	wantAfter(f, must(Place(t.Context(), f.Archive, 2, by(f, calm()))), 1, 0, 0, id, 0, 1, 2)
+}
+
+func TestOneServerThatIsListedByNameAndByIPAddressIsOneCopy(t *testing.T) {
+	t.Parallel()
+	f, id := withOneCopy(t)
+	byName := strings.Replace(f.Version.Providers()[0].URL, "127.0.0.1", "localhost", 1)
+	check(t, f.EditProvider("p1", func(p *catalog.Provider) { p.URL = byName }))
+	f.How.Lookup = func(context.Context, string) ([]netip.Addr, error) {
+		return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
+	}
+	listAt(f, "p1", id)
+	for _, name := range []string{"p1", "p0"} {
+		wantError(t, tryRelease(f, name, nil, calm()), "must keep")
+	}
+	f.How.Lookup = func(context.Context, string) ([]netip.Addr, error) { return nil, os.ErrDeadlineExceeded }
 	wantAfter(f, must(Place(t.Context(), f.Archive, 2, by(f, calm()))), 1, 0, 0, id, 0, 1, 2)
 }
 

@@ -53,6 +53,7 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 	}
 	if slices.ContainsFunc(tasks, func(t task) bool { return t.step.Add > 0 }) {
 		c.findBegun()
+		c.findUnlisted(tasks)
 		c.probeIdle(ctx)
 	}
 	most := transfer.TasksAtOnce(c.Parallel, len(c.pool.inUse)+len(c.pool.idle))
@@ -63,6 +64,8 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 	if l.workers.Wait(); err == nil {
 		err = c.sign()
 	}
+	c.unlisted = nil
+	c.log.end(err == nil)
 	return cmp.Or(err, ctx.Err())
 }
 
@@ -291,7 +294,7 @@ func (c *copier) fail(t task, why string) {
 			return
 		}
 		r.Stuck.Add(problem)
-		c.changed = c.changed || c.shrinking && !c.stuck[t.item.ID]
+		c.chooseAgain = c.chooseAgain || c.shrinking && !c.stuck[t.item.ID]
 		c.stuck[t.item.ID] = true
 	})
 }

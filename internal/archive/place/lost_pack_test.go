@@ -139,3 +139,33 @@ func TestGivingUpAPackListsNoFileThatWasTakenBack(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadNamesKeepNoFolderShortOfItsCopies(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 3)
+	id := f.Write("vital/deed", []byte("deed"))
+	placeTwoCopies(f)
+	check(t, SetFolderCopies(t.Context(), f.Archive, f.DataPath("vital"), 3))
+	backup := f.KeepNames()
+	f.Write("thesis", []byte("thesis"))
+	f.Reimport()
+	must(StoreNames(t.Context(), f.Archive, 2, f.How))
+	head, _ := f.StoredNames()
+	putBack := hide(f, head)
+	backup()
+	copiesAfterRepair := func(unread bool) int {
+		if err := names.CatchUp(t.Context(), f.Archive, f.How.Fetcher); (err != nil) != unread {
+			t.Fatalf("fetching the names gives: %v", err)
+		}
+		repair(f, archivetest.NewHealth(0, 0, 0))
+		return len(f.Item(id).Holders)
+	}
+	copies := copiesAfterRepair(true)
+	putBack()
+	if later := copiesAfterRepair(false); later != 3 {
+		t.Fatalf("with the names read, the file has %d copies", later)
+	}
+	if copies < 3 {
+		t.Errorf("the file has %d of its folder's 3 copies", copies)
+	}
+}

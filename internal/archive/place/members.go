@@ -15,6 +15,8 @@ import (
 // members is what the requests of providers mean for placement.
 type members struct {
 	invited, leaving, setCapacity map[mesh.ProviderID]bool
+	// returns has the change that last brought each provider back from retirement.
+	returns map[mesh.ProviderID]uint64
 	// owners has the number of each provider's personal invitation.
 	owners map[mesh.ProviderID]uint32
 	// networks says where each provider's requests come from. A dry run may have no key to read that with.
@@ -22,30 +24,11 @@ type members struct {
 	addresses health.SharedAddresses
 }
 
-// sharedAddresses finds the providers that are listed at one address, as when a volunteer has joined again with a new key.
-func sharedAddresses(v *catalog.Version) health.SharedAddresses {
-	at, shared := map[string][]mesh.ProviderID{}, health.SharedAddresses{}
-	for _, p := range v.Providers() {
-		if !p.Retired {
-			address := archive.AddressOf(p.URL)
-			at[address] = append(at[address], p.ID)
-		}
-	}
-	for _, providers := range at {
-		for _, p := range providers {
-			if len(providers) > 1 {
-				shared[p] = providers
-			}
-		}
-	}
-	return shared
-}
-
 // leavers returns the providers that have asked to leave. It includes any other at a leaver's
 // address, since its copies may be in the store that the leaver will delete.
 func leavers(v *catalog.Version, stored map[mesh.ProviderID]settings.Member) map[mesh.ProviderID]bool {
 	leaving := map[mesh.ProviderID]bool{}
-	addresses := sync.OnceValue(func() health.SharedAddresses { return sharedAddresses(v) })
+	addresses := sync.OnceValue(func() health.SharedAddresses { return sharedAddresses(v, nil) })
 	for id, member := range stored {
 		if member.Leaving {
 			leaving[id] = true
@@ -58,7 +41,7 @@ func leavers(v *catalog.Version, stored map[mesh.ProviderID]settings.Member) map
 }
 
 func readMembers(a *archive.Archive) (m members, err error) {
-	m.addresses = sharedAddresses(a.Version)
+	m.addresses = sharedAddresses(a.Version, readAliases(a))
 	stored, errMembers := settings.Members(a.Version)
 	invitations, errInvitations := settings.Invitations(a.Version)
 	if err := cmp.Or(errMembers, errInvitations); err != nil || len(stored) == 0 {
@@ -72,7 +55,7 @@ func readMembers(a *archive.Archive) (m members, err error) {
 			m.owners[id] = member.Invitation
 		}
 	}
-	if a.LoadKey() == nil {
+	if m.returns, err = settings.Returns(a.Version); err == nil && a.LoadKey() == nil {
 		m.networks, err = settings.Networks(a.Version, a.Secret)
 	}
 	return m, err

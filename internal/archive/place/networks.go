@@ -80,7 +80,7 @@ func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, allLookupsTime)
 	defer cancel()
 	var mu sync.Mutex
-	networks := make(map[string]string, len(names))
+	networks, resolved := make(map[string]string, len(names)), make(map[string][]netip.Addr, len(names))
 	var lookups errgroup.Group
 	lookups.SetLimit(lookupsAtOnce)
 	for _, name := range names {
@@ -90,7 +90,7 @@ func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
 			addresses, err := c.Lookup(brief, name)
 			mu.Lock()
 			defer mu.Unlock()
-			if len(addresses) > 0 { // the least address, so that the order of the answer does not matter
+			if resolved[name] = addresses; len(addresses) > 0 { // the least address, so that the order of the answer does not matter
 				networks[name] = mesh.Network(slices.MinFunc(addresses, netip.Addr.Compare)).String()
 			} else if brief.Err() == nil && !Unanswered(err) {
 				networks[name] = name
@@ -99,6 +99,7 @@ func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
 		})
 	}
 	_ = lookups.Wait()
+	c.noteAliases(resolved)
 	return networks
 }
 

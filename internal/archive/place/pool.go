@@ -40,7 +40,7 @@ type pool struct {
 	idle      []mesh.ProviderID // open, and holding nothing
 	inUse     []mesh.ProviderID // open, and holding something
 	onTrial   []mesh.ProviderID // failed, and holding nothing
-	unused    []mesh.ProviderID // idle, and too new to have passed
+	unused    []mesh.ProviderID // idle, and too new to have passed, or back from retirement
 
 	mu      sync.Mutex
 	chooser *plan.Chooser
@@ -91,6 +91,7 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 			offer.Room = host.Capacity - min(c.inPlace.used(host.ID, held), host.Capacity)
 		}
 		emptying, lately := c.settings.Moves[settings.Move{From: host.ID}], !leaving[host.ID].IsZero()
+		returned := c.members.returns[host.ID] > v.LastRelease(host.ID)
 		offer.Leaving = emptying
 		// Otherwise it would get back just what a move has taken off it.
 		offer.Draining = emptying || lately && held.Placements == 0 || v.ReleasedSince(host.ID, c.began)
@@ -98,7 +99,7 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 		switch {
 		case offer.Open && held.Placements == 0:
 			p.idle = append(p.idle, host.ID)
-			if offer.Passed == 0 && !h.Vouches(host.ID) && v.LastRelease(host.ID) == 0 {
+			if returned && !emptying || offer.Passed == 0 && !h.Vouches(host.ID) && v.LastRelease(host.ID) == 0 {
 				p.unused = append(p.unused, host.ID)
 			}
 		case offer.Open:
@@ -122,6 +123,13 @@ func (p *pool) reserve(r plan.Request) (mesh.ProviderID, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.chooser.Choose(r)
+}
+
+// reserveAt counts bytes against one provider, if it has room for them.
+func (p *pool) reserveAt(id mesh.ProviderID, size uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.chooser.Reserve(id, size)
 }
 
 // cancel gives back the bytes of a reservation that was not used, unless the provider said that it is full.

@@ -94,7 +94,7 @@ type release struct {
 }
 
 // plan returns a task for each item, by the newest version and verdict.
-func (r *release) plan(provider string, ids []mesh.ItemID) (tasks []task, err error) {
+func (r *release) plan(ctx context.Context, provider string, ids []mesh.ItemID) (tasks []task, err error) {
 	if err := r.readNewest(); err != nil {
 		return nil, err
 	}
@@ -104,6 +104,7 @@ func (r *release) plan(provider string, ids []mesh.ItemID) (tasks []task, err er
 	r.aim = aim{policy: health.Policy{Copies: 1}, leaving: []mesh.ProviderID{r.from.ID}}
 	_, err = r.archive.EachHeld(provider, ids, func(it catalog.Item) error { tasks = append(tasks, task{item: it}); return nil })
 	r.askVerdict()
+	r.findNetworks(ctx, r.known) // which finds the aliases too
 	for i, t := range tasks {
 		tasks[i] = r.newTask(r.aim, t.item)
 	}
@@ -112,13 +113,13 @@ func (r *release) plan(provider string, ids []mesh.ItemID) (tasks []task, err er
 
 // gatherProofs proves one other copy of each item. It reads no copy whole if the verdict already rules some item out.
 func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.ItemID) error {
-	tasks, err := r.plan(provider, ids)
+	tasks, err := r.plan(ctx, provider, ids)
 	cleared := false
 	for _, t := range tasks {
 		cleared = t.step.Prove == 0 && r.recheckDamage(ctx, t) || cleared
 	}
 	if cleared {
-		tasks, err = r.plan(provider, ids)
+		tasks, err = r.plan(ctx, provider, ids)
 	}
 	if err != nil {
 		return err

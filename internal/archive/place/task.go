@@ -199,14 +199,15 @@ func (t task) request(have, barred []mesh.ProviderID) plan.Request {
 }
 
 // choose reserves the providers that a task tries first. Tasks call it in order, before they run side by side.
-// So a run that follows a killed one chooses the same providers, where its unlisted uploads take up room already.
+// So a dry run chooses the same. Those that have all or part of a copy from an earlier run come first.
 func (c *copier) choose(t task) (chosen []mesh.ProviderID) {
 	if t.only != nil {
 		return nil
 	}
+	c.unreserve(t, c.unlisted[t.item.ID])
 	for len(chosen) < t.tries {
 		request := t.request(chosen, nil)
-		request.Begun = c.begun[t.item.ID]
+		request.Begun = slices.Concat(c.unlisted[t.item.ID], c.begun[t.item.ID])
 		target, found := c.pool.reserve(request)
 		if !found {
 			break

@@ -280,6 +280,15 @@ func (c *Chooser) take(id mesh.ProviderID, size uint64) mesh.ProviderID {
 	return id
 }
 
+// Reserve takes a copy's size off one provider's room. It reports false if that is too small.
+func (c *Chooser) Reserve(id mesh.ProviderID, size uint64) bool {
+	if int(id) >= len(c.seats) || c.seats[id].Room < size {
+		return false
+	}
+	c.take(id, size)
+	return true
+}
+
 // GiveBack returns the room of a copy that was chosen and not made.
 func (c *Chooser) GiveBack(id mesh.ProviderID, size uint64) {
 	if s := &c.seats[id]; s.Room != Unlimited {

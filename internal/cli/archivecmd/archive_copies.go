@@ -73,11 +73,13 @@ func (f *copyFlags) prepare(cmd *cobra.Command, a *archive.Archive) (err error) 
 	if cmd.Flags().Changed("max-bytes") && f.MaxBytes == 0 {
 		return exit.UsageError(errors.New("--max-bytes must be above 0; --dry-run copies nothing"))
 	}
-	f.Lookup = func(ctx context.Context, host string) ([]netip.Addr, error) {
-		return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	}
+	f.Lookup = lookUpHost
 	f.Fetcher, err = f.mesh.Fetcher(a)
 	return err
+}
+
+func lookUpHost(ctx context.Context, host string) ([]netip.Addr, error) {
+	return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 }
 
 // copying returns a RunE that makes copies, and delivers the change that lists them.

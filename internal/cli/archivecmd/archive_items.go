@@ -174,7 +174,7 @@ unless two have long been audited and their daemons can verify them.
 			if err != nil {
 				return outcome{}, err
 			}
-			return outcome{}, place.Release(cmd.Context(), a, args[0], ids, transfer.Copying{Fetcher: fetcher, Verdict: watch.latestOrLate, ReportDamage: watch.reportDamage})
+			return outcome{}, place.Release(cmd.Context(), a, args[0], ids, transfer.Copying{Fetcher: fetcher, Lookup: lookUpHost, Verdict: watch.latestOrLate, ReportDamage: watch.reportDamage})
 		}),
 	})
 	reach.Add(cmd)
