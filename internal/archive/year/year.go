@@ -3,7 +3,7 @@
 // Packages health and plan make every decision, as they do for the service. The rest is a model:
 //
 //   - Time goes in hours. A bulletin shows who is down in this hour, and a verdict who was down in the last.
-//   - A copy takes the rest of the hour, and needs one holder that is up. Nothing queues.
+//   - A copy takes the rest of the hour, and needs one holder that is up. It fails if all holders have left by then. Nothing queues.
 //   - Providers have room without limit, so no surplus is trimmed unless the scenario says so.
 //   - No copy rots, no auditor lies, and the archive has no originals.
 package year
@@ -61,6 +61,7 @@ type item struct {
 	holders    []catalog.Holder
 	edited     int32 // the hour of its last change
 	existing   uint8 // its listed copies at providers that have not left
+	arriving   uint8 // how many of its holders, at the end, have only begun their copies
 	unreadable bool
 }
 
@@ -229,10 +230,29 @@ func (w *world) judgeProviders() {
 func (w *world) planDueItems() {
 	for i, due := range w.due {
 		if due {
+			w.finishCopies(int32(i))
 			w.observe(&w.items[i])
 			w.due[i] = w.plan(int32(i))
 		}
 	}
+}
+
+// finishCopies ends the copies that an item began in the last hour. Outcome.Lost counts that hour as one at risk.
+func (w *world) finishCopies(index int32) {
+	it := &w.items[index]
+	sources := len(it.holders) - int(it.arriving)
+	it.arriving = 0
+	stays := func(h catalog.Holder) bool { return !w.machines[h.Provider].left }
+	for sources > 0 && len(it.holders) > sources && !slices.ContainsFunc(it.holders[:sources], stays) {
+		w.unlist(index, it.holders[sources].Provider)
+	}
+}
+
+func (w *world) unlist(index int32, p mesh.ProviderID) {
+	it, m := &w.items[index], &w.machines[p]
+	m.items = slices.DeleteFunc(m.items, func(i int32) bool { return i == index })
+	it.holders = slices.DeleteFunc(it.holders, func(h catalog.Holder) bool { return h.Provider == p })
+	it.edited = int32(w.hour)
 }
 
 // observe brings the counts up to date with what is true of an item.
@@ -279,10 +299,7 @@ func (w *world) plan(index int32) (again bool) {
 		step = plan.Item(copies, w.Policy.Copies)
 	}
 	for _, p := range step.Release {
-		m := &w.machines[p]
-		m.items = slices.DeleteFunc(m.items, func(i int32) bool { return i == index })
-		it.holders = slices.DeleteFunc(it.holders, func(h catalog.Holder) bool { return h.Provider == p })
-		it.edited = int32(w.hour)
+		w.unlist(index, p)
 	}
 	if step.Add > 0 && (!it.unreadable || w.hour == 0) {
 		w.addCopies(index, copies, step.Add)
@@ -305,6 +322,7 @@ func (w *world) addCopies(index int32, copies []plan.Copy, n int) {
 		r.Staying, r.Barred = append(r.Staying, p), append(r.Barred, p)
 		w.machines[p].items = append(w.machines[p].items, index)
 		it.holders, it.edited = append(it.holders, catalog.Holder{Provider: p}), int32(w.hour)
+		it.arriving++
 		w.made++
 	}
 }

@@ -82,3 +82,24 @@ func BenchmarkAYear(b *testing.B) {
 		})
 	}
 }
+
+// Quick repair makes losses so rare that only volunteers who stay for weeks give enough to count.
+func TestTheExpectedLossesAreThoseCountedWithUrgentRepairs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates two years")
+	}
+	t.Parallel()
+	for name, s := range map[string]Scenario{
+		"by verdicts":  {Volunteers: Volunteers{Leaving: 1.5, Outages: 2}, NoBulletins: true},
+		"by bulletins": {Volunteers: Volunteers{Leaving: 2.5, Outages: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s.Items, s.Providers, s.Policy = 1300, 300, health.Policy{Copies: 2, Patience: 48}
+			out := run(t, s)
+			if expected := out.Lost * float64(s.Items); out.Counted < 200 || math.Abs(expected/float64(out.Counted)-1) > 0.2 {
+				t.Errorf("%.0f losses were expected, and %d counted", expected, out.Counted)
+			}
+		})
+	}
+}
