@@ -19,6 +19,8 @@ type aim struct {
 	upTo int
 	// leaving are holders that are to give up their copies.
 	leaving []mesh.ProviderID
+	// barred are providers that get no new copy.
+	barred []mesh.ProviderID
 	// lost are holders that the archive itself has found to lack the item.
 	lost []mesh.ProviderID
 	// at, unless nil, admits the providers of which one must end with a copy.

@@ -75,6 +75,7 @@ type copier struct {
 	judge    atomic.Pointer[health.Judge]  // a cache; see step
 	settings *settings.Settings            // as of this pass
 	members  members
+	over     map[mesh.ProviderID]int64 // see excess
 	inPlace  *inPlace
 	policy   health.Policy // likewise
 	own      ownFindings
@@ -95,7 +96,6 @@ type copier struct {
 	// superseded reports whether a later round has taken over the items that this one has not begun.
 	superseded func() bool
 	probed     bool
-	shrinking  bool // whether this pass moves some provider's excess
 	// looksUpAll makes it renew networksFile. Repair does, so that other commands need not.
 	looksUpAll bool
 	// unattended marks the service's copier; see placingLock.
@@ -106,7 +106,7 @@ type copier struct {
 	report            Copied
 	uploads, uploaded uint64   // the count and bytes of those confirmed, listed or not
 	changed           bool     // whether this pass has done or learnt anything
-	chooseAgain       bool     // whether a move has failed for the first time, while shrinking
+	chooseAgain       bool     // whether a move has failed for the first time, while some provider is over its capacity
 	awaiting          int      // the items that this pass failed at only for want of a verdict
 	done              []result // since signed
 	signed            time.Time

@@ -31,7 +31,7 @@ func (c *copier) excess(m members) (map[mesh.ProviderID]int64, error) {
 // They are not stored, so they end when the provider changes its mind. It returns the providers whose excess is not known.
 func (c *copier) moveExcess() (unknown archive.Listing[archive.Problem], err error) {
 	over, err := c.excess(c.members)
-	c.shrinking = len(over) > 0
+	c.over = over
 	room := rehearsal{copier: c}
 	defer room.end()
 	for _, p := range c.known {
@@ -58,7 +58,9 @@ func (c *copier) chooseExcess(p mesh.ProviderID, bytes int64, room *rehearsal) e
 		func(t task) bool { return c.settings.Leaves(p, t.item.ID) },
 		func(t task) bool { return t.step.Add == 0 },
 		func(t task) bool { return !c.stuck[t.item.ID] && len(t.serving(nil)) > 0 && room.finds(t) },
-		func(task) bool { return true }, // which will be reported
+		// The rest will be reported, with the refusals first.
+		func(t task) bool { return c.stuck[t.item.ID] },
+		func(task) bool { return true },
 	} {
 		if bytes <= 0 {
 			break

@@ -143,9 +143,14 @@ func (c *copier) taskFor(g goal, it catalog.Item) task {
 	return c.newTask(aim{policy: policy, leaving: []mesh.ProviderID{old}, optional: true, mending: true}, it)
 }
 
-// moveTask returns the work of an item's recorded moves.
+// moveTask returns the work of an item's recorded moves. The archive's own moves do not refill a provider
+// that it has just emptied. A volunteer is not kept waiting for that.
 func (c *copier) moveTask(it catalog.Item, leaving []mesh.ProviderID) task {
-	return c.newTask(aim{policy: c.policy, leaving: leaving, optional: true, recorded: true}, it)
+	a := aim{policy: c.policy, leaving: leaving, optional: true, recorded: true}
+	if !slices.ContainsFunc(leaving, func(p mesh.ProviderID) bool { return c.members.leaving[p] || c.over[p] > 0 }) {
+		a.barred = c.pool.emptied
+	}
+	return c.newTask(a, it)
 }
 
 // leavingBy returns the holders that recorded moves take an item from.

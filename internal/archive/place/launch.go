@@ -294,7 +294,7 @@ func (c *copier) fail(t task, why string) {
 			return
 		}
 		r.Stuck.Add(problem)
-		c.chooseAgain = c.chooseAgain || c.shrinking && !c.stuck[t.item.ID]
+		c.chooseAgain = c.chooseAgain || len(c.over) > 0 && !c.stuck[t.item.ID]
 		c.stuck[t.item.ID] = true
 	})
 }

@@ -101,6 +101,9 @@ func (t task) whyBlocked() string {
 
 // problem says why a task cannot be done, and for a recorded move whom that keeps waiting.
 func (c *copier) problem(t task, why string) archive.Problem {
+	if len(t.aim.barred) > 0 && why == errNoTarget.Error() {
+		why += "; 'archive move' also tries those that were emptied in the last 7 days"
+	}
 	if t.aim.recorded {
 		why = fmt.Sprintf("it cannot move off %q: %s", c.provider(t.aim.leaving[0]).Name, why)
 	}

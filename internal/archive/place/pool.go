@@ -40,6 +40,7 @@ type pool struct {
 	idle      []mesh.ProviderID // open, and holding nothing
 	inUse     []mesh.ProviderID // open, and holding something
 	onTrial   []mesh.ProviderID // failed, and holding nothing
+	emptied   []mesh.ProviderID // lately, by a move or a release
 	unused    []mesh.ProviderID // idle, and too new to have passed, or back from retirement
 
 	mu      sync.Mutex
@@ -63,7 +64,7 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 		return err
 	}
 	p, v := c.pool, c.archive.Version
-	p.providers, p.idle, p.inUse, p.onTrial, p.unused = v.Providers(), nil, nil, nil, nil
+	p.providers, p.idle, p.inUse, p.onTrial, p.unused, p.emptied = v.Providers(), nil, nil, nil, nil, nil
 	leaving := leavingProviders(c.archive)
 	p.holding = make([]bool, len(p.providers))
 	offers := make([]plan.Provider, len(p.providers))
@@ -92,9 +93,12 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 		}
 		emptying, lately := c.settings.Moves[settings.Move{From: host.ID}], !leaving[host.ID].IsZero()
 		returned := c.members.returns[host.ID] > v.LastRelease(host.ID)
-		offer.Leaving = emptying
+		emptied := lately && held.Placements == 0
+		if offer.Leaving = emptying; emptied {
+			p.emptied = append(p.emptied, host.ID)
+		}
 		// Otherwise it would get back just what a move has taken off it.
-		offer.Draining = emptying || lately && held.Placements == 0 || v.ReleasedSince(host.ID, c.began)
+		offer.Draining = emptying || emptied || v.ReleasedSince(host.ID, c.began)
 		offer.NoMending = emptying || lately || !h.Vouches(host.ID)
 		switch {
 		case offer.Open && held.Placements == 0:

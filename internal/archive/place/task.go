@@ -187,7 +187,7 @@ func (t task) request(have, barred []mesh.ProviderID) plan.Request {
 	// A copy that is being mended counts as staying, so that the new one lies apart from it too.
 	staying := plan.Holders(t.copies, func(c plan.Copy) bool { return c.Stays() || t.aim.mending && c.Leaving })
 	holders := slices.Concat(archive.HolderIDs(t.item), have)
-	barred = slices.Concat(holders, barred)
+	barred = slices.Concat(holders, barred, t.aim.barred)
 	for _, p := range holders {
 		barred = append(barred, t.addresses[p]...)
 	}

@@ -184,8 +184,10 @@ func TestNoCopyIsGivenUpWhileAFoldersNumberCannotBeRead(t *testing.T) {
 	f.Reimport()
 	putBack()
 
-	repair(f, calm())
-	f.WantCopies(3, precious)
+	if got := repair(f, calm()); got.Released > 0 {
+		t.Errorf("repair gives %+v", got)
+	}
+	f.WantCopies(4, precious) // the three that it had, and the move's new one
 }
 
 func TestRepairDoesNotRefillAProviderThatWasJustEmptied(t *testing.T) {

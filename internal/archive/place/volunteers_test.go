@@ -133,32 +133,36 @@ func (w *town) round() *Copied {
 	return got
 }
 
-// review checks that no item is lost, and that each provider that has copies to give up is reported, and could not be rid of one.
-func (w *town) review(got *Copied) {
+// reviewRound does a round, and checks that no item is lost. A provider that still has copies to give up must be reported, and none of them may have anywhere to go.
+func (w *town) reviewRound() {
 	members, moves := must(settings.Members(w.Version)), must(settings.Read(w.Version)).Moves
+	got := w.round()
 	emptying := func(p mesh.ProviderID) bool { return members[p].Leaving || moves[settings.Move{From: p}] }
-	var roomy int
+	used := func(p mesh.ProviderID) uint64 { return must(w.Version.Holdings(p, catalog.Eventually)).Bytes }
+	fits := func(p catalog.Provider, more uint64) bool { return p.Capacity == 0 || used(p.ID)+more <= p.Capacity }
+	problems, status := slices.Concat(got.Stuck.First, got.Failed.First), stuckByStatus(w.Fixture, archivetest.NewHealth(w.failed...), w.ids...)
+	// Only a daemon knows that released copies still fill it, and the status asks none.
+	refused := slices.ContainsFunc(problems, func(p archive.Problem) bool { return !strings.Contains(p.Why, errNoTarget.Error()) })
 	for _, p := range w.Version.Providers() {
-		if !p.Retired && w.failed[p.ID] == 0 && !emptying(p.ID) && p.Capacity%ample == 0 {
-			roomy++
-		}
-	}
-	status := stuckByStatus(w.Fixture, archivetest.NewHealth(w.failed...), w.ids...)
-	for _, p := range w.Version.Providers() {
-		over := members[p.ID].SetCapacity && must(w.Version.Holdings(p.ID, catalog.Eventually)).Bytes > p.Capacity
-		if w.failed[p.ID] > 0 || !over && (!emptying(p.ID) || !must(w.Version.HoldsAny(p.ID))) {
+		if w.failed[p.ID] > 0 || fits(p, 0) && (!emptying(p.ID) || !must(w.Version.HoldsAny(p.ID))) {
 			continue
 		}
-		concerns := func(problem archive.Problem) bool {
-			return slices.ContainsFunc(w.ids, func(id mesh.ItemID) bool {
-				return id.String() == problem.What && must(w.Version.Holds(p.ID, id, catalog.Eventually))
+		asked, reported := members[p.ID].Leaving || !fits(p, 0), false
+		check(w.T, w.Version.HeldBy(p.ID, func(held catalog.Placement) error {
+			reported = reported || slices.ContainsFunc(problems, func(p archive.Problem) bool { return p.What == held.Item.String() })
+			homes := slices.DeleteFunc(slices.Clone(w.Version.Providers()), func(to catalog.Provider) bool {
+				_, holds := w.Item(held.Item).Holder(to.ID)
+				spared := !asked && used(to.ID) == 0 && !leavingProviders(w.Archive)[to.ID].IsZero()
+				takes := !spared && fits(to, held.Size) && (!refused || fits(to, ample/2))
+				return to.Retired || w.failed[to.ID] > 0 || emptying(to.ID) || !fits(to, 0) || !holds && !takes
 			})
-		}
-		problems := slices.DeleteFunc(slices.Concat(got.Stuck.First, got.Failed.First), func(p archive.Problem) bool { return !concerns(p) })
-		// Only a daemon knows that released copies still fill it, and the status asks none.
-		refused := slices.ContainsFunc(slices.Concat(got.Stuck.First, got.Failed.First), func(p archive.Problem) bool { return !strings.HasSuffix(p.Why, errNoTarget.Error()) })
-		if roomy >= townCopies || len(problems) == 0 || !refused && status.Count == 0 {
-			w.T.Fatalf("%s waits while %d others have room. Repair reports %+v, and the status %+v, after %q", p.Name, roomy, got, status, w.log)
+			if len(homes) >= townCopies && (held.Size > 0 || emptying(p.ID)) {
+				return fmt.Errorf("%s keeps %d bytes that could move, with %+v, after %q", p.Name, held.Size, got, w.log)
+			}
+			return nil
+		}))
+		if !reported || !refused && status.Count == 0 {
+			w.T.Fatalf("%s waits. Repair reports %+v, and the status %+v, after %q", p.Name, got, status, w.log)
 		}
 	}
 	for _, id := range w.ids {
@@ -178,6 +182,9 @@ func TestInAnyOrderOfVolunteersStepsEveryRequestIsAnsweredAndEveryMoveEndsOrIsRe
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newTown(t, seed)
+			for p := range mesh.ProviderID(townSize * (seed % 2)) { // in every second town, room is short from the start
+				w.ask(map[mesh.ProviderID]request.Change{p: {Capacity: new(60_000 + w.random.Uint64N(80_000))}})
+			}
 			for range 8 {
 				changes := map[mesh.ProviderID]request.Change{}
 				for _, p := range w.random.Perm(townSize)[:2] {
@@ -186,7 +193,7 @@ func TestInAnyOrderOfVolunteersStepsEveryRequestIsAnsweredAndEveryMoveEndsOrIsRe
 					}
 				}
 				if w.ask(changes); w.random.IntN(4) > 0 {
-					w.review(w.round())
+					w.reviewRound()
 				}
 			}
 		})
