@@ -110,7 +110,7 @@ type copier struct {
 	awaiting          int      // the items that this pass failed at only for want of a verdict
 	done              []result // since signed
 	signed            time.Time
-	stuck             map[mesh.ItemID]bool // the items whose recorded moves have failed in any pass
+	stuck             map[mesh.ItemID]string // why recorded moves have failed, in any pass
 }
 
 // work does the task that a goal has for each item of todo, in order, and signs what
@@ -214,7 +214,7 @@ func newPlanner(a *archive.Archive, how transfer.Copying) *copier {
 	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq, signed: a.Now(), networks: map[string]string{}}
 	c.tasks, c.budget, c.superseded = new(Tasks), NewBudget(how.MaxBytes), func() bool { return false }
 	c.pool = &pool{insist: how.Insist, busyPatience: cmp.Or(how.Busy, defaultBusy), records: map[mesh.ProviderID]*record{}}
-	c.stuck = map[mesh.ItemID]bool{}
+	c.stuck = map[mesh.ItemID]string{}
 	return c
 }
 

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -28,8 +29,8 @@ func (c *copier) excess(m members) (map[mesh.ProviderID]int64, error) {
 }
 
 // moveExcess adds moves to the pass's settings, until each provider's other copies fit a capacity that it has set.
-// They are not stored, so they end when the provider changes its mind. It returns the providers whose excess is not known.
-func (c *copier) moveExcess() (unknown archive.Listing[archive.Problem], err error) {
+// They are not stored, so they end when the provider changes its mind. It returns what keeps a provider over its capacity.
+func (c *copier) moveExcess() (stuck archive.Listing[archive.Problem], err error) {
 	over, err := c.excess(c.members)
 	c.over = over
 	room := rehearsal{copier: c}
@@ -38,29 +39,40 @@ func (c *copier) moveExcess() (unknown archive.Listing[archive.Problem], err err
 		switch {
 		case over[p.ID] == 0 || err != nil:
 		case slices.Contains(c.inPlace.uncounted, p.ID):
-			unknown.Add(archive.Problem{What: p.Name, Why: "the archive cannot tell which of its copies count against its capacity: " + c.inPlace.failure.Error()})
+			stuck.Add(archive.Problem{What: p.Name, Why: "the archive cannot tell which of its copies count against its capacity: " + c.inPlace.failure.Error()})
 		default:
-			err = c.chooseExcess(p.ID, over[p.ID], &room)
+			err = c.chooseExcess(p.ID, over[p.ID], &room, &stuck)
 		}
 	}
-	return unknown, err
+	return stuck, err
 }
 
-// chooseExcess moves so many bytes off a provider. It takes first the copies that are moving already, and then those whose items
-// need no other. So a copy that has been replaced stays chosen while it awaits its release.
-func (c *copier) chooseExcess(p mesh.ProviderID, bytes int64, room *rehearsal) error {
+// chooseExcess moves so many bytes off a provider. It takes first the copies whose items need no other, so that one which has been
+// replaced stays chosen while it awaits its release. Those that other moves take come next.
+//
+// A copy that cannot move is only reported. As a move, it would hold up the release of the item's other copies.
+func (c *copier) chooseExcess(p mesh.ProviderID, bytes int64, room *rehearsal, stuck *archive.Listing[archive.Problem]) error {
 	inPlace, err := c.inPlace.items(p)
 	if err != nil {
 		return err
 	}
+	move := func(t task) bool {
+		c.settings.Moves[settings.MoveOf(p, t.item.ID)] = true
+		return true
+	}
+	report := func(t task) bool {
+		stuck.Add(c.problem(t, cmp.Or(c.stuck[t.item.ID], errNoTarget.Error())))
+		return true
+	}
+	canMove := func(t task) bool { return c.stuck[t.item.ID] == "" && room.finds(t) }
 	v, chosen := c.archive.Version, map[mesh.ItemID]bool{}
-	for _, suits := range []func(task) bool{
-		func(t task) bool { return c.settings.Leaves(p, t.item.ID) },
-		func(t task) bool { return t.step.Add == 0 },
-		func(t task) bool { return !c.stuck[t.item.ID] && len(t.serving(nil)) > 0 && room.finds(t) },
-		// The rest will be reported, with the refusals first.
-		func(t task) bool { return c.stuck[t.item.ID] },
-		func(task) bool { return true },
+	for _, takes := range []func(task) bool{
+		func(t task) bool { return t.step.Add == 0 && move(t) },
+		func(t task) bool { return c.settings.Leaves(p, t.item.ID) && canMove(t) },
+		func(t task) bool { return len(t.serving(nil)) > 0 && canMove(t) && move(t) },
+		func(t task) bool { return len(t.serving(nil)) == 0 && canMove(t) && move(t) },
+		func(t task) bool { return c.settings.Leaves(p, t.item.ID) || c.stuck[t.item.ID] != "" && report(t) },
+		report,
 	} {
 		if bytes <= 0 {
 			break
@@ -70,9 +82,8 @@ func (c *copier) chooseExcess(p mesh.ProviderID, bytes int64, room *rehearsal) e
 				return nil
 			}
 			it, _, err := v.Item(held.Item)
-			if err == nil && suits(c.moveTask(it, append(leavingBy(c.settings, it), p))) {
-				c.settings.Moves[settings.MoveOf(p, it.ID)], chosen[it.ID] = true, true
-				bytes -= int64(it.Size)
+			if err == nil && takes(c.moveTask(it, slices.Insert(leavingBy(c.settings, it), 0, p))) {
+				chosen[it.ID], bytes = true, bytes-int64(it.Size)
 			}
 			return err
 		})

@@ -294,8 +294,8 @@ func (c *copier) fail(t task, why string) {
 			return
 		}
 		r.Stuck.Add(problem)
-		c.chooseAgain = c.chooseAgain || len(c.over) > 0 && !c.stuck[t.item.ID]
-		c.stuck[t.item.ID] = true
+		c.chooseAgain = c.chooseAgain || len(c.over) > 0 && c.stuck[t.item.ID] == ""
+		c.stuck[t.item.ID] = why
 	})
 }
 

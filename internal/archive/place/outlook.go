@@ -36,8 +36,8 @@ func (r *rehearsal) end() {
 
 // An Outlook is what a repair would find, by the catalog and a verdict alone. It asks no provider, and changes nothing.
 type Outlook struct {
-	copier        *copier
-	unknownExcess archive.Listing[archive.Problem]
+	copier      *copier
+	stuckExcess archive.Listing[archive.Problem]
 }
 
 // LookAhead returns the outlook for an archive's version.
@@ -66,7 +66,7 @@ func (o Outlook) EachMoving(visit func(mesh.ProviderID, mesh.ItemID)) error {
 func (o Outlook) Stuck(short []mesh.ItemID) (stuck archive.Listing[archive.Problem], err error) {
 	c, room := o.copier, rehearsal{copier: o.copier}
 	defer room.end()
-	stuck = o.unknownExcess
+	stuck = o.stuckExcess
 	var moving archive.Listing[mesh.ItemID]
 	if err := o.EachMoving(func(_ mesh.ProviderID, id mesh.ItemID) { moving.Add(id) }); err != nil {
 		return stuck, err

@@ -133,8 +133,9 @@ func (w *town) round() *Copied {
 	return got
 }
 
-// reviewRound does a round, and checks that no item is lost. A provider that still has copies to give up must be reported, and none of them may have anywhere to go.
+// reviewRound does two rounds, and checks that no item is lost. A provider that still has copies to give up must be reported, and none of them may have anywhere to go.
 func (w *town) reviewRound() {
+	w.round() // a move that ends in this one may leave room for another in the next
 	members, moves := must(settings.Members(w.Version)), must(settings.Read(w.Version)).Moves
 	got := w.round()
 	emptying := func(p mesh.ProviderID) bool { return members[p].Leaving || moves[settings.Move{From: p}] }
