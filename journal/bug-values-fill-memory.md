@@ -1,7 +1,7 @@
 # Liars could grow an auditor's memory with each round
 
 - **Found by** the project's own [arithmetic](bounded-memory.md). The attack had never been built.
-- **Showed:** in a test of the exchange, a liar offers one valid value after another. Each names new versions of its batches, and leaves out the proof of its fork. With nothing mapped, as off Linux, the heap had grown by 21 MB after 11 values of 1 MB, the test's own buffers included. On Linux the decoded batches and the listings grew: 7 MB a value at full scale, by arithmetic.
+- **Showed:** in a test of the exchange, a liar offers one valid value after another. Each names new versions of its batches, and leaves out the proof of its fork. With nothing mapped, as off Linux, the heap grew by each value's 1.4 MB. On Linux the decoded batches and the listings grew: 7 MB a value at full scale, by arithmetic.
 - **Cause:** an auditor serves every value that it has held until the epoch is final, so shedding spared them all.
 - **Fix:** shedding moves their proposals, listings and batches to files named by their hashes. The folder is the index, so a value leaves only its own hash in memory. A file is read for one answer or one set, and is not cached, so requests cannot push out a proposal that is being fetched. A start moves the values of a long log there as it reads it. The log and the messages are unchanged.
 - **Cost:** nothing until a shedding, which takes 43 MB of proposals at 300 auditors. Each then writes up to about 1,000 unsynced files for each value, on the protocol's goroutine. A new proposal fetches again the parts that have moved.

@@ -80,6 +80,7 @@ func (f *versionFlood) fetch(seat int, value mesh.Hash, from int) bool {
 func liveHeap() int {
 	var stats runtime.MemStats
 	runtime.GC()
+	runtime.GC() // the buffers in a sync.Pool outlast one collection
 	runtime.ReadMemStats(&stats)
 	return int(stats.HeapAlloc)
 }
