@@ -26,6 +26,8 @@ const (
 	bulletinFile = "bulletin"
 	// saveBulletinEvery is the least time between two writes of that file.
 	saveBulletinEvery = 5 * time.Second
+	// longStop is how long bulletins may stop before that is a problem. Restarts stop them for less.
+	longStop = 3 * time.Minute
 )
 
 // bulletins is how the rest of the auditor reaches the goroutine of keepBulletins.
@@ -35,6 +37,8 @@ type bulletins struct {
 	mu     sync.Mutex
 	found  []bulletin.Entry
 	status suspend.Status
+	// stopped is when the status began to give a reason for signing none.
+	stopped time.Time
 }
 
 // find records changes to this auditor's findings. The reason Unlisted withdraws one.
@@ -62,7 +66,20 @@ func (b *bulletins) current() suspend.Status {
 func (b *bulletins) setStatus(s suspend.Status) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.status.Why == "" {
+		b.stopped = time.Now()
+	}
 	b.status = s
+}
+
+// problem says why the auditor has long been able to sign no bulletin, or is empty.
+func (b *bulletins) problem() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.status.Why == "" || time.Since(b.stopped) < longStop {
+		return ""
+	}
+	return "it can sign no bulletins: " + b.status.Why
 }
 
 // Find implements Handle.

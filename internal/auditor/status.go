@@ -194,5 +194,8 @@ func (n *node) problems() []string {
 	if why := cmp.Or(n.heldUpRoster(), n.passedOver()); why != "" {
 		problems = append(problems, why)
 	}
+	if why := n.bulletins.problem(); why != "" {
+		problems = append(problems, why)
+	}
 	return problems
 }
