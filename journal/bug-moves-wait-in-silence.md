@@ -12,6 +12,8 @@ The choice of the excess is not stored. It stays the same while a release awaits
 
 **A failed attempt** lifted the bar for all recorded moves. When the archive drained several providers, the copies then went to whichever was empty first. `TestProvidersThatAllLeavePassNoCopyAround` showed it.
 
+Another made moves even of the excess that had no target, so that they would be reported. Two providers over their capacities then both waited for an item that one could have given up. The seeded test found that.
+
 **Cost.** A provider that was emptied and not yet retired can get a leaver's copies, if no other has room. `repair_incomplete` is 1 while a move is stuck.
 
 **Tests.** `TestAnItemThatCannotMoveStallsNoShrink`, `TestAShrinkPassesOverACopyThatItsTargetRefuses`, `TestAProviderThatAMoveEmptiedTakesALeaversCopiesIfNoOtherCan` and `TestWorkThatHasNoTargetIsReportedUntilItHasOne`.

@@ -227,3 +227,16 @@ func TestADamagedOldChangeStopsOnlyTheShrink(t *testing.T) {
 		t.Errorf("it reports %+v", got.Stuck)
 	}
 }
+
+func TestOfTwoProvidersOverTheirCapacityOneIsRelievedIfThereIsRoomForOne(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 3)
+	id := f.ImportFiles(1)[0]
+	must(Place(t.Context(), f.Archive, 2, f.How))
+	setCapacity(f, 0, 1)
+	setCapacity(f, 1, 1)
+	got := repair(f, calm())
+	if wantAfter(f, got, 1, 1, 0, id, 1, 2); got.Stuck.Count != 1 {
+		t.Errorf("it reports %+v", got.Stuck)
+	}
+}

@@ -40,3 +40,17 @@ func TestKnownBugAnExportForgetsWhichCopiesAreHashed(t *testing.T) {
 	}
 	knownbug.Expect(t, moves(false), "the hashed copy is to move")
 }
+
+// Only the stored names show that an inventory is an export.
+//
+// Known issue (delay): An archive that has never imported a file, and starts again from an export, takes all those copies for hashed
+// data. A lower capacity then moves none of them, and nothing reports that.
+// To avoid it: Move the copies that repair made with `move`.
+func TestKnownBugAnExportWithNoNamesKeepsItsCopiesFromAShrink(t *testing.T) {
+	t.Parallel()
+	f, _ := withOneCopy(t)
+	startAgain(f)
+	setCapacity(f, 0, 1)
+	repair(f, calm())
+	knownbug.Expect(t, held(f, 0) > 0, "it keeps an uploaded copy beyond its capacity")
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
@@ -58,4 +59,29 @@ func TestKnownBugTwoRunsOfPlaceRepeatEachOthersUploads(t *testing.T) {
 		second = must(Place(t.Context(), other, 1, f.How)).Uploaded
 	}))).Uploaded
 	knownbug.Expect(t, first+second > 40_000, "they upload %d bytes for a copy of 40,000", first+second)
+}
+
+// The log of unlisted copies is in the folder of the run that made them. See journal/bug-planner-waits.md.
+//
+// Known issue (delay): If the archive's folder is lost during a `place`, up to 10 minutes of its uploads lie unlisted and count
+// against capacity. If a run in another folder chooses other providers, it can find no room until they prune.
+func TestKnownBugAPlaceKilledInAnotherFolderLeavesNoRoomForOtherChoices(t *testing.T) {
+	t.Parallel()
+	placed := func(killed bool) uint64 {
+		f := archivetest.NewFixture(t, 3)
+		for _, name := range []string{"p0", "p1", "p2"} {
+			check(t, f.EditProvider(name, func(p *catalog.Provider) { p.Capacity = 60_000 }))
+		}
+		f.ImportFiles(2)
+		if killed {
+			must(Place(t.Context(), archivetest.BackUp(t, f.Archive), 1, f.How))
+		}
+		must(Place(t.Context(), f.Archive, 1, by(f, archivetest.NewHealth(9, 0, 0)))) // A verdict has failed p0 since.
+		return held(f, 1) + held(f, 2)
+	}
+	if copies := placed(false); copies != 2 {
+		t.Fatalf("with no run before it, place makes %d copies", copies)
+	}
+	copies := placed(true)
+	knownbug.Expect(t, copies < 2, "it places %d of 2 files at the two passing providers, which each offer room for one", copies)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/line"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -70,19 +71,17 @@ func (c *copier) answering(ctx context.Context, providers []mesh.ProviderID) []m
 
 // Unreachable returns those of some providers from which the archive cannot read the start of
 // a copy. A disputed failure may be slander, so the archive looks for itself before it adds copies.
-func Unreachable(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, providers []mesh.ProviderID, epoch mesh.Epoch) (map[mesh.ProviderID]bool, error) {
+func Unreachable(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, providers []mesh.ProviderID, h *health.Health) (map[mesh.ProviderID]bool, error) {
 	reader, err := transfer.NewReader(a, fetcher, nil)
 	if err != nil {
 		return nil, err
 	}
 	samples := map[mesh.ProviderID]catalog.Placement{}
 	for _, id := range providers {
-		held, err := a.Version.Holdings(id, epoch)
-		if err == nil && held.Bytes > 0 {
-			samples[id], _, err = a.Version.AtByte(id, epoch, uint64(epoch)*probeBytes%held.Bytes)
-		}
-		if err != nil {
+		if sample, found, err := copyToProbe(a.Version, id, h); err != nil {
 			return nil, err
+		} else if found {
+			samples[id] = sample
 		}
 	}
 	unreachable := map[mesh.ProviderID]bool{}
@@ -94,6 +93,17 @@ func Unreachable(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher
 		unreachable[id] = true
 	}
 	return unreachable, ctx.Err()
+}
+
+// copyToProbe returns one of a provider's copies that the verdict has nothing against, or else any. It changes with the epoch.
+func copyToProbe(v *catalog.Version, p mesh.ProviderID, h *health.Health) (sample catalog.Placement, found bool, err error) {
+	held, err := v.Holdings(p, h.Epoch)
+	for k := uint64(0); k < held.Placements && !found && err == nil; k++ {
+		sample, err = v.Nth(p, h.Epoch, (uint64(h.Epoch)+k)%held.Placements)
+		placed := health.Placed{Item: sample.Item, Provider: p}
+		found = !h.Lost[placed] && !h.Claimed[placed] && h.Unavailable[placed] == 0
+	}
+	return sample, held.Placements > 0, err
 }
 
 // passingProbe returns the providers for which probe reports true, by rising ID. Each call has probeTime.

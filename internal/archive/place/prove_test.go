@@ -148,7 +148,7 @@ func TestADisputedProviderIsUnreachableOnlyIfTheArchiveCannotReadItEither(t *tes
 	f.SetDown(true, 1)
 	h := archivetest.NewHealth(1, 1, 0, 0)
 	h.Providers[0].Disputed, h.Providers[1].Disputed = true, true
-	h.Unreachable = must(Unreachable(t.Context(), f.Archive, f.How.Fetcher, []mesh.ProviderID{0, 1, 2}, h.Epoch))
+	h.Unreachable = must(Unreachable(t.Context(), f.Archive, f.How.Fetcher, []mesh.ProviderID{0, 1, 2}, h))
 	if len(h.Unreachable) != 1 || !h.Unreachable[1] {
 		t.Fatalf("unreachable: %v", h.Unreachable)
 	}
@@ -199,6 +199,21 @@ func TestACopyIsLongAuditedWhateverBecameOfItsItemsOtherCopies(t *testing.T) {
 			if got := c.audited[item.ID]; !slices.Equal(got, want) {
 				t.Fatalf("of %v, those listed since change %d are %v, want %v", listedIn, since, got, want)
 			}
+		}
+	}
+}
+
+func TestALostCopyDoesNotMakeADisputedProviderUnreachable(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	ids := health.Distinct(f.ImportFiles(2))
+	must(Place(t.Context(), f.Archive, 1, f.How))
+	check(t, os.Remove(f.CopyPath(0, ids[0])))
+	h := archivetest.NewHealth(1)
+	h.Lost[health.Placed{Item: ids[0]}] = true
+	for h.Epoch = range 8 {
+		if len(must(Unreachable(t.Context(), f.Archive, f.How.Fetcher, []mesh.ProviderID{0}, h))) > 0 {
+			t.Errorf("in epoch %d its sound copy would be replaced too", h.Epoch)
 		}
 	}
 }

@@ -171,7 +171,7 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 		if err != nil {
 			return nil, err
 		}
-		if h.Unreachable, err = place.Unreachable(ctx, w.archive, fetcher, disputed, h.Epoch); err != nil {
+		if h.Unreachable, err = place.Unreachable(ctx, w.archive, fetcher, disputed, h); err != nil {
 			return nil, err
 		}
 	}
