@@ -5,27 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"math/rand/v2"
 	"path/filepath"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 const (
-	// The pause between looks for the archive's next change is a slot, within these bounds.
-	minChangePause = 500 * time.Millisecond
-	maxChangePause = 10 * time.Second
-	// The time allowed for pulling a change doubles between these each time it
-	// runs out. A large change gets through in the end, and a server that drips
-	// a small one costs little.
-	minPullTime  = 20 * time.Second
-	maxPullTime  = time.Hour
 	catalogRetry = time.Second
 	// asideSuffix is added to the name of a catalog's folder that is damaged.
 	asideSuffix = ".damaged"
@@ -123,48 +112,6 @@ func (n *node) oldestCatalogNeeded(ctx context.Context, latest *verdict.Head) ui
 		}
 	}
 	return latest.Readable[0].Seq
-}
-
-// pullChanges follows the archive's chain beyond what is adopted. The archive
-// need reach only one auditor: each asks a random other, so a change spreads.
-func (n *node) pullChanges(ctx context.Context) {
-	pause := n.changePause()
-	for allowed, got := minPullTime, false; got || wait.For(ctx, pause); {
-		// Up to the adopted change, a verdict says which chain is the right one.
-		if got = false; n.catalog.Head().Seq < n.latest.Load().table.After.Catalog.Seq {
-			continue
-		}
-		attempt, cancel := context.WithTimeout(ctx, allowed)
-		if got = n.pullChange(attempt); got {
-			allowed = minPullTime
-		} else if attempt.Err() != nil {
-			allowed = min(2*allowed, maxPullTime)
-		}
-		cancel()
-	}
-}
-
-func (n *node) changePause() time.Duration {
-	return min(max(n.schedule.SlotLength(), minChangePause), maxChangePause)
-}
-
-// pullChange asks one server for the next change, and reports whether it got it.
-func (n *node) pullChange(ctx context.Context) bool {
-	servers := n.pool.Servers()
-	if len(servers) == 0 {
-		return false
-	}
-	server, next := servers[rand.N(len(servers))], n.catalog.Head().Seq+1
-	body, err := server.Stream(ctx, layout.Change(next))
-	if err == nil {
-		defer body.Close()
-		err = n.importChange(body)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.checkCatalog(err)
-		n.log.Debug("no change from this server", "server", server.URL, "error", err)
-	}
-	return n.catalog.Head().Seq >= next
 }
 
 func (n *node) importChange(r io.Reader) error {

@@ -17,19 +17,18 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// peersWithChanges answers for every auditor but the one that is off.
+// peersWithChanges answers for auditors a, b and c. If c is not nil, it answers in place of the last.
 type peersWithChanges struct {
 	store *catalog.Store
-	off   string
+	c     func(*http.Request) (*http.Response, error)
 }
 
 func (p peersWithChanges) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Host == p.off {
-		return nil, syscall.ECONNREFUSED
+	if r.URL.Host == "c" && p.c != nil {
+		return p.c(r)
 	}
 	seq, _ := strconv.ParseUint(path.Base(r.URL.Path), 10, 64)
 	file, _ := p.store.ChangeFile(seq)
@@ -40,22 +39,18 @@ func (p peersWithChanges) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: change, ContentLength: -1, Request: r}, nil
 }
 
-// It draws a peer for each change, and pauses after each miss. That none of 60 draws misses has a chance of 1 in 36 billion.
-//
-// Known issue (delay): An auditor that has missed changes fetches them slowly while another is off. If the quorum needs
-// it, their adoption is held up for several verdicts.
-func TestKnownBugAnAuditorFetchesMissedChangesSlowly(t *testing.T) {
+func TestAnAuditorFetchesMissedChangesAtOnceWhateverOnePeerDoes(t *testing.T) {
 	m := catalogtest.New(t, 4, catalogtest.Providers(1), nil)
 	for _, item := range catalogtest.Items(60, 1, 1) {
 		m.Change(t, catalog.Draft{Items: catalog.Sorted(item)})
 	}
-	catchUp := func(off string) (took time.Duration) {
+	catchUp := func(c func(*http.Request) (*http.Response, error)) (took time.Duration) {
 		bubble.Test(t, func(t *testing.T) {
 			store, err := catalog.Open(t.TempDir())
 			if err != nil {
 				t.Fatal(err)
 			}
-			peers := remote.Options{Only: true, Servers: []string{"http://a", "http://b", "http://c"}, HTTP: &http.Client{Transport: peersWithChanges{m.Store, off}}}
+			peers := remote.Options{Only: true, Servers: []string{"http://a", "http://b", "http://c"}, HTTP: &http.Client{Transport: peersWithChanges{m.Store, c}}}
 			n := &node{log: slog.New(slog.DiscardHandler), schedule: m.Genesis.Schedule, catalog: store, pool: remote.New(m.Genesis, peers)}
 			n.latest.Store(&held{table: new(verdict.Table)}) // which has adopted nothing
 			var pulling sync.WaitGroup
@@ -69,9 +64,28 @@ func TestKnownBugAnAuditorFetchesMissedChangesSlowly(t *testing.T) {
 		})
 		return took
 	}
-	if took := catchUp(""); took >= 2*maxChangePause {
-		t.Fatal("with all its peers up it takes", took)
+	for name, c := range map[string]func(*http.Request) (*http.Response, error){
+		"is up":  nil,
+		"is off": func(*http.Request) (*http.Response, error) { return nil, syscall.ECONNREFUSED },
+		"is behind": func(r *http.Request) (*http.Response, error) {
+			return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Request: r}, nil
+		},
+		"claims every change": func(r *http.Request) (*http.Response, error) {
+			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody, Request: r}, nil
+		},
+		"is slow after its first answer": func(r *http.Request) (*http.Response, error) {
+			if path.Base(r.URL.Path) != "1" {
+				wait.For(r.Context(), 5*time.Second)
+			}
+			return peersWithChanges{store: m.Store}.RoundTrip(r)
+		},
+		"hangs": func(r *http.Request) (*http.Response, error) {
+			<-r.Context().Done()
+			return nil, r.Context().Err()
+		},
+	} {
+		if took := catchUp(c); took >= 2*maxChangePause {
+			t.Errorf("two peers have every change, the third %s, and it takes at least %v", name, took)
+		}
 	}
-	took := catchUp("c")
-	knownbug.Expect(t, took >= 2*maxChangePause, "two peers have every change, and it takes at least %v", took)
 }
