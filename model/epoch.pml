@@ -128,6 +128,13 @@ byte recovering;
 #define anyDecision(v) (decided(0, v) || decided(1, v) || decided(2, v))
 #define awake (id != 0 || !recovering)
 
+/* After a noticed loss, it first holds all that a quorum of others have sealed. */
+#if defined(NOTICED) && !defined(BUG_SEALS_FIRST)
+#define maySeal (id != 0 || !lost || quorum((seals[WITHOUT] | (me.holds -> seals[WITH] : 0)) & 14))
+#else
+#define maySeal true
+#endif
+
 inline promises() {
 	/* 1. One root. Two decisions would already be one too many. */
 	assert(!(enough(roots[WITH]) && enough(roots[WITHOUT])));
@@ -177,7 +184,7 @@ end:	do
 #endif
 		promises() }
 	/* Seal, or seal again with more. */
-	:: d_step { awake && !(seals[me.holds] & BIT && me.closed) ->
+	:: d_step { awake && maySeal && !(seals[me.holds] & BIT && me.closed) ->
 		me.closed = 1; seals[me.holds] = seals[me.holds] | BIT; promises() }
 #endif
 	:: d_step { awake && step == WAITING && votable(WITH) && allowed(WITH) -> prevote(WITH); promises() }
@@ -237,6 +244,9 @@ end:	do
 	/* It notices, and passes every round that the others could have let it enter. */
 	:: d_step { recovering == 1 ->
 		recovering = 2;
+#ifndef BUG_ACKS_AFTER_LOSS
+		me.closed = 1;
+#endif
 #ifndef PACED
 		unaware = 1;
 #endif

@@ -37,6 +37,7 @@ type epoch struct {
 	holdsNew bool // a value has become held since the agreement last looked
 
 	sealTiming
+	sealWait
 	computation
 	certification
 }
@@ -170,7 +171,7 @@ func (e *epoch) restore(records []exchange.Message) (whole bool) {
 		case *Share:
 			e.adoptShare(record, -exchange.Patience)
 		case lost:
-			e.forgotten = true
+			e.forget()
 		case bounded:
 		default:
 			whole = e.pool.Restore(record) == nil && whole

@@ -24,9 +24,17 @@ func (m *Machine) lose() {
 	}
 	for _, e := range m.open {
 		if news || !e.forgotten {
-			e.forgotten = true
+			e.forget()
 			m.save(max(e.Epoch, m.floor), lost{}) // the host would drop it below the floor
 		}
+	}
+}
+
+// forget also stops acknowledgements, which a forgotten seal would not cover.
+// Liars can hide that seal, and a clock that has gone back can deny it.
+func (e *epoch) forget() {
+	if e.forgotten = true; e.seated() {
+		e.pool.Close()
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A seal is safe at any time. These waits only let it cover more batches.
+// Unless its epoch is forgotten, a seal is safe at any time. These waits only let it cover more batches.
 const (
 	// settleTime follows a start or the return of a quorum, for the other peers to connect.
 	settleTime = time.Second
@@ -105,7 +105,9 @@ func (m *Machine) trySeal(e *epoch) {
 		return
 	}
 	e.pool.Hurry(m.paced())
-	m.tickPool(e)
+	if m.tickPool(e); m.awaitSeals(e) {
+		return
+	}
 	// A batch that is on its way is in its holder's seal. Waiting for it makes the seals alike, unless forks prevent that.
 	if e.pool.Syncing() && (e.late || !e.pool.SealsMustDiffer()) && !m.due(e.ripeAt+m.stretched(e.syncTime())) {
 		return

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/agree/vouch"
+	"github.com/auditmesh/auditmesh/internal/exchange"
+)
+
+// The receipt is signed by the author, a liar and an auditor that then loses its log. The author is slow from then on.
+func TestPromise2HoldsWithFLiarsAndAnAuditorThatKnowsOfItsLoss(t *testing.T) {
+	w := newWorld(t, 4, 2)
+	forgetter, author, bystander, liar := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]
+	forgetter.mute, bystander.mute, liar.mute, liar.faulty = true, true, true, true
+	slow := false
+	w.tamper = func(from, to *node, p Packet) exchange.Message {
+		if kind := p.Message.Kind(); kind == exchange.KindBatch && (slow || to == bystander) || kind == exchange.KindSealed && from == author {
+			return nil
+		}
+		return p.Message
+	}
+	if w.startAll().runUntil(12 * time.Second); len(w.receipts) != 1 {
+		t.Fatalf("there are %d receipts", len(w.receipts))
+	}
+	slow, liar.log, forgetter.log = true, nil, nil
+	w.restart(liar)
+	w.damage(forgetter)
+	w.runUntil(w.cutoff(1) + 10*time.Second)
+	w.tamper = nil
+	w.expectFinal(1, w.now+15*time.Second) // the world checks the receipt
+}
+
+func TestAuditorsThatHaveLostRecordsDoNotWaitForEachOthersSeals(t *testing.T) {
+	for damaged := 1; damaged <= 4; damaged++ {
+		w := newWorld(t, 4, 2).startAll()
+		w.runUntil(12 * time.Second)
+		for _, n := range w.nodes[:damaged] {
+			w.damage(n)
+		}
+		w.tamper = func(_, _ *node, p Packet) exchange.Message {
+			if p.Message.Kind() == KindForgot && w.now < w.cutoff(1)+time.Second {
+				return nil
+			}
+			return p.Message
+		}
+		w.expectFinal(1, w.cutoff(1)+10*time.Second)
+	}
+}
+
+func TestOnlyAPersonsWordEndsTheWaitForSealsOfAnAuditorThatIsGone(t *testing.T) {
+	w := newWorld(t, 4, 2).startAll()
+	n := w.nodes[0]
+	w.runUntil(12 * time.Second)
+	w.damage(n)
+	w.runUntil(15 * time.Second)
+	w.crash(w.nodes[3])
+	for _, person := range []bool{false, true} {
+		w.runUntil(w.now + epochLength)
+		s := n.m.Status(w.clock(n))
+		if n.saw(Sealed) || s.Phase != Waiting || !s.Waits || !s.Marked {
+			t.Fatalf("it should wait for a person, and its status is %+v", s)
+		}
+		w.call(n, func(m *Machine, now Now) Effects {
+			effects, err := m.TakeWord(now, vouch.Word{Nonce: s.Nonce, Final: s.Final, Clock: now.Wall.UnixMilli(), Marked: person})
+			if (err == nil) != person {
+				t.Errorf("a word gave %v; a person's: %v", err, person)
+			}
+			return effects
+		})
+	}
+	w.expectFinal(3, w.cutoff(3)+10*time.Second)
+}
