@@ -140,6 +140,9 @@ type pass struct {
 }
 
 func (p *pass) run(ctx context.Context, head *verdict.Head) error {
+	if err := p.checkStillOurs(); err != nil {
+		return err
+	}
 	// By this machine's clock, since the auditors' may be ahead.
 	p.dir.SetPresent(max(p.pool.Due(), p.dir.Vouched()))
 	if err := p.mendFixedFiles(); err != nil {
@@ -166,6 +169,9 @@ func (p *pass) run(ctx context.Context, head *verdict.Head) error {
 		return err
 	}
 	if err := p.copyEpochs(ctx); err != nil {
+		return err
+	}
+	if err := p.checkStillOurs(); err != nil {
 		return err
 	}
 	return errors.Join(p.fitCatalog(ctx), p.dir.Tidy())
@@ -306,6 +312,9 @@ func (m *Mirror) copy(ctx context.Context, e mesh.Epoch) error {
 }
 
 func (m *Mirror) publish(head *verdict.Head, table *verdict.Table, set *inputs.Set) error {
+	if err := m.checkStillOurs(); err != nil {
+		return err
+	}
 	var pieces [][]byte
 	if set != nil {
 		pieces = set.Pieces()

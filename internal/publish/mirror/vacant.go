@@ -27,13 +27,25 @@ func belongsToAuditor(root string) bool {
 	return has(layout.AuditorsMark) || !has(storeDir) && !has(explorer.Path)
 }
 
+func errAuditors(root string) error {
+	return fmt.Errorf("%s is an auditor's, and a mirror would delete its verdicts; give the mirror a folder of its own", root)
+}
+
+// checkStillOurs comes before each step that deletes verdicts, since an auditor may have started in the folder after Open.
+func (m *Mirror) checkStillOurs() error {
+	if m.dir.Has(layout.AuditorsMark) {
+		return errAuditors(m.root)
+	}
+	return nil
+}
+
 // checkVacant refuses a folder that is no mirror yet, if it has something where a
 // mirror writes and deletes. The rest of a web site may be beside it. It makes storeDir in a folder that it finds vacant.
 func checkVacant(root string, g *mesh.Genesis) error {
 	// A mirror has both from its first run on, and may lose either.
 	for _, name := range []string{layout.Genesis, layout.Charter(g.Charter.Hash())} {
 		if _, err := os.Stat(filepath.Join(root, name)); err == nil && belongsToAuditor(root) {
-			return fmt.Errorf("%s is an auditor's, and a mirror would delete its verdicts; give the mirror a folder of its own", root)
+			return errAuditors(root)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
