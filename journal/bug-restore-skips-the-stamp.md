@@ -11,6 +11,6 @@ If not, and the stamp already covers its verdict, the folder counts as one witho
 
 **Cost.** Two more files are opened at a start.
 
-**What is left.** A restore that keeps no times and still skips the stamp, as `rsync -r --checksum` does, is noticed only once its verdict is no longer recent. None is noticed under a clock from before the stamp's birth, or if the earlier release published no verdict.
+**What is left** holds [only for backups of earlier releases](bug-restore-by-checksum.md). A restore that keeps no times and still skips the stamp, as `rsync -r --checksum` does, is noticed only once its verdict is no longer recent. None is noticed under a clock from before the stamp's birth, or if the earlier release published no verdict.
 
 **Test.** `TestARestoreThatSkipsTheStampIsNoticed`.

@@ -24,7 +24,7 @@ So any set of reports in which some `n - f` auditors saw a tenth fail must fail 
 **A provider with a dead tenth earns 90% under twenty names.** In the other world twenty owners each have one name, and two are dead. Auditors see the same, and promise 6 pays the eighteen. Only the archive knows who owns what.
 
 **`f` liars and one old or damaged disk break promise 1 or 2.** An auditor that has forgotten what it signed, and cannot know it, is a faulty one. No protocol agrees with more than a third faulty unless it trusts the network's timing.
-[Fixed](bug-forgotten-precommit.md) for promise 1 if the auditor knows of its loss. For promise 2 it would have to wait for seals that may never come.
+[Fixed](bug-forgotten-precommit.md) for promise 1 if the auditor knows of its loss. For promise 2 it [waits for the others' seals](bug-forgotten-acknowledgement.md).
 
 **The keys of a retired quorum mislead a client that has not followed the mesh.** In one world the roster was never replaced, and that quorum signed those verdicts. The client gets the same bytes in both.
 [Fixed](bug-retired-keys.md) for a client that is also shown the handover, and for one that holds a later verdict.

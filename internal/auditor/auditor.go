@@ -31,6 +31,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/auditor/handover"
 	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/auditor/stamp"
+	"github.com/auditmesh/auditmesh/internal/auditor/uptime"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/carry"
@@ -72,7 +73,8 @@ func Run(ctx context.Context, cfg Config, seams Seams) error {
 		return fmt.Errorf("another auditor is using %s", cfg.DataDir)
 	}
 	metrics := newMetrics()
-	for n := newNode(cfg, seams, metrics); ; n = n.successor() {
+	n := newNode(cfg, seams, metrics)
+	for n.loadSteady(); ; n = n.successor() {
 		err := n.run(ctx)
 		if ctx.Err() != nil {
 			return nil
@@ -170,15 +172,21 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 	if seams.Now == nil {
 		seams.Now = time.Now
 	}
+	if seams.Uptime == nil {
+		seams.Uptime = uptime.Read
+	}
 	return &node{
 		cfg: cfg, seams: seams, log: cfg.Log, mesh: cfg.Genesis.ID(), schedule: cfg.Genesis.Schedule, began: time.Now(),
 		gaps: make(chan struct{}, 1), catalogDue: make(chan struct{}, 1), replayed: make(chan struct{}),
-		own:          make(chan *batch.Batch, maxUnsavedBatches),
-		receipts:     make(chan *exchange.Receipt, maxUnwrittenReceipts),
-		modules:      jobfiles.Modules{Dir: filepath.Join(cfg.DataDir, ModulesDir)},
-		records:      carry.New(cfg.Genesis.Schedule),
-		recordFiles:  jobfiles.Records{Dir: filepath.Join(cfg.DataDir, recordsDir)},
-		stamp:        stamp.File{Mesh: cfg.Genesis.ID(), Path: filepath.Join(cfg.DataDir, stampFile), Trace: filepath.Join(cfg.DataDir, stampTrace)},
+		own:         make(chan *batch.Batch, maxUnsavedBatches),
+		receipts:    make(chan *exchange.Receipt, maxUnwrittenReceipts),
+		modules:     jobfiles.Modules{Dir: filepath.Join(cfg.DataDir, ModulesDir)},
+		records:     carry.New(cfg.Genesis.Schedule),
+		recordFiles: jobfiles.Records{Dir: filepath.Join(cfg.DataDir, recordsDir)},
+		stamp: stamp.File{
+			Mesh: cfg.Genesis.ID(), Path: filepath.Join(cfg.DataDir, stampFile),
+			Trace: filepath.Join(cfg.DataDir, stampTrace), Canary: filepath.Join(cfg.DataDir, stampCanary),
+		},
 		certificates: certificates.Store{Dir: filepath.Join(cfg.DataDir, certificatesDir)},
 		heads:        newHeadInbox(),
 		words:        make(chan offeredWord),
@@ -192,6 +200,7 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 func (n *node) successor() *node {
 	next := newNode(n.cfg, n.seams, n.metrics)
 	next.began, next.vouched = n.began, n.vouched
+	next.clock.steady.Store(n.clock.steady.Load())
 	next.stamped.Store(n.stamped.Load())
 	return next
 }
@@ -235,7 +244,7 @@ func (n *node) run(ctx context.Context) error {
 	wait.Signal(n.gaps)
 	for _, task := range []func(context.Context){
 		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepRetention, n.keepShrinking,
-		n.keepReceipts, n.expireJobInputs, n.probeAuditors, n.keepBulletins, n.keepSavingBulletins, n.keepHearingAlarms,
+		n.keepReceipts, n.expireJobInputs, n.probeAuditors, n.keepBulletins, n.keepSavingBulletins, n.keepHearingAlarms, n.keepSteady,
 	} {
 		start(task)
 	}

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -31,6 +32,7 @@ const (
 const (
 	stampFile       = "stamp"
 	stampTrace      = RecordsDir + "/stamped"
+	stampCanary     = RecordsDir + "/" + store.Spared
 	certificatesDir = "certificates"
 )
 

@@ -55,3 +55,29 @@ func TestAStartThatFailsOnceItHasMadeALogLeavesTheFolderMarked(t *testing.T) {
 		must(0, errors.Join(log.Commit(nil, 0), log.Close()))
 	}
 }
+
+// A release without stamps signs a root and publishes no verdict. The restore then writes only what differs.
+func TestARestoreThatRewritesNoUnchangedFileOrTimeIsNoticed(t *testing.T) {
+	cfg, seams := newCluster(t, nil).setup(0)
+	n := newNode(cfg, seams, newMetrics())
+	n.latest.Store(must(n.openDisk()))
+	start := func() replica.Custody {
+		custody := must(n.loadKept()).Custody
+		log, _, err := store.Open(filepath.Join(cfg.DataDir, RecordsDir))
+		must(0, err)
+		must(0, errors.Join(log.Close(), n.stamp.Save(replica.Stamp{Final: 1})))
+		return custody
+	}
+	if start(); start() != replica.Kept {
+		t.Skip("this file system keeps no times of birth")
+	}
+	time.Sleep(20 * time.Millisecond) // file times are coarse
+	for _, hidden := range must(filepath.Glob(filepath.Join(cfg.DataDir, RecordsDir, ".*"))) {
+		backup := must(os.ReadFile(hidden))
+		must(0, os.Remove(hidden)) // as that release does when it starts
+		must(0, os.WriteFile(hidden, backup, 0o644))
+	}
+	if first, second := start(), start(); first != replica.Copied || second != replica.Kept {
+		t.Errorf("custody is %d, and %d once the stamp has recorded that", first, second)
+	}
+}

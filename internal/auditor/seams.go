@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
+	"github.com/auditmesh/auditmesh/internal/auditor/uptime"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -19,6 +20,8 @@ import (
 type Seams struct {
 	// Now replaces the wall clock. It may jump.
 	Now func() time.Time
+	// Uptime replaces uptime.Read.
+	Uptime func() uptime.Reading
 
 	// Listen replaces opening a TCP listener on one of Config's addresses.
 	// For PeerListen, wrap peer.Listen.

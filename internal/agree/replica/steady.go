@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // stepsPerEpoch sets the largest step of a clock that is followed at once: one slot of the usual schedule.
@@ -19,6 +20,18 @@ type Steady struct {
 	origin time.Time     // its reading when Mono was zero, which never falls
 	step   time.Duration // how far the wall clock may be ahead, and still be followed
 }
+
+// SteadyAt resumes the clock of an earlier process, by which the time is now t. It returns the zero value if t is
+// zero, or if the wall clock has gone back since: clocks that were ahead together may have been put right.
+func SteadyAt(schedule mesh.Schedule, now Now, t time.Time) Steady {
+	if t.IsZero() || t.Sub(now.Wall) > largestStep(schedule) {
+		return Steady{}
+	}
+	return Steady{Now{t, now.Mono}.origin(), largestStep(schedule)}
+}
+
+// Confirmed returns the time whatever the wall clock says, and whether a quorum has borne any out.
+func (s Steady) Confirmed(now Now) (time.Time, bool) { return s.origin.Add(now.Mono), s.isSet() }
 
 // Read returns the wall clock's time, less any jump ahead that has not been confirmed.
 func (s Steady) Read(now Now) time.Time {
@@ -52,8 +65,10 @@ func (s *Steady) reach(now Now, t time.Time) {
 // Steady returns the clock by which the host should run its slots.
 func (m *Machine) Steady() Steady { return m.steady }
 
-func (m *Machine) largestStep() time.Duration {
-	return max(m.schedule.EpochLength()/stepsPerEpoch, clockTolerance)
+func (m *Machine) largestStep() time.Duration { return largestStep(m.schedule) }
+
+func largestStep(schedule mesh.Schedule) time.Duration {
+	return max(schedule.EpochLength()/stepsPerEpoch, clockTolerance)
 }
 
 // steadyClock follows small steps of the wall clock, and asks peers for their time while ours is not confirmed.

@@ -114,3 +114,17 @@ func TestAFastClockAndAnAuditorDownDelayNoChange(t *testing.T) {
 		}
 	}
 }
+
+func TestClocksThatAreALittleAheadAtARestartOfTheProcessEndNoEpochEarly(t *testing.T) {
+	for restarted := 1; restarted <= 4; restarted++ {
+		w := newWorld(t, 4, 1).startAll()
+		w.expectFinal(1, w.cutoff(1)+3*time.Second)
+		skewAll(w, 2*epochLength)
+		for _, n := range w.nodes[:restarted] {
+			confirmed, _ := n.m.Steady().Confirmed(w.clock(n))
+			n.vouched = Vouched{Steady: SteadyAt(w.genesis.Schedule, w.clock(n), confirmed)}
+			w.restart(n)
+		}
+		w.expectOnTime(2, 5)
+	}
+}

@@ -23,6 +23,9 @@ type File struct {
 	// Trace is the path of an empty file among the records, which says that they have had a stamp.
 	// A backup that left the stamp out is then not taken for the folder of a release that wrote none.
 	Trace string
+	// Canary is the path of a file that every release without stamps deletes when it starts. Those leave the stamp
+	// as it is while they sign, so a restore may skip it. It has to bring this file back, and that shows as a copy.
+	Canary string
 }
 
 // Save replaces the stamp.
@@ -39,7 +42,13 @@ func (f File) Save(s replica.Stamp) error {
 	if err := original.Write(f.Path, w.Buf); err != nil {
 		return err
 	}
-	return durable.Ensure(f.Trace, nil)
+	if err := durable.Ensure(f.Trace, nil); err != nil {
+		return err
+	}
+	if _, state, err := original.Read(f.Canary); err == nil && (state == original.Same || state == original.Undated) {
+		return nil
+	}
+	return original.Write(f.Canary, nil)
 }
 
 // LeaveTrace makes every later Load take an absent stamp for a lost one.
@@ -76,6 +85,9 @@ func (f File) Load() (replica.Stamp, replica.Custody, error) {
 		return s, replica.Copied, nil
 	case state == original.Undated:
 		return s, replica.Unknown, nil
+	}
+	if _, state, err := original.Read(f.Canary); err != nil || state == original.Copy {
+		return s, replica.Copied, err
 	}
 	return s, replica.Kept, nil
 }

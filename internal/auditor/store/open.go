@@ -88,6 +88,9 @@ func (l *Log) open(keep func([]byte) []byte) (Replay, error) {
 	return replay, nil
 }
 
+// Spared is a name in the log's folder that Open leaves alone. Earlier releases delete it as a temporary file.
+const Spared = ".canary"
+
 // list returns the segments' numbers in order, and clears away the temporary
 // files that a crash left.
 func (l *Log) list() ([]uint64, error) {
@@ -98,7 +101,7 @@ func (l *Log) list() ([]uint64, error) {
 	var numbers []uint64
 	for _, entry := range entries {
 		var number uint64
-		if strings.HasPrefix(entry.Name(), ".") {
+		if strings.HasPrefix(entry.Name(), ".") && entry.Name() != Spared {
 			_ = os.Remove(filepath.Join(l.dir, entry.Name()))
 		} else if _, err := fmt.Sscanf(entry.Name(), segmentName, &number); err == nil && entry.Name() == fmt.Sprintf(segmentName, number) {
 			numbers = append(numbers, number)
