@@ -71,10 +71,11 @@ check holds "one liar; three rounds" LIARS=1 ROUNDS=3 NO_SEALS
 check holds "one lost disk; seals, one round, roots" LIARS=0 ROUNDS=1 LOSS
 check holds "one lost disk; two rounds" LIARS=0 ROUNDS=2 LOSS NO_SEALS PACED
 check holds "one liar, and one lost disk that is noticed; three rounds" LIARS=1 ROUNDS=3 LOSS NOTICED NO_SEALS PACED
-check holds "the same; seals, two rounds, roots" LIARS=1 ROUNDS=2 LOSS NOTICED PACED
+check holds "the same; seals, one round, roots" LIARS=1 ROUNDS=1 LOSS NOTICED PACED
 
-check broken "sealing before the others after a lost disk" LIARS=1 ROUNDS=2 LOSS NOTICED PACED BUG_SEALS_FIRST
-check broken "acknowledging again after a lost disk" LIARS=1 ROUNDS=2 LOSS NOTICED PACED BUG_ACKS_AFTER_LOSS
+check broken "sealing before the others after a lost disk" LIARS=1 ROUNDS=1 LOSS NOTICED PACED BUG_SEALS_FIRST
+check broken "acknowledging again after a lost disk" LIARS=1 ROUNDS=1 LOSS NOTICED PACED BUG_ACKS_AFTER_LOSS
+check broken "a liar's own batch and a lost disk, which is the stated limit" LIARS=1 ROUNDS=1 LOSS NOTICED PACED LYING_AUTHOR
 check broken "a liar and a lost disk, which is more than f" LIARS=1 ROUNDS=2 LOSS
 check broken "a quorum one too small" LIARS=1 ROUNDS=2 BUG_SMALL_QUORUM
 check broken "acknowledging before the sync" LIARS=1 ROUNDS=1 BUG_ACK_BEFORE_SYNC

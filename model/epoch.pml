@@ -22,6 +22,7 @@
  *   ROUNDS    rounds of agreement
  *   LOSS      auditor 0 may once go back to an empty or an older disk
  *   NOTICED   it then knows that it has
+ *   LYING_AUTHOR  with NOTICED, the batch is the liar's own
  *   NO_SEALS  start with both values valid, to afford more rounds
  *   PACED     enter rounds as the product does, not at any time; recovery
  *             relies on that to know where it may have voted
@@ -68,7 +69,7 @@ byte precommits[2 * ROUNDS];
 byte roots[2];
 
 #ifdef LOSS
-bit lost, unaware;
+bit lost, unaware, owed;
 byte recovering;
 #define forgetful (id == 0)
 #else
@@ -128,9 +129,19 @@ byte recovering;
 #define anyDecision(v) (decided(0, v) || decided(1, v) || decided(2, v))
 #define awake (id != 0 || !recovering)
 
-/* After a noticed loss, it first holds all that a quorum of others have sealed. */
+/*
+ * After a noticed loss, it first holds what the author has reported since, or all that a
+ * quorum of others have sealed. The author is auditor 1, or a liar that reports nothing.
+ */
+#if defined(NOTICED) && !defined(LYING_AUTHOR)
+#define made (id == 1 || disk[1].holds)
+#define reported disk[1].holds
+#else
+#define made true
+#define reported false
+#endif
 #if defined(NOTICED) && !defined(BUG_SEALS_FIRST)
-#define maySeal (id != 0 || !lost || quorum((seals[WITHOUT] | (me.holds -> seals[WITH] : 0)) & 14))
+#define maySeal (id != 0 || !owed || me.holds || quorum(seals[WITHOUT] & 14))
 #else
 #define maySeal true
 #endif
@@ -173,7 +184,7 @@ proctype Auditor(byte id) {
 end:	do
 #ifndef NO_SEALS
 	/* The batch arrives. It is acknowledged only before the seal. */
-	:: d_step { awake && !me.holds ->
+	:: d_step { awake && made && !me.holds ->
 #ifndef BUG_ACK_BEFORE_SYNC
 		me.holds = 1;
 #endif
@@ -243,7 +254,7 @@ end:	do
 #endif
 	/* It notices, and passes every round that the others could have let it enter. */
 	:: d_step { recovering == 1 ->
-		recovering = 2;
+		recovering = 2; owed = reported;
 #ifndef BUG_ACKS_AFTER_LOSS
 		me.closed = 1;
 #endif

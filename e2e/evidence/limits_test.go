@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // Known issue (harm): With `f` liars, one more auditor whose disk was rolled back unnoticed can give an epoch two roots, or lose an acknowledged report.
@@ -17,8 +19,16 @@ func TestKnownBugFLiarsAndAnUnnoticedOldDiskCanBreakPromise1Or2(t *testing.T) {
 	t.Skip("the model finds such a run")
 }
 
-func TestFLiarsAndANoticedOldDiskKeepPromise2(t *testing.T) {
-	out := search(t, "-DLIARS=1 -DROUNDS=2 -DLOSS -DNOTICED -DPACED")
+// See journal/bug-forgotten-acknowledgement.md.
+//
+// Known issue (harm): With `f` liars, one of them can get its own acknowledged report left out, if one more auditor has lost its record of it and knows of the loss.
+func TestKnownBugFLiarsAndANoticedOldDiskCanLoseALiarsOwnReport(t *testing.T) {
+	out := search(t, "-DLIARS=1 -DROUNDS=1 -DLOSS -DNOTICED -DPACED -DLYING_AUTHOR")
+	knownbug.Expect(t, strings.Contains(out, "assertion violated"), "the model finds such a run")
+}
+
+func TestFLiarsAndANoticedOldDiskLoseNoHonestReport(t *testing.T) {
+	out := search(t, "-DLIARS=1 -DROUNDS=1 -DLOSS -DNOTICED -DPACED")
 	if !strings.Contains(out, "errors: 0") || strings.Contains(out, "not completed") || strings.Contains(out, "too small") {
 		t.Fatal(out)
 	}

@@ -116,7 +116,7 @@ func (m *Machine) newEpoch(number mesh.Epoch, charter *mesh.Charter, neighbours 
 		Mesh: m.mesh, Epoch: number, Roster: charter.Roster, Seat: e.seat, Secret: e.secret,
 		Timing: m.cfg.Timing, Holds: e.pool.Holds, Diverse: e.pool.Diverse, Build: e.pool.Build,
 	})
-	e.shares = make([]heardShare, len(e.ids))
+	e.shares, e.authored = make([]heardShare, len(e.ids)), map[int][]mesh.Slot{}
 	for _, other := range neighbours {
 		if other.seated() && slices.Equal(other.Charter.Roster, charter.Roster) {
 			e.panel = other.panel

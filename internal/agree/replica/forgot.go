@@ -4,26 +4,61 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
+
+	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // A seal must name every batch that its signer has acknowledged and that gets a receipt. In a forgotten epoch the
-// auditor cannot tell which those are, so it first holds all that a quorum of the others have sealed. Beside
-// f liars, one of those is honest and has signed the receipt too. Reports would not do, since a peer
-// that has not sealed may still complete the receipt.
+// auditor cannot tell which those are, so it seals only once it holds one of these:
+//
+//   - Every other seat's own batches, as reported since this start. An honest author has a batch before anyone acknowledges it.
+//   - All that a quorum of the others have sealed. Beside f liars, one of those is honest and has signed the receipt
+//     too. Their reports would not do, since a peer that has not sealed may still complete the receipt.
+//
+// A liar can still get its own batch left out, much as it can void that by a fork.
 //
 // A peer that says that it has forgotten too counts without a seal, or the two could wait for each other for good.
 // A liar gains nothing by saying so, since it could as well seal nothing.
 
 // sealWait tracks the wait of a forgotten epoch for the others' seals.
 type sealWait struct {
-	alsoForgot bitset.BitSet // by seat
-	sayAt      time.Duration // when to send Forgot next; zero until the wait has begun
-	excused    bool          // a person has ended the wait
+	authored   map[int][]mesh.Slot // by seat, from its first report
+	alsoForgot bitset.BitSet       // by seat
+	sayAt      time.Duration       // when to send Forgot next; zero until the wait has begun
+	excused    bool                // a person has ended the wait
+}
+
+// noteAuthored keeps which of its own batches a peer holds, if e is forgotten.
+func (e *epoch) noteAuthored(seat int, held exchange.Inventory) {
+	if _, noted := e.authored[seat]; noted || !e.forgotten {
+		return
+	}
+	var slots []mesh.Slot
+	positions := held.Expand(e.Seats(), e.Slots)
+	for slot := range mesh.Slot(e.Slots) {
+		if positions.Test(e.Position(seat, slot)) {
+			slots = append(slots, slot)
+		}
+	}
+	e.authored[seat] = slots
+}
+
+// holdsAllAuthored reports whether every other seat has reported, and we hold the batches that it had made by then.
+func (e *epoch) holdsAllAuthored() bool {
+	for seat, slots := range e.authored {
+		for _, slot := range slots {
+			if e.pool.Batch(seat, slot) == nil {
+				return false
+			}
+		}
+	}
+	return len(e.authored) == len(e.others)
 }
 
 // missingSeals returns how many more peers must seal e before this auditor may.
 func (e *epoch) missingSeals() int {
-	if !e.forgotten || e.excused || e.sealed() {
+	if !e.forgotten || e.excused || e.sealed() || e.holdsAllAuthored() {
 		return 0
 	}
 	missing := e.Charter.Roster.Quorum()

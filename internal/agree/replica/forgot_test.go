@@ -32,8 +32,9 @@ func TestPromise2HoldsWithFLiarsAndAnAuditorThatKnowsOfItsLoss(t *testing.T) {
 }
 
 func TestAuditorsThatHaveLostRecordsDoNotWaitForEachOthersSeals(t *testing.T) {
-	for damaged := 1; damaged <= 4; damaged++ {
-		w := newWorld(t, 4, 2).startAll()
+	for damaged := 1; damaged <= 6; damaged++ {
+		w := newWorld(t, 7, 2).startAll()
+		w.crash(w.nodes[6])
 		w.runUntil(12 * time.Second)
 		for _, n := range w.nodes[:damaged] {
 			w.damage(n)
@@ -49,9 +50,10 @@ func TestAuditorsThatHaveLostRecordsDoNotWaitForEachOthersSeals(t *testing.T) {
 }
 
 func TestOnlyAPersonsWordEndsTheWaitForSealsOfAnAuditorThatIsGone(t *testing.T) {
-	w := newWorld(t, 4, 2).startAll()
+	w := newWorld(t, 7, 2).startAll()
 	n := w.nodes[0]
 	w.runUntil(12 * time.Second)
+	w.crash(w.nodes[6])
 	w.damage(n)
 	w.runUntil(15 * time.Second)
 	w.crash(w.nodes[3])

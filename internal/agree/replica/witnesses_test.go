@@ -36,14 +36,7 @@ func TestAnAuditorThatLostStateBeforeTheVotingMakesUpABareQuorum(t *testing.T) {
 	w := newWorld(t, 4, 2).startAll()
 	w.runUntil(12 * time.Second)
 	w.damage(w.nodes[0])
-	// Its own seal needs those of all three others. The fourth does nothing else towards a verdict.
 	w.runUntil(w.now + 2*time.Second)
-	w.nodes[3].faulty = true
-	w.tamper = func(from, _ *node, p Packet) exchange.Message {
-		if from.faulty && p.Message.Kind() >= KindReport {
-			return nil
-		}
-		return p.Message
-	}
+	w.crash(w.nodes[3])
 	w.expectFinal(2, w.cutoff(2)+10*time.Second)
 }
