@@ -290,6 +290,7 @@ func (n *node) freeDisk() error {
 // reads all its rows, so it gets it only when clients have had their turn.
 func (n *node) advance(h *held) {
 	n.noteMoves(h)
+	n.heads.dropShownUpTo(h.table.Epoch)
 	n.vouchers.Forget(h.table.Epoch)
 	if n.latest.Swap(h) == nil {
 		n.runner.Learn(h.table)

@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -19,18 +20,29 @@ type headInbox struct {
 	offered  map[string]*verdict.Certificate // by URL; not verified
 	unread   map[string]bool
 	verified []*verdict.Certificate // unread
+	shown    shownHeads
 }
 
 func newHeadInbox() *headInbox {
-	return &headInbox{arrived: make(chan struct{}, 1), offered: map[string]*verdict.Certificate{}, unread: map[string]bool{}}
+	return &headInbox{
+		arrived: make(chan struct{}, 1), offered: map[string]*verdict.Certificate{}, unread: map[string]bool{},
+		shown: shownHeads{map[signing]*verdict.Certificate{}, map[string]*verdict.Head{}},
+	}
 }
 
 // Offered implements remote.Observer.
-func (in *headInbox) Offered(s remote.Server, head *verdict.Head) { in.offer(s.URL, &head.Certificate) }
+func (in *headInbox) Offered(s remote.Server, head *verdict.Head) { in.offerHead(s.URL, head) }
 
 // OfferedHandover implements remote.Observer. The handover is kept beside the server's latest head, which would displace it.
 func (in *headInbox) OfferedHandover(s remote.Server, head *verdict.Head) {
-	in.offer(s.URL+"#handover", &head.Certificate)
+	in.offerHead(s.URL+"#handover", head)
+}
+
+func (in *headInbox) offerHead(url string, head *verdict.Head) {
+	in.mu.Lock()
+	in.shown.claimed[url] = head
+	in.mu.Unlock()
+	in.offer(url, &head.Certificate)
 }
 
 func (in *headInbox) offer(url string, c *verdict.Certificate) {
@@ -47,10 +59,9 @@ func (in *headInbox) offer(url string, c *verdict.Certificate) {
 func (in *headInbox) Verified(found *remote.Found) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for _, handover := range found.Handovers {
-		in.verified = append(in.verified, &handover.Certificate)
+	for _, head := range append(slices.Clone(found.Handovers), found.Head) {
+		in.verified, in.shown.verified[signingOf(head)] = append(in.verified, &head.Certificate), &head.Certificate
 	}
-	in.verified = append(in.verified, &found.Head.Certificate)
 	wait.Signal(in.arrived)
 }
 

@@ -21,8 +21,8 @@ var anywhere = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustPars
 func (n *node) openNetwork(ctx context.Context) error {
 	n.auditors[0] = fetch.New(fetch.Config{Allow: n.cfg.Allow, Dial: n.seams.DialAuditor})
 	n.auditors[1] = fetch.New(fetch.Config{Allow: anywhere, Dial: n.seams.DialAuditor})
-	n.rosterHTTP = n.heads.reading(remote.CatchingUp(n.auditors[0].HTTPClient()))
-	options := remote.Options{Servers: n.cfg.Bootstrap, Self: n.isSelf, Now: n.seams.Now, RosterHTTP: n.rosterHTTP, HTTP: n.heads.reading(remote.CatchingUp(n.auditors[1].HTTPClient()))}
+	n.rosterHTTP = n.readingLater(remote.CatchingUp(n.auditors[0].HTTPClient()))
+	options := remote.Options{Servers: n.cfg.Bootstrap, Self: n.isSelf, Now: n.seams.Now, RosterHTTP: n.rosterHTTP, HTTP: n.readingLater(remote.CatchingUp(n.auditors[1].HTTPClient()))}
 	n.pastPool = remote.New(n.cfg.Genesis, options)
 	options.Observer = n.heads
 	n.pool = remote.New(n.cfg.Genesis, options)

@@ -2,17 +2,21 @@ package auditor
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/fstest"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/agree/replica"
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -53,4 +57,45 @@ func TestAnAuditorThatStartsOnAFullDiskPassesOnItsStoredCertificates(t *testing.
 		c.start(0, 1, 2, 3)
 		c.expectNoSignature(replica.CatchingUp, 1, 2, 3)
 	})
+}
+
+// Auditor 0 has no verdict, and lacks the charter under which the asker's next epoch was signed.
+func TestAnAuditorPassesOnTheHeadsThatTheAskerCanCheck(t *testing.T) {
+	head := func(charter byte) *verdict.Head {
+		h := &verdict.Head{Certificate: verdict.Certificate{Epoch: 9, Root: mesh.Hash{charter}, Signers: []byte{7}}}
+		h.Epoch, h.Terms.Charter = 9, mesh.Hash{charter}
+		return h
+	}
+	truth := head(1)
+	for name, show := range map[string]func(*headInbox){
+		"one that it cannot verify": func(in *headInbox) { in.Offered(remote.Server{URL: "mirror"}, truth) },
+		"one among forged histories and false claims": func(in *headInbox) {
+			for i := range byte(50) {
+				claim := head(1)
+				claim.Certificate.Root[1] = i + 1
+				in.Offered(remote.Server{URL: fmt.Sprint("liar", i)}, claim)
+				if in.Verified(&remote.Found{Head: head(i + 2), Path: new(verdict.Path)}); i == 25 {
+					in.Verified(&remote.Found{Head: truth, Path: new(verdict.Path)})
+				}
+			}
+		},
+	} {
+		virtual(t, func(t *testing.T) {
+			c := newCluster(t, nil)
+			c.start(0)
+			show(c.handles[0].(*node).heads)
+			cfg, seams := c.setup(1)
+			must(0, cfg.complete())
+			asker, base := newNode(cfg, seams, newMetrics()), new(verdict.Table)
+			base.Epoch, base.Next = 8, truth.Terms
+			asker.latest.Store(&held{table: base})
+			must(0, asker.openNetwork(t.Context()))
+			defer asker.network.Close()
+			_, _ = remote.NewServer(testAuditor(0).URL, asker.rosterHTTP).Get(t.Context(), layout.Latest, verdict.MaxHeadBytes) // it is not ready
+			_, offered := asker.heads.takeUnread()
+			if !slices.ContainsFunc(offered, func(c *verdict.Certificate) bool { return c.Root == truth.Certificate.Root }) {
+				t.Errorf("it does not pass on %s", name)
+			}
+		})
+	}
 }

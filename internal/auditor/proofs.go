@@ -37,11 +37,17 @@ func (n *node) withProof(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		proofs, _ := n.proofs.Load().([]*verdict.Certificate)
 		remote.AddLater(w.Header(), proofs)
+		if asker, ok := remote.ReadAsker(r.Header); ok {
+			remote.AddLater(w.Header(), n.heads.checkableBy(asker))
+		}
 		next.ServeHTTP(w, r)
 	})
 }
 
-// reading returns a client that gives the inbox the certificates that other auditors add.
-func (in *headInbox) reading(client *http.Client) *http.Client {
-	return remote.ReadingLater(client, in.offer)
+// readingLater returns a client that gives the inbox the certificates that other auditors add.
+func (n *node) readingLater(client *http.Client) *http.Client {
+	return remote.ReadingLater(remote.AskingAs(client, func() remote.Asker {
+		latest := n.latest.Load().table
+		return remote.Asker{Final: latest.Epoch, Next: latest.Next.Charter, After: latest.After.Charter}
+	}), n.heads.offer)
 }

@@ -9,15 +9,52 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 const (
 	// laterHeader goes with the latest head. Each value is, in hex, the certificate of a later verdict that the auditor lacks.
 	laterHeader = "Auditmesh-Later-Certificate"
+	// MaxCheckable is how many of them may be chosen for the Asker. They follow up to eight that everyone gets.
+	MaxCheckable = 4
 	// maxLater is how many of them are read from one answer.
-	maxLater = 8
+	maxLater = 8 + MaxCheckable
+	// askerHeader goes with an auditor's request for the latest head. It is an Asker, in hex.
+	askerHeader = "Auditmesh-Known-Charters"
 )
+
+// Asker is an auditor's last verdict, and the hashes of the charters that it names for the two epochs after.
+type Asker struct {
+	Final       mesh.Epoch
+	Next, After mesh.Hash
+}
+
+// CanCheck reports whether a certificate of an epoch, signed under a charter, is proof to the asker.
+func (a Asker) CanCheck(e mesh.Epoch, charter mesh.Hash) bool {
+	return e == a.Final+1 && charter == a.Next || e > a.Final+1 && charter == a.After
+}
+
+// ReadAsker returns what AskingAs has added to a request, if anything.
+func ReadAsker(header http.Header) (a Asker, ok bool) {
+	encoded, _ := hex.DecodeString(header.Get(askerHeader)) // a malformed one is too short
+	if len(encoded) == 0 {
+		return Asker{}, false
+	}
+	r := wire.NewReader(askerHeader, encoded)
+	a.Final = mesh.Epoch(r.Uint())
+	r.Fixed(a.Next[:])
+	r.Fixed(a.After[:])
+	return a, r.Close() == nil
+}
+
+func (a Asker) addTo(header http.Header) {
+	var w wire.Writer
+	w.Uint(uint64(a.Final))
+	w.Fixed(a.Next[:])
+	w.Fixed(a.After[:])
+	header.Set(askerHeader, hex.EncodeToString(w.Buf))
+}
 
 // AddLater adds the certificates of later verdicts to an answer that has the latest head.
 func AddLater(header http.Header, certificates []*verdict.Certificate) {
@@ -43,7 +80,7 @@ type laterReader struct {
 
 func (l laterReader) RoundTrip(req *http.Request) (*http.Response, error) {
 	resp, err := l.next.RoundTrip(req)
-	if err != nil || !strings.HasSuffix(req.URL.Path, "/"+layout.Latest) {
+	if err != nil || !asksForLatest(req) {
 		return resp, err
 	}
 	values := resp.Header.Values(laterHeader)
@@ -55,4 +92,26 @@ func (l laterReader) RoundTrip(req *http.Request) (*http.Response, error) {
 		}
 	}
 	return resp, nil
+}
+
+func asksForLatest(req *http.Request) bool { return strings.HasSuffix(req.URL.Path, "/"+layout.Latest) }
+
+// AskingAs returns a copy of client that adds an Asker to each request for the latest head.
+func AskingAs(client *http.Client, asker func() Asker) *http.Client {
+	asking := *client
+	asking.Transport = askingAs{cmp.Or(client.Transport, http.DefaultTransport), asker}
+	return &asking
+}
+
+type askingAs struct {
+	next  http.RoundTripper
+	asker func() Asker
+}
+
+func (a askingAs) RoundTrip(req *http.Request) (*http.Response, error) {
+	if asksForLatest(req) {
+		req = req.Clone(req.Context())
+		a.asker().addTo(req.Header)
+	}
+	return a.next.RoundTrip(req)
 }

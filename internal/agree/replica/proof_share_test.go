@@ -295,7 +295,7 @@ func TestAHeadThatCannotBeVerifiedGetsNoRestoredPeerToSignAgain(t *testing.T) {
 	p.expectRestoredPeerWaits(p.talk)
 }
 
-// Known issue (harm): A quorum whose disks are rolled back whole is not marked, and depends on being shown a later head. If its only source is a peer from before a change of roster, retired keys can crowd that head out with six or more forged histories. The quorum then signs its epoch again.
+// Known issue (harm): A quorum whose disks are rolled back whole is not marked, and depends on being shown a later head. If its only source is a peer from before a change of roster that has restarted since it saw that head, or whose HTTP port is out of reach, retired keys can crowd that head out with six or more forged histories. The quorum then signs its epoch again.
 // To avoid it: Delete `stamp` after rolling back a disk, and destroy keys that are replaced.
 func TestKnownBugManyForgedRostersCrowdOutATrueHead(t *testing.T) {
 	warnsPeer := func(histories mesh.AuditorID) bool {
@@ -312,7 +312,7 @@ func TestKnownBugManyForgedRostersCrowdOutATrueHead(t *testing.T) {
 	t.Fatal("the bug is gone: make this an ordinary test")
 }
 
-// Known issue (harm): A quorum whose disks are rolled back whole is not marked, and depends on being shown a later head. A peer passes on only the heads that it can verify. If it is the quorum's only source, and lacks the charter of the head's signers, the quorum signs that epoch again.
+// Known issue (harm): A quorum whose disks are rolled back whole is not marked, and depends on being shown a later head. A peer that lacks the charter of a head's signers passes that head on only over HTTP, until it restarts, and unless false claims crowd it out. If that fails at the quorum's only source, the quorum signs that epoch again.
 // To avoid it: Delete `stamp` after rolling back a disk.
 func TestKnownBugAHeadThatCannotBeVerifiedIsNotPassedOn(t *testing.T) {
 	warnsPeer := func(withCharter bool) bool {
