@@ -11,4 +11,4 @@ A crash meanwhile leaves one segment twice, which is read once.
 
 **Tests.** `TestANoticeGivenUnderAWrongClockEndsWhenItIsPutRight` in `internal/auditor`; `TestRecordsFarAheadDoNotKeepLaterSegments` in `internal/auditor/store`.
 
-**What remains.** Each file that has a record from far ahead stays until that epoch, though the log no longer grows: about 55 kB in the last check. `TestKnownBugARecordFarAheadKeepsItsOwnSegment` shows it.
+Each file with a record from far ahead still stayed until that epoch, which was [fixed later](bug-voided-records-stay.md).

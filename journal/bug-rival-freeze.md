@@ -19,4 +19,4 @@ The same test split four running auditors two and two between changes that wait.
 Also not fixed: a rival that adds an auditor can wait, with all its successors, while rivals keep that auditor from getting ready. The archive must then undo the addition, as the auditors' status says. It can now do so. A fix needs the lone holder to learn of a chain that no seal names, which nothing tells it yet.
 
 **Tests.** `TestAFolderIsOutvotedOnlyIfNoMoreThanFHoldItsChain`, `TestAChainThatMoreThanFHoldGoesOnBesideARival`, `TestAnAuditorGivesUpARivalThatKeepsTheOtherChainFromAQuorum`, `TestOnlyAChangeThatMoreThanFSeatsNameIsFavoured`, `TestADisplacedChainIsTakenBackThoughNoSourceHasIt`, and the planted bug `rival-never-given-up`.
-`TestKnownBugThreeRivalChainsAndAnAuditorDownFreezeAdoption` and `TestKnownBugARivalAndAnAuditorDownKeepANewcomerWaiting` show what is left.
+What this left was [fixed later](bug-rivals-that-no-seal-names.md).

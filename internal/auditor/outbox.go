@@ -49,7 +49,7 @@ type step struct {
 }
 
 func (st *step) idle() bool {
-	return !st.Writes() && st.Compute == nil && st.Favoured.Seq == 0 && len(st.Send)+len(st.Receipts)+len(st.Accepted)+len(st.Events)+len(st.CatchUp) == 0
+	return !st.Writes() && st.Compute == nil && len(st.Send)+len(st.Receipts)+len(st.Accepted)+len(st.Events)+len(st.CatchUp) == 0
 }
 
 func (st *step) size() int {
@@ -217,7 +217,7 @@ func (s *session) release(st *step) {
 	if len(st.Accepted) > 0 {
 		s.drafter.hear(s.final.table, st.Accepted)
 	}
-	if st.Favoured.Seq > 0 && st.base == s.final {
+	if st.Final != nil && st.base == s.final {
 		s.startJoining(st.base, st.Favoured)
 	}
 	if st.Compute != nil && st.base == s.final {

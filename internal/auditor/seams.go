@@ -66,6 +66,7 @@ type Seams struct {
 // Store is the part of store.Log that an auditor uses.
 type Store interface {
 	Commit(records []store.Record, floor mesh.Epoch) error
+	Expire(last mesh.Epoch)
 	Close() error
 }
 

@@ -123,6 +123,7 @@ func (n *node) runSession(ctx context.Context) error {
 		cancel()
 		return err
 	}
+	log.Expire(s.machine.LastNeeded())
 	s.connect()
 	defer func() {
 		// Hanging up tells peers at once, and makes them compare holdings with the next session.

@@ -141,6 +141,9 @@ func (p *Pool) SealOf(seat int) *Seal {
 // HasUsableSeal reports whether a seat has sealed, and the pool holds each batch that it names or proof of its author's fork.
 func (p *Pool) HasUsableSeal(seat int) bool { return p.seals[seat] != nil && p.seals[seat].usable }
 
+// QuorumHasSealed reports whether a quorum of seals is usable.
+func (p *Pool) QuorumHasSealed() bool { return p.usable >= p.quorum }
+
 // repeatSeal sends our seal to a peer that lacks it, unless it is still on its way.
 func (p *Pool) repeatSeal(to int) {
 	if p.started && p.sealed != nil && p.now >= p.sealedAt+Patience && p.afford(to, 0) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // holding returns a world whose first auditors have the changes up to the given
@@ -176,19 +177,14 @@ func TestOnlyAChangeThatMoreThanFSeatsNameIsFavoured(t *testing.T) {
 	}
 }
 
-// Any of the three could be a liar's invention, so none is adopted or favoured until the fourth auditor is back.
-//
-// Known issue (delay): No change is adopted while auditors are down and the archive's key has signed three rival
-// chains, none held by more than `f`.
-// To avoid it: Sign from one folder only.
-func TestKnownBugThreeRivalChainsAndAnAuditorDownFreezeAdoption(t *testing.T) {
+// Any of the three could be a liar's invention. The host then chooses by the archive's signatures.
+func TestSealsAloneFavourNoneOfThreeRivalChains(t *testing.T) {
 	w := holding(t, 4, 5, -5, -5)
 	w.nodes[2].change.Root[1]++
 	w.expectFinal(3, w.cutoff(3)+2*time.Second)
 	if n := w.nodes[0]; n.base.Adopted != Origin(w.genesis).Adopted || n.favoured.Seq > 0 {
-		t.Fatal("the known bug did not show")
+		t.Fatal("one seal's word was taken")
 	}
-	t.Skip("known bug: no change is adopted while no chain has more than f auditors")
 }
 
 func TestARestartedAuditorAmendsItsSealOnlyOnceItHasRecovered(t *testing.T) {
@@ -221,16 +217,29 @@ func TestARestartedAuditorAmendsItsSealOnlyOnceItHasRecovered(t *testing.T) {
 }
 
 // Auditor 0 names no change, so the other three are the only quorum that could adopt one.
-//
-// Known issue (delay): An auditor whose seals come over 10 s late, or a quarter of a short epoch, counts as down for
-// adopting a change. With `f` others that name none, changes wait, and `status` says so.
-// To avoid it: Put its clock or line right.
-func TestKnownBugASealThatIsAlwaysTooLateFreezesAdoption(t *testing.T) {
+func TestAVerySlowClockFreezesNoAdoption(t *testing.T) {
 	w := holding(t, 4, 0, 7, 7, 7)
 	w.nodes[3].skew = -2 * w.nodes[3].m.adoptWait()
 	w.expectFinal(3, w.cutoff(3)+epochLength)
-	if w.nodes[0].base.Adopted != Origin(w.genesis).Adopted {
-		t.Fatal("the known bug did not show")
+	if w.sets[1].Adopt != changeOf(7) {
+		t.Errorf("the first verdict adopts change %d", w.sets[1].Adopt.Seq)
 	}
-	t.Skip("known bug: an auditor whose seals come after the wait counts as down for adoption")
+}
+
+// See journal/limit-late-seals.md.
+//
+// Known issue (delay): An auditor whose line holds its seals up for over 10 s, or a quarter of a short epoch, counts as
+// down for adopting a change. With `f` others that name none, changes wait, and `status` says so.
+// To avoid it: Put its line right.
+func TestKnownBugASealThatIsAlwaysTooLateFreezesAdoption(t *testing.T) {
+	w := holding(t, 4, 0, 7, 7, 7)
+	w.tamper = func(from, to *node, p Packet) exchange.Message {
+		if from.id == 3 && p.Message.Kind() == exchange.KindSealed {
+			w.at(w.now+2*from.m.adoptWait(), func() { w.inject(from, to, p.Epoch, p.Message) })
+			return nil
+		}
+		return p.Message
+	}
+	w.expectFinal(3, w.cutoff(3)+epochLength)
+	knownbug.Expect(t, w.nodes[0].base.Adopted == Origin(w.genesis).Adopted, "three verdicts adopt nothing")
 }

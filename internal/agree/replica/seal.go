@@ -72,7 +72,10 @@ func (m *Machine) trySeal(e *epoch) {
 	cutoff := m.schedule.Cutoff(e.Epoch)
 	if !m.due(m.mono(cutoff)) {
 		e.ripe = false
-		if m.due(m.mono(cutoff.Add(-m.draftLead()))) {
+		// The epoch ends without us, so our clock is slow. Our seal may still be the one that a change lacks.
+		if m.tickPool(e); e.pool.QuorumHasSealed() && m.adoptableUpTo(e, math.MaxUint64).Seq > 0 {
+			m.seal(e)
+		} else if m.due(m.mono(cutoff.Add(-m.draftLead()))) {
 			e.pool.Draft(m.paced())
 		}
 		return
@@ -112,6 +115,10 @@ func (m *Machine) trySeal(e *epoch) {
 	if e.pool.Syncing() && (e.late || !e.pool.SealsMustDiffer()) && !m.due(e.ripeAt+m.stretched(e.syncTime())) {
 		return
 	}
+	m.seal(e)
+}
+
+func (m *Machine) seal(e *epoch) {
 	e.pool.Seal(m.paced(), m.adoptable(e))
 	m.note(Sealed, e.Epoch, e.pool.SealOf(e.seat).Digest)
 }

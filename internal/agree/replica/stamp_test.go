@@ -230,6 +230,8 @@ func TestAMarkedAuditorThatHasRecoveredAnswersAnEarlierRelease(t *testing.T) {
 	}
 }
 
+// See journal/limit-mark-outlasts-earlier-release.md.
+//
 // Known issue (delay): A marked folder stays marked while an earlier release runs in it. If a quorum of them are later upgraded within two epochs, the mesh waits for `archive vouch`.
 // To avoid it: Run `archive vouch` in place of going back to the earlier release.
 func TestKnownBugAMarkOutlastsARunOfAnEarlierRelease(t *testing.T) {

@@ -48,6 +48,18 @@ func SplitBatches(meshID mesh.Hash, log []Record) (lasting, voidable []*batch.Ba
 	return lasting, slices.DeleteFunc(waiting, repeats)
 }
 
+// LastNeeded returns the last epoch of which the machine has use for a record. Later ones are of voided batches.
+func (m *Machine) LastNeeded() mesh.Epoch {
+	last := max(m.open[1].Epoch, m.firstUnsigned())
+	for e := range m.shelved {
+		last = max(last, e)
+	}
+	for e := range m.parked {
+		last = max(last, e)
+	}
+	return last
+}
+
 // StoredProofs returns the Proofs of a machine that resumes after base with those certificates.
 func StoredProofs(g *mesh.Genesis, base Verdict, certificates []*verdict.Certificate, now Now) []*verdict.Certificate {
 	m := New(Config{Genesis: g}, base, Log{Certificates: certificates})

@@ -107,3 +107,16 @@ func TestABatchThatAFastClockRanDoesNotCountThoughItsAuditorIsDownUntilItsTime(t
 		t.Error("the old reads count")
 	}
 }
+
+func TestARecordFarAheadIsNeededUntilItIsVoided(t *testing.T) {
+	w := newWorld(t, 4, 2).startAll()
+	n := w.nodes[0]
+	n.log = append(n.log, Record{1000, Packet{1000, &parked{w.sign(n, 1000, 0, 0).Bytes()}}.Encode()}) // as an earlier release did
+	if w.restart(n); n.m.LastNeeded() != 1000 {
+		t.Errorf("before its clock is borne out, it needs records up to epoch %d", n.m.LastNeeded())
+	}
+	w.runUntil(5 * time.Second)
+	if w.restart(n); n.m.LastNeeded() != 2 {
+		t.Errorf("afterwards it needs records up to epoch %d", n.m.LastNeeded())
+	}
+}

@@ -7,7 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// A seal that named the call-off would also cover the unknown rules. See journal/rules-need-a-quorum.md.
+// A seal that named the call-off would also cover the unknown rules. See journal/limit-unknown-rules-that-are-due.md.
 //
 // Known issue (delay): If more than `f` auditors go back to an older program after new rules were signed, no change
 // is adopted once those rules are due, not even one that calls them off.

@@ -107,6 +107,14 @@ func (l *Log) commit(records []Record, floor mesh.Epoch) error {
 	return nil
 }
 
+// Expire says that no record committed so far is needed once the floor has passed last, whatever its
+// own epoch. Open may replay such records until their files have gone, so say it after each Open.
+func (l *Log) Expire(last mesh.Epoch) {
+	for i := range l.segments {
+		l.segments[i].newest = min(l.segments[i].newest, last)
+	}
+}
+
 func (s *segment) cover(records []Record) {
 	for _, r := range records {
 		s.newest = max(s.newest, r.Epoch)

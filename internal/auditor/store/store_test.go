@@ -304,19 +304,15 @@ func FuzzDecodeSegment(f *testing.F) {
 	})
 }
 
-// See journal/bug-clock-stale-catalog.md.
-//
-// Known issue (delay): The few files of the log that were written under a clock far ahead stay until that time. The
-// log does not grow.
-func TestKnownBugARecordFarAheadKeepsItsOwnSegment(t *testing.T) {
+func TestAnExpiredRecordFarAheadKeepsNoSegment(t *testing.T) {
 	dir := t.TempDir()
 	l, _ := mustOpen(t, dir)
 	mustCommit(t, l, 1, record(1e6, "ahead"))
+	l.Expire(3)
 	for epoch := mesh.Epoch(2); epoch <= 40; epoch++ {
 		mustCommit(t, l, epoch, record(epoch, "now"))
 	}
-	if files, _ := filepath.Glob(filepath.Join(dir, "*.log")); len(files) < 2 {
-		t.Fatal("the known bug did not show")
+	if files, _ := filepath.Glob(filepath.Join(dir, "*.log")); len(files) >= 2 {
+		t.Errorf("these files stay: %v", files)
 	}
-	t.Skip("known bug: the file stays until that epoch is final")
 }
