@@ -73,7 +73,7 @@ func TestAnyNumberOfPlacesWorks(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-strangers-alike.md.
+// This test is expected to fail, and is skipped when it does. See journal/limit-flood-of-connections.md.
 //
 // Known issue (delay): A flood from a client's own address, or from over a thousand networks, can take its
 // connection to an auditor.
