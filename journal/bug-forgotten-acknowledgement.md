@@ -17,6 +17,7 @@ The code ruled that out only by its clock. It now acknowledges nothing more in t
 Waiting for reports in place of seals fails by reasoning: a peer that has not sealed can complete the receipt after its report.
 A first version always waited for the seals. It passed the model for a liar's batches too, unless they are forked, but failed two fault tests in which a peer stops soon after the recovery.
 A liar can void its batch by a fork anyway, so that would have stopped meshes to protect nothing.
+One of 8,000 seeds of the simulation then found a crash in the fix, when a certificate came during the wait.
 
 **Cost.** For up to two epochs such an auditor signs no receipts. If more than `f` are in that state or down, batches get none, though they still count.
 If one peer has been down since its start and another goes down too, it may be unable to complete a quorum of seals. If they are gone for good, `archive vouch` ends the wait.

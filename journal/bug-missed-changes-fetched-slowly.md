@@ -6,8 +6,8 @@
 
 **Cause.** It drew a new peer for each change, and paused for up to 10 s after each miss. A silent peer cost 10 s more.
 
-**Fix.** Each look asks three peers at once whether they have the next change, and waits for none. The auditor then takes change after change from one that has it.
-It does so only until the next look is due, since a liar could otherwise answer first and then serve each change slowly.
+**Fix.** Each look asks three peers at once whether they have the next change, and waits for none. The auditor then takes change after change from the quickest that has them.
+A first version stayed with the first to answer until the next look. A peer that answered first and then served slowly cost it 10 s each time.
 
 **Not taken.** Asking every peer after a miss would cost 300 auditors 9,000 requests a second, since nearly every look misses. Downloading from all three would fetch a large change three times.
 

@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -30,36 +31,55 @@ const (
 type changeOffer struct {
 	server remote.Server
 	has    bool
+	took   time.Duration // its last change, or untriedPull
 }
 
+// untriedPull is how long a server may take over a change before another is tried.
+const untriedPull = time.Second
+
 // pullChanges follows the archive's chain beyond what is adopted. The archive need reach only one auditor:
-// each asks a few random others, so a change spreads. No question waits for another, so a silent
-// server delays nothing. Changes are downloaded from one server at a time.
+// each asks a few random others, so a change spreads. No question waits for another, so a silent server
+// delays nothing. Each change is downloaded from the quickest of those that have yet to run out.
 func (n *node) pullChanges(ctx context.Context) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	offers, asked, allowed := make(chan changeOffer), map[string]bool{}, minPullTime
 	look := time.NewTicker(n.changePause())
 	defer look.Stop()
+	atOnce := make(chan struct{})
+	close(atOnce)
+	var holders []changeOffer // the quickest first
+	offers, asked, allowed := make(chan changeOffer, 1), map[string]bool{}, minPullTime
 	for {
+		pull, ask := atOnce, look.C
+		if len(holders) == 0 || len(offers) > 0 { // a waiting offer may be the quickest
+			pull = nil
+		}
+		if slices.ContainsFunc(holders, func(o changeOffer) bool { return o.took == untriedPull }) {
+			ask = nil // or liars' offers could pile up
+		}
 		var offer changeOffer
 		select {
-		case offer = <-offers: // before any new question, so that liars' offers cannot pile up
-		default:
-			select {
-			case <-ctx.Done():
-				return
-			case offer = <-offers:
-			case <-look.C:
-				for _, server := range n.serversToAsk(asked) {
-					asked[server.URL] = true
-					asking.Go(func() { n.askForChange(ctx, server, offers) })
-				}
-				continue
+		case <-ctx.Done():
+			return
+		case <-ask:
+			for _, server := range n.serversToAsk(asked) {
+				asked[server.URL] = true
+				asking.Go(func() { n.askForChange(ctx, server, offers) })
+			}
+			continue
+		case offer = <-offers:
+		case <-pull:
+			if offer, holders = n.pullChange(ctx, holders[0].server, allowed), holders[1:]; offer.has {
+				allowed = minPullTime
+			} else if offer.took >= allowed {
+				allowed = min(2*allowed, maxPullTime)
 			}
 		}
-		if delete(asked, offer.server.URL); offer.has {
-			allowed = n.pullAll(ctx, offer.server, allowed)
+		if offer.has {
+			holders = append(holders, offer)
+			slices.SortStableFunc(holders, func(a, b changeOffer) int { return cmp.Compare(a.took, b.took) })
+		} else {
+			delete(asked, offer.server.URL)
 		}
 	}
 }
@@ -73,7 +93,7 @@ func (n *node) lacksAdopted() bool {
 	return n.catalog.Head().Seq < n.latest.Load().table.After.Catalog.Seq
 }
 
-// serversToAsk draws the servers of one look, among those that owe no answer.
+// serversToAsk draws the servers of one look, apart from those that are being asked or pulled from.
 func (n *node) serversToAsk(asked map[string]bool) []remote.Server {
 	if n.lacksAdopted() {
 		return nil
@@ -89,28 +109,19 @@ func (n *node) askForChange(ctx context.Context, server remote.Server, offers ch
 		_ = body.Close() // nothing of it is used
 	}
 	select {
-	case offers <- changeOffer{server, err == nil}:
+	case offers <- changeOffer{server, err == nil, untriedPull}:
 	case <-ctx.Done():
 	}
 }
 
-// pullAll imports changes from a server until it gives no more or the next look is due, so that a slow
-// server cannot keep the others from their turn. It returns the time to allow for the next change.
-func (n *node) pullAll(ctx context.Context, server remote.Server, allowed time.Duration) time.Duration {
-	for got, began := true, time.Now(); got && !n.lacksAdopted() && time.Since(began) < n.changePause(); {
-		attempt, cancel := context.WithTimeout(ctx, allowed)
-		if got = n.pullChange(attempt, server); got {
-			allowed = minPullTime
-		} else if attempt.Err() != nil {
-			allowed = min(2*allowed, maxPullTime)
-		}
-		cancel()
+// pullChange asks a server for the next change. The result says whether the catalog now has it.
+func (n *node) pullChange(ctx context.Context, server remote.Server, allowed time.Duration) changeOffer {
+	if n.lacksAdopted() {
+		return changeOffer{server: server}
 	}
-	return allowed
-}
-
-// pullChange asks a server for the next change, and reports whether the catalog now has it.
-func (n *node) pullChange(ctx context.Context, server remote.Server) bool {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, allowed)
+	defer cancel()
 	next := n.catalog.Head().Seq + 1
 	body, err := server.Stream(ctx, layout.Change(next))
 	if err == nil {
@@ -121,5 +132,5 @@ func (n *node) pullChange(ctx context.Context, server remote.Server) bool {
 		n.checkCatalog(err)
 		n.log.Debug("no change from this server", "server", server.URL, "error", err)
 	}
-	return n.catalog.Head().Seq >= next
+	return changeOffer{server, n.catalog.Head().Seq >= next, time.Since(began)}
 }

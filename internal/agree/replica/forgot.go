@@ -58,7 +58,7 @@ func (e *epoch) holdsAllAuthored() bool {
 
 // missingSeals returns how many more peers must seal e before this auditor may.
 func (e *epoch) missingSeals() int {
-	if !e.forgotten || e.excused || e.sealed() || e.holdsAllAuthored() {
+	if !e.seated() || !e.forgotten || e.excused || e.sealed() || e.holdsAllAuthored() {
 		return 0
 	}
 	missing := e.Charter.Roster.Quorum()

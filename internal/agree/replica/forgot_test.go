@@ -49,7 +49,8 @@ func TestAuditorsThatHaveLostRecordsDoNotWaitForEachOthersSeals(t *testing.T) {
 	}
 }
 
-func TestOnlyAPersonsWordEndsTheWaitForSealsOfAnAuditorThatIsGone(t *testing.T) {
+// waitingForSeals returns an auditor that has lost records. One peer was down at its start, and another is down now.
+func waitingForSeals(t *testing.T) (*world, *node) {
 	w := newWorld(t, 7, 2).startAll()
 	n := w.nodes[0]
 	w.runUntil(12 * time.Second)
@@ -57,6 +58,11 @@ func TestOnlyAPersonsWordEndsTheWaitForSealsOfAnAuditorThatIsGone(t *testing.T) 
 	w.damage(n)
 	w.runUntil(15 * time.Second)
 	w.crash(w.nodes[3])
+	return w, n
+}
+
+func TestOnlyAPersonsWordEndsTheWaitForSealsOfAnAuditorThatIsGone(t *testing.T) {
+	w, n := waitingForSeals(t)
 	for _, person := range []bool{false, true} {
 		w.runUntil(w.now + epochLength)
 		s := n.m.Status(w.clock(n))
@@ -72,4 +78,13 @@ func TestOnlyAPersonsWordEndsTheWaitForSealsOfAnAuditorThatIsGone(t *testing.T) 
 		})
 	}
 	w.expectFinal(3, w.cutoff(3)+10*time.Second)
+}
+
+func TestACertificateEndsTheWaitForSeals(t *testing.T) {
+	w, n := waitingForSeals(t)
+	w.runUntil(w.now + epochLength)
+	w.call(n, func(m *Machine, now Now) Effects { return m.Prove(now, w.certificate(1, w.genesis.Charter.Roster)) })
+	if s := n.m.Status(w.clock(n)); s.Phase != CatchingUp || s.Waits {
+		t.Errorf("its status is %+v", s)
+	}
 }
