@@ -25,6 +25,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	body := batch.Body{Results: d.fit(results, resultBytes(s.Charter)-redrawBytes*len(s.redraws)), Newest: s.drawing.Newest(), Turns: s.turns}
 	body.Redraws = s.redrawn(results)
 	body.SetUndrawn(s.undrawn())
+	d.closed = closedSlot{s.plan, s.drawing, s.redraws, results}
 	for run, result := range results {
 		m := &s.marks[run]
 		d.stats.count(result, m.challenges > 0 && s.runs.state[run] == clean)
@@ -38,7 +39,8 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 		}
 		s.runs.report(run, m.challenges, result)
 		if result.Passes > 0 {
-			d.passed(s, run)
+			d.exams.Passed(s.Epoch, s.plan.Provider(run))
+			d.offerWitness(run)
 		}
 	}
 	s.runs.await(toAwait)

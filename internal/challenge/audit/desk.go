@@ -112,7 +112,8 @@ type Desk struct {
 	rand     *rand.Rand // from a VRF output that is never revealed
 
 	now, before *term
-	slot        mesh.Slot // the latest opened
+	slot        mesh.Slot  // the latest opened
+	closed      closedSlot // the latest
 	final       mesh.Epoch
 	recalled    mesh.Epoch                    // the agenda knows of the losses that were released up to this verdict
 	verdict     verdict.Header                // the latest

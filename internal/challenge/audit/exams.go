@@ -3,6 +3,7 @@ package audit
 import (
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -53,23 +54,41 @@ func (d *Desk) refusedBeside(s *Sheet, run int) {
 	}
 }
 
-// passed tells the examiner of a run whose planned challenge passed.
-func (d *Desk) passed(s *Sheet, run int) {
-	p := s.plan.Provider(run)
-	if d.exams.Passed(s.Epoch, p); d.exams.WantsWitness(p) {
-		target, err := s.asked(Ask{Run: run, Provider: p})
+// closedSlot is enough of a sheet to tell which ranges its planned challenges were served.
+type closedSlot struct {
+	plan    *challenge.Plan
+	drawing *challenge.Drawing
+	redraws map[[2]int]int
+	results []batch.Result
+}
+
+// offerWitness gives the examiner the range that a run was served in the last slot closed, if it has use for one.
+func (d *Desk) offerWitness(run int) {
+	s := &d.closed
+	if p := s.plan.Provider(run); s.results[run].Passes > 0 && d.exams.WantsWitness(p) {
+		target, err := s.drawing.From(p, s.drawing.Lot(run, 0), s.redraws[[2]int{run, 0}])
 		if d.note(err); err == nil {
 			d.exams.Witness(target)
 		}
 	}
 }
 
-// Hasten follows up a planned challenge's silence before its slot is closed, if that may
-// bring a loss into this epoch's verdict. Call it after Sheet.Record, while the link is up.
+// Hasten follows up a planned challenge's failure before its slot is closed, if that may bring a loss into
+// this epoch's verdict or prevent a false claim. Call it after Sheet.Record, while the link is up.
 func (d *Desk) Hasten(s *Sheet, a Ask) {
-	if m := &s.marks[a.Run]; a.Attempt == 0 && m.end == mesh.NoAnswer && s.runs.state[a.Run] != ended && d.exams.Urgent(s.Origin) {
-		m.pursued = true
-		d.pursue(s, a, m.end)
+	m := &s.marks[a.Run]
+	if a.Attempt > 0 || s.runs.state[a.Run] == ended || m.end != mesh.BadData && (m.end != mesh.NoAnswer || !d.exams.Urgent(s.Origin)) {
+		return
+	}
+	target, err := s.asked(a)
+	if d.note(err); err != nil {
+		return
+	}
+	m.pursued, m.refused = true, m.refused&^1
+	if d.exams.Failed(s.Origin, target, m.end, a.Moment); m.end == mesh.BadData {
+		d.exams.Compare(target, a.Moment)
+	} else if d.closed.plan == s.plan {
+		d.offerWitness(a.Run)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -12,10 +11,7 @@ import (
 
 // One run leaves an auditor two reads a slot, and no other auditor is likely to meet these two copies.
 func TestAFirstLossIsInTimeAlthoughItsControlIsLostToo(t *testing.T) {
-	m := rigMeshUnder(t, mesh.DefaultParams().Rules, 1, 1800, 1, func(g *mesh.Genesis) {
-		g.Schedule = mesh.NewSchedule(g.Schedule.Start(1), 2*time.Minute) // so a slot outlasts a silent recheck
-	})
-	onRig(t, m, func(r *rig) {
+	onTightRig(t, func(r *rig) {
 		var mu sync.Mutex
 		var silent []mesh.ItemID
 		asked := map[batch.Target]bool{}

@@ -197,7 +197,7 @@ func (a *caseAuditor) play(slot mesh.Slot) (*batch.Batch, error) {
 		if loss != nil && ask.Attempt == 0 {
 			loss.hit.CompareAndSwap(0, int64(m.tick)+1)
 		}
-		if sheet.Record(ask, outcome, m.plan.Ticket(sheet.Lot(ask), nil)); outcome == mesh.NoAnswer {
+		if sheet.Record(ask, outcome, m.plan.Ticket(sheet.Lot(ask), nil)); outcome.Failed() {
 			d.Hasten(sheet, ask)
 		}
 	}

@@ -117,6 +117,16 @@ func TestAFirstLossIsInTimeUnderTheTightestCap(t *testing.T) {
 	}
 }
 
+// With these seeds, the votes on a first loss meet a doubted claim's rechecks, and second looks at a refused copy.
+func TestOtherExamsGiveWayToTheVotesOnAFirstLoss(t *testing.T) {
+	for _, seed := range []uint64{34, 234} {
+		rows, err := caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 1, Seed: seed}, t.TempDir())
+		if i := slices.IndexFunc(rows, func(r CaseRow) bool { return r.Name == steadyNames[steadyHit] }); i < 0 || !rows[i].Met {
+			t.Errorf("seed %d: %+v, %v", seed, rows, err)
+		}
+	}
+}
+
 func TestRandomDropsLoseNoCopyOnASmallRoster(t *testing.T) {
 	for _, o := range []CaseOptions{{Auditors: 4}, {Auditors: 4, OneRun: true}, {Auditors: 7, OneRun: true}, {Auditors: 31, OneRun: true}} {
 		o.Liars, o.Seed = mesh.Faulty(o.Auditors), 1

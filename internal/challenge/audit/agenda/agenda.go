@@ -22,6 +22,7 @@ type entry struct {
 	busy, tried        uint32 // being rechecked; handed out in this slot
 	confirmed, refuted uint32
 	silentOn           uint32 // of those confirmed, where the copy met only silence
+	adopted            uint32 // of those confirmed, made into suspicions of the auditor's own
 	unsaid             uint32 // decided, and not yet in a batch
 	// reached is the slot, on Agenda.tick, in which each claim first had its turn, or 0.
 	reached   [batch.MaxClaims]int32
@@ -211,6 +212,7 @@ func (a *Agenda) BeginSlot(epoch mesh.Epoch) {
 	}
 	a.updateScreenings(epoch)
 	a.recount(epoch)
+	a.adopt(epoch)
 }
 
 func (a *Agenda) recount(epoch mesh.Epoch) {

@@ -73,6 +73,9 @@ func (o Occasion) Urgent() bool {
 	return o.SilentSlots == 0 && o.slotsLeft() > 0 && o.slotsLeft() < urgentSlots
 }
 
+// Closing reports whether this is one of the two slots that vote on the last claims which are due in the epoch's verdict.
+func (o Occasion) Closing() bool { return o.slotsLeft() < lastSlots-1 }
+
 // Budget is what a slot has for rechecks of copies.
 type Budget struct {
 	Reads int // in all

@@ -50,6 +50,19 @@ func (a *Agenda) Suspect(c batch.Claim, epoch mesh.Epoch) {
 	}
 }
 
+// adopt suspects the losses that the auditor has confirmed, if their claims go last and so may never
+// have their votes. A provider that refuses a few auditors can put an honest accuser there.
+func (a *Agenda) adopt(epoch mesh.Epoch) {
+	for _, e := range a.entries {
+		for i := range docket.Members(e.undecided() & e.losses & e.confirmed &^ e.adopted) {
+			if c := e.claim(i); (a.doubts(e.Author, epoch) || a.screenedOut(c)) && a.claimed[subjectOf(c.Claim)] == nil {
+				e.adopted |= c.bit
+				a.Suspect(*c.Claim, epoch)
+			}
+		}
+	}
+}
+
 // Forget drops the suspicion that a copy is lost, if it has not been raised, and reports whether there was one.
 func (a *Agenda) Forget(t batch.Target) bool {
 	s := subject{batch.Lost, t.Provider, t.Item}

@@ -92,8 +92,28 @@ func (c *conduct) noteCure(t batch.Target) {
 
 // noteLoss drops the failures on a copy that has proved lost: they were not by chance.
 func (c *conduct) noteLoss(t batch.Target) {
-	r := c.troubleOf(t.Provider)
-	r.failures, r.proved = slices.DeleteFunc(r.failures, func(f failure) bool { return f.item == t.Item }), true
+	c.forget(t)
+	c.troubleOf(t.Provider).proved = true
+}
+
+// forget drops the failures on a copy that has not been served since.
+func (c *conduct) forget(t batch.Target) {
+	if r := c.trouble[t.Provider]; r != nil {
+		r.failures = slices.DeleteFunc(r.failures, func(f failure) bool { return f.item == t.Item })
+	}
+}
+
+// unserved returns how many of p's copies have failed since it last served one.
+func (c *conduct) unserved(p mesh.ProviderID) int {
+	copies := map[mesh.ItemID]bool{}
+	if r := c.trouble[p]; r != nil {
+		for _, f := range r.failures {
+			if f.after == *c.passesOf(p) {
+				copies[f.item] = true
+			}
+		}
+	}
+	return len(copies)
 }
 
 // beside returns how many recent reads of t's provider were served, and how many

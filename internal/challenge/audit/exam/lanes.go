@@ -2,6 +2,7 @@ package exam
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -89,6 +90,10 @@ type Exam struct {
 
 	// yields says that it leaves its provider's room to all other exams.
 	yields bool
+	// defers says that it ends, having shown nothing, when the votes on its provider's first loss need the room.
+	defers bool
+	// hasty says that it has no time for a second control.
+	hasty bool
 
 	then           func(Answer) // nil once the exam is over
 	reads, retries int
@@ -143,6 +148,7 @@ type lanes struct {
 	pace   int
 	ready  []*Exam // have a read to make
 	parked []*Exam // likewise, once the next slot renews the budgets
+	behind []*Exam // likewise, once this slot's claims are handed out
 	// busy counts the exams of each provider that are running, and the rechecks that wait.
 	busy map[mesh.ProviderID]int
 	// followed counts the follow-ups of each provider that wait, and deferred those
@@ -171,9 +177,14 @@ func (x *Examiner) openLanes(start time.Time) {
 		})
 	}
 	x.lane[spotLane].share = x.auditors()
-	x.ready, x.parked = append(x.parked, x.ready...), nil
-	for _, e := range x.ready {
-		e.waited = true
+	resumed := slices.Concat(x.behind, x.parked, x.ready)
+	x.behind, x.parked, x.ready = nil, nil, nil
+	for _, e := range resumed {
+		if e.waited = true; e.defers && x.occasion(x.now).Closing() {
+			x.behind = append(x.behind, e)
+		} else {
+			x.ready = append(x.ready, e)
+		}
 	}
 	// The last slot's claims compete for the budget once its batches are in.
 	slot := x.Schedule.SlotLength()
@@ -235,6 +246,12 @@ func (x *Examiner) Next(now time.Time) *Exam {
 		x.ready[0], x.ready = nil, x.ready[1:]
 		if e.Catalog = cmp.Or(e.Under, x.now.Plan.Catalog); int(e.Provider) >= len(e.Catalog.Providers()) {
 			x.Finish(e, Answer{Outcome: mesh.NotAsked})
+			continue
+		}
+		if e.defers && x.firstLossWaits(e.Provider) {
+			x.conduct.forget(e.target) // or the votes would need more reads
+			x.Finish(e, Answer{Outcome: mesh.NotAsked})
+			x.fresh = true
 			continue
 		}
 		if e.lane != followUpLane && x.room(e.Provider) <= x.keptToFollowUp(e.Provider) || !x.Spend(e.Provider) {
@@ -347,6 +364,11 @@ func (x *Examiner) hasRoom(e *Exam) bool {
 	default:
 		return e.lane != spareLane || x.Spare(p) > x.keptToFollowUp(p)
 	}
+}
+
+// firstLossWaits reports whether p's first loss is claimed, and the epoch has little more room there than its votes take.
+func (x *Examiner) firstLossWaits(p mesh.ProviderID) bool {
+	return x.occasion(x.now).Closing() && x.Agenda.Losses(p) == 0 && x.Agenda.Backlog(p) > 0 && x.Spare(p) < LoadFactor
 }
 
 // Wanted reports whether finding p's losses has need of its room.

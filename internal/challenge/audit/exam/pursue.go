@@ -49,7 +49,7 @@ func (x *Examiner) Failed(origin batch.Origin, target batch.Target, outcome mesh
 			x.queue(e)
 		case outcome == mesh.NoAnswer && !x.Agenda.Claimed(target) && !x.gone(target):
 			need := toClaim
-			if urgent && x.Urgent(origin) {
+			if e.hasty = urgent && x.Urgent(origin); e.hasty {
 				need = toClaimInHaste
 			}
 			e.test(need, 1, uncontrolled, e.report)
@@ -66,6 +66,19 @@ func (x *Examiner) Failed(origin batch.Origin, target batch.Target, outcome mesh
 		}
 	}
 	x.queue(e)
+}
+
+// quickControls is how many fit in the slot of a challenge, at a provider with one run.
+const quickControls = 2
+
+// Compare asks at once for other copies than one that Failed has just been given as refused. If those fail too,
+// the claim waits for the follow-up. A few claims at providers that shut the auditor out would put all its others last.
+func (x *Examiner) Compare(target batch.Target, moment time.Time) {
+	if x.conduct.unserved(target.Provider) == 1 && x.Agenda.Losses(target.Provider) == 0 && !x.Agenda.Claimed(target) {
+		e := x.newExam(FollowUp, followUpLane, target, moment)
+		e.begin = func() { e.control(quickControls, func(control, bool) {}) }
+		x.queue(e)
+	}
 }
 
 // report acts on what a follow-up, sweep or tip found.
@@ -104,10 +117,10 @@ func (x *Examiner) ruined(p mesh.ProviderID) bool {
 }
 
 // rank puts first the providers at which no loss is known or claimed. It is negative
-// for ruined ones that have served nothing since they last failed. A finer order would
-// have all auditors claim the same few copies at once.
+// for ruined ones that have served nothing since they last failed, and for any that is being tested
+// for shutting the auditor out. A finer order would have all auditors claim the same few copies at once.
 func (x *Examiner) rank(p mesh.ProviderID) int {
-	if x.ruined(p) && !x.conduct.servedLast(p) {
+	if x.ruined(p) && !x.conduct.servedLast(p) || x.followed[p]+x.following[p] > 0 && x.conduct.unserved(p) > quickControls {
 		return -1
 	}
 	return min(1, x.Agenda.Losses(p)+x.Agenda.Backlog(p))
@@ -146,12 +159,21 @@ func (x *Examiner) lookAgain(start time.Time) {
 		now := min(len(kept), max(0, max(1, x.now.Plan.RunsOf(p))-x.followed[p]-x.following[p]))
 		for _, t := range kept[:now] {
 			e := x.newExam(FollowUp, followUpLane, t, x.within(start, x.Schedule.SlotLength()/2))
-			e.begin = func() { e.test(toClaim, 0, uncontrolled, e.report) }
+			e.defers, e.begin = true, func() { e.test(toClaim, 0, uncontrolled, e.reportOrKeep) }
 			x.queue(e)
 		}
 		if x.refused[p] = kept[now:]; now == len(kept) {
 			delete(x.refused, p)
 		}
+	}
+}
+
+// reportOrKeep is report for lookAgain. A test that has given way does not wait in a lane, where it would keep its room.
+func (e *Exam) reportOrKeep(found finding) {
+	if found == nothing && e.x.firstLossWaits(e.target.Provider) {
+		e.x.Refused(e.target)
+	} else {
+		e.report(found)
 	}
 }
 

@@ -19,6 +19,7 @@ func (x *Examiner) HandOut(now time.Time) {
 		return
 	}
 	x.handOutAt, x.fresh, x.handedOut = now.Add(slot/handOutsPerSlot), false, true
+	x.ready, x.behind = append(x.ready, x.behind...), nil
 	l := &x.lane[recheckLane]
 	due := x.Agenda.Due(x.occasion(x.now), agenda.Budget{
 		Reads: x.unowed(recheckLane) + l.spent,
@@ -96,6 +97,7 @@ func (e *Exam) recheck(c agenda.Case, conclude func(agenda.Vote)) {
 		need := e.x.toConfirm(c.Provider)
 		// Liars that make many false claims would have one waiting whenever a good provider turns bad.
 		need.unaided = e.x.Agenda.Doubted(c, e.x.now.Epoch)
+		e.defers = need.unaided
 		e.test(need, 0, uncontrolled, done)
 	}
 }

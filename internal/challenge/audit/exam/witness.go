@@ -66,14 +66,18 @@ func (c *conduct) witnessed(p mesh.ProviderID) (sample, bool) {
 	return sample{float64(r.witnesses.served), float64(r.cured)}, r.witnesses.served >= leastWitnessed
 }
 
-// witness returns a fresh range of a witness, if the exam's provider has failed on other
-// copies and has one that suits as a control.
+// witness returns a fresh range of a witness, if one suits as a control, and the exam is
+// hasty or its provider has failed on other copies.
 func (e *Exam) witness() (batch.Target, bool) {
 	r := e.x.conduct.trouble[e.target.Provider]
-	if r == nil || !slices.ContainsFunc(r.failures, func(f failure) bool { return f.item != e.target.Item }) {
+	if r == nil || !e.hasty && !slices.ContainsFunc(r.failures, func(f failure) bool { return f.item != e.target.Item }) {
 		return batch.Target{}, false
 	}
-	for _, i := range e.x.now.Rand.Perm(len(r.witnesses.copies)) {
+	order := e.x.now.Rand.Perm(len(r.witnesses.copies))
+	if e.hasty { // the newest is the least likely to have gone with the exam's copy
+		slices.SortFunc(order, func(i, j int) int { return j - i })
+	}
+	for _, i := range order {
 		t := e.asLong(e.x.randomLot().Within(r.witnesses.copies[i]))
 		if t.Item != e.target.Item && !e.x.gone(t) && !e.x.Agenda.Claimed(t) && (!e.silent || answerBytes(t) >= answerBytes(e.target)) {
 			return t, true
