@@ -25,6 +25,17 @@ The verdict keeps the bound of 65,536 copies, and divides it equally among provi
 Keeping half of each share for a few chosen providers was not built: by calculation, about 50 providers would defeat it.
 
 **Cost.** Liars can make a verdict check ten times as many signatures on admissions: about 13,000 with 300 auditors, by calculation. Under earlier rules, an admission beyond the share is now dropped in place of being refused, and the daemon tries again.
-If over 512 providers each admit 128 copies in one epoch, some still wait, as they must under any bound on a verdict's growth.
 
 **Tests.** `TestSeveralProvidersCannotUseUpTheRoomForAdmissions`, `TestTheCapOnAdmissionsIsDividedAmongProviders`.
+
+## Hundreds of providers could still fill the verdict
+
+We had called that unavoidable, and a review of the limits, by a model, did not agree: the batches bound a verdict's growth already.
+Each provider is now sure of room for 128 copies, and the bound of 65,536 applies only beyond that.
+
+**Cost.** A verdict can grow by up to ten times as many rows, by calculation. That takes thousands of providers with keys.
+
+**What is left.** The batches of 300 auditors carry at most 3,000 full admissions an epoch. All 12 million items at three holders would take over a gigabyte to name, so any smaller input set makes some wait.
+An admission of a whole store in a few bytes would help, and released daemons sign none.
+
+**Tests.** `TestHundredsOfProvidersCannotFillAVerdictsRoomForAdmissions`, `TestKnownBugThousandsOfProvidersCanFillAnEpochsRoomForAdmissions`.

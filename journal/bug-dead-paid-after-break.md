@@ -16,7 +16,10 @@ With a break in every epoch, a dead provider stayed disputed for good. This also
 | Never spare a provider that the last verdict disputed. | A return that is late by half a slot would fail whenever it crosses the end of an epoch. |
 
 The first fix still paid a provider that went off before a rolling restart and was back for the last slot. An independent test of it, by a model, found that.
-A restart cuts no provider off, so it now explains no late return (`TestRestartsAloneExplainNoLateReturn`). An outage that ends within a slot of the restart meets no second read, and is still paid.
+A restart cuts no provider off, so it now explains no late return (`TestRestartsAloneExplainNoLateReturn`). An outage that ends within a slot of the restart meets no second read, and is still paid (`TestKnownBugAnOutageThatEndsJustAfterARestartIsPaid`).
+We keep that: the same slot is what a provider has to boot after a power cut that it shared with the auditors. One that takes longer fails, as promise 4 says, since it has missed counted reads.
+That fix had a regression, which a reading by a model suspected and a simulation showed: three providers of five that came back after the auditors failed undisputed, against promise 6.
+A start now explains a late return if most providers are silent after it (`TestPromise6APowerCutFailsNobodyIfMostProvidersBootAfterTheAuditors`).
 
 The history checker shared the product's rule, and so saw nothing. Its rule `dead-are-not-paid` goes by what providers served, and knows nothing of breaks. It does not bound a provider that only drops some reads.
 

@@ -1,15 +1,18 @@
-# A job that auditors cannot finish is not judged
+# A wrong job that auditors could not finish was paid
 
-**Found by** a review of the documented limits, by a model. **Narrowed, and still open.**
+**Found by** a review of the documented limits, by a model. **Fixed** under rules 6.
 
-**What was fixed.** An auditor's three tries each had three times `job_ms`. They now have three, six and twelve times. So a cheat on a machine up to twelve times as fast is barred.
-A job that never ends costs an auditor 21 times `job_ms`, in place of 9. `TestACheatIsBarredByAuditorsThatNeedFourTimesTheUsualTime` shows the gain.
+**Cause.** A re-run with no result accused nobody, and three of them freed a held job. So a cheat could sign anything for a job that never ends.
 
-**Why the rest stays.** Whatever auditors do, they run a job for some number of steps before they pay it or refuse to. Take a job that needs more.
-In one world its provider has a machine that is fast enough, and signs the right digest. In the other it signs random bytes. A record says nothing of the work done, and nothing short of finishing the job tells the digests apart.
-The first must be paid, and the second must not. To wait for good leaves the first unpaid.
+**First attempt.** An auditor's three tries got three, six and twelve times `job_ms`, in place of three each. We argued that the rest could not be fixed, since a right and a wrong digest look alike until the job is finished.
+A second review rejected that: it shows only that the job cannot be judged *yet*.
 
-That proof holds for today's records only. A limit on steps inside the job would end it, since running over the limit would be a result that anyone can check.
-But released daemons count no steps, and must go on running jobs. A cheat would pose as one of those.
+**Fix.** No evidence is no pay yet. After three runs with no result an auditor claims the job unserved, and confirms such a claim. That holds the provider's pay for jobs, as a withheld input does.
+Only more than `f` auditors that finish the job end the hold. They try again after 2, 4, 8 and more epochs, and when `job_ms` is raised. No format or verdict changes.
 
-**Test.** `TestKnownBugAWrongJobThatAuditorsCannotFinishIsPaid`.
+Counting steps was not built. Released daemons count none and must go on running jobs, so a cheat would pose as one. Doubling the time for good would let one job stop an auditor's other re-runs for days.
+
+**Cost.** An honest provider that is over twelve times as fast as the auditors waits for its pay, and gets no jobs, until the archive raises `job_ms`. That can happen if the auditors interpret and it compiles.
+A job that runs out of stack or memory only at the auditors stays held, until the archive drops its input and the provider no longer has it. Each held job that never ends costs every auditor 21 times `job_ms`, and 12 times for each later try.
+
+**Tests.** `TestAWrongJobThatAuditorsCannotFinishIsNotPaid`, `TestAHeldJobThatIsTooSlowForAuditorsWaitsUntilMoreThanFFinishIt`, `TestACheatIsBarredByAuditorsThatNeedFourTimesTheUsualTime`.

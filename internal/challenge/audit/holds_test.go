@@ -299,37 +299,6 @@ func TestAnOutageOfTheAuditorsRunsOutNoHold(t *testing.T) {
 	}
 }
 
-func TestAHeldJobThatIsTooSlowForAuditorsIsFreedUnlessOthersFindItWrong(t *testing.T) {
-	for _, c := range []struct {
-		fastSeats int
-		result    job.Digest
-	}{{0, job.Digest{1}}, {3, job.Digest{2}}} {
-		withRig(t, 4, 5, 2, func(rig *rig) {
-			r := &payroll{rig: rig}
-			var serving atomic.Bool
-			r.adjust = func(seat int, config *Config) {
-				config.FetchInput = refusing(func(*job.Record) bool { return !serving.Load() })
-				if seat >= c.fastSeats {
-					config.Rerun = func(context.Context, View, *job.Record) (job.Digest, error) { return job.Digest{}, rerun.ErrEndless }
-				}
-			}
-			r.startAll()
-			r.until(1, 0.5)
-			r.carry(r.jobOnItem(0, 0, c.result), 1)
-			if r.verdict(); !isHeld(rig) {
-				r.t.Fatal("the job is not held")
-			}
-			serving.Store(true)
-			for range docket.Lifetime {
-				r.verdict()
-			}
-			if cheat := c.fastSeats > 0; isHeld(rig) || isBarred(rig) != cheat || r.paid[0] > 190_000 == cheat {
-				r.t.Errorf("%+v: held: %v; barred: %v; paid %d", c, isHeld(rig), isBarred(rig), r.paid[0])
-			}
-		})
-	}
-}
-
 func TestAuditorsThatRunNoJobsAccuseNobody(t *testing.T) {
 	withRig(t, 4, 5, 2, func(r *rig) {
 		r.adjust = func(_ int, c *Config) {

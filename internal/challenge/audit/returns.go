@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"maps"
+
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -18,7 +20,7 @@ type returns struct {
 	next     uint64                   // the slot after the last that was closed, counted from the mesh's first
 	calm     int                      // slots with a pass since the break
 	answered map[mesh.ProviderID]bool // since the break
-	troubled bool                     // the process has had a break other than its own start, which cuts no provider off
+	troubled bool                     // the process has had a break that may have cut providers off, as a mere restart does not
 	last     *verdict.Table           // the latest verdict, or nil
 }
 
@@ -31,6 +33,7 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 		return results, nil
 	}
 	resumed, broke := w.noteBreak(s, results, schedule)
+	w.troubled = w.troubled || w.calm == 0 && !broke && mostAreSilent(s, results)
 	passed := false
 	for run, result := range results {
 		switch state := s.runs.state[run]; {
@@ -76,6 +79,21 @@ func (w *returns) noteBreak(s *Sheet, results []batch.Result, schedule mesh.Sche
 	}
 	w.next = slot + 1
 	return resumed, broke
+}
+
+// mostAreSilent reports whether several providers were silent in a slot, and fewer answered. After a start,
+// that means that more than the auditor was down, as in a power cut.
+func mostAreSilent(s *Sheet, results []batch.Result) bool {
+	silent, answering := map[mesh.ProviderID]bool{}, map[mesh.ProviderID]bool{}
+	for run, result := range results {
+		if result.End == mesh.NoAnswer {
+			silent[s.plan.Provider(run)] = true
+		} else if result.Challenges() > 0 {
+			answering[s.plan.Provider(run)] = true
+		}
+	}
+	maps.DeleteFunc(answering, func(p mesh.ProviderID, _ bool) bool { return silent[p] })
+	return len(silent) > max(1, len(answering))
 }
 
 func isBreak(unasked, runs int) bool { return mesh.FailLine*unasked > runs }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // disputesOfADeadProvider counts the verdicts, of six, that only dispute a provider which every
@@ -130,18 +131,49 @@ func TestOnlyAProviderThatHasNotAnsweredSinceTheBreakCanBeLate(t *testing.T) {
 
 func TestRestartsAloneExplainNoLateReturn(t *testing.T) {
 	withRig(t, 4, 5, 5, func(r *rig) {
-		r.answer = func(_ int, t batch.Target) mesh.Outcome {
-			return outcomeIf(t.Provider == 0 && r.now().After(r.at(2, 1.1)) && r.now().Before(r.at(2, 6)), mesh.NoAnswer)
-		}
-		r.startAll()
-		for seat := range r.runners {
-			r.until(2, 1.3+0.05*float64(seat))
-			r.stop(seat)
-			r.start(seat)
-		}
-		r.verdict()
-		if r.verdict(); !r.rows[0].ProvenFailed() {
+		if (&payroll{rig: r}).restartDuring(1, 6); !r.rows[0].ProvenFailed() {
 			r.t.Errorf("a provider that was off for half of the epoch has the row %+v", r.rows[0])
 		}
 	})
+}
+
+// restartDuring has some providers off for a part of epoch 2, and restarts all auditors early in that. It plays that epoch.
+func (r *payroll) restartDuring(off mesh.ProviderID, until float64) {
+	r.answer = func(_ int, t batch.Target) mesh.Outcome {
+		return outcomeIf(t.Provider < off && r.now().After(r.at(2, 1.1)) && r.now().Before(r.at(2, until)), mesh.NoAnswer)
+	}
+	r.startAll()
+	for seat := range r.runners {
+		r.until(2, 1.3+0.05*float64(seat))
+		r.stop(seat)
+		r.start(seat)
+	}
+	r.verdict()
+	r.verdict()
+}
+
+func TestPromise6APowerCutFailsNobodyIfMostProvidersBootAfterTheAuditors(t *testing.T) {
+	withRig(t, 4, 5, 5, func(rig *rig) {
+		r := &payroll{rig: rig}
+		r.restartDuring(3, 6)
+		for p, row := range r.rows[:3] {
+			if !row.Disputed {
+				r.t.Errorf("provider %d has the row %+v", p, row)
+			}
+		}
+	})
+}
+
+// See journal/bug-dead-paid-after-break.md.
+//
+// Known issue (harm): An outage that ends within a slot of a restart of most auditors is only disputed, and is paid.
+func TestKnownBugAnOutageThatEndsJustAfterARestartIsPaid(t *testing.T) {
+	var held uint64
+	withRig(t, 4, 5, 5, func(rig *rig) {
+		r := &payroll{rig: rig}
+		if r.restartDuring(1, 2.5); r.rows[0].Standing.Failed() {
+			held = must(r.table.HeldShares())[0]
+		}
+	})
+	knownbug.Expect(t, held > 0, "a share of %d waits for its next pass", held)
 }

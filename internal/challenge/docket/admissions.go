@@ -49,7 +49,7 @@ func Confirmations(b *batch.Batch) (digests []mesh.Hash) {
 }
 
 // withinCap divides MaxAdmitted equally among the providers, and drops the admissions beyond it.
-// One that was carried several times takes its weight once.
+// Each provider is sure of room for one full admission. One that was carried several times takes its weight once.
 func withinCap(meshID mesh.Hash, carried []Carried) []Carried {
 	var distinct []batch.Admission
 	fits := map[mesh.Hash]bool{}
@@ -58,10 +58,11 @@ func withinCap(meshID mesh.Hash, carried []Carried) []Carried {
 			distinct, fits[digest] = append(distinct, c.Admission), true
 		}
 	}
-	room := MaxAdmitted
+	room, used := MaxAdmitted, map[mesh.ProviderID]int{}
 	for _, a := range LeastUsedFirst(distinct, map[mesh.ProviderID]int{}) {
 		room -= Weight(&a)
-		fits[a.Digest(meshID)] = room >= 0
+		used[a.Provider] += Weight(&a)
+		fits[a.Digest(meshID)] = room >= 0 || used[a.Provider] <= batch.MaxAdmitted
 	}
 	return slices.DeleteFunc(carried, func(c Carried) bool { return !fits[c.Digest(meshID)] })
 }

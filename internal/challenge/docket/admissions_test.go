@@ -22,15 +22,23 @@ func TestTheCapOnAdmissionsIsDividedAmongProviders(t *testing.T) {
 	}
 }
 
-// See journal/bug-admissions-crowded-out.md.
-//
-// Known issue (harm): If over 512 providers each own up to 128 copies in one epoch, the verdict has no room for some of
-// them. Those count in a later epoch, and their providers can fail for the lost copies meanwhile.
-func TestKnownBugHundredsOfProvidersCanFillAVerdictsRoomForAdmissions(t *testing.T) {
+func TestHundredsOfProvidersCannotFillAVerdictsRoomForAdmissions(t *testing.T) {
 	var carried []Carried
 	for p := range mesh.ProviderID(MaxAdmitted/batch.MaxAdmitted + 1) {
 		carried = append(carried, Carried{Admission: batch.Admission{Provider: p, Items: make([]mesh.ItemID, batch.MaxAdmitted)}})
 	}
 	left := len(carried) - len(withinCap(mesh.Hash{}, carried))
-	knownbug.Expect(t, left > 0, "%d providers are left out", left)
+	if left > 0 {
+		t.Errorf("%d providers are left out", left)
+	}
+}
+
+// This adds up the shares of an epoch's batches. See journal/bug-admissions-crowded-out.md.
+//
+// Known issue (harm): If thousands of providers each own up to 128 copies in one epoch, its batches have no room for some of
+// them. Nor has a verdict, if hundreds own up to more. Those count in a later epoch, and their providers can fail for the lost copies meanwhile.
+func TestKnownBugThousandsOfProvidersCanFillAnEpochsRoomForAdmissions(t *testing.T) {
+	const auditors, slots, providers = 300, 10, 40_000
+	carried := auditors * slots * (NewAccount(auditors).RoomToAdmit(new(mesh.DefaultParams())) / batch.MaxAdmitted)
+	knownbug.Expect(t, carried < providers, "at most %d full admissions are carried", carried)
 }

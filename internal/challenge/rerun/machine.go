@@ -92,6 +92,7 @@ const (
 	unsigned // the record lacks a signature
 	unproved // the result is wrong, but this auditor cannot tell who signed it
 	endless  // with its input on disk, the job gave no result in maxTries runs
+	excused  // no run can judge it, through no fault of its provider's
 )
 
 // entry is all that the auditor knows of one record.
@@ -103,6 +104,9 @@ type entry struct {
 	next        time.Time // before which no task begins
 	tries       int       // that gave no result
 	endlessRuns int       // of those, runs that ended with ErrEndless
+	// An endless job that is held runs again in the epoch retryIn, or once jobs have more time than hadMillis.
+	retryIn   mesh.Epoch
+	hadMillis uint64
 
 	// These say why the job is wanted. It may be for no reason, and is then only remembered.
 	sampled bool
@@ -198,6 +202,9 @@ func (m *Machine) BeginSlot(s Slot) {
 		if e.held == 0 {
 			e.input = progress{} // fewer auditors go on fetching it, and so end sooner
 		}
+		if e.finding == endless && (s.Epoch >= e.retryIn || s.Charter.Params.JobMillis > e.hadMillis) {
+			e.state, e.finding = lacking, 0
+		}
 		if since[e] = s.Holds[i].Since; e.state == judged {
 			m.accuse(e)
 		}
@@ -205,7 +212,7 @@ func (m *Machine) BeginSlot(s Slot) {
 	m.queue = slices.DeleteFunc(m.queue, func(e *entry) bool {
 		e.held = since[e]
 		m.review(e)
-		if newVerdict && e.finding == wrong && e.held == 0 && m.worthKeeping(e) {
+		if newVerdict && (e.finding == wrong || e.finding == endless) && e.held == 0 && m.worthKeeping(e) {
 			m.accuse(e) // Its claim may have expired unheard, as in a split.
 		}
 		if len(e.claims) > 0 || e.state == fetching || e.state == running || m.worthKeeping(e) {
@@ -251,15 +258,17 @@ var votes = map[finding]map[batch.ClaimKind]agenda.Vote{
 	wrong:    {batch.WrongJob: agenda.Confirm, batch.Unserved: agenda.Confirm, batch.RightJob: agenda.Refute},
 	unsigned: {batch.WrongJob: agenda.Dismiss, batch.Unserved: agenda.Dismiss, batch.RightJob: agenda.Dismiss},
 	unproved: {batch.WrongJob: agenda.Undecided, batch.Unserved: agenda.Confirm, batch.RightJob: agenda.Refute},
+	// No evidence is no pay yet. Anyone can sign a result for a job that never ends.
+	endless: {batch.WrongJob: agenda.NoResult, batch.Unserved: agenda.Confirm, batch.RightJob: agenda.Undecided},
 	// Without a hold such a job would be paid unjudged, and the provider has done its part.
-	endless: {batch.WrongJob: agenda.NoResult, batch.Unserved: agenda.Dismiss, batch.RightJob: agenda.Confirm},
+	excused: {batch.WrongJob: agenda.NoResult, batch.Unserved: agenda.Dismiss, batch.RightJob: agenda.Confirm},
 }
 
 // conclusion returns the finding to act on. A verdict can draw a record that its provider
 // never signed, since it checks only the client's signature. Auditors then end that hold.
 func (e *entry) conclusion() finding {
 	if e.finding == unsigned && e.held != 0 {
-		return endless
+		return excused
 	}
 	return e.finding
 }
@@ -293,6 +302,11 @@ func (m *Machine) accuse(e *entry) {
 		kind = batch.WrongJob
 	}
 	switch {
+	case e.finding == endless:
+		// While the pay waits, verdicts draw enough holds.
+		if !held && !e.claimed(batch.Unserved) && !m.host.PayWaits(e.record.Provider) {
+			m.host.Accuse(batch.Unserved, &e.record)
+		}
 	case e.conclusion() == unsigned || e.finding == unproved || e.claimed(kind):
 	case held && m.slot.Rand.IntN(m.slot.Charter.Roster.Quorum()) < accusersPerSlot, !held && kind == batch.WrongJob:
 		m.host.Accuse(kind, &e.record)

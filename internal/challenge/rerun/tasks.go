@@ -14,6 +14,9 @@ import (
 // fetched or wait on disk to be run.
 const maxTasks = 8
 
+// maxRests is how often the pause between the runs of a held job that gives no result is doubled, from two epochs.
+const maxRests = 8
+
 // The error of a Task may wrap one of these. Any other accuses no provider, and counts as a try.
 var (
 	// ErrUnsigned means that the record lacks its client's or its provider's signature.
@@ -110,7 +113,7 @@ func (m *Machine) stillWanted(e *entry) bool {
 
 func (m *Machine) begin(e *entry, s state) *Task {
 	e.state = s
-	return &Task{Record: &e.record, Doublings: e.endlessRuns, entry: e, began: m.now, contested: e.contested()}
+	return &Task{Record: &e.record, Doublings: min(e.endlessRuns, maxTries-1), entry: e, began: m.now, contested: e.contested()}
 }
 
 // nextRun runs one job at a time. Contested jobs and samples share the time equally while both
@@ -171,20 +174,23 @@ func (m *Machine) finishRun(t *Task, o Outcome) {
 		e.state, e.next = lacking, m.now.Add(m.pause())
 	case errors.Is(o.Err, ErrUnproved):
 		m.judge(e, unproved)
+	case errors.Is(o.Err, ErrEndless) && m.slot.Charter.Params.Sixth():
+		m.noteEndless(e, endless)
 	case errors.Is(o.Err, ErrEndless):
-		m.noteEndless(e)
+		m.noteEndless(e, excused)
 	case errors.Is(o.Err, ErrNoModule) && e.held != 0 && m.host.Reaching():
-		m.noteEndless(e) // The provider has served the input. The module was for the client and the auditors to keep.
+		m.noteEndless(e, excused) // The provider has served the input. The module was for the client and the auditors to keep.
 	default:
 		m.fail(e)
 	}
 }
 
-// noteEndless counts a try that gave no result, through no fault of the provider's. The tries are
+// noteEndless counts a try that gave no result, and ends the last with a finding. The tries are
 // a slot apart. By the last, the load may have passed, and faster auditors have judged the job.
-func (m *Machine) noteEndless(e *entry) {
+func (m *Machine) noteEndless(e *entry, last finding) {
 	if e.endlessRuns++; e.endlessRuns >= maxTries {
-		m.judge(e, endless)
+		e.retryIn, e.hadMillis = m.slot.Epoch+2<<min(e.endlessRuns-maxTries, maxRests), m.slot.Charter.Params.JobMillis
+		m.judge(e, last)
 	} else {
 		m.fail(e)
 	}

@@ -142,7 +142,7 @@ func (x *Explanation) writeJobs(w io.Writer) {
 		fmt.Fprintln(w, "\nThe pay for jobs that earlier verdicts held is forfeited: auditors did not find those jobs right.")
 	}
 	if pay := x.JobPay; pay != nil && (!pay.Forfeits || pay.Jobs > 0) {
-		fmt.Fprintf(w, "\nIts pay for jobs is held, because no holder served the input of one to the auditors. It is paid once they have re-run the held jobs and found them right.\n"+
+		fmt.Fprintf(w, "\nIts pay for jobs is held, because no holder served the input of one to the auditors, or they could not finish it. It is paid once they have re-run the held jobs and found them right.\n"+
 			"  Jobs held: %d. Those of this epoch earned %.4g%% of the reward.\n", pay.Jobs, percent(pay.Share, verdict.Whole))
 		if !x.Provider.RunsJobs {
 			fmt.Fprintln(w, "  It gets no new jobs meanwhile.")

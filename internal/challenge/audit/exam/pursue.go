@@ -151,7 +151,7 @@ func (x *Examiner) lookAgain(start time.Time) {
 		}
 	}
 	for _, p := range slices.Sorted(maps.Keys(x.refused)) {
-		if x.shutsOut(p) || !x.conduct.servedLast(p) || x.Agenda.Swamped(x.now.Plan, p) {
+		if x.shutsOut(p) || !x.conduct.servedLast(p) || x.Agenda.Swamped(x.now.Plan, p) || x.firstLossWaits(p) {
 			continue
 		}
 		// One for each run, as challenges could bring, so that rechecks keep their room.

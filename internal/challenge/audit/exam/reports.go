@@ -112,7 +112,7 @@ func (t *reportTree) fullest() *reportTree {
 	return t
 }
 
-// putOffEpochs is how long a report may wait for its copy to be audited. A change is in force two epochs after it is adopted.
+// putOffEpochs is how long a report may wait for the catalog to list its copy. A change is in force two epochs after it is adopted.
 const putOffEpochs = 3
 
 // putOff notes that the copy cannot be read in an epoch, and reports whether the report may still wait.

@@ -1,6 +1,7 @@
 package exam
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"sync"
@@ -56,11 +57,41 @@ func (x *Examiner) followTips(start time.Time) {
 		}
 		target, owed, err := docket.Locate(x.now.Plan, &r.Claim)
 		// A client can read a copy before auditors do: it may be new, or its provider just back.
-		if x.Note(err); (!owed || x.unreachable(r.Provider)) && r.putOff(x.now.Epoch) {
-			continue
-		}
-		if r.remove(); owed && x.queue(x.look(FollowUp, target, start)) {
+		switch x.Note(err); {
+		case !owed:
+			if !r.putOff(x.now.Epoch) && !x.listed(&r.Claim) {
+				r.remove()
+			}
+		case !x.unreachable(r.Provider) && x.queue(x.lookAtReport(r.Claim, target, start)):
+			r.remove()
 			left--
 		}
 	}
+}
+
+// listed reports whether the newest catalog version may have a copy, due or not.
+func (x *Examiner) listed(c *batch.Claim) bool {
+	item, _, err := cmp.Or(x.Newest(), x.now.Plan.Catalog).Item(c.Item)
+	_, holds := item.Holder(c.Provider)
+	return holds || err != nil
+}
+
+// lookAtReport returns the test of a report. That waits anew if its provider is out of reach by then.
+func (x *Examiner) lookAtReport(c batch.Claim, target batch.Target, at time.Time) *Exam {
+	e := x.newExam(FollowUp, spareLane, target, at)
+	waitAnew := func() { _ = x.Tips.Damaged(c) } // a full tree drops some report in any case
+	e.begin = func() {
+		switch {
+		case x.gone(target) || x.Agenda.Claimed(target):
+		case x.unreachable(target.Provider):
+			waitAnew()
+		default:
+			e.test(toClaim, 0, uncontrolled, func(found finding) {
+				if e.report(found); found == shutOut {
+					waitAnew()
+				}
+			})
+		}
+	}
+	return e
 }
