@@ -19,7 +19,17 @@ The first fix still paid a provider that went off before a rolling restart and w
 A restart cuts no provider off, so it now explains no late return (`TestRestartsAloneExplainNoLateReturn`). An outage that ends within a slot of the restart meets no second read, and is still paid (`TestKnownBugAnOutageThatEndsJustAfterARestartIsPaid`).
 We keep that: the same slot is what a provider has to boot after a power cut that it shared with the auditors. One that takes longer fails, as promise 4 says, since it has missed counted reads.
 That fix had a regression, which a reading by a model suspected and a simulation showed: three providers of five that came back after the auditors failed undisputed, against promise 6.
-A start now explains a late return if most providers are silent after it (`TestPromise6APowerCutFailsNobodyIfMostProvidersBootAfterTheAuditors`).
+A start now explains a late return if most providers are silent after it (`TestPromise6APowerCutFailsNobodyIfMostProvidersComeBackAfterTheAuditors`).
+
+An independent test of the record of requests, by a model, then found three more faults. The auditor had one flag and one count for all providers and all breaks, and only in memory.
+
+| how it showed | fix | test |
+|---|---|---|
+| A rolling restart after a split failed a sound provider that came back late. | Runs that an auditor finds awaited in its own batches were cut off, or its next batch would have ended them. | `TestARestartDoesNotMakeAuditorsForgetASplit` |
+| A second split, in the last slots, paid a provider that was dead for the whole epoch. | Each provider has its own count, which a break restarts only if it was back. The last batch reports a failure that was kept back. | `TestASecondSplitGivesADeadProviderNoMoreTime` |
+| Pausing three auditors for 3% of an epoch paid a provider that was dead for 89%. | Only lost peers, a lost resolver or silence from most providers explain a late return. | `TestStallsAloneExplainNoLateReturn` |
+
+Nothing new is stored. So two rounds of restarts within a slot pass for a split, and a split is forgotten if the auditors restart before they have signed any slot of it.
 
 The history checker shared the product's rule, and so saw nothing. Its rule `dead-are-not-paid` goes by what providers served, and knows nothing of breaks. It does not bound a provider that only drops some reads.
 

@@ -21,7 +21,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	if s.Slot > 0 { // before this slot's failures count, since the peers' are not in yet
 		d.stats.CutOff = d.cutOff(s.term)
 	}
-	results, toAwait := d.returns.settle(s, d.Genesis.Schedule)
+	results, reported := d.returns.settle(s, d.Genesis.Schedule)
 	body := batch.Body{Results: d.fit(results, resultBytes(s.Charter)-redrawBytes*len(s.redraws)), Newest: s.drawing.Newest(), Turns: s.turns}
 	body.Redraws = s.redrawn(results)
 	body.SetUndrawn(s.undrawn())
@@ -30,7 +30,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 		m := &s.marks[run]
 		d.stats.count(result, m.challenges > 0 && s.runs.state[run] == clean)
 		// Bad data is nobody's network fault, so it is pursued even if it does not count.
-		if !m.pursued && (result.End.Failed() || m.end == mesh.BadData && s.runs.state[run] != ended) {
+		if !m.pursued && (result.End.Failed() && m.end.Failed() || m.end == mesh.BadData && s.runs.state[run] != ended) {
 			d.pursue(s, s.failure(run), m.end)
 			m.refused &^= 1 << m.failedAt
 		}
@@ -43,7 +43,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 			d.offerWitness(run)
 		}
 	}
-	s.runs.await(toAwait)
+	reported()
 	passed := body.Results.PassedRuns()
 	body.Tickets, d.reaching = s.tickets(results, passed), 2*passed > len(results)
 	body.Idle = d.idleSeats(s.term)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -20,28 +21,38 @@ type returns struct {
 	next     uint64                   // the slot after the last that was closed, counted from the mesh's first
 	calm     int                      // slots with a pass since the break
 	answered map[mesh.ProviderID]bool // since the break
-	troubled bool                     // the process has had a break that may have cut providers off, as a mere restart does not
+	troubled bool                     // the break may have cut providers off, as a mere restart or stall does not
 	last     *verdict.Table           // the latest verdict, or nil
 }
 
 func newReturns() returns { return returns{calm: returnSlots, answered: map[mesh.ProviderID]bool{}} }
 
-// settle returns what a slot reports, and the runs that are awaited from now on.
-func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Result, toAwait []int) {
+// lateness is how long a provider has been awaited in an epoch. Further breaks do not give it more time, unless it was back in between.
+type lateness struct {
+	cut  bool // a break may have cut it off
+	calm int  // slots with a pass since
+	// served says that it has served a challenge since, and failedAgain that it failed one after it had had its time.
+	served, failedAgain bool
+}
+
+// settle returns what a slot reports, and a function to call once the runs have taken that.
+func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Result, reported func()) {
 	results = s.results()
 	if !s.Charter.Params.Sixth() {
-		return results, nil
+		return results, func() {}
 	}
 	resumed, broke := w.noteBreak(s, results, schedule)
-	w.troubled = w.troubled || w.calm == 0 && !broke && mostAreSilent(s, results)
-	passed := false
+	passed, lastSlot := false, int(s.Slot) == schedule.Slots-1
+	var toAwait []int
 	for run, result := range results {
 		switch state := s.runs.state[run]; {
 		case result.Passes > 0:
 			passed = true
 		case state == clean && result.End == mesh.NoAnswer && w.calm == 0:
 			toAwait = append(toAwait, run)
-		case state == awaited && !w.overdue(s.plan.Provider(run), int(s.Slot) == schedule.Slots-1):
+		case state == awaited && !w.overdue(s, s.plan.Provider(run), lastSlot):
+			l := s.runs.late[s.plan.Provider(run)]
+			l.failedAgain = l.failedAgain || result.End.Failed() && l.calm >= returnSlots
 			results[run] = batch.Result{}
 		}
 	}
@@ -54,10 +65,35 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 			results[run] = batch.Result{}
 		}
 	}
-	if passed && !broke {
-		w.calm++
+	if s.noteServed(); lastSlot {
+		s.reportWithheld(results)
 	}
-	return results, toAwait
+	return results, func() {
+		if s.runs.await(toAwait, w.troubled); passed && !broke {
+			w.calm++
+			s.runs.noteCalm()
+		}
+	}
+}
+
+// noteServed marks the awaited providers that have served a challenge of the slot, whether or not that counts.
+func (s *Sheet) noteServed() {
+	for p, l := range s.runs.late {
+		l.served = l.served || slices.ContainsFunc(s.marks[s.plan.First(p):][:s.plan.RunsOf(p)], func(m mark) bool { return m.passed != 0 })
+	}
+}
+
+// reportWithheld has an epoch's last batch report an earlier slot's second failure, for each run whose provider has had its
+// time and served nothing. Otherwise a break in the last slot would void the only read that could prove that.
+func (s *Sheet) reportWithheld(results []batch.Result) {
+	for run, result := range results {
+		if s.runs.state[run] != awaited || result.End.Failed() {
+			continue
+		}
+		if l := s.runs.late[s.plan.Provider(run)]; l.failedAgain && !l.served {
+			results[run] = batch.Result{End: mesh.NoAnswer}
+		}
+	}
 }
 
 // noteBreak starts afresh if the slot is a break, as scoring sees it, or follows one that the auditor missed.
@@ -73,12 +109,31 @@ func (w *returns) noteBreak(s *Sheet, results []batch.Result, schedule mesh.Sche
 		resumed = 0
 	}
 	slot := uint64(s.Epoch-schedule.First)*uint64(schedule.Slots) + uint64(s.Slot)
-	w.troubled = w.troubled || s.lostPeers || (broke || slot != w.next) && w.calm > 0 && w.next > 0
 	if broke || slot != w.next {
+		for _, l := range s.runs.late {
+			if l.served {
+				*l = lateness{}
+			}
+		}
+		w.troubled = w.troubled && w.calm == 0 || w.next == 0 && w.startsAway(s)
 		w.calm, w.answered = 0, map[mesh.ProviderID]bool{}
 	}
-	w.next = slot + 1
+	if w.next = slot + 1; w.calm == 0 {
+		w.troubled = w.troubled || s.lostNetwork || !broke && mostAreSilent(s, results)
+		for _, l := range s.runs.late {
+			l.cut = l.cut || w.troubled
+		}
+	}
 	return resumed, broke
+}
+
+// startsAway reports whether the auditor was stopped in a break, by its last batch or else the last verdict.
+func (w *returns) startsAway(s *Sheet) bool {
+	if s.runs.lastBroke || s.runs.afterWhole > 0 || w.last == nil {
+		return s.runs.lastBroke
+	}
+	_, away := w.last.Section(verdict.AwaySection).Get(verdict.AuditorKey(s.Author))
+	return away
 }
 
 // mostAreSilent reports whether several providers were silent in a slot, and fewer answered. After a start,
@@ -100,8 +155,9 @@ func isBreak(unasked, runs int) bool { return mesh.FailLine*unasked > runs }
 
 // overdue reports whether a provider that fails an awaited run is not just late. Nothing has cut it off;
 // or it has been back already; or it has had its time, and either the epoch is ending or the last verdict failed it too.
-func (w *returns) overdue(p mesh.ProviderID, lastSlot bool) bool {
-	return !w.troubled || w.answered[p] || w.calm >= returnSlots && (lastSlot || w.failedBefore(p))
+func (w *returns) overdue(s *Sheet, p mesh.ProviderID, lastSlot bool) bool {
+	l := s.runs.late[p]
+	return !l.cut || w.answered[p] || l.calm >= returnSlots && (lastSlot || w.failedBefore(p))
 }
 
 func (w *returns) failedBefore(p mesh.ProviderID) bool {

@@ -35,7 +35,9 @@ type runs struct {
 	state []runState
 	spent []uint8 // challenges reported, or allotted to a slot that is still open
 
-	afterWhole mesh.Slot // follows the last recalled slot that was no break
+	afterWhole mesh.Slot                     // follows the last recalled slot that was no break
+	lastBroke  bool                          // the last recalled slot was one
+	late       map[mesh.ProviderID]*lateness // of the providers with a run that has been awaited
 }
 
 // quota is a run's challenges in one slot: the planned one, then make-ups, then those of a contest.
@@ -52,7 +54,7 @@ func (q quota) kind(attempt int) Kind {
 }
 
 func newRuns(plan *challenge.Plan) *runs {
-	return &runs{plan: plan, state: make([]runState, plan.Runs()), spent: make([]uint8, plan.Runs())}
+	return &runs{plan: plan, state: make([]runState, plan.Runs()), spent: make([]uint8, plan.Runs()), late: map[mesh.ProviderID]*lateness{}}
 }
 
 // pace returns how many of the extra challenges that a run is owed to make in a
@@ -134,16 +136,27 @@ func (r *runs) recall(plan *challenge.Plan, own *batch.Batch) {
 	}
 	broke := isBreak(unasked-own.Undrawn(), plan.Runs())
 	if (broke || own.Slot != r.afterWhole) && plan.Catalog.Charter().Params.Sixth() {
-		r.await(silent)
+		r.await(silent, true) // Had nothing cut them off, the next batch would have ended them.
 	}
-	if !broke {
+	if r.lastBroke = broke; !broke {
+		r.noteCalm()
 		r.afterWhole = own.Slot + 1
 	}
 }
 
-// await lets runs go on that have just ended in silence.
-func (r *runs) await(silent []int) {
+// await lets runs go on that have just ended in silence, after a break that may have cut their providers off, or not.
+func (r *runs) await(silent []int, cut bool) {
 	for _, run := range silent {
 		r.state[run] = awaited
+		if p := r.plan.Provider(run); r.late[p] == nil {
+			r.late[p] = &lateness{cut: cut}
+		}
+	}
+}
+
+// noteCalm takes a slot in which the awaited providers could have returned.
+func (r *runs) noteCalm() {
+	for _, l := range r.late {
+		l.calm++
 	}
 }

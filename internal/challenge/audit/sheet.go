@@ -20,11 +20,11 @@ type Sheet struct {
 	start    time.Time
 	patience time.Duration // the time to answer
 
-	queue     []uint64      // phase, run and attempt of each challenge, packed so as to sort by moment
-	marks     []mark        // by run
-	lastBegan time.Duration // from start
-	lostPeers bool          // some challenges are void because the network failed
-	warmed    uint8         // keeps the compiler from dropping warm's loads
+	queue       []uint64      // phase, run and attempt of each challenge, packed so as to sort by moment
+	marks       []mark        // by run
+	lastBegan   time.Duration // from start
+	lostNetwork bool          // some challenges are void because the network failed
+	warmed      uint8         // keeps the compiler from dropping warm's loads
 }
 
 // mark is what one run has met in the slot.

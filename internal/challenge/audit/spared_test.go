@@ -2,10 +2,12 @@ package audit
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
@@ -129,49 +131,115 @@ func TestOnlyAProviderThatHasNotAnsweredSinceTheBreakCanBeLate(t *testing.T) {
 	})
 }
 
+// offIn2 starts the auditors, and has the first so many providers silent between two slots of epoch 2.
+func (r *rig) offIn2(providers mesh.ProviderID, from, to float64) {
+	r.answer = func(_ int, t batch.Target) mesh.Outcome {
+		return outcomeIf(t.Provider < providers && r.now().After(r.at(2, from)) && r.now().Before(r.at(2, to)), mesh.NoAnswer)
+	}
+	r.startAll()
+}
+
+// splitIn2 has the auditors lose each other between two slots of epoch 2.
+func (r *rig) splitIn2(from, to float64) {
+	time.AfterFunc(r.at(2, from).Sub(r.now()), func() { r.cut.Store(true) })
+	time.AfterFunc(r.at(2, to).Sub(r.now()), func() { r.cut.Store(false) })
+}
+
+// restartIn2 restarts the auditors in turn, from a slot of epoch 2.
+func (r *rig) restartIn2(slot float64) {
+	for seat := range r.runners {
+		r.until(2, slot+0.05*float64(seat))
+		r.stop(seat)
+		r.start(seat)
+	}
+}
+
+// powerCutIn2 has all auditors off between two slots of epoch 2.
+func (r *rig) powerCutIn2(from, to float64) {
+	r.until(2, from)
+	var stops sync.WaitGroup
+	for seat := range r.runners {
+		stops.Go(func() { r.stop(seat) })
+	}
+	stops.Wait()
+	r.until(2, to)
+	r.startAll()
+}
+
+// rowIn2 returns provider 0's row in verdict 2.
+func (r *rig) rowIn2() *verdict.ProviderRow {
+	r.verdict()
+	r.verdict()
+	return &r.rows[0]
+}
+
 func TestRestartsAloneExplainNoLateReturn(t *testing.T) {
 	withRig(t, 4, 5, 5, func(r *rig) {
-		if (&payroll{rig: r}).restartDuring(1, 6); !r.rows[0].ProvenFailed() {
-			r.t.Errorf("a provider that was off for half of the epoch has the row %+v", r.rows[0])
+		r.offIn2(1, 1.1, 6)
+		r.restartIn2(1.3)
+		if row := r.rowIn2(); !row.ProvenFailed() {
+			r.t.Errorf("a provider that was off for half of the epoch has the row %+v", row)
 		}
 	})
 }
 
-// restartDuring has some providers off for a part of epoch 2, and restarts all auditors early in that. It plays that epoch.
-func (r *payroll) restartDuring(off mesh.ProviderID, until float64) {
-	r.answer = func(_ int, t batch.Target) mesh.Outcome {
-		return outcomeIf(t.Provider < off && r.now().After(r.at(2, 1.1)) && r.now().Before(r.at(2, until)), mesh.NoAnswer)
-	}
-	r.startAll()
-	for seat := range r.runners {
-		r.until(2, 1.3+0.05*float64(seat))
-		r.stop(seat)
-		r.start(seat)
-	}
-	r.verdict()
-	r.verdict()
+func TestStallsAloneExplainNoLateReturn(t *testing.T) {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.offIn2(1, 0, 8.9)
+		for seat := range r.runners {
+			r.until(2, 0.1*float64(seat))
+			go r.runners[seat].post(func(*Desk) { time.Sleep(r.schedule.SlotLength() * 3 / 10) })
+		}
+		if row := r.rowIn2(); !row.ProvenFailed() {
+			r.t.Errorf("the row is %+v", row)
+		}
+	})
 }
 
-func TestPromise6APowerCutFailsNobodyIfMostProvidersBootAfterTheAuditors(t *testing.T) {
-	withRig(t, 4, 5, 5, func(rig *rig) {
-		r := &payroll{rig: rig}
-		r.restartDuring(3, 6)
-		for p, row := range r.rows[:3] {
-			if !row.Disputed {
-				r.t.Errorf("provider %d has the row %+v", p, row)
+func TestARestartDoesNotMakeAuditorsForgetASplit(t *testing.T) {
+	for _, restart := range []float64{1.6, 3.2} {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.offIn2(1, 0.2, 6.5)
+			r.splitIn2(0.2, 1.5)
+			r.restartIn2(restart)
+			if row := r.rowIn2(); !row.Disputed {
+				r.t.Errorf("after restarts in slot %v, the row is %+v", restart, row)
 			}
+		})
+	}
+}
+
+func TestASecondSplitGivesADeadProviderNoMoreTime(t *testing.T) {
+	for _, second := range []float64{8.1, 9.05} {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.offIn2(1, 0.2, 10.5)
+			r.splitIn2(0.2, 0.8)
+			r.splitIn2(second, second+0.8)
+			if row := r.rowIn2(); !row.ProvenFailed() {
+				r.t.Errorf("after a split in slot %v, the row is %+v", second, row)
+			}
+		})
+	}
+}
+
+func TestPromise6APowerCutFailsNobodyIfMostProvidersComeBackAfterTheAuditors(t *testing.T) {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.offIn2(3, 3, 7)
+		r.powerCutIn2(1.3, 3.2)
+		if row := r.rowIn2(); !row.Disputed {
+			r.t.Errorf("the row is %+v", row)
 		}
 	})
 }
 
 // See journal/bug-dead-paid-after-break.md.
 //
-// Known issue (harm): An outage that ends within a slot of a restart of most auditors is only disputed, and is paid.
+// Known issue (harm): An outage that ends within a slot of a restart or a stall of most auditors is only disputed, and is paid.
 func TestKnownBugAnOutageThatEndsJustAfterARestartIsPaid(t *testing.T) {
 	var held uint64
-	withRig(t, 4, 5, 5, func(rig *rig) {
-		r := &payroll{rig: rig}
-		if r.restartDuring(1, 2.5); r.rows[0].Standing.Failed() {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.offIn2(1, 3, 4)
+		if r.powerCutIn2(1.3, 3.1); r.rowIn2().Standing.Failed() {
 			held = must(r.table.HeldShares())[0]
 		}
 	})

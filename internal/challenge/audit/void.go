@@ -36,10 +36,11 @@ func (m *Machine) void(s *Sheet) {
 	}
 	m.stats.Voided += uint64(unlinked + unresolved)
 	if unlinked > 0 {
-		s.lostPeers = m.link.Cause() != link.Interrupted
+		s.lostNetwork = m.link.Cause() != link.Interrupted
 		m.warn("%d challenges of slot %d of epoch %d count as not asked: %s", unlinked, s.Slot, s.Epoch, m.link.Cause())
 	}
 	if unresolved > 0 {
+		s.lostNetwork = true
 		m.warn("%d challenges of slot %d of epoch %d count as not asked: this auditor's DNS resolver did not answer", unresolved, s.Slot, s.Epoch)
 	}
 }

@@ -23,6 +23,7 @@ type entry struct {
 	confirmed, refuted uint32
 	silentOn           uint32 // of those confirmed, where the copy met only silence
 	adopted            uint32 // of those confirmed, made into suspicions of the auditor's own
+	borneOut           uint32 // confirmed by most of the screeners
 	unsaid             uint32 // decided, and not yet in a batch
 	// reached is the slot, on Agenda.tick, in which each claim first had its turn, or 0.
 	reached   [batch.MaxClaims]int32

@@ -104,7 +104,8 @@ func newHanded() handed {
 // Due hands out the claims to recheck now. The caller answers each with Conclude.
 //
 // Every accuser in good standing has an equal share of the budget, so liars cannot bury
-// a true claim. Those that this auditor screens go first. Losses go before restorations. Otherwise the oldest go first, so that all
+// a true claim. Those that have passed their screening go first, and then those that this auditor screens.
+// Losses go before restorations. Otherwise the oldest go first, so that all
 // auditors work on the same claims.
 //
 // What is left goes to shaky claims, since liars and a few unlucky rechecks can make a
@@ -134,6 +135,7 @@ func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 	shaky := func(c Case) bool { return c.entry.shaky&c.bit != 0 }
 	undecided := func(c Case) bool { return !shaky(c) && !a.screenedOut(c) }
 	loss := func(c Case) bool { return undecided(c) && c.Kind == batch.Lost }
+	d.deal(trusted, share, func(c Case) bool { return loss(c) && a.screens(c.Provider) && c.entry.borneOut&c.bit != 0 })
 	d.deal(trusted, share, func(c Case) bool { return undecided(c) && a.mustScreen(at, c) })
 	d.deal(trusted, share, func(c Case) bool { // first losses, and restorations where no loss waits
 		return undecided(c) && a.handed.copies[c.Provider] == 0 && (c.Kind == batch.Restored && a.backlog[c.Provider] == 0 || a.Losses(c.Provider) == 0)

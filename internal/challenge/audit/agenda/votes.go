@@ -110,6 +110,7 @@ type counts struct {
 	confirmers, refuters [batch.MaxClaims]uint16
 	silent               [batch.MaxClaims]uint16 // of the confirmers
 	screenedOut          [batch.MaxClaims]uint8  // of the refuters, those that are screeners
+	screenedIn           [batch.MaxClaims]uint8  // and of the confirmers
 	voted                []uint32                // by seat
 }
 
@@ -167,12 +168,16 @@ func (a *Agenda) count(e *entry, by *batch.Batch, v batch.Votes, seat, auditors 
 	// No claim is decided by fewer votes of one kind.
 	least := uint16(docket.FallingVotes(batch.Lost, auditors))
 	for i := range docket.Members(fresh) {
-		votes := &e.refuters[i]
+		votes, screened := &e.refuters[i], &e.screenedOut[i]
 		if confirmed>>i&1 != 0 {
-			votes = &e.confirmers[i]
+			votes, screened = &e.confirmers[i], &e.screenedIn[i]
 			e.silent[i] += uint16(v.Silent >> i & 1)
-		} else if e.screenedBy(seat, auditors) {
-			e.screenedOut[i]++
+		}
+		if e.screenedBy(seat, auditors) {
+			*screened++
+		}
+		if 2*e.screenedIn[i] > screeners {
+			e.borneOut |= 1 << i
 		}
 		if *votes++; *votes >= least || e.stands>>i&1 != 0 {
 			a.decide(e, i, by.Epoch, auditors)

@@ -178,8 +178,8 @@ func (e *Exam) reportOrKeep(found finding) {
 }
 
 // look returns a test of a copy on no more than a guess, with reads that nothing else needs.
-func (x *Examiner) look(purpose Purpose, t batch.Target, at time.Time) *Exam {
-	e := x.newExam(purpose, spareLane, t, at)
+func (x *Examiner) look(t batch.Target, at time.Time) *Exam {
+	e := x.newExam(Sweep, spareLane, t, at)
 	e.begin = func() {
 		if x.now.Epoch <= e.epoch+1 && !x.unreachable(t.Provider) && !x.gone(t) && !x.Agenda.Claimed(t) {
 			e.test(toClaim, 0, uncontrolled, e.report)

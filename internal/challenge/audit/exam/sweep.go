@@ -57,7 +57,7 @@ func (x *Examiner) sweep(start time.Time) {
 			held, err := t.Plan.Catalog.Nth(p, t.Plan.Epoch, k)
 			if x.Note(err); err == nil { // its end, where a copy that is cut short shows too
 				whole := batch.Target{Provider: p, Item: held.Item, Size: held.Size}
-				e := x.look(Sweep, whole.Around(held.Size-1, 1), x.within(start, x.Schedule.SlotLength()/2))
+				e := x.look(whole.Around(held.Size-1, 1), x.within(start, x.Schedule.SlotLength()/2))
 				look := e.begin
 				e.yields, e.begin = true, func() { s.waiting--; look() }
 				if x.queue(e) {
