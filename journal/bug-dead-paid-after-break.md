@@ -26,13 +26,16 @@ An independent test of the record of requests, by a model, then found three more
 | how it showed | fix | test |
 |---|---|---|
 | A rolling restart after a split failed a sound provider that came back late. | Runs that an auditor finds awaited in its own batches were cut off, or its next batch would have ended them. | `TestARestartDoesNotMakeAuditorsForgetASplit` |
-| A second split, in the last slots, paid a provider that was dead for the whole epoch. | Each provider has its own count, which a break restarts only if it was back. The last batch reports a failure that was kept back. | `TestASecondSplitGivesADeadProviderNoMoreTime` |
+| A second split, in the last slots, paid a provider that was dead for the whole epoch. | Each provider has its own count, which a break restarts only if it was back. One that has served nothing is reported in either of the last two slots. | `TestASecondSplitGivesADeadProviderNoMoreTime` |
 | Pausing three auditors for 3% of an epoch paid a provider that was dead for 89%. | Only lost peers, a lost resolver or silence from most providers explain a late return. | `TestStallsAloneExplainNoLateReturn` |
+
+We first had the last batch report an earlier failure that it had kept back. The simulation's checker refused that, rightly: a batch must report only its own slot's reads.
+So a split of both last slots still hides the proof (`TestKnownBugASplitOfTheLastTwoSlotsKeepsADeadProviderDisputed`). Its reports are those of a provider that returned in time, during that split.
 
 Nothing new is stored. So two rounds of restarts within a slot pass for a split, and a split is forgotten if the auditors restart before they have signed any slot of it.
 
 The history checker shared the product's rule, and so saw nothing. Its rule `dead-are-not-paid` goes by what providers served, and knows nothing of breaks. It does not bound a provider that only drops some reads.
 
-**Cost.** A sound provider that stays cut off to the end of an epoch loses that epoch's pay, if the break ended three slots before. The reads replace the patrol's, so the load is the same. [What is left](limit-splits-and-the-dead.md) cannot be told from a late return.
+**Cost.** A sound provider that stays cut off into the last two slots of an epoch loses that epoch's pay, if the break ended three slots before. The reads replace the patrol's, so the load is the same. [What is left](limit-splits-and-the-dead.md) cannot be told from a late return.
 
 **Tests.** `TestAProviderThatDiesAfterABreakIsNotPaid`, `TestRepeatedBreaksDoNotKeepADeadProviderDisputed`, `TestOnlyAProviderThatHasNotAnsweredSinceTheBreakCanBeLate`, `FuzzStandingMatchesBruteForce`.

@@ -7,6 +7,6 @@ The cap on a provider's load turns that order into time. Screening shortens it, 
 A provider can also refuse an honest auditor a copy once, and serve it to everybody else. The others then see exactly what they would if that auditor had lied.
 So it can give honest accusers any record that liars have, and no order by record puts the liars last. That costs it a failed challenge each time.
 
-This does not show that three epochs is the least delay. That the [record of false accusers](bug-liars-fill-one-providers-rechecks.md) ends with a restart is a choice, since the agenda keeps nothing on disk.
+This does not show that three epochs is the least delay. [Finishing screened claims first](bug-true-claims-went-last.md) shortened it where liars shield a lost disk. That the [record of false accusers](bug-liars-fill-one-providers-rechecks.md) ends with a restart is a choice, since the agenda keeps nothing on disk.
 
 **Test.** `TestKnownBugLiarsCanFillAProvidersRechecksOnce`.

@@ -8,4 +8,7 @@ groups of 16 KiB, and gets at most 9,000 such reads an hour from 300 auditors. M
 
 What can be told apart is already kept apart: reports from other addresses, and reports about other providers, have their own shares.
 
+This holds for reports without keys. Signed ones could have shares of their own, and were not built. `get` and the gateway have no key, a daemon with one owns up instead,
+and the archive repeats its report at each repair.
+
 **Test.** `TestKnownBugAFloodFromItsOwnAddressCrowdsOutATrueReport`.

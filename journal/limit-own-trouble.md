@@ -19,6 +19,10 @@ Providers that the archive knows to be good would shrink rows 1 and 2, and not c
 In row 4, reading at the last known address would tell the worlds apart for a running auditor, while the provider keeps that address. The row stands for one that has moved, or an auditor that never saw it.
 We [rejected that](bug-private-zone.md), since a provider whose name no client can resolve would pass.
 
+That is forced while a challenge stands for a client's read. Let the provider of row 4 be up, with only its name server off, or let that server deny the name to the resolvers of row 3.
+Then the last known address answers in both worlds, and so does one that a peer looks up. But in world B clients cannot read, and promise 4 binds.
+Row 5 is a requirement and no proof: a provider must be reachable over IPv4, and auditors with IPv6 could tell those worlds apart. Row 6 gives no wrong answer in either world, only a later one.
+
 The parts that could be told apart are fixed: [a lost public DNS](bug-private-names-need-public-dns.md), [peers that shut out a source](bug-peers-shut-out-a-source.md), and [a name without IPv4 at admission](bug-ipv6-only-name-admitted.md).
 
 **Tests.** By row: `TestKnownBugAFirewallThatLooksLikeDeadProvidersFailsThem` for 1 and 2; `TestKnownBugAnAuditorBlamesAProviderForItsOwnBadRoute`;

@@ -14,4 +14,8 @@ In each pair, every honest read in the input set meets the same outcome at the s
 The choice in row 1 is forced: otherwise `f` silent liars would stop all repair. Rows 2 and 4 follow promise 6, which never holds trouble with most of an auditor's reads against a provider.
 Row 3 is a choice between the two errors, and [is bounded](bug-dead-paid-after-break.md) by the end of the epoch.
 
+We tried the other choice in row 4, with no dispute on the word of `f` auditors or fewer. In simulation the dead were then paid for 2.00 epochs of 3, which is right,
+and sound providers behind a firewall at five auditors of seven failed undisputed in both epochs. Asking the voucher for proof does not help, since items are public and a liar can have copies.
+A daemon's fresh signature would, unless the provider lends its key. Stock servers and released daemons give none.
+
 **Tests.** `TestKnownBugASplitFailsTheProvidersOnItsSmallSide`, `TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid`, `TestKnownBugOneLiarGetsProvidersPaidThatAllDieAtOnce`.

@@ -116,7 +116,7 @@ func TestARestartedAuditorDrawsNoCopyThatWasLostAndReleased(t *testing.T) {
 			dropped = append(dropped, item.ID)
 		}
 		planned := m.Version
-		latest := &verdict.Table{Header: earlier.Header}
+		latest := verdict.NewTable(earlier.Header, nil)
 		latest.Epoch, latest.After.Catalog = 2, m.Change(t, catalog.Draft{Drop: dropped}).Ref()
 		m.Version = planned
 

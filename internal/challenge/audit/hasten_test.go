@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"sync"
 	"testing"
 	"time"
 
@@ -9,12 +8,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// onTightRig has one provider of 1,800 copies, with one run, and slots that outlast a silent recheck.
-func onTightRig(t *testing.T, test func(*rig)) {
-	onRig(t, rigMeshUnder(t, mesh.DefaultParams().Rules, 1, 1800, 1, func(g *mesh.Genesis) {
+// tightMesh has one provider of 1,800 copies, with one run, and slots that outlast a silent recheck.
+func tightMesh(t *testing.T) rigged {
+	return rigMeshUnder(t, mesh.DefaultParams().Rules, 1, 1800, 1, func(g *mesh.Genesis) {
 		g.Schedule = mesh.NewSchedule(g.Schedule.Start(1), 2*time.Minute)
-	}), test)
+	})
 }
+
+func onTightRig(t *testing.T, test func(*rig)) { onRig(t, tightMesh(t), test) }
 
 func TestAnAuditorThatIsShutOutClaimsNoLoss(t *testing.T) {
 	onTightRig(t, func(r *rig) {
@@ -30,29 +31,24 @@ func TestAnAuditorThatIsShutOutClaimsNoLoss(t *testing.T) {
 }
 
 func TestAHastyControlIsTheCopyThatWasLastServed(t *testing.T) {
-	onTightRig(t, func(r *rig) {
-		var mu sync.Mutex
-		var lost, control mesh.ItemID
-		served := map[mesh.ItemID]bool{}
-		r.answer = func(seat int, t batch.Target) mesh.Outcome {
-			mu.Lock()
-			defer mu.Unlock()
-			switch none := (mesh.ItemID{}); {
-			case lost == none && seat == 0 && r.now().After(r.at(1, 7)) && !served[t.Item]:
-				lost = t.Item
-			case lost == none:
-				served[t.Item] = true
-			case control == none && seat == 0 && t.Item != lost:
-				control = t.Item
-			}
-			return outcomeIf(t.Item == lost, mesh.NoAnswer)
-		}
-		r.startAll()
-		r.verdict()
-		mu.Lock()
-		defer mu.Unlock()
-		if !served[control] {
-			r.t.Error("the control is a copy that was never served")
-		}
-	})
+	m := tightMesh(t)
+	d := NewDesk(setup(m.Mesh, 0))
+	var served batch.Target
+	for slot := range mesh.Slot(7) {
+		sheet := must(d.Open(1, slot))
+		served = must(sheet.Target(Ask{}))
+		sheet.Record(Ask{}, mesh.Pass, sheet.plan.Ticket(sheet.Lot(Ask{}), nil))
+		d.Close(sheet)
+	}
+	sheet, now := must(d.Open(1, 7)), m.Genesis.Schedule.SlotStart(1, 8).Add(-1)
+	sheet.Record(Ask{}, mesh.NoAnswer, sheet.plan.Ticket(sheet.Lot(Ask{}), nil))
+	d.Hasten(sheet, Ask{})
+	again, ok := d.NextRead(now)
+	if !ok {
+		t.Fatal("nothing follows the silence up")
+	}
+	d.FinishRead(again, Answer{Outcome: mesh.NoAnswer})
+	if control, _ := d.NextRead(now); control.Item != served.Item {
+		t.Errorf("the control is %v, and not %v", control.Item, served.Item)
+	}
 }

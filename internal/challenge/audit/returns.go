@@ -29,10 +29,9 @@ func newReturns() returns { return returns{calm: returnSlots, answered: map[mesh
 
 // lateness is how long a provider has been awaited in an epoch. Further breaks do not give it more time, unless it was back in between.
 type lateness struct {
-	cut  bool // a break may have cut it off
-	calm int  // slots with a pass since
-	// served says that it has served a challenge since, and failedAgain that it failed one after it had had its time.
-	served, failedAgain bool
+	cut    bool // a break may have cut it off
+	calm   int  // slots with a pass since
+	served bool // a challenge since
 }
 
 // settle returns what a slot reports, and a function to call once the runs have taken that.
@@ -42,7 +41,8 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 		return results, func() {}
 	}
 	resumed, broke := w.noteBreak(s, results, schedule)
-	passed, lastSlot := false, int(s.Slot) == schedule.Slots-1
+	s.noteServed()
+	passed, slotsLeft := false, schedule.Slots-1-int(s.Slot)
 	var toAwait []int
 	for run, result := range results {
 		switch state := s.runs.state[run]; {
@@ -50,9 +50,7 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 			passed = true
 		case state == clean && result.End == mesh.NoAnswer && w.calm == 0:
 			toAwait = append(toAwait, run)
-		case state == awaited && !w.overdue(s, s.plan.Provider(run), lastSlot):
-			l := s.runs.late[s.plan.Provider(run)]
-			l.failedAgain = l.failedAgain || result.End.Failed() && l.calm >= returnSlots
+		case state == awaited && !w.overdue(s, s.plan.Provider(run), slotsLeft):
 			results[run] = batch.Result{}
 		}
 	}
@@ -64,9 +62,6 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 		if waits && result.Passes > 0 {
 			results[run] = batch.Result{}
 		}
-	}
-	if s.noteServed(); lastSlot {
-		s.reportWithheld(results)
 	}
 	return results, func() {
 		if s.runs.await(toAwait, w.troubled); passed && !broke {
@@ -80,19 +75,6 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 func (s *Sheet) noteServed() {
 	for p, l := range s.runs.late {
 		l.served = l.served || slices.ContainsFunc(s.marks[s.plan.First(p):][:s.plan.RunsOf(p)], func(m mark) bool { return m.passed != 0 })
-	}
-}
-
-// reportWithheld has an epoch's last batch report an earlier slot's second failure, for each run whose provider has had its
-// time and served nothing. Otherwise a break in the last slot would void the only read that could prove that.
-func (s *Sheet) reportWithheld(results []batch.Result) {
-	for run, result := range results {
-		if s.runs.state[run] != awaited || result.End.Failed() {
-			continue
-		}
-		if l := s.runs.late[s.plan.Provider(run)]; l.failedAgain && !l.served {
-			results[run] = batch.Result{End: mesh.NoAnswer}
-		}
 	}
 }
 
@@ -155,9 +137,10 @@ func isBreak(unasked, runs int) bool { return mesh.FailLine*unasked > runs }
 
 // overdue reports whether a provider that fails an awaited run is not just late. Nothing has cut it off;
 // or it has been back already; or it has had its time, and either the epoch is ending or the last verdict failed it too.
-func (w *returns) overdue(s *Sheet, p mesh.ProviderID, lastSlot bool) bool {
+func (w *returns) overdue(s *Sheet, p mesh.ProviderID, slotsLeft int) bool {
 	l := s.runs.late[p]
-	return !l.cut || w.answered[p] || l.calm >= returnSlots && (lastSlot || w.failedBefore(p))
+	ending := slotsLeft == 0 || slotsLeft == 1 && !l.served // two chances, since a break can void one
+	return !l.cut || w.answered[p] || l.calm >= returnSlots && (ending || w.failedBefore(p))
 }
 
 func (w *returns) failedBefore(p mesh.ProviderID) bool {

@@ -245,3 +245,18 @@ func TestKnownBugAnOutageThatEndsJustAfterARestartIsPaid(t *testing.T) {
 	})
 	knownbug.Expect(t, held > 0, "a share of %d waits for its next pass", held)
 }
+
+// See journal/bug-dead-paid-after-break.md.
+//
+// Known issue (harm): A provider that goes off in a split and stays off is paid for that epoch, if another split voids its last
+// two slots, and it passes the next.
+func TestKnownBugASplitOfTheLastTwoSlotsKeepsADeadProviderDisputed(t *testing.T) {
+	var disputed bool
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.offIn2(1, 0.2, 10)
+		r.splitIn2(0.2, 0.8)
+		r.splitIn2(8.05, 9.9)
+		disputed = r.rowIn2().Disputed
+	})
+	knownbug.Expect(t, disputed, "it is only disputed")
+}
