@@ -267,3 +267,38 @@ func TestUploadsFillTheDownlinkAndKeepItsQueueShort(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstsOfSmallFilesLeaveAThinLineToChallenges(t *testing.T) {
+	for _, kbit := range []int{256, 512} {
+		for steady := range 2 { // readers that keep the line from being idle
+			r, _ := withRush(t, 1, time.Minute, 45*time.Second, func(r *rush) {
+				r.router.bytesPerSecond = kbit * 125
+				r.read(2, steady, 1<<20, 20*time.Millisecond)
+				for wait.For(r.ctx, 12*time.Second) {
+					var burst sync.WaitGroup
+					for range 48 {
+						burst.Go(func() { _, _ = r.answer(1, r.router.dial(20*time.Millisecond)).Write(make([]byte, 15_000)) })
+					}
+					burst.Wait()
+				}
+			})
+			if t.Log(kbit, steady, r.router.longest); r.router.longest > 1500*time.Millisecond {
+				t.Errorf("on %d kbit/s, beside %d steady readers, the router's queue reached %v", kbit, steady, r.router.longest)
+			}
+		}
+	}
+}
+
+func TestABurstIsSoonLetThroughOnALinkWithRoom(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	withRush(t, 100, time.Minute, time.Minute, func(r *rush) {
+		began := time.Now()
+		for range 48 {
+			r.readers.Go(func() { _, _ = r.answer(1, r.router.dial(roundTrip)).Write(make([]byte, 15_000)) })
+		}
+		r.readers.Wait()
+		if t.Log(time.Since(began)); time.Since(began) > 12*roundTrip {
+			t.Errorf("48 small files took %v", time.Since(began))
+		}
+	})
+}

@@ -12,8 +12,11 @@ import (
 // an answer on a new connection is over before it has learned anything. So only so many
 // answers send at once, and the others wait in the daemon, where they delay no challenge.
 const (
-	// firstPlaces may send at once on a link that has been idle, and leastPlaces always.
-	firstPlaces, leastPlaces = 32, 4
+	// firstPlaces may send at once on a link that has been idle, and leastPlaces always. A link must show that
+	// it has room for more, since on a thin one the first segments of a few dozen answers make a queue of seconds.
+	firstPlaces, leastPlaces = 8, 4
+	// unheardPlaces may send while no reader takes anything, so that those that have vanished soon make way.
+	unheardPlaces = 32
 	// There are fewer places while every sender meets a queue of crowdedQueue, or while one
 	// byte in crowdedLoss is sent twice, which is all that a short queue shows.
 	crowdedQueue = 5 * queueTarget / 2
@@ -124,6 +127,7 @@ type senders struct {
 	width            width
 	sending, waiting int
 	idleFrom         time.Time
+	heard            time.Time                   // when a flight last arrived
 	lines            map[netip.Prefix]*list.List // for each source, a channel for each that waits
 	order            list.List                   // of the sources in lines; the first is next
 }
@@ -157,7 +161,7 @@ func (s *senders) take(ctx context.Context, from netip.Prefix) (*seat, error) {
 	select {
 	case <-granted:
 		leave := sync.OnceFunc(s.leave)
-		return &seat{leave, time.AfterFunc(lease, leave)}, nil
+		return &seat{leave, time.AfterFunc(lease, func() { s.widenIfUnheard(); leave() })}, nil
 	case <-ctx.Done():
 	}
 	s.mu.Lock()
@@ -189,9 +193,19 @@ func (s *senders) leave() {
 	s.grant()
 }
 
+// widenIfUnheard is called when a lease runs out. Behind a queue some flights would still arrive.
+func (s *senders) widenIfUnheard() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.width.crowded && s.waiting > 0 && time.Since(s.heard) > longestRest {
+		s.width.places = max(s.width.places, unheardPlaces)
+	}
+}
+
 func (s *senders) learn(now time.Time, f flight) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.heard = now
 	s.width.learn(now, f, s.sending, s.waiting)
 	s.grant()
 }
