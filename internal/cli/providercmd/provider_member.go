@@ -241,6 +241,9 @@ func (n *memberNews) watchRetirement(ctx context.Context, v *client.Verdict, sta
 func (n *memberNews) watchJoin(state member.State) {
 	if join := state.Last(member.Join); n.joining && join != nil && (join.Outcome != n.told.Outcome || join.Reason != n.told.Reason) {
 		switch n.told = *join; {
+		case join.Outcome == request.Refused && state.LeftSinceJoin(): // its copies must be served until they have moved
+			tell(n.cmd, "This provider is leaving, so it no longer asks to join.")
+			n.logLevel.Set(slog.LevelInfo)
 		case join.Outcome == request.Refused || join.Rejected:
 			n.stop(exit.NegativeError(fmt.Errorf("not joined: %s", display.Printable(join.Reason))))
 		case join.Outcome == request.Done:

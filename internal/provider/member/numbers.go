@@ -83,6 +83,13 @@ func (s *State) answered(number uint64, answer request.Answer) {
 		r.Number = 0
 		return
 	}
+	if join := s.joinBefore(r.Topic); join != nil && answer.Outcome != request.Refused {
+		if number < join.Number && join.Number <= s.LastNumber { // another process has sent it meanwhile, so it may have undone r
+			r.Number = 0
+			return
+		}
+		join.giveWayTo(*r, answer.Outcome)
+	}
 	if r.Outcome, r.Reason, r.Rejected = answer.Outcome, answer.Reason, false; r.Outcome == request.Done {
 		s.granted(*r, answer)
 	}
