@@ -68,7 +68,7 @@ type Archive struct {
 	// Guard may forbid a change, given the roster that it leaves. By default it
 	// forbids none. A caller that can reach the auditors sets it to call Vet.
 	Guard func(mesh.Roster) error
-	// Skew is how far the auditors' clocks were ahead of Now at the last survey.
+	// Skew is how far the auditors' clocks seemed ahead of Now at the last survey.
 	Skew atomic.Int64
 	// Unanswered is when Vet last waited in vain for a quorum.
 	Unanswered time.Time
@@ -192,8 +192,24 @@ func (a *Archive) Soonest() mesh.Epoch {
 	return earliest
 }
 
+// leastSkew is the smallest difference of clocks that the date of an answer can show for sure.
+const leastSkew = time.Minute
+
+func (a *Archive) sureSkew() time.Duration {
+	if skew := time.Duration(a.Skew.Load()); skew.Abs() >= leastSkew {
+		return skew
+	}
+	return 0
+}
+
+// MostSkew returns what to add to Now for a time that is not before the auditors' at the last survey.
+// The dates of their answers are cut to whole seconds.
+func (a *Archive) MostSkew() time.Duration {
+	return max(a.sureSkew(), time.Duration(a.Skew.Load())+time.Second)
+}
+
 // meshTime is the present by the auditors' clocks, once they have been asked.
-func (a *Archive) meshTime() time.Time { return a.Now().Add(time.Duration(a.Skew.Load())) }
+func (a *Archive) meshTime() time.Time { return a.Now().Add(a.sureSkew()) }
 
 // Earliest returns the first epoch that a change signed now can be planned for: the
 // verdict of this epoch adopts it, and that fixes the terms two epochs on.

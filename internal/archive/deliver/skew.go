@@ -11,9 +11,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// leastSkew is the smallest difference of clocks that the date of an answer can show for sure.
-const leastSkew = time.Minute
-
 // A clockPoll learns from auditors' answers how far their clocks are ahead of this one.
 // A change names epochs, so one that is dated by a wrong clock waits, or is due too soon.
 type clockPoll struct{ ahead sync.Map } // from URL to time.Duration
@@ -33,8 +30,8 @@ func (p *clockPoll) skew(roster mesh.Roster) (_ time.Duration, known bool) {
 			all = append(all, ahead.(time.Duration))
 		}
 	}
-	if slices.Sort(all); len(all) < roster.Quorum() || all[len(all)/2].Abs() < leastSkew {
-		return 0, len(all) >= roster.Quorum()
+	if slices.Sort(all); len(all) < roster.Quorum() {
+		return 0, false
 	}
 	return all[len(all)/2], true
 }

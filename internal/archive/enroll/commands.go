@@ -29,7 +29,7 @@ func Apply(a *archive.Archive, batch []Asked, judged time.Time) (answers []reque
 		approvals = ReadApprovals(a)
 		listed = maps.Clone(approvals)
 		for _, q := range batch {
-			answers = append(answers, r.Decide(q, Moment{a.Now(), judged, time.Duration(a.Skew.Load())}, approvals))
+			answers = append(answers, r.Decide(q, Moment{a.Now(), judged, a.MostSkew()}, approvals))
 		}
 		retired, err = r.RetireLeavers()
 		return err

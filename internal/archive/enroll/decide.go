@@ -42,7 +42,7 @@ type Moment struct {
 	Now time.Time
 	// Judged is the end of the last epoch that has a verdict.
 	Judged time.Time
-	// Skew is how far the auditors' clocks are ahead of Now.
+	// Skew is how far the auditors' clocks may be ahead of Now.
 	Skew time.Duration
 }
 

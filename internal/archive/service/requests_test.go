@@ -143,3 +143,24 @@ func TestAPayeeWaitsForTheEpochThatTheAuditorsHaveBegun(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatIsSlowByUnderAMinuteDoesNotShortenAPayeesWait(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, k := range r.keepers {
+		k.Ahead.Store(int64(59 * time.Second))
+	}
+	q := enroll.Asked{Key: meshtest.Key("p0").Public().Sign}
+	q.Number, q.Payee = uint64(time.Now().UnixMilli()), new("thief")
+	a, byAuditors := must(r.service.Open()), time.Now().Add(59*time.Second)
+	must(r.service.enroll(t.Context(), a, []enroll.Asked{q}))
+	waiting := enroll.ReadApprovals(a)
+	if len(waiting) != 1 {
+		t.Fatalf("these wait: %v", waiting)
+	}
+	for _, listed := range waiting {
+		if listed.FirstAsked.Before(byAuditors) {
+			t.Errorf("the request is dated %v early, which can be in the epoch before", byAuditors.Sub(listed.FirstAsked))
+		}
+	}
+}
