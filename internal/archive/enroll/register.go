@@ -53,7 +53,7 @@ func Open(v *catalog.Version, secret *keys.Secret) (*Register, error) {
 	invitations, errInvitations := settings.Invitations(v)
 	members, errMembers := settings.Members(v)
 	networks, errNetworks := settings.Networks(v, secret)
-	trialRates, errRates := settings.TrialRates(v)
+	trialRates, errRates := settings.TrialRatesFrom(v, settings.AskedByProvider)
 	if err := cmp.Or(errRates, errPolicy, errInvitations, errMembers, errNetworks); err != nil {
 		return nil, err
 	}
@@ -157,7 +157,7 @@ func (r *Register) Draft() (d catalog.Draft, err error) {
 			edits.PutInvitation(was.Invitation, inv)
 		}
 		if is.trialRate != was.trialRate {
-			edits.PutTrialRate(id, is.trialRate)
+			edits.PutTrialRate(id, settings.AskedByProvider, is.trialRate)
 		}
 		if was.Retired && !is.Retired {
 			edits.PutReturn(id, r.version.Ref().Seq+1)

@@ -15,11 +15,11 @@ func checkTrialRate(rate uint32) error {
 	return nil
 }
 
-// SetTrialRate signs the rate of trials for a provider that cannot ask for it.
+// SetTrialRate signs the archive's own rate of trials for a provider. It leaves any that the provider has asked for.
 func SetTrialRate(a *archive.Archive, name string, rate uint32) error {
 	return edit(a, func(edits settings.Edits) error {
 		p, err := a.Provider(name)
-		edits.PutTrialRate(p.ID, rate)
+		edits.PutTrialRate(p.ID, settings.SetByArchive, rate)
 		return cmp.Or(err, checkTrialRate(rate))
 	})
 }

@@ -145,7 +145,7 @@ func (f *archiveFlags) editProviderCommand() *cobra.Command {
 	flags.StringVar(&next.Payee, "payee", "", "new `account` for rewards")
 	flags.Var((*option.ByteCount)(&next.Capacity), "capacity", "space offered, such as 4TB; 0 for no limit")
 	flags.BoolVar(&next.RunsJobs, "runs-jobs", false, "whether it runs jobs")
-	trialRate := flags.Uint32("trial-rate", 0, "most trial `reads` a second that its line has room for, from 3; 0 for the usual rates")
+	trialRate := flags.Uint32("trial-rate", 0, "most trial `reads` a second that its line has room for, from 3; 0 undoes that; a lower rate that its daemon asks for still holds")
 	cobra.CheckErr(flags.SetAnnotation("trial-rate", option.NoSetting, nil))
 	cmd.MarkFlagsOneRequired("url", "payee", "capacity", "runs-jobs", "trial-rate")
 	for _, name := range []string{"url", "payee", "capacity", "runs-jobs"} {
