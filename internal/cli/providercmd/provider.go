@@ -244,11 +244,26 @@ func (f *providerServeFlags) openStore(ctx context.Context) (err error) {
 		return fmt.Errorf("--monthly-downloads needs --state for its count: %w", err)
 	}
 	if f.store.bucket.URL != "" {
-		f.config.Store, err = f.store.openBucket(ctx)
+		f.config.Store, err = f.openServedBucket(ctx)
 	} else {
 		f.config.Store, err = openNotedFolder(f.store.dir, f.config.Notes)
 	}
 	return err
+}
+
+// bucketPatience is how long a daemon that is starting waits for its bucket to show a wrong name or key.
+const bucketPatience = 5 * time.Second
+
+// openServedBucket is openBucket that also takes a bucket which hangs, as a running daemon would.
+func (f *providerServeFlags) openServedBucket(ctx context.Context) (*bucketstore.Bucket, error) {
+	limited, cancel := context.WithTimeout(ctx, bucketPatience)
+	defer cancel()
+	bucket, err := f.store.openBucket(limited)
+	if err != nil && bucket != nil && limited.Err() != nil && ctx.Err() == nil {
+		f.config.Log.Warn("the bucket does not answer; the daemon starts, and is not ready until it does", "error", err)
+		return bucket, nil
+	}
+	return bucket, err
 }
 
 // openNotedFolder opens a folder that takes no change unless it has the store that the daemon's notes name, if they name one.

@@ -63,7 +63,7 @@ type Bucket struct {
 	noting       sync.Mutex // of an item's originals
 }
 
-// Open opens the store in a bucket that exists.
+// Open opens the store in a bucket that exists. If only its Health fails, it returns the store together with that error.
 func Open(ctx context.Context, config Config) (*Bucket, error) {
 	if err := mesh.CheckURL(config.URL); err != nil {
 		return nil, fmt.Errorf("bucket: %w", err)
