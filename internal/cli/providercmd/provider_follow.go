@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // follow makes the daemon learn from the mesh's verdicts who is authorized, and how it stands.
@@ -37,7 +38,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	f.config.Users = append(f.config.Users, meshUsers(c.Genesis())...)
 	f.config.Fetch.Allow = c.Allowed()
 	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret, reader: fetch.New(fetch.Config{Allow: c.Allowed()})}
-	own := ownRow{key: f.config.Secret.Public().Sign}
+	own, notedKey := ownRow{key: f.config.Secret.Public().Sign}, c.Genesis().Charter.Archive
 	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charters, provider.Standing, error) {
 		v, err := c.Poll(ctx)
 		if errors.Is(err, client.ErrState) {
@@ -52,6 +53,9 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 			}
 		}
 		charters, unfetched := v.Charters(ctx)
+		if unfetched == nil && charters.After.Archive != notedKey && f.noteRotation(ctx, c.Genesis(), charters.After.Archive) == nil {
+			notedKey = charters.After.Archive
+		}
 		return charters, own.Standing, errors.Join(err, unfetched)
 	})
 	return nil
@@ -60,6 +64,16 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 // meshUsers returns what a folder records of a mesh. The name alone is not enough, since two archives may choose the same.
 func meshUsers(genesis *mesh.Genesis) []folderstore.User {
 	return []folderstore.User{folderstore.MeshUser(genesis.Name), folderstore.ArchiveUser(genesis.Charter.Archive)}
+}
+
+// noteRotation records in a folder that the archive now has another key than it was founded with. A hung disk delays it only briefly.
+func (f *providerServeFlags) noteRotation(ctx context.Context, genesis *mesh.Genesis, to keys.SignKey) (err error) {
+	if folder, ok := f.config.Store.(*folderstore.Folder); ok {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, err = storage.OrGiveUp(ctx, func() (any, error) { return nil, folder.NoteRotation(genesis.Charter.Archive, to) })
+	}
+	return err
 }
 
 // onVerdict hears of each new verdict, with this provider's row if it has one. It must not block.

@@ -86,3 +86,21 @@ func TestADaemonWritesNothingToADiskInItsStoresPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchivesKeysFromBeforeItFoundedAnewAreNoOtherUsers(t *testing.T) {
+	m := serveMesh(t)
+	v := m.next(t)
+	leaver, err := v.Provider(t.Context(), 1)
+	noError(t, err)
+	first, second := meshtest.Key("first").Public().Sign, meshtest.Key("second").Public().Sign
+	for _, same := range []bool{true, false} {
+		folder, own := filledFolder(t), append(meshUsers(m.Genesis), folderstore.KeyUser(leaver.Key))
+		noError(t, errors.Join(folder.Enter(own...), folder.Enter(folderstore.ArchiveUser(first), folderstore.ArchiveUser(second))))
+		if noError(t, folder.NoteRotation(second, m.Genesis.Charter.Archive)); same {
+			noError(t, folder.NoteRotation(first, second))
+		}
+		if advice, mayDelete := farewell(t.Context(), m.Genesis, v, leaver, folder.String()); mayDelete != same || (folder.OnlyFor(own...) == nil) != same {
+			t.Errorf("it is told %q, and pruning gives %v", advice, folder.OnlyFor(own...))
+		}
+	}
+}

@@ -117,7 +117,7 @@ func checkUnshared(ctx context.Context, genesis *client.Genesis, v *client.Verdi
 	if err != nil {
 		return err
 	}
-	done := meshUsers(genesis)
+	done := folderstore.WithEarlierKeys(dir, meshUsers(genesis))
 	for _, key := range users.Keys() {
 		if other, err := v.ProviderWithKey(ctx, key); key == row.Key || errors.Is(err, client.ErrNotFound) {
 			done = append(done, folderstore.KeyUser(key))

@@ -133,10 +133,19 @@ func (u Users) Only(users ...User) error {
 	return nil
 }
 
-// OnlyFor is Users.Only for the folder's users.
+// OnlyFor is Users.Only for the folder's users, with the earlier keys of any archive among those given.
 func (f *Folder) OnlyFor(users ...User) error {
 	all, err := UsersOf(f.root)
-	return cmp.Or(err, all.Only(users...))
+	return cmp.Or(err, all.Only(WithEarlierKeys(f.root, users)...))
+}
+
+// CheckKeyed returns an error if the store records no provider's key, so that EnterIfPruned lets a daemon serve it unrecorded.
+func (f *Folder) CheckKeyed() error {
+	all, err := UsersOf(f.root)
+	if err == nil && len(all.Keys()) == 0 {
+		return errors.New("this folder records no provider's key, so a daemon may be serving it for another mesh unseen; if none is, serve it with --key first")
+	}
+	return err
 }
 
 // MakePrivate begins a store in dir that other accounts, such as a web server's, cannot read.

@@ -62,3 +62,19 @@ func TestALateVerdictDoesNotShortenTheKeepTime(t *testing.T) {
 		t.Errorf("the copy was deleted early: %v, or is still there", early)
 	}
 }
+
+// A daemon with no key may be serving such a folder read-only, for another mesh.
+func TestAFolderThatRecordsNoKeyIsNotPruned(t *testing.T) {
+	w := released(t)
+	w.epochs(3)
+	for _, path := range must(folderstore.UsersOf(w.stores[0].String()))[folderstore.KeyUser(w.listed[0].Key)] {
+		must(0, os.Remove(path))
+	}
+	run, err := w.begin()
+	if err == nil {
+		err = run.Remove(t.Context(), 1, func(string) {})
+	}
+	if !w.holds(1) || err == nil {
+		t.Errorf("the copy is there: %v, after %v", w.holds(1), err)
+	}
+}

@@ -94,7 +94,9 @@ func Begin(ctx context.Context, config Config, v *client.Verdict, row *client.Pr
 
 // checkStore returns an error unless the folder has the provider's own store, and that has served nobody else.
 // It comes before each deletion too, since a run can take days.
-func (p *Run) checkStore() error { return cmp.Or(p.store.CheckOwn(), p.store.OnlyFor(p.users...)) }
+func (p *Run) checkStore() error {
+	return cmp.Or(p.store.CheckOwn(), p.store.OnlyFor(p.users...), p.store.CheckKeyed())
+}
 
 // Rehearse lists what Remove would try to delete.
 func (p *Run) Rehearse(ctx context.Context) {

@@ -107,6 +107,7 @@ func newWorld(t testing.TB, others ...catalog.Item) *world {
 		w.stores = append(w.stores, must(folderstore.Open(t.TempDir())))
 		w.listed[p].URL = w.daemonFor(w.stores[p])
 		w.upload(0, p)
+		must(0, w.stores[p].Enter(folderstore.KeyUser(w.listed[p].Key)))
 	}
 	w.Mesh = publishtest.New(t, catalogtest.Found(t, founders, w.listed, slices.Collect(catalog.Sorted(append(slices.Clip(others), item(0, 0, 1, 2))...))))
 	auditor = w.Handler()
