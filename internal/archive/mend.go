@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,10 +9,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -23,7 +26,7 @@ func (a *Archive) CheckVersion() error {
 	if a.Version == nil {
 		return nil
 	}
-	err := a.Version.Items(func(catalog.Item) error { return nil })
+	err := cmp.Or(a.Version.KeepItems(), a.Version.Items(func(catalog.Item) error { return nil }))
 	for _, p := range a.Version.Providers() {
 		if err == nil {
 			err = a.Version.HeldBy(p.ID, func(catalog.Placement) error { return nil })
@@ -52,6 +55,15 @@ func (a *Archive) SetDamagedAside() error {
 	}
 	a.Version = nil
 	return a.Reload()
+}
+
+// SetDamagedGenesisAside renames a folder's genesis if it does not decode.
+func SetDamagedGenesisAside(dir string) error {
+	path := filepath.Join(dir, GenesisFile)
+	if _, err := mesh.LoadGenesis(path); err == nil || errors.As(err, new(*fs.PathError)) {
+		return IgnoreAbsent(err)
+	}
+	return os.Rename(path, path+".damaged")
 }
 
 // Salvage takes from a damaged catalog the changes that continue the chain, which

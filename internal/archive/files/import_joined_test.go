@@ -4,6 +4,8 @@ import (
 	"errors"
 	"maps"
 	"os"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +16,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func copyOfFolder(t *testing.T, dir string) *archive.Archive {
@@ -158,5 +162,41 @@ func TestADropEndsAnotherFoldersUnsentImportWhicheverHistoryIsLonger(t *testing.
 			t.Errorf("%+v: the file is uploaded", c)
 		}
 		wantRestored(f, "", false, "stays")
+	}
+}
+
+func TestAnImportThatIsSetAsideKeepsBytesThatWereDroppedBeforeIt(t *testing.T) {
+	t.Parallel()
+	f, _ := twoFolders(t, "again", "stays")
+	must(names.Drop(t.Context(), f.Archive, f.DataPath("again")))
+	send(f, f.Archive)
+	other := copyOfFolder(t, f.Dir)
+	check(t, errors.Join(archivetest.Touch(f.Archive, 1), archivetest.Touch(f.Archive, 2), archivetest.Touch(other, 3)))
+	f.Reimport()
+	send(f, other)
+	recoverFolder(f, f.Archive)
+	send(f, f.Archive)
+	wantRestored(f, "", false, "again stays")
+}
+
+func TestAnImportFailsIfAnItemThatItFoundListedIsDroppedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, itsOwn := range []bool{true, false} {
+		f := archivetest.NewFixture(t, 1)
+		ids := map[bool]mesh.ItemID{true: f.Write("film", []byte("film")), false: {1}}
+		for _, id := range ids {
+			check(t, f.Commit(catalog.Draft{Items: slices.Values([]catalog.Item{{ID: id, Size: 4}})}))
+		}
+		other := must(archive.Open(f.Dir, ""))
+		drop := sync.OnceValue(func() error {
+			return errors.Join(other.Begin(), other.Commit(catalog.Draft{Drop: []mesh.ItemID{ids[itsOwn]}}), other.Close())
+		})
+		f.Progress = func(_, _ uint64) { _ = drop() }
+		_, err := files.ImportFolder(t.Context(), f.Archive, f.Data)
+		if check(t, drop()); (err != nil) != itsOwn {
+			t.Errorf("its own item was dropped: %v, and the import gives: %v", itsOwn, err)
+		}
+		f.Reimport()
+		wantRestored(f, "", false, "film")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -24,6 +25,7 @@ import (
 type Edit struct {
 	archive *archive.Archive
 	from    *state
+	began   mesh.CatalogRef // the catalog by which it decides what to list
 	next    head
 	log     *tail
 	// list has the items to list, resize those that the catalog has with a wrong size, and drop those to drop.
@@ -49,7 +51,7 @@ func newEdit(a *archive.Archive) (*Edit, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Edit{archive: a, from: s, next: *s.current, list: inventory.NewSorter(a.Dir), resize: inventory.NewSorter(a.Dir), salvaged: map[mesh.ItemID]bool{}}
+	e := &Edit{archive: a, from: s, began: a.Version.Ref(), next: *s.current, list: inventory.NewSorter(a.Dir), resize: inventory.NewSorter(a.Dir), salvaged: map[mesh.ItemID]bool{}}
 	e.next.number++
 	e.next.replaces, e.next.chain = nil, cmp.Or(chainOf(a), e.next.chain)
 	e.next.revision = max(e.next.revision+1, leastRevision(a))
@@ -130,7 +132,7 @@ func (e *Edit) paths() nametree.Tree {
 }
 
 // View reads the names as the edit has left them so far.
-func (e *Edit) View() View { return View{paths: e.paths()} }
+func (e *Edit) View() View { return View{paths: e.paths(), history: e.paths().At(e.next.history)} }
 
 // Revision returns the File.Revision of what the edit changes.
 func (e *Edit) Revision() uint64 { return e.next.revision }
@@ -286,7 +288,7 @@ func (e *Edit) sign(ctx context.Context, command string) (listed uint64, err err
 	if err := a.Begin(); err != nil {
 		return 0, err
 	}
-	if err := e.checkNotOvertaken(); err != nil {
+	if err := cmp.Or(e.checkNotOvertaken(), e.checkStillListed()); err != nil {
 		return 0, err
 	}
 	// Correcting a size takes two changes. They come first, so that no signed name has a wrong one.
@@ -315,6 +317,27 @@ func (e *Edit) checkNotOvertaken() error {
 		err = errors.New("another folder of the archive has changed the names meanwhile; run the command again")
 	}
 	return err
+}
+
+// checkStillListed fails if the item of one of the edit's files was dropped while the edit ran.
+// If that item had no name yet, its drop made no head.
+func (e *Edit) checkStillListed() error {
+	a, dropped := e.archive, map[mesh.ItemID]bool{}
+	var errItem error
+	err := a.Store.EditedSince(e.began.Seq, func(id mesh.ItemID) {
+		if _, listed, err := a.Version.Item(id); !listed {
+			dropped[id], errItem = true, cmp.Or(errItem, err)
+		}
+	})
+	if err := cmp.Or(err, errItem); err != nil || len(dropped) == 0 {
+		return err
+	}
+	return diffVersions(e.paths().At(e.from.signed.paths), e.paths(), func(path string, _, is []File) error {
+		if slices.ContainsFunc(Current(is), func(f File) bool { return dropped[f.ID] }) {
+			return fmt.Errorf("the bytes of %q were dropped meanwhile; run the command again to keep it", path)
+		}
+		return nil
+	})
 }
 
 // listOwnItems adds the new head's marker and items to the change, and counts them.

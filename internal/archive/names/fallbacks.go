@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 )
@@ -50,10 +51,25 @@ func withEarlier(log nametree.Tree, earlier []nametree.Ref, newest nametree.Ref)
 // afterAllKeys is greater than any absolute path, and any key of a history.
 const afterAllKeys = "\xff"
 
+// A stretch is the keys from one to another, with both.
+type stretch struct{ from, last string }
+
+func (s stretch) has(key string) bool { return s.from <= key && key <= s.last }
+
+// reaches reports whether the stretch has any key with a prefix.
+func (s stretch) reaches(prefix string) bool {
+	return s.has(prefix) || strings.HasPrefix(s.from, prefix)
+}
+
+// scanVersions is scanReadable for one tree of paths.
+func (s stretch) scanVersions(paths nametree.Tree, visit func([]File) error) (unread []stretch, err error) {
+	return scanReadable([]nametree.Tree{paths}, s.from, s.last, decoded(visit))
+}
+
 // scanReadable visits the records from one key to another in the last of some trees. For the keys
-// under a missing or damaged node it goes to the tree before, and it counts those nodes.
-func scanReadable(trees []nametree.Tree, from, last string, visit func(string, []byte) error) (gaps int, err error) {
-	for n := len(trees) - 1; n >= 0 && from <= last; gaps++ {
+// under a missing or damaged node it goes to the tree before, and it returns those keys.
+func scanReadable(trees []nametree.Tree, from, last string, visit func(string, []byte) error) (unread []stretch, err error) {
+	for n := len(trees) - 1; n >= 0 && from <= last; {
 		var visitErr error
 		err := trees[n].Scan(from, func(key string, record []byte) error {
 			if key > last {
@@ -64,13 +80,13 @@ func scanReadable(trees []nametree.Tree, from, last string, visit func(string, [
 		})
 		gap, isGap := errors.AsType[*nametree.NodeError](err)
 		if visitErr != nil || !isGap || !errors.Is(err, nametree.ErrDamaged) {
-			return gaps, err
+			return unread, err
 		}
 		end := min(cmp.Or(gap.Last, last), last)
 		if _, err := scanReadable(trees[:n], from, end, visit); err != nil {
-			return gaps, err
+			return unread, err
 		}
-		from = end + "\x00"
+		from, unread = end+"\x00", append(unread, stretch{from, end})
 	}
-	return gaps, nil
+	return unread, nil
 }

@@ -91,25 +91,27 @@ func (e *Edit) continueLog(ctx context.Context, h *head) (gaps int, err error) {
 	e.from, e.log = &from, &tail{packs: mended.packs, before: theirs.Read, start: mended.packs.Size(), file: e.log.file}
 
 	var errs [3]error
-	mended.paths, errs[0] = e.copyReadable(ctx, paths, &gaps)
-	mended.history, errs[1] = e.copyReadable(ctx, history, &gaps)
-	mended.converted, errs[2] = e.copyReadable(ctx, withOwn(withEarlier(theirs, nil, h.converted), own.paths.At(own.current.converted)), new(int))
+	var lostPaths, lostHistory []stretch
+	mended.paths, lostPaths, errs[0] = e.copyReadable(ctx, paths)
+	mended.history, lostHistory, errs[1] = e.copyReadable(ctx, history)
+	mended.converted, _, errs[2] = e.copyReadable(ctx, withOwn(withEarlier(theirs, nil, h.converted), own.paths.At(own.current.converted)))
+	e.noteGaps(h, lostPaths)
 	n := &e.next
 	n.paths, n.history, n.converted, n.fallbacks = mended.paths, mended.history, mended.converted, h.fallbacks
 	n.revision, from.paths = max(n.revision, h.revision+1), e.paths()
 	if err := cmp.Or(errs[:]...); err != nil {
 		return 0, err
 	}
-	return gaps, diffVersions(from.paths.At(nametree.Ref{}), from.paths, func(_ string, _, is []File) error { return e.noteSalvaged(h, is) })
+	return len(lostPaths) + len(lostHistory), diffVersions(from.paths.At(nametree.Ref{}), from.paths, func(_ string, _, is []File) error { return e.noteSalvaged(h, is) })
 }
 
-// copyReadable writes as a new tree what scanReadable gives, and adds its gaps to a count.
-func (e *Edit) copyReadable(ctx context.Context, trees []nametree.Tree, gaps *int) (nametree.Ref, error) {
-	return nametree.Tree{}.Edit(e.log.append, func(put func(string, []byte) error) error {
-		n, err := scanReadable(trees, "", afterAllKeys, func(key string, record []byte) error { return cmp.Or(ctx.Err(), put(key, record)) })
-		*gaps += n
+// copyReadable writes as a new tree what scanReadable gives.
+func (e *Edit) copyReadable(ctx context.Context, trees []nametree.Tree) (root nametree.Ref, unread []stretch, err error) {
+	root, err = nametree.Tree{}.Edit(e.log.append, func(put func(string, []byte) error) (err error) {
+		unread, err = scanReadable(trees, "", afterAllKeys, func(key string, record []byte) error { return cmp.Or(ctx.Err(), put(key, record)) })
 		return err
 	})
+	return root, unread, err
 }
 
 // withStandIns returns some packs, with a new one in place of each that the cache lacks. That has what is left
@@ -139,10 +141,10 @@ func (e *Edit) withStandIns(packs nametree.Packs) (_ nametree.Packs, err error) 
 }
 
 // readAroundGaps calls use with the view of an older snapshot, which passes over the names that are lost. It then fails if it met any.
-func readAroundGaps(paths nametree.Tree, use func(View) error) error {
+func readAroundGaps(v View, use func(View) error) error {
 	var first atomic.Pointer[nametree.NodeError]
-	paths.Damaged = func(gap *nametree.NodeError) { first.CompareAndSwap(nil, gap) }
-	err := use(View{paths: paths})
+	v.paths.Damaged = func(gap *nametree.NodeError) { first.CompareAndSwap(nil, gap) }
+	err := use(v)
 	gap := first.Load()
 	if gap == nil {
 		return err

@@ -34,8 +34,11 @@ func (e *Edit) takeInOthers(ctx context.Context) error {
 			case included:
 				e.changed = e.changed || listed && !s.accountsFor(h.item.ID)
 				e.replace(h)
+				err = e.fillGaps(ctx, h)
 			case isComplete(e.archive, h):
-				err = e.takeIn(ctx, h)
+				if err = e.fillGaps(ctx, h); err == nil {
+					err = e.takeIn(ctx, h)
+				}
 			case len(s.unread) == 0: // so the mesh does not have the rest of it
 				_, err = e.salvage(ctx, h)
 			}
@@ -93,7 +96,7 @@ func (e *Edit) takeIn(ctx context.Context, h *head) error {
 		return err
 	}
 	overlap, err := e.findOverlap(theirs.At(h.history), listed)
-	if err != nil {
+	if err := cmp.Or(err, e.takeGaps(theirs.At(h.history))); err != nil {
 		return err
 	}
 	changes := changeSource(func(visit func(string, []File, []File) error) error {

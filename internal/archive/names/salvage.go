@@ -20,17 +20,17 @@ func (e *Edit) salvage(ctx context.Context, h *head) (gaps int, err error) {
 	e.taken = append(e.taken, h.key())
 	e.replace(h)
 	renumber := renumbering(isOtherChain(e.archive, h.chain))
+	var unread []stretch
 	err = e.replay(ctx, false, func(visit func(string, []File, []File) error) (err error) {
-		gaps, err = scanReadable(withEarlier(theirs, earlier, h.paths), "", afterAllKeys, func(path string, record []byte) error {
-			versions, err := decodeVersions(path, record)
-			if err != nil {
-				return err
-			}
-			return cmp.Or(e.noteSalvaged(h, versions), visit(path, nil, renumber(versions)))
-		})
+		unread, err = scanReadable(withEarlier(theirs, earlier, h.paths), "", afterAllKeys, decoded(func(versions []File) error {
+			return cmp.Or(e.noteSalvaged(h, versions), visit(versions[0].Path, nil, renumber(versions)))
+		}))
 		return err
 	})
-	return gaps, err
+	if e.from.lists(h) { // otherwise no user was told that the mesh has those names
+		e.noteGaps(h, unread)
+	}
+	return len(unread), cmp.Or(err, e.takeGaps(e.historiesOf(h, theirs)...))
 }
 
 // noteSalvaged adds the unlisted items of some versions to e.salvaged, if their head is a listed one.

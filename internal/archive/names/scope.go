@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
@@ -21,6 +20,37 @@ type scope struct {
 	unseen []string        // paths at and under which the import may have missed something
 	began  int64           // in nanoseconds since 1970
 	after  mesh.CatalogRef // the folder's newest change then
+	// rival means that the archive's chain lacks that change. Then after is the last that the two share, or zero if that is not known.
+	rival bool
+}
+
+// number returns that of the scope's snapshot.
+func (s scope) number() uint64 { return binary.BigEndian.Uint64([]byte(s.key)) }
+
+// decodeScope reports whether a record of a history is a scope.
+func decodeScope(key string, record []byte) (s scope, is bool, err error) {
+	if s.key = key; !bytes.Equal(record, present) || len(key) <= snapshotKeyLength || s.number() == 0 {
+		return s, false, nil
+	}
+	r := wire.NewReader("scope of a snapshot", []byte(key[snapshotKeyLength:]))
+	s.began, s.after.Seq = int64(r.Uint()), r.Uint()
+	r.Fixed(s.after.Root[:])
+	for s.root = string(r.Bytes(len(key))); r.Left() > 0 && r.Err() == nil; {
+		s.unseen = append(s.unseen, string(r.Bytes(len(key))))
+	}
+	return s, true, r.Close()
+}
+
+// scopes returns those of the view's snapshot and of the ones before it, oldest first.
+func (v View) scopes() (all []scope, err error) {
+	err = v.history.ScanPrefix("", func(key string, record []byte) error {
+		s, is, err := decodeScope(key, record)
+		if is && (v.number == 0 || s.number() <= v.number) {
+			all = append(all, s)
+		}
+		return err
+	})
+	return all, err
 }
 
 // maxScopePaths bounds the paths in the scopes of one snapshot.
@@ -30,7 +60,7 @@ var snapshotKeyLength = len(new(head).key())
 
 // NoteImport records that the edit has all that there is under root, except at and under some paths.
 func (e *Edit) NoteImport(root string, unseen []string, began int64) {
-	if e.isEmpty() || len(unseen) > maxScopePaths {
+	if e.isEmpty() && !errors.Is(e.View().CheckWhole(root), ErrNamesLost) || len(unseen) > maxScopePaths {
 		return
 	}
 	after, w := e.archive.Version.Ref(), wire.Writer{Buf: []byte(e.next.key())}
@@ -56,25 +86,16 @@ func (e *Edit) noteDrop(names []string) {
 // scopes are those that one of two histories has and the other lacks, by their roots.
 type scopes map[string][]scope
 
-// add takes in a record of a history, if it is a scope. If the archive's chain lacks the scope's change, that becomes zero.
+// add takes in a record of a history, if it is a scope.
 func (all scopes) add(a *archive.Archive, key string, record []byte) error {
-	if !bytes.Equal(record, present) || len(key) <= snapshotKeyLength || binary.BigEndian.Uint64([]byte(key)) == 0 {
-		return nil
-	}
-	s := scope{key: key}
-	r := wire.NewReader("scope of a snapshot", []byte(key[snapshotKeyLength:]))
-	s.began, s.after.Seq = int64(r.Uint()), r.Uint()
-	r.Fixed(s.after.Root[:])
-	for s.root = string(r.Bytes(len(key))); r.Left() > 0 && r.Err() == nil; {
-		s.unseen = append(s.unseen, string(r.Bytes(len(key))))
-	}
-	if err := a.Store.Expect(s.after); errors.Is(err, catalog.ErrConflict) || errors.Is(err, catalog.ErrUnknown) {
-		s.after = mesh.CatalogRef{}
-	} else if err != nil {
+	s, is, err := decodeScope(key, record)
+	if !is || err != nil {
 		return err
 	}
+	shared, err := a.Store.LastShared(s.after)
+	s.after, s.rival = shared, shared != s.after
 	all[s.root] = append(all[s.root], s)
-	return r.Close()
+	return err
 }
 
 // covers reports whether the scope speaks for a version of a path at or under its root.
@@ -120,7 +141,7 @@ func (all scopes) keys() (keys []string) {
 func (all scopes) lastShared() (change uint64, rival bool) {
 	for _, list := range all {
 		for _, s := range list {
-			change, rival = max(change, s.after.Seq), rival || s.after.Seq == 0
+			change, rival = max(change, s.after.Seq), rival || s.rival
 		}
 	}
 	return change, rival

@@ -12,6 +12,9 @@ import (
 // A View reads the names of one snapshot. Later edits do not disturb it.
 type View struct {
 	paths nametree.Tree
+	// history is that of the newest snapshot. number is the view's own, or 0 for the newest.
+	history nametree.Tree
+	number  uint64
 	// old reads the manifest of a folder that has no snapshot yet. Otherwise it is nil.
 	old func(visit func(File) error) error
 }
@@ -20,7 +23,7 @@ func (s *state) view() View {
 	if s.current.number == 0 {
 		return View{old: allLines(s.archive)}
 	}
-	return View{paths: s.paths}
+	return View{paths: s.paths, history: s.paths.At(s.current.history)}
 }
 
 // Read calls use with a View of the snapshot with a number, or of the newest if that is 0.
@@ -33,7 +36,7 @@ func Read(a *archive.Archive, snapshot uint64, use func(View) error) error {
 		if err != nil {
 			return err
 		}
-		return readAroundGaps(s.paths.At(found.paths), use)
+		return readAroundGaps(View{paths: s.paths.At(found.paths), history: s.paths.At(s.current.history), number: snapshot}, use)
 	})
 }
 
@@ -54,13 +57,18 @@ func (v View) PathsUnder(path string, visit func(versions []File) error) error {
 		}
 		path += "/"
 	}
-	return v.paths.ScanPrefix(path, func(path string, record []byte) error {
+	return v.paths.ScanPrefix(path, decoded(visit))
+}
+
+// decoded adapts a visitor of the versions of paths to one of their records.
+func decoded(visit func([]File) error) func(path string, record []byte) error {
+	return func(path string, record []byte) error {
 		versions, err := decodeVersions(path, record)
 		if err != nil {
 			return err
 		}
 		return visit(versions)
-	})
+	}
 }
 
 // each visits the versions of those of some sorted paths that have any.

@@ -102,6 +102,9 @@ func Doubts() func(File) error {
 
 // publishable visits the files that restore gives for a folder, less those behind a link in it. It fails if any entry is in doubt.
 func (v View) publishable(folder string, visit func(File) error) error {
+	if err := v.CheckWhole(folder); err != nil {
+		return fmt.Errorf("%q cannot be published: %w", folder, err)
+	}
 	lacked, doubt := LackedBy(folder), Doubts()
 	return v.Tree(folder, func(f File) error {
 		if lacked(f) || f.Through > len(folder) {

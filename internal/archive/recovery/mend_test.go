@@ -1,7 +1,9 @@
 package recovery_test
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -165,5 +167,24 @@ func TestARestoreBeginsThoughItsCatalogWasPrunedSinceTheFolderWasOpened(t *testi
 	check(t, names.CatchUp(t.Context(), b, f.How.Fetcher))
 	if got := must(files.Restore(t.Context(), a, f.Data, t.TempDir(), files.Restoring{Fetcher: f.How.Fetcher})); got.Files != 300 {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestRecoverMendsAFolderWhicheverFileOfItsCatalogIsEmpty(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	f.ImportFiles(3)
+	placeTwoCopies(f)
+	must(deliver.Submit(t.Context(), f.Archive))
+	for _, name := range append(must(fs.Glob(os.DirFS(f.Dir), "catalog/trees/*")), archive.GenesisFile) {
+		dir := t.TempDir()
+		check(t, errors.Join(os.CopyFS(dir, os.DirFS(f.Dir)), os.Truncate(filepath.Join(dir, name), 0)))
+		a, err := recovery.Adopt(t.Context(), dir, "", f.Genesis)
+		if err == nil {
+			_, err = recovery.Recover(t.Context(), a, recovery.Recovery{Fetcher: f.How.Fetcher})
+		}
+		if err != nil || a.HoldNewest() != nil || a.Store.Head() != f.Store.Head() {
+			t.Errorf("with %s empty: %v", name, err)
+		}
 	}
 }

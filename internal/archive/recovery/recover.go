@@ -52,7 +52,7 @@ type Recovered struct {
 // the one that was founded anew in its place. It may have no Version until Recover has run.
 // servers are as in Recovery.
 func Adopt(ctx context.Context, dir, keyPath string, g *mesh.Genesis, servers ...string) (*archive.Archive, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := cmp.Or(os.MkdirAll(dir, 0o700), archive.SetDamagedGenesisAside(dir)); err != nil {
 		return nil, err
 	}
 	a, err := archive.OpenEmpty(dir, keyPath)

@@ -1,0 +1,168 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// A gap is a stretch of paths whose names were given up with their pack. The history keeps it in a key.
+// A path in it stays in doubt until it is imported or dropped, or a folder that has the lost names fills the gap.
+type gap struct {
+	stretch
+	lost string // the history key of the snapshot that had the names
+	// opened and filled are numbers of snapshots. Filling a gap adds a second key, in which the latter is not 0.
+	opened, filled uint64
+	givenUp        moment
+}
+
+// gapPrefix is longer than the key of a manifest, which also has the number 0.
+var gapPrefix = historyKey(0, []byte("names that were given up with their pack"))
+
+func (g gap) key() string {
+	w := wire.Writer{Buf: []byte(gapPrefix)}
+	for _, text := range []string{g.lost, g.from, g.last} {
+		w.Bytes([]byte(text))
+	}
+	for _, n := range []uint64{g.givenUp.change, uint64(g.givenUp.clock), g.opened, g.filled} {
+		w.Uint(n)
+	}
+	return string(w.Buf)
+}
+
+func decodeGap(key string) (g gap, err error) {
+	r := wire.NewReader("gap in the names", []byte(key[len(gapPrefix):]))
+	g.lost, g.from, g.last = string(r.Bytes(len(key))), string(r.Bytes(len(key))), string(r.Bytes(len(key)))
+	g.givenUp, g.opened, g.filled = moment{r.Uint(), int64(r.Uint())}, r.Uint(), r.Uint()
+	return g, r.Close()
+}
+
+// noteGaps records the stretches of a head's paths that could not be read.
+func (e *Edit) noteGaps(h *head, unread []stretch) {
+	now := moment{e.began.Seq, e.archive.Now().UnixNano()}
+	for _, s := range unread {
+		e.taken = append(e.taken, gap{stretch: s, lost: h.key(), opened: e.next.number, givenUp: now}.key())
+	}
+}
+
+// takeGaps takes over the gaps that can be read from the last of some histories.
+func (e *Edit) takeGaps(histories ...nametree.Tree) error {
+	_, err := scanReadable(histories, gapPrefix, gapPrefix+afterAllKeys, func(key string, _ []byte) error {
+		e.taken = append(e.taken, key)
+		return nil
+	})
+	return err
+}
+
+// openGaps returns the gaps that the snapshot with a number has, or the newest if that is 0.
+func openGaps(history nametree.Tree, number uint64) (open []gap, err error) {
+	err = history.ScanPrefix(gapPrefix, func(key string, _ []byte) error {
+		switch g, err := decodeGap(key); {
+		case err != nil || number != 0 && max(g.opened, g.filled) > number:
+			return err
+		case g.filled == 0:
+			open = append(open, g)
+		default:
+			g.filled = 0
+			open = slices.DeleteFunc(open, func(other gap) bool { return other == g })
+		}
+		return nil
+	})
+	return open, err
+}
+
+// scopesSince returns those of some scopes whose import or drop began with the gap in its names.
+// Either the chain or the clock may show that, since an archive that starts again counts its changes anew.
+func (g gap) scopesSince(all []scope) []scope {
+	return slices.DeleteFunc(slices.Clone(all), func(s scope) bool {
+		return s.number() <= g.opened || s.after.Seq < g.givenUp.change && s.began < g.givenUp.clock
+	})
+}
+
+// ErrNamesLost means that a folder may lack files, or have old versions of them.
+var ErrNamesLost = errors.New("part of the archive's names was lost, so files may be missing or old; import it again, or run 'archive recover' in a backup of the archive's folder")
+
+// CheckWhole returns ErrNamesLost if names at or under an absolute path may have been given up.
+func (v View) CheckWhole(path string) error {
+	gaps, err := openGaps(v.history, v.number)
+	if len(gaps) == 0 || err != nil {
+		return err
+	}
+	all, errScopes := v.scopes()
+	versions, err := versionsAt(v.paths, path)
+	if err := cmp.Or(err, errScopes); err != nil {
+		return err
+	}
+	isFile, inside := slices.ContainsFunc(finished(versions), File.IsRegular), strings.TrimSuffix(path, "/")+"/"
+	for _, g := range gaps {
+		mends := func(s scope) bool {
+			missedPart := func(unseen string) bool { return Within(path, unseen) || Within(unseen, path) && g.reaches(unseen) }
+			return (Within(path, s.root) || Within(g.from, s.root) && Within(g.last, s.root)) && !slices.ContainsFunc(s.unseen, missedPart)
+		}
+		if (g.has(path) || !isFile && g.reaches(inside)) && !slices.ContainsFunc(g.scopesSince(all), mends) {
+			return ErrNamesLost
+		}
+	}
+	return nil
+}
+
+// fillGaps takes lost names from a head, if the cache has all of it, as a backup may.
+func (e *Edit) fillGaps(ctx context.Context, h *head) error {
+	gaps, err := openGaps(e.View().history, 0)
+	if len(gaps) == 0 || err != nil || !isComplete(e.archive, h) || isOtherChain(e.archive, h.chain) {
+		return err
+	}
+	log, closeLog := openPaths(e.archive, h)
+	defer closeLog()
+	for _, g := range gaps {
+		hasItToo, err := log.At(h.history).Get(g.key())
+		if hasItToo == nil && err == nil {
+			err = eachSnapshot(log.At(h.history), g.lost, func(lost Snapshot) error { return e.fill(ctx, g, log.At(lost.paths), h.revision) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fill merges the names that a gap's snapshot had in it, but for the paths that were imported or dropped since.
+// It takes no name away. So the gap stays if it has a name from an earlier root, which that snapshot had dropped.
+func (e *Edit) fill(ctx context.Context, g gap, lost nametree.Tree, revision uint64) error {
+	all, err := e.View().scopes()
+	if err != nil {
+		return err
+	}
+	since, whole := scopes{}, true
+	for _, s := range g.scopesSince(all) {
+		since[s.root] = append(since[s.root], s)
+	}
+	err = e.replay(ctx, true, func(visit func(string, []File, []File) error) error {
+		unread, err := g.scanVersions(lost, func(versions []File) error {
+			if _, decided := since.last(versions[0]); decided {
+				return nil
+			}
+			return visit(versions[0].Path, nil, versions)
+		})
+		whole = len(unread) == 0
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = g.scanVersions(e.paths(), func(versions []File) error {
+		had, err := versionsAt(lost, versions[0].Path)
+		wasDropped := func(f File) bool { return f.Revision <= revision && !slices.ContainsFunc(had, f.SameContent) }
+		whole = whole && !slices.ContainsFunc(Current(versions), wasDropped)
+		return err
+	})
+	if g.filled = e.next.number; whole {
+		e.taken = append(e.taken, g.key())
+	}
+	return err
+}
