@@ -114,6 +114,7 @@ type answer struct {
 	status    int
 	begun     time.Time
 	sent      int64
+	ofPath    bool // it is about a published file
 	broken    bool // by the gateway
 	abandoned bool // by the client
 }
@@ -122,7 +123,9 @@ func (w *answer) WriteHeader(status int) { w.status = status }
 
 func (w *answer) begin() {
 	if w.begun.IsZero() {
-		w.begun = time.Now()
+		if w.begun = time.Now(); w.ofPath && w.status == http.StatusOK {
+			letNginxCut(w.Header())
+		}
 		w.ResponseWriter.WriteHeader(w.status)
 	}
 }

@@ -21,18 +21,18 @@ func TestKnownBugADownloadThatAnotherGatewayBeganIsResumedIntoANewVersion(t *tes
 	knownbug.Expect(t, got.Code == http.StatusPartialContent, "the other gateway answers with %d", got.Code)
 }
 
-// See journal/bug-gateway-mistakes-readers.md.
+// See journal/bug-pieces-join-versions.md.
 //
-// Known issue (harm): The gateway takes two readers with the same program and address, as behind a proxy, for one.
-// Once one has read a range of a replaced file's new version, the other can join the two versions.
+// Known issue (harm): A whole download can be resumed into a new version if it broke at the very byte where a
+// piece of that version ends, which the same program has read at the same address.
 // To avoid it: Send `If-Match` with each range, or read by ID.
-func TestKnownBugAReaderOfPiecesLetsAnotherAtItsAddressJoinTwoVersions(t *testing.T) {
+func TestKnownBugADownloadThatBrokeWhereAPieceEndsIsTakenForALastPiece(t *testing.T) {
 	source, boto := newSource(), visitor{address: "10.0.0.1", program: "Boto3"}
 	g := gatewayIn(t.TempDir(), source)
-	for _, letter := range []string{"a", "b"} {
-		source.publish("b/f", fileOf(letter))
-		boto.ask(g, "GET /b/f", "Range", "bytes=0-9")
-	}
+	source.publish("b/f", fileOf("a"))
+	boto.ask(g, "GET /b/f")
+	source.publish("b/f", fileOf("b"))
+	boto.ask(g, "GET /b/f", "Range", "bytes=0-9")
 	got := boto.ask(g, "GET /b/f", "Range", "bytes=10-")
-	knownbug.Expect(t, got.Code == http.StatusPartialContent, "the first reader's next piece gets %d", got.Code)
+	knownbug.Expect(t, got.Code == http.StatusPartialContent, "the rest of the first download gets %d", got.Code)
 }

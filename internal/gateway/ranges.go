@@ -3,7 +3,6 @@ package gateway
 import (
 	"math"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -64,12 +63,7 @@ func rangeEnds(ranges []byteRange) map[int64]int64 {
 	return ends
 }
 
-// fromStart reports whether a request with these ranges gets the file's first byte.
-func fromStart(ranges []byteRange) bool {
-	return len(ranges) == 0 || slices.ContainsFunc(ranges, func(one byteRange) bool { return one.first == 0 })
-}
-
-// asksForRest reports whether the ranges are what a tool sends to resume a file of some size.
-func asksForRest(ranges []byteRange, size uint64) bool {
-	return len(ranges) == 1 && ranges[0].first > 0 && (ranges[0].last < 0 || uint64(ranges[0].last)+1 == size)
+// asksForAll reports whether a request with these ranges gets the whole file, whatever its size.
+func asksForAll(ranges []byteRange) bool {
+	return len(ranges) == 0 || len(ranges) == 1 && ranges[0].first == 0 && ranges[0].last < 0
 }

@@ -33,13 +33,11 @@ const (
 // A record is what the gateway remembers under one key. It is zero if there is none.
 type record struct {
 	At      int64  // in Unix seconds
-	Last    int64  // when a path was last served, in Unix seconds
+	Last    int64  // a second time, whose meaning depends on the key
 	Version uint64 // the start of a file's ID
 	Size    uint64 // of that file
 	Count   uint64 // its meaning depends on the key
 }
-
-func (r record) age() time.Duration { return time.Since(time.Unix(r.At, 0)) }
 
 // A table is a hash table of records in a sparse file, which gateways may share. A full page
 // forgets its oldest record. Pages that cannot be written are kept in memory.

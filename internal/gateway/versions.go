@@ -26,7 +26,8 @@ func recordOf(file client.Name) record {
 
 func pathKey(file client.Name) []string { return []string{"path", file.Path} }
 
-// versionOf notes that a file is being served at its path. The record counts the path's earlier versions.
+// versionOf notes that a file is being served at its path. The record counts the path's
+// earlier versions, and its Last is when the path was last served.
 func (g *Gateway) versionOf(ctx context.Context, file client.Name) version {
 	r := g.served.update(pathKey(file), func(r *record) {
 		now, before := recordOf(file), *r
@@ -65,8 +66,11 @@ func (g *Gateway) serveFile(w *answer, r *http.Request, file client.Name, change
 		// Such a date proves nothing, and wget and curl discard a file that is sent with an earlier one.
 		changed = time.Time{}
 	}
-	if err := g.beginDownload(r, file); err != nil {
+	sending, done := context.WithCancel(r.Context())
+	defer done()
+	if err := g.beginDownload(sending, r, file); err != nil {
 		return err
 	}
+	w.ofPath = true
 	return g.serveItem(w, r, file, changed)
 }

@@ -90,23 +90,27 @@ func TestADownloadIsNotResumedIntoAnotherVersionEvenAfterARestart(t *testing.T) 
 	})
 }
 
-func TestAReaderOfPiecesGetsNoneOfANewVersionUntilItStartsOver(t *testing.T) {
+func TestAReaderOfPiecesGetsNoneOfANewVersionForAnHourWhoeverStartsOver(t *testing.T) {
 	overBothProtocols(t, func(t *testing.T, source *fakeSource, path string) {
 		g, aws := gatewayIn(t.TempDir(), source), visitor{address: "10.0.0.1", program: "aws"}
-		piece := func() int { return aws.ask(g, "GET "+path, "Range", "bytes=10-19").Code }
-		piece()
-		for i, startOver := range []func(){
-			func() { aws.ask(g, "GET "+path) },
-			func() { time.AfterFunc(time.Millisecond, func() { aws.ask(g, "GET "+path, "Range", "bytes=0-9") }) },
-			func() { time.Sleep(piecesFor) },
-		} {
-			source.publish("b/f", fileOf(fmt.Sprint(i)))
-			before := piece()
-			startOver()
-			if after := piece(); before != http.StatusPreconditionFailed || after != http.StatusPartialContent {
-				t.Errorf("way %d: a piece got %d, and then %d", i, before, after)
+		want := func(status int, headers ...string) {
+			t.Helper()
+			if got := aws.ask(g, "GET "+path, headers...); got.Code != status {
+				t.Errorf("%q gave %d", headers, got.Code)
 			}
 		}
+		want(206, "Range", "bytes=10-19")
+		tag := etag(source.publish("b/f", fileOf("b")))
+		for _, pause := range []time.Duration{piecesFor - time.Minute, time.Minute} {
+			want(412, "Range", "bytes=10-19")
+			want(200)
+			want(206, "Range", "bytes=0-")
+			want(206, "Range", "bytes=0-9", "If-Match", tag)
+			want(412, "Range", "bytes=0-999999")
+			want(412, "Range", "bytes=10-19")
+			time.Sleep(pause)
+		}
+		want(206, "Range", "bytes=10-19")
 	})
 }
 
