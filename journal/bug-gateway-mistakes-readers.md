@@ -10,6 +10,6 @@
 
 **Cost.** For a day after a program last began the old version whole, it cannot resume a whole download of the new one without a condition, and must start over. A reader of ranges that never asks for the first byte gets 412 for up to an hour after it last read the old version, even after `HEAD`.
 
-**Still open.** Two readers with one program and address send the same requests. Once one has read a range of the new version, the other's ranges pass. That now includes the rest of a broken whole download, which was refused before. Refusing it is what stopped the new boto3 downloads.
+**Left open, and [fixed later](bug-pieces-join-versions.md).** Two readers with one program and address send the same requests. Once one has read a range of the new version, the other's ranges pass. That now includes the rest of a broken whole download, which was refused before. Refusing it is what stopped the new boto3 downloads.
 
-**Tests.** `TestAnAbandonedReadStopsNoNewDownloadInPieces`, `TestAHeadLetsNoReaderOfPiecesGoOnIntoANewVersion`, `TestADownloadThatAProxyTookWholeIsNotResumedIntoANewVersion` and `TestKnownBugAReaderOfPiecesLetsAnotherAtItsAddressJoinTwoVersions`.
+**Tests.** `TestAnAbandonedReadStopsNoNewDownloadInPieces`, `TestAHeadLetsNoReaderOfPiecesGoOnIntoANewVersion`, `TestADownloadThatAProxyTookWholeIsNotResumedIntoANewVersion` and `TestAReaderOfPiecesLetsNoOtherAtItsAddressJoinTwoVersions`.

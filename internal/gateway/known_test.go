@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
@@ -35,4 +38,29 @@ func TestKnownBugADownloadThatBrokeWhereAPieceEndsIsTakenForALastPiece(t *testin
 	boto.ask(g, "GET /b/f", "Range", "bytes=0-9")
 	got := boto.ask(g, "GET /b/f", "Range", "bytes=10-")
 	knownbug.Expect(t, got.Code == http.StatusPartialContent, "the rest of the first download gets %d", got.Code)
+}
+
+// The proxy here does what nginx does. See journal/bug-ranges-behind-nginx.md.
+//
+// Known issue (harm): Behind a proxy that hides ranges from the gateway, as nginx does with `proxy_cache`,
+// `wget -c` can join two versions of a replaced file.
+// To avoid it: Cache only `/items/`.
+func TestKnownBugAProxyThatHidesRangesLetsADownloadResumeIntoANewVersion(t *testing.T) {
+	source := newSource()
+	g := gatewayIn(t.TempDir(), source)
+	throughProxy := func(ranges string) int {
+		got, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+		r.Header.Set("Range", ranges)
+		whole := visitor{program: "Wget"}.ask(g, "GET /files/b/f")
+		if whole.Code != http.StatusOK {
+			return whole.Code
+		}
+		http.ServeContent(got, r, "", time.Time{}, bytes.NewReader(whole.Body.Bytes()))
+		return got.Code
+	}
+	source.publish("b/f", fileOf("a"))
+	throughProxy("")
+	source.publish("b/f", fileOf("b"))
+	status := throughProxy("bytes=10-")
+	knownbug.Expect(t, status == http.StatusPartialContent, "the rest gets %d", status)
 }
