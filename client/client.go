@@ -38,6 +38,8 @@ var (
 	ErrTwoHistories = remote.ErrTwoHistories
 	// ErrState means that the state folder is damaged, unusable or of another mesh, so asking again will not help.
 	ErrState = errors.New("recording the highest epoch")
+	// ErrMayGoBack means that a client may have used a newer verdict before it restarted. See Options.Unrecorded.
+	ErrMayGoBack = errors.New("the state folder could not be written, so a newer verdict may have been used before this start")
 	// ErrNoHolder means that the verdict passes no provider that could do the work.
 	ErrNoHolder = errors.New("no passing holder")
 )
@@ -56,8 +58,9 @@ type Options struct {
 	// under $XDG_STATE_HOME/auditmesh or ~/.local/state/auditmesh.
 	StateDir string
 	// Unrecorded, if set, is told when StateDir cannot be written, not even in place. The client then
-	// goes on from memory. After a restart it could accept an older verdict. It is for
-	// servers, which would otherwise go on acting on an older one.
+	// goes on from memory. It is for servers, which would otherwise go on acting on an older verdict.
+	// If the folder is so from the start, its record may be behind. Latest, Poll and Recent then
+	// give ErrMayGoBack until they have once had a verdict that Confirmed would give.
 	Unrecorded func(error)
 	// CheckStateDir, if set, is called before StateDir is written to, and its error counts as that of the write.
 	// It is for a folder on a disk that may be unmounted, or replaced by another.
@@ -97,6 +100,7 @@ type Client struct {
 	state    *state
 	names    publishedNames
 	proved   provedItems
+	clocks   serverClocks
 
 	bulletins    *remote.Bulletins
 	bulletinMark *bulletinMark
@@ -133,7 +137,9 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	if o.HTTPClient != nil {
 		servers.HTTP, servers.RosterHTTP = o.HTTPClient, o.HTTPClient
 	}
-	c.pool, c.auditors = remote.New(genesis, servers), servers.RosterHTTP
+	c.auditors = servers.RosterHTTP
+	servers.HTTP, servers.RosterHTTP = remote.HearingLatest(servers.HTTP, c.clocks.hear), remote.HearingLatest(servers.RosterHTTP, c.clocks.hear)
+	c.pool = remote.New(genesis, servers)
 	c.state = &state{dir: o.StateDir, checkDir: o.CheckStateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin(), unrecorded: o.Unrecorded}
 	c.bulletins, c.bulletinMark = remote.NewBulletins(c.pool), &bulletinMark{dir: o.StateDir, checkDir: o.CheckStateDir, mesh: c.pool.Origin().Mesh}
 	c.bulletins.Record, c.bulletins.Recorded = c.bulletinMark.keepList, c.bulletinMark.list

@@ -9,7 +9,6 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/gateway"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestACutOffGatewayDoubtsItsVerdictFromTheNextCutoffOn(t *testing.T) {
@@ -48,24 +47,41 @@ func TestACutOffGatewayDoubtsAVerdictThatCameBeforeItsTime(t *testing.T) {
 	}
 }
 
-// See journal/bug-gateway-trusts-old-verdict.md.
-//
-// Known issue (harm): A gateway that starts with a slow clock, and is cut off before a new verdict has shown that,
-// lists its old names until that clock reaches the next cutoff.
-// To avoid it: Keep the gateway's clock right.
-func TestKnownBugAGatewayThatStartsWithASlowClockDoubtsTooLate(t *testing.T) {
+// dating adds the Date that every HTTP server sends.
+type dating struct {
+	http.RoundTripper
+	now func(server string) time.Time
+}
+
+func (d dating) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer, err := d.RoundTripper.RoundTrip(r)
+	if err == nil {
+		answer.Header.Set("Date", d.now("http://"+r.URL.Host).UTC().Format(http.TimeFormat))
+	}
+	return answer, err
+}
+
+func TestAGatewayThatStartsWithASlowClockDoubtsFromTheTrueCutoff(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)
-	var err error
-	bubble.Test(t, func(t *testing.T) {
-		line := &lineToAuditors{RoundTripper: &staleFirst{honest: w.Handler()}}
-		source := gateway.NewMesh(must(client.New(w.Genesis, client.Options{
-			StateDir: t.TempDir(), HTTPClient: &http.Client{Transport: line}, Now: func() time.Time { return w.Genesis.Schedule.Cutoff(2).Add(-15 * time.Minute) },
-		})))
-		must(source.Current(t.Context()))
-		line.cut.Store(true)
-		time.Sleep(time.Minute)
-		_, err = source.Current(t.Context())
-	})
-	knownbug.Expect(t, err == nil, "a minute after the true cutoff, its error is %v", err)
+	cutoff := w.Genesis.Schedule.Cutoff(2)
+	for _, lie := range []time.Duration{0, -24 * time.Hour, 24 * time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			began, lies := time.Now(), map[string]time.Duration{w.auditors[0].URL: lie}
+			line := &lineToAuditors{RoundTripper: dating{&staleFirst{honest: w.Handler()}, func(server string) time.Time {
+				return cutoff.Add(time.Since(began) - time.Minute + lies[server])
+			}}}
+			source := gateway.NewMesh(must(client.New(w.Genesis, client.Options{
+				StateDir: t.TempDir(), HTTPClient: &http.Client{Transport: line}, Now: func() time.Time { return cutoff.Add(-15 * time.Minute) },
+			})))
+			must(source.Current(t.Context()))
+			line.cut.Store(true)
+			for _, doubts := range []bool{false, true} { // 20 s before the cutoff, and after it
+				time.Sleep(40 * time.Second)
+				if _, err := source.Current(t.Context()); (err != nil) != doubts {
+					t.Errorf("after %v, with one auditor's clock off by %v, its error is %v", time.Since(began), lie, err)
+				}
+			}
+		})
+	}
 }

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
@@ -41,21 +44,64 @@ func TestARestartOnAFullDiskGoesBackToNoVerdictOrBulletin(t *testing.T) {
 	wantError(t, second(w.open(options, newHost(t, w.replaying(oldBulletin))).Bulletin(t.Context())), client.ErrNoBulletin)
 }
 
-// Daemons and relays set Unrecorded. A lock that cannot be made stands for the disk. See journal/limit-unwritable-state.md.
-//
-// Known issue (harm): A daemon or relay that can write nothing to its state folder, as on a read-only disk or a full
-// copy-on-write one, can go back to an older verdict after a restart, if all servers that it reaches are behind.
-// To avoid it: Heed its warning, and mend the disk a verdict before you restart it.
-func TestKnownBugAServerThatCanWriteNothingGoesBackAfterARestart(t *testing.T) {
-	w, dir := newWorld(t), t.TempDir()
-	startAt := func(offered client.Epoch, unrecorded func(error)) (*client.Verdict, error) {
-		options := client.Options{StateDir: dir, OnlyServers: true, Unrecorded: unrecorded}
-		return w.open(options, w.offering(must(w.Published.Head(offered)))).Latest(t.Context())
+// An unwritable is a state folder that has verdict 2 of 3. A lock that cannot be made stands for the disk.
+type unwritable struct {
+	*world
+	lock string
+}
+
+func newUnwritable(t *testing.T) unwritable {
+	u := unwritable{newWorld(t), filepath.Join(t.TempDir(), "lock")}
+	u.pass(3)
+	must(u.startAt(2, nil))
+	must(0, errors.Join(os.Remove(u.lock), os.Symlink("missing/lock", u.lock)))
+	return u
+}
+
+// startAt starts a client whose only server has some verdict. Daemons and relays set unrecorded.
+func (u unwritable) startAt(offered client.Epoch, unrecorded func(error)) (*client.Verdict, error) {
+	options := client.Options{StateDir: filepath.Dir(u.lock), OnlyServers: true, Unrecorded: unrecorded}
+	return u.open(options, u.offering(must(u.Published.Head(offered)))).Latest(u.t.Context())
+}
+
+func TestAServerThatCanWriteNothingDoesNotGoBackAfterARestart(t *testing.T) {
+	u := newUnwritable(t)
+	wantError(t, second(u.startAt(3, nil)), client.ErrState) // as in a gateway
+	must(u.startAt(3, func(error) {}))
+	wantError(t, second(u.startAt(2, func(error) {})), client.ErrMayGoBack)
+}
+
+func TestAServerThatStartsWithNoRoomForARecordNeedsAQuorumsWordOnce(t *testing.T) {
+	w := newWorld(t)
+	w.pass(2)
+	w.skew.Store(int64(5 * time.Hour))
+	client.FillDisks(t)
+	c := w.open(client.Options{Unrecorded: func(error) {}})
+	for step, up := range []int{2, 3, 1} {
+		for i, auditor := range w.auditors {
+			if auditor.serve(http.NotFoundHandler()); i < up {
+				auditor.serve(w.Handler())
+			}
+		}
+		for _, search := range []func(context.Context) (*client.Verdict, error){c.Poll, c.Latest, c.Recent} {
+			if _, err := search(t.Context()); step == 0 {
+				wantError(t, err, client.ErrMayGoBack)
+			} else {
+				wantError(t, err, nil)
+			}
+		}
 	}
-	w.pass(3)
-	must(startAt(2, nil))
-	must(0, errors.Join(os.Remove(filepath.Join(dir, "lock")), os.Symlink("missing/lock", filepath.Join(dir, "lock"))))
-	wantError(t, second(startAt(3, nil)), client.ErrState) // as in a gateway
-	first, again := must(startAt(3, func(error) {})), must(startAt(2, func(error) {}))
+}
+
+// See journal/limit-unwritable-state.md.
+//
+// Known issue (harm): A daemon or relay that could write nothing to its state folder can go back to an older verdict,
+// if the disk is mended as it restarts, and all servers that it then reaches are behind.
+// To avoid it: Heed its warning, and mend the disk a verdict before you restart it.
+func TestKnownBugAServerWhoseDiskIsMendedAsItRestartsGoesBack(t *testing.T) {
+	u := newUnwritable(t)
+	first := must(u.startAt(3, func(error) {}))
+	must(0, os.Remove(u.lock))
+	again := must(u.startAt(2, func(error) {}))
 	knownbug.Expect(t, again.Epoch < first.Epoch, "it used verdict %d, and then %d", first.Epoch, again.Epoch)
 }

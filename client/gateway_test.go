@@ -202,7 +202,9 @@ func TestAServerThatCannotRecordRemembersAnAnnouncedRoster(t *testing.T) {
 	must(0, os.Symlink("missing/state", full))
 	sound, stranded := w.open(client.Options{}), w.open(client.Options{StateDir: full, Unrecorded: func(error) {}})
 	must(sound.Latest(t.Context()))
-	must(stranded.Latest(t.Context()))
+	if _, err := stranded.Latest(t.Context()); err != nil { // it has only an overdue verdict, unless it asked a successor
+		wantError(t, err, client.ErrMayGoBack)
+	}
 	must(0, os.Remove(full))
 	for _, founder := range founders {
 		founder.stop()

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 
@@ -78,6 +79,8 @@ type state struct {
 	mark       *mark      // the highest that this client has found durable, or has reported as unrecorded
 	unrecorded func(error)
 	unfiled    sync.Map // by hash, each *mesh.Charter that could not be written
+	// mayBeBehind is set if the first mark could not be written. The last process may have gone on from memory too.
+	mayBeBehind atomic.Bool
 }
 
 // unwritten returns the error of a write, unless the client may go on without.
@@ -132,7 +135,7 @@ func (s *state) advance(found *remote.Found) (*mark, error) {
 	if found != nil && above(found.Head, highest) {
 		highest = &mark{found.Head, found.Charter(), encodeMark(found.Head)}
 	}
-	isNew := false
+	isNew, first := false, s.mark == nil && highest != nil
 	if highest != nil && highest.head.Mesh == s.origin.Mesh {
 		if isNew, err = s.checkFounding(); err != nil {
 			return nil, err
@@ -143,13 +146,16 @@ func (s *state) advance(found *remote.Found) (*mark, error) {
 	}
 	switch {
 	case unlocked != nil || err != nil:
-	case highest != stored:
+	case highest != stored || first && s.unrecorded != nil: // only a write shows that the folder takes one
 		err = s.write(path, highest, stored)
 	case highest != s.mark:
 		err = durable.SyncDir(s.dir) // its writer may have died before syncing
 	}
-	if err = s.unwritten(err); err != nil {
+	if err := s.unwritten(err); err != nil {
 		return nil, err
+	}
+	if first {
+		s.mayBeBehind.Store(unlocked != nil || err != nil)
 	}
 	s.mark = highest
 	return highest, nil

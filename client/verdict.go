@@ -65,11 +65,11 @@ func (v *Verdict) Overdue() bool {
 	return v.overdue() > max(v.client.genesis.Schedule.SlotLength(), closingTime)
 }
 
-// NextPossible reports whether a newer verdict may exist: its cutoff has passed, or
-// the client's clock is too slow to tell, since this one came before its time.
+// NextPossible reports whether a newer verdict may exist: its cutoff has passed, by the client's clock
+// or the servers', or the client's clock is too slow to tell, since this one came before its time.
 func (v *Verdict) NextPossible() bool {
 	leastAge := time.Since(v.seen)
-	return max(v.Age(), leastAge) >= v.client.genesis.Schedule.EpochLength() || v.Age() < leastAge-closingTime
+	return max(v.Age(), leastAge, v.client.clocks.now().Sub(v.Cutoff)) >= v.client.genesis.Schedule.EpochLength() || v.Age() < leastAge-closingTime
 }
 
 // Ask returns the proved answer to any question.

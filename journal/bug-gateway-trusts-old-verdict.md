@@ -8,6 +8,6 @@
 
 **Fix.** Doubt begins at the cutoff, or at once if a verdict has come over 10 s before its time. A quorum's word is kept with its verdict's root, for a second by both clocks. `Next` changes server after each full wait. The metric `verdict_epoch` keeps its value in doubt.
 
-**Cost.** While it is in doubt and in use, a gateway asks each auditor once a second. One that reaches only mirrors holds requests from each cutoff until the verdict is there. A waiting client changes connection every 25 s. A clock that is slow from the start goes unnoticed until the first new verdict: such a gateway, if cut off, has the same inputs as one whose clock is right. Only a quorum's word at all times would cover it, and every gateway would then fail with each outage of the auditors.
+**Cost.** While it is in doubt and in use, a gateway asks each auditor once a second. One that reaches only mirrors holds requests from each cutoff until the verdict is there. A waiting client changes connection every 25 s. A clock that is slow from the start goes unnoticed until the first new verdict: such a gateway, if cut off, has the same inputs as one whose clock is right. Only a quorum's word at all times would cover it, and every gateway would then fail with each outage of the auditors. That was wrong: [the servers' dates show it](bug-gateway-starts-with-slow-clock.md).
 
 **Tests.** `client/cut_off_test.go` and `client/gateway_test.go`.

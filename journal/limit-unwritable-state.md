@@ -9,8 +9,9 @@ So one of three things must give:
 |---|---|
 | Use no verdict that is not recorded. | The gateway does this. A daemon would [go on running a withdrawn client's jobs](bug-full-disk-charter.md), or have to refuse all. |
 | After every start, act only on a quorum's word. | No daemon or relay that restarts could work while the mesh lacks a quorum, or from a mirror. |
-| Go on from memory. | Daemons and relays do this, with a warning. Going back takes an unwritable folder, a restart and only stale servers. |
+| Go on from memory. | Daemons and relays do this, with a warning. If the folder is unwritable at the start, they [first need a current verdict or a quorum's word](bug-unwritable-state-goes-back.md). |
 
-This is a choice among losses, and no proof that never going back is impossible. [A full disk](bug-full-disk-goes-back.md) is no longer such a case, unless its file system copies on write.
+What is left takes an unwritable folder, a restart that also mends it, and only stale servers. That start looks like any other.
+This is a choice among losses, and no proof that never going back is impossible: the second row would do it, but no restarted daemon could take an upload while the mesh is down.
 
-**Test.** `TestKnownBugAServerThatCanWriteNothingGoesBackAfterARestart`.
+**Test.** `TestKnownBugAServerWhoseDiskIsMendedAsItRestartsGoesBack`.

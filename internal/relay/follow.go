@@ -22,6 +22,9 @@ const leastPause, eagerPause = 200 * time.Millisecond, 30 * time.Second
 // charters of the newest that it has, or nil if it has none.
 type Recorder func(context.Context) (*mesh.Charters, error)
 
+// ErrRecordBehind marks a Recorder's error if the relay may have gone by a newer verdict than any that it can find.
+var ErrRecordBehind = errors.New("the relay takes no new list")
+
 // Follow keeps the relay's list of providers up to date, until ctx ends.
 func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remote.Options, record Recorder) {
 	f := newFollower(genesis, options)
@@ -41,7 +44,8 @@ func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remot
 		incomplete := f.pending.Read(ctx, f.auditors, func(mesh.ItemID) {})
 		// A list that may lack the newest providers replaces no older one, which may have them.
 		// After a restart, the first new list is by no older verdict than the recorded one.
-		if (incomplete == nil || !known && len(f.keys) > 0) && (caughtUp || f.head.Epoch >= f.recorded) {
+		notBack := caughtUp || f.head.Epoch >= f.recorded && !errors.Is(unrecorded, ErrRecordBehind)
+		if (incomplete == nil || !known && len(f.keys) > 0) && notBack {
 			r.keepProviders(maps.Clone(f.keys))
 			caughtUp = true
 		}

@@ -27,12 +27,16 @@ func (a everyAuditor) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestARestartedRelayGoesByNoVerdictBeforeTheRecordedOne(t *testing.T) {
 	m := publishtest.New(t, catalogtest.New(t, 4, catalogtest.Providers(1), nil))
 	offered := m.Close(publishtest.Epoch{}).Epoch
-	for recorded, takes := range map[mesh.Epoch]bool{offered: true, offered + 1: false} {
+	const unsure = 0
+	for recorded, takes := range map[mesh.Epoch]bool{offered: true, offered + 1: false, unsure: false} {
 		bubble.Test(t, func(t *testing.T) {
 			r := must(New(Config{Address: "relay.example.org:7000", Log: slog.New(slog.DiscardHandler)}))
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()
 			r.Follow(ctx, m.Genesis, remote.Options{RosterHTTP: &http.Client{Transport: everyAuditor{m.Handler()}}}, func(context.Context) (*mesh.Charters, error) {
+				if recorded == unsure {
+					return nil, ErrRecordBehind
+				}
 				charters := mesh.Unchanging(m.Genesis.Charter)
 				charters.Epoch = recorded
 				return charters, nil

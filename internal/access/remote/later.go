@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -68,30 +69,36 @@ func AddLater(header http.Header, certificates []*verdict.Certificate) {
 // ReadingLater returns a copy of client that calls hear with each certificate that a server has sent by AddLater.
 // They are not verified. source names the server, and the certificate's place in its answer.
 func ReadingLater(client *http.Client, hear func(source string, c *verdict.Certificate)) *http.Client {
-	reader := *client
-	reader.Transport = laterReader{cmp.Or(client.Transport, http.DefaultTransport), hear}
-	return &reader
-}
-
-type laterReader struct {
-	next http.RoundTripper
-	hear func(string, *verdict.Certificate)
-}
-
-func (l laterReader) RoundTrip(req *http.Request) (*http.Response, error) {
-	resp, err := l.next.RoundTrip(req)
-	if err != nil || !asksForLatest(req) {
-		return resp, err
-	}
-	values := resp.Header.Values(laterHeader)
-	for i, value := range values[:min(len(values), maxLater)] {
-		encoded, _ := hex.DecodeString(value) // a malformed one fails below, or when it is verified
-		r := wire.NewReader("certificate", encoded)
-		if c := verdict.ReadCertificate(r); r.Close() == nil {
-			l.hear(req.URL.Host+req.URL.Path+"#"+strconv.Itoa(i), &c)
+	return HearingLatest(client, func(from *url.URL, header http.Header) {
+		values := header.Values(laterHeader)
+		for i, value := range values[:min(len(values), maxLater)] {
+			encoded, _ := hex.DecodeString(value) // a malformed one fails below, or when it is verified
+			r := wire.NewReader("certificate", encoded)
+			if c := verdict.ReadCertificate(r); r.Close() == nil {
+				hear(from.Host+from.Path+"#"+strconv.Itoa(i), &c)
+			}
 		}
+	})
+}
+
+// HearingLatest returns a copy of client that calls hear with the header of each answer about the latest head.
+func HearingLatest(client *http.Client, hear func(from *url.URL, header http.Header)) *http.Client {
+	hearing := *client
+	hearing.Transport = latestListener{cmp.Or(client.Transport, http.DefaultTransport), hear}
+	return &hearing
+}
+
+type latestListener struct {
+	next http.RoundTripper
+	hear func(*url.URL, http.Header)
+}
+
+func (l latestListener) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := l.next.RoundTrip(req)
+	if err == nil && asksForLatest(req) {
+		l.hear(req.URL, resp.Header)
 	}
-	return resp, nil
+	return resp, err
 }
 
 func asksForLatest(req *http.Request) bool { return strings.HasSuffix(req.URL.Path, "/"+layout.Latest) }

@@ -108,6 +108,8 @@ func recorder(c *client.Client) relay.Recorder {
 		v, err := c.Latest(ctx)
 		if errors.Is(err, client.ErrNoVerdict) {
 			return nil, nil // the relay reports that itself, if one is due
+		} else if errors.Is(err, client.ErrMayGoBack) {
+			return nil, fmt.Errorf("%w: %w", relay.ErrRecordBehind, err)
 		} else if err != nil {
 			return nil, err
 		}
