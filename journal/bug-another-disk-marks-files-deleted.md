@@ -12,13 +12,13 @@ Where stamps say nothing, as between two network mounts, off Linux, or for recor
 A device without birth times, such as a FAT card, needs one file with its size and time, since cameras reuse names.
 
 **Two later finds,** by an independent test of this fix, by a model. A folder imported from the second disk passed as proof that the first was there.
-Files in an inner folder with another stamp no longer count (`TestAFolderImportedFromAnotherDiskDoesNotVouchForIt`). A file imported by its own path has no such record, and still does (`TestKnownBugAFileImportedFromAnotherDiskVouchesForIt`).
+Files in an inner folder with another stamp no longer count (`TestAFolderImportedFromAnotherDiskDoesNotVouchForIt`). A file imported by its own path has no such record, and still did.
 And the fix refused an untouched share whose files all had new names. A share's stamp got a hash of its source, such as `server:/dumps`, and one with the same source needed no proof.
 That was wrong. A later independent test, by a model, put another disk behind the same share, and its files were made public. From outside the two cases look the same, so a source now only tells shares apart
 (`TestAShareIsToldApartByItsSource`), and a share that has none of its old files needs `--assume-deleted`.
 
 **What remains.** Two network or FUSE mounts whose sources do not tell them apart are taken for one if they have a file of the same path, or both have the inner folder that is imported.
-Asking as much of them as of a card would refuse every share whose files are all rewritten daily. `TestKnownBugTwoNetworkMountsWithAPathInCommonAreTakenForOne` shows it.
+Asking as much of them as of a card would refuse every share whose files are all rewritten daily. [A later fix](bug-part-vouches-for-disk.md) narrowed that.
 
 **Cost.** The first import after the upgrade records every folder again. A replaced disk whose files have changed too needs `--assume-deleted` once, and so does a card whose files have all changed.
 

@@ -10,7 +10,7 @@
 
 **Not taken.** Leaving out the device. Snapshots of one btrfs volume have the same inodes under one mount, and would be joined wrongly.
 The file system's ID was not tried in its place: older records lack it, and XFS derives it from the device's number.
-So if the device's number changes between two imports, their names stay apart until a folder above both is imported. `TestKnownBugHardLinksStayApartIfTheDeviceWasRenumberedBetweenTheirImports` shows it.
+So if the device's number changes between two imports, their names stay apart until a folder above both is imported. [A later fix](bug-hard-links-after-reboot.md) narrowed that.
 
 **Cost.** `restore` reads the folder's names once more before it starts.
 

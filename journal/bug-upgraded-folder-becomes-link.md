@@ -12,4 +12,4 @@
 
 **Tests.** `TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink`.
 
-**Still open.** With no import between the upgrade and the change, the manifest is the same as that of a folder which was always a link and was imported through it. There the files must stay current. The manual now gives that import as a step of the upgrade.
+**With no import between** the upgrade and the change, see [bug-version-2-drops-and-links](bug-version-2-drops-and-links.md).

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +22,7 @@ import (
 // A disk is a mounted file system.
 type disk struct {
 	mount, stamp string
+	device       uint64
 	// unique means that no other disk has the stamp. Of the others, swappable marks those on a device, such as a camera's card.
 	unique, swappable bool
 }
@@ -34,15 +36,29 @@ func (d disk) from(source, root string) disk {
 	return d
 }
 
+// folderInode returns the inode of a folder on the disk, or 0 if the disk is known without it.
+func (d disk) folderInode(path string) uint64 {
+	if d.unique || d.swappable || d.mount == "" || d.mount == "/" {
+		return 0
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0
+	}
+	return stamp.Inode(path, info)
+}
+
 // describeDisk returns what is mounted at a path. Tests replace it, since they cannot mount.
 var describeDisk = systemDisk
 
-// diskAt returns the disk of a path at or under the walk's root.
-func (w *walk) diskAt(path string) disk {
-	mount := w.mountOf(path)
+// diskOf returns the disk at a mount point.
+func (w *walk) diskOf(mount string) disk {
 	d, known := w.disks[mount]
 	if !known && mount != "" {
 		d = describeDisk(mount)
+		if info, err := os.Stat(mount); err == nil {
+			d.device, _, _ = statOf(info)
+		}
 		w.disks[mount] = d
 	}
 	return d
@@ -62,16 +78,19 @@ func (w *walk) checkDisk(before names.View, old names.File) error {
 		old.Mount == "" || old.Through > len(w.root) || w.isOnOtherDisk(old.Path) || w.mayHaveMissed(old.Path) {
 		return nil
 	}
-	now := w.diskAt(old.Path)
+	now := w.diskOf(w.mountOf(old.Path))
 	change := diskChange{disk{mount: old.Mount, stamp: old.Stamp}, now}
 	if above, found := w.accepted[change]; found && strings.HasPrefix(old.Path, above) || now.mount == "" {
 		return nil
 	}
-	proves := change.proof(w.realPath(old.Path))
-	if proves == nil {
+	needed := change.proof(w.realPath(old.Path), old.Device)
+	if needed == nil {
+		if old.Device != 0 { // its inode speaks for the folders in it
+			w.accepted[change] = old.Path
+		}
 		return nil
 	}
-	same, err := hasFilesOf(before, old, proves)
+	same, err := hasFilesOf(before, old, needed)
 	if same || err != nil {
 		w.accepted[change] = old.Path
 		return err
@@ -85,33 +104,46 @@ func (w *walk) checkDisk(before names.View, old names.File) error {
 	return nil
 }
 
-// A proof reports whether what is now at an imported file's path shows that its disk is there.
-type proof func(names.File, fs.FileInfo) bool
+// A proof says what shows that a folder's disk is there: that one of its imported files passes a test, or that all pass another.
+type proof struct {
+	one, all func(names.File, fs.FileInfo) bool
+}
 
 // proof returns what a folder needs in order to be taken for the one that was imported, or nil if it needs nothing.
-func (c diskChange) proof(folder string) proof {
+// inode is the one in its record, if any.
+func (c diskChange) proof(folder string, inode uint64) *proof {
 	switch {
 	case c.was.mount != c.is.mount, c.was.stamp != "" && c.was.stamp != c.is.stamp:
-		return func(f names.File, info fs.FileInfo) bool { return stamp.Of(f.Path, info) == f.Stamp }
+		return &proof{hasStamp, hasSizeAndTime}
 	case c.is.mount == "/", c.is.unique && c.was.stamp != "":
 		return nil
 	case c.is.swappable:
-		return hasSizeAndTime
-	case c.was.stamp != c.is.stamp, folder == c.is.mount: // an earlier release recorded no stamp, or it says too little
-		return func(names.File, fs.FileInfo) bool { return true }
+		return &proof{hasSizeAndTime, hasSizeAndTime}
+	case c.was.stamp != c.is.stamp: // an earlier release recorded none
+		return &proof{isThere, isThere}
+	case folder == c.is.mount, inode != 0 && inode != c.is.folderInode(folder): // the stamp says too little
+		return &proof{hasSizeAndTime, isThere}
 	}
 	return nil
 }
+
+func hasStamp(f names.File, info fs.FileInfo) bool { return stamp.Of(f.Path, info) == f.Stamp }
 
 func hasSizeAndTime(f names.File, info fs.FileInfo) bool {
 	return uint64(info.Size()) == f.Size && info.ModTime().Unix() == f.ModTime().Unix()
 }
 
-// hasFilesOf reports whether one of a folder's imported files gives a proof, or all are there as in a whole copy.
-// Those in an inner folder that was imported from another disk do not count.
-func hasFilesOf(before names.View, folder names.File, proves proof) (bool, error) {
-	all, foreign := true, ""
-	err := before.Tree(filepath.Clean(folder.Path), func(f names.File) error {
+func isThere(names.File, fs.FileInfo) bool { return true }
+
+// hasFilesOf reports whether a folder's imported files give a proof. Those in an inner folder that was imported from another
+// disk do not count. Any part that was imported by itself may be from another, so it proves nothing while older files are left.
+func hasFilesOf(before names.View, folder names.File, needed *proof) (bool, error) {
+	partOf, err := before.PartsSince(folder)
+	if err != nil {
+		return false, err
+	}
+	all, foreign, oldest, proven := true, "", math.MaxInt, map[int]bool{}
+	err = before.Tree(filepath.Clean(folder.Path), func(f names.File) error {
 		if foreign != "" && strings.HasPrefix(f.Path, foreign) {
 			return nil
 		}
@@ -122,14 +154,15 @@ func hasFilesOf(before names.View, folder names.File, proves proof) (bool, error
 			return nil
 		}
 		info, absent := os.Lstat(f.Path)
-		if absent == nil && proves(f, info) {
+		part := partOf(f)
+		oldest, all = min(oldest, part), all && absent == nil && needed.all(f, info)
+		if proven[part] = proven[part] || absent == nil && needed.one(f, info); proven[0] {
 			return fs.SkipAll
 		}
-		all = all && absent == nil && hasSizeAndTime(f, info)
 		return nil
 	})
 	if errors.Is(err, fs.SkipAll) {
 		return true, nil
 	}
-	return all, err
+	return all || proven[oldest], err
 }

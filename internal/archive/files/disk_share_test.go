@@ -13,10 +13,10 @@ func TestAShareIsToldApartByItsSource(t *testing.T) {
 	} {
 		share := disk{mount: "/share", stamp: "alike"}
 		change := diskChange{share.from(c[0], "/"), share.from(c[1], "/")}
-		if change.proof("/share") == nil {
+		if change.proof("/share", 0) == nil {
 			t.Errorf("%s: the share needs none of its old files", c)
 		}
-		if got := change.proof("/share/inner") != nil; got != (c[0] != c[1]) {
+		if got := change.proof("/share/inner", 0) != nil; got != (c[0] != c[1]) {
 			t.Errorf("%s: an inner folder needs its old files: %v", c, got)
 		}
 	}

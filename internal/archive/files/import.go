@@ -92,7 +92,7 @@ func Import(ctx context.Context, a *archive.Archive, root string, how Importing)
 		if ctx.Err() != nil {
 			return cmp.Or(edit.SaveInterrupted(root, im.began), ctx.Err())
 		}
-		if err := edit.SettleClashes(root, im.report.Displaced.Add); err != nil {
+		if err := cmp.Or(im.settleOldFolders(), edit.SettleClashes(root, im.report.Displaced.Add)); err != nil {
 			return err
 		}
 		edit.NoteImport(root, append(im.walk.missed(), im.unread...), im.began)
@@ -114,6 +114,8 @@ type importer struct {
 	unread []string
 	// goneFolder is the outermost folder that was last found deleted.
 	goneFolder names.File
+	// nowLinks are the folders of a manifest of version 2 that have become links.
+	nowLinks []names.File
 
 	mu     sync.Mutex
 	report Imported
@@ -210,7 +212,7 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 	if i := slices.IndexFunc(superseded, f.SameContent); i >= 0 {
 		last := superseded[i]
 		f.Imported, f.Revision, f.Inherited, f.Inventoried, f.Added = last.Imported, last.Revision, last.Inherited, last.Inventoried, last.Added
-		if !f.Linked && !last.Linked { // a device's number may change at a reboot, which is no reason to record every file again
+		if f.IsRegular() && !f.Linked && !last.Linked { // a device's number may change at a reboot, which is no reason to record every file again
 			last.Device = f.Device
 		}
 		if *f == last && len(superseded) == 1 && !lists && !im.behind && f.Revision > 0 {
@@ -239,6 +241,7 @@ func (im *importer) pair(ctx context.Context, files source, entries chan<- *entr
 			return ctx.Err()
 		case im.walk.isOnOtherDisk(either[0].Path):
 		case found == nil:
+			im.noteOldFolder(old[0])
 			e.gone = slices.DeleteFunc(names.Current(old), func(f names.File) bool { return !im.walk.wasDeleted(f) })
 		case old != nil && im.walk.isBareMountPoint(old[0], im.hadFiles):
 		case !found[0].IsRegular():

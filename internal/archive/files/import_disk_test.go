@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // mountAt makes a folder count as a mount point. The returned function puts an empty one in its place, as another disk.
@@ -115,7 +116,7 @@ func TestAnImportThatLackedADiskDeletesNothingOfItWhenHistoriesJoin(t *testing.T
 }
 
 // importTwoAlike imports a folder of one disk, and then that of another with the same stamp and one file of the same name.
-func importTwoAlike(t *testing.T, swappable bool) *files.Imported {
+func importTwoAlike(t *testing.T, swappable bool, alsoOnSecond ...string) *files.Imported {
 	t.Cleanup(files.MakeDisksAlike(swappable))
 	f := archivetest.NewFixture(t, 0)
 	swap := mountAt(f, "disk")
@@ -127,7 +128,9 @@ func importTwoAlike(t *testing.T, swappable bool) *files.Imported {
 		t.Fatalf("on the same disk: %+v", got)
 	}
 	swap()
-	f.Write("disk/photos/1", []byte("another"))
+	for _, name := range append(alsoOnSecond, "1") {
+		f.Write("disk/photos/"+name, []byte("another"))
+	}
 	return importPaths(f, "disk/photos")
 }
 
@@ -137,14 +140,33 @@ func TestTwoCardsWithOneStampAreToldApartByTheirFiles(t *testing.T) {
 	}
 }
 
-// Known issue (harm): `import` can take another network or FUSE mount for the one that was at its mount point, if they have a path in common.
-// It then marks the first one's other files as deleted, and `restore` leaves them out. Off Linux that holds for any two disks.
-// To avoid it: Give each mount a mount point of its own. Importing the right one again mends it, and `restore --deleted` gets the files.
-func TestKnownBugTwoNetworkMountsWithAPathInCommonAreTakenForOne(t *testing.T) {
-	if got := importTwoAlike(t, false); got.Deleted.Count > 0 {
-		t.Skipf("%d paths are marked as deleted", got.Deleted.Count)
+func TestTwoNetworkMountsWithAPathInCommonAreToldApart(t *testing.T) {
+	if got := importTwoAlike(t, false); got.Unreadable.Count != 1 || got.NewItems != 0 || got.Deleted.Count > 0 {
+		t.Errorf("%+v", got)
 	}
-	t.Fatal("the bug is gone")
+}
+
+func TestAFolderOfAShareMayGetAllNewFiles(t *testing.T) {
+	t.Cleanup(files.MakeDisksAlike(false))
+	f := archivetest.NewFixture(t, 0)
+	mountAt(f, "share")
+	f.Write("share/dumps/last/monday", []byte("monday"))
+	importPaths(f, "share/dumps")
+	check(t, os.Rename(f.DataPath("share/dumps/last"), f.DataPath("share/old")))
+	f.Write("share/dumps/last/tuesday", []byte("tuesday"))
+	if got := importPaths(f, "share/dumps"); got.Unreadable.Count != 0 || got.NewItems != 1 || got.Deleted.Count != 1 {
+		t.Errorf("%+v", got)
+	}
+}
+
+// See journal/limit-shares-that-look-alike.md.
+//
+// Known issue (harm): `import` takes another network or FUSE mount of the same source for the one that was at its mount point, if it has a file at every path of the first.
+// So it does if an inner folder is imported, and that has the same inode on both, or was last imported by an earlier release. Off Linux that holds for any two disks.
+// To avoid it: Give each mount a mount point of its own. Importing the right one again mends it.
+func TestKnownBugTwoNetworkMountsWithAllPathsInCommonAreTakenForOne(t *testing.T) {
+	got := importTwoAlike(t, false, "2")
+	knownbug.Expect(t, got.Replaced.Count > 0, "%d files are replaced", got.Replaced.Count)
 }
 
 // importAfterPart swaps an imported disk for another, imports a path that only the second has, and then the whole.
@@ -166,12 +188,32 @@ func TestAFolderImportedFromAnotherDiskDoesNotVouchForIt(t *testing.T) {
 	}
 }
 
-// Known issue (harm): After a single file of another disk is imported by its own path, `import` takes that disk for the one that was at its mount point.
-// It lists the second disk's files, and marks the first one's as deleted. Between two FAT cards, or if an earlier release imported the first disk, importing a folder does the same.
-// To avoid it: Give each disk a mount point of its own. `restore --deleted` gets the files.
-func TestKnownBugAFileImportedFromAnotherDiskVouchesForIt(t *testing.T) {
-	if got := importAfterPart(t, "usb/holiday/photo"); got.Deleted.Count > 0 {
-		t.Skipf("%d paths are marked as deleted", got.Deleted.Count)
+func TestAFileImportedFromAnotherDiskDoesNotVouchForIt(t *testing.T) {
+	if got := importAfterPart(t, "usb/holiday/photo"); got.Unreadable.Count != 1 || got.NewItems != 0 || got.Deleted.Count > 0 {
+		t.Errorf("%+v", got)
 	}
-	t.Fatal("the bug is gone")
+}
+
+func TestAFolderImportedFromAnotherCardDoesNotVouchForIt(t *testing.T) {
+	t.Cleanup(files.MakeDisksAlike(true))
+	TestAFolderImportedFromAnotherDiskDoesNotVouchForIt(t)
+}
+
+func TestACardIsKnownByItsNewerFilesOnceTheFirstAreDeleted(t *testing.T) {
+	t.Cleanup(files.MakeDisksAlike(true))
+	for _, root := range []string{"card", "card/photos"} {
+		f := archivetest.NewFixture(t, 0)
+		mountAt(f, "card")
+		f.Write("card/photos/1", []byte("1"))
+		importPaths(f, "card")
+		check(t, os.Rename(f.DataPath("card/photos/1"), f.DataPath("card/photos/2")))
+		f.Write("card/photos/3", []byte("3"))
+		if _, err := files.Import(t.Context(), f.Archive, f.DataPath(root), files.Importing{AssumeDeleted: true}); err != nil {
+			t.Fatal(err)
+		}
+		check(t, os.Remove(f.DataPath("card/photos/2")))
+		if got := importPaths(f, "card"); got.Unreadable.Count != 0 || got.Deleted.Count != 1 {
+			t.Errorf("after an import of %s: %+v", root, got)
+		}
+	}
 }

@@ -164,12 +164,13 @@ type wanted struct {
 
 type Restorer struct {
 	Restoring
-	target   string
-	reader   *transfer.Reader
-	progress func(files, bytes uint64)
-	room     *semaphore.Weighted
-	workers  sync.WaitGroup
-	atStart  seenFiles // what Overwrite may replace
+	target    string
+	reader    *transfer.Reader
+	progress  func(files, bytes uint64)
+	room      *semaphore.Weighted
+	workers   sync.WaitGroup
+	atStart   seenFiles  // what Overwrite may replace
+	unlocking sync.Mutex // held while a file is unlocked, since two workers may have names of one file
 
 	tree *targetTree // nil until the first entry
 	// These wait for finish. A file that is named like another's unfinished part

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	slashed "path"
 	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/archive/names"
@@ -86,6 +87,11 @@ func openEarly(file *os.File, f names.File) {
 
 // makeFolder makes or enters a folder, which gets its attributes when the restore finishes.
 func (r *Restorer) makeFolder(w wanted) error {
+	if shutsOutUser(w.File) {
+		if above, err := r.tree.enter(slashed.Dir(w.name), 0o777); err == nil {
+			unlock(above.Root, slashed.Base(w.name), w.File)
+		}
+	}
 	dir, err := r.tree.enter(w.name, 0o700)
 	if err != nil {
 		return err

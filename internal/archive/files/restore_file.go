@@ -28,6 +28,11 @@ var (
 // file restores a file in its folder, as another name of first unless that is
 // empty. Where no hard link can be made, the bytes are fetched again.
 func (r *Restorer) file(ctx context.Context, dir TargetFolder, w wanted, first string) error {
+	if shutsOutUser(w.File) {
+		r.unlocking.Lock()
+		defer r.unlocking.Unlock()
+		defer unlockFile(dir.Root, slashed.Base(w.name), w.File)()
+	}
 	old, err := occupantOf(dir, slashed.Base(w.name))
 	intact := false
 	if old != nil {

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestHardLinksThatSeveralImportsFoundAreRestoredAsOneFile(t *testing.T) {
@@ -39,22 +41,41 @@ func TestHardLinksThatSeveralImportsFoundAreRestoredAsOneFile(t *testing.T) {
 	}
 }
 
-// Known issue (harm): Hard links that separate imports found come back as separate files if their disk's device number changed in between, as it can at a reboot.
-// To avoid it: Import a folder that has all the names.
-func TestKnownBugHardLinksStayApartIfTheDeviceWasRenumberedBetweenTheirImports(t *testing.T) {
-	t.Parallel()
+// linkedAfterRenumbering imports two names of a file under different numbers of its device, and reports whether they are restored as one file.
+func linkedAfterRenumbering(t *testing.T, inSubvolume bool) bool {
 	f := archivetest.NewFixture(t, 2)
 	f.Write("a", []byte("a"))
 	check(t, os.Link(f.DataPath("a"), f.DataPath("b")))
 	importPaths(f, "a")
 	beforeReboot := archivetest.Entries(f.Archive)[0]
 	beforeReboot.Device++
+	if inSubvolume {
+		beforeReboot.SetDevice(beforeReboot.Line().Device, 0)
+	}
 	f.PutNames(beforeReboot)
 	importPaths(f, "b")
 	restored(f, "", false)
 	target := t.TempDir()
-	if restore(f, target, false); !os.SameFile(must(os.Stat(target+"/a")), must(os.Stat(target+"/b"))) {
-		t.Skip("they are two files")
+	restore(f, target, false)
+	return os.SameFile(must(os.Stat(target+"/a")), must(os.Stat(target+"/b")))
+}
+
+func TestHardLinksStayOneFileIfTheDeviceWasRenumberedBetweenTheirImports(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("import knows no mount points on Windows")
 	}
-	t.Fatal("the bug is gone")
+	t.Parallel()
+	if !linkedAfterRenumbering(t, false) {
+		t.Error("they are two files")
+	}
+}
+
+// Two snapshots of a subvolume have the same records, and must stay apart.
+//
+// Known issue (harm): Hard links that separate imports found come back as separate files if their device's number changed in between, as it can at a reboot,
+// and they are in a btrfs subvolume that is not mounted by itself, or an earlier release made the first import.
+// To avoid it: Import a folder that has all the names.
+func TestKnownBugHardLinksInASubvolumeStayApartIfItWasRenumberedBetweenTheirImports(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, !linkedAfterRenumbering(t, true), "they are two files")
 }

@@ -66,10 +66,12 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 		w.skips(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
 		f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(path, info), w.inMemory[device]
-		f.Linked, f.Device = links > 1, device
+		f.Linked = links > 1
+		f.SetDevice(device, w.diskOf(f.Mount).device)
 		return !w.readExtras(&f) || yield(f)
 	case info.IsDir():
-		f.Path, f.Stamp = strings.TrimSuffix(path, "/")+"/", w.diskAt(path).stamp
+		f.Path, f.Stamp = strings.TrimSuffix(path, "/")+"/", w.diskOf(f.Mount).stamp
+		f.Device = w.diskOf(f.Mount).folderInode(path)
 		return (!w.readExtras(&f) || yield(f)) && w.folder(path, yield)
 	case info.Mode().Type() == fs.ModeSymlink:
 		var err error

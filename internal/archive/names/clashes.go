@@ -42,6 +42,18 @@ func (l *leaves) clashes(f File) []File {
 	})
 }
 
+// NoteNoLink records that the lines from before version 3 under an absolute path were not imported through a link there.
+func (e *Edit) NoteNoLink(path string) error {
+	v := e.View()
+	under := func(visit func([]File) error) error { return v.PathsUnder(path, visit) }
+	return e.amend(under, func(f *File) error {
+		if f.IsCurrent() {
+			f.Revision = max(f.Revision, 1)
+		}
+		return nil
+	})
+}
+
 // winnerFirst orders two entries that clash. One that is deleted gives way even to an older one, as joined histories can have.
 func winnerFirst(a, b File) int {
 	return cmp.Or(falseFirst(a.Deleted != 0, b.Deleted != 0), newestFirst(a, b))

@@ -75,7 +75,18 @@ func (e *Edit) convert(ctx context.Context) error {
 	}
 	e.taken = append(e.taken, key)
 	first := e.next.paths == (nametree.Ref{}) && e.next.converted == (nametree.Ref{})
-	err = e.replay(ctx, fromMesh, e.sinceConversion(fromMesh, func(visit func([]File) error) error { return byPath(allLines(e.archive), visit) }))
+	var dropped map[File]bool
+	if !first && !fromMesh {
+		converted := func(visit func(File) error) error {
+			return View{paths: e.paths().At(e.next.converted)}.Under("/", visit)
+		}
+		if dropped, err = findDroppedLines(e.archive, allLines(e.archive), converted); err != nil {
+			return err
+		}
+	}
+	err = e.replay(ctx, fromMesh, e.sinceConversion(fromMesh, func(visit func([]File) error) error {
+		return byPath(allLines(e.archive), func(versions []File) error { return visit(endDropped(versions, dropped)) })
+	}))
 	if first {
 		e.next.converted = e.next.paths
 	}

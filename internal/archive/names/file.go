@@ -42,7 +42,8 @@ type File struct {
 	Stamp     string `json:"stamp,omitempty"`
 	Unsettled bool   `json:"unsettled,omitempty"`
 	Linked    bool   `json:"hard_link,omitempty"`
-	Device    uint64 `json:"device,omitempty"`
+	// Device is the number of a file's device, perhaps with mountsDevice. A folder has its inode here, if only that tells its disk from others.
+	Device uint64 `json:"device,omitempty"`
 	// Searched marks a file that was read to its real end and holds no secret key.
 	// Releases before version 4 made neither check in full.
 	Searched bool `json:"searched,omitempty"`
@@ -87,7 +88,25 @@ type Line struct {
 }
 
 // Line returns f for encoding as JSON.
-func (f File) Line() Line { return Line{f, Exact(f.Path), Exact(f.Link)} }
+func (f File) Line() Line {
+	if f.IsOnMountsDevice() {
+		f.Device &^= mountsDevice
+	}
+	return Line{f, Exact(f.Path), Exact(f.Link)}
+}
+
+// mountsDevice is a bit of File.Device, since earlier releases refuse a record with a flag that they do not know.
+const mountsDevice = 1 << 62
+
+// IsOnMountsDevice reports whether a file had the same device as its mount point, unlike one in a subvolume.
+func (f File) IsOnMountsDevice() bool { return f.IsRegular() && f.Device/mountsDevice == 1 }
+
+// SetDevice records a file's device, given that of its mount point.
+func (f *File) SetDevice(own, ofMount uint64) {
+	if f.Device = own; own == ofMount && own != 0 {
+		f.Device |= mountsDevice
+	}
+}
 
 // Exact returns the bytes of a name that is not UTF-8, and otherwise nil.
 func Exact(name string) []byte {

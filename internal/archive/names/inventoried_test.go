@@ -3,12 +3,15 @@ package names_test
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestAnInventoryKeepsItsItemWhateverBecomesOfTheNames(t *testing.T) {
@@ -34,4 +37,18 @@ func TestAnInventoryKeepsItsItemWhateverBecomesOfTheNames(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Such an inventory's change is the same as one of place. See journal/limit-unmarked-inventory.md.
+//
+// Known issue (harm): If a file was imported, and an inventory of the first two releases then listed its item, `drop` of its last path gives the item up.
+// To avoid it: Run that inventory again after upgrading.
+func TestKnownBugADropTakesAnItemThatAnUnmarkedInventoryListed(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	it := f.Item(f.ImportFiles(1)[0])
+	it.Holders = []catalog.Holder{{Provider: 0}}
+	check(t, f.Commit(catalog.Draft{Items: slices.Values([]catalog.Item{it})}))
+	got := must(names.Drop(t.Context(), f.Archive, f.DataPath("0")))
+	knownbug.Expect(t, got.Items == 1, "the item is dropped")
 }

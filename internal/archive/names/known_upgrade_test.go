@@ -10,10 +10,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Nothing shows whether the newer manifest dropped the name, or descends from a copy that never had it.
+// Nothing shows whether the newer manifest dropped the name, or descends from a copy that never had it. See journal/limit-old-manifests.md.
 //
-// Known issue (harm): A name that was dropped from a manifest of version 1 or 2 comes back if an older copy of that
-// manifest is merged.
+// Known issue (harm): A name that was dropped from a manifest of version 1 or 2 can come back if an older copy of that manifest is merged.
+// That takes a link, a folder or a file whose bytes have another name, which the first release imported, or of whose import no name is left.
 // To avoid it: Drop it again.
 func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T) {
 	t.Parallel()
@@ -27,10 +27,10 @@ func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T)
 }
 
 // Known issue (harm): If a folder in a manifest of version 1 or 2 becomes a link before it is imported again,
-// `restore` of that path gives its old files.
+// `restore` of that path gives its old files. That takes one that was first imported without the folder above it.
 // To avoid it: Run `import` once after upgrading.
-func TestKnownBugAFolderOfVersion2ThatBecomesALinkKeepsItsOldFiles(t *testing.T) {
+func TestKnownBugAFolderThatVersion2ImportedByItselfKeepsItsOldFilesOnceItIsALink(t *testing.T) {
 	t.Parallel()
-	got := folderThatBecomesALink(t, false)
+	got := folderThatBecomesALink(t, false, "cur")
 	knownbug.Expect(t, got != "/cur", "the tree is %q", got)
 }

@@ -164,7 +164,7 @@ func TestADamagedLineOfAnOldManifestIsLeftOutIfTheMeshHasItSound(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bug-damaged-line-of-an-old-manifest.md.
+// This test is expected to fail, and is skipped when it does. See journal/limit-old-manifests.md.
 //
 // Known issue (harm): The manifest of an earlier release has no checksums. If it is damaged before its conversion, and a damaged line still decodes, only a copy
 // of that line in the mesh can show it. Without one, a path can appear that was never imported, or have another file's contents.

@@ -12,20 +12,8 @@ import (
 
 // findDamagedLines compares a manifest with a whole one from the mesh, and returns the lines that this shows to be damaged.
 func findDamagedLines(local, stored func(visit func(File) error) error) (damaged map[File]bool, err error) {
-	eachLacked := func(visit func(File)) error {
-		ours := func(visit func([]File) error) error { return byPath(local, visit) }
-		theirs := func(visit func([]File) error) error { return byPath(stored, visit) }
-		return PairPaths(ours, theirs, func(ours, theirs []File) error {
-			for _, f := range ours {
-				if !slices.ContainsFunc(theirs, f.SameContent) {
-					visit(f)
-				}
-			}
-			return nil
-		})
-	}
 	inStored := map[mesh.ItemID]bool{}
-	err = eachLacked(func(f File) {
+	err = eachLackedLine(local, stored, func(f File) {
 		for _, hash := range f.partialHashes() {
 			inStored[hash] = false
 		}
@@ -45,10 +33,24 @@ func findDamagedLines(local, stored func(visit func(File) error) error) (damaged
 		return nil, err
 	}
 	damaged = map[File]bool{}
-	return damaged, eachLacked(func(f File) {
+	return damaged, eachLackedLine(local, stored, func(f File) {
 		if slices.ContainsFunc(f.partialHashes(), func(hash mesh.ItemID) bool { return inStored[hash] }) {
 			damaged[f] = true
 		}
+	})
+}
+
+// eachLackedLine visits the lines of a manifest whose path has no such content in another.
+func eachLackedLine(lines, other func(visit func(File) error) error, visit func(File)) error {
+	ours := func(visit func([]File) error) error { return byPath(lines, visit) }
+	theirs := func(visit func([]File) error) error { return byPath(other, visit) }
+	return PairPaths(ours, theirs, func(ours, theirs []File) error {
+		for _, f := range ours {
+			if !slices.ContainsFunc(theirs, f.SameContent) {
+				visit(f)
+			}
+		}
+		return nil
 	})
 }
 

@@ -130,12 +130,15 @@ func (f *fetching) mergeHead(ctx context.Context, id mesh.ItemID, s *stored) (id
 	read, err := ordered(func(visit func(File) error) error {
 		return readManifest(a, "the stored manifest", fromStart(text), visit)
 	})
-	var damaged map[File]bool
+	var damaged, dropped map[File]bool
 	if err == nil && whole {
 		damaged, err = findDamagedLines(allLines(a), read)
 	}
+	if err == nil && whole {
+		dropped, err = findDroppedLines(a, allLines(a), read)
+	}
 	if err == nil {
-		err = mergeManifest(a, read, damaged)
+		err = mergeManifest(a, read, damaged, dropped)
 	}
 	return ids, cmp.Or(err, missing)
 }
@@ -158,7 +161,7 @@ func fetchPart(ctx context.Context, r *transfer.Reader, part sealed.Part) ([]byt
 }
 
 // mergeManifest adds the lines of another manifest to the local one, less its damaged lines. Where the two differ, the later revision counts.
-func mergeManifest(a *archive.Archive, other func(visit func(File) error) error, damaged map[File]bool) error {
+func mergeManifest(a *archive.Archive, other func(visit func(File) error) error, damaged, dropped map[File]bool) error {
 	if len(damaged) > 0 {
 		kept, err := keepDamagedManifest(a)
 		if err != nil {
@@ -173,7 +176,7 @@ func mergeManifest(a *archive.Archive, other func(visit func(File) error) error,
 			ours = slices.DeleteFunc(ours, func(f File) bool { return damaged[f] })
 			// Lines without revisions can tie. The local manifest does not descend from
 			// the other, so it is the likelier to be old.
-			for _, f := range MergeVersions(append(others, ours...)) {
+			for _, f := range MergeVersions(append(others, endDropped(ours, dropped)...)) {
 				if err := write(f); err != nil {
 					return err
 				}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -63,18 +64,23 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 	}
 }
 
-// folderThatBecomesALink reports what a folder of version 2 restores as, once it is a link.
-func folderThatBecomesALink(t *testing.T, importBetween bool) string {
-	f := archivetest.NewFixture(t, 0)
-	f.Write("cur/a", []byte("old"))
-	check(t, os.Chtimes(f.DataPath("cur/a"), time.Time{}, time.Unix(1e9, 0)))
-	f.Reimport()
+// asVersion2 returns the manifest that the second release would have written of some entries.
+func asVersion2(entries []names.File) []byte {
 	text := []byte(`{"manifest_version":2}`)
-	for _, file := range archivetest.Entries(f.Archive) {
+	for _, file := range entries {
 		file.Revision, file.Searched, file.Mount = 0, false, ""
 		text = append(append(text, '\n'), must(json.Marshal(file))...)
 	}
-	f.UseManifest(text)
+	return text
+}
+
+// folderThatBecomesALink reports what a folder of version 2 restores as, once it is a link.
+func folderThatBecomesALink(t *testing.T, importBetween bool, firstImport string) string {
+	f := archivetest.NewFixture(t, 0)
+	f.Write("cur/a", []byte("old"))
+	check(t, os.Chtimes(f.DataPath("cur/a"), time.Time{}, time.Unix(1e9, 0)))
+	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath(firstImport)))
+	f.UseManifest(asVersion2(archivetest.Entries(f.Archive)))
 	if importBetween {
 		f.Reimport()
 	}
@@ -85,8 +91,53 @@ func folderThatBecomesALink(t *testing.T, importBetween bool) string {
 
 func TestAnImportAfterTheUpgradeRecordsThatAFolderWasNoLink(t *testing.T) {
 	t.Parallel()
-	if got := folderThatBecomesALink(t, true); got != "/cur" {
+	if got := folderThatBecomesALink(t, true, ""); got != "/cur" {
 		t.Errorf("the tree is %q", got)
+	}
+}
+
+func TestAFolderOfVersion2ThatBecomesALinkLosesItsOldFiles(t *testing.T) {
+	t.Parallel()
+	if got := folderThatBecomesALink(t, false, ""); got != "/cur" {
+		t.Errorf("the tree is %q", got)
+	}
+}
+
+func TestWhatVersion2MayHaveImportedThroughALinkStaysCurrent(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ firstImport, leadsTo string }{{"", "moved"}, {"cur", "unmounted"}} {
+		f := archivetest.NewFixture(t, 0)
+		f.Write("cur/a", []byte("a"))
+		must(files.ImportFolder(t.Context(), f.Archive, f.DataPath(c.firstImport)))
+		f.UseManifest(asVersion2(archivetest.Entries(f.Archive)))
+		check(t, errors.Join(os.Rename(f.DataPath("cur"), f.DataPath("moved")), os.Symlink(c.leadsTo, f.DataPath("cur"))))
+		f.Reimport()
+		wantTree(f, "cur", "/cur/ /cur/a")
+	}
+}
+
+func TestABackupBringsBackNoNameThatTheSecondReleaseDropped(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		converted bool
+		lines     int // that the stored manifest has
+		want      string
+	}{{false, 3, "a b copy*"}, {true, 3, "a b copy*"}, {false, 2, "a b copy"}, {true, 2, "a b copy"}} { // without b it was cut, since b's item is listed
+		f, ctx := archivetest.NewFixture(t, 2), t.Context()
+		for name, text := range map[string]string{"a": "a", "b": "b", "copy": "a"} {
+			f.Write(name, []byte(text))
+		}
+		f.Reimport()
+		entries := archivetest.Entries(f.Archive)
+		f.UseManifest(asVersion2(nil))
+		if f.StoreManifest(asVersion2(entries[:c.lines])); c.converted {
+			must(place.StoreNames(ctx, f.Archive, 2, f.How))
+		}
+		check(t, os.WriteFile(f.Path(archive.ManifestFile), asVersion2(entries), 0o600))
+		check(t, names.CatchUp(ctx, f.Archive, f.How.Fetcher))
+		if got := f.Names(); got != c.want {
+			t.Errorf("%+v: the names are %q", c, got)
+		}
 	}
 }
 

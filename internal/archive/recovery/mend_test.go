@@ -188,3 +188,21 @@ func TestRecoverMendsAFolderWhicheverFileOfItsCatalogIsEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderWithRivalChangesIsRecoveredIntoAMeshFoundedAnew(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	second := archivetest.BackUp(t, f.Archive)
+	for n := range uint64(5) {
+		check(t, archivetest.Touch(second, n+1))
+	}
+	check(t, errors.Join(second.Close(), archivetest.Touch(f.Archive, 9)))
+	anew := must(founding.Found(f.Archive, founding.Founding{Name: "m", Anew: true}))
+	archivetest.Geneses.Store(t, anew)
+	must(deliver.Submit(t.Context(), f.Archive))
+	a, err := recovery.Adopt(t.Context(), second.Dir, "", anew)
+	check(t, err)
+	if got := must(recovery.Recover(t.Context(), a, recovery.Recovery{Fetcher: f.How.Fetcher})); got.Catalog != f.Store.Head() || !got.SetAside {
+		t.Errorf("%+v", got)
+	}
+}

@@ -69,18 +69,40 @@ func Adopt(ctx context.Context, dir, keyPath string, g *mesh.Genesis, servers ..
 		if err := checkSuccessor(ctx, a, g, servers); err != nil {
 			return nil, err
 		}
+		if err := makeRoomFor(a, g); err != nil {
+			return nil, err
+		}
 	}
 	return a, a.SetGenesis(g)
 }
 
+func hasRivalOf(a *archive.Archive, g *mesh.Genesis) bool {
+	return errors.Is(a.Store.Expect(g.Catalog), catalog.ErrConflict)
+}
+
+// makeRoomFor sets aside the folder's rival of the change at which a mesh was founded, and those after it.
+func makeRoomFor(a *archive.Archive, g *mesh.Genesis) error {
+	if !hasRivalOf(a, g) {
+		return nil
+	}
+	defer a.Close()
+	if err := a.Exclude(); err != nil {
+		return err
+	}
+	if err := a.WriteNote(setAsideFile, a.Store.Head()); err != nil {
+		return err
+	}
+	return errors.Join(a.Store.GoBack(g.Catalog.Seq-1), a.Reload())
+}
+
 // checkSuccessor fails unless g was founded anew in place of the folder's mesh. If its key
-// is newer than the folder, the headers of its chain must lead back to the folder's genesis.
+// is newer than the folder, or the folder has a rival of its change, the headers of its chain must lead back to the folder's genesis.
 func checkSuccessor(ctx context.Context, a *archive.Archive, g *mesh.Genesis, servers []string) error {
 	other := fmt.Errorf("%s belongs to another mesh, %q (%s)", a.Dir, a.Genesis.Name, a.Genesis.ID().Short())
 	if !succeeds(g, a.Genesis) {
 		return other
 	}
-	if hadKey(a, g.Charter.Archive) {
+	if hadKey(a, g.Charter.Archive) && !hasRivalOf(a, g) {
 		return nil
 	}
 	urls := slices.Clone(servers)

@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	"github.com/ulikunitz/xz"
+
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func inBase64(data []byte, width int, lineEnd string) []byte {
@@ -84,13 +86,12 @@ func TestRegularDataThatLooksLikeGitObjectsIsNotRefused(t *testing.T) {
 	}
 }
 
-// The file is a key with a seed of zeros, as the program lz4 packs it.
+// The file is a key with a seed of zeros, as `7z a -m0=ppmd` packs it.
 //
-// Known issue (harm): `import` and `place` publish a secret key that is inside a `.7z` or `.lz4` file, zstd with a dictionary, xz with its delta filter, or the last block of a compressed file that was cut short. So they do if a Git pack has the key only as its difference from a file with no key.
+// Known issue (harm): `import` and `place` publish a secret key under compression that they do not know, such as a `.7z` file with a method other than LZMA or LZMA2, lz4's legacy format, or zstd with a dictionary.
+// So they do in the last block of a compressed file that was cut short, or if a Git pack has the key only as its difference from a file with no key.
 // To avoid it: Keep keys, and backups of them, out of the folders that you import.
 func TestKnownBugAKeyUnderOtherCompressionIsNotFound(t *testing.T) {
-	if err := hash(must(hex.DecodeString("04224d186440a71d000000ff037b227365637265745f73656564223a20223001002950303030227d00000000301b2bb1"))); err == nil {
-		t.Skip("the file is accepted")
-	}
-	t.Fatal("the bug is gone")
+	err := hash(must(hex.DecodeString("377abcaf271c0004336ffb6f19000000000000003e00000000000000d6931e6a007aa7233e791b5eed805565d162f441190751f0f5a424c4000104060001091900070b010001230304010506000001000c5300080a018f0aaaa90000050119060000000000001105006b000000150601002080a4810000")))
+	knownbug.Expect(t, err == nil, "the file is accepted")
 }

@@ -30,6 +30,8 @@ func init() { // unpacking refers to formats, so an initializer would be a cycle
 		{[]byte(zstdSignature), unpackZstd},
 		{[]byte("\xfd7zXZ\x00"), unpackXZ},
 		{[]byte(gitPackSignature), unpackGitPack},
+		{[]byte(lz4Signature), unpackLZ4},
+		{[]byte(sevenZipSignature), unpack7z},
 	}
 }
 

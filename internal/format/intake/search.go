@@ -19,7 +19,7 @@ const (
 	baseBudget    = 16 << 30
 	budgetPerByte = 33_000
 	// maxOpen is how many members may be in the middle of unpacking. It bounds the depth
-	// of nesting, and the memory: a member needs about 180 KiB, or 4 MiB with bzip2.
+	// of nesting, and the memory: a member needs about 180 KiB, 4 MiB with bzip2, or up to 8 MiB with lz4.
 	maxOpen = 64
 	// The windows of open zstd and xz members share windowMemory. Each gets at most maxWindow of
 	// what is free, but minWindow in any case.

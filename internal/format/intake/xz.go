@@ -21,17 +21,13 @@ func unpackXZ(m *member) bool {
 	if check := int(header[7] & 0xf); check > 0 {
 		checkLength = 4 << ((check - 1) / 3)
 	}
-	decode := func(window uint64) bool {
-		block, err := lzma.Reader2Config{DictCap: max(int(window), lzma.MinDictCap)}.NewReader2(m.in)
-		return err == nil && m.copy(block)
-	}
 	for {
 		start := m.position()
 		if next, err := m.in.Peek(1); err != nil || next[0] == 0 {
 			return skipXZIndex(m)
 		}
-		wanted, ok := readXZBlockHeader(m.in)
-		if !ok || !m.withWindow(min(wanted, sizeOfOnlyChunk(m.in)), decode) {
+		wanted, deltas, ok := readXZBlockHeader(m.in)
+		if !ok || !m.copyLZMA2(wanted, deltas) {
 			return false
 		}
 		padding := int((start - m.position()) % 4)
@@ -39,6 +35,35 @@ func unpackXZ(m *member) bool {
 			return false
 		}
 	}
+}
+
+// copyLZMA2 unpacks the data that comes next, and undoes delta filters with some distances. It reports whether it reached the end.
+func (m *member) copyLZMA2(wanted uint64, deltas []byte) bool {
+	return m.withWindow(min(wanted, sizeOfOnlyChunk(m.in)), func(window uint64) bool {
+		var data io.Reader
+		data, err := lzma.Reader2Config{DictCap: max(int(window), lzma.MinDictCap)}.NewReader2(m.in)
+		for _, distance := range deltas {
+			data = &deltaReader{in: data, distance: distance}
+		}
+		return err == nil && m.copy(data)
+	})
+}
+
+// A deltaReader undoes the filter of section 5.3.3. A distance of 0 stands for 256.
+type deltaReader struct {
+	in           io.Reader
+	distance, at byte
+	recent       [256]byte
+}
+
+func (d *deltaReader) Read(p []byte) (int, error) {
+	n, err := d.in.Read(p)
+	for i := range p[:n] {
+		p[i] += d.recent[d.at-d.distance]
+		d.recent[d.at] = p[i]
+		d.at++
+	}
+	return n, err
 }
 
 // skipXZIndex reads what follows the last block: a zero, a count, two numbers for each block, padding, a checksum and the footer.
@@ -56,17 +81,17 @@ func skipXZIndex(m *member) bool {
 	return err == nil
 }
 
-// readXZBlockHeader returns the window that a block needs.
-// The last filter is always LZMA2. Any before it are not undone: those for machine code leave text as it is.
-func readXZBlockHeader(in *bufio.Reader) (window uint64, ok bool) {
-	const hasPackedSize, hasSize = 0x40, 0x80
+// readXZBlockHeader returns the window that a block needs, and the distances of its delta filters.
+// The last filter is always LZMA2. Those for machine code are not undone, since they leave text as it is.
+func readXZBlockHeader(in *bufio.Reader) (window uint64, deltas []byte, ok bool) {
+	const hasPackedSize, hasSize, deltaFilter = 0x40, 0x80, 3
 	first, err := in.Peek(1)
 	if err != nil {
-		return 0, false
+		return 0, nil, false
 	}
 	header := make([]byte, 4*(int(first[0])+1))
 	if _, err := io.ReadFull(in, header); err != nil || !endsWithItsCRC(header) {
-		return 0, false
+		return 0, nil, false
 	}
 	flags, fields := header[1], bytes.NewBuffer(header[2:])
 	number := func() uint64 { n, _ := binary.ReadUvarint(fields); return n }
@@ -79,14 +104,17 @@ func readXZBlockHeader(in *bufio.Reader) (window uint64, ok bool) {
 	}
 	var properties []byte
 	for range flags&3 + 1 {
-		number() // the filter's ID
+		filter := number()
 		properties = fields.Next(int(min(number(), uint64(len(header)))))
+		if filter == deltaFilter && len(properties) == 1 {
+			deltas = append(deltas, properties[0]+1)
+		}
 	}
 	if len(properties) != 1 {
-		return 0, false
+		return 0, nil, false
 	}
 	stated, err := lzma.DecodeDictCap(properties[0])
-	return min(uint64(stated), size), err == nil
+	return min(uint64(stated), size), deltas, err == nil
 }
 
 // An LZMA2 chunk that begins a block has a header of this length, and at most 64 KiB of data.

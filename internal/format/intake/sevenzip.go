@@ -1,0 +1,51 @@
+package intake
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"math"
+
+	"github.com/ulikunitz/xz/lzma"
+)
+
+const sevenZipSignature = "7z\xbc\xaf\x27\x1c"
+
+// unpack7z reads the streams that follow the first header of "7zFormat.txt". Their methods are named only
+// at the end of the file, so it goes by their first bytes, and knows the two that 7-Zip has had as its default.
+func unpack7z(m *member) bool {
+	var header [32]byte
+	if _, err := io.ReadFull(m.in, header[:]); err != nil || crc32.ChecksumIEEE(header[12:]) != binary.LittleEndian.Uint32(header[8:]) {
+		return false
+	}
+	const startsLZMA, mostPerByte = 0, 8 << 10
+	for end := m.position() + binary.LittleEndian.Uint64(header[12:]); m.position() < end; {
+		next, err := m.in.Peek(1)
+		if err != nil {
+			break
+		}
+		if next[0] == startsLZMA {
+			m.withWindow(min(end-m.position(), maxWindow/mostPerByte)*mostPerByte, m.copyLZMA)
+			break
+		}
+		if !m.copyLZMA2(lzma.MaxDictCap, nil) {
+			break
+		}
+	}
+	return false
+}
+
+// copyLZMA unpacks a stream with the default properties. Nothing marks its end, so it goes on until it fails.
+func (m *member) copyLZMA(window uint64) bool {
+	const defaultProperties, unknownSize = 0x5d, math.MaxUint64
+	window = max(window, lzma.MinDictCap)
+	header := binary.LittleEndian.AppendUint32([]byte{defaultProperties}, uint32(window))
+	header = binary.LittleEndian.AppendUint64(header, unknownSize)
+	in := struct {
+		io.Reader
+		io.ByteReader // all that the decoder calls after the header
+	}{io.MultiReader(bytes.NewReader(header), m.in), m.in}
+	stream, err := lzma.ReaderConfig{DictCap: int(window)}.NewReader(in)
+	return err == nil && (m.copy(stream) || m.copy(io.LimitReader(stream, int64(window)))) // the error comes before the last output
+}
