@@ -1,4 +1,4 @@
-# An inventory of the first two releases left no mark
+# An inventory of the first three releases left no mark
 
 `drop` of an item's last path must keep the item if an inventory listed it, and must otherwise give it up.
 

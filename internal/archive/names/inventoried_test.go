@@ -41,7 +41,7 @@ func TestAnInventoryKeepsItsItemWhateverBecomesOfTheNames(t *testing.T) {
 
 // Such an inventory's change is the same as one of place. See journal/limit-unmarked-inventory.md.
 //
-// Known issue (harm): If a file was imported, and an inventory of the first two releases then listed its item, `drop` of its last path gives the item up.
+// Known issue (harm): If a file was imported, and an inventory of the first three releases then listed its item, `drop` of its last path gives the item up.
 // To avoid it: Run that inventory again after upgrading.
 func TestKnownBugADropTakesAnItemThatAnUnmarkedInventoryListed(t *testing.T) {
 	t.Parallel()
