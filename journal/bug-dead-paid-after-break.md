@@ -30,7 +30,10 @@ An independent test of the record of requests, by a model, then found three more
 | Pausing three auditors for 3% of an epoch paid a provider that was dead for 89%. | Only lost peers, a lost resolver or silence from most providers explain a late return. | `TestStallsAloneExplainNoLateReturn` |
 
 We first had the last batch report an earlier failure that it had kept back. The simulation's checker refused that, rightly: a batch must report only its own slot's reads.
-So a split of both last slots still hides the proof (`TestKnownBugASplitOfTheLastTwoSlotsKeepsADeadProviderDisputed`). Its reports are those of a provider that returned in time, during that split.
+On real processes with slots of 3 s, a split in the last slot also voided most reads of the one before, and the dead were still paid in 3 runs of 4. Scoring had asked for half of the runs to fail again, and one is now enough.
+A split of both last slots still hides the proof (`TestKnownBugASplitOfTheLastTwoSlotsKeepsADeadProviderDisputed`). Its reports are those of a provider that returned in time, during that split.
+
+The same tester found that a provider could fail by returning *sooner*, between a make-up read and the planned one. Extra reads now do not count until the auditor is back (`TestAReturnBetweenAMakeUpAndItsPlannedChallengeIsLateToo`).
 
 Nothing new is stored. So two rounds of restarts within a slot pass for a split, and a split is forgotten if the auditors restart before they have signed any slot of it.
 

@@ -7,6 +7,7 @@ A statement has a held share only beside a flagged row, so `rewards --provider` 
 
 **Fix.** A leaver's row keeps `unverified` and `disputed`, and the ledger is again that of the last release.
 A retired row cannot show a pass that every reporter accuses. If held pay waits for such a pass, the row says `passing` for that verdict, and takes no jobs.
+An independent test of the record of requests, by a model, showed the same for a dispute after a late return, so that row keeps its standing too (`TestPromise6ALeaverThatReturnsLateIsPaidWithItsNextPass`).
 
 Making the old program fail was not built. It reads the same tables as old daemons and clients, which must go on.
 

@@ -4,7 +4,7 @@ import "slices"
 
 // followBreaks walks one auditor's slots. It is away from a break, a slot in which it left over a tenth of the runs unasked, until it
 // has had a pass in a slot that is none. It returns, by provider, in how many runs the auditor met
-// silence while away and how many of those failed no more, the slots whose batches are breaks,
+// silence while away and the same or, if any of those failed again, no more than 0, the slots whose batches are breaks,
 // whether a break leaves it away at the end, and whether it asked at least half of the runs.
 func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent, late, breaks []int, stillAway, askedHalf bool) {
 	runs := 0
@@ -28,7 +28,7 @@ func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, result
 						fellSilent = append(fellSilent, [2]int{id, run})
 					}
 				} else if waiting[run] && result.Passes == 0 && result.End != 0 {
-					waiting[run], late[id] = false, late[id]-1
+					late[id] = -runs // which no later silences make up for
 				}
 			}
 		}

@@ -5,10 +5,13 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/score"
+	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
 // lateSilences has the first auditors meet silence in so many of provider 0's runs, in the last slot.
@@ -60,5 +63,53 @@ func TestTheFourthReleasesRewardsReadALeaversRow(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// afterABreak has all auditors miss slot 3, and provider 0 silent in slot 4. So many of its runs fail again in slot 9.
+func afterABreak(again int) publishtest.Epoch {
+	return publishtest.Epoch{Results: func(_ mesh.AuditorID, slot mesh.Slot, runs int) []batch.Result {
+		results := make([]batch.Result, runs)
+		for run := range results {
+			switch own := run < runs/2; {
+			case slot == 3 || own && slot > 4 && (slot < 9 || run >= again):
+			case own && slot > 3:
+				results[run] = batch.Result{End: mesh.NoAnswer}
+			default:
+				results[run] = batch.Passed
+			}
+		}
+		return results
+	}}
+}
+
+func TestPromise6ALeaverThatReturnsLateIsPaidWithItsNextPass(t *testing.T) {
+	m := newPaidMesh(t)
+	m.pass(1)
+	m.setRetired(true)
+	var ledger reward.Ledger
+	for _, e := range []publishtest.Epoch{afterABreak(0), {}} {
+		m.Close(e)
+		rows, err := m.Last.ProviderRows()
+		held, heldErr := m.Last.HeldShares()
+		if err := errors.Join(err, heldErr, ledger.Add(m.Last.Epoch, m.Genesis.Charter, rows, held, nil, m.Last.Unallocated)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	budget, _ := reward.ParseAmount("1000")
+	if payout, err := ledger.Split(budget); err != nil || payout.Payments[0].Amount != payout.Payments[1].Amount {
+		t.Errorf("the payout is %+v, %v", payout, err)
+	}
+}
+
+func TestOneSecondFailureEndsTheExcuseOfALateReturn(t *testing.T) {
+	for again := range 2 {
+		founders := meshtest.New(4)
+		founders.Genesis.Charter.Params.MinRuns = 64
+		m := publishtest.New(t, catalogtest.Found(t, founders, catalogtest.Providers(2), catalogtest.Items(2, 2, 1)))
+		m.Close(afterABreak(again))
+		if rows, err := m.Last.ProviderRows(); err != nil || !rows[0].Standing.Failed() || rows[0].Disputed != (again == 0) {
+			t.Errorf("with %d second failures, the rows are %+v, %v", again, rows, err)
+		}
 	}
 }

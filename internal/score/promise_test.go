@@ -370,7 +370,9 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 				if reporters += min(tally.Challenges, 1); !cutOff[seat] {
 					accusers += min(tally.Failures, 1)
 					silent, askedHalf := slowSilentAway(layout, s)
-					if !blocked(seat, p) && (!askedHalf || 2*slowStillLate(s, silent, layout[p], layout[p+1]) <= tally.Failures) {
+					stillLate := slowStillLate(s, silent, layout[p], layout[p+1])
+					wasLate := int64(len(slices.DeleteFunc(slices.Clone(silent[layout[p]:layout[p+1]]), func(met bool) bool { return !met })))
+					if !blocked(seat, p) && (!askedHalf || 2*stillLate <= tally.Failures || stillLate < wasLate) {
 						proversNow += min(e, 1)
 					}
 					away := slices.DeleteFunc(silent[layout[p]:layout[p+1]], func(met bool) bool { return !met })

@@ -32,6 +32,18 @@ type lateness struct {
 	cut    bool // a break may have cut it off
 	calm   int  // slots with a pass since
 	served bool // a challenge since
+
+	runs  int   // that are awaited
+	again []int // those of them that have failed once more
+}
+
+// failAgain takes an overdue failure, and reports whether to report it. One report ends the provider's
+// excuse, so one that has returned from a cut must fail half of its runs again.
+func (l *lateness) failAgain(run int) bool {
+	if !slices.Contains(l.again, run) {
+		l.again = append(l.again, run)
+	}
+	return !l.cut || !l.served || 2*len(l.again) >= l.runs
 }
 
 // settle returns what a slot reports, and a function to call once the runs have taken that.
@@ -41,16 +53,18 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 		return results, func() {}
 	}
 	resumed, broke := w.noteBreak(s, results, schedule)
-	s.noteServed()
+	if s.noteServed(); w.troubled && w.calm == 0 {
+		keepPlanned(results)
+	}
 	passed, slotsLeft := false, schedule.Slots-1-int(s.Slot)
 	var toAwait []int
 	for run, result := range results {
-		switch state := s.runs.state[run]; {
+		switch state, p := s.runs.state[run], s.plan.Provider(run); {
 		case result.Passes > 0:
 			passed = true
 		case state == clean && result.End == mesh.NoAnswer && w.calm == 0:
 			toAwait = append(toAwait, run)
-		case state == awaited && !w.overdue(s, s.plan.Provider(run), slotsLeft):
+		case state == awaited && (!result.End.Failed() || !w.overdue(s, p, slotsLeft) || !s.runs.late[p].failAgain(run)):
 			results[run] = batch.Result{}
 		}
 	}
@@ -67,6 +81,15 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 		if s.runs.await(toAwait, w.troubled); passed && !broke {
 			w.calm++
 			s.runs.noteCalm()
+		}
+	}
+}
+
+// keepPlanned leaves out extra challenges, whatever they met. Scoring takes only a planned one's silence for a late return.
+func keepPlanned(results []batch.Result) {
+	for run, result := range results {
+		if result.Passes > 0 {
+			results[run] = batch.Passed
 		}
 	}
 }
@@ -94,7 +117,7 @@ func (w *returns) noteBreak(s *Sheet, results []batch.Result, schedule mesh.Sche
 	if broke || slot != w.next {
 		for _, l := range s.runs.late {
 			if l.served {
-				*l = lateness{}
+				*l = lateness{runs: l.runs}
 			}
 		}
 		w.troubled = w.troubled && w.calm == 0 || w.next == 0 && w.startsAway(s)

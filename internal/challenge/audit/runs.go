@@ -148,9 +148,11 @@ func (r *runs) recall(plan *challenge.Plan, own *batch.Batch) {
 func (r *runs) await(silent []int, cut bool) {
 	for _, run := range silent {
 		r.state[run] = awaited
-		if p := r.plan.Provider(run); r.late[p] == nil {
+		p := r.plan.Provider(run)
+		if r.late[p] == nil {
 			r.late[p] = &lateness{cut: cut}
 		}
+		r.late[p].runs++
 	}
 }
 

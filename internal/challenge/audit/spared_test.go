@@ -209,12 +209,31 @@ func TestARestartDoesNotMakeAuditorsForgetASplit(t *testing.T) {
 	}
 }
 
+func TestAReturnBetweenAMakeUpAndItsPlannedChallengeIsLateToo(t *testing.T) {
+	for _, makeUp := range []mesh.Outcome{mesh.NoAnswer, mesh.Pass} {
+		d := NewDesk(setup(tightMesh(t).Mesh, 0))
+		split := must(d.Open(1, 0))
+		split.lostNetwork = true
+		d.Close(split)
+		s := must(d.Open(1, 1))
+		for attempt, outcome := range []mesh.Outcome{mesh.Pass, makeUp} {
+			s.Record(Ask{Attempt: attempt}, outcome, s.plan.Ticket(s.Lot(Ask{}), nil))
+		}
+		body := d.Close(s)
+		for _, result := range body.Results.Range(0, 1) {
+			if result != batch.Passed {
+				t.Errorf("a make-up that met %v gives %+v", makeUp, result)
+			}
+		}
+	}
+}
+
 func TestASecondSplitGivesADeadProviderNoMoreTime(t *testing.T) {
-	for _, second := range []float64{8.1, 9.05} {
+	for _, second := range [][2]float64{{8.1, 8.9}, {9.05, 9.85}, {8.6, 9.9}} {
 		withRig(t, 4, 5, 5, func(r *rig) {
 			r.offIn2(1, 0.2, 10.5)
 			r.splitIn2(0.2, 0.8)
-			r.splitIn2(second, second+0.8)
+			r.splitIn2(second[0], second[1])
 			if row := r.rowIn2(); !row.ProvenFailed() {
 				r.t.Errorf("after a split in slot %v, the row is %+v", second, row)
 			}

@@ -43,24 +43,28 @@ func (s *Hearing) neverAsked(t *testimony) (never int) {
 
 // MostlySilentAway reports whether over half of the failures that an auditor met at
 // provider p were silence while the auditor was away.
-func (s *Hearing) MostlySilentAway(seat, p int) bool { return s.mostlySilentAway(seat, p, nil) }
-
-// ReturnedLate is MostlySilentAway, but takes no run for silent that failed once more.
-func (s *Hearing) ReturnedLate(seat, p int) bool {
-	return s.mostlySilentAway(seat, p, s.testimonies[seat].again)
-}
-
-func (s *Hearing) mostlySilentAway(seat, p int, except plane) bool {
+func (s *Hearing) MostlySilentAway(seat, p int) bool {
 	t, first, end := s.testimonies[seat], s.Layout[p], s.Layout[p+1]
 	if tile := first / tileRuns; end == first+1 {
-		return ((t.silent.at(tile)&^except.at(tile))>>(first%tileRuns))&1 != 0 // One run has at most one failure.
+		return (t.silent.at(tile)>>(first%tileRuns))&1 != 0 // One run has at most one failure.
 	}
 	silent, failed := 0, 0
 	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
 		runs := runsBelow(tile, end) &^ runsBelow(tile, first)
-		silent, failed = silent+bits.OnesCount64(t.silent.at(tile)&^except.at(tile)&runs), failed+bits.OnesCount64(t.failed(tile)&runs)
+		silent, failed = silent+bits.OnesCount64(t.silent.at(tile)&runs), failed+bits.OnesCount64(t.failed(tile)&runs)
 	}
 	return 2*silent > failed
+}
+
+// ReturnedLate is MostlySilentAway, unless one of those runs has failed once more.
+func (s *Hearing) ReturnedLate(seat, p int) bool {
+	again, first, end := s.testimonies[seat].again, s.Layout[p], s.Layout[p+1]
+	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
+		if again.at(tile)&runsBelow(tile, end)&^runsBelow(tile, first) != 0 {
+			return false
+		}
+	}
+	return s.MostlySilentAway(seat, p)
 }
 
 // failAgain takes the runs that failed a slot's planned challenge, before follow takes the slot.

@@ -18,10 +18,11 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	conduct, reach, lapses := trust.NewConduct(r.Trust, s), newReach(s, rows), lapses{seats: s.Seats}
 	all, asPlanned := s.Scan(nil), s.ScanPlanned()
 	carriesScore, surpluses := make([]bool, len(rows.Providers)), make([]tally.Surplus, len(rows.Providers))
-	hadFailed := make([]bool, len(rows.Providers))
+	hadFailed, wasVerified := make([]bool, len(rows.Providers)), make([]bool, len(rows.Providers))
 	for p := range rows.Providers {
 		row, id := &rows.Providers[p], mesh.ProviderID(p)
-		lastBand, wasVerified := r.Trust.Band(row), row.Verified()
+		lastBand := r.Trust.Band(row)
+		wasVerified[p] = row.Verified()
 		surpluses[p] = all.Count(row, id)
 		if !r.Fifth {
 			resume(row, findings[p])
@@ -29,7 +30,6 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 		}
 		lapses.add(row)
 		judge(row, findings[p], s.Seats, s.Attended(id))
-		showPass(row, &findings[p], wasVerified)
 		// A failure has cost its epoch's pay. One that passes again starts anew, as a newcomer does.
 		carriesScore[p] = hasScore(row) && (row.FailedEpochs == 0 || !row.Standing.Passes())
 		reach.add(p, row, all.Accusers())
@@ -40,6 +40,7 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	}
 	cutOff := reach.dispute(r.Fifth)
 	for p := range rows.Providers {
+		showStanding(&rows.Providers[p], &findings[p], wasVerified[p], mesh.Faulty(s.Seats))
 		if conclude(&rows.Providers[p], findings[p]); hadFailed[p] {
 			forgetOutage(&rows.Providers[p], mesh.Faulty(s.Seats))
 		}

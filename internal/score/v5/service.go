@@ -32,11 +32,11 @@ func forgetOutage(row *verdict.ProviderRow, f int) {
 	}
 }
 
-// showPass keeps a leaver's judged row from being retired, if held pay waits for a pass that a retired row
-// cannot show. Ledgers read such a row by its counts, and take it for a failure if every reporter accuses.
-func showPass(row *verdict.ProviderRow, found *epoch.Finding, wasVerified bool) {
-	waits := !wasVerified || found.JobPay != nil
-	if found.Leaving && waits && row.Verified() && row.Standing.Passes() && row.Accusers == row.Reporters {
+// showStanding keeps a leaver's judged row from being retired, if held pay depends on a standing that a retired row
+// cannot show. Ledgers read such a row by its counts, and take it for a failure if over f auditors report and all accuse.
+func showStanding(row *verdict.ProviderRow, found *epoch.Finding, wasVerified bool, f int) {
+	waits := !wasVerified || !row.Verified() || found.JobPay != nil
+	if found.Leaving && waits && (row.Standing.Passes() || row.Disputed) && row.Accusers == row.Reporters && int(row.Reporters) > f {
 		found.Leaving, row.RunsJobs = false, false
 	}
 }
