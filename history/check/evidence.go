@@ -59,7 +59,8 @@ func payNeedsEvidence(h *History, r *Result) {
 	}
 }
 
-// ranJobsBefore reports whether an earlier verdict counted jobs of a provider, or may have. Rules 6 can take that pay back, and hold it.
+// ranJobsBefore reports whether an earlier verdict counted jobs of a provider, or may have. Rules 6 can take that pay back
+// and hold it, once they have stopped its jobs.
 func (h *History) ranJobsBefore(v *verdict, provider int) bool {
 	for ; v != nil; v = h.verdicts[v.Epoch-1] {
 		if was, known := h.before(v, provider); was.Jobs > 0 || !known {
@@ -80,7 +81,7 @@ func payIsHeld(h *History, r *Result) {
 			total += held + v.table.JobPay[p.ID].Share
 			if v.table.JobPay[p.ID].Share > 0 {
 				leaving := v.Sixth() && p.Standing == "retired" && p.Runs > 0
-				r.expect((p.Standing == "passing" || p.Disputed || leaving) && p.BarredUntil == 0 && (p.Jobs > 0 || v.Charter.Sixth() && h.ranJobsBefore(v, p.ID)),
+				r.expect((p.Standing == "passing" || p.Disputed || leaving) && p.BarredUntil == 0 && (p.Jobs > 0 || v.Sixth() && !p.RunsJobs && h.ranJobsBefore(v, p.ID)),
 					"epoch %d holds job pay that provider %d has not earned: %+v", v.Epoch, p.ID, p)
 			}
 			if p.Settled() {

@@ -84,6 +84,9 @@ var ofNewRules = []doctoring{
 			h.fail(epoch, 1, epoch == 8)
 		}
 	}},
+	{"droppers-are-not-spared", "disputed, though it dropped most reads to the end", func(h *History) {
+		h.disputeDropper(func(int) int { return 60 })
+	}},
 	{"rows-follow-inputs", "away with no break", func(h *History) { h.verdicts[8].table.Away = []int{0} }},
 	{"few-harm-nobody", "failed by one reporter", func(h *History) {
 		h.reading(2, 0).Reporters, h.row(2, 0).Standing = 1, "failed-rate"

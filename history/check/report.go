@@ -31,6 +31,7 @@ var rules = []struct {
 	{"bad-providers-fail", 4, badProvidersFail},
 	{"dead-are-not-spared", 4, deadAreNotSpared},
 	{"dead-are-not-paid", 4, deadAreNotPaid},
+	{"droppers-are-not-spared", 4, droppersAreNotSpared},
 	{"droppers-fail", 4, droppersFail},
 	{"shirkers-fail", 4, shirkersFail},
 	{"splits-flatter-nobody", 4, splitsFlatterNobody},

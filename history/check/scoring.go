@@ -63,6 +63,8 @@ func rowsFollowInputs(h *History, r *Result) {
 			}
 			if want := h.derive(v, row); !h.excused(v, row.ID) && row.Standing != "retired" {
 				r.expect(row == want, "epoch %d has the row %+v, and its inputs give %+v", v.Epoch, row, want)
+			} else if row.Standing == "retired" && row.Share > 0 {
+				r.expect(want.Standing == "passing" && want.Settled(), "epoch %d pays the retired row %+v, and its inputs give %+v", v.Epoch, row, want)
 			}
 		}
 	}
@@ -166,6 +168,22 @@ func (v *verdict) forgetsOutage(was, p format.Provider) bool {
 	return v.Sixth() && was.FailedEpochs > 0 && !p.Settled() && (back && p.Score == one || p.FailedEpochs == 0 && p.Score == 0)
 }
 
+// startsAnew reports whether a row has a score that rules 6 may set around a retirement: a newcomer's after
+// a retired row, or that of a first pass in the row of a leaver that had failed.
+func (v *verdict) startsAnew(was, p format.Provider) bool {
+	retired := p.Standing == "retired"
+	if !v.Sixth() || retired && p.Runs == 0 || was.Standing != "retired" && (!retired || was.FailedEpochs == 0) {
+		return false
+	}
+	switch {
+	case p.Score == 0:
+		return p.Share == 0 && (p.Standing != "passing" || p.Unverified)
+	case p.Settled():
+		return scoreIsRate(p, v.table.Auditors, v.F())
+	}
+	return retired && p.Unverified && was.FailedEpochs > 0 && p.Score == one
+}
+
 // scoresMoveSlowly bounds each epoch's step: a score goes a quarter of the way
 // to its rate, or nowhere if it is unverified or disputed, and trust returns by an eighth.
 // Under rules 5 the first pass after a failure sets the score anew, and under rules 6 so does a return from retirement.
@@ -181,10 +199,12 @@ func scoresMoveSlowly(h *History, r *Result) {
 			if p.Unverified || v.Verifies() && p.Disputed {
 				least, most = was.Score, was.Score
 			}
-			if v.Sixth() && (was.Standing == "retired" || p.Standing == "retired") || v.forgetsOutage(was, p) {
+			if v.forgetsOutage(was, p) || v.startsAnew(was, p) {
 				continue
 			}
-			if v.Fifth() && was.FailedEpochs > 0 && p.Settled() && p.Standing == "passing" {
+			if v.Sixth() && p.Standing == "retired" && p.Runs == 0 {
+				r.expect(p.Score == was.Score, "epoch %d moves the score of provider %d, which is retired, from %d to %d", v.Epoch, p.ID, was.Score, p.Score)
+			} else if v.Fifth() && was.FailedEpochs > 0 && p.Settled() && p.Standing == "passing" {
 				r.expect(scoreIsRate(p, v.table.Auditors, v.F()), "epoch %d gives provider %d, which is back, a score that is not its rate: %+v", v.Epoch, p.ID, p)
 			} else if scored := was.Standing != "unproven" && (was.Settled() || was.Score > 0); scored || !p.Settled() && p.Runs > 0 && v.Verifies() {
 				r.expect(least <= p.Score && p.Score <= most, "epoch %d moves the score of provider %d from %d to %d", v.Epoch, p.ID, was.Score, p.Score)

@@ -22,6 +22,7 @@ type Provider struct {
 	Lost            int    `json:"lost"`
 	Score           int    `json:"score"`
 	Share           int    `json:"share"`
+	RunsJobs        bool   `json:"runs_jobs"`
 	Jobs            int    `json:"jobs"`
 	BarredUntil     int    `json:"barred_until"`
 	ShutOutBy       int    `json:"shut_out_by"`
@@ -170,7 +171,7 @@ func (r *reader) provider() (p Provider) {
 	p.ID, p.Name = r.int(), r.text()
 	_, _, _ = r.text(), r.text(), r.hash()
 	flags := r.upTo(15)
-	p.Disputed, p.Unverified, p.Standing = flags&4 != 0, flags&8 != 0, Standings[r.upTo(5)]
+	p.RunsJobs, p.Disputed, p.Unverified, p.Standing = flags&2 != 0, flags&4 != 0, flags&8 != 0, Standings[r.upTo(5)]
 	p.FailedEpochs, p.BarredUntil, p.Score, p.Share = r.int(), r.int(), r.int(), r.int()
 	r.skip(1)
 	p.Jobs, p.Lost = r.int(), r.int()
