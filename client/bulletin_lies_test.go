@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestAMirrorNeverGoesBackToAnOlderBulletin(t *testing.T) {
@@ -64,4 +66,41 @@ func TestAForgedBulletinIsNotFetchedWhole(t *testing.T) {
 	if whole.Load() > 0 {
 		t.Errorf("the forged list was fetched %d times", whole.Load())
 	}
+}
+
+func TestABulletinFromALiarThatWasAskedAloneLeavesNoClientWithout(t *testing.T) {
+	short := []client.ProviderID{0}
+	if err := errors.Join(askAfterALiarAlone(t, short, false), askAfterALiarAlone(t, short, true), askAfterALiarAlone(t, manyAnd(0), false)); err != nil {
+		t.Errorf("three honest auditors have the same list, and the error is: %v", err)
+	}
+}
+
+// The client takes a proof in place of a long list if no server that it heard differs, and keeps only whole lists.
+//
+// Known issue (delay): If the bulletin's list is long, a lying auditor that a client hears alone can show it a proof from a
+// bulletin that nobody else has. Until the next one, that client refuses the honest bulletin, and may try suspended providers first.
+func TestKnownBugAProofFromALiarAloneHidesTheHonestBulletin(t *testing.T) {
+	err := askAfterALiarAlone(t, manyAnd(0), true)
+	knownbug.Expect(t, err != nil, "three honest auditors have the same list, and the error is: %v", err)
+}
+
+// askAfterALiarAlone asks the honest auditors about provider 0, once a liar has shown a bulletin that they lack, or a proof from it.
+func askAfterALiarAlone(t *testing.T, listed []client.ProviderID, proves bool) error {
+	w, state := newWorld(t), t.TempDir()
+	w.pass(1)
+	honest := w.post(client.Down, listed...)
+	ask := func(about client.ProviderID, servers ...*host) error {
+		return second(w.open(client.Options{StateDir: state, OnlyServers: true}, servers...).Bulletin(t.Context(), about))
+	}
+	must(0, ask(0, w.auditors[1:]...))
+	hidden := w.Bulletin(w.now().Add(time.Millisecond), honest.List.Entries()...)
+	shows := w.replaying(hidden)
+	if proves {
+		liar := publishtest.New(t, w.Mesh.Mesh)
+		liar.Close(publishtest.Epoch{})
+		liar.Published.Bulletins.Post(hidden)
+		shows = liar.Handler()
+	}
+	must(0, ask(1, newHost(t, shows)))
+	return ask(0, w.auditors[1:]...)
 }

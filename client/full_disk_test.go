@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/gateway"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
@@ -69,6 +70,19 @@ func TestAServerThatCanWriteNothingDoesNotGoBackAfterARestart(t *testing.T) {
 	wantError(t, second(u.startAt(3, nil)), client.ErrState) // as in a gateway
 	must(u.startAt(3, func(error) {}))
 	wantError(t, second(u.startAt(2, func(error) {})), client.ErrMayGoBack)
+}
+
+func TestAGatewayThatCanWriteNothingUsesNoVerdictThatARestartWouldForget(t *testing.T) {
+	u := newUnwritable(t)
+	u.skew.Store(int64(-time.Hour)) // so that verdict 2 is not late
+	startAt := func(offered client.Epoch) (client.Summary, error) {
+		options := client.Options{StateDir: filepath.Dir(u.lock), OnlyServers: true}
+		return gateway.NewMesh(u.open(options, u.offering(must(u.Published.Head(offered))))).Current(t.Context())
+	}
+	first, refused := startAt(3)
+	if again, err := startAt(2); refused == nil && err == nil && again.Epoch < first.Epoch {
+		t.Errorf("it used verdict %d, and then %d", first.Epoch, again.Epoch)
+	}
 }
 
 func TestAServerThatStartsWithNoRoomForARecordNeedsAQuorumsWordOnce(t *testing.T) {

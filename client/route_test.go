@@ -113,6 +113,29 @@ func TestGetGoesToPassingHoldersBestFirstAndToTheOthersLast(t *testing.T) {
 	}
 }
 
+// The tests above turn races off. A busy machine can add a holder to a race, but not early, and not out of order.
+func TestRacesChangeNoOrderOfHolders(t *testing.T) {
+	const patience = 250 * time.Millisecond
+	for stopped, want := range [][]client.ProviderID{{1}, {1, 2}, {1, 2, 0}} {
+		w := newWorld(t)
+		w.Close(failing(0))
+		for _, p := range want[:stopped] {
+			w.providers[p].stop()
+		}
+		c := w.open(client.Options{})
+		must(c.Latest(t.Context()))
+		var data bytes.Buffer
+		began := time.Now()
+		got := tried(must(c.Get(t.Context(), content.ID(w.data), &data)).Attempts)
+		if time.Since(began) >= patience {
+			got = got[:min(len(got), len(want))]
+		}
+		if !slices.Equal(got, want) || !bytes.Equal(data.Bytes(), w.data) {
+			t.Errorf("got %d bytes from providers %v, want %v", data.Len(), got, want)
+		}
+	}
+}
+
 func TestGetTriesACopyThatIsStillBeingMadeLastOfAll(t *testing.T) {
 	w := newWorld(t)
 	w.Change(t, catalog.Draft{Items: catalog.Sorted(catalog.Item{

@@ -15,6 +15,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -109,19 +110,41 @@ func TestAPeerOnThisMachineIsNotPacedForAuditorsThatNeverAnswered(t *testing.T) 
 	})
 }
 
-func TestBehindAReverseProxyReadsLeaveTheUplinkToChallenges(t *testing.T) {
+// rushThroughProxy returns the longest wait in the router when 300 reads come at once.
+func rushThroughProxy(t *testing.T, afterAChallenge, showsItself bool) time.Duration {
 	const readers = 300
 	r, _ := withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
-		r.challengeThroughProxy(r.useTestedLine(30 * time.Millisecond))
+		if line := r.useTestedLine(30 * time.Millisecond); afterAChallenge {
+			r.challengeThroughProxy(line)
+		}
 		for range readers {
 			s := &proxiedSocket{routedSocket: &routedSocket{router: r.router}}
-			d := &download{ctx: r.ctx, uplink: r.uplink, w: s, conn: &connection{socket: s}}
+			d := &download{ctx: r.ctx, uplink: r.uplink, w: s, conn: &connection{socket: s, forDistant: showsItself}}
 			r.readers.Go(func() { n, _ := d.Write(make([]byte, content.GroupSize)); r.count(n) })
 		}
 	})
-	if r.router.longest > fetch.DefaultTimeout/5 || r.sent != readers*content.GroupSize {
-		t.Errorf("a challenge would wait %v, and %d bytes were sent", r.router.longest, r.sent)
+	if r.sent != readers*content.GroupSize {
+		t.Errorf("%d bytes were sent", r.sent)
 	}
+	return r.router.longest
+}
+
+func TestBehindAReverseProxyReadsLeaveTheUplinkToChallenges(t *testing.T) {
+	for _, showsItself := range []bool{false, true} {
+		if waited := rushThroughProxy(t, !showsItself, showsItself); waited > fetch.DefaultTimeout/5 {
+			t.Errorf("the proxy shows itself: %v; a challenge would wait %v", showsItself, waited)
+		}
+	}
+}
+
+// The first request makes the daemon try the auditors, and until one answers it takes a local peer for no proxy.
+//
+// Known issue (delay): Behind a reverse proxy that adds no header, a burst of reads that are a daemon's first requests
+// after its start is not paced, and can crowd out challenges.
+// To avoid it: Have the proxy set `X-Forwarded-For`.
+func TestKnownBugTheFirstReadsThroughAProxyThatAddsNoHeaderFillTheUplink(t *testing.T) {
+	waited := rushThroughProxy(t, false, false)
+	knownbug.Expect(t, waited > fetch.DefaultTimeout, "a challenge would wait %v", waited)
 }
 
 func TestUnseenDownloadsUseTheUplinkAndKeepItsQueueShort(t *testing.T) {

@@ -11,9 +11,12 @@ import (
 )
 
 func TestReportedDamageInAProvidersOnlyCopyIsMarked(t *testing.T) {
-	for _, failure := range []mesh.Outcome{mesh.BadData, mesh.NoAnswer} {
-		withRig(t, 4, 1, 2, func(r *rig) {
-			damaged := r.items[0].ID
+	for _, c := range []struct {
+		itemsEach int
+		failure   mesh.Outcome
+	}{{5, mesh.BadData}, {1, mesh.BadData}, {1, mesh.NoAnswer}} {
+		withRig(t, 4, c.itemsEach, 2, func(r *rig) {
+			damaged, failure := r.items[0].ID, c.failure
 			r.answer = func(_ int, t batch.Target) mesh.Outcome {
 				return outcomeIf(t.Item == damaged && t.Offset == 0, failure)
 			}
@@ -21,8 +24,10 @@ func TestReportedDamageInAProvidersOnlyCopyIsMarked(t *testing.T) {
 			must(0, r.runners[3].config.Tips.Damaged(batch.Claim{Item: damaged, Chunks: 1}))
 			r.verdict()
 			r.verdict()
-			if r.rows[0].Standing.Failed() {
-				r.t.Errorf("the provider is %v", r.rows[0].Standing)
+			for _, row := range r.rows {
+				if hasNothing := row.ID == 0 && c.itemsEach == 1; row.Standing.Failed() || !row.Standing.Passes() && !hasNothing {
+					r.t.Errorf("provider %d is %v", row.ID, row.Standing)
+				}
 			}
 			if row := r.state.Loss(0, damaged); row == nil || row.Lost != (failure == mesh.BadData) {
 				r.t.Errorf("a range that gives %v leaves the row %+v", failure, row)

@@ -21,8 +21,10 @@ type prober struct {
 	noStore bool
 	// relayed makes all bad data come only through relays.
 	relayed bool
-	// passive has an admission tested by a plain read, as if another machine had made it. Otherwise the address confirms it.
+	// passive has an admission tested by a plain read, as if another machine had made it. Otherwise an address that answers confirms it.
 	passive bool
+	// confirmsSilent has the address confirm one even of a copy whose other reads it leaves unanswered.
+	confirmsSilent bool
 }
 
 func probing(p probe) *prober { return &prober{probe: p, done: make(chan probed, DefaultMaxInFlight)} }
@@ -62,12 +64,9 @@ func (p *prober) read(ctx context.Context, r Read) {
 		view.Charter = new(*view.Charter)
 		view.Charter.Params.AnswerMillis = uint64(r.Patience.Milliseconds())
 	}
-	var data []byte
-	var outcome mesh.Outcome
-	if r.Admission != nil && !p.passive {
-		outcome = r.Admission.Expects()
-	} else {
-		data, outcome, _ = p.probe(ctx, view, r.Target)
+	data, outcome, _ := p.probe(ctx, view, r.Target)
+	if r.Admission != nil && !p.passive && (outcome != mesh.NoAnswer || p.confirmsSilent) {
+		data, outcome = nil, r.Admission.Expects()
 	}
 	if p.noStore && outcome == mesh.BadData && !r.Kind.Challenge() {
 		outcome = mesh.NoAnswer

@@ -76,7 +76,7 @@ func TestAnUnavailableCopyIsLostOnceItsProviderOwnsUpAndNoWithdrawalLetsItPass(t
 	withRig(t, 2, 60, 43, func(r *rig) {
 		item, tips := r.items[0].ID, new(exam.Tips)
 		r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Item == item, mesh.NoAnswer) }
-		r.adjust = func(_ int, c *Config) { c.Tips = tips }
+		r.adjust = func(_ int, c *Config) { c.Tips, c.Transport.(*prober).confirmsSilent = tips, true }
 		r.startAll()
 		if r.verdict(); len(r.state.Placements) != 1 || !r.state.Placements[0].Unavailable {
 			r.t.Fatalf("the verdict has %+v", r.state.Placements)

@@ -31,11 +31,18 @@ func TestAFloodOnAChannelSoonStopsBeingReadWhileItsSenderRests(t *testing.T) {
 	}
 	budget := b.linkTo(a.member.ID).remote.budget
 	budget.SetLimit(minPeerRate) // as in a large roster
-	for budget.Tokens() >= 0 {
-		if read := b.Stats().BytesReceived; read > peerBurst/8 {
-			t.Fatalf("%d bytes have been read, and reading goes on", read)
-		}
+	l := a.linkTo(b.member.ID)
+	send := func() {
 		a.Port(Bulletins).Send(to, make([]byte, MaxChannelMessage))
 		time.Sleep(time.Millisecond)
+		if read := b.Stats().BytesReceived; read > peerBurst/8 || l.ctx.Err() != nil {
+			t.Fatalf("%d bytes have been read, and the connection's error is %v", read, l.ctx.Err())
+		}
+	}
+	for budget.Tokens() >= 0 {
+		send()
+	}
+	for range max(500, peerBurst/2/MaxChannelMessage) { // far more than the kernel's buffers hold
+		send()
 	}
 }

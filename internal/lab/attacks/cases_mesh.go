@@ -212,7 +212,7 @@ func (a *caseAuditor) inquire(now time.Time) {
 	for r, ok := a.desk.NextRead(now); ok; r, ok = a.desk.NextRead(now) {
 		a.reads++
 		outcome, _ := a.m.providers[r.Provider].answer(a, r.Target) // items have no bytes here
-		if r.Admission != nil {
+		if r.Admission != nil && outcome != mesh.NoAnswer {
 			outcome = r.Admission.Expects() // a provider stands by its word, true or not
 		}
 		a.desk.FinishRead(r, audit.Answer{Outcome: outcome})

@@ -110,3 +110,15 @@ func TestARouterThatRenewsNothingKeepsItsPort(t *testing.T) {
 		}
 	}
 }
+
+// The context ends once the known router is in use, so that Renew sends no packet in search of another.
+func TestARenewalEndsTheForwardingToAnOldAddress(t *testing.T) {
+	const former = "192.0.2.77"
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	router := fakeRouter{7500: former}
+	known := upnpRouter{service: router, local: net.ParseIP(former), isOwn: func(ip net.IP) bool { stop(); return isOwn(ip) }}
+	if _, err := (&Mapping{Inside: 7500, Outside: 7500, router: known}).Renew(ctx); err == nil || len(router) > 0 {
+		t.Errorf("the router forwards %v, and the error is %v", router, err)
+	}
+}
