@@ -305,10 +305,10 @@ func (u *user) useMirror() {
 	fresh.run(0, "verified bytes", "get %s -o again %s", m.Item, only)
 
 	// Processes that share a state folder never fall back to the stale mirror's epoch.
-	newer := u.epoch("show totals")
-	for ; newer <= mirrored.Latest; newer = u.epoch("show totals") { // it may be thin, since the last step's compiler took every core
+	for u.epoch("show totals") <= mirrored.Latest { // the next may be thin, since the last step's compiler took every core
 		time.Sleep(100 * time.Millisecond)
 	}
+	newer := u.epoch("verdict --wait")
 	var processes sync.WaitGroup
 	for range 8 {
 		processes.Go(func() {

@@ -241,16 +241,31 @@ func TestAHashedDiskMustProveItself(t *testing.T) {
 }
 
 func TestSwappedDisksAreNotProvedByAFileThatBothHave(t *testing.T) {
+	for _, kind := range []string{"ext4", "fuse.mergerfs"} { // the second has no stamps
+		d, root, notice := start(t, nil), t.TempDir(), randomBytes(9, 100)
+		d.mountedAs(kind)
+		films := [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000)}
+		for i, disk := range []string{root + "/one", root + "/two"} {
+			writeFiles(t, disk, map[string][]byte{"README": notice, filepath.Base(disk): films[i]})
+		}
+		d.hash(root, hashing.Totals{Files: 4, Items: 3, Bytes: 100_100, BytesHashed: 100_200})
+		swap(t, root+"/one", root+"/two")
+		for _, film := range films {
+			d.expect("the disks are swapped", film, mesh.NoAnswer, "unknown", false)
+		}
+	}
+}
+
+func TestDisksWithNoStampsThatEachMoveUpAPlaceAdmitNothing(t *testing.T) {
 	d, root, notice := start(t, nil), t.TempDir(), randomBytes(9, 100)
-	films := [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000)}
-	for i, disk := range []string{root + "/one", root + "/two"} {
-		writeFiles(t, disk, map[string][]byte{"README": notice, filepath.Base(disk): films[i]})
+	d.mountedAs("fuse.mergerfs")
+	places := []string{root + "/1", root + "/2", root + "/3"}
+	for i, place := range places {
+		writeFiles(t, place, map[string][]byte{"README": notice, "part-0": randomBytes(1, 50_000+i)})
 	}
-	d.hash(root, hashing.Totals{Files: 4, Items: 3, Bytes: 100_100, BytesHashed: 100_200})
-	swap(t, root+"/one", root+"/two")
-	for _, film := range films {
-		d.expect("the disks are swapped", film, mesh.NoAnswer, "unknown", false)
-	}
+	d.hash(root, hashing.Totals{Files: 6, Items: 4, Bytes: 150_103, BytesHashed: 150_303})
+	check(t, errors.Join(os.RemoveAll(places[0]), os.Rename(places[1], places[0]), os.Rename(places[2], places[1]), os.Mkdir(places[2], 0o755)))
+	d.expect("its disk is absent", randomBytes(1, 50_000), mesh.NoAnswer, "unknown", false)
 }
 
 func TestAStoreThatIsBegunWhereTheMeshExpectsCopiesIsNotTheOne(t *testing.T) {

@@ -270,6 +270,19 @@ func TestAnEmptiedProviderThatAnswersGetsAFewCopiesOnWhichNoItemRests(t *testing
 	}
 }
 
+func TestRepairRestsNoItemOnAnEmptiedProviderWhileOthersHaveRoom(t *testing.T) {
+	t.Parallel()
+	const files = trialCopies + 4
+	f := archivetest.NewFixture(t, 3)
+	f.ImportFiles(files)
+	for epoch := range mesh.Epoch(TrialEvery) {
+		must(Repair(t.Context(), f.Archive, emptied(epoch), health.Policy{Copies: 2}, f.How))
+		if held(f, 0) != files || held(f, 2) != files || held(f, 1) > trialCopies {
+			t.Fatalf("in epoch %d the sound providers hold %d and %d, and the emptied one %d", epoch, held(f, 0), held(f, 2), held(f, 1))
+		}
+	}
+}
+
 func TestRepairOffersTrialCopiesNowAndThen(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
