@@ -5,7 +5,7 @@
 - **Cause:** only a daemon with a key had to be recorded, and only if its store was there at the start.
 - **Fix:** at its start and each minute, a daemon looks whether the folder records a provider's key. If so it must be recorded too, or it exits and names the file to make.
 - **Cost:** such a daemon is down until its operator makes that empty file from where the folder can be written. Two folders are listed each minute.
-- **Left:** a folder that only releases without records have served under a key shows no key, although `provider prune` could be run on it.
+- **A second part:** `provider prune` still ran on a folder that showed no key, and which such a daemon therefore served unrecorded. It now refuses that folder (`TestAFolderThatRecordsNoKeyIsNotPruned`). Every release since `55149a8` records the key, so only an older folder, or one copied without its records, must first be served with `--key`.
 - **Test:** `TestADaemonThatCannotBeRecordedServesOnlyAFolderThatNobodyPrunes`.
 
 Refusing every read-only folder would stop daemons that serve hashed data, which nobody prunes. A lock needs no write, but ends with the process and does not cross every share.

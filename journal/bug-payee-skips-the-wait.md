@@ -7,8 +7,9 @@
 **Fix.** Any answered request that names a payee removes the key's entries. A request is never dated before the end of the last verdict's epoch.
 
 A slow clock together with a late verdict still shortened the wait. The service already learns the median of a quorum's clocks before each batch, so it now dates the request by that. The request's own number was no option, since a thief chooses it.
-The dates of answers show only differences of a minute or more. So a request in an epoch's first minute can still count for the epoch before.
+Differences of under a minute were at first taken for none, so a request in an epoch's first minute could still count for the epoch before.
+The wait needs only an upper bound. The auditors answer after the request has come, so their median date plus the second that it is cut to is one.
 
-**Cost.** None.
+**Cost.** A request in an epoch's last second can wait for one more verdict.
 
-**Tests.** `TestAPayeeThatWasTakenBackWaitsAgain`, `TestAPayeeWaitsForAVerdictThoughTheClockIsSlow`, `TestASlowClockAndALateVerdictDoNotShortenAPayeesWait`, `TestAPayeeWaitsForTheEpochThatTheAuditorsHaveBegun`.
+**Tests.** `TestAPayeeThatWasTakenBackWaitsAgain`, `TestAPayeeWaitsForAVerdictThoughTheClockIsSlow`, `TestASlowClockAndALateVerdictDoNotShortenAPayeesWait`, `TestAPayeeWaitsForTheEpochThatTheAuditorsHaveBegun`, `TestAClockThatIsSlowByUnderAMinuteDoesNotShortenAPayeesWait`.
