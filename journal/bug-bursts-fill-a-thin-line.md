@@ -9,8 +9,8 @@
 
 | first places, in virtual time | longest queue on 512 kbit/s | on 256 | slowest group of 64 readers 400 ms away, on 20 Mbit/s |
 |---|---|---|---|
-| 32 | 3.5 s | 6.9 s | not measured |
-| 8 | 1.1 s | 1.4 s | 3.3 to 3.6 s |
+| 32 | 3.5 s | 6.9 s | 2.4 to 3.9 s |
+| 8 | 1.1 s | 1.4 s | 2.8 to 3.8 s |
 | 4 | 0.7 s | 1.1 s | 4.2 s, too near a reader's limit of 5 |
 
 Remembering the last number of places was not built, since it leaves the first burst as it was.

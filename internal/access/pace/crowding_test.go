@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -301,4 +302,32 @@ func TestABurstIsSoonLetThroughOnALinkWithRoom(t *testing.T) {
 			t.Errorf("48 small files took %v", time.Since(began))
 		}
 	})
+}
+
+func TestOnlyLossesLeaveASinglePlace(t *testing.T) {
+	for resent, want := range map[uint64]int{0: leastPlaces, testSegment: 1} {
+		w, now := new(width), time.Unix(1e9, 0)
+		for range 100 {
+			f := flight{sent: now, delivered: 2 * testSegment, resent: resent}
+			now = now.Add(time.Second)
+			w.learn(now, f, w.now(), 16)
+		}
+		if w.now() != want {
+			t.Errorf("with %d bytes of each flight sent again, there are %d places, want %d", resent, w.now(), want)
+		}
+	}
+}
+
+// See journal/bug-short-queue-stalls-tunnels.md.
+//
+// Known issue (harm): On a line of about 350 kbit/s whose router queues only three packets, downloads lose so many that a relay's
+// tunnel can stall. A sound provider then fails that epoch.
+// To avoid it: Give `--download-rate`, well below the line's rate.
+func TestKnownBugAThinLineWithAVeryShortQueueLosesManyPackets(t *testing.T) {
+	r, used := withRush(t, 1, 100*time.Millisecond, 30*time.Second, func(r *rush) {
+		r.router.bytesPerSecond = 350 * 125
+		r.read(1, 16, 1<<20, 10*time.Millisecond)
+	})
+	lost := float64(r.router.dropped) / float64(r.router.packets)
+	knownbug.Expect(t, lost > 0.2 || used < 0.8, "%.2f of the packets were lost, and %.2f of the link was used", lost, used)
 }

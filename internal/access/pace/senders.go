@@ -12,8 +12,8 @@ import (
 // an answer on a new connection is over before it has learned anything. So only so many
 // answers send at once, and the others wait in the daemon, where they delay no challenge.
 const (
-	// firstPlaces may send at once on a link that has been idle, and leastPlaces always. A link must show that
-	// it has room for more, since on a thin one the first segments of a few dozen answers make a queue of seconds.
+	// firstPlaces may send at once on a link that has been idle, and leastPlaces however long its queue is. A link must show
+	// that it has room for more, since on a thin one the first segments of a few dozen answers make a queue of seconds.
 	firstPlaces, leastPlaces = 8, 4
 	// unheardPlaces may send while no reader takes anything, so that those that have vanished soon make way.
 	unheardPlaces = 32
@@ -61,6 +61,7 @@ func (t *timing) arrival(now time.Time, s sendState, bare time.Duration) (_ flig
 	if t.looked = now; t.sent.IsZero() || s.acknowledged < t.first {
 		return flight{}, false
 	}
+	s.resent = max(s.resent, t.resent)
 	f := flight{t.sent, bare, s.acknowledged - t.acknowledged, s.resent - t.resent}
 	t.sent, t.acknowledged, t.resent = time.Time{}, s.acknowledged, s.resent
 	return f, unseen < queueTarget
@@ -102,14 +103,17 @@ func (w *width) learn(now time.Time, f flight, sending, waiting int) {
 	if now.Sub(w.began) < leastRound || w.flights < min(sending, roundFlights) {
 		return
 	}
-	places, crowded := w.now(), w.shortest > crowdedQueue || w.resent*crowdedLoss > w.delivered
+	places, least, crowded := w.now(), leastPlaces, w.shortest > crowdedQueue
+	if w.resent*crowdedLoss > w.delivered { // the queue may not even hold the spare segments of a few
+		least, crowded = 1, true
+	}
 	mean := w.total / time.Duration(w.flights)
 	switch {
 	case sending > places: // the last cut has yet to tell
 	case crowded && !w.crowded:
-		places = max(sending/2, leastPlaces)
+		places = max(sending/2, least)
 	case crowded:
-		places = max(sending*3/4, leastPlaces)
+		places = max(sending*3/4, least)
 	case waiting == 0: // places that go unused prove nothing about the link
 		places = min(places, max(2*sending, firstPlaces))
 	case mean < queueTarget/2 && !w.crowded:

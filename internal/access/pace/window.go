@@ -32,7 +32,7 @@ const (
 // sendState is what the system knows about a connection's sending side.
 type sendState struct {
 	acknowledged uint64 // bytes, since the connection opened
-	resent       uint64 // likewise
+	resent       uint64 // likewise; a lower bound, which can fall
 	underWay     int    // bytes written and not yet acknowledged
 	segment      int
 	// The least round trip so far, and the mean of the latest.

@@ -33,7 +33,7 @@ func (s tcpSocket) sending() (_ sendState, known bool) {
 		return sendState{}, false
 	}
 	return sendState{
-		acknowledged: info.Bytes_acked, resent: info.Bytes_retrans, underWay: underWay, segment: int(info.Snd_mss),
+		acknowledged: info.Bytes_acked, resent: sentInVain(info), underWay: underWay, segment: int(info.Snd_mss),
 		least: leastRoundTrip(info), recent: time.Duration(info.Rtt) * time.Microsecond,
 	}, info.Snd_mss > 0
 }
@@ -60,4 +60,11 @@ func (s tcpSocket) offer(bytes int) {
 // leastRoundTrip allows for a Min_rtt that is huge until it is measured.
 func leastRoundTrip(info *unix.TCPInfo) time.Duration {
 	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+}
+
+// sentInVain also counts what this machine's own queue has dropped, as where it shapes its traffic or is the router.
+// Linux sends that again as if for the first time, so it shows only as bytes that are neither acknowledged nor in flight.
+func sentInVain(info *unix.TCPInfo) uint64 {
+	accounted := info.Bytes_acked + uint64(info.Unacked)*uint64(info.Snd_mss)
+	return max(info.Bytes_retrans, info.Bytes_sent-min(accounted, info.Bytes_sent))
 }
