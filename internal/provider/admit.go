@@ -118,7 +118,7 @@ func (a *admitter) pause() time.Duration {
 }
 
 func (s *Server) newAdmitter(verdicts Verdicts, schedule mesh.Schedule, log *slog.Logger) *admitter {
-	s.stated.note(0, nil, false) // from now on it disowns what it has not said
+	s.recallStatements()
 	return &admitter{
 		server: s, verdicts: verdicts, schedule: schedule, log: log, lost: map[mesh.ItemID]bool{}, tries: map[mesh.ItemID]try{},
 		withdrawnIn: map[mesh.ItemID]mesh.Epoch{}, proved: map[mesh.ItemID]uint64{}, retryAt: map[mesh.ItemID]time.Time{},
@@ -296,6 +296,6 @@ func (a *admitter) admit(ctx context.Context, epoch, dueBy mesh.Epoch) error {
 	if first > 0 {
 		a.log.Warn("copies are lost; telling the auditors, so that only those are repaired", "copies", first, "epoch", epoch)
 	}
-	a.server.stated.note(epoch, due, false)
+	a.server.noteStatement(epoch, due, false)
 	return a.verdicts.Admit(ctx, due)
 }

@@ -25,14 +25,31 @@ type statements struct {
 	madeIn map[string]mesh.Epoch // by subject; nil if the daemon does not own up
 }
 
+// statementsNote, in Config.Notes, keeps them over a restart, after which the daemon would otherwise disown them.
+const statementsNote = "statements.json"
+
+// recallStatements has the daemon disown, from now on, all that it has not said.
+func (s *Server) recallStatements() {
+	var saved map[string]mesh.Epoch
+	if err := s.readNote(statementsNote, &saved); err != nil {
+		s.config.Log.Warn("cannot recall the daemon's latest admissions, so they count once it has made them again", "error", err)
+	}
+	s.stated.mu.Lock()
+	defer s.stated.mu.Unlock()
+	s.stated.madeIn = map[string]mesh.Epoch{}
+	maps.Copy(s.stated.madeIn, saved)
+}
+
+// noteStatement is statements.note, and saves the result.
+func (s *Server) noteStatement(epoch mesh.Epoch, items []mesh.ItemID, withdrawn bool) {
+	_ = s.writeNote(statementsNote, s.stated.note(epoch, items, withdrawn)) // without it, a restart only delays them
+}
+
 // note takes copies that are about to be admitted, or withdrawn. It sorts them, so that each
-// part that is signed has the same copies at every try.
-func (s *statements) note(epoch mesh.Epoch, items []mesh.ItemID, withdrawn bool) {
+// part that is signed has the same copies at every try. It returns all that is remembered.
+func (s *statements) note(epoch mesh.Epoch, items []mesh.ItemID, withdrawn bool) map[string]mesh.Epoch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.madeIn == nil {
-		s.madeIn = map[string]mesh.Epoch{}
-	}
 	maps.DeleteFunc(s.madeIn, func(_ string, in mesh.Epoch) bool { return in+statementEpochs < epoch })
 	slices.SortFunc(items, catalog.CompareIDs)
 	for part := range slices.Chunk(items, batch.MaxAdmitted) {
@@ -42,6 +59,7 @@ func (s *statements) note(epoch mesh.Epoch, items []mesh.ItemID, withdrawn bool)
 		}
 		s.madeIn[a.Subject().String()] = epoch
 	}
+	return maps.Clone(s.madeIn)
 }
 
 // disown returns a refusal if a read tests an admission that another machine has made.

@@ -49,3 +49,18 @@ func TestADaemonThatDoesNotOwnUpDisownsNothing(t *testing.T) {
 		t.Errorf("the test gives %v", err)
 	}
 }
+
+func TestADaemonOwnsItsAdmissionAfterARestart(t *testing.T) {
+	o := startOwning(t)
+	o.remove(0)
+	o.serves(o.data[0])
+	o.expectAdmitted("after a read met a missing copy", o.id(0))
+	again := start(t, func(c *Config) { c.Store, c.Notes = o.config.Store, o.config.Notes })
+	again.newAdmitter(o.fakeVerdicts, o.admitter.schedule, o.admitter.log)
+	for lost, want := range map[mesh.ItemID]error{o.id(0): fetch.ErrMissing, o.id(1): fetch.ErrDisowned} {
+		_, _, err := fetcher.Testing(&batch.Admission{Items: []mesh.ItemID{lost}}).Challenge(t.Context(), again.source, o.id(0), 50_000, 0, 1)
+		if !errors.Is(err, want) {
+			t.Errorf("the test gives %v, want %v", err, want)
+		}
+	}
+}

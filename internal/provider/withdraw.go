@@ -114,7 +114,7 @@ func (a *admitter) withdraw(ctx context.Context, epoch mesh.Epoch, unread bool) 
 		return unproved
 	}
 	a.log.Info("lost copies are back; telling the auditors", "copies", len(ready), "epoch", epoch)
-	a.server.stated.note(epoch, ready, true)
+	a.server.noteStatement(epoch, ready, true)
 	if err := a.verdicts.Withdraw(ctx, ready); err != nil {
 		return err
 	}
