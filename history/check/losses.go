@@ -96,10 +96,18 @@ func lossCostsOnce(h *History, r *Result) {
 			c, p := of(was.ID), v.table.Providers[was.ID]
 			news := func(item string) bool { return !known.table.Lost[format.Copy{Item: item, Provider: p.ID}] }
 			if was.Lost > 0 && !c.late && c.dropped() == 0 && !slices.ContainsFunc(c.missing, news) && p.Runs > 0 {
-				r.expect(p.BadData == 0 && !p.Failed(), "epoch %d charges provider %d again for losses of epoch %d: %+v", v.Epoch, p.ID, known.Epoch, p)
+				r.expect(p.BadData == 0 && (!p.Failed() || h.staysFailed(v, p)), "epoch %d charges provider %d again for losses of epoch %d: %+v", v.Epoch, p.ID, known.Epoch, p)
 			}
 		}
 	}
+}
+
+// staysFailed reports whether a row only repeats the last failure of a provider that has lost every copy.
+// Nothing can be asked of it, so fewHarmNobody forbids it to pass.
+func (h *History) staysFailed(v *verdict, p format.Provider) bool {
+	was, _ := h.before(v, p.ID)
+	return !h.keeps(v, p.ID) && p.Challenges == 0 && p.Unverified &&
+		p.Standing == was.Standing && p.FailedEpochs == was.FailedEpochs && p.Score == was.Score
 }
 
 // intactItemsPass lets a copy be lost only if it was erased or refused. A simulated
