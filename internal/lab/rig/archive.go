@@ -3,12 +3,13 @@ package rig
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
@@ -40,15 +41,43 @@ func (m *Machine) runArchive(ctx context.Context) error {
 			continue
 		}
 	}
+	var steps []step
 	for _, act := range m.ActsOf(scenario.Archive) {
-		meanwhile, stop := context.WithTimeout(ctx, act.From.Time(m.Schedule).Sub(m.log.Now()))
+		steps = append(steps, step{
+			dueIn:          func() time.Duration { return act.From.Time(m.Schedule).Sub(m.log.Now()) },
+			run:            func() { m.change(ctx, folder, act) },
+			awaitsVerdicts: strings.HasPrefix(act.Run, "archive move "),
+		})
+	}
+	operate(ctx, steps, submit)
+	return nil
+}
+
+// step is one command of the archive's operator.
+type step struct {
+	dueIn          func() time.Duration
+	run            func()
+	awaitsVerdicts bool
+}
+
+// operate runs steps in order, and submits between them. A step that awaits verdicts goes on beside
+// the later ones. They would otherwise miss their faults, and after an outage verdicts need a submit.
+func operate(ctx context.Context, steps []step, submit func(context.Context)) {
+	var beside sync.WaitGroup
+	for _, s := range steps {
+		meanwhile, stop := context.WithTimeout(ctx, s.dueIn())
 		submit(meanwhile)
-		if stop(); m.reach(ctx, act.From) {
-			m.change(ctx, folder, act)
+		if stop(); !wait.For(ctx, s.dueIn()) {
+			break
+		}
+		if s.awaitsVerdicts {
+			beside.Go(func() { s.run(); submit(ctx) })
+		} else {
+			s.run()
 		}
 	}
 	submit(ctx)
-	return nil
+	beside.Wait()
 }
 
 // change runs an act's command among the members' records. If the act names
@@ -62,7 +91,7 @@ func (m *Machine) change(ctx context.Context, folder string, act *scenario.Act) 
 	cmd.Dir = m.dir
 	output, _ := cmd.CombinedOutput() // the exit code tells
 	signed, _ := filepath.Glob(filepath.Join(folder, "catalog/changes/*[0-9]"))
-	m.write(record.Event{Change: &record.Change{Args: args, Exit: cmd.ProcessState.ExitCode(), Output: fmt.Sprintf("%.600s", output), Signed: len(signed)}})
+	m.write(record.Event{Change: &record.Change{Args: args, Exit: cmd.ProcessState.ExitCode(), Output: string(output), Signed: len(signed)}})
 }
 
 // someItems returns the last of the items that the genesis gives a provider.
