@@ -119,3 +119,14 @@ func TestKnownBugAServerWhoseDiskIsMendedAsItRestartsGoesBack(t *testing.T) {
 	again := must(u.startAt(2, func(error) {}))
 	knownbug.Expect(t, again.Epoch < first.Epoch, "it used verdict %d, and then %d", first.Epoch, again.Epoch)
 }
+
+// Known issue (harm): A daemon or relay that can write nothing to its state folder can go back to an older verdict after
+// a restart, if its clock is so slow that this verdict seems current, and all servers that it reaches are behind.
+// To avoid it: Heed its warning, and set the clock before you restart it.
+func TestKnownBugAServerThatCanWriteNothingGoesBackUnderASlowClock(t *testing.T) {
+	u := newUnwritable(t)
+	first := must(u.startAt(3, func(error) {}))
+	u.skew.Store(int64(-time.Hour))
+	again, err := u.startAt(2, func(error) {})
+	knownbug.Expect(t, err == nil && again.Epoch < first.Epoch, "after verdict %d, verdict 2 gives the error %v", first.Epoch, err)
+}

@@ -82,18 +82,20 @@ func TestRestoreGivesBothAFileAndAnImportedPartOfIt(t *testing.T) {
 
 func TestRestoreChangesNothingThroughAHardLink(t *testing.T) {
 	t.Parallel()
-	f := archivetest.NewFixture(t, 2)
-	f.Write("diary", []byte("private"))
-	placeTwoCopies(f)
-	want, snapshot := describe(t, f.Data)["/diary"], t.TempDir()
-	check(t, errors.Join(os.Chmod(f.DataPath("diary"), 0o444), os.Chtimes(f.DataPath("diary"), time.Time{}, time.Unix(1e9, 0))))
-	live := describe(t, f.Data)["/diary"]
-	check(t, os.Link(f.DataPath("diary"), filepath.Join(snapshot, "diary")))
-	if got := restore(f, snapshot, false); got.Failed.Count != 0 || describe(t, snapshot)["/diary"] != want {
-		t.Errorf("%+v", got)
-	}
-	if got := describe(t, f.Data)["/diary"]; got != live {
-		t.Errorf("the file outside is %s, and was %s", got, live)
+	for mode, overwrite := range map[os.FileMode]bool{0o444: false, 0o400: true} { // only overwriting may open a file to more users
+		f := archivetest.NewFixture(t, 2)
+		f.Write("diary", []byte("private"))
+		placeTwoCopies(f)
+		want, snapshot := describe(t, f.Data)["/diary"], t.TempDir()
+		check(t, errors.Join(os.Chmod(f.DataPath("diary"), mode), os.Chtimes(f.DataPath("diary"), time.Time{}, time.Unix(1e9, 0))))
+		live := describe(t, f.Data)["/diary"]
+		check(t, os.Link(f.DataPath("diary"), filepath.Join(snapshot, "diary")))
+		if got := restore(f, snapshot, overwrite); got.Failed.Count != 0 || describe(t, snapshot)["/diary"] != want {
+			t.Errorf("%+v", got)
+		}
+		if got := describe(t, f.Data)["/diary"]; got != live {
+			t.Errorf("the file outside is %s, and was %s", got, live)
+		}
 	}
 }
 

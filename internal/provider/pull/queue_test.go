@@ -357,6 +357,19 @@ func TestTheStoresOwnCopyIsUsedAsFarAsItIsSound(t *testing.T) {
 	})
 }
 
+func TestAnExpiredAssignmentThatNobodyCancelsLeavesNoBytesInTheEnd(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.order(assign.Fetch, 0, 3*time.Second, "sound")
+		w.after(5*time.Second, 0, assign.Failed, assign.Expired)
+		time.Sleep(25 * time.Hour)
+		w.locked(func() {
+			if len(w.drafts)+len(w.stored) > 0 {
+				t.Error("bytes are left")
+			}
+		})
+	})
+}
+
 func TestAnAssignmentEndsWithItsTimeOrItsSignersAuthority(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.order(assign.Fetch, 0, 3*time.Second, "sound")
