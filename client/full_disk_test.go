@@ -121,12 +121,21 @@ func TestKnownBugAServerWhoseDiskIsMendedAsItRestartsGoesBack(t *testing.T) {
 }
 
 // Known issue (harm): A daemon or relay that can write nothing to its state folder can go back to an older verdict after
-// a restart, if its clock is so slow that this verdict seems current, and all servers that it reaches are behind.
+// a restart, if its clock is so slow that this verdict seems current, and all servers that it reaches are behind
+// and tell no later time.
 // To avoid it: Heed its warning, and set the clock before you restart it.
 func TestKnownBugAServerThatCanWriteNothingGoesBackUnderASlowClock(t *testing.T) {
 	u := newUnwritable(t)
 	first := must(u.startAt(3, func(error) {}))
+	date, behind := u.now().UTC().Format(http.TimeFormat), *u.offering(must(u.Published.Head(2))).handler.Load()
 	u.skew.Store(int64(-time.Hour))
-	again, err := u.startAt(2, func(error) {})
+	stale := newHost(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Date", date)
+		behind.ServeHTTP(w, r)
+	}))
+	options := client.Options{StateDir: filepath.Dir(u.lock), OnlyServers: true, Unrecorded: func(error) {}}
+	wantError(t, second(u.open(options, stale).Latest(t.Context())), client.ErrMayGoBack)
+	date = u.now().UTC().Format(http.TimeFormat)
+	again, err := u.open(options, stale).Latest(t.Context())
 	knownbug.Expect(t, err == nil && again.Epoch < first.Epoch, "after verdict %d, verdict 2 gives the error %v", first.Epoch, err)
 }
