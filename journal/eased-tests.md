@@ -1,7 +1,7 @@
 # Putting back the tests that were eased
 
 A review of the history listed tests that had come to ask less. This follows [an earlier comparison](weaker-tests.md).
-"Checker" and "second checker" are models that wrote neither form of the tests that they checked. "Fixer" is the model that fixed the code concerned.
+"Checker", "second checker" and "third checker" are models that wrote neither form of the tests that they checked. "Fixer" is the model that fixed the code concerned.
 A run is a single run unless a count is given. The second checker reviewed the first one's edits. Nobody has reviewed the second one's.
 
 | test | outcome | run or read | checked by |
@@ -77,4 +77,6 @@ A run is a single run unless a count is given. The second checker reviewed the f
 | `FuzzStandingMatchesBruteForce`, and the history checker's copy of the rule on late returns | Both follow a stricter rule: one second failure ends the excuse. | read | second checker |
 | the history checker's `loss-costs-once` | The old form was wrong. A provider with no copy left may keep its last failure, but only unchanged and unchallenged. | read before it was merged | second checker |
 | the laboratory's archive commands; the walk of the API's paths | A waiting move no longer delays later commands, and no scenario or limit changed. Only the new path of expired heads may also give 404. | read before they were merged | second checker |
+| `loss-costs-once`, as merged | It allows one more kind of row, which charges nothing new. In a record with only a sample of the items, one lost copy is taken for all. The row must still be unchallenged and unchanged. | its seven doctored records passed | third checker |
+| the laboratory's archive commands, as merged | As strict in rules and limits, and commands now meet their faults. `machines.yaml` passes because a later `submit` gives the archive's word. Its old failure showed [a real wait](bug-move-held-up-the-scenario.md), which has no known-bug test. | its unit test passed; no scenario was run | third checker |
 | every other test function and helper that changed from `1cde446b` to `30e5cbb5` | They are as strict, or follow a documented change of behaviour, or are known bugs that a fix has narrowed. | their changed lines were read, and not run | second checker |
