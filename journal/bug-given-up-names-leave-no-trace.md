@@ -14,6 +14,6 @@ A folder that has the whole head fills the gaps, but for paths that were importe
 
 **Cost.** While a gap is open, `restore` reads the whole history. The folder just before a gap is in doubt too, since nothing shows where its names ended.
 
-**Not covered.** A head that is given up whole leaves the snapshot before, with no doubt. Gaps that an earlier release made have no record, and a second lost pack can take a gap's record along.
+**Not covered.** Gaps that an earlier release made have no record. A head that is given up whole, and a second lost pack, got [a fix of their own](bug-given-up-head-leaves-no-doubt.md).
 
 **Tests.** `TestRestoreFailsForAFolderThatLostNamesUntilItIsImportedAgain` and `TestAnIntactBackupBringsBackLostNamesUnlessTheyWereDroppedSince`.

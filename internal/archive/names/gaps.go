@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 // A path in it stays in doubt until it is imported or dropped, or a folder that has the lost names fills the gap.
 type gap struct {
 	stretch
-	lost string // the history key of the snapshot that had the names
+	lost string // the history key of the snapshot that had the names, or the ID of its head if any path may be concerned
 	// opened and filled are numbers of snapshots. Filling a gap adds a second key, in which the latter is not 0.
 	opened, filled uint64
 	givenUp        moment
@@ -42,12 +43,26 @@ func decodeGap(key string) (g gap, err error) {
 	return g, r.Close()
 }
 
-// noteGaps records the stretches of a head's paths that could not be read.
-func (e *Edit) noteGaps(h *head, unread []stretch) {
+// noteGaps records the stretches of a snapshot's paths that could not be read.
+func (e *Edit) noteGaps(lost string, unread []stretch) {
 	now := moment{e.began.Seq, e.archive.Now().UnixNano()}
 	for _, s := range unread {
-		e.taken = append(e.taken, gap{stretch: s, lost: h.key(), opened: e.next.number, givenUp: now}.key())
+		e.taken = append(e.taken, gap{stretch: s, lost: lost, opened: e.next.number, givenUp: now}.key())
 	}
+}
+
+// doubtAll records a gap of all paths, for a head that is given up with nothing to show which of them it concerns.
+func (e *Edit) doubtAll(head mesh.ItemID) {
+	e.noteGaps(string(head[:]), []stretch{{"", afterAllKeys}})
+}
+
+// noteLostGaps doubts all paths if a head's own record of gaps cannot be read.
+func (e *Edit) noteLostGaps(h *head, log nametree.Tree) error {
+	unread, err := scanReadable([]nametree.Tree{log.At(h.history)}, gapPrefix, gapPrefix+afterAllKeys, func(string, []byte) error { return nil })
+	if len(unread) > 0 {
+		e.doubtAll(h.item.ID)
+	}
+	return err
 }
 
 // takeGaps takes over the gaps that can be read from the last of some histories.
@@ -121,7 +136,11 @@ func (e *Edit) fillGaps(ctx context.Context, h *head) error {
 	defer closeLog()
 	for _, g := range gaps {
 		hasItToo, err := log.At(h.history).Get(g.key())
-		if hasItToo == nil && err == nil {
+		switch {
+		case hasItToo != nil || err != nil:
+		case g.lost == string(h.item.ID[:]): // its names come when it is taken in, or with its other gaps
+			err = cmp.Or(e.takeGaps(log.At(h.history)), e.closeGap(g, log.At(h.paths), h.revision))
+		default:
 			err = eachSnapshot(log.At(h.history), g.lost, func(lost Snapshot) error { return e.fill(ctx, g, log.At(lost.paths), h.revision) })
 		}
 		if err != nil {
@@ -132,7 +151,6 @@ func (e *Edit) fillGaps(ctx context.Context, h *head) error {
 }
 
 // fill merges the names that a gap's snapshot had in it, but for the paths that were imported or dropped since.
-// It takes no name away. So the gap stays if it has a name from an earlier root, which that snapshot had dropped.
 func (e *Edit) fill(ctx context.Context, g gap, lost nametree.Tree, revision uint64) error {
 	all, err := e.View().scopes()
 	if err != nil {
@@ -152,10 +170,17 @@ func (e *Edit) fill(ctx context.Context, g gap, lost nametree.Tree, revision uin
 		whole = len(unread) == 0
 		return err
 	})
-	if err != nil {
+	if err != nil || !whole {
 		return err
 	}
-	_, err = g.scanVersions(e.paths(), func(versions []File) error {
+	return e.closeGap(g, lost, revision)
+}
+
+// closeGap records that a gap is filled. A backup takes no name away, so the gap stays if it has a name
+// from an earlier root, which the lost snapshot had dropped.
+func (e *Edit) closeGap(g gap, lost nametree.Tree, revision uint64) error {
+	whole := true
+	_, err := g.scanVersions(e.paths(), func(versions []File) error {
 		had, err := versionsAt(lost, versions[0].Path)
 		wasDropped := func(f File) bool { return f.Revision <= revision && !slices.ContainsFunc(had, f.SameContent) }
 		whole = whole && !slices.ContainsFunc(Current(versions), wasDropped)

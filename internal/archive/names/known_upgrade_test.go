@@ -34,3 +34,23 @@ func TestKnownBugAFolderThatVersion2ImportedByItselfKeepsItsOldFilesOnceItIsALin
 	got := folderThatBecomesALink(t, false, "cur")
 	knownbug.Expect(t, got != "/cur", "the tree is %q", got)
 }
+
+// See journal/bug-given-up-head-leaves-no-doubt.md.
+//
+// Known issue (harm): If an earlier release gave up lost names, `restore` gives old or too few files and exits with 0.
+// To avoid it: Import those folders again.
+func TestKnownBugNamesThatAnEarlierReleaseGaveUpLeaveNoDoubt(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	f.Write("first", []byte("first"))
+	placeTwoCopies(f)
+	older := f.KeepNames()
+	f.Write("second", []byte("second"))
+	placeTwoCopies(f)
+	head, _ := f.StoredNames()
+	older()
+	check(t, names.GiveUpWithoutGap(t.Context(), f.Archive, head))
+	f.WantNames("first")
+	err := names.Read(f.Archive, 0, func(v names.View) error { return v.CheckWhole(f.Data) })
+	knownbug.Expect(t, err == nil, "the check of a folder that lacks a name gives %v", err)
+}

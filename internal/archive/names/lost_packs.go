@@ -29,7 +29,7 @@ func (e *Edit) takeReadable(ctx context.Context, h *head) (gaps int, err error) 
 	defer closeLog()
 	ours, errOurs := countSnapshots([]nametree.Tree{e.from.paths.At(e.from.current.history)})
 	theirs, errTheirs := countSnapshots(e.historiesOf(h, log))
-	if err := cmp.Or(errOurs, errTheirs); err != nil {
+	if err := cmp.Or(errOurs, errTheirs, e.noteLostGaps(h, log)); err != nil {
 		return 0, err
 	}
 	if theirs <= ours || e.log.size > 0 { // the second means that the edit has taken in another head
@@ -95,7 +95,7 @@ func (e *Edit) continueLog(ctx context.Context, h *head) (gaps int, err error) {
 	mended.paths, lostPaths, errs[0] = e.copyReadable(ctx, paths)
 	mended.history, lostHistory, errs[1] = e.copyReadable(ctx, history)
 	mended.converted, _, errs[2] = e.copyReadable(ctx, withOwn(withEarlier(theirs, nil, h.converted), own.paths.At(own.current.converted)))
-	e.noteGaps(h, lostPaths)
+	e.noteGaps(h.key(), lostPaths)
 	n := &e.next
 	n.paths, n.history, n.converted, n.fallbacks = mended.paths, mended.history, mended.converted, h.fallbacks
 	n.revision, from.paths = max(n.revision, h.revision+1), e.paths()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
@@ -28,7 +29,7 @@ func (e *Edit) salvage(ctx context.Context, h *head) (gaps int, err error) {
 		return err
 	})
 	if e.from.lists(h) { // otherwise no user was told that the mesh has those names
-		e.noteGaps(h, unread)
+		e.noteGaps(h.key(), unread)
 	}
 	return len(unread), cmp.Or(err, e.takeGaps(e.historiesOf(h, theirs)...))
 }
@@ -60,6 +61,9 @@ func (e *Edit) giveUp(ctx context.Context, m archive.Marker) (gaps int, err erro
 		return 0, err
 	}
 	if h == nil {
+		if !slices.Contains(e.next.replaces, m.Head) { // or a later head has its names
+			e.doubtAll(m.Head)
+		}
 		e.next.replaces = append(e.next.replaces, m.Head)
 		return 1, e.findOrphans(m.Seq)
 	}

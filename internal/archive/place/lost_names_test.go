@@ -77,3 +77,66 @@ func TestAnIntactBackupBringsBackLostNamesUnlessTheyWereDroppedSince(t *testing.
 		}
 	}
 }
+
+// loseNewestHead gives up the head that added a second file to the folder "work", in a folder that has the head before.
+// It returns what puts the intact names back.
+func loseNewestHead(t *testing.T) (f *archivetest.Fixture, backup func()) {
+	f = archivetest.NewFixture(t, 2)
+	f.Write("work/first", []byte("first"))
+	placeTwoCopies(f)
+	older := f.KeepNames()
+	f.Write("work/second", []byte("second"))
+	placeTwoCopies(f)
+	head, _ := f.StoredNames()
+	backup = f.KeepNames()
+	hide(f, head)
+	older()
+	must(names.Drop(t.Context(), f.Archive, head.String()))
+	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	check(t, fetchNames(f))
+	return f, backup
+}
+
+func TestRestoreFailsAfterAWholeHeadIsGivenUpUntilAnImportOrABackupMendsIt(t *testing.T) {
+	for _, mend := range []string{"import", "backup"} {
+		f, backup := loseNewestHead(t)
+		if count, succeeds := restoreOf(f, "work", 0); succeeds || count != 1 {
+			t.Errorf("restore gives %d files, and succeeds: %v", count, succeeds)
+		}
+		if mend == "import" {
+			f.Reimport()
+		} else {
+			check(t, os.RemoveAll(f.Data))
+			backup()
+			check(t, names.Recover(t.Context(), f.Archive, f.How.Fetcher))
+		}
+		must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+		check(t, fetchNames(f))
+		if count, succeeds := restoreOf(f, "work", 0); !succeeds || count != 2 {
+			t.Errorf("after the %s, restore gives %d files, and succeeds: %v", mend, count, succeeds)
+		}
+	}
+}
+
+func TestASecondLostPackDoesNotHideTheFirstLoss(t *testing.T) {
+	for back := 1; back <= 2; back++ { // the history is at the end of the log
+		f, _ := losePartOfWide(t)
+		head, packs := f.StoredNames()
+		backup := f.KeepNames()
+		hide(f, packs[len(packs)-back])
+		if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
+			t.Fatalf("fetching: %v", err)
+		}
+		must(names.Drop(t.Context(), f.Archive, head.String()))
+		if count, succeeds := restoreOf(f, "wide", 0); succeeds {
+			t.Errorf("without pack %d from the end, restore succeeds with %d files of %d", back, count, filesInWide)
+		}
+		must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+		backup()
+		check(t, names.Recover(t.Context(), f.Archive, f.How.Fetcher))
+		_, wide := restoreOf(f, "wide", 0)
+		if _, apart := restoreOf(f, "apart", 0); wide || !apart {
+			t.Errorf("with that pack back, restore succeeds for the folder that lacks names: %v, and for the other: %v", wide, apart)
+		}
+	}
+}
