@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
 	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // The receipt is signed by the author, a liar and an auditor that then loses its log. The author is slow from then on.
@@ -87,4 +88,39 @@ func TestACertificateEndsTheWaitForSeals(t *testing.T) {
 	if s := n.m.Status(w.clock(n)); s.Phase != CatchingUp || s.Waits {
 		t.Errorf("its status is %+v", s)
 	}
+}
+
+// The receipt is signed by the author, a liar and an auditor that is then put back from a backup. See journal/limit-unnoticed-old-disk.md.
+//
+// Known issue (harm): An auditor whose folder was put back from a backup seals without the reports that it has acknowledged since, unless a peer shows it the loss.
+// Together with `f` liars, it can get such a report left out of the verdict.
+// To avoid it: Start a restored auditor only after the epoch in which it stopped has a verdict.
+func TestKnownBugFLiarsAndACopiedFolderCanLoseAnAcknowledgedReport(t *testing.T) {
+	w := newWorld(t, 4, 2).stamped()
+	restored, author, bystander, liar := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]
+	restored.mute, bystander.mute, liar.mute, liar.faulty = true, true, true, true
+	slow := false
+	w.tamper = func(from, to *node, p Packet) exchange.Message {
+		if slow && from == author || to == bystander && p.Message.Kind() == exchange.KindBatch {
+			return nil
+		}
+		return p.Message
+	}
+	w.startAll().runUntil(time.Second)
+	restore := w.backUp()
+	if w.runUntil(12 * time.Second); len(w.receipts) != 1 {
+		t.Fatalf("there are %d receipts", len(w.receipts))
+	}
+	acknowledged := w.receipts[0].Batch
+	slow, liar.log, w.receipts = true, nil, nil // or the world's own check would end the test
+	w.restart(liar)
+	w.crash(restored)
+	restore(restored)
+	w.start(restored)
+	w.runUntil(w.cutoff(1) + 15*time.Second)
+	if restored.stamp.MarkedTo == 0 {
+		t.Fatal("the folder was not marked")
+	}
+	lost := bystander.base.Epoch >= 1 && !w.sets[1].Includes(acknowledged.Author, acknowledged.Slot, acknowledged.ID(w.id))
+	knownbug.Expect(t, lost, "verdict 1 lacks a batch that has a receipt")
 }

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pierrec/lz4/v4"
+
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
@@ -21,6 +23,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
@@ -95,4 +98,26 @@ func TestAFileThatIsWrittenToWhileItIsReadIsNotListed(t *testing.T) {
 	check(t, errors.Join(os.WriteFile(path, []byte("old"), 0o600), os.Chtimes(path, time.Time{}, time.Unix(1e9, 0))))
 	ctx := meddler{context.Background(), func() { check(t, os.WriteFile(path, []byte("new"), 0)) }}
 	wantError(t, files.HashFile(ctx, &names.File{Path: path, Size: 3}), "changed while it was read")
+}
+
+// A record says that its file was searched, but not for which formats. See journal/bug-key-in-lz4-and-7z.md.
+//
+// Known issue (harm): `import` does not report a secret key in an unchanged `.7z` or `.lz4` file that an earlier release imported, and may have published.
+// To avoid it: `touch` such files, and import them again.
+func TestKnownBugAKeyThatAnEarlierSearchMissedIsNotReported(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	var packed bytes.Buffer
+	w := lz4.NewWriter(&packed)
+	must(w.Write(must(os.ReadFile(f.Path(archive.KeyFile)))))
+	check(t, w.Close())
+	id, path, size := f.Write("key.lz4", packed.Bytes()), f.DataPath("key.lz4"), uint64(packed.Len())
+	check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
+	f.PutNames(names.File{Path: path, ID: id, Size: size, Mode: 0o100644, Modified: 1e18, Stamp: stamp.Of(path, must(os.Stat(path))), Searched: true})
+	unchanged := f.Reimport()
+	check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9+1, 0)))
+	if touched := f.Reimport(); touched.Refused.Count != 1 {
+		t.Fatalf("once the file is touched: %+v", touched)
+	}
+	knownbug.Expect(t, unchanged.Refused.Count == 0, "import refuses %d files", unchanged.Refused.Count)
 }

@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // copiesOf reads one copy from each word: a state's name, after "-" if it is leaving or "+" if it is proved.
@@ -133,4 +135,17 @@ func TestNoSequenceOfStepsGivesUpANeededCopyAndCalmEndsWithTheWantedNumber(t *te
 			t.Fatalf("seed %d: wanting %d ended with %+v", seed, wanted, copies)
 		}
 	}
+}
+
+// A new copy waits for room in the list, and a release waits for the new copy. See journal/bug-leads-without-tests.md.
+//
+// Known issue (harm): An item that lists 64 holders is not repaired, even if all but one of them have lost it.
+// To avoid it: Ask for at most 32 copies.
+func TestKnownBugAnItemWithAFullListOfHoldersIsNotRepaired(t *testing.T) {
+	copies := copiesOf(append([]string{"+good"}, slices.Repeat([]string{"lost"}, catalog.MaxHolders-1)...)...)
+	if step := Item(copies[:len(copies)-1], 2); step.Add != 1 {
+		t.Fatalf("with room for a holder, the step is %+v", step)
+	}
+	step := Item(copies, 2)
+	knownbug.Expect(t, step.Add+step.Prove+len(step.Release) == 0, "the step is %+v", step)
 }

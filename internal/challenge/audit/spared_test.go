@@ -279,3 +279,42 @@ func TestKnownBugASplitOfTheLastTwoSlotsKeepsADeadProviderDisputed(t *testing.T)
 	})
 	knownbug.Expect(t, disputed, "it is only disputed")
 }
+
+// See journal/bug-dead-paid-after-break.md.
+//
+// Known issue (harm): Auditors that restart before they have signed any slot of a split forget it. A sound provider that the split cuts off for longer is then failed.
+func TestKnownBugARestartInTheFirstSlotOfASplitForgetsIt(t *testing.T) {
+	failedAfter := func(restart float64) (failed bool) {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.offIn2(1, 1.5, 6.5)
+			r.splitIn2(1.5, 1.8)
+			r.powerCutIn2(restart, restart+0.35) // so that slot is never signed
+			failed = r.rowIn2().ProvenFailed()
+		})
+		return failed
+	}
+	if failedAfter(2.85) {
+		t.Fatal("the provider is failed after restarts in the next slot too")
+	}
+	knownbug.Expect(t, failedAfter(1.85), "the provider is failed")
+}
+
+// See journal/bug-dead-paid-after-break.md.
+//
+// Known issue (harm): Two rounds of restarts of the auditors, up to about a slot apart, can pass for a split. A provider that is then off for half of the epoch is only disputed.
+// To avoid it: Leave three slots between rounds of restarts.
+func TestKnownBugTwoRoundsOfRestartsPassForASplit(t *testing.T) {
+	disputedAfter := func(second float64) (disputed bool) {
+		withRig(t, 4, 5, 5, func(r *rig) {
+			r.offIn2(1, 1.1, 6)
+			r.restartIn2(1.2)
+			r.restartIn2(second)
+			disputed = r.rowIn2().Disputed
+		})
+		return disputed
+	}
+	if disputedAfter(4.2) {
+		t.Fatal("it is only disputed with three slots between the rounds too")
+	}
+	knownbug.Expect(t, disputedAfter(1.6), "it is only disputed")
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // servedMesh is a published mesh with two providers, and a client of it.
@@ -103,4 +104,24 @@ func TestAnArchivesKeysFromBeforeItFoundedAnewAreNoOtherUsers(t *testing.T) {
 			t.Errorf("it is told %q, and pruning gives %v", advice, folder.OnlyFor(own...))
 		}
 	}
+}
+
+// See journal/bug-rotated-key-looks-foreign.md.
+//
+// Known issue (delay): A daemon that saw no verdict between `rotate-key` and a founding anew takes the earlier key for another archive's.
+// It does not prune, and its owner is told to keep the store after leaving.
+// To avoid it: Remove the files that the message names.
+func TestKnownBugARotationThatTheDaemonMissedMakesItsStoreLookShared(t *testing.T) {
+	m := serveMesh(t)
+	v := m.next(t)
+	leaver, err := v.Provider(t.Context(), 1)
+	noError(t, err)
+	folder, own := filledFolder(t), append(meshUsers(m.Genesis), folderstore.KeyUser(leaver.Key))
+	noError(t, folder.Enter(own...))
+	if advice, mayDelete := farewell(t.Context(), m.Genesis, v, leaver, folder.String()); !mayDelete {
+		t.Fatalf("with no earlier key it is told %q", advice)
+	}
+	noError(t, folder.Enter(folderstore.ArchiveUser(meshtest.Key("earlier").Public().Sign)))
+	advice, mayDelete := farewell(t.Context(), m.Genesis, v, leaver, folder.String())
+	knownbug.Expect(t, !mayDelete, "it is told %q, and pruning gives %v", advice, folder.OnlyFor(own...))
 }
