@@ -2,7 +2,6 @@ package names
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -124,70 +123,4 @@ func (v View) CheckWhole(path string) error {
 		}
 	}
 	return nil
-}
-
-// fillGaps takes lost names from a head, if the cache has all of it, as a backup may.
-func (e *Edit) fillGaps(ctx context.Context, h *head) error {
-	gaps, err := openGaps(e.View().history, 0)
-	if len(gaps) == 0 || err != nil || !isComplete(e.archive, h) || isOtherChain(e.archive, h.chain) {
-		return err
-	}
-	log, closeLog := openPaths(e.archive, h)
-	defer closeLog()
-	for _, g := range gaps {
-		hasItToo, err := log.At(h.history).Get(g.key())
-		switch {
-		case hasItToo != nil || err != nil:
-		case g.lost == string(h.item.ID[:]): // its names come when it is taken in, or with its other gaps
-			err = cmp.Or(e.takeGaps(log.At(h.history)), e.closeGap(g, log.At(h.paths), h.revision))
-		default:
-			err = eachSnapshot(log.At(h.history), g.lost, func(lost Snapshot) error { return e.fill(ctx, g, log.At(lost.paths), h.revision) })
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// fill merges the names that a gap's snapshot had in it, but for the paths that were imported or dropped since.
-func (e *Edit) fill(ctx context.Context, g gap, lost nametree.Tree, revision uint64) error {
-	all, err := e.View().scopes()
-	if err != nil {
-		return err
-	}
-	since, whole := scopes{}, true
-	for _, s := range g.scopesSince(all) {
-		since[s.root] = append(since[s.root], s)
-	}
-	err = e.replay(ctx, true, func(visit func(string, []File, []File) error) error {
-		unread, err := g.scanVersions(lost, func(versions []File) error {
-			if _, decided := since.last(versions[0]); decided {
-				return nil
-			}
-			return visit(versions[0].Path, nil, versions)
-		})
-		whole = len(unread) == 0
-		return err
-	})
-	if err != nil || !whole {
-		return err
-	}
-	return e.closeGap(g, lost, revision)
-}
-
-// closeGap records that a gap is filled. A backup takes no name away, so the gap stays if it has a name
-// from an earlier root, which the lost snapshot had dropped.
-func (e *Edit) closeGap(g gap, lost nametree.Tree, revision uint64) error {
-	whole := true
-	_, err := g.scanVersions(e.paths(), func(versions []File) error {
-		had, err := versionsAt(lost, versions[0].Path)
-		wasDropped := func(f File) bool { return f.Revision <= revision && !slices.ContainsFunc(had, f.SameContent) }
-		whole = whole && !slices.ContainsFunc(Current(versions), wasDropped)
-		return err
-	})
-	if g.filled = e.next.number; whole {
-		e.taken = append(e.taken, g.key())
-	}
-	return err
 }
