@@ -88,7 +88,7 @@ func TestRegularDataThatLooksLikeGitObjectsIsNotRefused(t *testing.T) {
 
 // The file is a key with a seed of zeros, as `7z a -m0=ppmd` packs it.
 //
-// Known issue (harm): `import` and `place` publish a secret key under compression that they do not know, such as a `.7z` file with a method other than LZMA or LZMA2, lz4's legacy format, or zstd with a dictionary.
+// Known issue (harm): `import` and `place` publish a secret key under compression that they do not know, such as a `.7z` file with a filter such as delta or a method other than LZMA or LZMA2, lz4's legacy format, or zstd with a dictionary.
 // So they do in the last block of a compressed file that was cut short, or if a Git pack has the key only as its difference from a file with no key.
 // To avoid it: Keep keys, and backups of them, out of the folders that you import.
 func TestKnownBugAKeyUnderOtherCompressionIsNotFound(t *testing.T) {

@@ -55,7 +55,9 @@ type member struct {
 	inner   *layer
 	written uint64 // to inner
 	offset  uint64 // in outer, of the start of pending
+	end     uint64 // in outer, of the packed data, if a header gives that
 	pending []byte
+	ranOut  bool                // whether a read has met the end of outer
 	wait    func(struct{}) bool // returns when there is more input, or false if none will come
 	resume  func() (struct{}, bool)
 	stop    func()
@@ -82,6 +84,7 @@ func (m *member) feed(p []byte) bool {
 // Read gives the decoder what was fed.
 func (m *member) Read(p []byte) (int, error) {
 	if m.outer.result != nil || len(m.pending) == 0 && !m.wait(struct{}{}) {
+		m.ranOut = true
 		return 0, io.EOF
 	}
 	n := copy(p, m.pending)
@@ -91,6 +94,9 @@ func (m *member) Read(p []byte) (int, error) {
 
 // position returns the offset in the outer layer of the next byte that m.in will give.
 func (m *member) position() uint64 { return m.offset - uint64(m.in.Buffered()) }
+
+// isCutShort reports whether the decoder has used up an input that stops before its stated end.
+func (m *member) isCutShort() bool { return m.ranOut && m.in.Buffered() == 0 && m.offset < m.end }
 
 // unpack runs until the member ends or fails to decode. Failing is no error: any data may
 // have a signature by chance.
@@ -138,7 +144,7 @@ func (m *member) withWindow(wanted uint64, decode func(window uint64) (ended boo
 	s.windows += window
 	ended := decode(window)
 	s.windows -= window
-	if !ended && window < wanted && m.written-before > window/2 { // a decoder may hold back its last output
+	if !ended && !m.isCutShort() && window < wanted && m.written-before > window/2 { // a decoder may hold back its last output
 		s.finish(ErrUnsearchable)
 	}
 	return ended

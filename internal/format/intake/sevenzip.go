@@ -20,13 +20,14 @@ func unpack7z(m *member) bool {
 		return false
 	}
 	const startsLZMA, mostPerByte = 0, 8 << 10
-	for end := m.position() + binary.LittleEndian.Uint64(header[12:]); m.position() < end; {
-		next, err := m.in.Peek(1)
-		if err != nil {
+	var zeros [16]byte // stored ones would decode as LZMA, very slowly; no encoder begins so
+	for m.end = m.position() + binary.LittleEndian.Uint64(header[12:]); m.position() < m.end; {
+		next, _ := m.in.Peek(len(zeros))
+		if bytes.HasPrefix(zeros[:], next) { // or nothing is left
 			break
 		}
 		if next[0] == startsLZMA {
-			m.withWindow(min(end-m.position(), maxWindow/mostPerByte)*mostPerByte, m.copyLZMA)
+			m.withWindow(min(m.end-m.position(), maxWindow/mostPerByte)*mostPerByte, m.copyLZMA)
 			break
 		}
 		if !m.copyLZMA2(lzma.MaxDictCap, nil) {
