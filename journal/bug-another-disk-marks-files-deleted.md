@@ -8,7 +8,7 @@
 
 **Fix.** A folder's record has a stamp of its disk: the file system's ID, and the inode and birth time of the mount's top. If that has changed, the folder is left out whole, and `import` exits with 1.
 A stamp can also change innocently, as for a snapshot or a replaced disk. So a disk is accepted if it has one of the very same files, by inode and times, or all of them with their sizes and times.
-Where stamps say nothing, as between two network mounts, off Linux, or for records of the last release, a disk is refused if none of its files is left.
+Where stamps say nothing, as between two network mounts, off Linux, or for records of the last release, a disk was at first refused only if none of its files was left; see also [shares that the last release imported](bug-wrong-share-after-upgrade.md).
 A device without birth times, such as a FAT card, needs one file with its size and time, since cameras reuse names.
 
 **Two later finds,** by an independent test of this fix, by a model. A folder imported from the second disk passed as proof that the first was there.

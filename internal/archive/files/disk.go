@@ -120,7 +120,7 @@ func (c diskChange) proof(folder string, inode uint64) *proof {
 	case c.is.swappable:
 		return &proof{hasSizeAndTime, hasSizeAndTime}
 	case c.was.stamp != c.is.stamp: // an earlier release recorded none
-		return &proof{isThere, isThere}
+		return &proof{hasSizeAndTime, isThere}
 	case folder == c.is.mount, inode != 0 && inode != c.is.folderInode(folder): // the stamp says too little
 		return &proof{hasSizeAndTime, isThere}
 	}

@@ -217,3 +217,20 @@ func TestACardIsKnownByItsNewerFilesOnceTheFirstAreDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestAPathInCommonDoesNotVouchForAShareThatTheLastReleaseImported(t *testing.T) {
+	t.Cleanup(files.MakeDisksAlike(false))
+	f := archivetest.NewFixture(t, 0)
+	swap := mountAt(f, "share")
+	f.Write("share/a", []byte("a"))
+	f.Write("share/common", []byte("first"))
+	importPaths(f, "share")
+	folder := archivetest.Entries(f.Archive)[0]
+	folder.Stamp, folder.Device = "", 0
+	f.PutNames(folder)
+	swap()
+	f.Write("share/common", []byte("another"))
+	if got := importPaths(f, "share"); got.Unreadable.Count != 1 || got.NewItems != 0 || got.Deleted.Count != 0 {
+		t.Errorf("%+v", got)
+	}
+}

@@ -22,7 +22,7 @@ type inode struct {
 
 func inodeOf(f names.File) inode {
 	number := f.Stamp[strings.LastIndexByte(f.Stamp, '-')+1:] // see stamp.Of
-	return inode{f.Device, number, f.ID, f.ModTime().UnixNano(), f.Mode, f.ACL, f.Attributes}
+	return inode{f.Line().Device, number, f.ID, f.ModTime().UnixNano(), f.Mode, f.ACL, f.Attributes}
 }
 
 // linkedFiles has one device for each file that some import found with several names, under each way to know that file.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
@@ -43,16 +44,23 @@ func TestHardLinksThatSeveralImportsFoundAreRestoredAsOneFile(t *testing.T) {
 
 // linkedAfterRenumbering imports two names of a file under different numbers of its device, and reports whether they are restored as one file.
 func linkedAfterRenumbering(t *testing.T, inSubvolume bool) bool {
+	return linkedAfter(t, func(beforeReboot *names.File) {
+		beforeReboot.Device++
+		if inSubvolume {
+			beforeReboot.SetDevice(beforeReboot.Line().Device, 0)
+		}
+	})
+}
+
+// linkedAfter is linkedAfterRenumbering for any change to the record of the first import.
+func linkedAfter(t *testing.T, change func(*names.File)) bool {
 	f := archivetest.NewFixture(t, 2)
 	f.Write("a", []byte("a"))
 	check(t, os.Link(f.DataPath("a"), f.DataPath("b")))
 	importPaths(f, "a")
-	beforeReboot := archivetest.Entries(f.Archive)[0]
-	beforeReboot.Device++
-	if inSubvolume {
-		beforeReboot.SetDevice(beforeReboot.Line().Device, 0)
-	}
-	f.PutNames(beforeReboot)
+	first := archivetest.Entries(f.Archive)[0]
+	change(&first)
+	f.PutNames(first)
 	importPaths(f, "b")
 	restored(f, "", false)
 	target := t.TempDir()
@@ -78,4 +86,11 @@ func TestHardLinksStayOneFileIfTheDeviceWasRenumberedBetweenTheirImports(t *test
 func TestKnownBugHardLinksInASubvolumeStayApartIfItWasRenumberedBetweenTheirImports(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, !linkedAfterRenumbering(t, true), "they are two files")
+}
+
+func TestHardLinksStayOneFileIfAnEarlierReleaseImportedOneOfThem(t *testing.T) {
+	t.Parallel()
+	if !linkedAfter(t, func(first *names.File) { first.Device = first.Line().Device }) {
+		t.Error("they are two files")
+	}
 }
