@@ -32,9 +32,22 @@ type Member struct {
 
 // Members returns a version's members.
 func Members(v *catalog.Version) (map[mesh.ProviderID]Member, error) {
-	return readRecords[mesh.ProviderID](v, kindMember, func(r *wire.Reader) Member {
-		return Member{r.Uint32(), r.Uint(), r.Bool(), r.Uint32(), int64(r.Uint()), r.Bool(), r.Bool(), r.Bool(), r.Left() > 0 && r.Bool()}
-	})
+	return readRecords[mesh.ProviderID](v, kindMember, readMember)
+}
+
+func readMember(r *wire.Reader) Member {
+	return Member{r.Uint32(), r.Uint(), r.Bool(), r.Uint32(), int64(r.Uint()), r.Bool(), r.Bool(), r.Bool(), r.Left() > 0 && r.Bool()}
+}
+
+// FindMember returns one member to a reader that has only proofs of the catalog. It is zero if there is none.
+func FindMember(nearest Nearest, id mesh.ProviderID) (Member, error) {
+	record, err := findRecord(nearest, kindMember, uint32(id))
+	if err != nil || record == nil {
+		return Member{}, err
+	}
+	r := wire.NewReader("member in the catalog", record)
+	m := readMember(r)
+	return m, r.Err()
 }
 
 // PutMember writes a member.

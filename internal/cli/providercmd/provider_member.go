@@ -194,7 +194,7 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL {
 		n.watchOtherAddress(ctx, v)
 	}
-	if n.retired = n.retired && state.Leaving(); v.row == nil && !n.retired {
+	if n.retired = n.retired && state.Leaving() && v.row == nil && !state.MayReturnAfter(v.CatalogVersion()); v.row == nil && !n.retired {
 		n.watchRetirement(ctx, v.Verdict, state)
 	}
 }
@@ -230,7 +230,7 @@ func (n *memberNews) watchRetirement(ctx context.Context, v *client.Verdict, sta
 	case row == nil || row.Standing != client.Retired:
 	case !state.Leaving():
 		_, _ = n.member.Update(func(s *member.State) { s.RetiredIn(v.CatalogVersion(), time.Now()) })
-	case hasLeft(ctx, n.verdicts.client, v, row):
+	case hasLeftForGood(ctx, n.verdicts.client, v, row, state):
 		n.retired = true
 		advice, _ := farewell(ctx, n.verdicts.client.Genesis(), v, row, n.store.dir)
 		n.config.Log.Info(advice)

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/member"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
 	"github.com/auditmesh/auditmesh/internal/system/httpd"
 	"github.com/auditmesh/auditmesh/internal/system/port"
@@ -82,7 +83,11 @@ func (d shownDaemon) Standing(ctx context.Context) (page.Standing, error) {
 		return page.Standing{}, err
 	}
 	reasons := explain.Reasons(v.row, v.RosterSize)
-	if hasLeft(ctx, d.verdicts.client, v.Verdict, v.row) {
+	var state member.State
+	if d.member != nil {
+		state, err = d.member.State()
+	}
+	if err == nil && hasLeftForGood(ctx, d.verdicts.client, v.Verdict, v.row, state) {
 		advice, _ := farewell(ctx, d.verdicts.client.Genesis(), v.Verdict, v.row, d.store.dir)
 		reasons = []string{advice}
 	}

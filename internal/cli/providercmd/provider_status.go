@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
@@ -65,7 +66,7 @@ func (f *memberFlags) status(ctx context.Context) (*memberStatus, error) {
 	if s.Epoch = v.Epoch; s.Row == nil {
 		return s, nil
 	}
-	if hasLeft(ctx, f.client, v, s.Row) && !state.MayReturnAfter(v.CatalogVersion()) {
+	if hasLeftForGood(ctx, f.client, v, s.Row, state) {
 		s.Farewell, s.MaySwitchOff = farewell(ctx, f.client.Genesis(), v, s.Row, f.dir)
 	}
 	account, err := v.Account(ctx, s.Row.ID)
@@ -85,6 +86,16 @@ func listedRow(ctx context.Context, v *client.Verdict, folder *member.Folder, st
 		return nil, fmt.Errorf("the archive lists another key for %q than the one in %s", state.Name, folder.Path(member.KeyFile))
 	}
 	return row, err
+}
+
+// hasLeftForGood reports whether a provider holds nothing, and gets nothing unless a person asks for that. Only then is it told farewell.
+func hasLeftForGood(ctx context.Context, c *client.Client, v *client.Verdict, row *client.Provider, state member.State) bool {
+	if state.MayReturnAfter(v.CatalogVersion()) || !hasLeft(ctx, c, v, row) {
+		return false
+	}
+	// One that has vanished is listed again when its daemon starts. One that is still leaving may have another provider's copies in its store.
+	record, err := settings.FindMember(nearestIn(ctx, v), row.ID)
+	return err == nil && !record.Vanished && !record.Leaving
 }
 
 // hasLeft reports whether a provider is retired, and is not challenged in v's epoch or any later one. row is from v, or nil.
@@ -141,7 +152,9 @@ func (s *memberStatus) print(w io.Writer) {
 	printRequests(w, s.Requests)
 	if s.Farewell != "" {
 		fmt.Fprintf(w, "\n%s\n", display.Printable(s.Farewell))
-	} else if s.Leaving() {
+	} else if join := s.Last(member.Join); s.Leaving() && (join == nil || join.Outcome.Final()) {
 		fmt.Fprintln(w, "\nThis provider is leaving. Keep it running while its copies move to others.")
+	} else if s.Leaving() || s.Row != nil && s.Row.Standing == client.Retired {
+		fmt.Fprintln(w, "\nThis provider may be given copies again, so keep its store. To leave for good, run 'auditmesh provider leave'.")
 	}
 }

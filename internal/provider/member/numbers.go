@@ -72,6 +72,9 @@ func (s *State) answeredAt(now time.Time, number uint64, answer request.Answer) 
 
 // answered records the archive's verified answer to the request with a number.
 func (s *State) answered(number uint64, answer request.Answer) {
+	if answer.Last > s.LastNumber || answer.Outcome.Final() && !s.Leaving() { // the daemon's own requests do not undo a leave
+		s.AnsweredIn = max(s.AnsweredIn, answer.Catalog)
+	}
 	if answer.Last > s.LastNumber {
 		s.giveUpBefore(answer)
 	}

@@ -30,7 +30,7 @@ const (
 type State struct {
 	// Reception is the URL that takes them.
 	Reception string `json:"reception"`
-	// Mesh is the one whose changes JoinedIn and URLIn count.
+	// Mesh is the one whose changes JoinedIn, URLIn and AnsweredIn count.
 	Mesh mesh.Hash `json:"mesh,omitzero"`
 	// Name is empty until the archive has let the provider join, which change JoinedIn of the catalog shows.
 	Name     string `json:"name,omitempty"`
@@ -40,6 +40,8 @@ type State struct {
 	Fixed bool   `json:"fixed,omitempty"`
 	// URLIn is the change that shows the provider in service at that address.
 	URLIn uint64 `json:"url_in,omitempty"`
+	// AnsweredIn is a change that shows the effect of every request that may have listed the provider again, even if its answer was lost.
+	AnsweredIn uint64 `json:"answered_in,omitempty"`
 	// Capacity is the last that the archive granted.
 	Capacity uint64 `json:"capacity,omitempty"`
 	// Network is where the reception last saw this machine.
@@ -126,12 +128,13 @@ func (s *State) Leaving() bool {
 	return r != nil && r.Outcome == request.Done && *r.Change.Leave
 }
 
-// MayReturnAfter reports whether a provider that a change shows retired unasked has been listed again since, or is asking for that.
+// MayReturnAfter reports whether a provider that a change shows retired may have been listed again since, or is asking for that.
 func (s *State) MayReturnAfter(change uint64) bool {
-	asks := func(r Request) bool {
-		return (r.Topic == Address || r.Topic == Leave && !*r.Change.Leave) && !r.Outcome.Final()
+	undecided := func(r Request) bool {
+		// A request to leave may have replaced one to stay, which was granted.
+		return !r.Outcome.Final() && (r.Topic == Join || r.Topic == Leave || r.Topic == Address && !s.Leaving())
 	}
-	return !s.Leaving() && (change < s.URLIn || slices.ContainsFunc(s.Requests, asks))
+	return change < max(s.JoinedIn, s.URLIn, s.AnsweredIn) || slices.ContainsFunc(s.Requests, undecided)
 }
 
 // HasFixedURL reports whether the user has chosen the address that is listed, or that is being asked for.
@@ -197,7 +200,9 @@ func (s *State) inMesh(id mesh.Hash, began time.Time) {
 	if !isOwn(cmp.Or(s.Last(Address), s.Last(Join))) {
 		s.URLIn = 0
 	}
-	s.Mesh = id
+	if s.Mesh != id {
+		s.Mesh, s.AnsweredIn = id, 0
+	}
 }
 
 // ReceptionIn takes the reception's URL from a change of the catalog, unless an invitation may have given a newer one.

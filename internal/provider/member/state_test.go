@@ -128,3 +128,18 @@ func TestAProviderThatTakesBackItsLeaveDoesNotCountAsGone(t *testing.T) {
 		t.Errorf("while it asks: %v; by the old verdict: %v; by a later one: %v", asking, s.MayReturnAfter(5), s.MayReturnAfter(6))
 	}
 }
+
+func TestALeaveCountsOnlyFromTheChangeThatGrantedIt(t *testing.T) {
+	s := State{Name: "ann", URL: "http://ann.example.org", URLIn: 2}
+	for _, leave := range []bool{false, true} { // the answer to the first is lost
+		s.Ask(Request{Topic: Leave, Change: request.Change{Leave: &leave}})
+		s.number(s.Last(Leave), time.Now())
+	}
+	s.answered(s.LastNumber, request.Answer{Outcome: request.Done, Catalog: 8})
+	s.foundAt("http://moved.example.org", time.Now())
+	s.number(s.Last(Address), time.Now())
+	s.answered(s.LastNumber, request.Answer{Outcome: request.Refused, Catalog: 9})
+	if !s.MayReturnAfter(7) || s.MayReturnAfter(8) {
+		t.Errorf("by the change before: %v; by that change: %v", s.MayReturnAfter(7), s.MayReturnAfter(8))
+	}
+}
