@@ -108,7 +108,7 @@ func (d reading) admitPiece() (ok bool) {
 func (d reading) expectMore() {
 	if len(d.ranges) > 0 {
 		d.served.update(d.piecesKey(), d.markSent)
-	} else if d.size > blockSize {
+	} else {
 		d.served.update(d.restKey(-1), d.markSent)
 		d.served.update(d.restKey(int64(d.size)-1), d.markSent)
 	}

@@ -123,3 +123,19 @@ func TestALongAnswerIsRememberedFromItsEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestASmallFileIsNotResumedIntoItsReplacement(t *testing.T) {
+	overBothProtocols(t, func(t *testing.T, source *fakeSource, path string) {
+		g := gatewayIn(t.TempDir(), source)
+		for _, letter := range []string{"a", "b"} {
+			source.publish("b/f", fileOf(letter)[:100])
+			visitor{address: "10.0.0.1", program: "Wget"}.ask(g, "GET "+path)
+		}
+		for _, address := range []string{"10.0.0.1", "10.0.0.2"} {
+			got := visitor{address: address, program: "Wget"}.ask(g, "GET "+path, "Range", "bytes=10-")
+			if got.Code != http.StatusPreconditionFailed {
+				t.Errorf("the first download, resumed from %s, gets %d", address, got.Code)
+			}
+		}
+	})
+}
