@@ -1,7 +1,7 @@
 # Shares that `import` cannot tell apart
 
 A share shows its source, and its files with their inodes and times. In one world each file was rewritten overnight, and some were added. In another the server has put a second disk behind the share, with exactly those files.
-Every answer to `import` is the same. It must go on in the first, and refuse in the second. It goes on, since no name is then marked as deleted. The same holds for an inner folder with the same inode on both disks.
+Every answer to `import` is the same. It must go on in the first, and refuse in the second. It goes on, since no name is then marked as deleted. This does not cover an inner folder with the same inode on both disks. Its files get no check, and a checker saw names marked as deleted there.
 
 This shows that some answer is wrong, and not which is better: refusing would cost only time, every night. A mark written on the disk would decide it, but `import` writes nothing there, and shares are often read-only.
 

@@ -9,6 +9,6 @@ That breaks no promise, since providers are not trusted, and a thief can do only
 
 - Verdicts judge what answers at the listed address. If the thief has moved it, they are right about the thief.
 - No item loses its last copy. A leaver's copies are released only once others are verified, and the owner's daemon prunes only what it has read whole from another holder.
-- Pay that was earned or is held never goes to the thief, since a new payee [waits for a verdict](bug-payee-skips-the-wait.md).
+- Pay that a verdict has awarded or holds never goes to the thief, since a new payee [waits for a verdict](bug-payee-skips-the-wait.md). By the code, a job whose record is counted in a later epoch does pay the thief.
 - A key makes at most 100 requests a day, and cannot use up its numbers.
 - The owner recovers with `archive update` and `leave --cancel`, [also after the retirement](bug-leave-cannot-be-cancelled.md).

@@ -10,7 +10,7 @@ import (
 
 // The peers still answer pings on the connections that they have. See journal/limit-own-trouble.md.
 //
-// Known issue (delay): While a flood keeps most of an auditor's peers from taking new connections, none of its reads counts.
+// Known issue (harm): While a flood keeps most of an auditor's peers from taking new connections, none of its reads counts. A provider that is dead meanwhile can be paid at its next pass.
 func TestKnownBugPeersThatTakeNoConnectionsVoidEveryRead(t *testing.T) {
 	counted := func(flooded mesh.AuditorID) float64 {
 		w := newWorld(7, answer, 1)
