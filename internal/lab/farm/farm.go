@@ -121,7 +121,12 @@ func (f *farm) react(ctx context.Context, req world.Request) (refusal string, tw
 		f.ledger.miss(req)
 	}
 	if reaction.Delay > 0 {
-		wait.Until(ctx, req.Time.Add(reaction.Delay))
+		// A request may have waited unseen in a stalled farm, so a delay that was planned to be in time can be too long.
+		// A reader that leaves in the first half of the time to answer gets no such credit.
+		readerLeft := !wait.Until(ctx, req.Time.Add(reaction.Delay))
+		if took := time.Since(req.Time); took > f.params.AnswerTime() || readerLeft && took > f.params.AnswerTime()/2 {
+			f.ledger.miss(req)
+		}
 	}
 	return reaction.Refusal, f.Content.Stored(f.Content.Twin(n))
 }
