@@ -37,7 +37,7 @@ The first runs were several at a time, on overloaded cores and a busy disk. The 
 | `starved` | not run | held at `0b38061a` |  |
 | `thirty-one` | not run | held at `34cd5d38` |  |
 | `lost-disks` | not run | held at `0b38061a` |  |
-| `dead-and-slow` | not run | **broke** at `34cd5d38` | `slander-fails-nobody` and `sound-never-suspended`: see below. |
+| `dead-and-slow` | not run | **broke** at `34cd5d38`; **broke** at `34cd5d38` with the farm's fix | `sound-never-suspended` in both runs, `slander-fails-nobody` in the first and `good-providers-pass` in the second. Open: see below. |
 | `small-bad-day` | not run | **broke** at `34cd5d38` | `clients-keep-verdict`. Nine cores cannot hold it: see below. |
 
 The programs were rebuilt at `0b38061a` during the overloaded runs of `real-timing` and `repaired`, so later client commands in those were of that commit.
@@ -57,9 +57,16 @@ Its slow providers answer after 4.5 s of the 5 s allowed. One farm stalled for 0
   It now also logs one if a delayed answer really took too long, or if its reader left after half the time to answer. Real runs already count any answer after that half.
   `TestASlowAnswerThatItsReaderDidNotGetInTimeIsLoggedAsMissed` fails without that.
 
+**That change was not enough, and the scenario still fails.** The next run had a compiler and a linter on the same cores. Its first epoch failed only dead providers. Late in its second, processes stalled for 0.3 to 0.9 s.
+
+- `sound-never-suspended` broke for 250 providers. The one that was looked at is a slow one, whose first logged miss came 17 s after its suspension.
+  An auditor's own stall counts against a provider if it is under the tolerance of 1 s, which is more than these providers' margin. That is a guess at the cause, and has no test.
+- `good-providers-pass` broke. Epoch 2 had 9 of its 12 batches, and failed 5,789 prompt providers, with 8,969 rows disputed. The ten that the report names had one accuser each. The cause was not found.
+
 ## `small-bad-day`
 
 Its 37 processes took 8.6 of the nine cores. Farms stalled for up to 22 s, auditors made 11% to 21% of their challenges, every provider was disputed, and clients did not reach the last verdict. All four epochs became final.
+The programs of `1cde446b`, with some compiling beside them, broke promise 5 too, and made 4% to 9% of their challenges.
 The run shows nothing about the bad day itself, and needs repeating on more cores.
 
 ## Not run
