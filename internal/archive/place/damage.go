@@ -17,11 +17,13 @@ import (
 const recheckBytes = 32 << 10
 
 // forgetUnlistedDamage removes the notes on copies that the catalog no longer lists. The caller holds the folder.
-func forgetUnlistedDamage(a *archive.Archive) {
-	for c := range transfer.DamageNotes.List(a) {
+func forgetUnlistedDamage(a *archive.Archive) { removeUnlistedNotes(a, transfer.DamageNotes) }
+
+func removeUnlistedNotes(a *archive.Archive, notes transfer.CopyNotes) {
+	for c := range notes.List(a) {
 		it, _, err := a.Version.Item(c.Item)
 		if _, holds := it.Holder(c.Provider); err == nil && !holds {
-			transfer.DamageNotes.Remove(a, c)
+			notes.Remove(a, c)
 		}
 	}
 }

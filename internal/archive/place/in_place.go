@@ -9,12 +9,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // A daemon's capacity leaves out the files that it has hashed and serves in place. The archive knows
-// those as the copies that an inventory brought. See journal/bug-capacity-moves-hashed-copies.md.
+// those as the copies that an inventory brought, and that it has neither released nor rewritten since.
+// See journal/bug-capacity-moves-hashed-copies.md.
 
 // inPlaceFile is a cache, and so is each provider's list of such items. Without them the whole chain is read.
 const inPlaceFile = "in-place.json"
@@ -45,6 +47,7 @@ type inPlaceCount struct {
 	Bytes       uint64           `json:"bytes"`
 	Held        catalog.Holdings `json:"held"`
 	LastRelease uint64           `json:"last_release"`
+	Rewritten   int              `json:"rewritten"`
 }
 
 // inPlace is what daemons serve in place, by one version of the catalog.
@@ -52,9 +55,10 @@ type inPlace struct {
 	archive     *archive.Archive
 	readOnly    bool
 	inventories map[uint64]bool
-	// counts has nil for a provider to which no inventory has brought a copy.
-	counts map[mesh.ProviderID]*inPlaceCount
-	lists  map[mesh.ProviderID][]mesh.ItemID
+	// counts has nil for a provider that serves nothing in place.
+	counts    map[mesh.ProviderID]*inPlaceCount
+	lists     map[mesh.ProviderID][]mesh.ItemID
+	rewritten map[mesh.ProviderID][]mesh.ItemID
 	// uncounted has the providers whose counts are missing or out of date, because of failure.
 	uncounted []mesh.ProviderID
 	failure   error
@@ -69,6 +73,7 @@ func findInPlace(a *archive.Archive, readOnly bool) (_ *inPlace, err error) {
 	}
 	noted, _ := readInPlace[map[mesh.ProviderID]*inPlaceCount](a, inPlaceFile, s.inventories)
 	maps.Copy(s.counts, noted)
+	s.readRewritten()
 	stale := map[mesh.ProviderID]*inPlaceCount{}
 	for _, p := range v.Providers() {
 		if p.Kind != catalog.Daemon || p.Capacity == 0 {
@@ -80,8 +85,9 @@ func findInPlace(a *archive.Archive, readOnly bool) (_ *inPlace, err error) {
 		}
 		count, known := s.counts[p.ID]
 		matters := held.Bytes > p.Capacity || held.Bytes > 0 && v.Totals().Items <= smallCatalog
-		if !known && matters || count != nil && (count.Held != held || count.LastRelease != v.LastRelease(p.ID)) {
-			stale[p.ID] = &inPlaceCount{Held: held, LastRelease: v.LastRelease(p.ID)}
+		now := inPlaceCount{Held: held, LastRelease: v.LastRelease(p.ID), Rewritten: len(s.rewritten[p.ID])}
+		if !known && matters || count != nil && (count.Held != held || count.LastRelease != now.LastRelease || count.Rewritten != now.Rewritten) {
+			stale[p.ID] = new(now)
 		}
 	}
 	if len(stale) == 0 {
@@ -93,19 +99,37 @@ func findInPlace(a *archive.Archive, readOnly bool) (_ *inPlace, err error) {
 	return s, nil
 }
 
+// readRewritten takes up the notes of rewritten copies. It removes those on copies that are no longer listed.
+func (s *inPlace) readRewritten() {
+	s.rewritten = map[mesh.ProviderID][]mesh.ItemID{}
+	if !s.readOnly {
+		removeUnlistedNotes(s.archive, transfer.RewriteNotes)
+	}
+	for c := range transfer.RewriteNotes.List(s.archive) {
+		s.rewritten[c.Provider] = append(s.rewritten[c.Provider], c.Item)
+	}
+}
+
 // recount fills in the bytes of some counts, and keeps them.
 func (s *inPlace) recount(counts map[mesh.ProviderID]*inPlaceCount) error {
 	if err := s.loadLists(slices.Collect(maps.Keys(counts))...); err != nil {
 		return err
 	}
 	for p, count := range counts {
+		var still []mesh.ItemID
+		rewritten := health.Distinct(s.rewritten[p])
 		err := s.archive.Version.Find(s.lists[p], func(_ int, it catalog.Item) {
-			if _, holds := it.Holder(p); holds {
-				count.Bytes += it.Size
+			_, stored := slices.BinarySearchFunc(rewritten, it.ID, catalog.CompareIDs)
+			if _, holds := it.Holder(p); holds && !stored {
+				still, count.Bytes = append(still, it.ID), count.Bytes+it.Size
 			}
 		})
 		if err != nil {
 			return err
+		}
+		if len(still) < len(s.lists[p]) { // a released copy may be uploaded there later
+			s.lists[p] = health.Distinct(still)
+			s.save(inPlaceList(p), s.lists[p])
 		}
 		if s.counts[p] = count; len(s.lists[p]) == 0 {
 			s.counts[p] = nil
@@ -129,7 +153,7 @@ func (s *inPlace) used(p mesh.ProviderID, held catalog.Holdings) uint64 {
 	return held.Bytes
 }
 
-// items returns the sorted items that inventories have brought to a provider.
+// items returns the sorted items that a provider serves in place.
 func (s *inPlace) items(p mesh.ProviderID) ([]mesh.ItemID, error) {
 	if s.counts[p] == nil {
 		return nil, nil
@@ -157,7 +181,7 @@ func (s *inPlace) loadLists(providers ...mesh.ProviderID) error {
 	return err
 }
 
-// broughtByInventories returns those of some providers' items that an inventory has ever brought to them. It reads the whole chain.
+// broughtByInventories returns those of some providers' items that last came to them by an inventory. It reads the whole chain.
 //
 // Earlier releases did not mark an inventory's change, but only an inventory brings an item into the catalog with a holder.
 // One that has several providers and the stored names is an export, from which the archive has started again. It does not count.
@@ -170,7 +194,7 @@ func broughtByInventories(a *archive.Archive, marked map[uint64]bool, providers 
 			return nil, err
 		}
 	}
-	brought := map[mesh.ProviderID][]mesh.ItemID{}
+	byInventory := map[health.Placed]bool{}
 	for seq := uint64(1); seq <= a.Version.Ref().Seq && len(holders) > 0; seq++ {
 		var added []health.Placed
 		inventory, hasNames, named := marked[seq], false, map[mesh.ProviderID]bool{}
@@ -196,10 +220,15 @@ func broughtByInventories(a *archive.Archive, marked map[uint64]bool, providers 
 		if err != nil {
 			return nil, err
 		}
-		if export := hasNames && len(named) > 1; inventory && !export {
-			for _, placed := range added {
-				brought[placed.Provider] = append(brought[placed.Provider], placed.Item)
-			}
+		export := hasNames && len(named) > 1
+		for _, placed := range added {
+			byInventory[placed] = inventory && !export
+		}
+	}
+	brought := map[mesh.ProviderID][]mesh.ItemID{}
+	for placed, inventoried := range byInventory {
+		if inventoried {
+			brought[placed.Provider] = append(brought[placed.Provider], placed.Item)
 		}
 	}
 	return brought, nil
