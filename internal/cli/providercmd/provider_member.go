@@ -171,6 +171,8 @@ type memberNews struct {
 	compared sync.Once
 	// reclaimsUntil is the last verdict at which the daemon may replace another's address.
 	reclaimsUntil client.Epoch
+	// beganOverdue means that its only verdict so far was old, as after a start with no network. It then counts from the next.
+	beganOverdue bool
 }
 
 func (n *memberNews) watch(ctx context.Context, state member.State) {
@@ -186,10 +188,10 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	if v == n.checked || state.Name == "" {
 		return
 	}
-	if n.checked == nil {
+	if n.checked == nil || n.beganOverdue && n.reclaimsUntil > 0 {
 		n.reclaimsUntil = v.Epoch + reclaimVerdicts
 	}
-	n.checked = v
+	n.checked, n.beganOverdue = v, n.checked == nil && v.Overdue()
 	n.followReception(ctx, v.Verdict)
 	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL {
 		n.watchOtherAddress(ctx, v)

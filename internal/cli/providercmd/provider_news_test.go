@@ -170,3 +170,18 @@ func TestADaemonThatMovedBackAsksForItsAddress(t *testing.T) {
 		t.Error("it does not ask for its own address, and the verdict lists another")
 	}
 }
+
+func TestADaemonThatMovedBackAsksThoughItStartedWithAnOldVerdict(t *testing.T) {
+	d, _, status, asksToMove := newDisplacedDaemon(t, 1)
+	for range 2 * reclaimVerdicts {
+		d.published.Close(publishtest.Epoch{})
+	}
+	booted := &memberNews{providerServeFlags: d.providerServeFlags}
+	asksToMove(booted)
+	status.Store(http.StatusBadRequest)
+	_, err := d.member.Update(func(s *member.State) { s.URL, s.Requests = catalogtest.Providers(1)[0].URL, nil }) // as a verdict from before the move leaves it
+	d.need(err)
+	if d.learnVerdict(); !asksToMove(booted) {
+		t.Error("it does not ask for its own address, and the verdict lists another")
+	}
+}
