@@ -22,7 +22,7 @@ With 150 auditors the slowest had the verdict after 7.2 s, and spent 3.8 s of th
 **The cause was not traced at first.** A guess from the code: the world gives an auditor one core, up to eight times slower, and queues its fetch behind all its messages. It also never calls `Lagging`, as a real host does.
 A run takes over ten minutes and charges real processor time, and this one shared a very busy machine. It has no test.
 
-**A later run confirmed that guess.** It printed each late auditor's queue, and was stopped about half a minute after cutoff. Of 201 honest auditors, 174 had the verdict after 7 s, and 8 still lacked it after 30 s.
-Auditor 109 had then used 13.6 s of processor time, on a core that is eight times slower, and had 64 s of work queued. Two more that were printed had 51 and 55 s.
+**A later run confirmed that guess.** It printed each late auditor's queue, and failed in the same way. Of 201 honest auditors, 174 had the verdict after 7 s, and 8 still lacked it after a minute.
+At 30 s, auditor 109 had used 13.6 s of processor time, on a core that is eight times slower, and had 64 s of work queued. Two more that were printed had 51 and 55 s.
 The world hands a machine each message at once and charges for it afterwards, but runs a fetch only behind that queue. So the auditor held certificates that a real host would not yet have read.
 It was catching up, and its queue shrank by 0.8 to 0.9 s a second. That is overload, and nothing showed a stuck protocol. Whether `Lagging` would shorten it was not tried.
