@@ -19,6 +19,7 @@ type career struct {
 	*paidMesh
 	rand                *rand.Rand
 	off, empty, retired bool
+	due                 mesh.Epoch // of its item
 	epochs              []*workedEpoch
 }
 
@@ -52,11 +53,12 @@ func (c *career) befall() {
 func (c *career) admit() {
 	p, item := c.Version.Providers()[0], c.items[0]
 	c.empty, c.retired, p.Retired = false, false, false
-	item.Holders = []catalog.Holder{{Due: c.Last.Epoch + 3}}
+	c.due = c.Last.Epoch + 3
+	item.Holders = []catalog.Holder{{Due: c.due}}
 	c.Change(c.t, catalog.Draft{NotBefore: c.Last.Epoch, Providers: []catalog.Provider{p}, Items: catalog.Sorted(item)})
 }
 
-// work closes an epoch, and enters it in every ledger. Those refuse shares that do not sum to one whole.
+// work closes an epoch.
 func (c *career) work(silent ...mesh.AuditorID) {
 	c.Close(publishtest.Epoch{Silent: silent, Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
 		if c.off && target.Provider == 0 {
@@ -64,6 +66,48 @@ func (c *career) work(silent ...mesh.AuditorID) {
 		}
 		return mesh.Pass
 	}})
+	c.enter()
+}
+
+// storm has a sound provider return late, go unheard for an epoch, and then be audited again. It may leave or die meanwhile.
+func (c *career) storm() {
+	c.Close(afterABreak(0))
+	c.enter()
+	if p := c.Version.Providers()[0]; c.rand.IntN(3) > 0 {
+		c.empty, c.retired, p.Retired = true, true, true
+		c.Change(c.t, catalog.Draft{Providers: []catalog.Provider{p}, Drop: []mesh.ItemID{c.items[0].ID}})
+	}
+	c.work(1, 2, 3)
+	if c.off = c.rand.IntN(4) == 0; !c.off {
+		c.work()
+		return
+	}
+	// Auditors that come back from a break ask a silent provider's runs a second time, which Epoch.Outcome cannot say.
+	c.Close(publishtest.Epoch{Results: func(_ mesh.AuditorID, slot mesh.Slot, runs int) []batch.Result {
+		results := make([]batch.Result, runs)
+		for run := range results {
+			if run >= runs/2 {
+				results[run] = batch.Passed
+			} else if slot == 0 || slot == 9 {
+				results[run] = batch.Result{End: mesh.NoAnswer}
+			}
+		}
+		return results
+	}})
+	c.enter()
+}
+
+// settledIn reports whether the provider is in service, and passed its last epoch.
+func (c *career) settledIn() bool {
+	if len(c.epochs) == 0 || c.off || c.empty {
+		return false
+	}
+	row := &c.epochs[len(c.epochs)-1].row
+	return row.Verified() && row.Standing.Passes() && c.Last.Epoch > c.due
+}
+
+// enter enters the last epoch in every ledger. Those refuse shares that do not sum to one whole.
+func (c *career) enter() {
 	rows, err := c.Last.ProviderRows()
 	held, heldErr := c.Last.HeldShares()
 	now := &workedEpoch{off: c.off, waits: true}
@@ -87,9 +131,12 @@ func TestAProviderIsPaidLikeItsEqualsForEachEpochThatItServedAndForNoOther(t *te
 	}
 	budget, _ := reward.ParseAmount("1000")
 	served := map[verdict.Standing]int{}
-	for seed := range seeds {
+	for seed := range seeds + seeds/3 { // The further seeds have storms.
 		c := &career{paidMesh: newPaidMesh(t), rand: rand.New(rand.NewPCG(seed, 6))}
 		for range 30 {
+			if seed >= seeds && c.settledIn() {
+				c.storm()
+			}
 			if c.befall(); c.rand.IntN(4) == 0 {
 				c.work(2, 3) // which leaves a pass unverified
 			} else {

@@ -102,6 +102,71 @@ func TestPromise6ALeaverThatReturnsLateIsPaidWithItsNextPass(t *testing.T) {
 	}
 }
 
+// payOfALeaver closes the epochs, and retires provider 0 before the last two, which still audit it.
+// It returns what the first epoch pays that provider and the other, once all is settled.
+func payOfALeaver(t *testing.T, epochs ...publishtest.Epoch) (leaver, other reward.Amount) {
+	t.Helper()
+	m := newPaidMesh(t)
+	if m.pass(1); len(epochs) == 1 {
+		m.setRetired(true)
+		m.pass(1)
+	}
+	var ledger reward.Ledger
+	var rows []verdict.ProviderRow
+	for i, e := range append(epochs, publishtest.Epoch{}) {
+		if i == len(epochs)-2 {
+			m.setRetired(true)
+		}
+		m.Close(e)
+		held, heldErr := m.Last.HeldShares()
+		var err error
+		if rows, err = m.Last.ProviderRows(); i == 0 {
+			err = errors.Join(err, ledger.Add(m.Last.Epoch, m.Genesis.Charter, rows, held, nil, m.Last.Unallocated))
+		} else {
+			ledger.Settle(m.Genesis.Charter, rows, nil)
+		}
+		if err := errors.Join(err, heldErr); err != nil {
+			t.Fatal(err)
+		}
+	}
+	budget, _ := reward.ParseAmount("1000")
+	payout, err := ledger.Split(budget)
+	if err != nil || ledger.Waiting() || rows[0].Standing != verdict.Retired {
+		t.Fatalf("it ends with the row %+v and the payout %+v, %v", rows[0], payout, err)
+	}
+	if len(payout.Payments) == 1 {
+		return reward.Amount{}, payout.Payments[0].Amount
+	}
+	return payout.Payments[0].Amount, payout.Payments[1].Amount
+}
+
+// restartInASplit gives provider 0 an unverified pass that every reporter accuses.
+func restartInASplit(t *testing.T) publishtest.Epoch {
+	e := newPaidMesh(t).lateSilences(4, 1)
+	e.Silent = []mesh.AuditorID{2, 3}
+	return e
+}
+
+func TestALeaversHeldPayWaitsThroughAnUnheardEpoch(t *testing.T) {
+	unheard := publishtest.Epoch{Silent: []mesh.AuditorID{1, 2, 3}}
+	dead := publishtest.Epoch{Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
+		if target.Provider == 0 {
+			return mesh.NoAnswer
+		}
+		return mesh.Pass
+	}}
+	for name, first := range map[string]publishtest.Epoch{"a late return": afterABreak(0), "a restart in a split": restartInASplit(t)} {
+		if leaver, other := payOfALeaver(t, first, unheard, publishtest.Epoch{}); leaver != other {
+			t.Errorf("after %s, a sound leaver gets %v and not %v", name, leaver, other)
+		}
+		for end, last := range map[string]publishtest.Epoch{"dead": dead, "never heard again": unheard} {
+			if leaver, _ := payOfALeaver(t, first, unheard, last); leaver != (reward.Amount{}) {
+				t.Errorf("after %s, a leaver that is %s gets %v", name, end, leaver)
+			}
+		}
+	}
+}
+
 func TestOneSecondFailureEndsTheExcuseOfALateReturn(t *testing.T) {
 	for again := range 2 {
 		founders := meshtest.New(4)

@@ -18,11 +18,11 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	conduct, reach, lapses := trust.NewConduct(r.Trust, s), newReach(s, rows), lapses{seats: s.Seats}
 	all, asPlanned := s.Scan(nil), s.ScanPlanned()
 	carriesScore, surpluses := make([]bool, len(rows.Providers)), make([]tally.Surplus, len(rows.Providers))
-	hadFailed, wasVerified := make([]bool, len(rows.Providers)), make([]bool, len(rows.Providers))
+	hadFailed, held := make([]bool, len(rows.Providers)), make([]heldPay, len(rows.Providers))
 	for p := range rows.Providers {
 		row, id := &rows.Providers[p], mesh.ProviderID(p)
 		lastBand := r.Trust.Band(row)
-		wasVerified[p] = row.Verified()
+		held[p] = heldPayAfter(row, mesh.Faulty(s.Seats))
 		surpluses[p] = all.Count(row, id)
 		if !r.Fifth {
 			resume(row, findings[p])
@@ -40,7 +40,7 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	}
 	cutOff := reach.dispute(r.Fifth)
 	for p := range rows.Providers {
-		showStanding(&rows.Providers[p], &findings[p], wasVerified[p], mesh.Faulty(s.Seats))
+		showStanding(&rows.Providers[p], &findings[p], held[p], mesh.Faulty(s.Seats))
 		if conclude(&rows.Providers[p], findings[p]); hadFailed[p] {
 			forgetOutage(&rows.Providers[p], mesh.Faulty(s.Seats))
 		}

@@ -32,11 +32,28 @@ func forgetOutage(row *verdict.ProviderRow, f int) {
 	}
 }
 
+// A heldPay is what a provider's last row says of its held pay.
+type heldPay struct {
+	open bool // pay may be held
+	// unvouched means that a retired row with too few reporters may forfeit it, since no report is known to speak for it.
+	unvouched bool
+}
+
+func heldPayAfter(last *verdict.ProviderRow, f int) heldPay {
+	open, vouched := !last.Verified(), int(last.Reporters) > f && last.Accusers < last.Reporters
+	return heldPay{open: open, unvouched: open && !vouched && last.Standing != verdict.Retired}
+}
+
 // showStanding keeps a leaver's judged row from being retired, if held pay depends on a standing that a retired row
 // cannot show. Ledgers read such a row by its counts, and take it for a failure if over f auditors report and all accuse.
-func showStanding(row *verdict.ProviderRow, found *epoch.Finding, wasVerified bool, f int) {
-	waits := !wasVerified || !row.Verified() || found.JobPay != nil
-	if found.Leaving && waits && (row.Standing.Passes() || row.Disputed) && row.Accusers == row.Reporters && int(row.Reporters) > f {
+// If fewer report, they settle at once by the last counts that had so many.
+func showStanding(row *verdict.ProviderRow, found *epoch.Finding, held heldPay, f int) {
+	waits := held.open || !row.Verified() || found.JobPay != nil
+	forfeits := held.unvouched
+	if int(row.Reporters) > f {
+		forfeits = waits && row.Accusers == row.Reporters
+	}
+	if found.Leaving && forfeits && (row.Standing.Passes() || row.Disputed) {
 		found.Leaving, row.RunsJobs = false, false
 	}
 }
