@@ -6,12 +6,11 @@
 
 **Cause.** [Only the chain of roots](limit-retired-keys.md) can prove such a verdict, and servers deleted every head but the handovers. Those alone tie nothing before them.
 
-**Fix.** Dropping a verdict moves its head to `v1/expired/`. The Go client looks there when it follows the chain.
+**Not fixed. Two attempts failed.**
 
-**Tried.** Leaving each head in its epoch's folder needs no new path. It failed two tests of retention, and each start and scrub would read all heads.
+- Leaving each head in its epoch's folder failed two tests of retention, and each start and scrub would read all heads.
+- Moving each head to `v1/expired/`, where the Go client looked for it, proved the old verdict (`74a74dec`). But an auditor's disk then grew by a file an epoch for ever, and `TestFiveHundredEpochsLeaveMemoryAndDiskFlat` failed: 244 files became 553. It was undone, since the old bug only refuses a verdict and accepts no false one.
 
-**Cost.** One disk block an epoch: by calculation, 36 MB a year with hourly epochs. A client makes two requests for each expired epoch on the way.
+A mirror that keeps every verdict avoids the bug.
 
-**What remains.** A newcomer fetches no expired heads, none is checked or mended, and earlier releases deleted theirs. So a head is lost with the last server that had it. The TypeScript verifier reads one server, and does not look there.
-
-**Tests.** `TestAFoundersVerdictIsTiedThroughVerdictsThatHaveExpired`, and for the rest `TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders`.
+**Test.** `TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders`.

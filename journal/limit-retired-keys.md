@@ -12,6 +12,6 @@ A server offers X with R's certificate. All that S has signed depends on epoch 3
 The archive's changes name no verdict. So it must accept X in the first world and refuse it in the second, and can compute no difference.
 The same holds if S has only grown so far that all of R's signers may be among its `f` liars.
 
-That is a limit for a client, given the gap. Gaps are rarer now that [servers keep the heads of expired verdicts](bug-expiry-breaks-the-chain.md). That brings back no head that was deleted.
+That is a limit for a client, given the gap. Gaps could be made rarer, if every auditor and mirror fetched and kept all heads for good. That was [tried and undone](bug-expiry-breaks-the-chain.md), and would not bring back heads that have expired.
 
 **Tests.** `TestKnownBugTheKeysOfARetiredQuorumCanMisleadANewClient` and `TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders`.

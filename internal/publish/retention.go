@@ -11,7 +11,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // SetPresent says that no more time has passed than up to epoch e. A verdict of a later
@@ -87,10 +86,7 @@ func (d *Dir) drop(e mesh.Epoch) error {
 	defer d.mapped.forget(e)
 	folder := d.Path(layout.Epoch(e))
 	head, unread := d.Head(e)
-	if unread == nil && !head.HandsOver() {
-		d.keepExpired(e)
-		return os.RemoveAll(folder)
-	} else if knownUseless(unread) {
+	if unread == nil && !head.HandsOver() || knownUseless(unread) {
 		return os.RemoveAll(folder)
 	}
 	entries, err := os.ReadDir(folder)
@@ -100,14 +96,6 @@ func (d *Dir) drop(e mesh.Epoch) error {
 		}
 	}
 	return errors.Join(unread, err)
-}
-
-// keepExpired moves a head out of its epoch's folder. Once the roster has changed, only the chain of heads
-// proves an earlier verdict. A failure is ignored: dropping must free a full disk, and other servers have the head.
-func (d *Dir) keepExpired(e mesh.Epoch) {
-	if durable.MkdirAll(d.Path(layout.Expired)) == nil {
-		_ = os.Rename(d.Path(layout.Head(e)), d.Path(layout.ExpiredHead(e)))
-	}
 }
 
 // knownUseless reports whether reading a file showed it to be absent or damaged.

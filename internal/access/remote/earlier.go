@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -142,9 +141,6 @@ func (p *Pool) rootBefore(ctx context.Context, trusted *verdict.Header, e mesh.E
 		want := root
 		head, err := Race(ctx, p, Small, func(ctx context.Context, s Server) (*verdict.Head, error) {
 			offered, err := s.offer(ctx, layout.Head(at), p.Origin(), patience)
-			if errors.Is(err, fs.ErrNotExist) {
-				offered, err = s.offer(ctx, layout.ExpiredHead(at), p.Origin(), patience)
-			}
 			if err != nil {
 				return nil, err
 			}

@@ -40,8 +40,8 @@ func TestARosterVouchesByMoreThanFSignersBesideKeysThatAreProved(t *testing.T) {
 // By today's roster, all of those founders could be lying. See journal/bug-gap-hides-tied-history.md.
 //
 // Known issue (harm): Once about half of the roster has been replaced, or it has doubled, the verdicts from before
-// are refused if a head since then is on no server. Servers keep the heads that they have had, but fetch no expired ones.
-// To avoid it: Keep an auditor or a mirror that has run since then.
+// are refused if no server has every head since.
+// To avoid it: Leave no gap in a mirror.
 func TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders(t *testing.T) {
 	grown := meshtest.New(13).Genesis.Charter.Roster
 	found := &Found{

@@ -34,12 +34,6 @@ func Epoch(e mesh.Epoch) string { return Epochs + "/" + strconv.FormatUint(uint6
 // Head returns the path of a verdict's header and certificate.
 func Head(e mesh.Epoch) string { return Epoch(e) + "/head" }
 
-// Expired holds the heads of verdicts that have been dropped for their age, apart from handovers.
-const Expired = "v1/expired"
-
-// ExpiredHead returns the path of one of them.
-func ExpiredHead(e mesh.Epoch) string { return Expired + "/" + strconv.FormatUint(uint64(e), 10) }
-
 // Table returns the path of a whole verdict.
 func Table(e mesh.Epoch) string { return Epoch(e) + "/table" }
 

@@ -40,7 +40,6 @@ func Routes(mux *http.ServeMux, dir *publish.Dir, store *catalog.Store) {
 		layout.Suspensions:                    d.serveSuspensions,
 		layout.Charters + "/{hash}":           d.serveCharter,
 		layout.Epochs + "/{epoch}/{file}":     func(w http.ResponseWriter, r *http.Request) { d.serveEpoch(w, r, store) },
-		layout.Expired + "/{epoch}":           d.serveExpiredHead,
 		layout.Changes + "/{seq}":             d.serveCatalog(store.ChangeFile),
 		layout.Trees + "/{seq}":               d.serveCatalog(store.TreeFile),
 		layout.Holdings + "/{seq}/{provider}": d.serveHoldings(store),
@@ -130,27 +129,13 @@ func (d folder) serveCharter(w http.ResponseWriter, r *http.Request) {
 	serveFile(w, r, d.Path(layout.Charter(hash)), immutable)
 }
 
-// epochOf returns the epoch in a request's path, or refuses the request.
-func epochOf(w http.ResponseWriter, r *http.Request) (_ mesh.Epoch, ok bool) {
+func (d folder) serveEpoch(w http.ResponseWriter, r *http.Request, store *catalog.Store) {
 	number, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
 	if err != nil {
 		refuse(w, http.StatusBadRequest, "an epoch is a number")
-	}
-	return mesh.Epoch(number), err == nil
-}
-
-func (d folder) serveExpiredHead(w http.ResponseWriter, r *http.Request) {
-	if e, ok := epochOf(w, r); ok {
-		serveFile(w, r, d.Path(layout.ExpiredHead(e)), immutable)
-	}
-}
-
-func (d folder) serveEpoch(w http.ResponseWriter, r *http.Request, store *catalog.Store) {
-	e, ok := epochOf(w, r)
-	if !ok {
 		return
 	}
-	file := r.PathValue("file")
+	e, file := mesh.Epoch(number), r.PathValue("file")
 	// Files without a head are left from a crash or from damage, and unchecked.
 	if (file == "table" || file == "inputs") && !d.Has(layout.Head(e)) {
 		refuseFor(w, fs.ErrNotExist)
