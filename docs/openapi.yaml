@@ -94,13 +94,6 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/Missing"}
         "503": {$ref: "#/components/responses/Busy"}
-  /v1/expired/{epoch}:
-    get:
-      tags: [files]
-      operationId: getExpiredHead
-      summary: The head of any other verdict that this server has dropped for its age.
-      parameters: [{$ref: "#/components/parameters/Epoch"}]
-      responses: *epochFile
   /v1/epochs/{epoch}/table:
     get:
       tags: [files]

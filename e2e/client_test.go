@@ -241,7 +241,7 @@ func (u *user) followOpenAPI() {
 			u.check(err)
 			body, _ := io.ReadAll(resp.Body)
 			_ = resp.Body.Close()
-			exists := method == "get" && !strings.Contains(path, "modules") && !strings.Contains(path, "job-inputs") && !strings.Contains(path, "expired")
+			exists := method == "get" && !strings.Contains(path, "modules") && !strings.Contains(path, "job-inputs")
 			if calls++; operation.Responses[fmt.Sprint(resp.StatusCode)] == nil || exists && resp.StatusCode != http.StatusOK {
 				u.Errorf("%s %s: %s %.200q", method, path, resp.Status, body)
 			}

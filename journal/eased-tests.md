@@ -76,7 +76,7 @@ A run is a single run unless a count is given. The second checker reviewed the f
 | known-bug tests that became ordinary with another setup: rival chains, a record far ahead, two chains, two slow clocks, a paused and a killed `place`, a leaver's row | Each setup adds what the fix goes by, or tests the layer that has the fix. A late seal and a `place` killed in another folder stay known bugs. | read | second checker |
 | `FuzzStandingMatchesBruteForce`, and the history checker's copy of the rule on late returns | Both follow a stricter rule: one second failure ends the excuse. | read | second checker |
 | the history checker's `loss-costs-once` | The old form was wrong. A provider with no copy left may keep its last failure, but only unchanged and unchallenged. | read before it was merged | second checker |
-| the laboratory's archive commands; the walk of the API's paths | A waiting move no longer delays later commands, and no scenario or limit changed. Only the new path of expired heads may also give 404. | read before they were merged | second checker |
+| the laboratory's archive commands | A waiting move no longer delays later commands, and no scenario or limit changed. | read before they were merged | second checker |
 | `loss-costs-once`, as merged | It allows one more kind of row, which charges nothing new. In a record with only a sample of the items, one lost copy is taken for all. The row must still be unchallenged and unchanged. | its seven doctored records passed | third checker |
 | the laboratory's archive commands, as merged | As strict in rules and limits, and commands now meet their faults. `machines.yaml` passes because a later `submit` gives the archive's word. Its old failure showed [a real wait](bug-move-held-up-the-scenario.md), which has no known-bug test. | its unit test passed; no scenario was run | third checker |
 | every other test function and helper that changed from `1cde446b` to `30e5cbb5` | They are as strict, or follow a documented change of behaviour, or are known bugs that a fix has narrowed. | their changed lines were read, and not run | second checker |
