@@ -194,30 +194,53 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes to stores, imports and inventories cost.
 - [checks-of-the-limits](checks-of-the-limits.md): Which arguments for a limit hold.
 - [eased-tests](eased-tests.md): Putting back the tests that were eased.
+- [checking-late-returns](checking-late-returns.md): The history checker bounds late returns by what the proxy logged.
+- [cost-of-the-crash-fixes](cost-of-the-crash-fixes.md): What the fixes to crashes, relays and the search for keys cost.
+- [late-verdicts-in-simulation](late-verdicts-in-simulation.md): Two untraced late verdicts, tried in simulation.
+- [scenario-runs](scenario-runs.md): The fault scenarios outside CI, under rules 6.
+- [limit-backdated-records](limit-backdated-records.md): A late record of a removed client looks like a backdated one.
 - [limit-clocks-ahead-from-the-start](limit-clocks-ahead-from-the-start.md): Auditors that start with clocks a little ahead end epochs early.
+- [limit-disks-that-look-alike](limit-disks-that-look-alike.md): Disks that a daemon cannot tell apart.
 - [limit-first-false-claims](limit-first-false-claims.md): Liars' first false claims at a provider delay a true one.
+- [limit-flood-of-connections](limit-flood-of-connections.md): A flood from a client's own address can take its connection.
 - [limit-flood-of-reports](limit-flood-of-reports.md): A flood from a client's own address can crowd out its report of damage.
 - [limit-floods-of-short-reads](limit-floods-of-short-reads.md): A flood of short reads from many addresses can fail a provider.
+- [limit-founders-that-know-nobody](limit-founders-that-know-nobody.md): An empty founder cannot find a mesh that has left every founding address.
 - [limit-job-too-slow-to-judge](limit-job-too-slow-to-judge.md): A job that auditors cannot finish is not judged.
+- [limit-late-seals](limit-late-seals.md): A seal that a line always delays counts as missing.
+- [limit-mark-outlasts-earlier-release](limit-mark-outlasts-earlier-release.md): A mark cannot end because an earlier release has run.
+- [limit-names-under-a-retired-key](limit-names-under-a-retired-key.md): A retired key opens the names that were stored under it.
+- [limit-old-manifests](limit-old-manifests.md): What the manifests of earlier releases leave undecidable.
 - [limit-own-trouble](limit-own-trouble.md): An auditor's own trouble can be the same as a provider's fault.
 - [limit-rclone-without-answer](limit-rclone-without-answer.md): A gateway that is down cannot keep rclone from deleting.
+- [limit-reception-down](limit-reception-down.md): While the reception is down.
 - [limit-record-outlasts-paid-list](limit-record-outlasts-paid-list.md): A record whose auditors all lie, or stay away, is not paid.
 - [limit-relays-fail-a-provider](limit-relays-fail-a-provider.md): All of a provider's relays together can fail it.
 - [limit-resume-elsewhere](limit-resume-elsewhere.md): A gateway cannot recognize the resumption of a download that it never saw.
 - [limit-retired-keys](limit-retired-keys.md): Two things that retired keys leave undecidable.
+- [limit-selective-relay](limit-selective-relay.md): A daemon cannot find out a relay that serves only the daemon.
+- [limit-shares-that-look-alike](limit-shares-that-look-alike.md): Shares that `import` cannot tell apart.
 - [limit-slander-and-shutting-out](limit-slander-and-shutting-out.md): What promises 4 and 6 force on providers near the line.
 - [limit-splits-and-the-dead](limit-splits-and-the-dead.md): Where a dead provider cannot be told from one that is cut off.
+- [limit-stolen-provider-key](limit-stolen-provider-key.md): A stolen provider key.
 - [limit-trials](limit-trials.md): What trials cannot do.
+- [limit-unknown-rules-that-are-due](limit-unknown-rules-that-are-due.md): Auditors that go back to an older program hold up a call-off.
+- [limit-unmarked-inventory](limit-unmarked-inventory.md): An inventory of the first three releases left no mark.
+- [limit-unnoticed-old-disk](limit-unnoticed-old-disk.md): A disk that goes back unnoticed is one more faulty auditor.
 - [limit-unread-copies](limit-unread-copies.md): A copy that nobody has read stays in doubt.
 - [limit-unread-damage](limit-unread-damage.md): Damage that nobody has read cannot be known.
+- [limit-unseen-web-server](limit-unseen-web-server.md): A daemon cannot see a web server that serves its folder for another mesh.
+- [limit-unsent-edits](limit-unsent-edits.md): Edits that never left the archive's folder.
 - [limit-unwritable-state](limit-unwritable-state.md): A daemon that can write nothing cannot know what it used before a restart.
 - [limit-votes-under-the-cap](limit-votes-under-the-cap.md): The cap on load bounds how many losses and repairs an epoch can decide.
+- [limit-waits-for-a-verdict](limit-waits-for-a-verdict.md): Three waits for a verdict that have no bound.
 - [cost-of-rules-6](cost-of-rules-6.md): What rules 6 and the fixes to daemons and the gateway cost.
 
 ## Bugs
 
 One entry for each bug: who found it, how it showed, its cause, its fix and cost, and its test. [Known issues](../docs/known-issues.md) lists those that are still open.
 
+- [7z-slow-or-refused](bug-7z-slow-or-refused.md): The search for keys was slow on a stored 7z file, and refused one that was cut short.
 - [accept-loss-other-disk](bug-accept-loss-other-disk.md): `accept-loss` also unlinked a disk that was only unmounted.
 - [accept-loss-sudo](bug-accept-loss-sudo.md): `accept-loss` did not bring a provider back, under sudo or for a bucket.
 - [admission-unconfirmed](bug-admission-unconfirmed.md): Auditors carried an admission that nothing confirmed.
@@ -235,7 +258,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [audits-proved-the-only-copy](bug-audits-proved-the-only-copy.md): Twelve epochs of audits let `release` give up the last good copy.
 - [backfill-stops-at-gap](bug-backfill-stops-at-gap.md): History had holes: behind a gap of 8 epochs, or after `--keep` was raised again.
 - [backup-before-anew](bug-backup-before-anew.md): `recover` confirmed a backup from before `found --anew`, and left it on the dead mesh.
+- [backup-loses-its-names](bug-backup-loses-its-names.md): A backup that was to bring back lost names lost them too.
 - [backup-opens-the-names](bug-backup-opens-the-names.md): Importing a backup of the archive's folder published the keys to all its names.
+- [backup-repeats-request](bug-backup-repeats-request.md): A restored folder undid a later request.
 - [batch-full-disk](bug-batch-full-disk.md): After a full disk, `job batch` could never resume.
 - [batch-ignores-new-limits](bug-batch-ignores-new-limits.md): A resumed batch ignored its new limits.
 - [batch-leaves-last-records](bug-batch-leaves-last-records.md): `job batch` could not wait for its last records.
@@ -248,20 +273,25 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [behind-then-panics](bug-behind-then-panics.md): Auditors panicked when a verdict listed a lost copy at a provider that their plan lacked.
 - [blind-auditor-no-alert](bug-blind-auditor-no-alert.md): No alert fired for an auditor that challenged nobody.
 - [blocked-streams](bug-blocked-streams.md): Most commands ignored signals while a stream was blocked.
+- [bucket-hangs-at-start](bug-bucket-hangs-at-start.md): A daemon neither listened nor logged while its bucket hung.
 - [bucket-listing](bug-bucket-listing.md): An S3 error inside a 200 cut an inventory short.
 - [bucket-maintenance](bug-bucket-maintenance.md): A bucket's copies were admitted lost on a maintenance page, an ignored range or a missing length.
 - [bucket-put-lost](bug-bucket-put-lost.md): An upload to a bucket was confirmed on any status 200.
 - [bucket-stall](bug-bucket-stall.md): A stalled body from a bucket hung `provider hash`.
 - [bucket-unreplaced-copy](bug-bucket-unreplaced-copy.md): A damaged object in a bucket passed for replaced.
 - [bulletin-rounds](bug-bulletin-rounds.md): Clients stopped asking for bulletins by the clock, whoever had answered.
+- [bursts-fill-a-thin-line](bug-bursts-fill-a-thin-line.md): One reader's bursts of small files failed a provider on a thin line.
 - [cached-rival](bug-cached-rival.md): A change that could still be replaced was served as immutable.
 - [called-off-raise-freezes](bug-called-off-raise-freezes.md): Calling off a premature raise freed nothing, and silenced the warning.
+- [capacity-moves-hashed-copies](bug-capacity-moves-hashed-copies.md): A capacity moved a volunteer's hashed copies away.
 - [catalog-claimed](bug-catalog-claimed.md): `verify --catalog` deleted a mirror's files.
+- [catalog-page-after-check](bug-catalog-page-after-check.md): A page of the catalog that went bad after its check ended the process.
 - [catalog-wipes-tmp](bug-catalog-wipes-tmp.md): `verify --catalog` and `mirror` deleted other programs' files in `tmp`.
 - [certificates-had-several-homes](bug-certificates-had-several-homes.md): An auditor dropped or kept back certificates that were on its disk.
 - [certificates-lost-across-a-handover](bug-certificates-lost-across-a-handover.md): Restored auditors lost certificates across a change of roster.
 - [change-set-aside-in-silence](bug-change-set-aside-in-silence.md): A change was set aside, and the next command exited with 0.
 - [changed-file-strikes-providers](bug-changed-file-strikes-providers.md): Files that changed during `place` made it give up on sound providers.
+- [changes-of-two-chains](bug-changes-of-two-chains.md): A volunteer compared changes of two chains.
 - [channel-flood-fills-the-line](bug-channel-flood-fills-the-line.md): A flood of alarms or bulletin messages crossed the line at full rate.
 - [cheat-never-convicted](bug-cheat-never-convicted.md): With one liar, a provider that signed only wrong results was not convicted.
 - [cheat-outlasts-split](bug-cheat-outlasts-split.md): A cheat that every auditor had caught went free after a long split.
@@ -272,12 +302,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [clock-stale-catalog](bug-clock-stale-catalog.md): After a wrong clock was put right, an auditor audited an old catalog, or never pruned its log.
 - [clock-step-stops-auditing](bug-clock-step-stops-auditing.md): A clock that stepped back, or a daemon listed anew as stock, stopped auditing in silence.
 - [clocks-erase-history](bug-clocks-erase-history.md): Clocks that all jumped ahead erased the kept verdicts, and then no verdict was due.
+- [closed-relay-bars-return](bug-closed-relay-bars-return.md): A closed relay kept a retired provider from returning.
 - [copier-deadlock](bug-copier-deadlock.md): `place` could hang for good.
 - [copy-starts-the-mesh](bug-copy-starts-the-mesh.md): A folder whose copy had started the mesh founded it again.
 - [crash-hides-schedule](bug-crash-hides-schedule.md): After a crash, `archive show` hid parameters that the next command would schedule.
 - [crash-leaves-uploads](bug-crash-leaves-uploads.md): A crash while the names were being stored left uploads that were never pruned.
 - [crowded-challenges](bug-crowded-challenges.md): Uploads, small reads and many downloads crowded out challenges.
 - [daemon-clock-was-wrong](bug-daemon-clock-was-wrong.md): A clock that had been wrong reset the monthly limit, and barred requests.
+- [daemon-deletes-trial-rate](bug-daemon-deletes-trial-rate.md): A daemon deleted the rate of trials that the archive had set.
 - [daemon-misjudged-its-ways](bug-daemon-misjudged-its-ways.md): A daemon misjudged the ways to reach it.
 - [damage-drops-later](bug-damage-drops-later.md): One flipped bit in an auditor's log dropped all later records.
 - [damage-forgotten](bug-damage-forgotten.md): The archive forgot that it had read wrong bytes.
@@ -299,6 +331,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [draft-of-a-delta-stayed](bug-draft-of-a-delta-stayed.md): A crash left the draft of a delta behind.
 - [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.
 - [drop-dotdot](bug-drop-dotdot.md): `drop ../x` dropped another file, in a folder entered through a link.
+- [drop-during-import](bug-drop-during-import.md): A file whose item was dropped during its import was never stored.
 - [drop-pays-held-cheat](bug-drop-pays-held-cheat.md): A held cheat was paid once the archive dropped the input that it withheld.
 - [drop-takes-inventory-item](bug-drop-takes-inventory-item.md): `drop PATH` gave up an item that an inventory had listed.
 - [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
@@ -317,6 +350,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [empty-item-stops-requests](bug-empty-item-stops-requests.md): A leaver that held only the empty file stopped every provider's requests.
 - [empty-volume](bug-empty-volume.md): An empty volume was taken for the deletion of all its files.
 - [end-of-history](bug-end-of-history.md): One faulty auditor upset the search for the end of history.
+- [expected-losses-unconfirmed](bug-expected-losses-unconfirmed.md): The simulated year counted fewer losses than it expected.
+- [expiry-breaks-the-chain](bug-expiry-breaks-the-chain.md): Expiry cut the chain that proves the founders' verdicts.
 - [explain-after-change](bug-explain-after-change.md): `explain PROVIDER ITEM` failed in the epoch after a change.
 - [explorer-differed-from-commands](bug-explorer-differed-from-commands.md): The explorer's pay and counts differed from the commands'.
 - [explorer-forgets-fingerprint](bug-explorer-forgets-fingerprint.md): One click made the explorer accept a mesh that it had refused.
@@ -343,7 +378,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [first-release-left-behind](bug-first-release-left-behind.md): Newer rules froze an auditor of the first release.
 - [folder-and-link-both-current](bug-folder-and-link-both-current.md): Where a folder became a link, the manifest kept both as current.
 - [folder-becomes-link](bug-folder-becomes-link.md): .
+- [following-mirror-not-stopped](bug-following-mirror-not-stopped.md): A following mirror went on in a folder that an auditor had taken.
 - [forged-bulletin-hashed](bug-forged-bulletin-hashed.md): Readers hashed a forged bulletin before they checked its signature.
+- [forgotten-acknowledgement](bug-forgotten-acknowledgement.md): An auditor that knew of its loss sealed without a batch that it had acknowledged.
 - [forgotten-common-value](bug-forgotten-common-value.md): Agreement stopped for good after restarts while two input sets were on offer.
 - [forgotten-daemons-admission](bug-forgotten-daemons-admission.md): A forgotten daemon could still get intact copies marked lost.
 - [forgotten-precommit](bug-forgotten-precommit.md): Liars could use a forgotten precommit for a second decision.
@@ -363,16 +400,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [gateway-sandbox](bug-gateway-sandbox.md): A browser could not download from the gateway's listing.
 - [gateway-second-per-file](bug-gateway-second-per-file.md): Replaced files were served at one a second.
 - [gateway-stale-auditor](bug-gateway-stale-auditor.md): A gateway took one stale auditor's word that its verdict was the latest.
+- [gateway-starts-with-slow-clock](bug-gateway-starts-with-slow-clock.md): A gateway that started with a slow clock doubted its verdict too late.
 - [gateway-trusts-old-verdict](bug-gateway-trusts-old-verdict.md): A cut-off gateway listed old names.
 - [get-after-failed-sync](bug-get-after-failed-sync.md): After a failed sync, a second `get -o` or `restore` called a corrupt file verified.
 - [get-decimal-range](bug-get-decimal-range.md): `--offset 8.2MB` and `--length 8.2MB` were a byte off.
 - [get-ignores-signals](bug-get-ignores-signals.md): `get` ignored SIGINT and SIGTERM while its pipe was full.
 - [get-slow-winner](bug-get-slow-winner.md): `get` stayed with a slow holder while a fast one was idle.
 - [get-to-stdout-link](bug-get-to-stdout-link.md): `get -o` replaced a link to standard output.
+- [given-up-head-leaves-no-doubt](bug-given-up-head-leaves-no-doubt.md): After a head was given up whole, `restore` gave the snapshot before and exited with 0.
+- [given-up-names-leave-no-trace](bug-given-up-names-leave-no-trace.md): After a lost pack was given up, `restore` gave part of a folder and exited with 0.
 - [half-an-answer](bug-half-an-answer.md): Half of a resolver's answer was taken for all of it.
 - [half-done-move-raises-copies](bug-half-done-move-raises-copies.md): An upgrade in the middle of a move raised the number of copies.
 - [handover-head-deleted](bug-handover-head-deleted.md): One failed read deleted the head of a handover for good.
 - [hang-up-passed-probe](bug-hang-up-passed-probe.md): A firewall that reset connections after the handshake passed every probe.
+- [hard-links-after-reboot](bug-hard-links-after-reboot.md): Hard links came back apart if their device was renumbered between two imports.
+- [hard-links-split-at-upgrade](bug-hard-links-split-at-upgrade.md): Hard links that two releases imported came back as separate files.
 - [hard-links-split](bug-hard-links-split.md): Hard links that were imported on different days came back as separate files.
 - [hash-copy-same-size](bug-hash-copy-same-size.md): `hash --copy` left a damaged copy of the right size.
 - [hash-keeps-damaged-upload](bug-hash-keeps-damaged-upload.md): `provider hash` listed an item whose stored upload was damaged.
@@ -384,6 +426,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [head-changes](bug-head-changes.md): A published head changed after a restart.
 - [head-needed-more-files](bug-head-needed-more-files.md): A certified head counted as proof only under the founding charter.
 - [head-refused-after-rotation](bug-head-refused-after-rotation.md): After `rotate-key`, other folders could not read names that had not changed.
+- [heads-that-only-the-peer-can-check](bug-heads-that-only-the-peer-can-check.md): A true head did not reach the restored peers that could check it.
 - [health-check-outlives-daemon](bug-health-check-outlives-daemon.md): A health check wrote to the store after the daemon was closed.
 - [held-job-pay-lost](bug-held-job-pay-lost.md): Job pay that was held, and then freed, was lost or shrank.
 - [held-job-pay-unseen](bug-held-job-pay-unseen.md): Nothing told a provider that its job pay was held.
@@ -426,10 +469,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [keep-setting-shortens-prune](bug-keep-setting-shortens-prune.md): A setting for history shortened what `prune` keeps.
 - [key-in-backup](bug-key-in-backup.md): A secret key inside a tar, gzip or zip file was published.
 - [key-in-base64-and-git](bug-key-in-base64-and-git.md): A secret key in base64 or in a Git repository was published.
+- [key-in-lz4-and-7z](bug-key-in-lz4-and-7z.md): A secret key in lz4, 7z or xz with the delta filter was published.
 - [key-in-snapshot](bug-key-in-snapshot.md): Importing a snapshot or a copy of the archive's folder published its secret key.
 - [key-in-xz-zstd-bzip2](bug-key-in-xz-zstd-bzip2.md): A secret key inside a zstd, xz or bzip2 file was published.
 - [key-search-refused-whole-files](bug-key-search-refused-whole-files.md): The key search refused whole files.
 - [keyless-copy-stays-lost](bug-keyless-copy-stays-lost.md): A copy that was put right at a daemon without its key was replaced.
+- [keyless-daemon-unrecorded](bug-keyless-daemon-unrecorded.md): Another mesh could prune the copies of a daemon with no key.
 - [keys-overwrite-file](bug-keys-overwrite-file.md): `keys --out PATH` overwrote any `PATH.json`.
 - [kill-hides-loss](bug-kill-hides-loss.md): A kill just after damaged records were set aside hid the loss.
 - [kill-while-setting-aside](bug-kill-while-setting-aside.md): A kill while a rival change was set aside locked the catalog for good.
@@ -444,9 +489,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [late-record-of-removed-client](bug-late-record-of-removed-client.md): A late record was never paid once its client was removed.
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
 - [late-under-the-tightest-cap](bug-late-under-the-tightest-cap.md): Losses and repairs were later than the cap on load required.
+- [leads-without-tests](bug-leads-without-tests.md): Bugs that were noticed by reading, and now have tests.
+- [leave-cannot-be-cancelled](bug-leave-cannot-be-cancelled.md): `leave --cancel` was refused too early.
 - [leaver-barred-by-move](bug-leaver-barred-by-move.md): One move barred a provider from taking a leaver's copies.
 - [leaver-deletes-shared-store](bug-leaver-deletes-shared-store.md): A leaver was told to delete a store that another name still needed.
 - [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
+- [leaver-unheard-epoch](bug-leaver-unheard-epoch.md): A sound leaver lost held pay across an epoch with too few reports.
 - [liar-holds-catch-up](bug-liar-holds-catch-up.md): One liar kept a restarted auditor from catching up.
 - [liar-leaves-out-drawn-jobs](bug-liar-leaves-out-drawn-jobs.md): A liar could leave out the records that would be drawn.
 - [liar-picks-plan](bug-liar-picks-plan.md): One liar picked the plan while the honest auditors were down.
@@ -492,12 +540,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [mirror-never-mends-genesis](bug-mirror-never-mends-genesis.md): `mirror --follow` never mended its genesis or explorer.
 - [mirror-repeats-auditors-faults](bug-mirror-repeats-auditors-faults.md): Mirrors kept three faults that auditors had been cured of.
 - [missed-admission-ignored](bug-missed-admission-ignored.md): After one admission missed a verdict, owning up no longer saved a provider.
+- [missed-changes-fetched-slowly](bug-missed-changes-fetched-slowly.md): An auditor that had missed changes held up their adoption.
 - [missing-auditors-fail-providers](bug-missing-auditors-fail-providers.md): Missing auditors failed providers that drop a few requests.
 - [modules-dripped](bug-modules-dripped.md): Auditors that dripped modules stopped all re-runs.
 - [move-by-late-verdict](bug-move-by-late-verdict.md): `move` and `repair` gave up copies by a late verdict.
 - [move-fails](bug-move-fails.md): A provider that moved as the manual says could fail.
+- [move-held-up-the-scenario](bug-move-held-up-the-scenario.md): A waiting move held up the rest of a scenario.
 - [move-hosts](bug-move-hosts.md): Moving auditors to new machines with `archive update` stopped the mesh.
+- [moved-back-before-the-network](bug-moved-back-before-the-network.md): A daemon that moved back stayed unlisted if it started before its network.
+- [moved-data-never-lost](bug-moved-data-never-lost.md): Data that had moved to another disk was never admitted lost.
 - [moved-folder-undoes-drop](bug-moved-folder-undoes-drop.md): A folder of the second version that was copied at the upgrade had a dropped file uploaded again.
+- [moves-wait-in-silence](bug-moves-wait-in-silence.md): Leavers and lower capacities waited with no error.
 - [multipart-after-kill](bug-multipart-after-kill.md): A killed daemon left the parts of an upload in its bucket.
 - [name-with-no-dot](bug-name-with-no-dot.md): A broken resolver failed every provider whose name has no dot.
 - [named-server-unheard](bug-named-server-unheard.md): History was called absent without the word of the server that had it.
@@ -519,25 +572,30 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [old-mesh-returns](bug-old-mesh-returns.md): After a mesh was founded anew, the old one's verdicts were accepted again.
 - [old-mesh-returns-in-typescript](bug-old-mesh-returns-in-typescript.md): The TypeScript verifier accepted an old mesh again after it was founded anew.
 - [old-outage-sets-pay](bug-old-outage-sets-pay.md): A provider that came back was paid by the score of its outage.
+- [old-rewards-underpay-leaver](bug-old-rewards-underpay-leaver.md): The last release's `rewards` underpaid a leaver under rules 6.
 - [old-rules-stay](bug-old-rules-stay.md): Upgraded meshes stayed on unsafe rules.
 - [one-address-two-copies](bug-one-address-two-copies.md): One file counted as two copies.
 - [one-answer-believed](bug-one-answer-believed.md): Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed.
 - [one-copy-no-trial](bug-one-copy-no-trial.md): With one copy of each item, an emptied provider could never pass again.
 - [one-late-round](bug-one-late-round.md): One late round of pings left passes unverified.
 - [one-liar-swallows-record](bug-one-liar-swallows-record.md): One lying auditor could swallow a job's record.
+- [one-server-by-name-and-address](bug-one-server-by-name-and-address.md): One server counted as two copies, by its name and by its IP address.
 - [one-stall-hides-history](bug-one-stall-hides-history.md): After one stalled request, a mirror skipped all older history.
 - [only-copy-never-marked](bug-only-copy-never-marked.md): Damage in a provider's only copy was never marked.
+- [outage-makes-line-thin](bug-outage-makes-line-thin.md): An outage of the auditors made a fast line count as thin.
 - [outage-runs-out-hold](bug-outage-runs-out-hold.md): An outage of the auditors ran out an honest provider's hold.
 - [own-network-accuses](bug-own-network-accuses.md): Auditors with a broken resolver or no IPv6 failed a perfect provider.
 - [packed-files-refused](bug-packed-files-refused.md): The search for keys refuses two kinds of harmless file.
 - [page-names-another](bug-page-names-another.md): The page's command showed another provider's pay.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
 - [parked-batches-and-wrong-clocks](bug-parked-batches-and-wrong-clocks.md): Wrong clocks made old reads count, and dropped sound ones.
+- [part-vouches-for-disk](bug-part-vouches-for-disk.md): `import` took another disk for the first, by one file or one path.
 - [passed-over-change-unlisted](bug-passed-over-change-unlisted.md): `status` saw no problem while verdicts passed over a change.
 - [patrol-forgot-missing-copies](bug-patrol-forgot-missing-copies.md): Reads for bulletins met missing copies, and forgot them.
 - [paused-daemon-follows-retired-keys](bug-paused-daemon-follows-retired-keys.md): A daemon whose clock had stood still could follow a retired quorum.
 - [payee-skips-the-wait](bug-payee-skips-the-wait.md): A new payee got the pay of the present epoch.
 - [peers-shut-out-a-source](bug-peers-shut-out-a-source.md): No read counted until a restart, once peers had shut out a source address.
+- [pieces-join-versions](bug-pieces-join-versions.md): One reader of pieces joined two versions.
 - [ping-rounds-after-panic](bug-ping-rounds-after-panic.md): The test of a panic in auditing failed at random.
 - [place-again-sends-nothing](bug-place-again-sends-nothing.md): `place`, run again after a kill, never delivered its change.
 - [place-beside-move](bug-place-beside-move.md): `place` beside `move` left items a copy short, and exited with 0.
@@ -545,6 +603,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [place-eio-loses-schedule](bug-place-eio-loses-schedule.md): One failed sync during `place` called off scheduled parameters.
 - [place-ignores-patience](bug-place-ignores-patience.md): `place` moved the copies of a provider that `repair` was waiting for.
 - [place-slow-line](bug-place-slow-line.md): `place` gave up on sound providers on a slow uplink.
+- [planner-waits](bug-planner-waits.md): Four waits of the planner.
 - [poll-takes-first-head](bug-poll-takes-first-head.md): A daemon with a wrong clock took the first head that it was given.
 - [pool-behind-share](bug-pool-behind-share.md): A pool behind a share had its copies admitted as lost.
 - [pool-called-ntfs](bug-pool-called-ntfs.md): A Windows pool admitted copies on a missing disk.
@@ -552,6 +611,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [port-mapping-went-stale](bug-port-mapping-went-stale.md): Port mappings went stale.
 - [private-names-need-public-dns](bug-private-names-need-public-dns.md): Private names were not judged while the public DNS was lost.
 - [private-zone](bug-private-zone.md): A provider can hide behind the private zone that it serves.
+- [probe-of-a-lost-copy](bug-probe-of-a-lost-copy.md): One lost copy made a disputed provider look unreachable.
 - [probe-on-thin-line](bug-probe-on-thin-line.md): The archive gave up on sound idle providers over a thin line.
 - [proof-from-rival](bug-proof-from-rival.md): A server could remember a proof from a rival catalog.
 - [provider-clock-never-admits](bug-provider-clock-never-admits.md): A daemon whose clock was an epoch slow could not own up, and was failed.
@@ -571,6 +631,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [put-back-deletes-copy](bug-put-back-deletes-copy.md): Putting a copy back deleted it in favour of a stub.
 - [raise-holds-changes](bug-raise-holds-changes.md): The automatic raise held back every later change.
 - [raise-lost-in-a-kill](bug-raise-lost-in-a-kill.md): A kill while a raise was signed again left the old rules.
+- [ranges-behind-nginx](bug-ranges-behind-nginx.md): Behind a caching nginx, ranges gave wrong bytes.
 - [rations-ran-out-for-flaky-providers](bug-rations-ran-out-for-flaky-providers.md): Many flaky providers used up the ration for trials.
 - [rclone-deletes-in-doubt](bug-rclone-deletes-in-doubt.md): `rclone sync` deleted files when the gateway was in doubt.
 - [rclone-saves-listing](bug-rclone-saves-listing.md): rclone saved a listing in place of a folder.
@@ -580,6 +641,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [readers-starve](bug-readers-starve.md): The gateway's readers starved each other on a slow line.
 - [readers-starve-a-held-input](bug-readers-starve-a-held-input.md): The fetchers of a held input could starve each other for good.
 - [ready-then-silent](bug-ready-then-silent.md): One newcomer's death after adoption stopped the mesh.
+- [reboot-lets-old-daemon-back](bug-reboot-lets-old-daemon-back.md): A reboot of the new machine let a forgotten daemon list itself again.
+- [reception-denies-open-port](bug-reception-denies-open-port.md): The reception's word alone unlisted an open port.
 - [reception-lists-proxy](bug-reception-lists-proxy.md): The reception's word alone changed a provider's address.
 - [record-cut-off](bug-record-cut-off.md): Job records that only cut-off auditors hold are never paid.
 - [records-accepted-ahead](bug-records-accepted-ahead.md): Records that were accepted for a later epoch go unpaid after a change of charter.
@@ -587,6 +650,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [recover-after-rival](bug-recover-after-rival.md): `recover` could not mend a folder that had signed a large rival.
 - [recover-after-rotation](bug-recover-after-rotation.md): `recover` refused a backup after a new key and a new genesis.
 - [recover-backup](bug-recover-backup.md): `recover` on a backup kept the backup's modes and kinds, and the next `place` stored them.
+- [recover-cannot-open-folder](bug-recover-cannot-open-folder.md): `recover` failed for good on three kinds of folder.
 - [recover-cut-manifest](bug-recover-cut-manifest.md): `recover` did not mend a damaged manifest.
 - [recover-keeps-misplaced-lines](bug-recover-keeps-misplaced-lines.md): `recover` kept damaged lines that still decode.
 - [recover-misses-unsent](bug-recover-misses-unsent.md): `recover` lost an unsent change in silence if its file was missing.
@@ -594,9 +658,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [recover-place-undoes-drop](bug-recover-place-undoes-drop.md): After `recover`, `place` listed a dropped file again.
 - [recover-stale-names](bug-recover-stale-names.md): `recover` lacked names imported since the last `place`, and had those dropped since.
 - [recovered-folder-guesses-copies](bug-recovered-folder-guesses-copies.md): A recovered folder guessed the number of copies.
+- [refused-join-deletes-requests](bug-refused-join-deletes-requests.md): A refused join deleted unanswered requests.
 - [rejoining-frees-a-use](bug-rejoining-frees-a-use.md): An invitation of one use admitted two providers.
 - [rekey-twice](bug-rekey-twice.md): An auditor that lacked its new key counted as ready, and the next change stopped the mesh.
 - [rekeyed-never-admits](bug-rekeyed-never-admits.md): After a change of key, a daemon admitted nothing for an hour.
+- [relay-after-rotation-and-founding](bug-relay-after-rotation-and-founding.md): Relays knew no providers in a mesh founded after a change of key.
+- [relay-drips](bug-relay-drips.md): One relay slowed uploads, failed jobs, or forwarded only health checks.
 - [relay-forgot-roster](bug-relay-forgot-roster.md): A restarted relay forgot the roster, and failed every provider behind it.
 - [relay-rate-in-debt](bug-relay-rate-in-debt.md): Readers that hung up put a relay's rate in debt.
 - [relay-spoils-upload](bug-relay-spoils-upload.md): One relay made the archive give up on a provider.
@@ -614,20 +681,26 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [repair-hung-original](bug-repair-hung-original.md): One imported file on a hung disk stopped all repair.
 - [repair-refilled-an-emptied-provider](bug-repair-refilled-an-emptied-provider.md): Repair refilled a provider that a move had just emptied.
 - [repairs-late](bug-repairs-late.md): Copies that were put back stayed lost for many epochs.
+- [repeated-join-undoes-requests](bug-repeated-join-undoes-requests.md): A repeated join undid later requests.
 - [replaced-file-length](bug-replaced-file-length.md): Anyone could learn the length of the file that had replaced a hashed one.
 - [replaced-stays-lost](bug-replaced-stays-lost.md): Lost copies that were released and placed again stayed lost.
 - [replay-takes-room](bug-replay-takes-room.md): Replayed job records took half of an epoch's room.
+- [report-dropped-while-provider-is-off](bug-report-dropped-while-provider-is-off.md): A report of damage was dropped while its provider was off.
 - [requests-of-providers](bug-requests-of-providers.md): Bugs in granting providers' requests.
 - [rerun-leaves-unsent](bug-rerun-leaves-unsent.md): `add`, `remove` and `drop`, run again after a kill, hid their unsent change.
 - [resent-record](bug-resent-record.md): Anyone who resent one job record filled an auditor's disk.
 - [reset-before-accept](bug-reset-before-accept.md): A caller's reset could end a server under Wine.
 - [restart-at-new-charter-emptied-bulletin](bug-restart-at-new-charter-emptied-bulletin.md): A restart at a new charter emptied the bulletin.
+- [restart-confirmed-a-jump](bug-restart-confirmed-a-jump.md): Restarts confirmed a jump of the clocks.
+- [restart-disowns-admission](bug-restart-disowns-admission.md): A restarted daemon disowned its own admission.
 - [restarted-relay-needs-auditors](bug-restarted-relay-needs-auditors.md): A relay that restarted while the auditors were down forwarded nothing.
 - [restarts-lifted-flaky-suspensions](bug-restarts-lifted-flaky-suspensions.md): A rolling restart lifted flaky suspensions.
 - [restarts-prolong-lost-state](bug-restarts-prolong-lost-state.md): Restarts prolonged lost state.
 - [restoration-blocked](bug-restoration-blocked.md): One liar kept repaired copies lost for good.
 - [restore-alters-modes](bug-restore-alters-modes.md): Restoring in place changed the modes of what was there.
 - [restore-beside-change](bug-restore-beside-change.md): `restore` failed if another command signed a large change as it began.
+- [restore-by-checksum](bug-restore-by-checksum.md): A restore that skipped unchanged files and kept no times went unnoticed.
+- [restore-cannot-read-its-own](bug-restore-cannot-read-its-own.md): A second `restore` failed on files that the first had made.
 - [restore-confirms-stub](bug-restore-confirms-stub.md): The daemon confirmed a file that it had never verified.
 - [restore-is-not-the-import](bug-restore-is-not-the-import.md): `restore` gave a folder that never existed, or nothing.
 - [restore-mixes-deleted-folder](bug-restore-mixes-deleted-folder.md): `restore` of a deleted folder mixed old files into a newer subfolder.
@@ -650,12 +723,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [retired-too-early](bug-retired-too-early.md): Relays dropped a retired provider that was still challenged.
 - [retry-waits-for-uploads](bug-retry-waits-for-uploads.md): In `repair` and `place`, the retry of a starved transfer waited for whole uploads.
 - [returning-provider-ranks-last](bug-returning-provider-ranks-last.md): A provider that came back got no reads for 15 hours.
+- [rewritten-copies-never-shrink](bug-rewritten-copies-never-shrink.md): A lower capacity never moved copies that had once been hashed.
 - [right-clocks-blamed](bug-right-clocks-blamed.md): With one auditor down and one clock slow, the right clocks were called wrong.
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
 - [rival-handover](bug-rival-handover.md): Retired keys could stop a new client, or mislead a command with a slow clock.
+- [rival-import-loses-dropped-bytes](bug-rival-import-loses-dropped-bytes.md): An import that was set aside lost each file whose bytes had ever been dropped.
+- [rivals-that-no-seal-names](bug-rivals-that-no-seal-names.md): Rival chains that too few seals named froze adoption.
 - [roots-notes-stay](bug-roots-notes-stay.md): A restore by root left notes of damage that nobody could clear.
 - [roster-strands-client](bug-roster-strands-client.md): A client that had checked the handover was stranded when the whole roster was replaced.
 - [rotate-keeps-old-names](bug-rotate-keeps-old-names.md): After `rotate-key` and a `place` that succeeded, the retired key still read the names.
+- [rotated-key-looks-foreign](bug-rotated-key-looks-foreign.md): After a rotation and a new founding, a store seemed shared.
 - [round-waits-for-slowest](bug-round-waits-for-slowest.md): One slow copy stopped all other repair.
 - [rules-go-down](bug-rules-go-down.md): The rules in force could still be lowered.
 - [rules-held-in-silence](bug-rules-held-in-silence.md): A choice of older rules was kept in silence, and lost by `recover`.
@@ -666,6 +743,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [search-and-word-ended-early](bug-search-and-word-ended-early.md): A search or the archive's word still allowed a second root.
 - [search-by-old-roster](bug-search-by-old-roster.md): A new client took an old verdict for the latest.
 - [search-cut-short](bug-search-cut-short.md): A stale answer, or a slow one, kept auditors and clients from the newest verdict.
+- [second-leave-says-delete](bug-second-leave-says-delete.md): A second leave told a volunteer to delete its only copies.
 - [sender-chose-the-certificate](bug-sender-chose-the-certificate.md): A restored auditor guessed which certificate its peer needed.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
 - [service-follows-a-thief](bug-service-follows-a-thief.md): The service fetched a thief's changes, and the owner could not undo them.
@@ -675,17 +753,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [settings-misread](bug-settings-misread.md): Settings that were read in another way than they were meant.
 - [shared-port](bug-shared-port.md): A neighbour's datagrams failed a faultless provider.
 - [short-of-processor](bug-short-of-processor.md): A mesh that was short of processor time stopped finalizing.
+- [short-queue-stalls-tunnels](bug-short-queue-stalls-tunnels.md): Downloads stalled a relay's tunnel on a thin line with a short queue.
 - [short-reads-fill-the-line](bug-short-reads-fill-the-line.md): Restores of small files, and floods of short reads, failed a provider.
 - [silence-taken-for-proof](bug-silence-taken-for-proof.md): Restored or emptied auditors signed final epochs again.
 - [skipped-name-revives-files](bug-skipped-name-revives-files.md): Files came back after a pipe, socket or key had taken their name.
 - [slight-refusals](bug-slight-refusals.md): Probes missed a NAT table that refused a few connections.
 - [slow-clock-counts-as-ready](bug-slow-clock-counts-as-ready.md): An auditor with a wrong clock counted as ready for a change of roster.
 - [slow-clock-cuts-walks](bug-slow-clock-cuts-walks.md): With a slow clock, one stale server kept a client on an old verdict.
+- [slow-clock-freezes-adoption](bug-slow-clock-freezes-adoption.md): A clock that was over 10 s slow froze adoption.
 - [slow-holder-never-repaired](bug-slow-holder-never-repaired.md): Items whose last holder had a thin uplink were never repaired.
 - [slow-holder-shields-cheat](bug-slow-holder-shields-cheat.md): An honest holder's limit on downloads shielded a cheat from every re-run.
 - [slow-recovery](bug-slow-recovery.md): Auditors take minutes to read fully again after an overload.
 - [slow-seal-freezes-adoption](bug-slow-seal-freezes-adoption.md): A slow seal froze adoption, and got an undone change adopted.
+- [small-faults-of-relays-and-routers](bug-small-faults-of-relays-and-routers.md): Four small faults of relays and routers.
 - [small-faults](bug-small-faults.md): Small faults that were seen once.
+- [small-file-resumed](bug-small-file-resumed.md): A small file could be resumed into its replacement.
 - [small-jump-ends-epochs](bug-small-jump-ends-epochs.md): Clocks that jumped a little ahead ended epochs that had not passed.
 - [small-open-faults](bug-small-open-faults.md): Two small faults of the archive's commands that are open.
 - [snapshot-under-wrong-clock](bug-snapshot-under-wrong-clock.md): A snapshot made under a clock that was behind stood for every date since.
@@ -701,6 +783,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [starved-fetcher-gives-up-the-line](bug-starved-fetcher-gives-up-the-line.md): A fetcher that won a narrow line gave it up after one turn.
 - [state-on-another-disk](bug-state-on-another-disk.md): The daemon wrote its state to a disk that was not its own.
 - [status-hid-items](bug-status-hid-items.md): `repair status` passed over items in trouble.
+- [status-ignores-stopped-bulletins](bug-status-ignores-stopped-bulletins.md): `status` exited with 0 while bulletins had stopped.
 - [steady-jobs-swamp-a-holder](bug-steady-jobs-swamp-a-holder.md): Steady jobs on a slow sole holder swamp its line with re-runs.
 - [stock-other-size](bug-stock-other-size.md): A stock copy of the wrong size passed.
 - [store-on-two-file-systems](bug-store-on-two-file-systems.md): Uploads failed if `v1/items` or `v1/trees` was another file system.
@@ -708,6 +791,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [stored-verdict-bars-the-word](bug-stored-verdict-bars-the-word.md): A verdict that the archive had noted barred every word.
 - [strangers-alike](bug-strangers-alike.md): Floods from a client's own address, and names under a retired key.
 - [stray-head-spins](bug-stray-head-spins.md): A stray file in the TypeScript verifier's folder made `latest()` loop for ever.
+- [stray-item-proves-disk](bug-stray-item-proves-disk.md): A stray item, or an empty disk, passed for a disk inside the store.
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
 - [swapped-fans-lost](bug-swapped-fans-lost.md): Disks that swapped places inside the store had their copies admitted lost.
@@ -719,6 +803,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [tree-first-byte](bug-tree-first-byte.md): A tree file with a wrong first byte was never built again.
 - [trial-stops-line](bug-trial-stops-line.md): A slow read held the whole line.
 - [trials-overload-thin-lines](bug-trials-overload-thin-lines.md): Trials overloaded very thin lines.
+- [true-claims-went-last](bug-true-claims-went-last.md): True claims went last, and a first loss's votes lost their room.
 - [truncated-not-admitted](bug-truncated-not-admitted.md): A daemon did not own up when reads found its copies cut short.
 - [ts-drip](bug-ts-drip.md): A dripping server held the TypeScript verifier.
 - [ts-goes-back](bug-ts-goes-back.md): The TypeScript verifier's `latest()` went back to an older epoch.
@@ -741,13 +826,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [unreadable-verdict-loses-state](bug-unreadable-verdict-loses-state.md): An unreadable verdict was taken for lost state.
 - [unseen-line](bug-unseen-line.md): Downloads failed a provider on Windows, or behind a proxy.
 - [unsigned-heads-fill-memory](bug-unsigned-heads-fill-memory.md): Unsigned heads grew a starting auditor by about 40 MB for each liar.
+- [unwritable-state-goes-back](bug-unwritable-state-goes-back.md): A daemon or relay on a read-only disk went back after a restart.
 - [update-replaces-record](bug-update-replaces-record.md): An update dropped the terms that its record left out.
+- [upgrade-raises-copies](bug-upgrade-raises-copies.md): An upgrade raised the archive's number of copies.
 - [upgraded-folder-becomes-link](bug-upgraded-folder-becomes-link.md): A folder that the second version had imported kept its old files once it became a link.
 - [v1-kind-change](bug-v1-kind-change.md): After an upgrade from the first version, `restore` left out the newest files in silence.
+- [values-fill-memory](bug-values-fill-memory.md): Liars could grow an auditor's memory with each round.
 - [verified-head-forgotten](bug-verified-head-forgotten.md): A restored auditor forgot a head that it had verified.
+- [version-2-drops-and-links](bug-version-2-drops-and-links.md): Manifests of version 2: a dropped name came back, and a folder outlived its link.
 - [void-admission-hides-loss](bug-void-admission-hides-loss.md): With one liar, a provider that had deleted most of its copies passed for good.
 - [void-claim-delays-loss](bug-void-claim-delays-loss.md): One liar delayed a loss by four epochs.
 - [void-votes-delay-losses](bug-void-votes-delay-losses.md): Votes in void batches left deleted copies unmarked for epochs.
+- [voided-records-stay](bug-voided-records-stay.md): Log files that were written under a clock far ahead stayed until that time.
 - [waiting-auditors-serve-nothing](bug-waiting-auditors-serve-nothing.md): Auditors that waited for the archive's word served no verdict.
 - [webhook-drops-failure](bug-webhook-drops-failure.md): The webhook never told of a failure that ended while its server was down.
 - [webhook-said-ok-while-down](bug-webhook-said-ok-while-down.md): The webhook said "ok" about a provider that was down.
@@ -757,4 +847,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [wiped-stays-failed](bug-wiped-stays-failed.md): A wiped provider that owned up stayed failed, and never got its copies back.
 - [withholder-keeps-jobs-and-pay](bug-withholder-keeps-jobs-and-pay.md): A provider that withheld its inputs kept its jobs, and a cheat its first pay.
 - [word-for-forgotten-verdicts](bug-word-for-forgotten-verdicts.md): The archive gave its word for a verdict that was not the last.
+- [wrong-share-after-upgrade](bug-wrong-share-after-upgrade.md): The first import after an upgrade took another share for the imported one.
 - [zero-key-at-a-relay](bug-zero-key-at-a-relay.md): A relay admitted a login with no key.
