@@ -340,6 +340,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [duplicate-loses-hashed-copy](bug-duplicate-loses-hashed-copy.md): Deleting a duplicate got an untouched hashed file admitted lost.
 - [duplicates-on-absent-disks](bug-duplicates-on-absent-disks.md): Duplicates on absent disks were lost, unlinked or awaited for ever.
 - [earlier-daemons-admissions-dropped](bug-earlier-daemons-admissions-dropped.md): Auditors dropped the admissions of daemons that had not been upgraded.
+- [earnings-test-races-a-verdict](bug-earnings-test-races-a-verdict.md): The test of the daemon's earnings raced with a verdict.
 - [eased-tests-of-trials](bug-eased-tests-of-trials.md): Four tests of trials had been eased.
 - [edited-leak](bug-edited-leak.md): The daemon served bytes that were never hashed, and a named pipe hung its disk.
 - [emptied-excused](bug-emptied-excused.md): Emptying a provider cleared its failure.

@@ -37,6 +37,13 @@ test("its earnings are those of rewards, and of the explorer", async (t) => {
 
   await page.goto(`${setting("AUDITOR")}/explorer/#/providers/${setting("PROVIDER")}?epoch=${found(/--to (\d+)/)}`);
   const explored = await figure(page, "Earnings");
-  // The explorer stays at that epoch, while a later verdict may have settled held pay for the daemon.
-  if (!/is held|also settles/.test(await card(page, "Earnings").innerText())) assert.equal(explored, found(/(\S+%)/));
+  // Each settles held pay by the newest verdict that it has, and the explorer's may be earlier or later.
+  if (/is held|also settles/.test(await card(page, "Earnings").innerText())) return;
+  const [paid, held] = [found(/(\S+%)/), /Another (\S+%) is held/.exec(shown)?.[1]];
+  if (held === undefined) {
+    assert.equal(explored, paid);
+  } else {
+    const [gain, rounding] = [parseFloat(explored) - parseFloat(paid), 0.15];
+    assert.ok(gain >= 0 && gain <= parseFloat(held) + rounding, `${explored} after ${paid} paid and ${held} held`);
+  }
 });
