@@ -3,21 +3,44 @@ package client
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // EditedSince reports whether the archive has listed or dropped every one of some items
 // in the changes after the verdict's. It needs answers from a quorum of auditors.
 func (v *Verdict) EditedSince(ctx context.Context, items map[ItemID]bool) (bool, error) {
-	newest, err := v.announcedCharter(ctx, v.head.After.Charter)
+	pending, err := v.laterChanges(ctx)
 	if err != nil {
 		return false, err
 	}
-	pending := remote.PendingAfterRef(v.head.After.Catalog, newest.Archive)
 	pending.Awaited = maps.Clone(items)
 	err = v.readPending(ctx, pending, func(ItemID) {})
 	return err == nil && len(pending.Awaited) == 0, err
+}
+
+// ListedSince reports whether a change after the verdict's has a provider with one of some keys that is
+// not retired. It needs answers from a quorum of auditors.
+func (v *Verdict) ListedSince(ctx context.Context, providers ...keys.SignKey) (listed bool, err error) {
+	pending, err := v.laterChanges(ctx)
+	if err != nil {
+		return false, err
+	}
+	pending.Listed = func(p catalog.Provider) { listed = listed || !p.Retired && slices.Contains(providers, p.Key) }
+	err = v.readPending(ctx, pending, func(ItemID) {})
+	return listed, err
+}
+
+// laterChanges returns a reader of the changes after the newest that v has adopted.
+func (v *Verdict) laterChanges(ctx context.Context) (*remote.Pending, error) {
+	newest, err := v.announcedCharter(ctx, v.head.After.Charter)
+	if err != nil {
+		return nil, err
+	}
+	return remote.PendingAfterRef(v.head.After.Catalog, newest.Archive), nil
 }
 
 // readPending reads the changes that the auditors of the epoch after v's have taken.

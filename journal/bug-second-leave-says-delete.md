@@ -17,6 +17,6 @@ Answers after the leave do not move that change. A daemon repeats a refused addr
 
 **Cost.** `leave --wait` on a provider that is retired already takes one or two epochs. One that vanished must run `leave` to get the advice.
 
-**Left.** A folder that is restored from between a leave and its cancellation knows of no return. If it asks nothing, its `status` gives the old advice until a verdict shows the return. So does any provider's, if a person lists it again.
+A return that the folder knows nothing of [was fixed later](bug-relisted-provider-told-to-delete.md).
 
 **Tests.** `TestOnlyAProviderThatCannotReturnIsToldToDeleteItsStore` and `TestALeaveCountsOnlyFromTheChangeThatGrantedIt`.

@@ -11,11 +11,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
 )
 
-// toldToDelete retires a provider, and reports whether its status, its page and its daemon say that it may delete its store.
-func toldToDelete(t *testing.T, record settings.Member, state member.State) [3]bool {
+// retiredDaemon returns a daemon with a folder in some state, whose provider has been retired for four verdicts.
+func retiredDaemon(t *testing.T, record settings.Member, state member.State) followingDaemon {
 	d := newFollowingDaemon(t)
 	var emptied catalog.Draft
 	d.need(d.published.Version.HeldBy(0, func(held catalog.Placement) error { emptied.Drop = append(emptied.Drop, held.Item); return nil }))
@@ -39,18 +40,22 @@ func toldToDelete(t *testing.T, record settings.Member, state member.State) [3]b
 	d.need(err)
 	_, err = d.member.Update(func(s *member.State) { *s = state })
 	d.need(err)
+	return d
+}
 
-	status, err := (&memberFlags{dir: d.store.dir, client: d.verdicts.client, sender: &member.Sender{Folder: d.member}}).status(t.Context())
-	d.need(err)
-	page, err := shownDaemon{nil, d.providerServeFlags}.Standing(t.Context())
+// toldToDelete reports whether the provider's status, its page and its daemon say that it may delete its store. The error is that of status.
+func (d followingDaemon) toldToDelete() ([3]bool, error) {
+	ctx := d.t.Context()
+	status, failure := (&memberFlags{dir: d.store.dir, client: d.verdicts.client, sender: &member.Sender{Folder: d.member}}).status(ctx)
+	page, err := shownDaemon{nil, d.providerServeFlags}.Standing(ctx)
 	d.need(err)
 	var said strings.Builder
 	news := &memberNews{providerServeFlags: d.providerServeFlags, cmd: new(cobra.Command)}
 	news.cmd.Flags().Bool("json", false, "")
 	news.cmd.SetOut(&said)
 	news.cmd.SetErr(&said)
-	news.watch(t.Context(), state)
-	return [3]bool{status.MaySwitchOff, slices.Contains(page.Reasons, maySwitchOff), strings.Contains(said.String(), maySwitchOff)}
+	news.watch(ctx, status.State)
+	return [3]bool{status.MaySwitchOff, slices.Contains(page.Reasons, maySwitchOff), strings.Contains(said.String(), maySwitchOff)}, failure
 }
 
 func TestOnlyAProviderThatCannotReturnIsToldToDeleteItsStore(t *testing.T) {
@@ -70,8 +75,49 @@ func TestOnlyAProviderThatCannotReturnIsToldToDeleteItsStore(t *testing.T) {
 		"it was retired for being off":   {record: settings.Member{Vanished: true}},
 		"its address still has copies":   {record: settings.Member{Leaving: true}, state: member.State{Requests: []member.Request{granted}}},
 	} {
-		if got := toldToDelete(t, c.record, c.state); got != c.want {
-			t.Errorf("%s: its status, its page and its daemon say %v", name, got)
+		if got, err := retiredDaemon(t, c.record, c.state).toldToDelete(); got != c.want || err != nil {
+			t.Errorf("%s: its status, its page and its daemon say %v (%v)", name, got, err)
+		}
+	}
+}
+
+// The folder knows of no return: a person has listed the provider again, or the folder is a backup from before its request.
+func TestAProviderThatIsListedAgainIsNotToldToDeleteItsStoreBeforeAVerdictShowsThat(t *testing.T) {
+	left := member.State{Requests: []member.Request{{Topic: member.Leave, Change: request.Change{Leave: new(true)}, Outcome: request.Done}}}
+	newcomer := catalogtest.Providers(3)[2]
+	list := func(d followingDaemon, p catalog.Provider) {
+		d.published.Change(t, catalog.Draft{Providers: []catalog.Provider{p}})
+	}
+	for name, c := range map[string]struct {
+		meanwhile   func(d followingDaemon, leaver catalog.Provider)
+		told, fails bool
+	}{
+		"it is listed again": {meanwhile: func(d followingDaemon, leaver catalog.Provider) {
+			list(d, newcomer)
+			leaver.Retired = false
+			list(d, leaver)
+		}},
+		"another key of its store is listed": {meanwhile: func(d followingDaemon, _ catalog.Provider) {
+			folder, err := folderstore.Open(d.store.dir)
+			d.need(err)
+			d.need(folder.Note(folderstore.KeyUser(newcomer.Key)))
+			list(d, newcomer)
+		}},
+		"too few auditors answer": {fails: true, meanwhile: func(d followingDaemon, _ catalog.Provider) {
+			d.auditors[2].Close()
+			d.auditors[3].Close()
+		}},
+		"one auditor is down":  {told: true, meanwhile: func(d followingDaemon, _ catalog.Provider) { d.auditors[3].Close() }},
+		"a stranger is listed": {told: true, meanwhile: func(d followingDaemon, _ catalog.Provider) { list(d, newcomer) }},
+		"its retired record is edited": {told: true, meanwhile: func(d followingDaemon, leaver catalog.Provider) {
+			leaver.Payee = "another"
+			list(d, leaver)
+		}},
+	} {
+		d := retiredDaemon(t, settings.Member{Left: true}, left)
+		c.meanwhile(d, d.published.Version.Providers()[0])
+		if got, err := d.toldToDelete(); got != [3]bool{c.told, c.told, c.told} || (err != nil) != c.fails {
+			t.Errorf("%s: its status, its page and its daemon say %v (%v)", name, got, err)
 		}
 	}
 }

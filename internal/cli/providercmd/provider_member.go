@@ -232,11 +232,12 @@ func (n *memberNews) watchRetirement(ctx context.Context, v *client.Verdict, sta
 	case row == nil || row.Standing != client.Retired:
 	case !state.Leaving():
 		_, _ = n.member.Update(func(s *member.State) { s.RetiredIn(v.CatalogVersion(), time.Now()) })
-	case hasLeftForGood(ctx, n.verdicts.client, v, row, state):
-		n.retired = true
-		advice, _ := farewell(ctx, n.verdicts.client.Genesis(), v, row, n.store.dir)
-		n.config.Log.Info(advice)
-		tell(n.cmd, "%s", advice)
+	default:
+		if n.retired, _ = hasLeftForGood(ctx, n.verdicts.client, v, row, state, n.store.dir); n.retired { // or else the next verdict is tried
+			advice, _ := farewell(ctx, n.verdicts.client.Genesis(), v, row, n.store.dir)
+			n.config.Log.Info(advice)
+			tell(n.cmd, "%s", advice)
+		}
 	}
 }
 

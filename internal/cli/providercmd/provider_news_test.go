@@ -25,6 +25,7 @@ import (
 type followingDaemon struct {
 	*providerServeFlags
 	published *publishtest.Mesh
+	auditors  []*httptest.Server
 	t         *testing.T
 }
 
@@ -32,11 +33,16 @@ func newFollowingDaemon(t *testing.T) followingDaemon {
 	founders := meshtest.New(4)
 	founders.Genesis.Schedule = mesh.NewSchedule(time.Now(), 5*time.Second)
 	founders.Genesis.Charter.Params.MinRuns, founders.Genesis.Charter.Params.AnswerMillis = 8, 200
-	m := publishtest.New(t, catalogtest.Found(t, founders, catalogtest.WithJobs(catalogtest.Providers(2)), catalogtest.Items(2, 2, 1)))
-	auditor := httptest.NewServer(m.Handler())
-	t.Cleanup(auditor.Close)
-	d := followingDaemon{new(providerServeFlags), m, t}
-	c, err := client.New(m.Genesis, client.Options{StateDir: t.TempDir(), Servers: []string{auditor.URL}, OnlyServers: true, Now: d.now})
+	var m *publishtest.Mesh
+	var auditors []*httptest.Server
+	for i := range founders.Genesis.Charter.Roster {
+		auditors = append(auditors, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.Handler().ServeHTTP(w, r) })))
+		t.Cleanup(auditors[i].Close)
+		founders.Genesis.Charter.Roster[i].URL = auditors[i].URL
+	}
+	m = publishtest.New(t, catalogtest.Found(t, founders, catalogtest.WithJobs(catalogtest.Providers(2)), catalogtest.Items(2, 2, 1)))
+	d := followingDaemon{new(providerServeFlags), m, auditors, t}
+	c, err := client.New(m.Genesis, client.Options{StateDir: t.TempDir(), Servers: []string{auditors[0].URL}, OnlyServers: true, Now: d.now})
 	d.need(err)
 	t.Cleanup(c.Close)
 	d.verdicts, d.config.Log = &ownVerdicts{client: c}, slog.New(slog.DiscardHandler)

@@ -87,7 +87,11 @@ func (d shownDaemon) Standing(ctx context.Context) (page.Standing, error) {
 	if d.member != nil {
 		state, err = d.member.State()
 	}
-	if err == nil && hasLeftForGood(ctx, d.verdicts.client, v.Verdict, v.row, state) {
+	left := false
+	if err == nil {
+		left, _ = hasLeftForGood(ctx, d.verdicts.client, v.Verdict, v.row, state, d.store.dir) // status gives the reason
+	}
+	if left {
 		advice, _ := farewell(ctx, d.verdicts.client.Genesis(), v.Verdict, v.row, d.store.dir)
 		reasons = []string{advice}
 	}

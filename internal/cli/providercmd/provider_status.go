@@ -66,14 +66,15 @@ func (f *memberFlags) status(ctx context.Context) (*memberStatus, error) {
 	if s.Epoch = v.Epoch; s.Row == nil {
 		return s, nil
 	}
-	if hasLeftForGood(ctx, f.client, v, s.Row, state) {
+	left, unknown := hasLeftForGood(ctx, f.client, v, s.Row, state, f.dir)
+	if left {
 		s.Farewell, s.MaySwitchOff = farewell(ctx, f.client.Genesis(), v, s.Row, f.dir)
 	}
 	account, err := v.Account(ctx, s.Row.ID)
 	if account != nil {
 		s.Copies = account.Copies
 	}
-	return s, err
+	return s, errors.Join(unknown, err)
 }
 
 // listedRow returns a member's row in a verdict, or nil if the verdict is from before it joined.
@@ -89,13 +90,23 @@ func listedRow(ctx context.Context, v *client.Verdict, folder *member.Folder, st
 }
 
 // hasLeftForGood reports whether a provider holds nothing, and gets nothing unless a person asks for that. Only then is it told farewell.
-func hasLeftForGood(ctx context.Context, c *client.Client, v *client.Verdict, row *client.Provider, state member.State) bool {
+// An error comes with false, and means that v says so but the auditors cannot confirm it. dir is the provider's store.
+func hasLeftForGood(ctx context.Context, c *client.Client, v *client.Verdict, row *client.Provider, state member.State, dir string) (bool, error) {
 	if state.MayReturnAfter(v.CatalogVersion()) || !hasLeft(ctx, c, v, row) {
-		return false
+		return false, nil
 	}
 	// One that has vanished is listed again when its daemon starts. One that is still leaving may have another provider's copies in its store.
 	record, err := settings.FindMember(nearestIn(ctx, v), row.ID)
-	return err == nil && !record.Vanished && !record.Leaving
+	if done := err == nil && !record.Vanished && !record.Leaving; !done {
+		return false, nil
+	}
+	// The folder need not know of a return, and copies can come before any verdict shows it.
+	users, _ := folderstore.UsersOf(dir) // farewell reports a folder that cannot be read
+	returned, err := v.ListedSince(ctx, append(users.Keys(), row.Key)...)
+	if err != nil {
+		return false, fmt.Errorf("this provider is retired, but keep its store, since the auditors do not say whether it has been listed again: %w", err)
+	}
+	return !returned, nil
 }
 
 // hasLeft reports whether a provider is retired, and is not challenged in v's epoch or any later one. row is from v, or nil.
