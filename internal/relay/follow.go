@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/score/reward"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -57,8 +58,8 @@ func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remot
 	}
 }
 
-// follower takes the providers that the latest verdict has not retired, and all that a change names
-// which was not in force in that verdict's epoch. The verdict alone is not enough: auditors can
+// follower takes the providers that the latest verdict has not retired or may have audited, and all that a
+// change names which was not in force in that verdict's epoch. The verdict alone is not enough: auditors can
 // challenge a provider before any verdict has it, and for an epoch after a verdict has retired it.
 type follower struct {
 	pool     *remote.Pool
@@ -134,9 +135,10 @@ func (f *follower) readVerdict(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	providers := map[keys.SignKey]bool{}
+	// While verdicts are late, auditors go by an older catalog than the terms. Only their reports show that they have stopped.
+	providers, planUnknown := map[keys.SignKey]bool{}, reward.PlanUnknown(charter, rows)
 	for _, row := range rows {
-		if row.Standing != verdict.Retired {
+		if row.Standing != verdict.Retired || row.Runs > 0 || planUnknown {
 			providers[row.Key] = true
 		}
 	}
