@@ -23,3 +23,6 @@ That left batches beyond the room, later 24 MiB, in [mapped files](bounded-memor
 **Cost.** By arithmetic, 99 liars at every limit can keep about 155 MB of batches and proposals in memory. That was about 63 with one valid value, and 7 more for each further one. First versions are no longer written twice.
 
 **Tests.** `TestAPageThatTheDiskLosesIsAnErrorAndNotACrash` and `TestAFloodOfBatchesIsHeldInFilesAndSurvivesTheirLoss`.
+
+**Checked later** by undoing parts of the fix. With no new session after a failed read, the second test fails. With the files mapped again, the first still passed, since it never looked at bytes that were read before the loss.
+It now does, and then dies of SIGBUS. The whole change was not reverted, because the tests need the interface that it added.

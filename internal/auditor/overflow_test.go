@@ -41,6 +41,14 @@ func (c *cluster) logOtherVersions(author mesh.AuditorID) (last *batch.Batch, si
 }
 
 func TestAFloodOfBatchesIsHeldInFilesAndSurvivesTheirLoss(t *testing.T) {
+	survivesLossOfOverflow(t, func(path string) error { return os.Truncate(path, 0) })
+}
+
+func TestBatchesAreServedAgainAfterTheirFilesAreDeleted(t *testing.T) {
+	survivesLossOfOverflow(t, os.Remove)
+}
+
+func survivesLossOfOverflow(t *testing.T, spoil func(path string) error) {
 	virtual(t, func(t *testing.T) {
 		c := newCluster(t, func(mesh.AuditorID, *Config, *Seams) {}, func(g *mesh.Genesis) {
 			g.Schedule.StartMillis += time.Hour.Milliseconds()
@@ -57,7 +65,7 @@ func TestAFloodOfBatchesIsHeldInFilesAndSurvivesTheirLoss(t *testing.T) {
 		inFiles := 0
 		for _, path := range must(filepath.Glob(c.dataDir(0, RecordsDir, overflowDir, "*", "*"))) {
 			inFiles += int(must(os.Stat(path)).Size())
-			must(0, os.Truncate(path, 0))
+			must(0, spoil(path))
 		}
 		if inFiles < size-replayMemory {
 			t.Errorf("only %d of %d bytes are in files", inFiles, size)
@@ -88,8 +96,12 @@ func (c *cluster) askForSpare(id mesh.AuditorID, b *batch.Batch) (raw []byte) {
 	asker.SetMembers([]peer.Member{members[0], members[id]})
 
 	want := &exchange.Want{Spares: []exchange.Version{{Position: uint(b.Author), ID: b.ID()}}}
-	for raw == nil {
-		<-asker.Ready()
+	for deadline := time.After(time.Minute); raw == nil; {
+		select {
+		case <-asker.Ready():
+		case <-deadline:
+			t.Fatal("the batch was not served")
+		}
 		asker.Next(func(e peer.Event) {
 			p, _ := replica.Decode(e.Data)
 			if spare, ok := p.Message.(*exchange.Spare); ok {
