@@ -172,6 +172,8 @@ func (e *epoch) restore(records []exchange.Message) (whole bool) {
 			e.adoptShare(record, -exchange.Patience)
 		case lost:
 			e.forget()
+		case excused:
+			e.excused = true
 		case bounded:
 		default:
 			whole = e.pool.Restore(record) == nil && whole

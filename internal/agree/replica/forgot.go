@@ -83,6 +83,17 @@ func (m *Machine) awaitSeals(e *epoch) bool {
 	return true
 }
 
+// excuse ends the wait of the forgotten epochs for good. Nothing more is acknowledged
+// in those, so no later start can have forgotten more than the person has given up.
+func (m *Machine) excuse() {
+	for _, e := range m.open {
+		if e.seated() && e.forgotten && !e.excused {
+			e.excused = true
+			m.save(e.Epoch, excused{})
+		}
+	}
+}
+
 // lackingSeals returns how many more the auditor waits for, apart from the moment that a healthy close takes.
 func (m *Machine) lackingSeals() int {
 	if e := m.open[0]; e.sayAt != 0 && e.ripe && m.now.Mono > e.ripeAt+maxAdoptWait {

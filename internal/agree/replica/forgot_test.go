@@ -81,6 +81,37 @@ func TestOnlyAPersonsWordEndsTheWaitForSealsOfAnAuditorThatIsGone(t *testing.T) 
 	w.expectFinal(3, w.cutoff(3)+10*time.Second)
 }
 
+// A peer returns just long enough for the restarted auditor to recover.
+func TestAWordThatEndedTheWaitForSealsOutlastsARestart(t *testing.T) {
+	w, n := waitingForSeals(t)
+	w.runUntil(w.cutoff(1) + 12*time.Second)
+	if w.giveWord(n) != 1 {
+		t.Fatal("the word was refused")
+	}
+	w.expectFinal(1, w.now+4*time.Second)
+	w.start(w.nodes[3])
+	w.restart(n)
+	if w.runUntil(w.cutoff(2) - time.Second); !n.m.Status(w.clock(n)).Recovered {
+		t.Fatal("it has not recovered")
+	}
+	w.crash(w.nodes[3])
+	w.expectFinal(3, w.cutoff(3)+10*time.Second)
+}
+
+func TestAWordDoesNotEndTheWaitForSealsAfterALaterLoss(t *testing.T) {
+	w, n := waitingForSeals(t)
+	w.runUntil(w.cutoff(1) + 12*time.Second)
+	w.giveWord(n)
+	w.expectFinal(2, w.cutoff(2)+10*time.Second)
+	w.start(w.nodes[3])
+	w.damage(n)
+	w.runUntil(w.cutoff(3) - time.Second)
+	w.crash(w.nodes[3])
+	if w.runUntil(w.cutoff(4)); n.base.Epoch != 2 || !n.m.Status(w.clock(n)).Waits {
+		t.Errorf("it should wait for a person, and its status is %+v", n.m.Status(w.clock(n)))
+	}
+}
+
 func TestACertificateEndsTheWaitForSeals(t *testing.T) {
 	w, n := waitingForSeals(t)
 	w.runUntil(w.now + epochLength)

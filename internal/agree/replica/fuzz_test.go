@@ -38,7 +38,7 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 	}
 	raw := w.sign(w.nodes[0], 1, 0, 5).Bytes()
 	for _, msg := range []exchange.Message{
-		&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, &timely{raw}, lost{}, bounded{}, voided{1},
+		&exchange.Spare{Raw: raw}, &exchange.Echo{Tags: []uint64{1, 2}}, &Question{}, &parked{raw}, &timely{raw}, lost{}, bounded{}, excused{}, voided{1},
 		Forgot{}, &Doubt{}, &Vote{Holding: true}, &Voucher{Clock: 1}, &proved{*w.nodes[3].base.Certificate},
 	} {
 		add(Packet{1, msg})
@@ -46,7 +46,7 @@ func samples(f *testing.F) (w *world, packets [][]byte, log []Record) {
 	// These share their kind with listings.
 	outline := &exchange.Outline{Seats: exchange.NewInventory(bitset.New(8).FlipRange(1, 5), 4, 2)}
 	packets = append(packets, Packet{1, &exchange.Draft{}}.Encode(), Packet{1, outline}.Encode())
-	if len(count) != 26 {
+	if len(count) != 27 {
 		f.Fatalf("samples of only %d kinds: %v", len(count), count)
 	}
 	return w, packets, log
