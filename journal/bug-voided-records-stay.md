@@ -12,3 +12,6 @@ Dropping by the clock was not taken, since a slow one would drop a late mesh's b
 **Cost.** None.
 
 **Tests.** `TestAnExpiredRecordFarAheadKeepsNoSegment` and `TestARecordFarAheadIsNeededUntilItIsVoided`.
+
+**Checked later** by undoing parts of the fix. Each test fails without its half, but both passed when the auditor never told the log what the machine had said.
+`TestALogFileWithAVoidedRecordFarAheadIsDeleted` runs a whole auditor, and fails then.
