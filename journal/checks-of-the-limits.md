@@ -8,8 +8,8 @@ The fixes named here come from that reading, and the testers built none. A part 
 | entry | judgement |
 |---|---|
 | [an unnoticed old disk](limit-unnoticed-old-disk.md) | Proved for a disk that is rolled back whole. Not for the acknowledgements of a copied folder, or a liar's own batch after a noticed loss. Waiting for a quorum's seals would keep both, and cost progress. |
-| [waits for a verdict](limit-waits-for-a-verdict.md): a long outage | Proved that somebody outside must speak, if a whole quorum may have been rolled back. That is beyond the guarantees' assumptions, and a short outage takes the same risk. Not proved that a lost archive key must stop the mesh: a spare key would do, or the word of a quorum's operators. No known-bug test. |
-| the same: a verdict that is gone | Proved. No known-bug test. |
+| [waits for a verdict](limit-waits-for-a-verdict.md): a long outage | Proved that somebody outside must speak, if a whole quorum may have been rolled back. That is beyond the guarantees' assumptions, and a short outage takes the same risk. Not proved that a lost archive key must stop the mesh: a spare key would do, or the word of a quorum's operators. |
+| the same: a verdict that is gone | Proved. |
 | the same: failed rounds | Proved while messages can be late. Not once they are timely: a fixed order after some lotteries would give a bound. No promise asks for one. |
 | [clocks ahead from the start](limit-clocks-ahead-from-the-start.md) | Proved for a reboot of all, if no other clock is asked. But providers' answers have a `Date`, and auditors could wait while most of those are epochs behind. Not proved while some auditors keep running, or off Linux. |
 | [late seals](limit-late-seals.md) | Proved for one epoch, and not for the freeze. A wait that doubles after each verdict that adopts nothing needs no new format, and could reach a quarter of an epoch. |

@@ -12,3 +12,5 @@ Closing the epoch again gives a second root, and going on without the table give
 **Liars can fail rounds.** No agreement ends within a fixed time if messages can be delayed for any time, even with one crash (Fischer, Lynch and Paterson). When `f` abstain, every honest auditor is needed for a quorum, so the slowest sets the wait.
 Once messages are timely, a round fails only if a liar wins its lottery, so by calculation ten in a row fail once in 59,000 times. Taking turns in a fixed order would give a bound, but one of `f` rounds that liars could use up.
 This says nothing of how long a round can be made. An attack that adapts to [the timers](round-timers.md) has still not been tried.
+
+**Tests.** In that order: `TestKnownBugAfterALongOutageAMeshWithoutTheArchivesKeyStaysStopped`, `TestKnownBugAMeshWhoseLatestVerdictIsGoneEverywhereStaysStopped` and `TestKnownBugALiarFailsAsManyRoundsAsItWinsInARow`.

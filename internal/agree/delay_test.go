@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // These liars want only to delay the decision. They never help to a quorum in
@@ -406,6 +407,17 @@ func TestRoundsThatLiarsWinCostLittle(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Every message is timely, and the one liar of four wins six lotteries in a row. See journal/limit-waits-for-a-verdict.md.
+//
+// Known issue (delay): A verdict's delay has no bound. Liars can fail every round whose lottery they win, which is up to one in three.
+func TestKnownBugALiarFailsAsManyRoundsAsItWinsInARow(t *testing.T) {
+	const auditors, seed = 4, 2346
+	w := sieges[slices.IndexFunc(sieges, func(s siege) bool { return s.name == "seesaw" })].mount(t, seed, auditors)
+	took := w.finish(time.Minute)
+	round := w.nodes[w.liars].in.decision.round
+	knownbug.Expect(t, round > auditors, "round %d decided after %v, when every auditor could have had a turn", round, took)
 }
 
 // BenchmarkDelay reports the virtual time from the offers to the last honest

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
 	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func (w *world) crashAll() {
@@ -91,6 +92,21 @@ func TestAfterALongOutageOrWithEmptyFoldersNothingIsSignedUntilTheArchivesWord(t
 			t.Errorf("%s: the fourth takes no part", name)
 		}
 	}
+}
+
+// See journal/limit-waits-for-a-verdict.md.
+//
+// Known issue (delay): After most auditors were down for over two epochs, a connected quorum makes no verdict until the archive's key gives its word.
+// If that key is lost, the mesh must be founded anew.
+// To avoid it: Keep a copy of the archive's key.
+func TestKnownBugAfterALongOutageAMeshWithoutTheArchivesKeyStaysStopped(t *testing.T) {
+	w := stoppedAfterOne(t)
+	w.runUntil(w.cutoff(4))
+	w.startAll().runUntil(w.cutoff(24))
+	stopped := w.nodes[0].base.Epoch
+	w.giveWord(w.nodes...)
+	w.expectFinal(24, w.cutoff(28)) // so nothing else was missing
+	knownbug.Expect(t, stopped == 1, "20 epochs after all returned, the last verdict is %d", stopped)
 }
 
 func TestAWordCountsForOneStartOneVerdictAndItsOwnTime(t *testing.T) {
