@@ -13,6 +13,6 @@
 
 **Cost.** One entry of the catalog for each inventory. `drop` reads the marked changes, about 45 bytes a row by calculation, and the whole chain if one has its item. An inventory that repeats listed rows reads the whole chain too.
 
-**What no program can know.** The first releases left no trace of an inventory that came after the import: its change is the same as one of `place`, or there is none. Running that inventory again marks its items. Marks in the names, of later releases, still count.
+**What no program can know.** The first releases left no trace of an inventory that came after the import: its change is the same as one of `place`, or there is none. So [`drop` keeps such items](bug-unmarked-inventory.md). Running that inventory again marks them. Marks in the names, of later releases, still count.
 
 **Test.** `TestAnInventoryKeepsItsItemWhateverBecomesOfTheNames`.

@@ -60,7 +60,7 @@ These are the parts of [one entry](limit-trials.md).
 |---|---|
 | [names under a retired key](limit-names-under-a-retired-key.md) | Proved, while the key and the genesis must suffice for `recover`. No promise breaks. |
 | [old manifests](limit-old-manifests.md) | Proved for its three rows. Not for the two cases that it leaves out, or for a damaged line whose file is still on the disk. |
-| [an unmarked inventory](limit-unmarked-inventory.md) | Proved that `drop` cannot know, unless the copy is at a stock server. The loss is a choice: it could keep the items of those releases, and say that `drop ID` removes them. |
+| [an unmarked inventory](bug-unmarked-inventory.md) | Proved that `drop` cannot know, unless the copy is at a stock server. The loss is a choice: it could keep the items of those releases, and say that `drop ID` removes them. It now does. |
 | [unsent edits](limit-unsent-edits.md) | Lost names are proved if no machine can be reached, and not while auditors can. Setting aside is proved for `drop`, if two folders' clocks cannot order their commands, and not for changes that do not clash. Neither is silent, so no promise breaks. |
 | [shares that look alike](limit-shares-that-look-alike.md) | Proved that `import` cannot tell them apart. Going on is a choice, since it could ask for `--assume-deleted` when no file is unchanged. An inner folder with the same inode gets no check of its files, so its names *are* marked as deleted. Not proved off Linux. |
 

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -23,6 +25,27 @@ func (a *Archive) Inventoried(ids []mesh.ItemID) ([]bool, error) {
 		return nil, err
 	}
 	return a.Store.ArrivedHeldOrListedBy(a.Version.Ref().Seq, marked, ids)
+}
+
+// HeldBeforeMarks returns those of some items that the first three releases gave a holder, and that have not been dropped since.
+// An inventory may have listed them: its change was then the same as one of place, or it made none.
+// Those releases wrote the changes before the first that lists a snapshot's marker.
+func (a *Archive) HeldBeforeMarks(ids []mesh.ItemID) (map[mesh.ItemID]bool, error) {
+	newest, held := a.Version.Ref().Seq, map[mesh.ItemID]bool{}
+	dropped, err := a.Store.Dropped(newest, ids)
+	listed := make(map[mesh.ItemID]bool, len(ids))
+	for _, id := range ids {
+		listed[id] = false
+	}
+	for seq, marked := uint64(1), len(ids) == 0; seq <= newest && !marked && err == nil; seq++ {
+		err = a.Store.EditedBy(seq, func(id mesh.ItemID) {
+			marked = marked || bytes.HasPrefix(id[:], []byte(sealed.MarkerPrefix))
+			if before, sought := listed[id]; sought && seq > dropped[id] {
+				listed[id], held[id] = true, before // only its holders change while an item is listed
+			}
+		})
+	}
+	return held, err
 }
 
 // EachInInventories visits the items in the changes that are marked as inventories, though they may have been dropped since.

@@ -24,6 +24,8 @@ type Dropped struct {
 	Kept archive.Listing[File] `json:"kept"`
 	// Inventoried are the items that lost their last name and stay, since an inventory listed them.
 	Inventoried archive.Listing[mesh.ItemID] `json:"inventoried"`
+	// Undecided are all the items that lost their last name and stay, since an inventory may have listed them and left no mark.
+	Undecided []mesh.ItemID `json:"undecided,omitempty"`
 	// Gaps counts the stretches of names that were given up with an unreadable head.
 	Gaps int `json:"gaps,omitempty"`
 	NamesKept
@@ -31,7 +33,7 @@ type Dropped struct {
 
 // Drop gives up items and files. An ID takes the item out of the catalog, with all its
 // names. A path takes that name away. Its item goes too, unless it has another name or
-// an inventory listed it. Older snapshots keep the names, but not the items.
+// an inventory may have listed it. Older snapshots keep the names, but not the items.
 //
 // While the mesh has names that the folder lacks, Drop takes only the IDs of their heads, and gives those names up.
 func Drop(ctx context.Context, a *archive.Archive, names ...string) (*Dropped, error) {
@@ -296,14 +298,18 @@ func (d *drop) itemsThatGo() (ids []mesh.ItemID, err error) {
 			doubtful = append(doubtful, id)
 		}
 	}
-	inventoried, err := a.Inventoried(doubtful)
-	if err != nil {
+	inventoried, errMarked := a.Inventoried(doubtful)
+	unmarked, err := a.HeldBeforeMarks(doubtful)
+	if err := cmp.Or(errMarked, err); err != nil {
 		return nil, err
 	}
 	for i, id := range doubtful {
-		if inventoried[i] {
+		switch {
+		case inventoried[i]:
 			d.report.Inventoried.Add(id)
-		} else {
+		case unmarked[id] && Holders(a, id) > 0:
+			d.report.Undecided = append(d.report.Undecided, id)
+		default:
 			ids = append(ids, id)
 		}
 	}

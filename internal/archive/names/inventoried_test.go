@@ -2,6 +2,7 @@ package names_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -11,7 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func TestAnInventoryKeepsItsItemWhateverBecomesOfTheNames(t *testing.T) {
@@ -39,16 +40,43 @@ func TestAnInventoryKeepsItsItemWhateverBecomesOfTheNames(t *testing.T) {
 	}
 }
 
-// Such an inventory's change is the same as one of place. See journal/limit-unmarked-inventory.md.
-//
-// Known issue (harm): If a file was imported, and an inventory of the first three releases then listed its item, `drop` of its last path gives the item up.
-// To avoid it: Run that inventory again after upgrading.
-func TestKnownBugADropTakesAnItemThatAnUnmarkedInventoryListed(t *testing.T) {
-	t.Parallel()
+// importedByTheThirdRelease returns an archive with the file "0", as that release left it after import. Its chain has no head of names.
+func importedByTheThirdRelease(t *testing.T) (*archivetest.Fixture, catalog.Item) {
 	f := archivetest.NewFixture(t, 2)
-	it := f.Item(f.ImportFiles(1)[0])
-	it.Holders = []catalog.Holder{{Provider: 0}}
-	check(t, f.Commit(catalog.Draft{Items: slices.Values([]catalog.Item{it})}))
-	got := must(names.Drop(t.Context(), f.Archive, f.DataPath("0")))
-	knownbug.Expect(t, got.Items == 1, "the item is dropped")
+	it := catalog.Item{ID: f.Write("0", []byte("0")), Size: 1}
+	check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(it)}))
+	f.UseManifest(fmt.Appendf(nil, `{"manifest_version":3}`+"\n"+`{"path":%q,"id":"%s","size":1,"revision":5}`+"\n", f.DataPath("0"), it.ID))
+	return f, it
+}
+
+// Such an inventory's change is the same as one of place. See journal/bug-unmarked-inventory.md.
+func TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed(t *testing.T) {
+	t.Parallel()
+	for _, importsAgain := range []bool{false, true} {
+		f, it := importedByTheThirdRelease(t)
+		it.Holders = []catalog.Holder{{Provider: 0}}
+		if check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(it)})); importsAgain {
+			f.Reimport()
+		}
+		got := must(names.Drop(t.Context(), f.Archive, f.DataPath("0")))
+		if got.Items != 0 || names.Holders(f.Archive, it.ID) != 1 || !slices.Equal(got.Undecided, []mesh.ItemID{it.ID}) {
+			t.Fatalf("dropping the path gave %+v", got)
+		}
+		if got := must(names.Drop(t.Context(), f.Archive, it.ID.String())); got.Items != 1 {
+			t.Fatalf("dropping the ID gave %+v", got)
+		}
+		placeTwoCopies(f)
+		if got := must(names.Drop(t.Context(), f.Archive, f.DataPath("0"))); got.Items != 1 {
+			t.Errorf("after a new import, dropping the path gave %+v", got)
+		}
+	}
+}
+
+func TestADropTakesAnOldItemThatGotItsFirstCopyAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	f, _ := importedByTheThirdRelease(t)
+	placeTwoCopies(f)
+	if got := must(names.Drop(t.Context(), f.Archive, f.DataPath("0"))); got.Items != 1 || len(got.Undecided) > 0 {
+		t.Errorf("%+v", got)
+	}
 }

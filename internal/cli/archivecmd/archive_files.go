@@ -2,6 +2,7 @@ package archivecmd
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -34,7 +35,7 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 			}
 			found := len(args) == 0
 			err = names.Read(a, snapshot, func(v names.View) error {
-				return display.ShowEach(cmd, func(visit func(names.Line) error) error {
+				err := display.ShowEach(cmd, func(visit func(names.Line) error) error {
 					return v.Under(folder, func(file names.File) error {
 						if found = true; !all && (file.Earlier || !file.IsRegular()) {
 							return nil
@@ -42,8 +43,11 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 						return visit(file.Line())
 					})
 				}, describeFile)
+				return cmp.Or(err, v.CheckWhole(folder))
 			})
-			if err == nil && !found {
+			if errors.Is(err, names.ErrNamesLost) {
+				err = exit.NegativeError(err)
+			} else if err == nil && !found {
 				err = exit.NegativeError(fmt.Errorf("nothing was imported under %s", display.Printable(folder)))
 			}
 			return err

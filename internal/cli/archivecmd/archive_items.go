@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -191,7 +192,8 @@ func (f *archiveFlags) dropCommand() *cobra.Command {
 		Long: `The path of an imported file gives up that name. Its item goes too, unless another
 file has the same bytes or an inventory listed it. An ID gives up the item, with all
 its names. Older snapshots still list the names, but cannot restore a dropped item.
-The names in the mesh are brought up to date; if that fails, the exit code is 3.`,
+The names in the mesh are brought up to date; if that fails, the exit code is 3.
+So it is if an item stays because an inventory of an earlier release may have listed it.`,
 		Example: "  auditmesh archive drop /data/films/draft.mkv\n  auditmesh archive drop --recursive /data/films/scratch",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
@@ -214,12 +216,19 @@ The names in the mesh are brought up to date; if that fails, the exit code is 3.
 			if unstored, _ := names.Unstored(a); unstored || got.Names.Count > 0 || paths.behind != nil {
 				got.NamesKept = paths.store(cmd, a)
 			}
-			return outcome{details: got, shortfall: paths.shortfall(got.NamesKept), text: func(w io.Writer) {
+			shortfall := paths.shortfall(got.NamesKept)
+			if len(got.Undecided) > 0 {
+				shortfall = errors.Join(shortfall, exit.NegativeError(fmt.Errorf("%d items lost their last name but are still stored and readable; drop their IDs to give them up", len(got.Undecided))))
+			}
+			return outcome{details: got, shortfall: shortfall, text: func(w io.Writer) {
 				printFirst(w, got.Names, func(path string) string { return "dropped " + strconv.Quote(path) })
 				printFirst(w, got.Kept, func(file names.File) string { return "kept " + describeFile(file.Line()) })
 				printFirst(w, got.Inventoried, func(id mesh.ItemID) string {
 					return fmt.Sprintf("kept %s, which an inventory listed; drop that ID to give it up", id)
 				})
+				for _, id := range got.Undecided { // all of them, since no path leads to them now
+					fmt.Fprintf(w, "kept %s, which an inventory of an earlier release may have listed\n", id)
+				}
 				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
 				if got.Gaps > 0 {
 					fmt.Fprintln(w, "Some names or snapshots could not be read. They are lost, or as an older snapshot had them. Import their folders again.")
