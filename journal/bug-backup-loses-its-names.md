@@ -10,6 +10,6 @@ Under a later import, lost versions come back as earlier or deleted ones. The sn
 
 Keeping every pack while a gap is open was not tried: an import ends the doubt but closes no gap, so the cache would grow for ever.
 
-**Not covered.** The pack itself is not stored again, so `restore --at` still lacks those names. A drop that came by joining another folder's history has no command, so its names come back, as deleted if it followed the loss.
+**Not covered.** The pack itself is not stored again, so `restore --at` still lacks those names. A drop that came by joining another folder's history has no command, so its names come back, as deleted if it followed the loss. [A later fix](bug-backup-mends-older-snapshots.md) covers both.
 
 **Tests.** `TestAnOlderBackupBringsBackLostNamesButNoDroppedOnes` and `TestABackupBringsBackLostNamesThatALaterImportFoundGoneAsDeleted`.

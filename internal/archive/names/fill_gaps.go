@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 )
@@ -87,12 +86,16 @@ func (e *Edit) fill(ctx context.Context, g gap, h *head, log nametree.Tree) erro
 }
 
 // editsSince returns the drops that came after a snapshot, and the imports that began with a gap in their names.
-// A scope that came from another history has no command. It counts as an import, which loses nothing.
+// A scope that an earlier release took in from another history counts as an import, which loses nothing.
 func (e *Edit) editsSince(g gap, source Snapshot) (drops, imports scopes, err error) {
 	v, isDrop := e.View(), map[string]bool{}
 	all, errScopes := v.scopes()
+	errJoined := v.history.ScanPrefix(dropPrefix, func(key string, _ []byte) error {
+		isDrop[key[len(dropPrefix):]] = true
+		return nil
+	})
 	err = eachSnapshot(v.history, "", func(s Snapshot) error {
-		isDrop[s.key] = strings.HasPrefix(s.Command, "drop ")
+		isDrop[s.key] = s.isDrop()
 		return nil
 	})
 	drops, imports = scopes{}, scopes{}
@@ -106,7 +109,7 @@ func (e *Edit) editsSince(g gap, source Snapshot) (drops, imports scopes, err er
 			imports[s.root] = append(imports[s.root], s)
 		}
 	}
-	return drops, imports, cmp.Or(err, errScopes)
+	return drops, imports, cmp.Or(err, errScopes, errJoined)
 }
 
 // beforeImport returns a path's lost versions as an import would have left them, given those that it has left.

@@ -65,8 +65,11 @@ func (e *Edit) noteLostGaps(h *head, log nametree.Tree) error {
 }
 
 // takeGaps takes over the gaps that can be read from the last of some histories.
-func (e *Edit) takeGaps(histories ...nametree.Tree) error {
-	_, err := scanReadable(histories, gapPrefix, gapPrefix+afterAllKeys, func(key string, _ []byte) error {
+func (e *Edit) takeGaps(histories ...nametree.Tree) error { return e.takeKeys(gapPrefix, histories...) }
+
+// takeKeys takes over the keys with a prefix that can be read from the last of some histories.
+func (e *Edit) takeKeys(prefix string, histories ...nametree.Tree) error {
+	_, err := scanReadable(histories, prefix, prefix+afterAllKeys, func(key string, _ []byte) error {
 		e.taken = append(e.taken, key)
 		return nil
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -23,6 +24,11 @@ type Snapshot struct {
 	key   string
 	paths nametree.Ref
 }
+
+func (s Snapshot) isDrop() bool { return strings.HasPrefix(s.Command, "drop ") }
+
+// dropPrefix comes before the key of each drop that was replayed from another history, whose own record stays behind.
+var dropPrefix = historyKey(0, []byte("a drop that another folder of the archive made"))
 
 // historyKey tells apart the snapshots that two folders have made with one number. A manifest has the number 0.
 func historyKey(number uint64, stamp []byte) string {

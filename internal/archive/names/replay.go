@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
@@ -27,6 +28,9 @@ func (e *Edit) takeInOthers(ctx context.Context) error {
 		for _, h := range s.heads {
 			if h == s.current || s.lists(h) != listed {
 				continue
+			}
+			if err := e.mendLog(ctx, h); err != nil {
+				return err
 			}
 			included, err := e.includes(h.key())
 			switch {
@@ -89,14 +93,22 @@ func (e *Edit) takeIn(ctx context.Context, h *head) error {
 			base.Root = s.paths
 		} else {
 			lacked = append(lacked, s.key)
+			if listed && s.isDrop() {
+				lacked = append(lacked, dropPrefix+s.key)
+			}
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	base, closeBase, err := e.readableBase(base, theirs)
+	if err != nil {
+		return err
+	}
+	defer closeBase()
 	overlap, err := e.findOverlap(theirs.At(h.history), listed)
-	if err := cmp.Or(err, e.takeGaps(theirs.At(h.history))); err != nil {
+	if err := cmp.Or(err, e.takeGaps(theirs.At(h.history)), e.takeKeys(dropPrefix, theirs.At(h.history))); err != nil {
 		return err
 	}
 	changes := changeSource(func(visit func(string, []File, []File) error) error {
@@ -123,6 +135,29 @@ func (e *Edit) takeIn(ctx context.Context, h *head) error {
 		return err
 	}
 	return e.settleOverlap(ctx, overlap, base, ours, theirs)
+}
+
+// readableBase returns the last snapshot that another history shares with ours, so that it can be compared with their paths.
+// Their log may have given up part of it. That part then comes from our log, or else is left out, so that its names count as new.
+func (e *Edit) readableBase(base, theirs nametree.Tree) (_ nametree.Tree, closeBase func(), err error) {
+	if base.Root != (nametree.Ref{}) {
+		err = nametree.Diff(base, theirs, func(string, []byte, []byte) error { return nil })
+	}
+	if !errors.Is(err, nametree.ErrDamaged) {
+		return base, func() {}, err
+	}
+	scratch, err := newTail(e.archive, nil, nil)
+	if err != nil {
+		return base, nil, err
+	}
+	root, err := nametree.Tree{}.Edit(scratch.append, func(put func(string, []byte) error) error {
+		_, err := scanReadable([]nametree.Tree{e.from.paths.At(base.Root), base}, "", afterAllKeys, put)
+		return err
+	})
+	if err != nil {
+		return base, nil, errors.Join(err, scratch.file.Close())
+	}
+	return nametree.Tree{Root: root, Read: scratch.read, Cache: new(nametree.Cache)}, func() { scratch.file.Close() }, nil
 }
 
 // notAfter gives the versions that a rival imported the revision of the last change that its chain shares with ours.

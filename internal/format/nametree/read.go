@@ -65,11 +65,7 @@ const rootLevel = maxLevel + 1
 func (t Tree) children(parent entry) (entries []entry, err error) {
 	ref := parent.child
 	if entries = t.Cache.get(ref); entries == nil {
-		stored := make([]byte, ref.Length)
-		if err = t.Read(stored, ref.Offset); err == nil {
-			entries, err = openNode(ref, stored)
-		}
-		if err != nil {
+		if entries, err = readNode(t.Read, ref); err != nil {
 			return nil, &NodeError{parent.key, err}
 		}
 		t.Cache.put(ref, entries)

@@ -1,0 +1,104 @@
+package place
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+)
+
+func TestABackupMendsOlderSnapshots(t *testing.T) {
+	f, backup := losePartOfWide(t)
+	before := lastSnapshot(f) - 1
+	backup()
+	check(t, names.Recover(t.Context(), f.Archive, f.How.Fetcher))
+	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	if count, succeeds := restoreOf(f, "wide", 0); !succeeds || count != filesInWide {
+		t.Fatalf("the newest snapshot gives %d files, and succeeds: %v", count, succeeds)
+	}
+	count, succeeds := restoreOf(f, "wide", before)
+	if count == 0 || succeeds != (count == filesInWide) {
+		t.Fatalf("snapshot %d gives %d files, and succeeds: %v", before, count, succeeds)
+	}
+	if count < filesInWide {
+		t.Fatalf("snapshot %d gives %d files of %d", before, count, filesInWide)
+	}
+	check(t, fetchNames(f))
+	if count, succeeds := restoreOf(f, "wide", before); !succeeds || count != filesInWide {
+		t.Errorf("from the mesh alone, snapshot %d gives %d files, and succeeds: %v", before, count, succeeds)
+	}
+}
+
+func TestABackupKeepsADropFromAJoinedHistory(t *testing.T) {
+	f, backup := losePartOfWide(t)
+	namesInWide := func() (count int) {
+		check(t, names.Under(f.Archive, f.DataPath("wide"), func(names.File) error { count++; return nil }))
+		return count
+	}
+	otherFolder := f.KeepNames()
+	must(names.DropFolders(t.Context(), f.Archive, f.DataPath("wide")))
+	must(StoreNames(t.Context(), f.Archive, 2, f.How))
+	head, _ := f.StoredNames()
+	putBack := hide(f, head)
+	otherFolder()
+	for i := range 3 { // the longer history stays
+		importOne(f, "apart/file", fmt.Sprint(i))
+	}
+	if _, err := StoreNames(t.Context(), f.Archive, 2, f.How); !errors.Is(err, names.ErrUnreadNames) {
+		t.Fatalf("storing: %v", err)
+	}
+	putBack()
+	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
+	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	if count := namesInWide(); count > 0 {
+		t.Fatalf("the joined history has %d dropped names", count)
+	}
+	backup()
+	check(t, names.Recover(t.Context(), f.Archive, f.How.Fetcher))
+	if count := namesInWide(); count > 0 {
+		t.Errorf("%d dropped names are back", count)
+	}
+}
+
+// The last snapshot that the backup shares with the mesh's history lies in a pack that the backup has given up.
+func TestABackupOfALostHeadIsTakenInAfterAnEarlierLoss(t *testing.T) {
+	f, older := losePartOfWide(t)
+	f.Write("later", []byte("later"))
+	check(t, os.Remove(f.DataPath("apart/file")))
+	placeTwoCopies(f) // which imports the lost names again, but mends no older snapshot
+	head, _ := f.StoredNames()
+	backup, want := f.KeepNames(), f.Names()
+	hide(f, head)
+	older()
+	must(names.Drop(t.Context(), f.Archive, head.String()))
+	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	recoverIn(f, backup)
+	f.WantNames(want)
+}
+
+// See journal/bug-backup-mends-older-snapshots.md.
+//
+// Known issue (harm): If a lost pack had the record of an older snapshot, a backup does not bring that snapshot back for `restore --at`, and then deletes its intact pack.
+// To avoid it: Run `recover` in a copy of the backup.
+func TestKnownBugABackupDoesNotBringBackTheRecordOfASnapshot(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	_, packs := placeInParts(f)
+	backup, first := f.KeepNames(), lastSnapshot(f)
+	head, _ := f.StoredNames()
+	hide(f, packs[len(packs)-1])
+	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
+		t.Fatalf("fetching: %v", err)
+	}
+	must(names.Drop(t.Context(), f.Archive, head.String()))
+	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	recoverIn(f, backup)
+	if _, succeeds := restoreOf(f, "", 0); !succeeds {
+		t.Fatal("the newest snapshot is not mended")
+	}
+	err := names.Read(f.Archive, first, func(names.View) error { return nil })
+	knownbug.Expect(t, err != nil, "%v", err)
+}

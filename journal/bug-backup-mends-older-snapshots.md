@@ -1,0 +1,19 @@
+# A backup mended only the newest snapshot, and undid joined drops
+
+**Found** while fixing [the backup that lost its names](bug-backup-loses-its-names.md). Both were known issues.
+
+**Older snapshots.** `restore --at` gave 90 of 100 files, though a backup with the intact pack had been recovered. That pack was then deleted.
+Lost names were merged into a new snapshot, and the log kept its stand-in for the pack.
+
+Now each edit compares its log with those of the other heads in the cache. From the first pack that differs, it walks the snapshots' trees, and takes each damaged node from the other log.
+The parent's key authenticates the node, so a rival's log, or another stand-in, can put in nothing wrong. The mended packs are stored as new items.
+Swapping whole packs would not do: later edits join a small stand-in with other bytes, and the backup may have stand-ins of its own.
+
+**Joined drops.** 15 dropped names came back. Only a snapshot's command tells a drop from an import, and joining a history kept its keys but not its commands.
+The join now adds a key for each drop that it replays, and passes those on. Drops that were joined before this release have none.
+
+**Cost.** While an older head is in the cache, an edit reads the packs that only it has. A mend holds the lost nodes in memory.
+
+**What remains.** If the lost pack had a snapshot's own record, nothing in the mesh leads to its tree, so the walk misses it. No time was left to try adding the backup's records.
+
+**Tests.** `TestABackupMendsOlderSnapshots` and `TestABackupKeepsADropFromAJoinedHistory`. `TestKnownBugABackupDoesNotBringBackTheRecordOfASnapshot` shows the rest.
