@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -123,12 +124,21 @@ func soakMesh(s *site) (metrics, item string) {
 	return metrics, strings.Fields(s.run("archive files"))[0]
 }
 
-// The least value of a window is compared, since garbage and files that await
-// pruning come and go, while a leak raises the floor.
+// growth is how much a measure rose from one window's samples to another's. For memory it goes by
+// their least values, since garbage comes and goes while a leak raises the floor. The disk has no
+// floor, since files expire during a stall and nothing replaces them. It goes by the lower quartiles.
+func growth(name string, early, late []float64) float64 {
+	if name != "files" && name != "disk bytes" {
+		return slices.Min(late) - slices.Min(early)
+	}
+	quartile := func(samples []float64) float64 { return slices.Sorted(slices.Values(samples))[len(samples)/4] }
+	return quartile(late) - quartile(early)
+}
+
 func TestFiveHundredEpochsLeaveMemoryAndDiskFlat(t *testing.T) {
 	s := &site{t: t, dir: t.TempDir()}
 	metrics, item := soakMesh(s)
-	early, late, jobs := map[string]float64{}, map[string]float64{}, 0
+	early, late, jobs := map[string][]float64{}, map[string][]float64{}, 0
 	eventually(t, 20*time.Minute, "500 epochs are final", func() bool {
 		// With 90 ms to answer, a busy machine may fail the providers for a while.
 		if s.command("job run count.wasm "+item+" --key archive/archive.key").Run() == nil {
@@ -142,11 +152,9 @@ func TestFiveHundredEpochsLeaveMemoryAndDiskFlat(t *testing.T) {
 		}
 		sample["files"], sample["disk bytes"] = diskUse(filepath.Join(s.dir, "a0"))
 		epoch := metric(text, "auditmesh_final_epoch")
-		if window := map[int]map[string]float64{1: early, 4: late}[int(epoch)/100]; window != nil {
+		if window := map[int]map[string][]float64{1: early, 4: late}[int(epoch)/100]; window != nil {
 			for name, value := range sample {
-				if least, seen := window[name]; !seen || value < least {
-					window[name] = value
-				}
+				window[name] = append(window[name], value)
 			}
 		}
 		return epoch >= 500
@@ -155,8 +163,9 @@ func TestFiveHundredEpochsLeaveMemoryAndDiskFlat(t *testing.T) {
 		t.Fatalf("too little happened: %d and %d measures, %d jobs", len(early), len(late), jobs)
 	}
 	for name, before := range early {
-		t.Logf("%s: %.0f in epochs 100 to 199, %.0f in epochs 400 to 499", name, before, late[name])
-		if !(late[name] <= 1.2*before+5) {
+		least, grown := slices.Min(before), growth(name, before, late[name])
+		t.Logf("%s: at least %.0f in epochs 100 to 199, and %+.0f in epochs 400 to 499", name, least, grown)
+		if !(grown <= 0.2*least+5) {
 			t.Errorf("%s grew", name)
 		}
 	}
