@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
+import { percent } from "../src/format.js";
 import { card, DESKTOP, figure, PHONE, sees, setting, settled, shoot, visitor } from "./browser.js";
 
 for (const [device, viewport] of Object.entries({ desktop: DESKTOP, phone: PHONE })) {
@@ -28,22 +29,22 @@ test("its earnings are those of rewards, and of the explorer", async (t) => {
   const shown = await card(page, "Earnings").innerText();
   const found = (pattern: RegExp) => pattern.exec(shown)?.[1] ?? assert.fail(shown);
 
-  const command = [...found(/auditmesh (rewards .*)/).split(" "), "--genesis", setting("GENESIS"), "--json"];
-  const slip = JSON.parse(execFileSync(setting("PROGRAM"), command, { encoding: "utf8" })) as {
-    payments: { amount: string }[];
-    held: string;
+  const rewards = (...flags: string[]) => {
+    const command = [...found(/auditmesh (rewards .*)/).split(" "), "--genesis", setting("GENESIS"), "--json"];
+    const printed = execFileSync(setting("PROGRAM"), [...command, ...flags], { encoding: "utf8" });
+    return JSON.parse(printed) as { payments: { amount: string }[]; held: string };
   };
+  const slip = rewards();
   assert.deepEqual([found(/(\S+) paid,/), found(/paid, and (\S+) held/)], [slip.payments[0]?.amount, slip.held]);
 
   await page.goto(`${setting("AUDITOR")}/explorer/#/providers/${setting("PROVIDER")}?epoch=${found(/--to (\d+)/)}`);
   const explored = await figure(page, "Earnings");
   // Each settles held pay by the newest verdict that it has, and the explorer's may be earlier or later.
   if (/is held|also settles/.test(await card(page, "Earnings").innerText())) return;
-  const [paid, held] = [found(/(\S+%)/), /Another (\S+%) is held/.exec(shown)?.[1]];
-  if (held === undefined) {
-    assert.equal(explored, paid);
+  if (shown.includes("is held")) {
+    const settledSlip = rewards("--server", setting("AUDITOR"), "--only");
+    assert.equal(explored, percent(Number(settledSlip.payments[0]?.amount), 1000));
   } else {
-    const [gain, rounding] = [parseFloat(explored) - parseFloat(paid), 0.15];
-    assert.ok(gain >= 0 && gain <= parseFloat(held) + rounding, `${explored} after ${paid} paid and ${held} held`);
+    assert.equal(explored, found(/(\S+%)/));
   }
 });
