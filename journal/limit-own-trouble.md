@@ -25,6 +25,17 @@ Row 5 is a requirement and no proof: a provider must be reachable over IPv4, and
 
 The parts that could be told apart are fixed: [a lost public DNS](bug-private-names-need-public-dns.md), [peers that shut out a source](bug-peers-shut-out-a-source.md), and [a name without IPv4 at admission](bug-ipv6-only-name-admitted.md).
 
+**An attempt at row 6.** We let probes also pass while a third of the panel had each taken many in a row, and ran the link's simulation.
+
+| probes in a row | reads that count, with four peers of six flooded | the link's other tests |
+|---|---|---|
+| no such rule | under 10% | pass |
+| 48 | 100% | `TestSteadyRefusalsFailTooFewCountedReadsToHelpSlanderers` fails |
+| 480 | 32% of ten minutes | pass |
+
+But world A gives the link the same inputs. With 48, an auditor of seven whose own line dropped two addresses in three went from no read counting to all, which would fail sound providers. So both were dropped.
+With 300 auditors such a line already counts every read, since peers that miss lose their places on the panel. That is rows 2 and 3.
+
 **Tests.** By row: `TestKnownBugAFirewallThatLooksLikeDeadProvidersFailsThem` for 1 and 2; `TestKnownBugAnAuditorBlamesAProviderForItsOwnBadRoute`;
 `TestKnownBugAResolverThatWasHalfBrokenFromTheStartFailsPrivateNames` and `TestKnownBugAProviderThatServesTheWholeMeshsNamesIsOnlyUnverified`;
 `TestKnownBugASoundProviderWhoseNameHasOnlyIPv6Fails`; `TestKnownBugPeersThatTakeNoConnectionsVoidEveryRead`.

@@ -9,3 +9,16 @@ With up to `2f` auditors saying that they lack them, `f` may be liars that tell 
 With more than `2f` it would be safe. That was not built, and nor was a seal that lists what it passes over, which is a new signed format.
 
 **Test.** `TestKnownBugUnknownRulesThatAreDueHoldUpTheirCallOff`. See also [the check at signing](rules-need-a-quorum.md).
+
+## An attempt: a rival in place of the rules
+
+A call-off need not follow the rules in their chain. We made newer auditors accept a change that replaces a pending raise, and ran four whole auditors in virtual time. The older program was this one with its newest rules hidden.
+
+| case | result |
+|---|---|
+| two of four lack the rules | The older two gave up their chain, and the rival was adopted. |
+| three of four lack them | Nothing was adopted in 12 epochs, and the newer one was back on the old chain. |
+| none lacks them, and a stale folder of the archive sends its own next change | It was adopted. A scheduled raise, and the change after it that all four had accepted, were lost. |
+
+So it helps only while more than `f` auditors are newer. And an auditor cannot tell a call-off from a stale folder's change, which today is refused: that needs a mark in the signed change, whose format is frozen.
+The archive would also have to sign all later changes again, which we did not build. It was dropped, since it trades a delay for lost changes.

@@ -14,3 +14,19 @@ Once messages are timely, a round fails only if a liar wins its lottery, so by c
 This says nothing of how long a round can be made. An attack that adapts to [the timers](round-timers.md) has still not been tried.
 
 **Tests.** In that order: `TestKnownBugAfterALongOutageAMeshWithoutTheArchivesKeyStaysStopped`, `TestKnownBugAMeshWhoseLatestVerdictIsGoneEverywhereStaysStopped` and `TestKnownBugALiarFailsAsManyRoundsAsItWinsInARow`.
+
+## Attempts
+
+**The operators' word in place of the archive's.** We let an auditor take a word under its own key, and ran whole auditors in virtual time. Four that had been down for five epochs went on without the archive.
+But three retired founders, put back from a backup and cut off from their successors, then gave epochs 2 to 5 second roots. A wrong word of the archive does the same, but the archive signs every change of roster, and retired operators need not know of one.
+It also failed `TestOnlyTheArchivesNewestKeyGivesTheWord`, and was dropped. A spare key needs a new field in the charter, whose format is frozen, and was not built.
+
+**Turns after two lotteries.** From round 3 we gave the best rank to each seat in turn. The test's liar then failed two rounds and not six. But liars in neighbouring seats get their turns together. In the simulated world, with 31 auditors:
+
+| | lottery | turns |
+|---|---|---|
+| `BenchmarkDelay/seesaw`, 300 seeds: median | 1.0 s | 1.0 s |
+| the same: worst | 4.9 s | 6.55 s |
+| the two `seesaw+laggard` rows of `TestRoundsThatLiarsWinCostLittle` | within 7.9 and 9.75 s | 10.9 s, so both fail |
+
+With every second auditor still ranking by the lottery, as during an upgrade, 5 of 100 seeds had not decided after a minute. It was dropped.
