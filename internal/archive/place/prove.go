@@ -113,7 +113,7 @@ func (p *prover) copies() (_ []plan.Copy, needed int) {
 	if step.Prove == 0 && len(step.Release) == 0 {
 		return nil, 0
 	}
-	return copies, max(p.task.aim.policy.Wanted(p.task.item), 1)
+	return copies, step.Cover
 }
 
 // readUnaudited reads copies until enough count, and reports whether they do. Unless that is allowed already, it asks MayRead first.

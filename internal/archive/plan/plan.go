@@ -13,6 +13,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -135,6 +136,8 @@ type Step struct {
 	// Prove is how many more copies must be verified whole before the unwanted ones may go.
 	// It is 0 if too few copies are good, since reading would then not help.
 	Prove int
+	// Cover is how many copies must count for that release.
+	Cover int
 }
 
 // Item returns the step that brings an item closer to the wanted number of copies.
@@ -170,13 +173,18 @@ func Item(copies []Copy, wanted int) Step {
 	if left, outage := served(copies); left+step.Add == 1 && outage && wanted >= MinServed { // it is down to its last copy
 		step.Add++
 	}
-	step.Add = min(step.Add, catalog.MaxHolders-len(copies))
-	switch needed := max(wanted, 1); {
+	if step.Add > 0 && len(copies) == catalog.MaxHolders && len(unwanted) > 0 && !leaving {
+		// No replacement can be listed first. So the worst copy makes room, by the test of an explicit release.
+		worst := slices.MaxFunc(copies, func(a, b Copy) int { return cmp.Compare(a.State, b.State) })
+		unwanted, wanted = []mesh.ProviderID{worst.Provider}, 1
+	}
+	step.Add, step.Cover = min(step.Add, catalog.MaxHolders-len(copies)), max(wanted, 1)
+	switch {
 	case len(unwanted) == 0:
 	case Covered(copies, wanted):
 		step.Release = unwanted
-	case good >= needed:
-		step.Prove = max(needed-counted, 1)
+	case good >= step.Cover:
+		step.Prove = max(step.Cover-counted, 1)
 	}
 	return step
 }

@@ -137,12 +137,48 @@ func TestNoSequenceOfStepsGivesUpANeededCopyAndCalmEndsWithTheWantedNumber(t *te
 	}
 }
 
-// A new copy waits for room in the list, and a release waits for the new copy. See journal/bug-leads-without-tests.md.
-//
-// Known issue (harm): An item that lists 64 holders is not repaired, even if all but one of them have lost it.
-// To avoid it: Ask for at most 32 copies.
-func TestKnownBugAnItemWithAFullListOfHoldersIsNotRepaired(t *testing.T) {
+func TestAnItemWithAFullListOfHoldersIsRepaired(t *testing.T) {
 	copies := copiesOf(append([]string{"+good"}, slices.Repeat([]string{"lost"}, catalog.MaxHolders-1)...)...)
+	if step := Item(copies[:len(copies)-1], 2); step.Add != 1 {
+		t.Fatalf("with room for a holder, the step is %+v", step)
+	}
+	if step := Item(copies, 2); step.Add+step.Prove+len(step.Release) == 0 {
+		t.Errorf("the step is %+v", step)
+	}
+}
+
+// fullList returns some copies, and then as many in one state as fill the list of holders.
+func fullList(first, rest string) []Copy {
+	words := strings.Fields(first)
+	return copiesOf(append(words, slices.Repeat([]string{rest}, catalog.MaxHolders-len(words))...)...)
+}
+
+func TestAFullListGivesUpOnlyItsWorstCopyAndOnlyForOneThatIsWhole(t *testing.T) {
+	for name, c := range map[string]struct {
+		copies []Copy
+		want   Step
+	}{
+		"a lost copy goes first":     {fullList("+good abandoned lost", "absent"), Step{Release: []mesh.ProviderID{2}}},
+		"or else an abandoned one":   {fullList("+good", "abandoned"), Step{Release: []mesh.ProviderID{1}}},
+		"the good copy is not read":  {fullList("good", "lost"), Step{Prove: 1}},
+		"it is not verified":         {fullList("+unverified", "lost"), Step{}},
+		"no copy is good":            {fullList("", "lost"), Step{}},
+		"a move is under way":        {fullList("+good -good", "lost"), Step{}},
+		"the new copy is listed":     {fullList("+good unverified", "lost"), Step{}},
+		"there is room for that one": {fullList("+good", "lost")[:catalog.MaxHolders-1], Step{Add: 1}},
+	} {
+		if got := Item(c.copies, 2); got.Add != c.want.Add || got.Prove != c.want.Prove || !slices.Equal(got.Release, c.want.Release) {
+			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+// A new copy waits for room in the list, and an absent copy stays listed. See journal/bug-full-list-of-holders.md.
+//
+// Known issue (harm): An item that lists 64 holders gets no new copy in place of absent ones, until one of those has been absent for weeks.
+// To avoid it: Ask for at most 32 copies.
+func TestKnownBugAnItemWithAFullListOfAbsentHoldersIsNotRepaired(t *testing.T) {
+	copies := fullList("+good", "absent")
 	if step := Item(copies[:len(copies)-1], 2); step.Add != 1 {
 		t.Fatalf("with room for a holder, the step is %+v", step)
 	}
