@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // Package relay has the tests with real relays, and e2e/nat those with a router. These open no socket.
@@ -113,4 +114,28 @@ func TestADaemonWithNoWaySaysWhyAndKeepsLooking(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// The daemon learns a new address from the reception, and has no other way to get it listed. See journal/limit-reception-down.md.
+//
+// Known issue (harm): While the archive's reception is down, nobody can join or change address. A provider with no relay
+// whose address changes then fails, and is never paid for those epochs.
+// To avoid it: Keep a relay, or give `--url` a name in DNS that follows your address.
+func TestKnownBugAnAddressThatChangesWhileTheReceptionIsDownIsNotFollowed(t *testing.T) {
+	var moved string
+	bubble.Test(t, func(t *testing.T) {
+		o := &outside{ip: "203.0.113.1"}
+		l := o.start(t)
+		first, err := nextWithin(l, time.Second, "")
+		if relayed.OwnHost(first) != "203.0.113.1" {
+			t.Fatalf("the URL is %q: %v", first, err)
+		}
+		o.change(func() { o.ip, o.down = "203.0.113.2", true })
+		moved, _ = nextWithin(l, 3*time.Hour, first)
+		o.change(func() { o.down = false })
+		if url, err := nextWithin(l, DefaultPatience+time.Minute, first); relayed.OwnHost(url) != "203.0.113.2" {
+			t.Errorf("once the reception is back, the URL is %q: %v", url, err)
+		}
+	})
+	knownbug.Expect(t, relayed.OwnHost(moved) != "203.0.113.2", "three hours after the change, the new URL is %q", moved)
 }
