@@ -25,6 +25,8 @@ type disk struct {
 	device       uint64
 	// unique means that no other disk has the stamp. Of the others, swappable marks those on a device, such as a camera's card.
 	unique, swappable bool
+	// inodesByLookup means that inodes are numbered anew at each mount, in the order of their first use.
+	inodesByLookup bool
 }
 
 // from adds a mount's source to its stamp, if that names a place and not just a driver. It is hashed, since it may hold a password.
@@ -36,14 +38,20 @@ func (d disk) from(source, root string) disk {
 	return d
 }
 
-// folderInode returns the inode of a folder on the disk, or 0 if the disk is known without it.
-func (d disk) folderInode(path string) uint64 {
+// folderMark returns a number that tells a folder from one at its path on another disk, or 0 if the disk is known without it.
+// That is its inode, if inodes last. Otherwise it is the time of the folder above, which changes neither with a remount nor with this one's files.
+func (d disk) folderMark(path string) uint64 {
 	if d.unique || d.swappable || d.mount == "" || d.mount == "/" {
 		return 0
+	}
+	if path = filepath.Clean(path); d.inodesByLookup && path != d.mount {
+		path += "/.." // not filepath.Dir, since path may be a link
 	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return 0
+	} else if d.inodesByLookup {
+		return uint64(info.ModTime().Unix()) + 1 // never 0, even where a server gives no time
 	}
 	return stamp.Inode(path, info)
 }
@@ -85,7 +93,7 @@ func (w *walk) checkDisk(before names.View, old names.File) error {
 	}
 	needed := change.proof(w.realPath(old.Path), old.Device)
 	if needed == nil {
-		if old.Device != 0 { // its inode speaks for the folders in it
+		if old.Device != 0 { // its mark speaks for the folders in it
 			w.accepted[change] = old.Path
 		}
 		return nil
@@ -110,8 +118,8 @@ type proof struct {
 }
 
 // proof returns what a folder needs in order to be taken for the one that was imported, or nil if it needs nothing.
-// inode is the one in its record, if any.
-func (c diskChange) proof(folder string, inode uint64) *proof {
+// mark is the folderMark in its record, if any.
+func (c diskChange) proof(folder string, mark uint64) *proof {
 	switch {
 	case c.was.mount != c.is.mount, c.was.stamp != "" && c.was.stamp != c.is.stamp:
 		return &proof{hasStamp, hasSizeAndTime}
@@ -121,7 +129,7 @@ func (c diskChange) proof(folder string, inode uint64) *proof {
 		return &proof{hasSizeAndTime, hasSizeAndTime}
 	case c.was.stamp != c.is.stamp: // an earlier release recorded none
 		return &proof{hasSizeAndTime, isThere}
-	case folder == c.is.mount, inode != 0 && inode != c.is.folderInode(folder): // the stamp says too little
+	case folder == c.is.mount, mark != 0 && mark != c.is.folderMark(folder): // the stamp says too little
 		return &proof{hasSizeAndTime, isThere}
 	}
 	return nil

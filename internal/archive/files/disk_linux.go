@@ -20,6 +20,7 @@ func systemDisk(mount string) disk {
 			return d
 		}
 		last := stacked[len(stacked)-1]
+		d.inodesByLookup = last.FSType == "fuse.sshfs"
 		return d.from(last.Source, last.Root)
 	}
 	id := system.Fsid.Val

@@ -8,3 +8,9 @@ func MakeDisksAlike(swappable bool) (undo func()) {
 	describeDisk = func(mount string) disk { return disk{mount: mount, stamp: "alike", swappable: swappable} }
 	return func() { describeDisk = systemDisk }
 }
+
+// MakeDisksSSHFS is MakeDisksAlike for shares whose inodes say nothing.
+func MakeDisksSSHFS() (undo func()) {
+	describeDisk = func(mount string) disk { return disk{mount: mount, stamp: "alike", inodesByLookup: true} }
+	return func() { describeDisk = systemDisk }
+}

@@ -159,10 +159,34 @@ func TestAFolderOfAShareMayGetAllNewFiles(t *testing.T) {
 	}
 }
 
+// sshfs numbers inodes in the order of their first use. So a folder may get a new one from a remount, and its old one on another disk.
+func TestAFolderOnSSHFSIsKnownByTheTimeOfTheOneAbove(t *testing.T) {
+	t.Cleanup(files.MakeDisksSSHFS())
+	for _, sameDisk := range []bool{true, false} {
+		f := archivetest.NewFixture(t, 0)
+		swap := mountAt(f, "share")
+		f.Write("share/dumps/monday", []byte("monday"))
+		modified := time.Unix(1e9, 0)
+		check(t, os.Chtimes(f.DataPath("share"), time.Time{}, modified))
+		importPaths(f, "share/dumps")
+		if sameDisk {
+			swap()
+		} else {
+			check(t, os.Remove(f.DataPath("share/dumps/monday")))
+			modified = modified.Add(-time.Second)
+		}
+		f.Write("share/dumps/tuesday", []byte("tuesday"))
+		check(t, os.Chtimes(f.DataPath("share"), time.Time{}, modified))
+		if got := importPaths(f, "share/dumps"); (got.Unreadable.Count == 0) != sameDisk || (got.Deleted.Count == 1) != sameDisk {
+			t.Errorf("on the same disk: %v: %+v", sameDisk, got)
+		}
+	}
+}
+
 // See journal/limit-shares-that-look-alike.md.
 //
 // Known issue (harm): `import` takes another network or FUSE mount of the same source for the one that was at its mount point, if it has a file at every path of the first.
-// So it does if an inner folder is imported, and that has the same inode on both, or was last imported by an earlier release. Off Linux that holds for any two disks.
+// So it does if an inner folder is imported, and that has the same inode on both (on sshfs, a parent with the same time), or was last imported by an earlier release. Off Linux that holds for any two disks.
 // To avoid it: Give each mount a mount point of its own. Importing the right one again mends it.
 func TestKnownBugTwoNetworkMountsWithAllPathsInCommonAreTakenForOne(t *testing.T) {
 	got := importTwoAlike(t, false, "2")

@@ -71,7 +71,7 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 		return !w.readExtras(&f) || yield(f)
 	case info.IsDir():
 		f.Path, f.Stamp = strings.TrimSuffix(path, "/")+"/", w.diskOf(f.Mount).stamp
-		f.Device = w.diskOf(f.Mount).folderInode(path)
+		f.Device = w.diskOf(f.Mount).folderMark(path)
 		return (!w.readExtras(&f) || yield(f)) && w.folder(path, yield)
 	case info.Mode().Type() == fs.ModeSymlink:
 		var err error

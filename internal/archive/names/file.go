@@ -42,7 +42,7 @@ type File struct {
 	Stamp     string `json:"stamp,omitempty"`
 	Unsettled bool   `json:"unsettled,omitempty"`
 	Linked    bool   `json:"hard_link,omitempty"`
-	// Device is the number of a file's device, perhaps with mountsDevice. A folder has its inode here, if only that tells its disk from others.
+	// Device is the number of a file's device, perhaps with mountsDevice. A folder has its inode or another mark here, if only that tells its disk from others.
 	Device uint64 `json:"device,omitempty"`
 	// Searched marks a file that was read to its real end and holds no secret key.
 	// Releases before version 4 made neither check in full.
