@@ -114,7 +114,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 			return add(f.Size)
 		})
 	})()
-	r.note(ctx, wanted{File: names.File{Path: folder}}, v.CheckWhole(folder))
+	r.note(ctx, wanted{File: names.File{Path: folder}}, v.CheckWholeWith(folder, r.Deleted))
 	lacked, doubt := names.LackedBy(folder), names.Doubts()
 	err = v.Tree(folder, func(f names.File) error {
 		switch {

@@ -88,28 +88,20 @@ func (e *Edit) fill(ctx context.Context, g gap, h *head, log nametree.Tree) erro
 // editsSince returns the drops that came after a snapshot, and the imports that began with a gap in their names.
 // A scope that an earlier release took in from another history counts as an import, which loses nothing.
 func (e *Edit) editsSince(g gap, source Snapshot) (drops, imports scopes, err error) {
-	v, isDrop := e.View(), map[string]bool{}
-	all, errScopes := v.scopes()
-	errJoined := v.history.ScanPrefix(dropPrefix, func(key string, _ []byte) error {
-		isDrop[key[len(dropPrefix):]] = true
-		return nil
-	})
-	err = eachSnapshot(v.history, "", func(s Snapshot) error {
-		isDrop[s.key] = s.isDrop()
-		return nil
-	})
+	all, errScopes := e.View().scopes()
+	isDrop, err := e.View().drops()
 	drops, imports = scopes{}, scopes{}
 	for _, s := range all {
-		if isDrop[s.key[:snapshotKeyLength]] && s.number() > source.Number {
+		if isDrop[s.snapshot()] && s.number() > source.Number {
 			drops[s.root] = append(drops[s.root], s)
 		}
 	}
 	for _, s := range g.scopesSince(all) {
-		if !isDrop[s.key[:snapshotKeyLength]] {
+		if !isDrop[s.snapshot()] {
 			imports[s.root] = append(imports[s.root], s)
 		}
 	}
-	return drops, imports, cmp.Or(err, errScopes, errJoined)
+	return drops, imports, cmp.Or(err, errScopes)
 }
 
 // beforeImport returns a path's lost versions as an import would have left them, given those that it has left.

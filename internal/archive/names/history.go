@@ -2,6 +2,7 @@ package names
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"strings"
@@ -29,6 +30,19 @@ func (s Snapshot) isDrop() bool { return strings.HasPrefix(s.Command, "drop ") }
 
 // dropPrefix comes before the key of each drop that was replayed from another history, whose own record stays behind.
 var dropPrefix = historyKey(0, []byte("a drop that another folder of the archive made"))
+
+// drops returns the keys of the snapshots that drops made, in this history or in one that it has joined.
+func (v View) drops() (map[string]bool, error) {
+	isDrop := map[string]bool{}
+	errJoined := v.history.ScanPrefix(dropPrefix, func(key string, _ []byte) error {
+		isDrop[key[len(dropPrefix):]] = true
+		return nil
+	})
+	return isDrop, cmp.Or(errJoined, eachSnapshot(v.history, "", func(s Snapshot) error {
+		isDrop[s.key] = s.isDrop()
+		return nil
+	}))
+}
 
 // historyKey tells apart the snapshots that two folders have made with one number. A manifest has the number 0.
 func historyKey(number uint64, stamp []byte) string {
@@ -81,9 +95,13 @@ func (s *state) snapshot(number uint64) (found Snapshot, err error) {
 
 // SnapshotAt returns the last snapshot that was made no later than a time. It fails if one before that
 // claims a later time, since either clock may have been the wrong one. A time that is still to come claims nothing.
+// It also fails if the snapshot of that time may have been lost.
 func SnapshotAt(a *archive.Archive, at time.Time) (found Snapshot, err error) {
-	var firstLater Snapshot
+	var firstLater, next Snapshot
 	err = Snapshots(a, func(s Snapshot) error {
+		if next.Number <= found.Number {
+			next = s
+		}
 		if !s.Time.After(at) {
 			found = s
 		} else if firstLater.Number == 0 && !s.Time.After(a.Now()) {
@@ -98,5 +116,14 @@ func SnapshotAt(a *archive.Archive, at time.Time) (found Snapshot, err error) {
 	if err == nil && found.Number == 0 {
 		err = fmt.Errorf("no snapshot was made by %s; 'auditmesh archive snapshots' lists them", at.Format(time.RFC3339))
 	}
-	return found, err
+	if err != nil {
+		return found, err
+	}
+	return found, withReadable(a, func(s *state) error {
+		skips, err := skipsAfter(s.paths.At(s.current.history), found.Number)
+		if err == nil && (skips || next.Number > found.Number+1) {
+			err = fmt.Errorf("the snapshots after number %d were lost, and one may be of that time; give that number to go by the last before them", found.Number)
+		}
+		return err
+	})
 }

@@ -63,9 +63,10 @@ func (e *Edit) giveUp(ctx context.Context, m archive.Marker) (gaps int, err erro
 	if h == nil {
 		if !slices.Contains(e.next.replaces, m.Head) { // or a later head has its names
 			e.doubtAll(m.Head)
+			err = e.noteSkipped(m)
 		}
 		e.next.replaces = append(e.next.replaces, m.Head)
-		return 1, e.findOrphans(m.Seq)
+		return 1, cmp.Or(err, e.findOrphans(m.Seq))
 	}
 	if h.copies.revision > e.next.copies.revision {
 		e.next.copies = h.copies

@@ -29,6 +29,9 @@ type scope struct {
 // number returns that of the scope's snapshot.
 func (s scope) number() uint64 { return binary.BigEndian.Uint64([]byte(s.key)) }
 
+// snapshot returns the history key of the scope's snapshot.
+func (s scope) snapshot() string { return s.key[:snapshotKeyLength] }
+
 // decodeScope reports whether a record of a history is a scope.
 func decodeScope(key string, record []byte) (s scope, is bool, err error) {
 	if s.key = key; !bytes.Equal(record, present) || len(key) <= snapshotKeyLength || s.number() == 0 {

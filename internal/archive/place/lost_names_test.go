@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
@@ -138,5 +139,56 @@ func TestASecondLostPackDoesNotHideTheFirstLoss(t *testing.T) {
 		if _, apart := restoreOf(f, "apart", 0); wide || !apart {
 			t.Errorf("with that pack back, restore succeeds for the folder that lacks names: %v, and for the other: %v", wide, apart)
 		}
+	}
+}
+
+func TestAnImportEndsNoDoubtAboutWhatIsDeleted(t *testing.T) {
+	f, _ := losePartOfWide(t)
+	withDeleted := func(folder string) bool {
+		got, err := files.Restore(t.Context(), f.Archive, f.DataPath(folder), t.TempDir(), files.Restoring{Fetcher: f.How.Fetcher, Deleted: true})
+		return err == nil && got.Failed.Count == 0
+	}
+	check(t, os.RemoveAll(f.DataPath("wide")))
+	f.Reimport()
+	if count, succeeds := restoreOf(f, "wide", 0); succeeds {
+		t.Errorf("restore of the deleted folder succeeds with %d files of %d", count, filesInWide)
+	}
+	if _, succeeds := restoreOf(f, "", 0); !succeeds || withDeleted("") || !withDeleted("apart") {
+		t.Errorf("restore of all succeeds: %v, and with the deleted files: %v", succeeds, withDeleted(""))
+	}
+	f.Write("wide/anew", nil)
+	f.Reimport()
+	check(t, os.RemoveAll(f.DataPath("wide")))
+	f.Reimport()
+	if count, succeeds := restoreOf(f, "wide", 0); !succeeds || count != 1 {
+		t.Errorf("for a folder that was imported after the loss, restore gives %d files, and succeeds: %v", count, succeeds)
+	}
+}
+
+func TestNoOtherSnapshotStandsInForOneThatWasLostWithItsHead(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	f.Write("work/first", []byte("first"))
+	placeTwoCopies(f)
+	older, first := f.KeepNames(), lastSnapshot(f)
+	f.Write("work/second", []byte("second"))
+	placeTwoCopies(f)
+	head, _ := f.StoredNames()
+	lost, then := lastSnapshot(f), f.Now()
+	hide(f, head)
+	older()
+	f.Now = func() time.Time { return then.Add(time.Hour) }
+	importOne(f, "other", "made without the lost names, and with their number")
+	must(names.Drop(t.Context(), f.Archive, head.String()))
+	if s, err := names.SnapshotAt(f.Archive, then.Add(time.Minute)); err == nil {
+		t.Errorf("the time of snapshot %d gives snapshot %d", lost, s.Number)
+	}
+	if count, succeeds := restoreOf(f, "work", lost); succeeds {
+		t.Errorf("restore of snapshot %d succeeds with %d files", lost, count)
+	}
+	if count, succeeds := restoreOf(f, "work", first); !succeeds || count != 1 {
+		t.Errorf("the snapshot before gives %d files, and succeeds: %v", count, succeeds)
+	}
+	if s := must(names.SnapshotAt(f.Archive, f.Now())); s.Number != lastSnapshot(f) {
+		t.Errorf("the present gives snapshot %d", s.Number)
 	}
 }

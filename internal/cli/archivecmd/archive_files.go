@@ -43,7 +43,7 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 						return visit(file.Line())
 					})
 				}, describeFile)
-				return cmp.Or(err, v.CheckWhole(folder))
+				return cmp.Or(err, v.CheckWholeWith(folder, all))
 			})
 			if errors.Is(err, names.ErrNamesLost) {
 				err = exit.NegativeError(err)
