@@ -21,6 +21,7 @@ func (e *Edit) fillGaps(ctx context.Context, h *head) error {
 		switch {
 		case hasItToo != nil || err != nil:
 		case g.lost == string(h.item.ID[:]): // its names come when it is taken in, or with its other gaps
+			e.takeCopies(h)
 			err = cmp.Or(e.takeGaps(log.At(h.history)), e.closeGap(g, log.At(h.paths), h.revision))
 		default:
 			err = e.fill(ctx, g, h, log)

@@ -15,6 +15,13 @@ type folderCopies struct {
 	byFolder map[string]int
 }
 
+// takeCopies takes the numbers of a head that the mesh has or had, if they are newer than the edit's.
+func (e *Edit) takeCopies(h *head) {
+	if h.copies.revision > e.next.copies.revision {
+		e.next.copies, e.changed = h.copies, true
+	}
+}
+
 // FolderCopies returns the number of copies that is wanted under each folder that has one, by absolute path.
 // It fails while the catalog lists a head that the folder lacks, since that may want more. It then still gives the numbers that it has read.
 func FolderCopies(a *archive.Archive) (byFolder map[string]int, err error) {

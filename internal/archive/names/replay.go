@@ -119,8 +119,8 @@ func (e *Edit) takeIn(ctx context.Context, h *head) error {
 			return View{paths: theirs}.PathsUnder("/", func(versions []File) error { return visit(renumber(versions)) })
 		})
 	}
-	if listed && h.copies.revision > e.next.copies.revision {
-		e.next.copies = h.copies
+	if listed {
+		e.takeCopies(h)
 	}
 	if listed && h.public.revision > e.next.public.revision {
 		e.next.public = h.public

@@ -64,13 +64,12 @@ func (e *Edit) giveUp(ctx context.Context, m archive.Marker) (gaps int, err erro
 		if !slices.Contains(e.next.replaces, m.Head) { // or a later head has its names
 			e.doubtAll(m.Head)
 			err = e.noteSkipped(m)
+			e.archive.Warn("if the lost names changed a folder's number of copies, set it again with 'archive place --copies N --folder'")
 		}
 		e.next.replaces = append(e.next.replaces, m.Head)
 		return 1, cmp.Or(err, e.findOrphans(m.Seq))
 	}
-	if h.copies.revision > e.next.copies.revision {
-		e.next.copies = h.copies
-	}
+	e.takeCopies(h)
 	return e.takeReadable(ctx, h)
 }
 

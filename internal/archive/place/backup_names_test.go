@@ -102,3 +102,38 @@ func TestKnownBugABackupDoesNotBringBackTheRecordOfASnapshot(t *testing.T) {
 	err := names.Read(f.Archive, first, func(names.View) error { return nil })
 	knownbug.Expect(t, err != nil, "%v", err)
 }
+
+// loseNumberOfWork gives up the head that asked for two copies of the folder "work". It returns what puts that head back.
+func loseNumberOfWork(t *testing.T) (f *archivetest.Fixture, backup func()) {
+	f = archivetest.NewFixture(t, 2)
+	f.Write("work/file", []byte("file"))
+	placeTwoCopies(f)
+	older := f.KeepNames()
+	check(t, names.SetFolderCopies(t.Context(), f.Archive, f.DataPath("work"), 2))
+	must(StoreNames(t.Context(), f.Archive, 2, f.How))
+	head, _ := f.StoredNames()
+	backup = f.KeepNames()
+	hide(f, head)
+	older()
+	must(names.Drop(t.Context(), f.Archive, head.String()))
+	must(StoreNames(t.Context(), f.Archive, 2, f.How))
+	return f, backup
+}
+
+func TestABackupOfALostHeadBringsBackItsFoldersNumbers(t *testing.T) {
+	f, backup := loseNumberOfWork(t)
+	recoverIn(f, backup)
+	if got := must(names.FolderCopies(f.Archive)); got[f.DataPath("work")] != 2 {
+		t.Errorf("the numbers are %v", got)
+	}
+}
+
+// See journal/bug-lost-head-forgets-folder-copies.md.
+//
+// Known issue (harm): If a head of the names is given up and no backup has it, the numbers of copies that it gave to folders are lost, and trimming goes by the older ones. `drop` warns of that.
+// To avoid it: Run `place --copies N --folder` again after giving up a head.
+func TestKnownBugAFoldersNumberIsLostWithItsHead(t *testing.T) {
+	f, _ := loseNumberOfWork(t)
+	got, err := names.FolderCopies(f.Archive)
+	knownbug.Expect(t, err == nil && len(got) == 0, "the folder has no number")
+}
