@@ -8,8 +8,8 @@
 | `FLiarsAndACopiedFolderCanLoseAnAcknowledgedReport` | A marked folder must wait for seals, [which costs availability](limit-unnoticed-old-disk.md), and a new model check. |
 | `ARestoreByChecksumWithoutHiddenFilesGoesUnnoticed` | A way to tell it from a folder in which an earlier release merely ran. |
 | `AKeyThatAnEarlierSearchMissedIsNotReported` | The version of the search in each record. Earlier releases refuse a record with an unknown flag. |
-| `OneServerUnderTwoHostNamesCountsAsTwoCopies` | A way to tell one store from two buckets of one service. |
-| `AnItemWithAFullListOfHoldersIsNotRepaired` | A release before its replacement exists, which the one test for all releases forbids. |
+| `OneServerUnderTwoHostNamesCountsAsTwoCopies` | A way to tell one store from two buckets of one service. [A later attempt failed.](bug-one-server-by-name-and-address.md) |
+| `AnItemWithAFullListOfHoldersIsNotRepaired` | A release before its replacement exists, which the one test for all releases forbids. [Fixed later for lost copies.](bug-full-list-of-holders.md) |
 | `ARestartInTheFirstSlotOfASplitForgetsIt`, `TwoRoundsOfRestartsPassForASplit` | To store what caused a break. |
 | `ARotationThatTheDaemonMissedMakesItsStoreLookShared` | A new genesis that proves the earlier keys. |
 

@@ -2,7 +2,7 @@
 
 Only the archive's key can change the catalog, and the reception is a provider's only way to it. So while either is down, nobody joins, and no new address or relay is listed. A provider with no working relay whose address changes then fails.
 
-That is a delay, and breaks no promise.
+That breaks no promise, but the pay of the failed epochs never comes. `TestKnownBugAnAddressThatChangesWhileTheReceptionIsDownIsNotFollowed` shows that the daemon stays at its old address, with a simulated reception and clock.
 
 - Joining is promised only while both are up. A new address has no deadline.
 - `set`, `away` and `leave` exit with 1, and the daemon repeats every request until it is answered (`TestTheArchiveEndsWithTheLastWishesWhateverTheReceptionDoes`).

@@ -15,4 +15,14 @@ That leaves asking the operator, or making such a server impossible.
 | watch times of access | Many mounts have none, and backups and the daemon's own reads set them. |
 | store copies under names that no web server would find | Not built. It cannot cover an existing store, whose layout is promised. |
 
+**An attempt, which was not kept: prune only with `--prune`.** It ends the loss for an operator who gives no flag, on Windows too.
+
+| run | result |
+|---|---|
+| the known-bug test | The copy was still deleted, since that test asks for pruning. |
+| `TestADaemonPrunesUnaskedOnlyAPrivateFolderThatJoinMade` | Failed. |
+| `TestADaemonReportsItsTroubleShowsItsPayAndFreesItsSpace`, on real processes | Failed. A volunteer that lowered its offer still used more than that at epoch 99, when the test gave up. |
+
+The last release documents that a folder made by `join` frees its space unasked. Every volunteer would lose that, to protect one who also serves that private folder to another mesh.
+
 **What this does not prove.** On Windows the folder is not closed, and an access list could keep out a server with an account of its own. That was not tried: Wine cannot show that the list keeps others out and lets the service in, and a mistake would fail every Windows volunteer.
