@@ -21,6 +21,7 @@ type career struct {
 	off, empty, retired bool
 	due                 mesh.Epoch // of its item
 	epochs              []*workedEpoch
+	storms              int
 }
 
 type workedEpoch struct {
@@ -71,6 +72,7 @@ func (c *career) work(silent ...mesh.AuditorID) {
 
 // storm has a sound provider return late, go unheard for an epoch, and then be audited again. It may leave or die meanwhile.
 func (c *career) storm() {
+	c.storms++
 	c.Close(afterABreak(0))
 	c.enter()
 	if p := c.Version.Providers()[0]; c.rand.IntN(3) > 0 {
@@ -78,6 +80,9 @@ func (c *career) storm() {
 		c.Change(c.t, catalog.Draft{Providers: []catalog.Provider{p}, Drop: []mesh.ItemID{c.items[0].ID}})
 	}
 	c.work(1, 2, 3)
+	if late, unheard := c.epochs[len(c.epochs)-2].row, c.epochs[len(c.epochs)-1].row; !late.Disputed || late.Accusers != late.Reporters || unheard.Reporters > 1 {
+		c.t.Errorf("a storm gave the rows %+v and %+v", late, unheard)
+	}
 	if c.off = c.rand.IntN(4) == 0; !c.off {
 		c.work()
 		return
@@ -142,6 +147,9 @@ func TestAProviderIsPaidLikeItsEqualsForEachEpochThatItServedAndForNoOther(t *te
 			} else {
 				c.work()
 			}
+		}
+		if seed >= seeds && c.storms == 0 {
+			t.Errorf("seed %d had no storm", seed)
 		}
 		c.off = false
 		c.work()

@@ -178,3 +178,30 @@ func TestOneSecondFailureEndsTheExcuseOfALateReturn(t *testing.T) {
 		}
 	}
 }
+
+// askedByOne has only auditor 0 ask provider 0.
+func askedByOne() publishtest.Epoch {
+	return publishtest.Epoch{Results: func(a mesh.AuditorID, _ mesh.Slot, runs int) []batch.Result {
+		results := make([]batch.Result, runs)
+		for run := range results {
+			if a == 0 || run >= runs/2 {
+				results[run] = batch.Passed
+			}
+		}
+		return results
+	}}
+}
+
+// Its retired row is not marked as unverified, though too few have reported. No pay depends on that.
+func TestAFailedLeaverThatGoesUnheardHasNoPayHeldAndGetsNone(t *testing.T) {
+	m := newPaidMesh(t)
+	m.pass(1)
+	m.off(1)
+	m.setRetired(true)
+	for _, e := range []publishtest.Epoch{{Silent: []mesh.AuditorID{1, 2, 3}}, askedByOne()} {
+		m.Close(e)
+		if row, percent := m.pay(); row.Standing != verdict.Retired || row.Runs == 0 || row.Reporters != 1 || row.FailedEpochs != 1 || percent != 0 {
+			t.Errorf("verdict %d gives it %d%% by the row %+v", m.Last.Epoch, percent, row)
+		}
+	}
+}
