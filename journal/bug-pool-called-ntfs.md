@@ -16,3 +16,5 @@ A pool that is by chance as large as its virtual disk is [still taken for a plai
 **Cost.** A volume with a quota or no name, or one that does not fill its partition, needs `accept-loss` before the daemon admits an absent file.
 
 **Test.** `TestAPoolThatCallsItselfNTFSAdmitsNoCopyOnAMissingDisk`, `TestAPoolWithNoVolumeNameIsNoPlainDisk`.
+Neither had been seen to fail, and neither compiles on the old code. So we later took each part of the fix out again. With `Fills` always true, the first fails for all three pools, whose copies are admitted as lost.
+With `layout.isPlain` always true, the second fails, and the first still passes, since it calls `Fills` itself. No test covers that the code for Windows refuses a real pool.

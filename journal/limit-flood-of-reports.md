@@ -11,4 +11,14 @@ What can be told apart is already kept apart: reports from other addresses, and 
 This holds for reports without keys. Signed ones could have shares of their own, and were not built. `get` and the gateway have no key, a daemon with one owns up instead,
 and the archive repeats its report at each repair.
 
+We tried a share for each item under each provider. The known-bug test then passes, but only because its flood is about one other item. Beside 4,096 false reports from its address, a true one was:
+
+| the flood is about | the true report |
+|---|---|
+| one other item, or 1,800 others | is kept |
+| one item or 1,800, with its own among them | is refused |
+| 4,096 other items | is refused |
+
+The catalog is public, so a flood can name all of a provider's items at no cost. The change was undone.
+
 **Test.** `TestKnownBugAFloodFromItsOwnAddressCrowdsOutATrueReport`.

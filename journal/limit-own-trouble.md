@@ -23,6 +23,9 @@ That is forced while a challenge stands for a client's read. Let the provider of
 Then the last known address answers in both worlds, and so does one that a peer looks up. But in world B clients cannot read, and promise 4 binds.
 Row 5 is a requirement and no proof: a provider must be reachable over IPv4, and auditors with IPv6 could tell those worlds apart. Row 6 gives no wrong answer in either world, only a later one.
 
+We tried reading over IPv6 when a name has nothing else. Row 5's provider then passes, with a fake dialer. But an auditor without IPv6 reports "not asked", so a dead provider can dodge it by pointing its name there:
+`TestANameCannotDodgeChallengesByLeadingToIPv6` fails. That trades one wrong answer for another unless every auditor has IPv6, so it was undone. Nothing was built for the other rows.
+
 The parts that could be told apart are fixed: [a lost public DNS](bug-private-names-need-public-dns.md), [peers that shut out a source](bug-peers-shut-out-a-source.md), and [a name without IPv4 at admission](bug-ipv6-only-name-admitted.md).
 
 **An attempt at row 6.** We let probes also pass while a third of the panel had each taken many in a row, and ran the link's simulation.

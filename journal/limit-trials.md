@@ -13,13 +13,15 @@ Test: `TestKnownBugProvidersBehindOneHostNameAreFoundDownSlowly`.
 
 **Spent rations.** A peer has raised many alarms that proved false, and raises one more. In one world it lies. In the other, providers failed only its reads, and this alarm is true.
 An auditor that always reads at once can be made to read without bound. One that bounds that cost must defer some true alarm. Alarms from more than `f` auditors tell the worlds apart, and take about three minutes to gather.
+We tried ten times the ration. The test's dead provider was then found within a minute, but false alarms cost 153 reads a second, and `TestSavedRationsBuyNoBurstOfFalseTrials` failed. A larger flood would spend that ration too. It was undone.
 Test: `TestKnownBugASpentRationDefersATrueAlarm`.
 
 **Liars decide near the threshold.** With `h` honest accusers, `f` liars can show any count from `h` to `h+f`, and each looks like that many honest accusers.
 For any threshold there are therefore `f` values of `h` at which they decide.
 
 **A client hears only liars.** A client that asks `k` of the auditors, with `k` at most `f`, may ask only liars. They can all show a bulletin that is fresh but not the newest, exactly as honest ones would if nothing had changed.
-Only asking more than `f` each time rules that out.
+Only asking more than `f` each time rules that out. We tried asking 100 in place of six. The short tests of bulletins in `client` and `remote` passed, on their small rosters.
+By calculation, 2,000 busy clients would then send each of 300 auditors 670 requests a second in place of 40, on the core that makes its challenges. We could not measure that at full scale, and undid it.
 
 **Four reads in a slot.** An auditor chooses when a read leaves, and not when it arrives. In one world its three unanswered reads were dropped by the provider, and in the other they are held up into the next slot.
 If it then skips the planned challenge, a silent provider escapes challenges. If not, four arrive. Over any two slots at most six leave.

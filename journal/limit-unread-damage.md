@@ -13,6 +13,9 @@ More than `f` auditors would have to fetch them, which is 16 GB for one copy of 
 | a bucket | `--scrub-every` does it. It is off because the volunteer pays for every byte that leaves the bucket. |
 | a stock server | The archive's service would have to download it: 12 Mbit/s for 4 TB, from a server that cannot put challenges first. That has not been built. `provider check --full` does it on the server's own machine. |
 
+We tried the monthly scrub as a bucket's default. It is one line, and the command's one test with a bucket still passes. We undid it, since an upgrade would then bill each volunteer for a download of the whole store every month, unasked.
+It would do nothing for stock servers or lying daemons. There was no time to build the reading of stock servers.
+
 The archive gives up no copy on the strength of samples, so unread damage does not make it drop the last sound one.
 
 **Test.** `TestKnownBugADaemonThatLiesAboutAWholeReadIsPaidForADamagedCopy`.
