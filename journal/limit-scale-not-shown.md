@@ -8,7 +8,7 @@ The aim is 300 auditors with a core each, and 40,000 providers. [Six runs](bulle
 | the wait for a verdict | 1.1 s on a calm day and up to 8.8 s on a bad one, at `f510e3ff`. A twelfth of the providers were really challenged, and the other outcomes were generated. |
 | 5-minute epochs with every challenge real | **Not shown.** The machines were 95% busy, we stopped after four epochs, and the outsider's log was not fetched. By calculation the providers need about 1,100 cores. |
 | the wait when each auditor has a whole core | **Not shown.** The median auditor had about 40% of one during the close. The run that gave each a core lost its logs. |
-| hourly epochs from start to end | **Not shown.** Those runs had shorter ones. |
+| hourly epochs from start to end | **Not shown.** The runs had shorter epochs, or covered part of one. |
 | today's code | **Not shown.** All six runs were on older commits, before many changes to auditing and agreement. |
 
 No separate machines were available for those changes. One machine of 32 cores carries about 100 auditor processes and 4,000 providers.
