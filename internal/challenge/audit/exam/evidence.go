@@ -15,7 +15,7 @@ const (
 	// falseClaimOdds is the chance that a follow-up may have of claiming an intact
 	// copy. Each such claim costs over f rechecks, and counts against its accuser.
 	falseClaimOdds = 1e-2
-	// manyAuditors is the least roster on which one failure can confirm a loss.
+	// manyAuditors is the least roster on which one refusal can always confirm a loss.
 	manyAuditors = 100
 )
 
@@ -93,13 +93,12 @@ func (x *Examiner) thorough(p mesh.ProviderID) bool {
 	return x.auditors() < manyAuditors && runs > 1 && !crowded
 }
 
-// toConfirm returns what a recheck must see.
+// toConfirm returns what a recheck must see. One silence is never enough, since
+// a provider with a clean record may just have begun to drop requests.
 func (x *Examiner) toConfirm(p mesh.ProviderID) standard {
-	s := standard{odds: x.odds, refusals: 1, silences: 1, patient: true}
+	s := standard{odds: x.odds, refusals: 1, silences: 2, patient: true}
 	if x.thorough(p) {
 		s.refusals, s.silences = 2, 3
-	} else if x.auditors() < manyAuditors {
-		s.silences = 2
 	}
 	return s
 }
