@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -35,17 +36,30 @@ func fewHarmNobody(h *History, r *Result) {
 			switch {
 			case !v.Verifies() || !known || p.Runs == 0 || was.Standing == "retired":
 			case read.Reporters <= v.F():
-				kept := was.Standing
+				kept, unverified := was.Standing, true
 				if v.lapses(was) {
 					kept = "unproven"
 				}
-				r.expect(spared && p.Unverified && p.Standing == kept && p.Disputed == was.Disputed,
+				if v.Sixth() && p.Standing == "retired" && h.holdsNothing(v, p.ID) { // a leaver's row keeps that flag only for a pass
+					kept, unverified = "retired", kept == "passing"
+				}
+				r.expect(spared && p.Unverified == unverified && p.Standing == kept && p.Disputed == was.Disputed,
 					"epoch %d has %d reports on provider %d, and changes its row from %+v to %+v", v.Epoch, read.Reporters, p.ID, was, p)
 			case read.Accusers <= v.F() && p.Failed():
 				r.expect(spared && p.Disputed, "epoch %d has %d accusers of provider %d, and changes its row from %+v to %+v", v.Epoch, read.Accusers, p.ID, was, p)
 			}
 		}
 	}
+}
+
+// holdsNothing reports whether a verdict's catalog, if the record has it, places nothing on a provider. Only then can it be retired.
+func (h *History) holdsNothing(v *verdict, provider int) bool {
+	for _, item := range cmp.Or(h.catalogs[v.After.Catalog], new(format.Catalog)).Items {
+		if _, holds := item.Due[provider]; holds {
+			return false
+		}
+	}
+	return true
 }
 
 // payNeedsEvidence pays only a verified pass, and wants a link's worth of thorough auditors for one.
