@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // DefaultTimeout stands for a zero Config.Timeout.
@@ -82,6 +83,8 @@ type Fetcher struct {
 	header   string                  // further lines for each request
 	extra    *atomic.Int32           // see Counting
 	pace     func(net.Conn) net.Conn // see Pacing
+	stalls   *wait.Stalls            // see Excusing
+	leeway   time.Duration
 }
 
 // New returns a Fetcher.

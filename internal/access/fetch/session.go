@@ -163,8 +163,11 @@ func (s *session) connect() error {
 		return unreachedError{err}
 	}
 	stream := net.Conn(socket)
+	if s.fetcher.stalls != nil {
+		stream = &excusingConn{Conn: socket, session: s}
+	}
 	if place.Secure {
-		stream = tls.Client(socket, s.fetcher.chains.config(s.fetcher.config.TLS, address, place.host))
+		stream = tls.Client(stream, s.fetcher.chains.config(s.fetcher.config.TLS, address, place.host))
 	}
 	return s.use(socket.Conn, stream)
 }

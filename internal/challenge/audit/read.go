@@ -41,6 +41,8 @@ type Read struct {
 	batch.Target
 	// Patience is how long the provider has to answer.
 	Patience time.Duration
+	// Leeway is the most that it gets back of the time for which the auditor stood still meanwhile.
+	Leeway time.Duration
 	// Admission, if not nil, is what the read asks the listed address to confirm. The outcome
 	// is the one that it expects only if the address does.
 	Admission *batch.Admission

@@ -13,7 +13,7 @@ type Transport interface {
 	Begin(ctx context.Context, reads []Read)
 	// Wait hands over outcomes as they arrive, those that already have included.
 	// It returns after the given time, or when ctx ends. Each read gets one
-	// outcome, within its patience or before its slot must close. Data is valid only during the call.
+	// outcome, within its patience and leeway or before its slot must close. Data is valid only during the call.
 	Wait(ctx context.Context, d time.Duration, answer func(id ReadID, outcome mesh.Outcome, data []byte, ways Ways))
 	// Reset waits for the reads under way, whose context has ended, and drops their outcomes.
 	Reset()
