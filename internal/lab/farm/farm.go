@@ -34,6 +34,7 @@ type farm struct {
 	sandbox *sandbox.Sandbox
 	ledger  *ledger
 	homes   *homes
+	stalls  wait.Stalls
 }
 
 // Run serves the providers of farm number index until ctx ends.
@@ -48,6 +49,7 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *r
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	keeping.Go(func() { f.ledger.keep(ctx) })
+	keeping.Go(func() { f.watchStalls(ctx) })
 	return f.serve(ctx, w.Farm(index))
 }
 
@@ -121,12 +123,29 @@ func (f *farm) react(ctx context.Context, req world.Request) (refusal string, tw
 		f.ledger.miss(req)
 	}
 	if reaction.Delay > 0 {
-		// A request may have waited unseen in a stalled farm, so a delay that was planned to be in time can be too long.
-		// A reader that leaves in the first half of the time to answer gets no such credit.
 		readerLeft := !wait.Until(ctx, req.Time.Add(reaction.Delay))
-		if took := time.Since(req.Time); took > f.params.AnswerTime() || readerLeft && took > f.params.AnswerTime()/2 {
+		if f.madeLate(req, reaction.Delay, readerLeft) {
 			f.ledger.miss(req)
 		}
 	}
 	return reaction.Refusal, f.Content.Stored(f.Content.Twin(n))
+}
+
+// madeLate reports whether a delayed answer was late through the farm's own fault. A request can wait unseen in a
+// stalled farm. So a reader that leaves was right to, if the farm's recorded stalls in its time are more than the delay left to spare.
+func (f *farm) madeLate(req world.Request, delay time.Duration, readerLeft bool) bool {
+	answer, took := f.params.AnswerTime(), time.Since(req.Time)
+	if took > answer || !readerLeft {
+		return took > answer
+	}
+	return took > answer/2 && delay+f.stalls.Since(time.Now().Add(-answer)) > answer
+}
+
+// napTime is how long the farm sleeps to see how late it wakes.
+const napTime = 20 * time.Millisecond
+
+func (f *farm) watchStalls(ctx context.Context) {
+	for f.stalls.Turn(napTime); wait.For(ctx, napTime); {
+		f.stalls.Turn(napTime)
+	}
 }

@@ -23,15 +23,22 @@ func TestASlowAnswerThatItsReaderDidNotGetInTimeIsLoggedAsMissed(t *testing.T) {
 	}
 	for what, c := range map[string]struct {
 		readerWaits time.Duration // from when the farm sees the request
+		stall       time.Duration // of the farm, just before that
 		missed      bool
 	}{
-		"seen at once":           {5 * time.Second, false},
-		"seen after a stall":     {4300 * time.Millisecond, true},
-		"the reader is too rash": {time.Second, false},
+		"seen at once":             {5 * time.Second, 0, false},
+		"in time, despite a stall": {5 * time.Second, 700 * time.Millisecond, false},
+		"it left with no stall":    {4300 * time.Millisecond, 0, false},
+		"the stall was too short":  {4300 * time.Millisecond, 400 * time.Millisecond, false},
+		"seen after a stall":       {4300 * time.Millisecond, 700 * time.Millisecond, true},
+		"the reader is too rash":   {time.Second, 700 * time.Millisecond, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := world.New(s, world.Hosts{Providers: []string{"127.0.77.1"}}, time.Now())
 			f := &farm{World: w, params: mesh.Params{AnswerMillis: 5000}, numbers: heldBy(w, 0), homes: newHomes(w), ledger: newLedger(w, 0, log)}
+			f.stalls.Turn(0)
+			time.Sleep(c.stall)
+			go f.watchStalls(t.Context())
 			ctx, stop := context.WithTimeout(t.Context(), c.readerWaits)
 			defer stop()
 			f.react(ctx, world.Request{Item: w.Content.ID(0)})
