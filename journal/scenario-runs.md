@@ -37,7 +37,7 @@ The first runs were several at a time, on overloaded cores and a busy disk. The 
 | `starved` | not run | held at `0b38061a` |  |
 | `thirty-one` | not run | held at `34cd5d38` |  |
 | `lost-disks` | not run | held at `0b38061a` |  |
-| `dead-and-slow` | not run | **broke** at `34cd5d38`; **broke** at `34cd5d38` with the farm's fix | `sound-never-suspended` in both runs, `slander-fails-nobody` in the first and `good-providers-pass` in the second. Open: see below. |
+| `dead-and-slow` | not run | **broke** at `34cd5d38`; **broke** at `34cd5d38` with the farm's fix; held on idle cores, at `fa78b264` and with the fix below | `sound-never-suspended` in both runs, `slander-fails-nobody` in the first and `good-providers-pass` in the second. One bug in the auditor, and overloaded farms: see below. |
 | `small-bad-day` | not run | **broke** at `34cd5d38` | `clients-keep-verdict`. Nine cores cannot hold it: see below. |
 
 The programs were rebuilt at `0b38061a` during the overloaded runs of `real-timing` and `repaired`, so later client commands in those were of that commit.
@@ -50,18 +50,41 @@ The same record then passes that rule. `TestAFailureOutlastsKnownLossesOnlyIfNot
 
 ## `dead-and-slow`
 
-Its slow providers answer after 4.5 s of the 5 s allowed. One farm stalled for 0.69 s as the run began, and 519 of them failed in epoch 1. None did in epoch 2, and no prompt provider failed.
+Its slow providers answer after 4.5 s of the 5 s allowed. It broke twice on a busy machine:
 
-- `slander-fails-nobody` broke, as the scenario's own comment foresees. With three slots, one auditor's failure is over a tenth of the challenges that count. This is not fixed.
-- `sound-never-suspended` broke for 18 providers. The six that the report names were all slow ones. The farm logged a miss only by the delay that it planned, so it had no record of answers that a stall made late.
-  It now also logs one if a delayed answer really took too long, or if its reader left after half the time to answer. Real runs already count any answer after that half.
-  `TestASlowAnswerThatItsReaderDidNotGetInTimeIsLoggedAsMissed` fails without that.
+- In the first run one farm stalled for 0.69 s. 519 slow providers failed, and 18 were suspended with no logged miss.
+- The second had a compiler and a linter on the same cores, and stalls of 0.3 to 0.9 s. 250 providers were suspended with no logged miss.
+  Epoch 2 had 9 of its 12 batches, and failed 5,789 prompt providers, with 8,969 rows disputed.
 
-**That change was not enough, and the scenario still fails.** The next run had a compiler and a linter on the same cores. Its first epoch failed only dead providers. Late in its second, processes stalled for 0.3 to 0.9 s.
+A model then ran it unchanged on nine cores, and stopped processes with SIGSTOP. Scratch builds logged each failed read. "Before" is `fa78b264`, and "after" has [the fix](bug-own-stall-blamed-slow-providers.md). Each row is one epoch, unless it says otherwise.
 
-- `sound-never-suspended` broke for 250 providers. The one that was looked at is a slow one, whose first logged miss came 17 s after its suspension.
-  An auditor's own stall counts against a provider if it is under the tolerance of 1 s, which is more than these providers' margin. That is a guess at the cause, and has no test.
-- `good-providers-pass` broke. Epoch 2 had 9 of its 12 batches, and failed 5,789 prompt providers, with 8,969 rows disputed. The ten that the report names had one accuser each. The cause was not found.
+| build | what was stopped | slow failed | prompt failed |
+|---|---|---|---|
+| before | nothing, in a whole run; every rule held | 0 | 0 |
+| before | auditors, 0.8 s in every 3, for 70 s | 1,868 | 0 |
+| after | the same | 1 | 0 |
+| after | auditors, 0.8 s in every 1, for 22 s | 0 | 0 |
+| before | farms, 0.85 s in every 0.9, for 20 s | 3,991 | 29,175 |
+| before | both, 0.8 s in every 1, for 22 s, with some compiling beside them | 3,444 | 2,773 |
+| after | the same, with no compiling | 3,582 | 9,155 |
+| before | nothing, beside up to 60 busy loops; a farm stalled for 0.1 s | 26 | 0 |
+| after | the same; a farm stalled for 1 s | 127 | 0 |
+| after | nothing, in a whole run; every rule held | 0 | 0 |
+
+**`sound-never-suspended` found a bug in the auditor.** Its own stall counted against the provider. The run with the second row suspended 719 providers that had logged no miss, and that with the third none.
+
+**`good-providers-pass` broke because the farms really did not answer.** Auditors that stood still for four-fifths of the time failed nobody. Prompt providers failed only when farms were stopped.
+In the run with 9,155, the kernel's counters were read at each failure. Of 17,659 failed reads of prompt providers, every one had sent its request at least 4.5 s earlier, and 93% had received no byte.
+A farm takes about 3,000 requests a second (calculated) and two-thirds of a core. Many short stalls leave it seconds behind, while requests wait in the kernel's queues. It logs a request only when it reads one, and takes that for its arrival, so the checker calls those providers good.
+
+That is a limit of the laboratory, which [its page](../docs/meshlab.md#separate-machines) states, and the checker was given no allowance for it.
+The logs of the original run were not kept, so its cause is inferred from the likeness: thousands of prompt providers, with one or two accusers. Our farms showed longer stalls than its did, of up to 2.8 s, and its three missing batches were not reproduced.
+
+**`slander-fails-nobody`** breaks whenever one read of a slow provider fails, as the scenario's own comment foresees. With three slots, one auditor's failure is over a tenth of the challenges that count.
+
+**The farm's log of misses.** After the first run, the farm also logged a miss if a delayed answer really took too long, or if its reader left after half the time to answer.
+A review by a model objected that the second clause excused an auditor that gives up early. It now also needs stalls that the farm itself recorded in that read's time, longer than the delay left to spare.
+`TestASlowAnswerThatItsReaderDidNotGetInTimeIsLoggedAsMissed` fails without that condition. A farm that is seconds behind may then log too little: the run with 9,155 broke `sound-never-suspended` for six providers.
 
 ## `small-bad-day`
 

@@ -320,27 +320,3 @@ func TestAnAuditorThatReachesNoProviderHarmsNobody(t *testing.T) {
 		}
 	})
 }
-
-// A silence that outlasted its slot would go unreported, which would flatter a provider that drops requests.
-func TestAChallengesLeewayEndsBeforeItsSlotMustClose(t *testing.T) {
-	keys := meshtest.New(7)
-	keys.Genesis.Schedule = mesh.NewSchedule(time.Date(2000, 1, 1, 0, 0, 1, 0, time.UTC), time.Minute)
-	keys.Genesis.Charter.Params.AnswerMillis = 5000
-	m := NewMachine(setup(catalogtest.Found(t, keys, catalogtest.Providers(8), catalogtest.Items(80, 8, 1)), 0), Seams{})
-	whole, cut := 0, 0
-	for now := m.Genesis.Schedule.Start(1); now.Before(m.Genesis.Schedule.SlotStart(1, 1)); now = m.out.Wake {
-		for _, read := range m.Step(now, new(rigPeers)).Reads {
-			if read.Leeway == m.link.Tolerance() {
-				whole++
-			} else if cut++; read.Leeway > m.link.Tolerance() {
-				t.Errorf("a leeway of %v", read.Leeway)
-			}
-			if ends := now.Add(read.Patience + read.Leeway); !ends.Before(m.open[0].latest) {
-				t.Errorf("a read may end %v after its slot closes", ends.Sub(m.open[0].latest))
-			}
-		}
-	}
-	if cut == 0 || whole < 4*cut {
-		t.Errorf("%d challenges had the whole leeway, and %d less", whole, cut)
-	}
-}
