@@ -331,3 +331,19 @@ func TestKnownBugAThinLineWithAVeryShortQueueLosesManyPackets(t *testing.T) {
 	lost := float64(r.router.dropped) / float64(r.router.packets)
 	knownbug.Expect(t, lost > 0.2 || used < 0.8, "%.2f of the packets were lost, and %.2f of the link was used", lost, used)
 }
+
+func TestLossesAtOneReadersEndDoNotHoldOthersBack(t *testing.T) {
+	const size, roundTrip = 5 << 20, 2 * time.Millisecond
+	withRush(t, 100, time.Minute, time.Minute, func(r *rush) {
+		policer := &router{bytesPerSecond: 60_000, holds: 100 * time.Millisecond}
+		for range 4 {
+			r.readers.Go(func() { _, _ = r.answer(1, policer.dial(roundTrip)).Write(make([]byte, 4<<20)) })
+		}
+		time.Sleep(8 * time.Second)
+		began := time.Now()
+		_, err := r.answer(2, r.router.dial(roundTrip)).Write(make([]byte, size))
+		if t.Log(time.Since(began)); err != nil || time.Since(began) > 3*time.Second {
+			t.Errorf("beside a reader whose own line loses packets, 5 MB took %v: %v", time.Since(began), err)
+		}
+	})
+}

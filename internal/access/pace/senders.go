@@ -45,7 +45,11 @@ type timing struct {
 	first                uint64    // the count of acknowledged bytes that its first will make
 	looked               time.Time
 	acknowledged, resent uint64 // when the last arrived
+	unharmed             uint64 // the bytes delivered since the last flight that had a loss
 }
+
+// lossless reports whether the connection has shown that the losses of others are not on its path.
+func (t *timing) lossless() bool { return t.unharmed >= Piece/2 }
 
 // depart notes that bytes are about to be written.
 func (t *timing) depart(now time.Time, s sendState) {
@@ -64,6 +68,9 @@ func (t *timing) arrival(now time.Time, s sendState, bare time.Duration) (_ flig
 	s.resent = max(s.resent, t.resent)
 	f := flight{t.sent, bare, s.acknowledged - t.acknowledged, s.resent - t.resent}
 	t.sent, t.acknowledged, t.resent = time.Time{}, s.acknowledged, s.resent
+	if t.unharmed += f.delivered; f.resent > 0 {
+		t.unharmed = 0
+	}
 	return f, unseen < queueTarget
 }
 
@@ -142,10 +149,16 @@ type seat struct {
 	lapse *time.Timer
 }
 
-// take waits for a place.
-func (s *senders) take(ctx context.Context, from netip.Prefix) (*seat, error) {
+// take waits for a place. Only losses cut the places below leastPlaces, and those may be at
+// one reader's end. So a lossless connection is not held to such a cut.
+func (s *senders) take(ctx context.Context, from netip.Prefix, lossless bool) (*seat, error) {
 	granted := make(chan struct{})
 	s.mu.Lock()
+	if lossless && s.width.now() <= s.sending && s.sending < leastPlaces {
+		defer s.mu.Unlock()
+		s.sending++
+		return s.newSeat(), nil
+	}
 	if s.sending == 0 && time.Since(s.idleFrom) > queueMemory {
 		s.width = width{}
 	}
@@ -164,8 +177,7 @@ func (s *senders) take(ctx context.Context, from netip.Prefix) (*seat, error) {
 
 	select {
 	case <-granted:
-		leave := sync.OnceFunc(s.leave)
-		return &seat{leave, time.AfterFunc(lease, func() { s.widenIfUnheard(); leave() })}, nil
+		return s.newSeat(), nil
 	case <-ctx.Done():
 	}
 	s.mu.Lock()
@@ -179,6 +191,11 @@ func (s *senders) take(ctx context.Context, from netip.Prefix) (*seat, error) {
 		s.waiting--
 	}
 	return nil, ctx.Err()
+}
+
+func (s *senders) newSeat() *seat {
+	leave := sync.OnceFunc(s.leave)
+	return &seat{leave, time.AfterFunc(lease, func() { s.widenIfUnheard(); leave() })}
 }
 
 // renew extends the lease, and reports false if that has run out.

@@ -141,7 +141,7 @@ func (d *download) awaitRoom() (err error) {
 			d.room = room
 			d.conn.timing.depart(now, state)
 		default:
-			if d.seat, err = d.uplink.senders.take(d.ctx, d.conn.source); err != nil {
+			if d.seat, err = d.uplink.senders.take(d.ctx, d.conn.source, d.conn.timing.lossless()); err != nil {
 				return err
 			}
 			began = time.Now() // the wait was not the reader's doing
