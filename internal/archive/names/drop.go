@@ -26,13 +26,15 @@ type Dropped struct {
 	Inventoried archive.Listing[mesh.ItemID] `json:"inventoried"`
 	// Undecided are all the items that lost their last name and stay, since an inventory may have listed them and left no mark.
 	Undecided []mesh.ItemID `json:"undecided,omitempty"`
+	// Doubted are all the items that lost their last known name and stay, since they may have one that is lost.
+	Doubted []mesh.ItemID `json:"doubted,omitempty"`
 	// Gaps counts the stretches of names that were given up with an unreadable head.
 	Gaps int `json:"gaps,omitempty"`
 	NamesKept
 }
 
 // Drop gives up items and files. An ID takes the item out of the catalog, with all its
-// names. A path takes that name away. Its item goes too, unless it has another name or
+// names. A path takes that name away. Its item goes too, unless it may have another name or
 // an inventory may have listed it. Older snapshots keep the names, but not the items.
 //
 // While the mesh has names that the folder lacks, Drop takes only the IDs of their heads, and gives those names up.
@@ -195,8 +197,18 @@ func (d *drop) takeAway(names []string) error {
 	if d.drop, err = d.itemsThatGo(); err != nil {
 		return err
 	}
+	gaps, err := openGaps(d.View().history, 0)
+	if err == nil {
+		err = d.keepDoubted(gaps)
+	}
+	if err != nil {
+		return err
+	}
 	d.report.Items = len(d.drop)
-	return d.remove(concerned)
+	if err := d.remove(concerned); err != nil || len(gaps) == 0 || len(d.next.public.folders) == 0 {
+		return err
+	}
+	return d.withdrawLost(names)
 }
 
 // choose finds the paths and items that the user named.

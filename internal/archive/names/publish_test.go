@@ -10,36 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
-	"github.com/auditmesh/auditmesh/internal/format/nametree"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
-
-// readPublic reads the published names as a stranger would: from the catalog and the providers' disks.
-// It also returns the bytes of their items.
-func readPublic(f *archivetest.Fixture) (paths []string, items []byte) {
-	held := func(id mesh.ItemID) []byte {
-		data := must(os.ReadFile(f.CopyPath(f.Item(id).Holders[0].Provider, id)))
-		items = append(items, data...)
-		return data
-	}
-	for set := range nametree.PointerSets {
-		var sizes [nametree.PointerWords]uint64
-		for word := range sizes {
-			it, _ := f.Listed(nametree.PointerID(set, word))
-			sizes[word] = it.Size
-		}
-		if sizes[0] == 0 {
-			continue
-		}
-		head := must(nametree.DecodePublicHead(held(nametree.PointedAt(sizes))))
-		read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error { copy(into, held(p.ID)[offset:]); return nil })
-		check(f.T, nametree.Tree{Root: head.Root, Read: read, Cache: new(nametree.Cache)}.Scan("", func(path string, value []byte) error {
-			paths = append(paths, path+"="+string(held(must(nametree.DecodePublicFile(value)).ID)))
-			return nil
-		}))
-	}
-	return paths, items
-}
 
 func TestReadersSeeExactlyWhatWasPublishedAndNotDropped(t *testing.T) {
 	t.Parallel()
@@ -47,7 +18,7 @@ func TestReadersSeeExactlyWhatWasPublishedAndNotDropped(t *testing.T) {
 	want := func(paths string) {
 		t.Helper()
 		must(place.StoreNames(ctx, f.Archive, 2, f.How))
-		if got, items := readPublic(f); strings.Join(got, " ") != paths || bytes.Contains(items, []byte("secret")) {
+		if got, items := f.ReadPublic(); strings.Join(got, " ") != paths || bytes.Contains(items, []byte("secret")) {
 			t.Fatalf("readers see %q, want %q", got, paths)
 		}
 	}
@@ -62,7 +33,7 @@ func TestReadersSeeExactlyWhatWasPublishedAndNotDropped(t *testing.T) {
 	check(t, os.Remove(f.DataPath("open/deleted")))
 	placeTwoCopies(f)
 	must(names.Publish(ctx, f.Archive, f.DataPath("open"), ""))
-	if got, _ := readPublic(f); got != nil {
+	if got, _ := f.ReadPublic(); got != nil {
 		t.Errorf("the catalog points at names that no provider holds")
 	}
 	want("open/a=1 open/d/\xff=2")

@@ -58,7 +58,7 @@ func TestGivingUpASnapshotPublishesNothingAgain(t *testing.T) {
 		}
 		backup()
 		giveUp(f)
-		if got, _ := readPublic(f); strings.Join(got, " ") != c.want {
+		if got, _ := f.ReadPublic(); strings.Join(got, " ") != c.want {
 			t.Errorf("%v: readers see %q", c, got)
 		}
 		if c.lose == "pack" && len(must(names.FolderCopies(f.Archive))) != 1 {

@@ -217,8 +217,8 @@ So it is if an item stays because an inventory of an earlier release may have li
 				got.NamesKept = paths.store(cmd, a)
 			}
 			shortfall := paths.shortfall(got.NamesKept)
-			if len(got.Undecided) > 0 {
-				shortfall = errors.Join(shortfall, exit.NegativeError(fmt.Errorf("%d items lost their last name but are still stored and readable; drop their IDs to give them up", len(got.Undecided))))
+			if kept := len(got.Undecided) + len(got.Doubted); kept > 0 {
+				shortfall = errors.Join(shortfall, exit.NegativeError(fmt.Errorf("%d items lost their last name but are still stored and readable; drop their IDs to give them up", kept)))
 			}
 			return outcome{details: got, shortfall: shortfall, text: func(w io.Writer) {
 				printFirst(w, got.Names, func(path string) string { return "dropped " + strconv.Quote(path) })
@@ -228,6 +228,9 @@ So it is if an item stays because an inventory of an earlier release may have li
 				})
 				for _, id := range got.Undecided { // all of them, since no path leads to them now
 					fmt.Fprintf(w, "kept %s, which an inventory of an earlier release may have listed\n", id)
+				}
+				for _, id := range got.Doubted {
+					fmt.Fprintf(w, "kept %s, which may have another name among those that were lost\n", id)
 				}
 				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
 				if got.Gaps > 0 {

@@ -1,0 +1,35 @@
+package archivetest
+
+import (
+	"os"
+
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// ReadPublic reads the published names as a stranger would: from the catalog and the providers' disks.
+// It also returns the bytes of their items.
+func (f *Fixture) ReadPublic() (paths []string, items []byte) {
+	held := func(id mesh.ItemID) []byte {
+		data := must(os.ReadFile(f.CopyPath(f.Item(id).Holders[0].Provider, id)))
+		items = append(items, data...)
+		return data
+	}
+	for set := range nametree.PointerSets {
+		var sizes [nametree.PointerWords]uint64
+		for word := range sizes {
+			it, _ := f.Listed(nametree.PointerID(set, word))
+			sizes[word] = it.Size
+		}
+		if sizes[0] == 0 {
+			continue
+		}
+		head := must(nametree.DecodePublicHead(held(nametree.PointedAt(sizes))))
+		read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error { copy(into, held(p.ID)[offset:]); return nil })
+		check(f.T, nametree.Tree{Root: head.Root, Read: read, Cache: new(nametree.Cache)}.Scan("", func(path string, value []byte) error {
+			paths = append(paths, path+"="+string(held(must(nametree.DecodePublicFile(value)).ID)))
+			return nil
+		}))
+	}
+	return paths, items
+}
