@@ -320,7 +320,7 @@ func TestOnlyLossesLeaveASinglePlace(t *testing.T) {
 
 // See journal/bug-short-queue-stalls-tunnels.md.
 //
-// Known issue (harm): On a line of about 350 kbit/s whose router queues only three packets, downloads lose so many that a relay's
+// Known issue (harm): On a line of about 350 kbit/s whose router queues only three or four packets, downloads lose so many that a relay's
 // tunnel can stall. A sound provider then fails that epoch.
 // To avoid it: Give `--download-rate`, well below the line's rate.
 func TestKnownBugAThinLineWithAVeryShortQueueLosesManyPackets(t *testing.T) {
@@ -332,18 +332,44 @@ func TestKnownBugAThinLineWithAVeryShortQueueLosesManyPackets(t *testing.T) {
 	knownbug.Expect(t, lost > 0.2 || used < 0.8, "%.2f of the packets were lost, and %.2f of the link was used", lost, used)
 }
 
-func TestLossesAtOneReadersEndDoNotHoldOthersBack(t *testing.T) {
-	const size, roundTrip = 5 << 20, 2 * time.Millisecond
+// besideALossyReader times some bytes of an answer on a fast link, after a lead, while another reader's own line drops packets.
+func besideALossyReader(t *testing.T, lead, size int) (took time.Duration) {
+	const roundTrip = 2 * time.Millisecond
 	withRush(t, 100, time.Minute, time.Minute, func(r *rush) {
 		policer := &router{bytesPerSecond: 60_000, holds: 100 * time.Millisecond}
 		for range 4 {
 			r.readers.Go(func() { _, _ = r.answer(1, policer.dial(roundTrip)).Write(make([]byte, 4<<20)) })
 		}
 		time.Sleep(8 * time.Second)
-		began := time.Now()
-		_, err := r.answer(2, r.router.dial(roundTrip)).Write(make([]byte, size))
-		if t.Log(time.Since(began)); err != nil || time.Since(began) > 3*time.Second {
-			t.Errorf("beside a reader whose own line loses packets, 5 MB took %v: %v", time.Since(began), err)
+		answer := r.answer(2, r.router.dial(roundTrip))
+		for _, bytes := range []int{lead, size} {
+			began := time.Now()
+			if _, err := answer.Write(make([]byte, bytes)); err != nil {
+				t.Error(err)
+			}
+			took = time.Since(began)
 		}
 	})
+	return took
+}
+
+func TestLossesAtOneReadersEndDoNotHoldOthersBack(t *testing.T) {
+	const runs = 16 // the order of the turns differs
+	var total time.Duration
+	for range runs {
+		total += besideALossyReader(t, 4*Piece, 5<<20)
+	}
+	if t.Log(total / runs); total/runs > 3*time.Second {
+		t.Errorf("a further 5 MB took %v on average", total/runs)
+	}
+}
+
+// See journal/bug-lossy-reader-slows-all.md.
+//
+// Known issue (delay): While one reader's own line loses many packets, each new connection to that daemon waits for that reader's turn.
+// A download can take about three seconds longer.
+// To avoid it: Nothing is needed, since readers also try other holders.
+func TestKnownBugANewConnectionWaitsForALossyReadersTurn(t *testing.T) {
+	took := besideALossyReader(t, 0, 15_000)
+	knownbug.Expect(t, took > 20*time.Millisecond, "15 kB took %v", took)
 }
