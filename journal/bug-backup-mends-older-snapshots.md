@@ -12,8 +12,10 @@ Swapping whole packs would not do: later edits join a small stand-in with other 
 **Joined drops.** 15 dropped names came back. Only a snapshot's command tells a drop from an import, and joining a history kept its keys but not its commands.
 The join now adds a key for each drop that it replays, and passes those on. Drops that were joined before this release have none.
 
-**Cost.** While an older head is in the cache, an edit reads the packs that only it has. A mend holds the lost nodes in memory.
+**Cost.** While an older head is in the cache, an edit reads the packs that only it has. A mend holds the lost nodes in memory, and bringing back records adds one copy of the names to the log.
 
-**What remains.** If the lost pack had a snapshot's own record, nothing in the mesh leads to its tree, so the walk misses it. No time was left to try adding the backup's records.
+**Lost records.** If the lost pack had a snapshot's own record, nothing in the mesh leads to its tree, and the first version of this fix missed it. A snapshot whose number the history skips is now copied from the backup to the end of the log.
+Taking only its record, where the log continues the backup's, was built first and failed the test: with no snapshot readable, giving up begins a new log.
+A snapshot whose number was used again is not brought back, as when two histories are joined.
 
-**Tests.** `TestABackupMendsOlderSnapshots` and `TestABackupKeepsADropFromAJoinedHistory`. `TestKnownBugABackupDoesNotBringBackTheRecordOfASnapshot` shows the rest.
+**Tests.** `TestABackupMendsOlderSnapshots`, `TestABackupBringsBackTheRecordOfASnapshot`, `TestARivalsLogMendsNothing` and `TestABackupKeepsADropFromAJoinedHistory`.

@@ -9,4 +9,4 @@ A time is refused if it falls just before that gap, or where the history skips n
 
 **Cost.** Snapshots after that import or drop, such as one of `publish`, are doubted though they may be older than the loss. If no import or drop has recorded its scope, all are.
 
-**Test.** `TestNoOtherSnapshotStandsInForOneThatWasLostWithItsHead`. No test has a history that skips numbers.
+**Test.** `TestNoOtherSnapshotStandsInForOneThatWasLostWithItsHead`. No test asks for a time where the history skips numbers.

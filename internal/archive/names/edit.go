@@ -39,6 +39,8 @@ type Edit struct {
 	named map[mesh.ItemID]bool
 	// taken has the history keys of the sources that were taken in.
 	taken []string
+	// regained has the snapshots whose records were lost with a pack, and that a backup had.
+	regained []Snapshot
 	// changed reports a change that is not to the paths.
 	changed bool
 }
@@ -248,6 +250,9 @@ func (e *Edit) addToHistory(command string) (err error) {
 	records := map[string][]byte{e.next.key(): Snapshot{Time: e.archive.Now(), Command: command, paths: e.next.paths}.encode()}
 	for _, key := range e.taken {
 		records[key] = present
+	}
+	for _, s := range e.regained {
+		records[s.key] = s.encode()
 	}
 	e.next.history, err = e.paths().At(e.next.history).Edit(e.log.append, func(put func(string, []byte) error) error {
 		for _, key := range slices.Sorted(maps.Keys(records)) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -80,27 +81,43 @@ func TestABackupOfALostHeadIsTakenInAfterAnEarlierLoss(t *testing.T) {
 	f.WantNames(want)
 }
 
-// See journal/bug-backup-mends-older-snapshots.md.
-//
-// Known issue (harm): If a lost pack had the record of an older snapshot, a backup does not bring that snapshot back for `restore --at`, and then deletes its intact pack.
-// To avoid it: Run `recover` in a copy of the backup.
-func TestKnownBugABackupDoesNotBringBackTheRecordOfASnapshot(t *testing.T) {
+func TestABackupBringsBackTheRecordOfASnapshot(t *testing.T) {
 	f := archivetest.NewFixture(t, 2)
-	_, packs := placeInParts(f)
-	backup, first := f.KeepNames(), lastSnapshot(f)
-	head, _ := f.StoredNames()
-	hide(f, packs[len(packs)-1])
+	placeInParts(f)
+	first := lastSnapshot(f)
+	importOne(f, "m0", "so that it can be dropped")
+	must(names.DropFolders(t.Context(), f.Archive, f.DataPath("m0")))
+	must(StoreNames(t.Context(), f.Archive, 2, f.How))
+	backup, want := f.KeepNames(), pathsBySnapshot(f)
+	head, packs := f.StoredNames()
+	for _, pack := range packs[len(packs)/2:] { // each history follows its paths
+		hide(f, pack)
+	}
 	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
 		t.Fatalf("fetching: %v", err)
 	}
 	must(names.Drop(t.Context(), f.Archive, head.String()))
 	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
-	recoverIn(f, backup)
-	if _, succeeds := restoreOf(f, "", 0); !succeeds {
-		t.Fatal("the newest snapshot is not mended")
+	if names.Read(f.Archive, first, func(names.View) error { return nil }) == nil {
+		t.Fatal("no record was lost")
 	}
-	err := names.Read(f.Archive, first, func(names.View) error { return nil })
-	knownbug.Expect(t, err != nil, "%v", err)
+	recoverIn(f, backup)
+	got := pathsBySnapshot(f)
+	for number, files := range want {
+		if !slices.Equal(got[number], files) {
+			t.Errorf("snapshot %d has %d entries, and had %d", number, len(got[number]), len(files))
+		}
+	}
+}
+
+func pathsBySnapshot(f *archivetest.Fixture) map[uint64][]names.File {
+	all := map[uint64][]names.File{}
+	check(f.T, names.Snapshots(f.Archive, func(s names.Snapshot) error {
+		return names.Read(f.Archive, s.Number, func(v names.View) error {
+			return v.Under("/", func(file names.File) error { all[s.Number] = append(all[s.Number], file); return nil })
+		})
+	}))
+	return all
 }
 
 // loseNumberOfWork gives up the head that asked for two copies of the folder "work". It returns what puts that head back.
@@ -136,4 +153,30 @@ func TestKnownBugAFoldersNumberIsLostWithItsHead(t *testing.T) {
 	f, _ := loseNumberOfWork(t)
 	got, err := names.FolderCopies(f.Archive)
 	knownbug.Expect(t, err == nil && len(got) == 0, "the folder has no number")
+}
+
+// A rival's nodes have the same offsets as later ones of the mesh's log.
+func TestARivalsLogMendsNothing(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	importOne(f, "shared", "shared")
+	must(StoreNames(t.Context(), f.Archive, 2, f.How))
+	shared := f.KeepNames()
+	check(t, names.Change(t.Context(), f.Archive, func(e *names.Edit) error {
+		return errors.Join(e.Update(func(put func(string, []names.File) error) error {
+			return put(f.DataPath("link"), []names.File{{Link: "shared", Revision: e.Revision()}})
+		}), e.SaveDraft("rival"))
+	}))
+	rival := f.KeepNames()
+	shared()
+	for i := range 3 {
+		importOne(f, fmt.Sprint(i), fmt.Sprint(i))
+	}
+	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	recoverIn(f, rival)
+	check(t, names.Snapshots(f.Archive, func(s names.Snapshot) error {
+		if count, succeeds := restoreOf(f, "", s.Number); !succeeds || count != min(s.Number, 4) || s.Command == "rival" {
+			t.Errorf("snapshot %d, of %q, gives %d files, and succeeds: %v", s.Number, s.Command, count, succeeds)
+		}
+		return nil
+	}))
 }
