@@ -13,3 +13,7 @@ The program keeps the name each time, since a user can drop a name and cannot ge
 The histories differ, and are told apart, if other lines of the same import bear witness: see [drops and links](bug-version-2-drops-and-links.md) and [damaged lines](bug-damaged-line-of-an-old-manifest.md).
 
 The argument does not cover two cases. A backup whose own notes say that it was stored whole could show a drop. And a damaged line of version 2 that has a copy in the mesh goes unseen if that copy is not merged again. Neither was tried.
+
+**Attempt at the third row.** A build mended a damaged manifest by also leaving out each line whose path is not on the disk. The false name went from that row's test.
+So did the sound name of a file that was imported, never stored and is not on the disk, in three cases of `TestRecoverMendsADamagedManifest`. `TestMendingAManifestWithoutChecksumsKeepsEveryLineThatDecodes` lost all four of its names.
+That trades a false name for lost ones, so it was not kept. Looking for the line's file elsewhere on the disk was not tried; the next import of that folder finds it, and marks the false path as deleted.

@@ -7,4 +7,8 @@ This shows that some answer is wrong, and not which is better: refusing would co
 
 It is no proof for local disks off Linux. Those systems have IDs of volumes, for which `import` does not ask.
 
+**Attempt.** A build asked of every share what a card must give: one file with its old size and time, or all. It fixed the test below.
+But a share with one dump that is rewritten each night was refused on each of the next two imports. `TestAFolderOfAShareMayGetAllNewFiles` and two other tests of shares failed too.
+Such a user would have to give `--assume-deleted` every night, which also ends the check that the share is mounted. So it was not kept. A narrower fix was: [on sshfs an inode no longer vouches for a folder](bug-sshfs-inodes.md).
+
 **Test.** `TestKnownBugTwoNetworkMountsWithAllPathsInCommonAreTakenForOne`.
