@@ -6,6 +6,7 @@
 
 **Fix.** A head that fills its own gap gives its numbers too, if they are the newer. Giving up a head that cannot be read says that they may be lost.
 
-**What remains.** With no such backup, only the lost head had them. Refusing every release until a person confirms the numbers would be safe; there was no time to try it.
+**What remains.** With no such backup, only the lost head had them. A build treated the numbers as unread until one was set again. That ended the known bug's test, and the tests of lost heads still passed.
+But unread numbers stop releases, and an archive that has no folder with a number has no command to confirm that. By reading, its moves would wait for ever. So it was not kept.
 
 **Tests.** `TestABackupOfALostHeadBringsBackItsFoldersNumbers` and `TestKnownBugAFoldersNumberIsLostWithItsHead`.

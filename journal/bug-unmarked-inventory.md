@@ -17,4 +17,4 @@ It prints the ID of every such item, since no path leads to them afterwards, and
 
 **Cost.** Giving up a file that one of those releases placed takes two commands, also in an archive that never had an inventory. Such a `drop` reads the chain up to twice more.
 
-**Tests.** `TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed`, `TestADropTakesAnOldItemThatGotItsFirstCopyAfterTheUpgrade` and `TestDropExitsWith3IfItKeepsAnItemOfAnEarlierRelease`.
+**Tests.** `TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed`, `TestADropTakesAnOldItemThatGotItsFirstCopyAfterTheUpgrade` and `TestDropExitsWith3IfItKeepsAnItemOfAnEarlierRelease`. On a folder that the third release's own program had made, the last release dropped the item, and this one keeps it.
