@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"strconv"
@@ -29,6 +30,8 @@ const (
 	// syncedSize is the least size of a file whose download is on record even after a power cut.
 	syncedSize = 1 << 20
 )
+
+var errUnrecorded = errors.New("the gateway cannot write to its state folder, so it could not keep a resumed download to one version")
 
 // A reading is one GET of a path.
 type reading struct {
@@ -64,7 +67,11 @@ func (g *Gateway) beginDownload(ctx context.Context, r *http.Request, file clien
 			"%q has been replaced, and this range may continue a download of the earlier version; ask for the whole file, send If-Match, or try later", file.Path)
 	}
 	d.expectMore()
-	if isNew := d.recordAddress(); isNew && file.Size >= syncedSize {
+	isNew := d.recordAddress()
+	if g.served.flush() != nil { // the log has the cause
+		return errUnrecorded
+	}
+	if isNew && file.Size >= syncedSize {
 		g.served.sync()
 	}
 	go func() {

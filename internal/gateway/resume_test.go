@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -138,4 +140,22 @@ func TestASmallFileIsNotResumedIntoItsReplacement(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNoDownloadBeginsThatARestartWouldForget(t *testing.T) {
+	source, wget, dir := newSource(), visitor{address: "10.0.0.1", program: "Wget"}, filepath.Join(t.TempDir(), "state")
+	must(0, os.WriteFile(dir, nil, 0o600))
+	g := gatewayIn(dir, source)
+	source.publish("b/f", fileOf("a"))
+	if got := wget.ask(g, "GET /files/b/f"); got.Code != http.StatusServiceUnavailable {
+		t.Errorf("a download that cannot be recorded gets %d", got.Code)
+	}
+	must(0, os.Remove(dir))
+	if got := wget.ask(g, "GET /files/b/f"); got.Code != http.StatusOK {
+		t.Errorf("once it can be recorded, it gets %d", got.Code)
+	}
+	source.publish("b/f", fileOf("b"))
+	if got := wget.ask(gatewayIn(dir, source), "GET /files/b/f", "Range", "bytes=10-"); got.Code != http.StatusPreconditionFailed {
+		t.Errorf("after a restart, its rest gets %d", got.Code)
+	}
 }

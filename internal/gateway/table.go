@@ -119,6 +119,27 @@ func (t *table) editPage(offset int64, edit func(page []byte) (changed bool)) {
 	}
 }
 
+// flush writes the pages that only memory has. It fails if a restart would lose any.
+func (t *table) flush() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.path == "" || len(t.unwritten) == 0 {
+		return nil
+	}
+	file, release, err := t.open()
+	defer release()
+	if err != nil {
+		return err
+	}
+	for offset, page := range t.unwritten {
+		if _, err := file.WriteAt(page, offset); err != nil {
+			return err
+		}
+		delete(t.unwritten, offset)
+	}
+	return nil
+}
+
 // open returns the file, locked against other gateways. Call release even after an error.
 func (t *table) open() (_ *os.File, release func(), err error) {
 	if t.path == "" {
