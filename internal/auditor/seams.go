@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
-	"github.com/auditmesh/auditmesh/internal/auditor/uptime"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/uptime"
 )
 
 // Seams are the places where a test or a laboratory can stand between an

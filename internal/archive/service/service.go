@@ -59,6 +59,7 @@ type Config struct {
 type Service struct {
 	Config
 	schedule mesh.Schedule
+	clock    *steadyClock // only for keepVouching
 	metrics  *metrics
 	standby  standby
 	tasks    place.Tasks
@@ -84,6 +85,7 @@ func New(ctx context.Context, config Config) (*Service, error) {
 	if s.How.DryRun {
 		return s, nil
 	}
+	s.clock = loadClock(a.Dir, s.schedule, readClocks())
 	for tries := 0; ; tries++ {
 		if _, err = place.AdoptPolicy(a, s.Asked, false); !errors.Is(err, deliver.ErrStale) || tries == maxCatchUps {
 			return s, err

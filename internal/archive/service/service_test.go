@@ -114,7 +114,7 @@ func TestAFolderThatLacksAnUnadoptedChangeCatchesUpToGiveTheWord(t *testing.T) {
 	must(0, archivetest.Touch(other, 8))
 	must(deliver.Submit(t.Context(), other))
 
-	first, second := r.service.vouch(t.Context()), r.service.vouch(t.Context())
+	first, second := r.service.vouch(t.Context(), time.Now), r.service.vouch(t.Context(), time.Now)
 	if second != nil || must(r.service.Open()).Store.Head() != other.Store.Head() {
 		t.Errorf("it has not caught up: first %v, then %v", first, second)
 	}
