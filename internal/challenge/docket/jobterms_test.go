@@ -135,3 +135,28 @@ func TestAHoldEndsOnceItsDroppedInputIsMissingByMoreThanFVotes(t *testing.T) {
 		}
 	}
 }
+
+// See journal/limit-backdated-records.md.
+//
+// Known issue (harm): A job record that is still uncounted when its client is removed is never paid, if one of its three auditors
+// stays off for 34 epochs on a roster of seven to nine, or two do on any other.
+// To avoid it: Remove a client only once a verdict has counted its last job.
+func TestKnownBugALateRecordOfARemovedClientIsLostWithOneOfSevenAuditors(t *testing.T) {
+	paid := func(carriers int) uint32 {
+		c := newCourtOf(t, 7)
+		c.Genesis.Charter.Params.Rules = mesh.DefaultParams().Rules
+		c.settle()
+		rec, next := c.record(1, "a"), *c.Genesis.Charter
+		next.Archive[0]++
+		c.settleWith(func(in *Input) { in.NextCharter = &next })
+		c.Genesis.Charter = &next
+		for carrier := range carriers {
+			c.carryJobs(carrier, rec)
+		}
+		return c.settle().Providers[1].Jobs
+	}
+	if paid(job.Witnesses) != 1 {
+		t.Fatal("the record is not paid with all its auditors")
+	}
+	knownbug.Expect(t, paid(job.Witnesses-1) == 0, "the record is not paid, though two of its three auditors carry it")
+}
