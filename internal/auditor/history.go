@@ -226,14 +226,14 @@ func (n *node) fetchHead(ctx context.Context, e mesh.Epoch) (*verdict.Head, erro
 // fetchEpoch gets the files of an epoch that cannot be read here. If no server has
 // the input set, it stores the verdict all the same.
 func (n *node) fetchEpoch(ctx context.Context, e mesh.Epoch) error {
-	head, err := n.shelf.CertifiedHead(e)
+	head, err := n.shelf.KeptHead(e)
 	if err != nil {
 		if head, err = n.fetchHead(ctx, e); err != nil {
 			return err
 		}
 	}
 	var table *verdict.Table
-	if n.shelf.CheckTable(e) != nil {
+	if n.shelf.CheckTableOf(head) != nil {
 		if table, err = n.pastPool.Table(ctx, e, head.Certificate.Root); err != nil {
 			return err
 		}

@@ -114,7 +114,12 @@ func (d *Dir) CheckTable(e mesh.Epoch) error {
 	if err != nil {
 		return err
 	}
-	return d.judgeTable(e, func(file *io.SectionReader) error { return checkTable(file, head.Certificate.Root) })
+	return d.CheckTableOf(head)
+}
+
+// CheckTableOf is CheckTable for a trusted head, which need not be served.
+func (d *Dir) CheckTableOf(head *verdict.Head) error {
+	return d.judgeTable(head.Epoch, func(file *io.SectionReader) error { return checkTable(file, head.Certificate.Root) })
 }
 
 func checkTable(file *io.SectionReader, root mesh.Hash) error {
