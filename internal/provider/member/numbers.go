@@ -118,6 +118,8 @@ func (s *State) granted(r Request, answer request.Answer) {
 	}
 	if r.Change.Leave != nil && !*r.Change.Leave {
 		s.URLIn = answer.Catalog
+		// A retired provider's new address is refused. It is now listed at its old one, so the daemon must not wait to ask again.
+		s.Requests = slices.DeleteFunc(s.Requests, func(r Request) bool { return r.Topic == Address && !r.Fixed && r.Outcome == request.Refused })
 	}
 	if r.Change.Capacity != nil {
 		s.Capacity = *r.Change.Capacity

@@ -143,3 +143,21 @@ func TestALeaveCountsOnlyFromTheChangeThatGrantedIt(t *testing.T) {
 		t.Errorf("by the change before: %v; by that change: %v", s.MayReturnAfter(7), s.MayReturnAfter(8))
 	}
 }
+
+// The archive refuses a new address from a retired provider, and a cancelled leave lists it at its old one.
+func TestADaemonThatMovedWhileRetiredAsksForItsAddressOnceItsLeaveIsCancelled(t *testing.T) {
+	s, now := State{Name: "ann", URL: "http://203.0.113.7"}, time.Unix(1e9, 0)
+	answer := func(topic Topic, outcome request.Outcome) {
+		s.number(s.Last(topic), now)
+		s.answered(s.LastNumber, request.Answer{Outcome: outcome})
+	}
+	asks := func() bool { s.foundAt("http://198.51.100.7", now); return s.ready(*s.Last(Address)) }
+	asks()
+	answer(Address, request.Refused)
+	for _, leave := range []bool{true, false} {
+		s.Ask(Request{Topic: Leave, Change: request.Change{Leave: &leave}})
+		if answer(Leave, request.Done); asks() == leave {
+			t.Errorf("after a granted leave=%v it has %+v", leave, s.Requests)
+		}
+	}
+}
