@@ -1,6 +1,6 @@
 # A provider that was listed again was told to delete its store
 
-**Found by** the author of [an earlier fix](bug-second-leave-says-delete.md), a model, from the code. A test in one process then showed it.
+**Found by** the author of [an earlier fix](bug-second-leave-says-delete.md), a model, from the code. An independent test of the operator's tools, by a model, then showed it on real processes: a volunteer that followed the advice lost 10 of 20 files. With the fix, that script restores all 20.
 
 **How it showed.** A retired provider was listed again, by the archive or by a request that its restored folder had forgotten. It could get copies at once. Until the next verdict, `status` and its page still said that it may delete its store.
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/provider/hashing"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // unplugFolderOf takes away the folder of a hashed file, as unmounting its disk would, and returns how to bring it back.
@@ -70,4 +71,18 @@ func TestAFolderThatWasRenamedAndHashedAgainIsNotAwaited(t *testing.T) {
 	d.hash(old+"~", hashing.Totals{Files: 2, Items: 2, Bytes: 50_100, BytesHashed: 50_100})
 	check(t, os.Remove(filepath.Join(old+"~", "file")))
 	d.settlesAs("deleted", data, "lost")
+}
+
+// The daemon looks for a duplicate's folder only in the one above it. See journal/bug-moved-duplicate-passes-for-deleted.md.
+//
+// Known issue (harm): If the folder of a hashed duplicate is moved into another folder and not hashed again, the daemon takes it
+// for deleted. Once the linked file is deleted too, it admits the copy as lost, though the bytes are still on the disk.
+// To avoid it: Run `provider hash` on a folder after you move it.
+func TestKnownBugADuplicateWhoseFolderWasMovedPassesForDeleted(t *testing.T) {
+	d, data := start(t, nil), randomBytes(1, 50_000)
+	spare, linked := d.hashBeside(data), d.hashBeside(data)
+	check(t, os.Rename(filepath.Dir(spare), filepath.Join(t.TempDir(), "moved")))
+	check(t, os.Remove(linked))
+	d.settle(data)
+	knownbug.Expect(t, d.lost(data) == "lost", "the copy is %s", d.lost(data))
 }
