@@ -54,10 +54,18 @@ func (s *source) find(ctx context.Context) error {
 			}
 			s.tryNextFile(ctx, patience)
 		default:
-			s.err = fmt.Errorf("it cannot be read: %w", errors.Join(s.why...))
+			s.err = fmt.Errorf("it cannot be read: %w%s", errors.Join(s.why...), s.remedy())
 		}
 	}
 	return s.err
+}
+
+// remedy says what to do about an unreadable item that has no imported file, such as a pack of names whose head was given up.
+func (s *source) remedy() string {
+	if id := s.task.item.ID; len(s.copier.files[id]) == 0 {
+		return fmt.Sprintf("; if its copies are gone for good and you have no other, give it up with 'auditmesh archive drop %s'", id)
+	}
+	return ""
 }
 
 // findOriginal is find without the holders. It reports whether an imported file has the bytes.
