@@ -218,6 +218,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [limit-relays-fail-a-provider](limit-relays-fail-a-provider.md): All of a provider's relays together can fail it.
 - [limit-resume-elsewhere](limit-resume-elsewhere.md): A gateway cannot recognize the resumption of a download that it never saw.
 - [limit-retired-keys](limit-retired-keys.md): Two things that retired keys leave undecidable.
+- [limit-scale-not-shown](limit-scale-not-shown.md): Full scale is only partly shown.
 - [limit-selective-relay](limit-selective-relay.md): A daemon cannot find out a relay that serves only the daemon.
 - [limit-shares-that-look-alike](limit-shares-that-look-alike.md): Shares that `import` cannot tell apart.
 - [limit-slander-and-shutting-out](limit-slander-and-shutting-out.md): What promises 4 and 6 force on providers near the line.
@@ -259,8 +260,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [backfill-stops-at-gap](bug-backfill-stops-at-gap.md): History had holes: behind a gap of 8 epochs, or after `--keep` was raised again.
 - [backup-before-anew](bug-backup-before-anew.md): `recover` confirmed a backup from before `found --anew`, and left it on the dead mesh.
 - [backup-loses-its-names](bug-backup-loses-its-names.md): A backup that was to bring back lost names lost them too.
+- [backup-mends-older-snapshots](bug-backup-mends-older-snapshots.md): A backup mended only the newest snapshot, and undid joined drops.
 - [backup-opens-the-names](bug-backup-opens-the-names.md): Importing a backup of the archive's folder published the keys to all its names.
 - [backup-repeats-request](bug-backup-repeats-request.md): A restored folder undid a later request.
+- [backup-stuck-after-second-loss](bug-backup-stuck-after-second-loss.md): A backup of a lost head was stuck if a pack had ever been given up.
 - [batch-full-disk](bug-batch-full-disk.md): After a full disk, `job batch` could never resume.
 - [batch-ignores-new-limits](bug-batch-ignores-new-limits.md): A resumed batch ignored its new limits.
 - [batch-leaves-last-records](bug-batch-leaves-last-records.md): `job batch` could not wait for its last records.
@@ -283,6 +286,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [bursts-fill-a-thin-line](bug-bursts-fill-a-thin-line.md): One reader's bursts of small files failed a provider on a thin line.
 - [cached-rival](bug-cached-rival.md): A change that could still be replaced was served as immutable.
 - [called-off-raise-freezes](bug-called-off-raise-freezes.md): Calling off a premature raise freed nothing, and silenced the warning.
+- [cancel-keeps-old-address](bug-cancel-keeps-old-address.md): A cancelled leave kept an old address listed for up to an hour.
 - [capacity-moves-hashed-copies](bug-capacity-moves-hashed-copies.md): A capacity moved a volunteer's hashed copies away.
 - [catalog-claimed](bug-catalog-claimed.md): `verify --catalog` deleted a mirror's files.
 - [catalog-page-after-check](bug-catalog-page-after-check.md): A page of the catalog that went bad after its check ended the process.
@@ -298,6 +302,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [cheat-paid-while-half-are-off](bug-cheat-paid-while-half-are-off.md): A cheat that withheld its inputs was paid while half of the providers were off.
 - [cheat-withholds-input](bug-cheat-withholds-input.md): A cheat that withholds a job's input is paid.
 - [check-mistyped-name](bug-check-mistyped-name.md): `provider check` with a mistyped name found no problems.
+- [checker-rejects-unheard-leaver](bug-checker-rejects-unheard-leaver.md): The checker rejected a leaver that nobody heard.
 - [claim-exhausts-memory](bug-claim-exhausts-memory.md): One claim about provider 4,294,967,295 exhausted every honest auditor's memory.
 - [clock-stale-catalog](bug-clock-stale-catalog.md): After a wrong clock was put right, an auditor audited an old catalog, or never pruned its log.
 - [clock-step-stops-auditing](bug-clock-step-stops-auditing.md): A clock that stepped back, or a daemon listed anew as stock, stopped auditing in silence.
@@ -323,6 +328,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [dead-providers-in-turn](bug-dead-providers-in-turn.md): `place` waited for dead providers one after another.
 - [dead-spared](bug-dead-spared.md): A dead provider was only disputed while most runs were unasked.
 - [deleted-before-placed](bug-deleted-before-placed.md): A file that was deleted before it was placed failed every `place` and `repair`.
+- [deleted-overflow-file](bug-deleted-overflow-file.md): A deleted overflow file was taken for one that was never written.
 - [delivered-by-wrong-roster](bug-delivered-by-wrong-roster.md): Commands took their exit code from the wrong roster's quorum.
 - [demos-share-a-port](bug-demos-share-a-port.md): Two demos that started together could pick the same port.
 - [disputed-false-reason](bug-disputed-false-reason.md): `explain` and the explorer gave a false reason for a dispute.
@@ -330,12 +336,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [dotdot-through-link](bug-dotdot-through-link.md): With `..` after a link, `get -o` replaced another file and `provider hash` published another folder.
 - [draft-of-a-delta-stayed](bug-draft-of-a-delta-stayed.md): A crash left the draft of a delta behind.
 - [drop-after-partial-recover](bug-drop-after-partial-recover.md): `drop PATH` on an old manifest destroyed an item that had another name in the mesh.
+- [drop-among-lost-names](bug-drop-among-lost-names.md): `drop` went by the names that were left after a loss.
 - [drop-dotdot](bug-drop-dotdot.md): `drop ../x` dropped another file, in a folder entered through a link.
 - [drop-during-import](bug-drop-during-import.md): A file whose item was dropped during its import was never stored.
 - [drop-pays-held-cheat](bug-drop-pays-held-cheat.md): A held cheat was paid once the archive dropped the input that it withheld.
 - [drop-takes-inventory-item](bug-drop-takes-inventory-item.md): `drop PATH` gave up an item that an inventory had listed.
 - [drop-undone](bug-drop-undone.md): `place` brought back dropped names, and `restore` then failed.
 - [dropped-still-uploaded](bug-dropped-still-uploaded.md): Dropped files were still uploaded, and leavers still filled.
+- [drops-that-begin](bug-drops-that-begin.md): Liars got intact copies marked as their provider began to drop reads.
 - [due-before-adopted](bug-due-before-adopted.md): Assigned copies were marked lost at once when their change took force late.
 - [duplicate-loses-hashed-copy](bug-duplicate-loses-hashed-copy.md): Deleting a duplicate got an untouched hashed file admitted lost.
 - [duplicates-on-absent-disks](bug-duplicates-on-absent-disks.md): Duplicates on absent disks were lost, unlinked or awaited for ever.
@@ -373,6 +381,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [fetch-loses-progress](bug-fetch-loses-progress.md): A daemon threw away a slow fetch, and needed room to verify a copy.
 - [few-descriptors](bug-few-descriptors.md): Short of descriptors, an auditor took intact verdicts for damaged and deleted them.
 - [file-hides-folder](bug-file-hides-folder.md): `import` said nothing when a file displaced all the names under a folder.
+- [files-hides-lost-names](bug-files-hides-lost-names.md): `archive files` exited with 0 while names were lost.
 - [firewall-admits-only-peers](bug-firewall-admits-only-peers.md): A firewall at most auditors failed good providers undisputed.
 - [first-backup-undoes-drop](bug-first-backup-undoes-drop.md): A backup of the first release brought back a dropped path.
 - [first-of-two-changes-adopted-alone](bug-first-of-two-changes-adopted-alone.md): A service that died between two changes left the only copy unlisted.
@@ -392,6 +401,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [full-disk-charter](bug-full-disk-charter.md): With a full or read-only store, the daemon stopped following the mesh.
 - [full-disk-exit](bug-full-disk-exit.md): An auditor exited at its start if its disk had filled just after a verdict's head was written.
 - [full-disk-goes-back](bug-full-disk-goes-back.md): A gateway on a full disk went back after a restart, or lost the roster.
+- [full-disk-joins-versions](bug-full-disk-joins-versions.md): A gateway with a full disk forgot its downloads at a restart.
+- [full-list-of-holders](bug-full-list-of-holders.md): An item with 64 holders was not repaired.
 - [gap-hides-tied-history](bug-gap-hides-tied-history.md): A change of charter in a gap hid a replaced roster's verdicts, and `job results` failed at a handover.
 - [gateway-asks-the-old-roster](bug-gateway-asks-the-old-roster.md): A gateway let the old roster confirm its last verdict.
 - [gateway-dates](bug-gateway-dates.md): The gateway called a withdrawn version "not modified".
@@ -444,6 +455,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [import-other-size](bug-import-other-size.md): `import` and `place` accepted a file that an inventory had given a wrong size.
 - [import-silent-auditors](bug-import-silent-auditors.md): While the auditors were silent, `import` stored no names and blamed the providers.
 - [import-stops-at-stated-size](bug-import-stops-at-stated-size.md): `import` listed a file as empty if its mount stated a size of 0.
+- [import-vouches-for-deleted](bug-import-vouches-for-deleted.md): After a loss of names, an import vouched for folders that it could not see.
 - [indexes-copied-first](bug-indexes-copied-first.md): A backup that took the catalog's indexes first could not be used.
 - [inputs-lost](bug-inputs-lost.md): Auditors that caught up deleted their own intact input set.
 - [interpreter-too-large](bug-interpreter-too-large.md): A cheat was never convicted on a module that was too large to interpret.
@@ -464,6 +476,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [job-replayed-after-restart](bug-job-replayed-after-restart.md): A provider forgot the job requests that it had taken when it restarted.
 - [job-results-omit-last-jobs](bug-job-results-omit-last-jobs.md): `job results` left out a cheat's last jobs.
 - [job-terms](bug-job-terms.md): Wrong results escaped re-runs after a change of key, limit or item.
+- [jobs-stop-after-a-step](bug-jobs-stop-after-a-step.md): No job runs after all clocks are stepped ahead.
 - [join-ignores-new-relays](bug-join-ignores-new-relays.md): `join` failed until the next verdict after the archive had replaced its relays.
 - [joined-histories-pick-the-older-import](bug-joined-histories-pick-the-older-import.md): When two folders' histories were joined, an older import could win.
 - [json-inventory-with-two-sizes](bug-json-inventory-with-two-sizes.md): Of two sizes in a line of JSON, the last was taken.
@@ -487,6 +500,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [last-copy-waited](bug-last-copy-waited.md): A last copy waited out the whole patience.
 - [last-epoch-unpaid](bug-last-epoch-unpaid.md): Retiring a provider took the pay of its last epoch.
 - [late-moves-interfere](bug-late-moves-interfere.md): Other commands between the two runs of a late `move` upset it.
+- [late-record-needs-all-three-auditors](bug-late-record-needs-all-three-auditors.md): One auditor of seven that stays off loses late records of a removed client.
 - [late-record-of-removed-client](bug-late-record-of-removed-client.md): A late record was never paid once its client was removed.
 - [late-return](bug-late-return.md): Providers that returned from a break later than others failed, undisputed.
 - [late-under-the-tightest-cap](bug-late-under-the-tightest-cap.md): Losses and repairs were later than the cap on load required.
@@ -495,6 +509,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [leaver-barred-by-move](bug-leaver-barred-by-move.md): One move barred a provider from taking a leaver's copies.
 - [leaver-deletes-shared-store](bug-leaver-deletes-shared-store.md): A leaver was told to delete a store that another name still needed.
 - [leaver-loses-held-pay](bug-leaver-loses-held-pay.md): A provider that was retired in a split lost its held pay.
+- [leaver-loses-its-flag](bug-leaver-loses-its-flag.md): A leaver's unproven row loses its flag, and then its held pay.
 - [leaver-unheard-epoch](bug-leaver-unheard-epoch.md): A sound leaver lost held pay across an epoch with too few reports.
 - [liar-holds-catch-up](bug-liar-holds-catch-up.md): One liar kept a restarted auditor from catching up.
 - [liar-leaves-out-drawn-jobs](bug-liar-leaves-out-drawn-jobs.md): A liar could leave out the records that would be drawn.
@@ -514,13 +529,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [long-relay-name](bug-long-relay-name.md): A long relay name made the archive's policy unreadable.
 - [loss-in-move-stays-unavailable](bug-loss-in-move-stays-unavailable.md): A copy that was deleted during a move stayed unavailable.
 - [losses-and-repairs-late](bug-losses-and-repairs-late.md): Marking nearly stopped when many copies were gone, and losses and repairs were late.
+- [lossy-reader-slows-all](bug-lossy-reader-slows-all.md): One reader's lossy line slowed all other readers.
 - [lost-and-released-copies-read](bug-lost-and-released-copies-read.md): An auditor that came back read copies that were lost and released.
+- [lost-head-forgets-folder-copies](bug-lost-head-forgets-folder-copies.md): A folder's number of copies was lost with a head, and no backup brought it back.
 - [lost-input-holds-pay](bug-lost-input-holds-pay.md): A held input that was lost and dropped held all later job pay.
 - [lost-module-frees-cheat](bug-lost-module-frees-cheat.md): A held cheat was paid once no auditor had the module.
 - [lost-names-part](bug-lost-names-part.md): `place` reused a part of the names that had no copy left, and then no name could be recovered.
 - [lost-pack-of-names](bug-lost-pack-of-names.md): One lost pack of the names held back all the others, and giving it up forgot every snapshot.
 - [lost-pack-revives-a-draft](bug-lost-pack-revives-a-draft.md): Giving up a lost pack published files that had been taken back.
 - [lost-read-overloads-thin-line](bug-lost-read-overloads-thin-line.md): One lost read overloaded a thin line.
+- [lost-snapshot-has-a-stand-in](bug-lost-snapshot-has-a-stand-in.md): `restore --at` gave another snapshot for one that was lost.
 - [lost-store-explained](bug-lost-store-explained.md): A lost store was explained by a lack of reports.
 - [lowered-module-limit](bug-lowered-module-limit.md): Lowering `job_module_bytes` freed a cheat.
 - [make-ups-overload](bug-make-ups-overload.md): After a break of the auditors, their make-ups failed a faultless provider.
@@ -550,6 +568,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [move-hosts](bug-move-hosts.md): Moving auditors to new machines with `archive update` stopped the mesh.
 - [moved-back-before-the-network](bug-moved-back-before-the-network.md): A daemon that moved back stayed unlisted if it started before its network.
 - [moved-data-never-lost](bug-moved-data-never-lost.md): Data that had moved to another disk was never admitted lost.
+- [moved-duplicate-passes-for-deleted](bug-moved-duplicate-passes-for-deleted.md): A duplicate's folder that was moved passes for deleted.
 - [moved-folder-undoes-drop](bug-moved-folder-undoes-drop.md): A folder of the second version that was copied at the upgrade had a dropped file uploaded again.
 - [moves-wait-in-silence](bug-moves-wait-in-silence.md): Leavers and lower capacities waited with no error.
 - [multipart-after-kill](bug-multipart-after-kill.md): A killed daemon left the parts of an upload in its bucket.
@@ -586,7 +605,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [outage-makes-line-thin](bug-outage-makes-line-thin.md): An outage of the auditors made a fast line count as thin.
 - [outage-runs-out-hold](bug-outage-runs-out-hold.md): An outage of the auditors ran out an honest provider's hold.
 - [own-network-accuses](bug-own-network-accuses.md): Auditors with a broken resolver or no IPv6 failed a perfect provider.
+- [own-stall-blamed-slow-providers](bug-own-stall-blamed-slow-providers.md): An auditor's own stall counted against slow providers.
 - [packed-files-refused](bug-packed-files-refused.md): The search for keys refuses two kinds of harmless file.
+- [packs-of-a-lost-head](bug-packs-of-a-lost-head.md): No message said how to get rid of the packs of a lost head.
 - [page-names-another](bug-page-names-another.md): The page's command showed another provider's pay.
 - [paid-for-lost](bug-paid-for-lost.md): New copies were paid for in place of lost ones.
 - [parked-batches-and-wrong-clocks](bug-parked-batches-and-wrong-clocks.md): Wrong clocks made old reads count, and dropped sound ones.
@@ -665,6 +686,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [rekeyed-never-admits](bug-rekeyed-never-admits.md): After a change of key, a daemon admitted nothing for an hour.
 - [relay-after-rotation-and-founding](bug-relay-after-rotation-and-founding.md): Relays knew no providers in a mesh founded after a change of key.
 - [relay-drips](bug-relay-drips.md): One relay slowed uploads, failed jobs, or forwarded only health checks.
+- [relay-drops-audited-leaver](bug-relay-drops-audited-leaver.md): After late verdicts, a relay dropped a leaver that auditors still challenged.
 - [relay-forgot-roster](bug-relay-forgot-roster.md): A restarted relay forgot the roster, and failed every provider behind it.
 - [relay-rate-in-debt](bug-relay-rate-in-debt.md): Readers that hung up put a relay's rate in debt.
 - [relay-spoils-upload](bug-relay-spoils-upload.md): One relay made the archive give up on a provider.
@@ -678,6 +700,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [release-last-good](bug-release-last-good.md): `release` gave up the last good copy without `--force`.
 - [release-unadopted-assign](bug-release-unadopted-assign.md): `release` counted on an assignment that no verdict had adopted.
 - [released-losses-forgotten](bug-released-losses-forgotten.md): Restarted auditors failed a provider on copies that were lost and released.
+- [relisted-provider-told-to-delete](bug-relisted-provider-told-to-delete.md): A provider that was listed again was told to delete its store.
 - [repair-delayed-challenges](bug-repair-delayed-challenges.md): Repair delayed a holder's answers.
 - [repair-hung-original](bug-repair-hung-original.md): One imported file on a hung disk stopped all repair.
 - [repair-refilled-an-emptied-provider](bug-repair-refilled-an-emptied-provider.md): Repair refilled a provider that a move had just emptied.
@@ -724,6 +747,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [retired-too-early](bug-retired-too-early.md): Relays dropped a retired provider that was still challenged.
 - [retry-waits-for-uploads](bug-retry-waits-for-uploads.md): In `repair` and `place`, the retry of a starved transfer waited for whole uploads.
 - [returning-provider-ranks-last](bug-returning-provider-ranks-last.md): A provider that came back got no reads for 15 hours.
+- [rewards-after-keep](bug-rewards-after-keep.md): A lead that `rewards` silently drops held pay whose verdicts have expired.
 - [rewritten-copies-never-shrink](bug-rewritten-copies-never-shrink.md): A lower capacity never moved copies that had once been hashed.
 - [right-clocks-blamed](bug-right-clocks-blamed.md): With one auditor down and one clock slow, the right clocks were called wrong.
 - [rival-freeze](bug-rival-freeze.md): Two rival changes and one auditor down froze all adoption.
@@ -747,6 +771,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [second-leave-says-delete](bug-second-leave-says-delete.md): A second leave told a volunteer to delete its only copies.
 - [sender-chose-the-certificate](bug-sender-chose-the-certificate.md): A restored auditor guessed which certificate its peer needed.
 - [server-redirects](bug-server-redirects.md): A chosen server could redirect a client to any address.
+- [service-confirmed-its-own-jump](bug-service-confirmed-its-own-jump.md): The service confirmed a jump of the clocks that it shared.
 - [service-follows-a-thief](bug-service-follows-a-thief.md): The service fetched a thief's changes, and the owner could not undo them.
 - [service-starts-empty](bug-service-starts-empty.md): The manual had each auditor throw its state away.
 - [service-uploads-beside-place](bug-service-uploads-beside-place.md): The service uploaded new files while `place` did.
@@ -772,9 +797,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [small-jump-ends-epochs](bug-small-jump-ends-epochs.md): Clocks that jumped a little ahead ended epochs that had not passed.
 - [small-open-faults](bug-small-open-faults.md): Two small faults of the archive's commands that are open.
 - [snapshot-under-wrong-clock](bug-snapshot-under-wrong-clock.md): A snapshot made under a clock that was behind stood for every date since.
+- [soak-test-stall](bug-soak-test-stall.md): The soak test took a stall for a leak.
 - [sound-parts-refused](bug-sound-parts-refused.md): Daemons refused the sound parts of damaged copies.
 - [source-cannot-reach-peers](bug-source-cannot-reach-peers.md): No read counted if the source addresses could not reach the peers.
 - [split-fails-small-side](bug-split-fails-small-side.md): A split failed sound providers that more than `f` auditors still had.
+- [sshfs-inodes](bug-sshfs-inodes.md): `import` refused an sshfs share that was only remounted.
 - [stale-charter](bug-stale-charter.md): Clients and daemons went by a charter that was an epoch old.
 - [stale-folder](bug-stale-folder.md): An out-of-date folder restored an old tree, and founded anew without newer items, in silence.
 - [stale-folder-answers](bug-stale-folder-answers.md): Commands that only read an out-of-date folder gave wrong answers in silence.
@@ -796,6 +823,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [submit-skips-sitting-roster](bug-submit-skips-sitting-roster.md): `submit` exited with 0 without asking any auditor in office.
 - [submit-slow-line](bug-submit-slow-line.md): `submit` could not deliver a change over a slow uplink, however often it was run.
 - [swapped-fans-lost](bug-swapped-fans-lost.md): Disks that swapped places inside the store had their copies admitted lost.
+- [table-put-back-was-not-served](bug-table-put-back-was-not-served.md): A table that was put back was not served, if every auditor had found it damaged.
 - [taken-back-import-is-listed](bug-taken-back-import-is-listed.md): Taking back an interrupted import made its files public.
 - [test-meshes-starved](bug-test-meshes-starved.md): The tests of real meshes failed now and then.
 - [the-service-forgot-what-was-wanted](bug-the-service-forgot-what-was-wanted.md): The service forgot what the archive wanted.
@@ -817,6 +845,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [unavailable-never-rewritten](bug-unavailable-never-rewritten.md): With no spare provider, an unavailable copy was never mended.
 - [unlisted-acl](bug-unlisted-acl.md): A file whose attributes could not be listed was restored open to its group.
 - [unlisted-damage-forgotten](bug-unlisted-damage-forgotten.md): The daemon forgot the damage of a copy that was not listed yet.
+- [unmarked-inventory](bug-unmarked-inventory.md): `drop PATH` gave up an item that an inventory of the first three releases had listed.
 - [unmount-in-upload](bug-unmount-in-upload.md): A bare mount point passed for the store, so confirmed uploads vanished and intact copies were admitted lost.
 - [unmounted-admitted](bug-unmounted-admitted.md): The copies on an unmounted or swapped disk were admitted lost.
 - [unmounted-fan-lost](bug-unmounted-fan-lost.md): Copies on an unmounted disk inside `v1/items` were admitted lost.
@@ -848,5 +877,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and cost
 - [wiped-stays-failed](bug-wiped-stays-failed.md): A wiped provider that owned up stayed failed, and never got its copies back.
 - [withholder-keeps-jobs-and-pay](bug-withholder-keeps-jobs-and-pay.md): A provider that withheld its inputs kept its jobs, and a cheat its first pay.
 - [word-for-forgotten-verdicts](bug-word-for-forgotten-verdicts.md): The archive gave its word for a verdict that was not the last.
+- [word-forgotten-at-restart](bug-word-forgotten-at-restart.md): After a restart, an auditor asked again for a word that it had been given.
 - [wrong-share-after-upgrade](bug-wrong-share-after-upgrade.md): The first import after an upgrade took another share for the imported one.
 - [zero-key-at-a-relay](bug-zero-key-at-a-relay.md): A relay admitted a login with no key.
