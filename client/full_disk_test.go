@@ -74,15 +74,10 @@ func TestAServerThatCanWriteNothingDoesNotGoBackAfterARestart(t *testing.T) {
 
 func TestAGatewayThatCanWriteNothingUsesNoVerdictThatARestartWouldForget(t *testing.T) {
 	u := newUnwritable(t)
-	u.skew.Store(int64(-time.Hour)) // so that verdict 2 is not late
-	startAt := func(offered client.Epoch) (client.Summary, error) {
-		options := client.Options{StateDir: filepath.Dir(u.lock), OnlyServers: true}
-		return gateway.NewMesh(u.open(options, u.offering(must(u.Published.Head(offered))))).Current(t.Context())
-	}
-	first, refused := startAt(3)
-	if again, err := startAt(2); refused == nil && err == nil && again.Epoch < first.Epoch {
-		t.Errorf("it used verdict %d, and then %d", first.Epoch, again.Epoch)
-	}
+	u.skew.Store(int64(-time.Hour)) // so that no verdict is late
+	options := client.Options{StateDir: filepath.Dir(u.lock), OnlyServers: true}
+	served := gateway.NewMesh(u.open(options, u.offering(must(u.Published.Head(3)))))
+	wantError(t, second(served.Current(t.Context())), client.ErrState)
 }
 
 func TestAServerThatStartsWithNoRoomForARecordNeedsAQuorumsWordOnce(t *testing.T) {

@@ -1,8 +1,8 @@
 # Putting back the tests that were eased
 
 A review of the history listed tests that had come to ask less. This follows [an earlier comparison](weaker-tests.md).
-"Checker", "second checker" and "third checker" are models that wrote neither form of the tests that they checked. "Fixer" is the model that fixed the code concerned.
-A run is a single run unless a count is given. The second checker reviewed the first one's edits. Nobody has reviewed the second one's.
+"Checker" and the second, third and fourth checkers are models that wrote neither form of the tests that they checked. "Fixer" is the model that fixed the code concerned.
+A run is a single run unless a count is given. The second checker reviewed the first one's edits, and the fourth the second one's. Nobody has reviewed the fourth one's two edits, which only ask more.
 
 | test | outcome | run or read | checked by |
 |---|---|---|---|
@@ -11,7 +11,7 @@ A run is a single run unless a count is given. The second checker reviewed the f
 | `FuzzAnyListingQueryGetsXML` | **Tightened.** The old form was wrong, since the gateway keeps bytes that are not UTF-8 on purpose. Now only characters that XML forbids are replaced, and none under `encoding-type=url`. | passed 132,000 inputs | checker |
 | `TestPlaceBesideAMoveToTheSameProviderStillAddsACopy` | **Tightened.** The old count of one copy by `place` fails, since the move now makes both. The two commands must now make exactly two between them. | old form failed, new passed, 20 times each | checker |
 | "the others are silent" in `TestStaleAndLyingServersCostOnlyTime` | **Known bug:** `TestKnownBugOneAnswerAmongSilentAuditorsTakesOverTwoSeconds`. It takes 10.4 s. Accepting the one answer within 2 s would give a stale verdict in the case "the clock and the honest are slow". | run | checker |
-| `TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped`, `TestKnownBugAFolderOfVersion2ThatBecomesALinkKeepsItsOldFiles` | **Restored as known bugs,** and now classed as harm. Both still show. No fix was tried. | run | checker |
+| `TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped`, `TestKnownBugAFolderOfVersion2ThatBecomesALinkKeepsItsOldFiles` | **Restored as known bugs,** and now classed as harm. Both showed. `c098253e` has since narrowed them, and renamed the second. | run | checker |
 | `TestKnownBugClientsOfTheFirstReleaseCannotReadTablesOfRules3` | **Restored as a known bug.** Rules 3 are released, so it stays. | run | checker |
 | `TestKnownBugAnUploadThatNamesNoChangeIsFreedByADropThatTheDaemonHadNotSeen` | The bug is fixed. `TestAnUploadAfterTheReleaseKeepsACopyWhileItsChangeIsUnsent` has the same input, and demands that the copy is kept. | replacement passed | checker |
 | `TestKnownBugASoundProviderWhoseNameHasOnlyIPv6Fails`, `TestKnownBugUnknownRulesThatAreDueHoldUpTheirCallOff` | Both bugs are listed again, and show. | run | fixer, checker |
@@ -80,3 +80,13 @@ A run is a single run unless a count is given. The second checker reviewed the f
 | `loss-costs-once`, as merged | It allows one more kind of row, which charges nothing new. In a record with only a sample of the items, one lost copy is taken for all. The row must still be unchallenged and unchanged. | its seven doctored records passed | third checker |
 | the laboratory's archive commands, as merged | As strict in rules and limits, and commands now meet their faults. `machines.yaml` passes because a later `submit` gives the archive's word. Its old failure showed [a real wait](bug-move-held-up-the-scenario.md), which has no known-bug test. | its unit test passed; no scenario was run | third checker |
 | every other test function and helper that changed from `1cde446b` to `30e5cbb5` | They are as strict, or follow a documented change of behaviour, or are known bugs that a fix has narrowed. | their changed lines were read, and not run | second checker |
+| the second checker's edits, in `096998cd`, `66bc12e0`, `095cd9f1`, `4835cbc1` and `1af7d47a` | Each adds a condition, a case or a known bug, and removes none. One was loose: see the next row. | read | fourth checker |
+| `TestAGatewayThatCanWriteNothingUsesNoVerdictThatARestartWouldForget` | **Tightened.** Any error had made it pass. The gateway must now refuse because it cannot record. | passed 5 times | fourth checker |
+| the explorer's earnings, in `daemon.test.ts` | While the daemon shows held pay, the explorer must now equal a fresh `rewards`. That had replaced the bound by the daemon's own percentages, which is **restored** beside it. At `e5a94c93` the two had to be equal, which is wrong once held pay is settled. | passed; whether pay was held in that run is not known | fourth checker |
+| `TestFiveHundredEpochsLeaveMemoryAndDiskFlat` | The old form [took a stall for a leak](bug-soak-test-stall.md). Files and bytes now go by lower quartiles, with the same allowance, so a steady leak fails as before. Memory is compared as before. | read | fourth checker |
+| the history checker's `few-harm-nobody` | The old form [rejected a right row](bug-checker-rejects-unheard-leaver.md). It allows one more kind, a retired leaver's. **Less is asked** if the record lacks that catalog: the row's "retired" is then believed. | its seven doctored records passed | fourth checker |
+| the farm's log of misses | Stricter. A reader that left is excused only by a stall that the farm recorded. The test's old case now has such a stall, and demands the opposite without one. | passed | fourth checker |
+| `TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed` | It demands the opposite of its known-bug test, and more, but **with another setup.** The old one imported with this release and then imitated an old inventory. The fix does not cover that order, which takes a downgrade. | passed | fourth checker |
+| `TestABackupMendsOlderSnapshots`, `TestABackupKeepsADropFromAJoinedHistory`, `TestAnItemWithAFullListOfHoldersIsRepaired` | Each has the setup and checks of its known-bug test, and demands the opposite outcome. A list full of absent holders stays a known bug. | passed | fourth checker |
+| `TestAFoundersVerdictIsTiedThroughVerdictsThatHaveExpired` | **Less is asked:** it was deleted when [its fix was undone](bug-expiry-breaks-the-chain.md). The known-bug test asks only the rule for vouching, with no client and no expiry. | read | fourth checker |
+| every other test and rig that changed from `fa78b264` to `f493a286` | They add cases or conditions, or only move code. | their changed lines were read, and not run | fourth checker |

@@ -41,10 +41,13 @@ test("its earnings are those of rewards, and of the explorer", async (t) => {
   const explored = await figure(page, "Earnings");
   // Each settles held pay by the newest verdict that it has, and the explorer's may be earlier or later.
   if (/is held|also settles/.test(await card(page, "Earnings").innerText())) return;
-  if (shown.includes("is held")) {
+  const [paid, held] = [found(/(\S+%)/), /Another (\S+%) is held/.exec(shown)?.[1]];
+  if (held === undefined) {
+    assert.equal(explored, paid);
+  } else {
+    const [gain, rounding] = [parseFloat(explored) - parseFloat(paid), 0.15];
+    assert.ok(gain >= 0 && gain <= parseFloat(held) + rounding, `${explored} after ${paid} paid and ${held} held`);
     const settledSlip = rewards("--server", setting("AUDITOR"), "--only");
     assert.equal(explored, percent(Number(settledSlip.payments[0]?.amount), 1000));
-  } else {
-    assert.equal(explored, found(/(\S+%)/));
   }
 });
