@@ -31,6 +31,7 @@ page: $(NODE_MODULES)
 quick:
 	go vet -trimpath -tags e2e ./...
 	GOOS=windows go vet -trimpath $(ON_WINDOWS)
+	go test -trimpath -count 1 ./internal # Go's cache does not see the imports that this checks
 	scripts/test-units.sh -trimpath -short
 
 # First the stages that have no clock run side by side, with any in ALSO. Those

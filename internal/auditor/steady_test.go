@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/uptime"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/uptime"
 )
 
 func TestAuditorsRunEachSlotInItsTimeThoughAllClocksJumpAhead(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/format/uptime"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
-	"github.com/auditmesh/auditmesh/internal/system/uptime"
 )
 
 // A clockRig is a service whose clocks the test sets, and four auditors that always wait for the word.
