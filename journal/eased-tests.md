@@ -89,4 +89,4 @@ A run is a single run unless a count is given. The second checker reviewed the f
 | `TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed` | It demands the opposite of its known-bug test, and more, but **with another setup.** The old one imported with this release and then imitated an old inventory. The fix does not cover that order, which takes a downgrade. | passed | fourth checker |
 | `TestABackupMendsOlderSnapshots`, `TestABackupKeepsADropFromAJoinedHistory`, `TestAnItemWithAFullListOfHoldersIsRepaired` | Each has the setup and checks of its known-bug test, and demands the opposite outcome. A list full of absent holders stays a known bug. | passed | fourth checker |
 | `TestAFoundersVerdictIsTiedThroughVerdictsThatHaveExpired` | **Less is asked:** it was deleted when [its fix was undone](bug-expiry-breaks-the-chain.md). The known-bug test asks only the rule for vouching, with no client and no expiry. | read | fourth checker |
-| every other test and rig that changed from `fa78b264` to `f493a286` | They add cases or conditions, or only move code. | their changed lines were read, and not run | fourth checker |
+| every other test and rig that changed from `fa78b264` to `c0df42d6` | They add cases or conditions, or only move code. | their changed lines were read, and not run | fourth checker |
