@@ -31,7 +31,7 @@ const (
 	syncedSize = 1 << 20
 )
 
-var errUnrecorded = errors.New("the gateway cannot write to its state folder, so it could not keep a resumed download to one version")
+var errUnrecorded = errors.New("the gateway cannot use its state folder, so it could not keep a resumed download to one version")
 
 // A reading is one GET of a path.
 type reading struct {
@@ -60,6 +60,7 @@ func (g *Gateway) beginDownload(ctx context.Context, r *http.Request, file clien
 	if r.Method != http.MethodGet || len(ranges) > 0 && namesVersion {
 		return nil
 	}
+	unread := g.served.unread.Load()
 	address, _, _ := net.SplitHostPort(r.RemoteAddr)
 	d := reading{g.served, r.UserAgent(), address, file.Path, recordOf(file).Version, file.Size, ranges}
 	if d.mayResumeAnother() && (!wait.For(ctx, piecePatience) || d.mayResumeAnother()) || !d.admitPiece() {
@@ -68,7 +69,7 @@ func (g *Gateway) beginDownload(ctx context.Context, r *http.Request, file clien
 	}
 	d.expectMore()
 	isNew := d.recordAddress()
-	if g.served.flush() != nil { // the log has the cause
+	if !g.served.flush() || g.served.unread.Load() != unread { // the log has the cause
 		return errUnrecorded
 	}
 	if isNew && file.Size >= syncedSize {

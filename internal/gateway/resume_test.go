@@ -159,3 +159,19 @@ func TestNoDownloadBeginsThatARestartWouldForget(t *testing.T) {
 		t.Errorf("after a restart, its rest gets %d", got.Code)
 	}
 }
+
+func TestATableThatCannotBeOpenedForAMomentForgetsNothing(t *testing.T) {
+	source, boto, dir := newSource(), visitor{address: "10.0.0.1", program: "Boto3"}, t.TempDir()
+	g, path := gatewayIn(dir, source), filepath.Join(dir, tableName)
+	source.publish("b/f", fileOf("a"))
+	boto.ask(g, "GET /b/f", "Range", "bytes=0-9")
+	source.publish("b/f", fileOf("b"))
+	must(0, os.Rename(path, path+".away"))
+	must(0, os.Mkdir(path, 0o700))
+	during := boto.ask(g, "GET /b/f", "Range", "bytes=10-19").Code
+	must(0, os.Remove(path))
+	must(0, os.Rename(path+".away", path))
+	if after := boto.ask(g, "GET /b/f", "Range", "bytes=10-19").Code; during != http.StatusServiceUnavailable || after != http.StatusPreconditionFailed {
+		t.Errorf("the next piece gets %d, and then %d", during, after)
+	}
+}

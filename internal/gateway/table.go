@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -9,10 +10,13 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -47,11 +51,15 @@ type table struct {
 	seldom rate.Sometimes
 
 	mu        sync.Mutex
-	unwritten map[int64][]byte // by offset
+	unwritten map[int64]draft // by offset
+	unread    atomic.Uint64   // counts the pages that could not be read, whose edits were dropped
 }
 
+// A draft is a page that could not be written, with what the file had in its place.
+type draft struct{ base, page []byte }
+
 func newTable(dir string, log *slog.Logger) *table {
-	t := &table{log: log, seldom: rate.Sometimes{Interval: time.Hour}, unwritten: map[int64][]byte{}}
+	t := &table{log: log, seldom: rate.Sometimes{Interval: time.Hour}, unwritten: map[int64]draft{}}
 	if dir != "" {
 		t.path = filepath.Join(dir, tableName)
 	}
@@ -94,50 +102,55 @@ func findSlot(page, tag []byte) (_ []byte, found bool) {
 	return oldest, false
 }
 
-func (t *table) editPage(offset int64, edit func(page []byte) (changed bool)) {
+func (t *table) editPage(offset int64, edit func(page []byte) (changed bool)) (saved bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	file, release, err := t.open()
 	defer release()
-	page, unwritten := t.unwritten[offset]
-	if !unwritten {
-		if page = make([]byte, pageBytes); err == nil {
-			if _, err = file.ReadAt(page, offset); errors.Is(err, io.EOF) {
-				err = nil
-			}
+	stored := make([]byte, pageBytes)
+	if err == nil {
+		if _, err = file.ReadAt(stored, offset); errors.Is(err, io.EOF) {
+			err = nil
 		}
 	}
-	if !edit(page) && !unwritten {
-		return
+	d, unwritten := t.unwritten[offset]
+	if !unwritten || err == nil && !bytes.Equal(stored, d.base) { // what another gateway has written since stands
+		delete(t.unwritten, offset)
+		d, unwritten = draft{stored, slices.Clone(stored)}, false
+	}
+	changed := edit(d.page)
+	if absent := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR); !unwritten && err != nil && !absent {
+		t.unread.Add(1) // to keep this page would erase the real one
+		t.warn(err)
+		return false
+	}
+	if !changed && !unwritten {
+		return true
 	}
 	if err == nil {
-		_, err = file.WriteAt(page, offset)
+		_, err = file.WriteAt(d.page, offset)
 	}
 	if delete(t.unwritten, offset); err != nil {
-		t.unwritten[offset] = page
+		t.unwritten[offset] = d
 		t.warn(err)
 	}
+	return err == nil
 }
 
-// flush writes the pages that only memory has. It fails if a restart would lose any.
-func (t *table) flush() error {
+// flush writes the pages that only memory has. It reports false if a restart would lose any.
+func (t *table) flush() (saved bool) {
+	if t.path == "" {
+		return true
+	}
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.path == "" || len(t.unwritten) == 0 {
-		return nil
-	}
-	file, release, err := t.open()
-	defer release()
-	if err != nil {
-		return err
-	}
-	for offset, page := range t.unwritten {
-		if _, err := file.WriteAt(page, offset); err != nil {
-			return err
+	offsets := slices.Collect(maps.Keys(t.unwritten))
+	t.mu.Unlock()
+	for _, offset := range offsets {
+		if !t.editPage(offset, func([]byte) bool { return false }) {
+			return false
 		}
-		delete(t.unwritten, offset)
 	}
-	return nil
+	return true
 }
 
 // open returns the file, locked against other gateways. Call release even after an error.

@@ -183,3 +183,15 @@ func TestARepublishedFileFailsConditionsOnItsOldDate(t *testing.T) {
 		})
 	}
 }
+
+func TestAPageFromMemoryErasesNothingThatAnotherGatewayWrote(t *testing.T) {
+	dir, key, quiet := filepath.Join(t.TempDir(), "state"), []string{"key"}, slog.New(slog.DiscardHandler)
+	must(0, os.WriteFile(dir, nil, 0o600))
+	first, want := newTable(dir, quiet), record{At: 2}
+	first.update(key, func(r *record) { r.At = 1 })
+	must(0, os.Remove(dir))
+	newTable(dir, quiet).update(key, func(r *record) { *r = want })
+	if saved, got := first.flush(), newTable(dir, quiet).get(key); !saved || got != want {
+		t.Errorf("the file has %v, and memory is saved: %v", got, saved)
+	}
+}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"path/filepath"
 	"time"
 
@@ -44,7 +45,8 @@ type steadyClock struct {
 	last     reading
 	mono     time.Duration // from the first reading to the last
 	steady   replica.Steady
-	stored   time.Time // as of the boot
+	stored   time.Time  // as of the boot
+	found    mesh.Epoch // the first verdict seen, which may be from before an outage
 }
 
 // loadClock takes over the clock of an earlier process, unless the machine has rebooted since.
@@ -62,11 +64,14 @@ func (c *steadyClock) advance(r reading, seen mesh.Epoch) time.Time {
 	c.last, c.mono = r, c.mono+r.since(c.last)
 	now, begun := c.now(), c.schedule.Start(max(seen+1, c.schedule.First))
 	t, set := c.steady.Confirmed(now)
+	c.found = cmp.Or(c.found, seen)
+	// A machine may boot with the time at which it went down, and its last verdict would bear that out.
+	telling := set || seen == 0 || seen > c.found
 	if set && seen > 0 && begun.Sub(t) > replica.LargestStep(c.schedule) { // the verdict proves it slow
 		c.steady, set = replica.Steady{}, false
 	}
 	read := c.steady.Read(now)
-	borneOut := !read.Before(begun) && read.Before(lateAt(c.schedule, seen))
+	borneOut := telling && !read.Before(begun) && read.Before(lateAt(c.schedule, seen))
 	if read.Equal(now.Wall) && (borneOut || set && read.After(t)) {
 		c.steady = replica.SteadyAt(c.schedule, now, read)
 	}

@@ -139,3 +139,19 @@ func TestKnownBugAServiceThatBootsUnderASharedJumpConfirmsIt(t *testing.T) {
 	r.start(0.4, 30.4)
 	knownbug.Expect(t, r.word(0.4, 30.4) > 1, "the word is dated in an epoch that has yet to come")
 }
+
+// A machine with no battery boots with the time at which it went down, when its last verdict was on time.
+func TestAVerdictFromBeforeTheStartConfirmsNoClock(t *testing.T) {
+	t.Parallel()
+	r := newClockRig(t)
+	r.start(0, 2.1)
+	for _, s := range []struct {
+		actual, wall float64
+		seen         mesh.Epoch
+		want         float64
+	}{{0, 2.25, 2, 2.25}, {0.25, 9.25, 2, 9.25}, {1.25, 10.25, 10, 10.25}, {1.5, 40, 10, 10.5}} {
+		if got, want := r.clock.advance(r.reading(s.actual, s.wall), s.seen), r.reading(0, s.want).wall; !got.Equal(want) {
+			t.Errorf("at %+v it is %v, want %v", s, got, want)
+		}
+	}
+}
