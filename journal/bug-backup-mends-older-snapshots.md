@@ -17,5 +17,6 @@ The join now adds a key for each drop that it replays, and passes those on. Drop
 **Lost records.** If the lost pack had a snapshot's own record, nothing in the mesh leads to its tree, and the first version of this fix missed it. A snapshot whose number the history skips is now copied from the backup to the end of the log.
 Taking only its record, where the log continues the backup's, was built first and failed the test: with no snapshot readable, giving up begins a new log.
 A snapshot whose number was used again is not brought back, as when two histories are joined.
+An independent test, by a model, showed that this holds for every snapshot of a lost head, and that `restore --at` of such a number then gave a later day's files with exit 0. There was no time to try a fix (`TestKnownBugABackupDoesNotBringBackTheSnapshotsOfALostHead`).
 
 **Tests.** `TestABackupMendsOlderSnapshots`, `TestABackupBringsBackTheRecordOfASnapshot`, `TestARivalsLogMendsNothing` and `TestABackupKeepsADropFromAJoinedHistory`.

@@ -10,3 +10,6 @@
 But unread numbers stop releases, and an archive that has no folder with a number has no command to confirm that. By reading, its moves would wait for ever. So it was not kept.
 
 **Tests.** `TestABackupOfALostHeadBringsBackItsFoldersNumbers` and `TestKnownBugAFoldersNumberIsLostWithItsHead`.
+
+**Also left.** A backup's numbers are taken only as a whole, and only if none was set since. An independent test of the fix, by a model, found that (`TestKnownBugALaterNumberHidesThoseOfALostHead`).
+Adding the missing folders was not tried: it could bring back a lower number that was removed on purpose.

@@ -6,7 +6,7 @@
 
 **Cause.** The auditors [doubted the jump](bug-small-jump-ends-epochs.md) and waited for the archive's word. The service found the verdict late by its own jumped clock, and signed that time, which auditors take as independent proof.
 
-**Fix.** The service decides when a verdict is late, and dates the word, by the auditors' type of steady clock. That is set once the newest verdict is on time by the system's clock.
+**Fix.** The service decides when a verdict is late, and dates the word, by the auditors' type of steady clock. That is set once a new verdict is on time by the system's clock.
 Until then it follows that clock, so a machine that boots with a wrong time and is put right still ends an outage. A verdict that proves it slow sets it anew.
 It runs on the machine's uptime, which counts sleep, and the file `clock` carries it across a restart.
 
@@ -16,6 +16,10 @@ It runs on the machine's uptime, which counts sleep, and the file `clock` carrie
 | Give no word after a jump. | A jump of the service's clock alone would then prolong a real outage. The old time is right for that. |
 
 **Cost.** If all clocks, the service's too, are rightly stepped ahead together, a person must run `archive submit`. So must one if the service's machine was paused without its uptime counting that, or slept off Linux, and no verdict has come since.
+
+**A regression in the first version,** found by an independent test of it, by a model. Any verdict could set the clock. A machine with no battery boots with the time at which it went down, which its last verdict bears out.
+The service then doubted the correction, and never ended the outage. The verdict that it finds at its start now sets no clock (`TestAVerdictFromBeforeTheStartConfirmsNoClock`, which fails without that). That leaves a start with no stored clock unguarded for up to an epoch longer.
+The same test found that a stored clock outlasts a right step that the stopped service missed. There was no time to try a fix (`TestKnownBugAServiceThatMissedARightStepKeepsTheOldTime`).
 
 **Elsewhere.** No other program gives the word unattended. Copies are given up by the epochs of verdicts, and outages are timed by the dates of bulletins.
 By its wall clock the service only retires a provider that holds nothing and does not answer, and that one may return.

@@ -128,7 +128,7 @@ func TestAVerdictConfirmsAJumpThatWasRight(t *testing.T) {
 // See journal/bug-service-confirmed-its-own-jump.md.
 //
 // Known issue (harm): If the clocks of the auditors and of the service jump ahead together, and the service's machine reboots
-// under the jump, or the service first starts then or restarts off Linux, it confirms the jump. Those epochs become final early.
+// under the jump, or the service first starts then or restarts off Linux, it confirms the jump. So it does until the first new verdict after such a start. Those epochs become final early.
 // To avoid it: Give the archive's machine another source of time than the auditors, and check its clock before you start the service.
 func TestKnownBugAServiceThatBootsUnderASharedJumpConfirmsIt(t *testing.T) {
 	t.Parallel()
@@ -154,4 +154,19 @@ func TestAVerdictFromBeforeTheStartConfirmsNoClock(t *testing.T) {
 			t.Errorf("at %+v it is %v, want %v", s, got, want)
 		}
 	}
+}
+
+// See journal/bug-service-confirmed-its-own-jump.md.
+//
+// Known issue (delay): If all clocks are rightly stepped ahead while the service is stopped, and it next starts during a long outage with no reboot
+// in between, it dates the archive's word by the old time. Auditors refuse that word, and the log says so.
+// To avoid it: Run `archive submit`.
+func TestKnownBugAServiceThatMissedARightStepKeepsTheOldTime(t *testing.T) {
+	t.Parallel()
+	r := newClockRig(t)
+	r.start(0.2, 0.2)
+	r.word(0.2, 0.2)
+	r.start(20.1, 50.1)
+	dated := r.word(20.1, 50.1)
+	knownbug.Expect(t, dated != 51, "in epoch 51, the word is dated in epoch %d", dated)
 }
