@@ -198,6 +198,7 @@ at the time. [Performance](../docs/performance.md) has the current ones. A super
 - [cost-of-the-crash-fixes](cost-of-the-crash-fixes.md): What the fixes to crashes, relays and the search for keys cost.
 - [late-verdicts-in-simulation](late-verdicts-in-simulation.md): Two untraced late verdicts, tried in simulation.
 - [scenario-runs](scenario-runs.md): The fault scenarios outside CI, under rules 6.
+- [cost-of-the-last-fixes](cost-of-the-last-fixes.md): What the last fixes to the gateway, pacing and the planner cost.
 - [limit-backdated-records](limit-backdated-records.md): A late record of a removed client looks like a backdated one.
 - [limit-clocks-ahead-from-the-start](limit-clocks-ahead-from-the-start.md): Auditors that start with clocks a little ahead end epochs early.
 - [limit-disks-that-look-alike](limit-disks-that-look-alike.md): Disks that a daemon cannot tell apart.

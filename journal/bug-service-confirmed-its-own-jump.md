@@ -20,6 +20,8 @@ It runs on the machine's uptime, which counts sleep, and the file `clock` carrie
 **A regression in the first version,** found by an independent test of it, by a model. Any verdict could set the clock. A machine with no battery boots with the time at which it went down, which its last verdict bears out.
 The service then doubted the correction, and never ended the outage. The verdict that it finds at its start now sets no clock (`TestAVerdictFromBeforeTheStartConfirmsNoClock`, which fails without that). That leaves a start with no stored clock unguarded for up to an epoch longer.
 The same test found that a stored clock outlasts a right step that the stopped service missed. There was no time to try a fix (`TestKnownBugAServiceThatMissedARightStepKeepsTheOldTime`).
+A later record under faults, by another model, found that an old verdict also moves a clock that is set back to a slow time. That was after the last change to the code (`TestKnownBugAServiceKeepsATimeThatWasSlowDuringAnOutage`).
+Both stalls are new with this fix, and `archive submit` ends them. The fix stays, since final verdicts for future epochs cannot be undone.
 
 **Elsewhere.** No other program gives the word unattended. Copies are given up by the epochs of verdicts, and outages are timed by the dates of bulletins.
 By its wall clock the service only retires a provider that holds nothing and does not answer, and that one may return.

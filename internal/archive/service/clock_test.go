@@ -170,3 +170,20 @@ func TestKnownBugAServiceThatMissedARightStepKeepsTheOldTime(t *testing.T) {
 	dated := r.word(20.1, 50.1)
 	knownbug.Expect(t, dated != 51, "in epoch 51, the word is dated in epoch %d", dated)
 }
+
+// See journal/bug-service-confirmed-its-own-jump.md.
+//
+// Known issue (delay): If the service's clock runs slow during a long outage of the auditors and is then put right, the service can keep
+// the slow time, also after a restart. Auditors refuse its word, so verdicts stay stopped, and the log says so.
+// To avoid it: Run `archive submit`.
+func TestKnownBugAServiceKeepsATimeThatWasSlowDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	r := newClockRig(t)
+	r.start(0.25, 0.25)
+	r.clock.advance(r.reading(0.25, 0.25), 0)
+	r.clock.advance(r.reading(2.25, 2.25), 2)
+	r.clock.advance(r.reading(6.25, 2.25), 2)
+	right := r.reading(7.25, 7.25)
+	behind := right.wall.Sub(r.clock.advance(right, 2))
+	knownbug.Expect(t, behind > 0, "it is %v behind", behind)
+}
