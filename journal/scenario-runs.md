@@ -5,40 +5,43 @@ A model ran all of `history/scenarios`, and three of `scenarios`, on one machine
 The first runs were several at a time, on overloaded cores and a busy disk. The later ones had nine cores and a tmpfs, two at a time, with some compiling beside them, and `real-timing` for the first six minutes.
 `thirty-one`, `dead-and-slow` and `small-bad-day` ran alone. A *blank* batch is as in the checker's report; splits make some in any run.
 
+The last round was run by a model that wrote none of the fixes. Each scenario had its own network namespace and a tmpfs, and most had three to five cores.
+`c0df42d6` and `fc3a4942` differ only in the journal. `999196c6` also changes the gateway's resumed downloads and the clock of the archive's service.
+
 "Overload" is an inference: the auditors logged that they were late and voided their reads, the pulses show stalls, and the run without the load held. That run was also at a later commit.
 
-| scenario | overloaded, at `c4d99a2c` | on nine cores | cause of any break |
-|---|---|---|---|
-| `blip-then-split` | broke `auditing-goes-on`; 82% blank | held at `0b38061a` | Overload. |
-| `blips` | broke `challenges-are-made`, `reachable-are-judged`; 65% blank | held at `0b38061a` | Overload. |
-| `changes` | broke `auditing-goes-on`, `reachable-are-judged`; 53% blank | held at `0b38061a`; held at `0b38061a` with the move's fix | Overload. Until the move's fix, two of its commands ran two epochs late. |
-| `dead-after-split` | broke `reachable-are-judged`; 12% blank | held at `0b38061a`; held at `34cd5d38` | Overload. |
-| `drops` | broke `bad-providers-fail`; 99% blank | held at `0b38061a` | Overload. Almost no read had a proven link, so the provider that refused everything was not judged. |
-| `drops-in-split` | broke `bad-providers-fail`, `auditing-goes-on`, `challenges-are-made`; 97% blank | held at `0b38061a` | Overload. |
-| `flaky` | broke `auditing-goes-on`, `challenges-are-made`, `reachable-are-judged`; 73% blank | held at `0b38061a` | Overload. |
-| `flaky-split` | held | held at `0b38061a` |  |
-| `flap` | broke `reachable-are-judged`; 86% blank | held at `0b38061a` | Overload. |
-| `flood` | broke `auditing-goes-on`, `challenges-are-made`, `reachable-are-judged`, `flood-starves-nobody`; 77% blank | held at `0b38061a` | Overload. |
-| `long` | broke `bad-providers-fail`, `auditing-goes-on`, `reachable-are-judged`; 54% blank | held at `0b38061a` | Overload. The catalog also reached the auditors after the first epoch had begun. |
-| `losses` | broke `loss-costs-once`, `auditing-goes-on`, `challenges-are-made`, `reachable-are-judged`; 38% blank | held at `0b38061a` | Overload. The catalog also reached the auditors after the first epoch had begun. `loss-costs-once` was itself wrong: see below. |
-| `machines` | broke `bad-providers-fail`, `dead-are-not-spared`, `losses-are-found`, `changes-take-force`, `final-with-quorum`, `auditing-goes-on`, `challenges-are-made`, `auditors-rejoin`, `reachable-are-judged`; 86% blank | **broke** at `0b38061a`; held at `0b38061a` with the move's fix | [A waiting move](bug-move-held-up-the-scenario.md) kept back the archive's word. That broke `final-with-quorum` in both runs, and `auditing-goes-on` in the second. The rest is put down to overload: reads were voided, and those that confirm an admission timed out. The run that held had two slow providers disputed in epoch 22. |
-| `minute` | held | held at `0b38061a` |  |
-| `most-clocks` | held | held at `0b38061a` |  |
-| `offsets` | held | held at `0b38061a` |  |
-| `one-way` | held | held at `0b38061a` |  |
-| `one-way-long-grace` | held | held at `0b38061a` |  |
-| `peer-flood` | held | held at `0b38061a` |  |
-| `providers-return-late` | broke `reachable-are-judged`; 25% blank | held at `0b38061a`; held at `34cd5d38` | No pulse shows a stall, but three of seven auditors logged a late process or late pings in epoch 9. One pass was unverified, and its pay was held for an epoch. |
-| `real-timing` | held | not run again |  |
-| `repaired` | held | held at `0b38061a` |  |
-| `shut-out` | not run | held at `0b38061a` |  |
-| `sides` | not run | held at `0b38061a` |  |
-| `slow-links` | not run | held at `0b38061a` |  |
-| `starved` | not run | held at `0b38061a` |  |
-| `thirty-one` | not run | held at `34cd5d38` |  |
-| `lost-disks` | not run | held at `0b38061a` |  |
-| `dead-and-slow` | not run | **broke** at `34cd5d38`; **broke** at `34cd5d38` with the farm's fix; held on idle cores, at `fa78b264` and with the fix below | `sound-never-suspended` in both runs, `slander-fails-nobody` in the first and `good-providers-pass` in the second. One bug in the auditor, and overloaded farms: see below. |
-| `small-bad-day` | not run | **broke** at `34cd5d38` | `clients-keep-verdict`. Nine cores cannot hold it: see below. |
+| scenario | overloaded, at `c4d99a2c` | on nine cores | last round | cause of any break |
+|---|---|---|---|---|
+| `blip-then-split` | broke `auditing-goes-on`; 82% blank | held at `0b38061a` | held at `c0df42d6` | Overload. |
+| `blips` | broke `challenges-are-made`, `reachable-are-judged`; 65% blank | held at `0b38061a` | held at `c0df42d6` | Overload. |
+| `changes` | broke `auditing-goes-on`, `reachable-are-judged`; 53% blank | held at `0b38061a`; held at `0b38061a` with the move's fix | held at `c0df42d6` | Overload. Until the move's fix, two of its commands ran two epochs late. |
+| `dead-after-split` | broke `reachable-are-judged`; 12% blank | held at `0b38061a`; held at `34cd5d38` | held at `c0df42d6` | Overload. |
+| `drops` | broke `bad-providers-fail`; 99% blank | held at `0b38061a` | held at `fc3a4942` | Overload. Almost no read had a proven link, so the provider that refused everything was not judged. |
+| `drops-in-split` | broke `bad-providers-fail`, `auditing-goes-on`, `challenges-are-made`; 97% blank | held at `0b38061a` | **broke** at `999196c6` | Overload. In the last round it broke `clients-right`, which asks more than the manual: see below. |
+| `flaky` | broke `auditing-goes-on`, `challenges-are-made`, `reachable-are-judged`; 73% blank | held at `0b38061a` | held at `999196c6` | Overload. |
+| `flaky-split` | held | held at `0b38061a` | held at `fc3a4942` |  |
+| `flap` | broke `reachable-are-judged`; 86% blank | held at `0b38061a` | held at `999196c6` | Overload. |
+| `flood` | broke `auditing-goes-on`, `challenges-are-made`, `reachable-are-judged`, `flood-starves-nobody`; 77% blank | held at `0b38061a` | held at `fc3a4942` | Overload. |
+| `long` | broke `bad-providers-fail`, `auditing-goes-on`, `reachable-are-judged`; 54% blank | held at `0b38061a` | held at `999196c6` | Overload. The catalog also reached the auditors after the first epoch had begun. |
+| `losses` | broke `loss-costs-once`, `auditing-goes-on`, `challenges-are-made`, `reachable-are-judged`; 38% blank | held at `0b38061a` | held at `fc3a4942` | Overload. The catalog also reached the auditors after the first epoch had begun. `loss-costs-once` was itself wrong: see below. |
+| `machines` | broke `bad-providers-fail`, `dead-are-not-spared`, `losses-are-found`, `changes-take-force`, `final-with-quorum`, `auditing-goes-on`, `challenges-are-made`, `auditors-rejoin`, `reachable-are-judged`; 86% blank | **broke** at `0b38061a`; held at `0b38061a` with the move's fix | **broke** at `c0df42d6`; held at `fc3a4942` | [A waiting move](bug-move-held-up-the-scenario.md) kept back the archive's word. That broke `final-with-quorum` in both runs, and `auditing-goes-on` in the second. The rest is put down to overload: reads were voided, and those that confirm an admission timed out. The run that held had two slow providers disputed in epoch 22. In the last round it broke only `reachable-are-judged`, from overload: see below. |
+| `minute` | held | held at `0b38061a` | held at `999196c6` |  |
+| `most-clocks` | held | held at `0b38061a` | held at `999196c6` |  |
+| `offsets` | held | held at `0b38061a` | held at `999196c6` |  |
+| `one-way` | held | held at `0b38061a` | held at `999196c6` |  |
+| `one-way-long-grace` | held | held at `0b38061a` | held at `999196c6` |  |
+| `peer-flood` | held | held at `0b38061a` | held at `999196c6` |  |
+| `providers-return-late` | broke `reachable-are-judged`; 25% blank | held at `0b38061a`; held at `34cd5d38` | held at `999196c6` | No pulse shows a stall, but three of seven auditors logged a late process or late pings in epoch 9. One pass was unverified, and its pay was held for an epoch. |
+| `real-timing` | held | not run again | held at `999196c6` |  |
+| `repaired` | held | held at `0b38061a` | held at `999196c6` |  |
+| `shut-out` | not run | held at `0b38061a` | held at `999196c6` |  |
+| `sides` | not run | held at `0b38061a` | held at `999196c6` |  |
+| `slow-links` | not run | held at `0b38061a` | held at `999196c6` |  |
+| `starved` | not run | held at `0b38061a` | held at `fc3a4942` |  |
+| `thirty-one` | not run | held at `34cd5d38` | not run |  |
+| `lost-disks` | not run | held at `0b38061a` | held at `999196c6` |  |
+| `dead-and-slow` | not run | **broke** at `34cd5d38`; **broke** at `34cd5d38` with the farm's fix; held on idle cores, at `fa78b264` and with the fix below | not run | `sound-never-suspended` in both runs, `slander-fails-nobody` in the first and `good-providers-pass` in the second. One bug in the auditor, and overloaded farms: see below. |
+| `small-bad-day` | not run | **broke** at `34cd5d38` | held at `999196c6` | `clients-keep-verdict`. Nine cores cannot hold it: see below. The last round gave it twenty. |
 
 The programs were rebuilt at `0b38061a` during the overloaded runs of `real-timing` and `repaired`, so later client commands in those were of that commit.
 
@@ -90,11 +93,30 @@ A review by a model objected that the second clause excused an auditor that give
 
 Its 37 processes took 8.6 of the nine cores. Farms stalled for up to 22 s, auditors made 11% to 21% of their challenges, every provider was disputed, and clients did not reach the last verdict. All four epochs became final.
 The programs of `1cde446b`, with some compiling beside them, broke promise 5 too, and made 4% to 9% of their challenges.
-The run shows nothing about the bad day itself, and needs repeating on more cores.
+That run shows nothing about the bad day itself.
+
+In the last round it had twenty cores, and used 13.3. Every rule held, auditors made all their challenges, and no good provider failed.
+The longest stall was 0.07 s, and the longest wait for a verdict 1.11 s. One `get` of about 900 failed, which was not traced.
+
+## `machines` in the last round
+
+The first run shared ten cores with two other scenarios. It broke no promise, but `reachable-are-judged` 74 times; the report's examples are of epochs 2 to 4.
+In each epoch from 2 to 14 the pulses show a stall of 161 to 352 ms, where 160 are tolerated. Auditors logged that they were late, and voided those reads.
+It was run once more, on eight cores of its own, with six more after 100 s. It kept about seven busy, had no blank batch before its first split, and every rule held.
+
+## `drops-in-split` in the last round
+
+It broke `clients-right` twice in 717 cases, so `meshlab` reported a broken promise. The machine was not overloaded, and the scenario was not run again.
+Both were a `get` of one item, which wrote the right bytes. Its only passing holder had begun to drop requests, and a fresh bulletin had suspended it as flaky.
+The client asked that holder first, was kept waiting, and let a failed provider race it, which won.
+
+[The manual](../docs/client.md) puts suspended holders and those that do not pass in one group, so the client did as it says.
+The checker's `routed` knows nothing of bulletins. It allows a holder that does not pass only after an error from each that does, and a lost race is no error.
+This was traced from the record and the code. **The checker has not been changed**, so the scenario can break again in this way.
 
 ## Not run
 
 - `machines.yaml` on separate machines, which were not available. Its clock jumps and real power cuts are therefore untested.
-- `long.yaml` with `--shuffle`, and `real-timing` on idle cores, for lack of time.
+- `long.yaml` with `--shuffle`, for lack of time.
 - The other files of `scenarios`, which were not part of this work. The full-scale ones need more than one machine.
-- Most scenarios after the last change to the rule on late returns, which came between `0b38061a` and `34cd5d38`. The two that aim at that rule ran again.
+- In the last round, for lack of time: `thirty-one`, `dead-and-slow`. Their last runs are of older programs.
