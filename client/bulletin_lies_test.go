@@ -77,9 +77,9 @@ func TestABulletinFromALiarThatWasAskedAloneLeavesNoClientWithout(t *testing.T) 
 
 // The client takes a proof in place of a long list if no server that it heard differs, and keeps only whole lists.
 //
-// Known issue (delay): If the bulletin's list is long, a lying auditor that a client hears alone can show it a proof from a
+// Limit (delay): If the bulletin's list is long, a lying auditor that a client hears alone can show it a proof from a
 // bulletin that nobody else has. Until the next one, that client refuses the honest bulletin, and may try suspended providers first.
-func TestKnownBugAProofFromALiarAloneHidesTheHonestBulletin(t *testing.T) {
+func TestLimitAProofFromALiarAloneHidesTheHonestBulletin(t *testing.T) {
 	err := askAfterALiarAlone(t, manyAnd(0), true)
 	knownbug.Expect(t, err != nil, "three honest auditors have the same list, and the error is: %v", err)
 }

@@ -102,7 +102,7 @@ func TestAServerThatStartsWithNoRoomForARecordNeedsAQuorumsWordOnce(t *testing.T
 	}
 }
 
-// See journal/limit-unwritable-state.md.
+// See journal/limits/unwritable-state.md.
 //
 // Known issue (harm): A daemon or relay that could write nothing to its state folder can go back to an older verdict,
 // if the disk is mended as it restarts, and all servers that it then reaches are behind.

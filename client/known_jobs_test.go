@@ -11,11 +11,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The auditors' steady clocks have not followed the step, so their verdicts keep coming as before. See journal/bug-jobs-stop-after-a-step.md.
+// The auditors' steady clocks have not followed the step, so their verdicts keep coming as before. See journal/bugs/jobs/jobs-stop-after-a-step.md.
 //
-// Known issue (delay): If all clocks are stepped ahead by two epochs or more, even rightly, no job runs until auditors follow the step.
+// Limit (delay): If all clocks are stepped ahead by two epochs or more, even rightly, no job runs until auditors follow the step.
 // To avoid it: Run `archive submit` after such a step.
-func TestKnownBugNoJobRunsUntilAuditorsFollowAStepOfAllClocks(t *testing.T) {
+func TestLimitNoJobRunsUntilAuditorsFollowAStepOfAllClocks(t *testing.T) {
 	runAfter := func(step time.Duration) error {
 		w := newWorldOfAge(t, time.Hour+step)
 		w.pass(1)

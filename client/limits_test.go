@@ -7,11 +7,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
-// This is a limit: see journal/limit-retired-keys.md. The client would get the same bytes if the roster had never been replaced.
+// This is a limit: see journal/limits/retired-keys.md. The client would get the same bytes if the roster had never been replaced.
 //
-// Known issue (harm): The keys of a quorum of retired auditors can mislead a client that is new or was long idle, and is shown no other history.
+// Limit (keys): The keys of a quorum of retired auditors can mislead a client that is new or was long idle, and is shown no other history.
 // To avoid it: Destroy keys that are replaced.
-func TestKnownBugTheKeysOfARetiredQuorumCanMisleadANewClient(t *testing.T) {
+func TestLimitTheKeysOfARetiredQuorumCanMisleadANewClient(t *testing.T) {
 	w := newWorld(t)
 	forged := publishtest.New(t, w.Mesh.Mesh)
 	for range 6 {

@@ -1,11 +1,18 @@
-// Package knownbugs writes docs/known-issues.md and the README's list from the tests that show open bugs.
+// Package knownbugs writes docs/known-issues.md, and the limits in docs/guarantees.md, from the tests that show them.
 //
-// Such a test is named TestKnownBug..., and is expected to fail: it calls t.Skip while its bug
-// shows, and t.Fatal once the bug is gone. Its comment ends with the text for users:
+// An open bug has a test named TestKnownBug..., which is expected to fail: it calls t.Skip while its
+// bug shows, and t.Fatal once the bug is gone. Its comment ends with the text for users:
 //
 //	// Known issue (harm): What happens, and when.
 //	// To avoid it: What the user can do. This line is optional.
 //
 // The severity is "harm" if the bug can lose data, leak a secret, give a wrong answer or crash, and
-// "delay" if it costs only time or availability. `go test ./knownbugs -update` rewrites both.
+// "delay" if it costs only time or availability.
+//
+// A limit is what happens outside an assumption of the guarantees, or a delay that the design accepts.
+// Its test is named TestLimit..., ends in the same way, and names the assumption:
+//
+//	// Limit (faults): What happens, and when.
+//
+// The assumptions are those that docs/guarantees.md has a place for. `go test ./knownbugs -update` rewrites both pages.
 package knownbugs

@@ -10,36 +10,44 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite docs/known-issues.md")
+var update = flag.Bool("update", false, "rewrite the known issues and the limits in docs/")
 
-const (
-	pagePath, readmePath = "../docs/known-issues.md", "../README.md"
-	listStart, listEnd   = "<!-- Written by `go test ./knownbugs -update`. -->\n", "<!-- End of the written part. -->"
-)
+const issuesPath, guaranteesPath = "../docs/known-issues.md", "../docs/guarantees.md"
 
-var sections = []struct{ severity, title string }{
+var severities = []struct{ name, title string }{
 	{"harm", "Can lose data, leak a secret, give a wrong answer or crash"},
 	{"delay", "Cost only time or availability"},
 }
 
-type issue struct{ severity, what, avoid, test, path string }
+// An entry is what one test says about its bug or limit.
+type entry struct {
+	limit       bool
+	group       string // a bug's severity, or a limit's assumption
+	what, avoid string
+	test, dir   string
+}
 
-var description = regexp.MustCompile(`Known issue \((harm|delay)\): (.+?)(?: To avoid it: (.+))?$`)
+var (
+	description = regexp.MustCompile(`(Known issue|Limit) \((\w+)\): (.+?)(?: To avoid it: (.+))?$`)
+	// place matches the part of the guarantees that is written for one assumption.
+	place = regexp.MustCompile(`(?s)(<!-- limits: (\w+) -->\n).*?(<!-- end -->)`)
+)
 
-// issues returns the known issues of the whole repository, in the order of their files.
-func issues(t *testing.T) (all []issue) {
-	err := filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
+// entries returns those of the whole repository, in the order of their files.
+func entries(t *testing.T) (all []entry) {
+	err := filepath.WalkDir("..", func(path string, file fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && path != ".." && (entry.Name() == "node_modules" || entry.Name()[0] == '.'):
+		case file.IsDir() && path != ".." && (file.Name() == "node_modules" || file.Name()[0] == '.'):
 			return fs.SkipDir
 		case strings.HasSuffix(path, "_test.go"):
-			all = append(all, issuesIn(t, path)...)
+			all = append(all, entriesIn(t, path)...)
 		}
 		return nil
 	})
@@ -49,77 +57,86 @@ func issues(t *testing.T) (all []issue) {
 	return all
 }
 
-func issuesIn(t *testing.T, path string) (found []issue) {
+func entriesIn(t *testing.T, path string) (found []entry) {
 	file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ParseComments|parser.SkipObjectResolution)
 	if err != nil {
 		t.Fatal(err)
 	}
+	dir := filepath.ToSlash(filepath.Dir(strings.TrimPrefix(filepath.ToSlash(path), "../")))
 	for _, decl := range file.Decls {
 		test, ok := decl.(*ast.FuncDecl)
 		if !ok {
 			continue
 		}
+		name, named, described := test.Name.Name, "", ""
+		switch {
+		case strings.HasPrefix(name, "TestKnownBug"):
+			named = "Known issue"
+		case strings.HasPrefix(name, "TestLimit"):
+			named = "Limit"
+		}
 		m := description.FindStringSubmatch(strings.Join(strings.Fields(test.Doc.Text()), " "))
-		switch open := strings.HasPrefix(test.Name.Name, "TestKnownBug"); {
-		case open && m == nil:
-			t.Errorf("%s: %s needs a comment that describes the known issue; see knownbugs/doc.go", path, test.Name)
-		case !open && m != nil:
-			t.Errorf("%s: %s describes a known issue, but is not named TestKnownBug", path, test.Name)
-		case open:
-			found = append(found, issue{m[1], m[2], m[3], test.Name.Name, filepath.ToSlash(path)})
+		if m != nil {
+			described = m[1]
+		}
+		if named != described {
+			t.Errorf("%s: the name of %s and its comment disagree; see knownbugs/doc.go", path, name)
+		} else if m != nil {
+			found = append(found, entry{named == "Limit", m[2], m[3], m[4], name, dir})
 		}
 	}
 	return found
 }
 
-func page(all []issue) string {
-	var b strings.Builder
-	b.WriteString("# Known issues\n\nThese bugs are open. Each has a test that is expected to fail, and `make known-bugs` runs only those.\n" +
-		"What no design can do is under the README's [limits](../README.md#limits).\n\n" +
-		"<!-- Written by `go test ./knownbugs -update`, from the comments of the tests. -->\n")
-	for _, section := range sections {
-		var rows strings.Builder
-		for _, i := range all {
-			if i.severity == section.severity {
-				fmt.Fprintf(&rows, "| %s | %s | `%s` in `%s` |\n", i.what, i.avoid, i.test, filepath.Dir(strings.TrimPrefix(i.path, "../")))
-			}
+// take removes the entries of one group, and returns them as a table. It returns "" if there are none.
+func take(all *[]entry, limit bool, group string) string {
+	var rows strings.Builder
+	*all = slices.DeleteFunc(*all, func(e entry) bool {
+		if e.limit != limit || e.group != group {
+			return false
 		}
-		if rows.Len() > 0 {
-			fmt.Fprintf(&b, "\n## %s\n\n| what happens | to avoid it | test |\n|---|---|---|\n%s", section.title, &rows)
-		}
+		fmt.Fprintf(&rows, "| %s | %s | [test](../%s %q) |\n", e.what, e.avoid, e.dir, e.test)
+		return true
+	})
+	if rows.Len() == 0 {
+		return ""
 	}
-	return b.String()
+	return "| what happens | to avoid it | |\n|---|---|---|\n" + rows.String()
 }
 
-// readme returns the README with a line for each issue.
-func readme(t *testing.T, all []issue) string {
-	old, err := os.ReadFile(readmePath)
-	before, rest, _ := strings.Cut(string(old), listStart)
-	_, after, found := strings.Cut(rest, listEnd)
-	if !found {
-		t.Fatalf("the README has no place for the known issues (%v)", err)
-	}
-	var b strings.Builder
-	for _, section := range sections {
-		var lines []string
-		for _, i := range all {
-			if i.severity == section.severity {
-				lines = append(lines, "- "+i.what+"\n")
-			}
-		}
-		if len(lines) > 0 {
-			fmt.Fprintf(&b, "<details><summary>%s (%d)</summary>\n\n%s\n</details>\n", section.title, len(lines), strings.Join(lines, ""))
+func knownIssues(all *[]entry) string {
+	page := "# Known issues\n\nThese bugs are open. Each has a test that is expected to fail, and `make known-bugs` runs those.\n" +
+		"What lies outside the promises is in the [guarantees](guarantees.md#limits).\n\n" +
+		"<!-- Written by `go test ./knownbugs -update`, from the comments of the tests. -->\n"
+	for _, severity := range severities {
+		if table := take(all, false, severity.name); table != "" {
+			page += fmt.Sprintf("\n## %s\n\n%s", severity.title, table)
 		}
 	}
-	return before + listStart + b.String() + listEnd + after
+	return page
 }
 
-func TestThePageListsEveryKnownBug(t *testing.T) {
-	all := issues(t)
+func guarantees(t *testing.T, all *[]entry) string {
+	old, err := os.ReadFile(guaranteesPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return place.ReplaceAllStringFunc(string(old), func(part string) string {
+		m := place.FindStringSubmatch(part)
+		return m[1] + "\n" + take(all, true, m[2]) + "\n" + m[3]
+	})
+}
+
+func TestThePagesListEveryKnownBugAndLimit(t *testing.T) {
+	all := entries(t)
+	pages := map[string]string{issuesPath: knownIssues(&all), guaranteesPath: guarantees(t, &all)}
+	for _, e := range all {
+		t.Errorf("%s: no page has a place for %q", e.test, e.group)
+	}
 	if testing.Short() {
-		return // Branches that are merged side by side would conflict in the page, so only CI compares it.
+		return // Branches that are merged side by side would conflict in the pages, so only CI compares them.
 	}
-	for path, want := range map[string]string{pagePath: page(all), readmePath: readme(t, all)} {
+	for path, want := range pages {
 		if *update {
 			if err := os.WriteFile(path, []byte(want), 0o644); err != nil {
 				t.Fatal(err)

@@ -11,18 +11,18 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Known issue (harm): With `f` liars, one more auditor whose disk was rolled back unnoticed can give an epoch two roots, or lose an acknowledged report.
-func TestKnownBugFLiarsAndAnUnnoticedOldDiskCanBreakPromise1Or2(t *testing.T) {
+// Limit (faults): With `f` liars, one more auditor whose disk was rolled back unnoticed can give an epoch two roots, or lose an acknowledged report.
+func TestLimitFLiarsAndAnUnnoticedOldDiskCanBreakPromise1Or2(t *testing.T) {
 	if out := search(t, "-DLIARS=1 -DROUNDS=2 -DLOSS"); !strings.Contains(out, "assertion violated") {
 		t.Fatalf("the model finds no such run, so docs/guarantees.md is out of date:\n%s", out)
 	}
 	t.Skip("the model finds such a run")
 }
 
-// See journal/bug-forgotten-acknowledgement.md.
+// See journal/bugs/auditors/forgotten-acknowledgement.md.
 //
-// Known issue (harm): With `f` liars, one of them can get its own acknowledged report left out, if one more auditor has lost its record of it and knows of the loss.
-func TestKnownBugFLiarsAndANoticedOldDiskCanLoseALiarsOwnReport(t *testing.T) {
+// Limit (faults): With `f` liars, one of them can get its own acknowledged report left out, if one more auditor has lost its record of it and knows of the loss.
+func TestLimitFLiarsAndANoticedOldDiskCanLoseALiarsOwnReport(t *testing.T) {
 	out := search(t, "-DLIARS=1 -DROUNDS=1 -DLOSS -DNOTICED -DPACED -DLYING_AUTHOR")
 	knownbug.Expect(t, strings.Contains(out, "assertion violated"), "the model finds such a run")
 }

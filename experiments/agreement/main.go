@@ -1,5 +1,5 @@
 // Command agreement times the product's agreement, over its own transport and
-// record log, on the schedule that ../cometbft follows (journal/cometbft.md).
+// record log, on the schedule that ../cometbft follows (journal/decisions/cometbft.md).
 //
 //	go run ./agreement -auditors 31 [-differ]
 package main

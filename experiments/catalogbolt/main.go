@@ -1,5 +1,5 @@
 // Command catalogbolt stores a generated catalog in bbolt, the rival to the
-// catalog's own packs (journal/catalog-storage.md). It leaves out hashing and
+// catalog's own packs (journal/decisions/catalog-storage.md). It leaves out hashing and
 // old versions, so its figures flatter the rival.
 //
 //	go run ./catalogbolt -items 12000000 -dir /var/tmp

@@ -1,5 +1,5 @@
 // Command cometbft times embedded CometBFT on the schedule that ../agreement
-// follows (journal/cometbft.md). It is a module of its own for the weight of
+// follows (journal/decisions/cometbft.md). It is a module of its own for the weight of
 // its dependencies.
 //
 //	go run -C cometbft . -auditors 31

@@ -1,5 +1,5 @@
 // Dealing compares ways to choose which copies the auditors read. It is a model of one provider
-// with one run from each of 300 auditors, of whom 99 lie. See journal/dealing-copies.md.
+// with one run from each of 300 auditors, of whom 99 lie. See journal/decisions/dealing-copies.md.
 package main
 
 import (

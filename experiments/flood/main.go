@@ -1,5 +1,5 @@
 // Flood asks auditors for one proof over and over, on many connections. It is
-// the load under which journal/client-floods.md measures the verdict wait.
+// the load under which journal/decisions/client-floods.md measures the verdict wait.
 //
 //	go run ./flood -for 1m http://127.0.0.1:7401/v1/epochs/1/proof?provider=0
 package main

@@ -1,6 +1,6 @@
 // Command gossip spreads one slot's observations among auditors on real
 // sockets, as batches or as single signed records, at rising sizes until a
-// slot's worth takes longer than a slot (journal/batches-or-gossip.md).
+// slot's worth takes longer than a slot (journal/decisions/batches-or-gossip.md).
 //
 //	go run ./gossip -way batches|flood|direct -auditors 31
 package main

@@ -1,6 +1,6 @@
 // Command growth measures what one auditor pays for an epoch's outcomes, as the
 // roster and the observations grow: their bytes, opening them, holding them and
-// scoring them (journal/growth.md). Outcomes are generated, and batches carry
+// scoring them (journal/runs/growth.md). Outcomes are generated, and batches carry
 // no jobs or claims.
 //
 //	go run ./growth -meshes 30,100,300,1000,300x10

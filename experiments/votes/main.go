@@ -1,5 +1,5 @@
 // Command votes compares ways to count the three votes that close an epoch:
-// prevote, precommit and root signature (journal/votes.md).
+// prevote, precommit and root signature (journal/decisions/votes.md).
 //
 // Time is virtual. Signatures are really made and checked, and the time
 // that takes is charged to the auditor's own core, with a fixed cost for each

@@ -1,5 +1,5 @@
 // Package waitingrounds is the design for agreement that lost the race in
-// journal/spread-then-vote.md. It differs from internal/agree in that nobody
+// journal/decisions/spread-then-vote.md. It differs from internal/agree in that nobody
 // votes for a value before fetching it, so each round waits for its winner's.
 //
 //	go test ./waitingrounds -run '^$' -bench Delay -benchtime 200x

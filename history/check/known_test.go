@@ -6,7 +6,7 @@ import (
 	"github.com/auditmesh/auditmesh/history/format"
 )
 
-// See journal/scenario-runs.md. The checker shares no code with the product, so this does without knownbug.Expect.
+// See journal/runs/scenario-runs.md. The checker shares no code with the product, so this does without knownbug.Expect.
 //
 // Known issue (delay): The history checker can report `clients-right` as broken for a right `get`, if a failed holder wins the race against
 // a passing one that is suspended and stalls. `drops-in-split.yaml` then fails.

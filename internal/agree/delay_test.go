@@ -409,10 +409,10 @@ func TestRoundsThatLiarsWinCostLittle(t *testing.T) {
 	}
 }
 
-// Every message is timely, and the one liar of four wins six lotteries in a row. See journal/limit-waits-for-a-verdict.md.
+// Every message is timely, and the one liar of four wins six lotteries in a row. See journal/limits/waits-for-a-verdict.md.
 //
-// Known issue (delay): A verdict's delay has no bound. Liars can fail every round whose lottery they win, which is up to one in three.
-func TestKnownBugALiarFailsAsManyRoundsAsItWinsInARow(t *testing.T) {
+// Limit (delay): A verdict's delay has no bound. Liars can fail every round whose lottery they win, which is up to one in three.
+func TestLimitALiarFailsAsManyRoundsAsItWinsInARow(t *testing.T) {
 	const auditors, seed = 4, 2346
 	w := sieges[slices.IndexFunc(sieges, func(s siege) bool { return s.name == "seesaw" })].mount(t, seed, auditors)
 	took := w.finish(time.Minute)

@@ -89,7 +89,7 @@ func TestARestoreThatRewritesNoUnchangedFileOrTimeIsNoticed(t *testing.T) {
 	}
 }
 
-// A release without stamps deletes the hidden files and signs. The restore then takes its records away. See journal/bug-restore-by-checksum.md.
+// A release without stamps deletes the hidden files and signs. The restore then takes its records away. See journal/bugs/providers/restore-by-checksum.md.
 //
 // Known issue (harm): If an earlier release ran last in an auditor's folder, a restore with `rsync -r --checksum` goes unnoticed if the backup is recent,
 // and was made under that release or without hidden files. A quorum of such auditors can sign an epoch again.

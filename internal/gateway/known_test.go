@@ -10,7 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// See journal/limit-resume-elsewhere.md.
+// See journal/limits/resume-elsewhere.md.
 //
 // Known issue (harm): A download that is resumed with no `If-Match` or `If-Range` can join two versions of a replaced
 // file, if the gateway has no record of its start. That is so if another gateway or another program began it.
@@ -24,7 +24,7 @@ func TestKnownBugADownloadThatAnotherGatewayBeganIsResumedIntoANewVersion(t *tes
 	knownbug.Expect(t, got.Code == http.StatusPartialContent, "the other gateway answers with %d", got.Code)
 }
 
-// See journal/bug-pieces-join-versions.md.
+// See journal/bugs/gateway/pieces-join-versions.md.
 //
 // Known issue (harm): A whole download can be resumed into a new version if it broke at the very byte where a
 // piece of that version ends, which the same program has read at the same address.
@@ -40,7 +40,7 @@ func TestKnownBugADownloadThatBrokeWhereAPieceEndsIsTakenForALastPiece(t *testin
 	knownbug.Expect(t, got.Code == http.StatusPartialContent, "the rest of the first download gets %d", got.Code)
 }
 
-// The proxy here does what nginx does. See journal/bug-ranges-behind-nginx.md.
+// The proxy here does what nginx does. See journal/bugs/gateway/ranges-behind-nginx.md.
 //
 // Known issue (harm): Behind a proxy that hides ranges from the gateway, as nginx does with `proxy_cache`,
 // `wget -c` can join two versions of a replaced file.

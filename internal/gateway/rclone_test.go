@@ -17,7 +17,7 @@ func TestRcloneDeletesNothingWhenTheGatewayFallsIntoDoubt(t *testing.T) {
 	}
 }
 
-// See journal/limit-rclone-without-answer.md.
+// See journal/limits/rclone-without-answer.md.
 //
 // Known issue (harm): `rclone sync` with its `http` backend deletes your copy of a file if the gateway stops or cannot
 // be reached just after the listing, and exits with 0. It does so with any web server.

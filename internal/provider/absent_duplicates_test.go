@@ -73,7 +73,7 @@ func TestAFolderThatWasRenamedAndHashedAgainIsNotAwaited(t *testing.T) {
 	d.settlesAs("deleted", data, "lost")
 }
 
-// The daemon looks for a duplicate's folder only in the one above it. See journal/bug-moved-duplicate-passes-for-deleted.md.
+// The daemon looks for a duplicate's folder only in the one above it. See journal/bugs/providers/moved-duplicate-passes-for-deleted.md.
 //
 // Known issue (harm): If the folder of a hashed duplicate is moved into another folder and not hashed again, the daemon takes it
 // for deleted. Once the linked file is deleted too, it admits the copy as lost, though the bytes are still on the disk.

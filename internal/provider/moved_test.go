@@ -18,7 +18,7 @@ func TestDataThatMovedToAnotherDiskIsAdmittedLostWhenDeleted(t *testing.T) {
 }
 
 // The daemon has the same inputs as in TestACopyOnAnAbsentDiskIsNotLostWithADuplicateThatWasHashedLater.
-// See journal/limit-disks-that-look-alike.md.
+// See journal/limits/disks-that-look-alike.md.
 //
 // Known issue (harm): After hashed data has moved to another disk and been hashed again, a file that is deleted is only
 // unavailable if the old disk was taken out, or the old folder was last hashed by an earlier release or on macOS.

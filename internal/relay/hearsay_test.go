@@ -45,12 +45,12 @@ func TestWhatAllRelaysSayOfACopyIsHearsay(t *testing.T) {
 	}
 }
 
-// See journal/limit-relays-fail-a-provider.md.
+// See journal/limits/relays-fail-a-provider.md.
 //
-// Known issue (harm): All of a provider's relays together can fail it, and make its intact copies unavailable. Any one
+// Limit (way): All of a provider's relays together can fail it, and make its intact copies unavailable. Any one
 // of them sees readers' addresses and jobs' output.
 // To avoid it: Use relays of different owners, or open a port.
-func TestKnownBugAllRelaysTogetherCanFailAProvider(t *testing.T) {
+func TestLimitAllRelaysTogetherCanFailAProvider(t *testing.T) {
 	err := readDeniedBy(t, 2)
 	knownbug.Expect(t, err != nil, "a challenge of an intact copy gives %v", err)
 }

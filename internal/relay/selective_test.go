@@ -49,12 +49,12 @@ func TestARelayThatForwardsOnlyHealthChecksIsReplaced(t *testing.T) {
 	}
 }
 
-// See journal/limit-selective-relay.md.
+// See journal/limits/selective-relay.md.
 //
-// Known issue (delay): A daemon never replaces a relay that tells the daemon's own reads from others', and forwards only those.
+// Limit (delay): A daemon never replaces a relay that tells the daemon's own reads from others', and forwards only those.
 // That leaves the provider one way fewer.
 // To avoid it: Name other relays with `--relay`.
-func TestKnownBugARelayThatForwardsOnlyTheDaemonsOwnReadsIsKept(t *testing.T) {
+func TestLimitARelayThatForwardsOnlyTheDaemonsOwnReadsIsKept(t *testing.T) {
 	readers := content.ID(randomBytes(5)).String()
 	kept := keepsRelay(t, 20, func(r *http.Request) bool { return !strings.Contains(r.URL.Path, readers) })
 	knownbug.Expect(t, kept, "the daemon lists it after twice its patience")

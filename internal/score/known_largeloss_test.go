@@ -10,9 +10,9 @@ import (
 
 // Nobody knows which copies were on the lost disk.
 //
-// Known issue (delay): A large loss makes all intact copies at that provider suspect too, until votes have marked the
+// Limit (delay): A large loss makes all intact copies at that provider suspect too, until votes have marked the
 // lost ones. Clients try them last, and the archive does not count on them.
-func TestKnownBugALargeLossMakesIntactCopiesSuspect(t *testing.T) {
+func TestLimitALargeLossMakesIntactCopiesSuspect(t *testing.T) {
 	items := catalogtest.Items(200, 1, 1)
 	m := publishtest.New(t, catalogtest.New(t, 4, catalogtest.Providers(1), items))
 	m.Close(publishtest.Epoch{Confirmed: claimsOfLoss(items[:8]), Open: claimsOfLoss(items[8:9])})

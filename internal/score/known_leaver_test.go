@@ -17,7 +17,7 @@ func TestKnownBugALeaverAccusedByAllInItsLastEpochLosesHeldPay(t *testing.T) {
 		"it gets %v of %v after a late return, and %v of %v after a restart", late, lateWant, restarted, restartedWant)
 }
 
-// See journal/bug-leaver-loses-its-flag.md.
+// See journal/bugs/providers/leaver-loses-its-flag.md.
 //
 // Known issue (harm): A provider that leaves while it is unproven, because at most `f` auditors can ask it, loses its held pay
 // if it passes its last epoch with a failed read at every auditor.

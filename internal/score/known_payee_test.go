@@ -35,7 +35,7 @@ func payOfANewPayee(t *testing.T, counted bool) reward.Amount {
 	return payout.Payments[slices.IndexFunc(payout.Payments, func(to reward.Payment) bool { return to.Payee == p.Payee })].Amount
 }
 
-// See journal/limit-stolen-provider-key.md.
+// See journal/limits/stolen-provider-key.md.
 //
 // Known issue (harm): A thief who has a provider's key and names a new payee also gets the pay for earlier jobs, if their
 // records are counted after that payee is listed.

@@ -7,12 +7,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Auditors read over IPv4 only. See journal/limit-own-trouble.md.
+// Auditors read over IPv4 only. See journal/limits/own-trouble.md.
 //
-// Known issue (harm): A sound provider whose name has only IPv6 fails at every auditor. The archive refuses such a
+// Limit (way): A sound provider whose name has only IPv6 fails at every auditor. The archive refuses such a
 // name, so this takes one that lost its IPv4 address later, or that the archive could not look up.
 // To avoid it: Give the name an IPv4 address.
-func TestKnownBugASoundProviderWhoseNameHasOnlyIPv6Fails(t *testing.T) {
+func TestLimitASoundProviderWhoseNameHasOnlyIPv6Fails(t *testing.T) {
 	var outcome mesh.Outcome
 	var err error
 	onMachine(t, map[string][]string{"six.invalid": {someV6}, "four.invalid": {someV4}}, func(m *machine) {

@@ -6,7 +6,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// See journal/bug-private-names-need-public-dns.md.
+// See journal/bugs/names/private-names-need-public-dns.md.
 //
 // Known issue (harm): While a resolver that once had the public DNS lacks it, private names are judged only once two or
 // more private domains, and all that there are, have answered, or if one holds most providers. Until then a dead provider is only unverified.

@@ -37,7 +37,7 @@ const (
 // tested at the best level that has ever passed, unless private names prove to work without it.
 //
 // A resolver can also lose its private domains and keep the public DNS. So where those hold
-// most providers, one of them must answer too. See journal/bug-private-zone.md.
+// most providers, one of them must answer too. See journal/bugs/auditing/private-zone.md.
 type ResolverTest struct {
 	mu      sync.Mutex
 	learned map[string]*learned // by zone

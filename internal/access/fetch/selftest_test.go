@@ -242,7 +242,7 @@ func TestAResolverThatLosesItsUpstreamFailsNoPrivateName(t *testing.T) {
 }
 
 // Every lookup meets what it would in a closed network of containers where p0 has died.
-// See journal/bug-private-zone.md.
+// See journal/bugs/auditing/private-zone.md.
 //
 // Known issue (harm): A resolver that loses only some private names looks like the death of their providers, which fail if most auditors share it.
 // That takes domains with at most half of the providers each, while another answers or most providers need none, or a resolver that has not answered for public names since the auditor started.
@@ -290,7 +290,7 @@ func TestLosingAllPrivateDomainsFailsNobodyIfTheyHoldMostProviders(t *testing.T)
 }
 
 // Every lookup meets what it would if the provider were sound and the auditor's resolver broken.
-// See journal/bug-private-zone.md.
+// See journal/bugs/auditing/private-zone.md.
 //
 // Known issue (harm): If a provider's machine is the only name server of a private domain that holds most providers, of the auditors' search domain, or of all that their resolvers know,
 // its outages look like a broken resolver. It does not fail, but stays unverified and then becomes unproven.

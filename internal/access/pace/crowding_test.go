@@ -318,7 +318,7 @@ func TestOnlyLossesLeaveASinglePlace(t *testing.T) {
 	}
 }
 
-// See journal/bug-short-queue-stalls-tunnels.md.
+// See journal/bugs/relays/short-queue-stalls-tunnels.md.
 //
 // Known issue (harm): On a line of about 350 kbit/s whose router queues only three or four packets, downloads lose so many that a relay's
 // tunnel can stall. A sound provider then fails that epoch.
@@ -364,12 +364,12 @@ func TestLossesAtOneReadersEndDoNotHoldOthersBack(t *testing.T) {
 	}
 }
 
-// See journal/bug-lossy-reader-slows-all.md.
+// See journal/bugs/providers/lossy-reader-slows-all.md.
 //
-// Known issue (delay): While one reader's own line loses many packets, each new connection to that daemon waits for that reader's turn.
+// Limit (delay): While one reader's own line loses many packets, each new connection to that daemon waits for that reader's turn.
 // A download can take about three seconds longer.
 // To avoid it: Nothing is needed, since readers also try other holders.
-func TestKnownBugANewConnectionWaitsForALossyReadersTurn(t *testing.T) {
+func TestLimitANewConnectionWaitsForALossyReadersTurn(t *testing.T) {
 	took := besideALossyReader(t, 0, 15_000)
 	knownbug.Expect(t, took > 20*time.Millisecond, "15 kB took %v", took)
 }

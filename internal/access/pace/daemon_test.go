@@ -106,12 +106,12 @@ func TestAFloodOfShortReadsLeavesTheUplinkToChallenges(t *testing.T) {
 	}
 }
 
-// See journal/limit-floods-of-short-reads.md.
+// See journal/limits/floods-of-short-reads.md.
 //
-// Known issue (harm): A flood of short reads from many addresses, or through a proxy that names no reader, can fail a sound
+// Limit (flood): A flood of short reads from many addresses, or through a proxy that names no reader, can fail a sound
 // provider on a slow line or disk.
 // To avoid it: Block it at the firewall. Have a proxy set `X-Forwarded-For`.
-func TestKnownBugAFloodFromManyAddressesFillsTheUplink(t *testing.T) {
+func TestLimitAFloodFromManyAddressesFillsTheUplink(t *testing.T) {
 	_, slowest := flood(t, shortReader("", batch.MaxChunks, false), roster)
 	knownbug.Expect(t, slowest > fetch.DefaultTimeout, "a challenge took %v", slowest)
 }

@@ -37,7 +37,7 @@ func TestARosterVouchesByMoreThanFSignersBesideKeysThatAreProved(t *testing.T) {
 	}
 }
 
-// By today's roster, all of those founders could be lying. See journal/bug-gap-hides-tied-history.md.
+// By today's roster, all of those founders could be lying. See journal/bugs/auditors/gap-hides-tied-history.md.
 //
 // Known issue (harm): Once about half of the roster has been replaced, or it has doubled, the verdicts from before
 // are refused if no server has every head since.

@@ -8,11 +8,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// See journal/eased-tests.md for why the client waits.
+// See journal/runs/eased-tests.md for why the client waits.
 //
-// Known issue (delay): If one auditor answers and all the others hang, a client takes about 10 s to accept its
+// Limit (delay): If one auditor answers and all the others hang, a client takes about 10 s to accept its
 // up-to-date verdict.
-func TestKnownBugOneAnswerAmongSilentAuditorsTakesOverTwoSeconds(t *testing.T) {
+func TestLimitOneAnswerAmongSilentAuditorsTakesOverTwoSeconds(t *testing.T) {
 	h := newHistory(7, 40)
 	var took time.Duration
 	bubble.Test(t, func(t *testing.T) {

@@ -226,12 +226,12 @@ func TestAVerySlowClockFreezesNoAdoption(t *testing.T) {
 	}
 }
 
-// See journal/limit-late-seals.md.
+// See journal/limits/late-seals.md.
 //
-// Known issue (delay): An auditor whose line holds its seals up for over 10 s, or a quarter of a short epoch, counts as
+// Limit (delay): An auditor whose line holds its seals up for over 10 s, or a quarter of a short epoch, counts as
 // down for adopting a change. With `f` others that name none, changes wait, and `status` says so.
 // To avoid it: Put its line right.
-func TestKnownBugASealThatIsAlwaysTooLateFreezesAdoption(t *testing.T) {
+func TestLimitASealThatIsAlwaysTooLateFreezesAdoption(t *testing.T) {
 	w := holding(t, 4, 0, 7, 7, 7)
 	w.tamper = func(from, to *node, p Packet) exchange.Message {
 		if from.id == 3 && p.Message.Kind() == exchange.KindSealed {

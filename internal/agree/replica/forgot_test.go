@@ -121,7 +121,7 @@ func TestACertificateEndsTheWaitForSeals(t *testing.T) {
 	}
 }
 
-// The receipt is signed by the author, a liar and an auditor that is then put back from a backup. See journal/limit-unnoticed-old-disk.md.
+// The receipt is signed by the author, a liar and an auditor that is then put back from a backup. See journal/limits/unnoticed-old-disk.md.
 //
 // Known issue (harm): An auditor whose folder was put back from a backup seals without the reports that it has acknowledged since, unless a peer shows it the loss.
 // Together with `f` liars, it can get such a report left out of the verdict.

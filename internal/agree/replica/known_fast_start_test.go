@@ -7,11 +7,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// See journal/bug-parked-batches-and-wrong-clocks.md.
+// See journal/bugs/auditors/parked-batches-and-wrong-clocks.md.
 //
-// Known issue (harm): An auditor that starts cut off, under a fast clock, can run the slots of two epochs early. If it is then
+// Limit (faults): An auditor that starts cut off, under a fast clock, can run the slots of two epochs early. If it is then
 // down until their time, those old reads count. It counts towards `f` for those epochs.
-func TestKnownBugReadsOfAFastClockCountInTheEpochsThatWereOpenAtTheStart(t *testing.T) {
+func TestLimitReadsOfAFastClockCountInTheEpochsThatWereOpenAtTheStart(t *testing.T) {
 	w := newWorld(t, 4, 2)
 	n := w.nodes[0]
 	n.skew, n.side, n.mute = 2*epochLength, 1, true

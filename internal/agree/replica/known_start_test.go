@@ -7,12 +7,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// See journal/limit-clocks-ahead-from-the-start.md.
+// See journal/limits/clocks-ahead-from-the-start.md.
 //
-// Known issue (harm): If a quorum of clocks are ahead by under three epochs, and more than `f` auditors reboot under
+// Limit (faults): If a quorum of clocks are ahead by under three epochs, and more than `f` auditors reboot under
 // them, or restart off Linux, the epochs that they pass become final early. No verdict is then due until real time catches up.
 // To avoid it: Use several sources of time, and reboot no auditor under a wrong clock.
-func TestKnownBugClocksThatAreALittleAheadAtAStartEndEpochsEarly(t *testing.T) {
+func TestLimitClocksThatAreALittleAheadAtAStartEndEpochsEarly(t *testing.T) {
 	w := newWorld(t, 4, 1).startAll()
 	w.expectFinal(1, w.cutoff(1)+3*time.Second)
 	w.crashAll()

@@ -230,11 +230,11 @@ func TestAMarkedAuditorThatHasRecoveredAnswersAnEarlierRelease(t *testing.T) {
 	}
 }
 
-// See journal/limit-mark-outlasts-earlier-release.md.
+// See journal/limits/mark-outlasts-earlier-release.md.
 //
-// Known issue (delay): A marked folder stays marked while an earlier release runs in it. If a quorum of them are later upgraded within two epochs, the mesh waits for `archive vouch`.
+// Limit (delay): A marked folder stays marked while an earlier release runs in it. If a quorum of them are later upgraded within two epochs, the mesh waits for `archive vouch`.
 // To avoid it: Run `archive vouch` in place of going back to the earlier release.
-func TestKnownBugAMarkOutlastsARunOfAnEarlierRelease(t *testing.T) {
+func TestLimitAMarkOutlastsARunOfAnEarlierRelease(t *testing.T) {
 	w := stampedAfterOne(t, 4)
 	w.expectFinal(4, w.cutoff(4)+3*time.Second)
 	for _, n := range w.nodes {
@@ -242,9 +242,9 @@ func TestKnownBugAMarkOutlastsARunOfAnEarlierRelease(t *testing.T) {
 		w.restart(n)
 	}
 	if w.runUntil(w.cutoff(6)); w.nodes[0].base.Epoch > 4 {
-		t.Fatal("the bug is gone: make this an ordinary test")
+		t.Fatal("the limit is gone: make this an ordinary test")
 	}
-	t.Skip("known bug: the mesh waits for a person's word")
+	t.Skip("the mesh waits for a person's word")
 }
 
 func TestFoldersThatWereCopiedNeedNoWordWhileEnoughOthersWereNot(t *testing.T) {

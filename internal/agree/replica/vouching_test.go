@@ -94,12 +94,12 @@ func TestAfterALongOutageOrWithEmptyFoldersNothingIsSignedUntilTheArchivesWord(t
 	}
 }
 
-// See journal/limit-waits-for-a-verdict.md.
+// See journal/limits/waits-for-a-verdict.md.
 //
-// Known issue (delay): After most auditors were down for over two epochs, a connected quorum makes no verdict until the archive's key gives its word.
+// Limit (keys): After most auditors were down for over two epochs, a connected quorum makes no verdict until the archive's key gives its word.
 // If that key is lost, the mesh must be founded anew.
 // To avoid it: Keep a copy of the archive's key.
-func TestKnownBugAfterALongOutageAMeshWithoutTheArchivesKeyStaysStopped(t *testing.T) {
+func TestLimitAfterALongOutageAMeshWithoutTheArchivesKeyStaysStopped(t *testing.T) {
 	w := stoppedAfterOne(t)
 	w.runUntil(w.cutoff(4))
 	w.startAll().runUntil(w.cutoff(24))

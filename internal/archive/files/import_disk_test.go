@@ -183,7 +183,7 @@ func TestAFolderOnSSHFSIsKnownByTheTimeOfTheOneAbove(t *testing.T) {
 	}
 }
 
-// See journal/limit-shares-that-look-alike.md.
+// See journal/limits/shares-that-look-alike.md.
 //
 // Known issue (harm): `import` takes another network or FUSE mount of the same source for the one that was at its mount point, if it has a file at every path of the first.
 // So it does if an inner folder is imported, and that has the same inode on both (on sshfs, a parent with the same time), or was last imported by an earlier release. Off Linux that holds for any two disks.

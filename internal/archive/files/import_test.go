@@ -100,7 +100,7 @@ func TestAFileThatIsWrittenToWhileItIsReadIsNotListed(t *testing.T) {
 	wantError(t, files.HashFile(ctx, &names.File{Path: path, Size: 3}), "changed while it was read")
 }
 
-// A record says that its file was searched, but not for which formats. See journal/bug-key-in-lz4-and-7z.md.
+// A record says that its file was searched, but not for which formats. See journal/bugs/keys/key-in-lz4-and-7z.md.
 //
 // Known issue (harm): `import` does not report a secret key in an unchanged `.7z` or `.lz4` file that an earlier release imported, and may have published.
 // To avoid it: `touch` such files, and import them again.

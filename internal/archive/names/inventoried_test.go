@@ -49,7 +49,7 @@ func importedByTheThirdRelease(t *testing.T) (*archivetest.Fixture, catalog.Item
 	return f, it
 }
 
-// Such an inventory's change is the same as one of place. See journal/bug-unmarked-inventory.md.
+// Such an inventory's change is the same as one of place. See journal/bugs/names/unmarked-inventory.md.
 func TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed(t *testing.T) {
 	t.Parallel()
 	for _, importsAgain := range []bool{false, true} {

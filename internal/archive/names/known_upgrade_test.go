@@ -10,12 +10,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Nothing shows whether the newer manifest dropped the name, or descends from a copy that never had it. See journal/limit-old-manifests.md.
+// Nothing shows whether the newer manifest dropped the name, or descends from a copy that never had it. See journal/limits/old-manifests.md.
 //
-// Known issue (harm): A name that was dropped from a manifest of version 1 or 2 can come back if an older copy of that manifest is merged.
+// Limit (earlier): A name that was dropped from a manifest of version 1 or 2 can come back if an older copy of that manifest is merged.
 // That takes a link, a folder or a file whose bytes have another name, which the first release imported, or of whose import no name is left.
 // To avoid it: Drop it again.
-func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T) {
+func TestLimitABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	kept := archivetest.FileLine("/kept", 1, `"mode":33188`)
@@ -26,20 +26,20 @@ func TestKnownBugABackupBringsBackANameThatAnEarlierReleaseDropped(t *testing.T)
 	knownbug.Expect(t, err == nil, "the name is back")
 }
 
-// Known issue (harm): If a folder in a manifest of version 1 or 2 becomes a link before it is imported again,
+// Limit (earlier): If a folder in a manifest of version 1 or 2 becomes a link before it is imported again,
 // `restore` of that path gives its old files. That takes one that was first imported without the folder above it.
 // To avoid it: Run `import` once after upgrading.
-func TestKnownBugAFolderThatVersion2ImportedByItselfKeepsItsOldFilesOnceItIsALink(t *testing.T) {
+func TestLimitAFolderThatVersion2ImportedByItselfKeepsItsOldFilesOnceItIsALink(t *testing.T) {
 	t.Parallel()
 	got := folderThatBecomesALink(t, false, "cur")
 	knownbug.Expect(t, got != "/cur", "the tree is %q", got)
 }
 
-// See journal/bug-given-up-head-leaves-no-doubt.md.
+// See journal/bugs/names/given-up-head-leaves-no-doubt.md.
 //
-// Known issue (harm): If an earlier release gave up lost names, `restore` gives old or too few files and exits with 0.
+// Limit (earlier): If an earlier release gave up lost names, `restore` gives old or too few files and exits with 0.
 // To avoid it: Import those folders again.
-func TestKnownBugNamesThatAnEarlierReleaseGaveUpLeaveNoDoubt(t *testing.T) {
+func TestLimitNamesThatAnEarlierReleaseGaveUpLeaveNoDoubt(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.Write("first", []byte("first"))

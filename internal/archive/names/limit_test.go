@@ -10,10 +10,10 @@ import (
 )
 
 // The encrypted names are public, so whoever copied them before a rotation has them whatever is deleted after it.
-// See journal/limit-names-under-a-retired-key.md.
+// See journal/limits/names-under-a-retired-key.md.
 //
-// Known issue (harm): A retired or stolen key of the archive still opens the names that were stored under it, dropped ones included.
-func TestKnownBugARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
+// Limit (keys): A retired or stolen key of the archive still opens the names that were stored under it, dropped ones included.
+func TestLimitARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(1)

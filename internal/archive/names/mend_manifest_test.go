@@ -164,12 +164,12 @@ func TestADamagedLineOfAnOldManifestIsLeftOutIfTheMeshHasItSound(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/limit-old-manifests.md.
+// This test is expected to fail, and is skipped when it does. See journal/limits/old-manifests.md.
 //
-// Known issue (harm): The manifest of an earlier release has no checksums. If it is damaged before its conversion, and a damaged line still decodes, only a copy
+// Limit (earlier): The manifest of an earlier release has no checksums. If it is damaged before its conversion, and a damaged line still decodes, only a copy
 // of that line in the mesh can show it. Without one, a path can appear that was never imported, or have another file's contents.
 // To avoid it: If a command says that the manifest is damaged, run `recover` into a new folder, and repeat the imports since the last `place`.
-func TestKnownBugADamagedLineThatOnlyAnOldManifestHasBecomesAName(t *testing.T) {
+func TestLimitADamagedLineThatOnlyAnOldManifestHasBecomesAName(t *testing.T) {
 	t.Parallel()
 	f, manifest := ofLastRelease(t, "1", "2", "3-unstored", "4")
 	f.UseManifest(bytes.Replace(manifest, []byte(`/3-unstored"`), []byte(`/s"`), 1))
@@ -177,5 +177,5 @@ func TestKnownBugADamagedLineThatOnlyAnOldManifestHasBecomesAName(t *testing.T) 
 	if got := f.Names(); got != "1 2 4 s" {
 		t.Fatalf("the known bug did not show: the names are %q", got)
 	}
-	t.Skip("known bug: the path s was never imported")
+	t.Skip("the path s was never imported")
 }

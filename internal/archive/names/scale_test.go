@@ -60,7 +60,7 @@ func fillWithNames(f *archivetest.Fixture, count int) {
 	}}))
 }
 
-// With -v and -names 12000000 it gives the figures of journal/snapshots.md.
+// With -v and -names 12000000 it gives the figures of journal/decisions/snapshots.md.
 func TestAnEditOfOneNameCostsLittleInALargeArchive(t *testing.T) {
 	f, ctx := archivetest.NewFixture(t, 2), t.Context()
 	timed := func(what string, work func()) {

@@ -145,7 +145,7 @@ func TestABackupOfALostHeadBringsBackItsFoldersNumbers(t *testing.T) {
 	}
 }
 
-// See journal/bug-lost-head-forgets-folder-copies.md.
+// See journal/bugs/names/lost-head-forgets-folder-copies.md.
 //
 // Known issue (harm): If a head of the names is given up and no backup has it, the numbers of copies that it gave to folders are lost, and trimming goes by the older ones. `drop` warns of that.
 // To avoid it: Run `place --copies N --folder` again after giving up a head.

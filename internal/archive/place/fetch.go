@@ -20,7 +20,7 @@ const (
 	// An item of up to tinyItem bytes that the archive has at hand costs less to upload than to assign.
 	tinyItem = 16 << 10
 	// An item of over largeItem bytes is fetched from every holder that has time, so that it gets all their uplinks.
-	// One holder sends a smaller one within minutes, and more streams may delay challenges; see journal/repair-speed.md.
+	// One holder sends a smaller one within minutes, and more streams may delay challenges; see journal/decisions/repair-speed.md.
 	largeItem = 256 << 20
 	// maxStalls is how many targets may stall on an item before its holders are blamed, and the archive sends it.
 	maxStalls = 2

@@ -16,7 +16,7 @@ import (
 
 // A daemon's capacity leaves out the files that it has hashed and serves in place. The archive knows
 // those as the copies that an inventory brought, and that it has neither released nor rewritten since.
-// See journal/bug-capacity-moves-hashed-copies.md.
+// See journal/bugs/archive/capacity-moves-hashed-copies.md.
 
 // inPlaceFile is a cache, and so is each provider's list of such items. Without them the whole chain is read.
 const inPlaceFile = "in-place.json"

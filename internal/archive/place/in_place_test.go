@@ -61,7 +61,7 @@ func TestAHashedCopyTakesRoomOnceTheArchiveHasWrittenIt(t *testing.T) {
 	}
 }
 
-// The catalog does not show a rewrite. See journal/bug-rewritten-copies-never-shrink.md.
+// The catalog does not show a rewrite. See journal/bugs/archive/rewritten-copies-never-shrink.md.
 //
 // Known issue (delay): A lower capacity does not move a hashed copy that repair wrote anew under an earlier release, or before
 // the archive's folder was recovered. Nothing reports that.

@@ -10,7 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// See journal/bug-lost-head-forgets-folder-copies.md.
+// See journal/bugs/names/lost-head-forgets-folder-copies.md.
 //
 // Known issue (harm): A backup does not bring back the numbers of copies that a lost head gave to folders, if any folder has been given one since.
 // To avoid it: Run `place --copies N --folder` again after giving up a head.
@@ -23,7 +23,7 @@ func TestKnownBugALaterNumberHidesThoseOfALostHead(t *testing.T) {
 	knownbug.Expect(t, got[f.DataPath("work")] == 0, "the numbers are %v", got)
 }
 
-// See journal/bug-backup-mends-older-snapshots.md.
+// See journal/bugs/names/backup-mends-older-snapshots.md.
 //
 // Known issue (harm): After a head of the names is given up, new snapshots take the numbers of those that were lost with it.
 // A backup then brings back the files and their versions, but not those snapshots, and `restore --at` such a number can give another day's files.

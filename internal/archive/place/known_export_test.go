@@ -11,7 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// An export does not say which copies are hashed. See journal/bug-capacity-moves-hashed-copies.md.
+// An export does not say which copies are hashed. See journal/bugs/archive/capacity-moves-hashed-copies.md.
 //
 // Known issue (harm): After an archive has started again from an export, it counts hashed data against a capacity
 // that its provider sets. It moves those copies away, and the provider loses their pay.

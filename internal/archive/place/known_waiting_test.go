@@ -12,12 +12,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The unread names may raise a folder's number of copies. See journal/bug-planner-waits.md.
+// The unread names may raise a folder's number of copies. See journal/bugs/archive/planner-waits.md.
 //
-// Known issue (delay): While the catalog lists names that the service cannot read, it releases nothing, so moves and
+// Limit (delay): While the catalog lists names that the service cannot read, it releases nothing, so moves and
 // leavers wait. Its log and `repair status` say so.
 // To avoid it: Bring a holder of those names back.
-func TestKnownBugUnreadNamesKeepAMoveWaiting(t *testing.T) {
+func TestLimitUnreadNamesKeepAMoveWaiting(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	id := f.Write("deed", []byte("deed"))
@@ -47,10 +47,10 @@ func TestKnownBugUnreadNamesKeepAMoveWaiting(t *testing.T) {
 	knownbug.Expect(t, waited, "the move waits")
 }
 
-// Only the archive's own folder shows that a place is running. See journal/bug-service-uploads-beside-place.md.
+// Only the archive's own folder shows that a place is running. See journal/bugs/archive/service-uploads-beside-place.md.
 //
-// Known issue (delay): Two runs of `place`, or one and a service in another folder, repeat each other's uploads.
-func TestKnownBugTwoRunsOfPlaceRepeatEachOthersUploads(t *testing.T) {
+// Limit (delay): Two runs of `place`, or one and a service in another folder, repeat each other's uploads.
+func TestLimitTwoRunsOfPlaceRepeatEachOthersUploads(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	f.ImportFiles(1)
@@ -61,11 +61,11 @@ func TestKnownBugTwoRunsOfPlaceRepeatEachOthersUploads(t *testing.T) {
 	knownbug.Expect(t, first+second > 40_000, "they upload %d bytes for a copy of 40,000", first+second)
 }
 
-// The log of unlisted copies is in the folder of the run that made them. See journal/bug-planner-waits.md.
+// The log of unlisted copies is in the folder of the run that made them. See journal/bugs/archive/planner-waits.md.
 //
-// Known issue (delay): If the archive's folder is lost during a `place`, up to 10 minutes of its uploads lie unlisted and count
+// Limit (delay): If the archive's folder is lost during a `place`, up to 10 minutes of its uploads lie unlisted and count
 // against capacity. If a run in another folder chooses other providers, it can find no room until they prune.
-func TestKnownBugAPlaceKilledInAnotherFolderLeavesNoRoomForOtherChoices(t *testing.T) {
+func TestLimitAPlaceKilledInAnotherFolderLeavesNoRoomForOtherChoices(t *testing.T) {
 	t.Parallel()
 	placed := func(killed bool) uint64 {
 		f := archivetest.NewFixture(t, 3)

@@ -256,7 +256,7 @@ func TestACacheInFrontOfARottenCopyDoesNotProveIt(t *testing.T) {
 	wantError(t, tryRelease(f, "p0", nil, calm()), "cannot be read whole")
 }
 
-// See journal/bug-one-server-by-name-and-address.md.
+// See journal/bugs/archive/one-server-by-name-and-address.md.
 //
 // Known issue (harm): One store that is listed as two providers, under two host names, counts as two copies.
 // To avoid it: List each store once.

@@ -236,7 +236,7 @@ func (l loss) repair(t *testing.T) (took time.Duration) {
 	return took
 }
 
-// It gives the figures of journal/repair-speed.md.
+// It gives the figures of journal/decisions/repair-speed.md.
 func TestRepairOf144GB(t *testing.T) {
 	if !*fullRepair {
 		t.Skip("it takes minutes, and needs -full-repair")

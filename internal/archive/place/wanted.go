@@ -20,7 +20,7 @@ const (
 	// patienceFile is where earlier releases noted the patience of the last repair. It moves into the settings.
 	patienceFile = "patience.json"
 	// DefaultCopies is the number of copies in an archive that has never stated one.
-	// See journal/choosing-the-defaults.md.
+	// See journal/decisions/choosing-the-defaults.md.
 	DefaultCopies = 4
 )
 

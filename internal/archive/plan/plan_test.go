@@ -173,7 +173,7 @@ func TestAFullListGivesUpOnlyItsWorstCopyAndOnlyForOneThatIsWhole(t *testing.T) 
 	}
 }
 
-// A new copy waits for room in the list, and an absent copy stays listed. See journal/bug-full-list-of-holders.md.
+// A new copy waits for room in the list, and an absent copy stays listed. See journal/bugs/archive/full-list-of-holders.md.
 //
 // Known issue (harm): An item that lists 64 holders gets no new copy in place of absent ones, until one of those has been absent for weeks.
 // To avoid it: Ask for at most 32 copies.

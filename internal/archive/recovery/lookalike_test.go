@@ -46,16 +46,16 @@ func TestAnInventorysFileThatLooksLikeAHeadIsNotTakenForNames(t *testing.T) {
 	}
 }
 
-// Known issue (delay): One file in 67 million looks like the stored names of an earlier release. If an earlier release listed one by an inventory
+// Limit (earlier): One file in 67 million looks like the stored names of an earlier release. If an earlier release listed one by an inventory
 // of only a few rows, and no holder serves it, a folder that has never read it takes itself to be out of date.
 // To avoid it: Run `recover` once a holder is back. Do not drop the item.
-func TestKnownBugAnUnservedFileOfASmallOldInventoryIsTakenForNames(t *testing.T) {
+func TestLimitAnUnservedFileOfASmallOldInventoryIsTakenForNames(t *testing.T) {
 	t.Parallel()
 	f, data := archivetest.NewFounded(t), sealed.Key{}.SealHead(nil)
 	file := catalog.Item{ID: content.ID(data), Size: uint64(len(data)), Holders: []catalog.Holder{{}}}
 	check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(file)}))
 	if _, err := f.RecoverWith(f.Secret); errors.Is(err, names.ErrUnreadNames) {
-		t.Skipf("known bug: %v", err)
+		t.Skipf("%v", err)
 	}
-	t.Fatal("the bug is gone")
+	t.Fatal("the limit is gone")
 }

@@ -125,7 +125,7 @@ func TestAVerdictConfirmsAJumpThatWasRight(t *testing.T) {
 	}
 }
 
-// See journal/bug-service-confirmed-its-own-jump.md.
+// See journal/bugs/archive/service-confirmed-its-own-jump.md.
 //
 // Known issue (harm): If the clocks of the auditors and of the service jump ahead together, and the service's machine reboots
 // under the jump, or the service first starts then or restarts off Linux, it confirms the jump. So it does until the first new verdict after such a start. Those epochs become final early.
@@ -156,7 +156,7 @@ func TestAVerdictFromBeforeTheStartConfirmsNoClock(t *testing.T) {
 	}
 }
 
-// See journal/bug-service-confirmed-its-own-jump.md.
+// See journal/bugs/archive/service-confirmed-its-own-jump.md.
 //
 // Known issue (delay): If all clocks are rightly stepped ahead while the service is stopped, and it next starts during a long outage with no reboot
 // in between, it dates the archive's word by the old time. Auditors refuse that word, and the log says so.
@@ -171,7 +171,7 @@ func TestKnownBugAServiceThatMissedARightStepKeepsTheOldTime(t *testing.T) {
 	knownbug.Expect(t, dated != 51, "in epoch 51, the word is dated in epoch %d", dated)
 }
 
-// See journal/bug-service-confirmed-its-own-jump.md.
+// See journal/bugs/archive/service-confirmed-its-own-jump.md.
 //
 // Known issue (delay): If the service's clock runs slow during a long outage of the auditors and is then put right, the service can keep
 // the slow time, also after a restart. Auditors refuse its word, so verdicts stay stopped, and the log says so.

@@ -7,12 +7,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// A seal that named the call-off would also cover the unknown rules. See journal/limit-unknown-rules-that-are-due.md.
+// A seal that named the call-off would also cover the unknown rules. See journal/limits/unknown-rules-that-are-due.md.
 //
-// Known issue (delay): If more than `f` auditors go back to an older program after new rules were signed, no change
+// Limit (faults): If more than `f` auditors go back to an older program after new rules were signed, no change
 // is adopted once those rules are due, not even one that calls them off.
 // To avoid it: Upgrade those auditors again.
-func TestKnownBugUnknownRulesThatAreDueHoldUpTheirCallOff(t *testing.T) {
+func TestLimitUnknownRulesThatAreDueHoldUpTheirCallOff(t *testing.T) {
 	const callOff, due = 5, 20
 	old, raised := &mesh.Charter{Params: mesh.Params{Rules: 4}}, &mesh.Charter{Params: mesh.Params{Rules: 5}}
 	p := Pending{base: old, changes: []Change{

@@ -100,7 +100,7 @@ func TestAdmissionsThatNeverCountHideALossForOneVerdictAtMost(t *testing.T) {
 	}
 }
 
-// Each auditor reads one of the copies. See journal/bug-forgotten-daemons-admission.md.
+// Each auditor reads one of the copies. See journal/bugs/providers/forgotten-daemons-admission.md.
 //
 // Known issue (harm): After a move to a daemon that has no key, an earlier release or a lying relay, the old daemon can still get
 // an intact copy marked lost. That takes an admission some of whose other copies are lost on the new machine too.

@@ -41,11 +41,11 @@ func TestInALargeLossRefusedCopiesAreMarkedInTime(t *testing.T) {
 	}
 }
 
-// See journal/limit-votes-under-the-cap.md.
+// See journal/limits/votes-under-the-cap.md.
 //
-// Known issue (harm): When a provider with one run from each auditor loses hundreds of copies and does not own up,
+// Limit (delay): When a provider with one run from each auditor loses hundreds of copies and does not own up,
 // auditors meet more of them than they can mark. Most of those are only suspect, and not marked lost, two verdicts later.
-func TestKnownBugInALargeLossUnderTheTightestCapRefusedCopiesAreMarkedLate(t *testing.T) {
+func TestLimitInALargeLossUnderTheTightestCapRefusedCopiesAreMarkedLate(t *testing.T) {
 	met, late := lateInALargeLoss(t, 1)
 	knownbug.Expect(t, late > 0, "%d of %d refused copies are not marked", late, met)
 }

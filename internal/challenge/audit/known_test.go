@@ -7,7 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// These tests are expected to fail, and are skipped when they do. See journal/bug-two-worlds.md.
+// These tests are expected to fail, and are skipped when they do. See journal/bugs/scoring/two-worlds.md.
 
 func expectKnownBug(t *testing.T, shows bool, what string) {
 	t.Helper()
@@ -17,12 +17,12 @@ func expectKnownBug(t *testing.T, shows bool, what string) {
 	t.Skip("known bug:", what)
 }
 
-// The time to answer is 5 s, and a slot 6 s. See journal/bug-one-late-round.md.
+// The time to answer is 5 s, and a slot 6 s. See journal/bugs/auditors/one-late-round.md.
 //
-// Known issue (delay): With epochs of a minute and no auditor to spare, one late round of pings leaves that epoch's
+// Limit (delay): With epochs of a minute and no auditor to spare, one late round of pings leaves that epoch's
 // passes unverified, and their pay held.
 // To avoid it: Use longer epochs.
-func TestKnownBugOneLateRoundUnverifiesAMinuteWhenNoAuditorIsSpare(t *testing.T) {
+func TestLimitOneLateRoundUnverifiesAMinuteWhenNoAuditorIsSpare(t *testing.T) {
 	m := rigMeshUnder(t, mesh.DefaultParams().Rules, 8, 10, 3, func(g *mesh.Genesis) {
 		g.Schedule, g.Charter.Params.AnswerMillis = mesh.NewSchedule(g.Schedule.Start(1), time.Minute), 5000
 		g.Schedule.GraceMillis = 12_000

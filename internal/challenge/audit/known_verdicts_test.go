@@ -9,7 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The reports are those of a firewall before all auditors but one. See journal/bug-firewall-admits-only-peers.md.
+// The reports are those of a firewall before all auditors but one. See journal/bugs/providers/firewall-admits-only-peers.md.
 //
 // Known issue (harm): If all providers die at once and one lying auditor vouches for them, they are only disputed.
 // They are paid for that time once they pass again.
@@ -55,10 +55,10 @@ func TestKnownBugADaemonThatLiesAboutAWholeReadIsPaidForADamagedCopy(t *testing.
 	knownbug.Expect(t, paid >= size, "%d bytes are paid for", paid)
 }
 
-// Known issue (harm): A lost copy of over 16 KiB that is put back at a stock server, or at a daemon without its key,
+// Limit (delay): A lost copy of over 16 KiB that is put back at a stock server, or at a daemon without its key,
 // stays "lost" and unpaid although it is intact.
 // To avoid it: Run `repair`, which reads or replaces it.
-func TestKnownBugACopyThatIsPutBackStaysLost(t *testing.T) {
+func TestLimitACopyThatIsPutBackStaysLost(t *testing.T) {
 	var lost bool
 	withBadBackup(t, docket.ReadWhole+1, nil, func(b *badBackup) {
 		b.stage.Store(copyWhole)
@@ -70,11 +70,11 @@ func TestKnownBugACopyThatIsPutBackStaysLost(t *testing.T) {
 	knownbug.Expect(t, lost, "it is lost three verdicts after it was put back")
 }
 
-// Its peers answer every probe, so its link holds. See journal/bug-slight-refusals.md.
+// Its peers answer every probe, so its link holds. See journal/bugs/auditors/slight-refusals.md.
 //
-// Known issue (harm): An honest auditor blames sound providers for trouble of its own that its probes do not show,
+// Limit (faults): An honest auditor blames sound providers for trouble of its own that its probes do not show,
 // such as loss on some routes, or a resolver that denies real names. It counts towards `f`, so with `f` liars those providers fail.
-func TestKnownBugAnAuditorBlamesAProviderForItsOwnBadRoute(t *testing.T) {
+func TestLimitAnAuditorBlamesAProviderForItsOwnBadRoute(t *testing.T) {
 	fails := func(badRoute bool) (failed bool) {
 		withRig(t, 4, 5, 5, func(r *rig) {
 			liars := mesh.Faulty(rigAuditors)

@@ -38,7 +38,7 @@ func TestAChallengesLeewayIsTheToleranceAndEndsBeforeItsSlotMustClose(t *testing
 	}
 }
 
-// See journal/bug-own-stall-blamed-slow-providers.md.
+// See journal/bugs/auditing/own-stall-blamed-slow-providers.md.
 //
 // Known issue (harm): An auditor's own stall of under a second can still count against a provider that takes over 4 s to answer,
 // if it delays a read in the last second of a slot. That auditor counts towards `f`. A `--grace` of 10 s avoids it.

@@ -11,10 +11,10 @@ import (
 
 // These tests show what the reports cannot tell apart. docs/scoring.md gives the reasons.
 
-// A sound provider that is cut off with f auditors looks like a dead one with f silent liars. See journal/limit-splits-and-the-dead.md.
+// A sound provider that is cut off with f auditors looks like a dead one with f silent liars. See journal/limits/splits-and-the-dead.md.
 //
-// Known issue (harm): A split with at most `f` auditors on its small side fails the sound providers there, undisputed.
-func TestKnownBugASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
+// Limit (reports): A split with at most `f` auditors on its small side fails the sound providers there, undisputed.
+func TestLimitASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 	var failed bool
 	withRig(t, 6, 5, 5, func(r *rig) {
 		small := func(seat int) bool { return seat < 2 }
@@ -38,9 +38,9 @@ func TestKnownBugASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 
 // No honest auditor reaches it in the split, whether it is dead or sound.
 //
-// Known issue (harm): A provider that is dead only during a split, or while most auditors are down, is paid for that time.
+// Limit (reports): A provider that is dead only during a split, or while most auditors are down, is paid for that time.
 // So is one that goes off in a split, and is back before the epoch ends.
-func TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
+func TestLimitAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 	var paid bool
 	withRig(t, 4, 5, 5, func(r *rig) {
 		r.answer = func(_ int, t batch.Target) mesh.Outcome {
@@ -71,8 +71,8 @@ func TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 
 // Those f honest auditors report what f slanderers of a perfect provider would.
 //
-// Known issue (harm): A provider that shuts out up to `f` honest auditors passes, though it fails over a tenth of the honest challenges.
-func TestKnownBugAProviderThatShutsOutFAuditorsPasses(t *testing.T) {
+// Limit (reports): A provider that shuts out up to `f` honest auditors passes, though it fails over a tenth of the honest challenges.
+func TestLimitAProviderThatShutsOutFAuditorsPasses(t *testing.T) {
 	var passes bool
 	withRig(t, 4, 5, 5, func(r *rig) {
 		r.answer = func(seat int, t batch.Target) mesh.Outcome {

@@ -174,12 +174,12 @@ func TestLiarsCannotPassOffDeadProvidersAsAFirewallWhileOneIsAlive(t *testing.T)
 }
 
 // Every probe passes, and the reports are those of providers that have all died.
-// See journal/bug-firewall-admits-only-peers.md.
+// See journal/bugs/providers/firewall-admits-only-peers.md.
 //
-// Known issue (harm): A firewall that lets peers through and blocks providers fails them undisputed if every auditor is behind it.
+// Limit (reports): A firewall that lets peers through and blocks providers fails them undisputed if every auditor is behind it.
 // So it does if all but `f` are, and it lets some provider through or lasts for less than a slot. The reports are those of dead or flaky providers.
 // To avoid it: Put auditors in several networks, and change their firewalls a few at a time.
-func TestKnownBugAFirewallThatLooksLikeDeadProvidersFailsThem(t *testing.T) {
+func TestLimitAFirewallThatLooksLikeDeadProvidersFailsThem(t *testing.T) {
 	for _, blocks := range []func(seat int, p mesh.ProviderID) bool{
 		func(int, mesh.ProviderID) bool { return true },
 		func(seat int, p mesh.ProviderID) bool { return seat >= 2 && p > 0 },
@@ -219,6 +219,6 @@ func TestKnownBugAFirewallThatLooksLikeDeadProvidersFailsThem(t *testing.T) {
 		t.Error("the known bug did not show for a brief firewall")
 	}
 	if !t.Failed() {
-		t.Skip("known bug: good providers fail undisputed")
+		t.Skip("good providers fail undisputed")
 	}
 }

@@ -251,7 +251,7 @@ func TestPromise6APowerCutFailsNobodyIfMostProvidersComeBackAfterTheAuditors(t *
 	})
 }
 
-// See journal/bug-dead-paid-after-break.md.
+// See journal/bugs/scoring/dead-paid-after-break.md.
 //
 // Known issue (harm): An outage that ends within a slot of a restart or a stall of most auditors is only disputed, and is paid.
 func TestKnownBugAnOutageThatEndsJustAfterARestartIsPaid(t *testing.T) {
@@ -265,7 +265,7 @@ func TestKnownBugAnOutageThatEndsJustAfterARestartIsPaid(t *testing.T) {
 	knownbug.Expect(t, held > 0, "a share of %d waits for its next pass", held)
 }
 
-// See journal/bug-dead-paid-after-break.md.
+// See journal/bugs/scoring/dead-paid-after-break.md.
 //
 // Known issue (harm): A provider that goes off in a split and stays off is paid for that epoch, if another split voids its last
 // two slots, and it passes the next.
@@ -280,10 +280,10 @@ func TestKnownBugASplitOfTheLastTwoSlotsKeepsADeadProviderDisputed(t *testing.T)
 	knownbug.Expect(t, disputed, "it is only disputed")
 }
 
-// See journal/bug-dead-paid-after-break.md.
+// See journal/bugs/scoring/dead-paid-after-break.md.
 //
-// Known issue (harm): Auditors that restart before they have signed any slot of a split forget it. A sound provider that the split cuts off for longer is then failed.
-func TestKnownBugARestartInTheFirstSlotOfASplitForgetsIt(t *testing.T) {
+// Limit (reports): Auditors that restart before they have signed any slot of a split forget it. A sound provider that the split cuts off for longer is then failed.
+func TestLimitARestartInTheFirstSlotOfASplitForgetsIt(t *testing.T) {
 	failedAfter := func(restart float64) (failed bool) {
 		withRig(t, 4, 5, 5, func(r *rig) {
 			r.offIn2(1, 1.5, 6.5)
@@ -299,7 +299,7 @@ func TestKnownBugARestartInTheFirstSlotOfASplitForgetsIt(t *testing.T) {
 	knownbug.Expect(t, failedAfter(1.85), "the provider is failed")
 }
 
-// See journal/bug-dead-paid-after-break.md.
+// See journal/bugs/scoring/dead-paid-after-break.md.
 //
 // Known issue (harm): Two rounds of restarts of the auditors, up to about a slot apart, can pass for a split. A provider that is then off for half of the epoch is only disputed.
 // To avoid it: Leave three slots between rounds of restarts.

@@ -88,7 +88,7 @@ func TestAHeldJobThatIsTooSlowForAuditorsWaitsUntilMoreThanFFinishIt(t *testing.
 	}
 }
 
-// See journal/bug-lost-module-frees-cheat.md.
+// See journal/bugs/jobs/lost-module-frees-cheat.md.
 //
 // Known issue (harm): If every auditor has lost a held job's module, the job is paid once its input is served, even if its result is wrong.
 func TestKnownBugAHeldJobWhoseModuleIsLostIsPaid(t *testing.T) {

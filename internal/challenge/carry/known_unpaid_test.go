@@ -9,7 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Verdicts list paid jobs only for so long, so a later record could be paid twice. See journal/limit-record-outlasts-paid-list.md.
+// Verdicts list paid jobs only for so long, so a later record could be paid twice. See journal/limits/record-outlasts-paid-list.md.
 //
 // Known issue (harm): An accepted job record is never paid if its three auditors lie or are cut off for over 34
 // epochs, and its client has ended.

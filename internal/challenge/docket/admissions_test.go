@@ -33,7 +33,7 @@ func TestHundredsOfProvidersCannotFillAVerdictsRoomForAdmissions(t *testing.T) {
 	}
 }
 
-// This adds up the shares of an epoch's batches. See journal/bug-admissions-crowded-out.md.
+// This adds up the shares of an epoch's batches. See journal/bugs/providers/admissions-crowded-out.md.
 //
 // Known issue (harm): If thousands of providers each own up to 128 copies in one epoch, its batches have no room for some of
 // them. Nor has a verdict, if hundreds own up to more. Those count in a later epoch, and their providers can fail for the lost copies meanwhile.

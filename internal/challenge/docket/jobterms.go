@@ -81,7 +81,7 @@ func (f FormerClients) ClientsFor(rec *job.Record, present job.Clients) job.Clie
 
 // CarriersAfterRemoval returns how many auditors must carry a former client's record in one epoch, since its key
 // can still sign any date. That is more than f, where a record has so many witnesses. Elsewhere liars could
-// match any number, and it allows for one witness that is gone. See journal/limit-backdated-records.md.
+// match any number, and it allows for one witness that is gone. See journal/limits/backdated-records.md.
 func CarriersAfterRemoval(auditors int) int {
 	if f := mesh.Faulty(auditors); f < job.Witnesses {
 		return f + 1

@@ -73,7 +73,7 @@ func TestARemovedKeyAndOneLiarGetNothingPaid(t *testing.T) {
 	}
 }
 
-// See journal/limit-backdated-records.md.
+// See journal/limits/backdated-records.md.
 //
 // Known issue (harm): On a roster of ten or more, a removed client's key and two lying auditors can backdate job records
 // for 34 epochs, and have them paid.
@@ -136,7 +136,7 @@ func TestAHoldEndsOnceItsDroppedInputIsMissingByMoreThanFVotes(t *testing.T) {
 	}
 }
 
-// See journal/limit-backdated-records.md.
+// See journal/limits/backdated-records.md.
 //
 // Known issue (harm): A job record that is still uncounted when its client is removed is never paid, if one of its three auditors
 // stays off for 34 epochs on a roster of seven to nine, or two do on any other.

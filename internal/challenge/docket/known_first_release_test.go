@@ -7,11 +7,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// Rules 3 are released, so their tables cannot change. See journal/bug-old-clients-and-rules-3.md.
+// Rules 3 are released, so their tables cannot change. See journal/bugs/clients/old-clients-and-rules-3.md.
 //
-// Known issue (delay): Clients of the first release cannot read whole tables of rules 3.
+// Limit (earlier): Clients of the first release cannot read whole tables of rules 3.
 // To avoid it: Upgrade them.
-func TestKnownBugClientsOfTheFirstReleaseCannotReadTablesOfRules3(t *testing.T) {
+func TestLimitClientsOfTheFirstReleaseCannotReadTablesOfRules3(t *testing.T) {
 	c := newCourt(t)
 	c.Genesis.Charter.Params.Rules = 3
 	c.carryJobs(0, c.record(1, "a"))

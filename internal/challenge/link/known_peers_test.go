@@ -8,7 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The peers still answer pings on the connections that they have. See journal/limit-own-trouble.md.
+// The peers still answer pings on the connections that they have. See journal/limits/own-trouble.md.
 //
 // Known issue (harm): While a flood keeps most of an auditor's peers from taking new connections, none of its reads counts. A provider that is dead meanwhile can be paid at its next pass.
 func TestKnownBugPeersThatTakeNoConnectionsVoidEveryRead(t *testing.T) {

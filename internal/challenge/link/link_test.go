@@ -324,11 +324,11 @@ func TestAnAuditorUsesMuchOfALineThatIsTooSlowAndRecovers(t *testing.T) {
 	}
 }
 
-// See journal/bug-slow-recovery.md.
+// See journal/bugs/auditors/slow-recovery.md.
 //
-// Known issue (delay): After an overload, auditors can take six minutes to make all their challenges again.
+// Limit (delay): After an overload, auditors can take six minutes to make all their challenges again.
 // With short epochs, a dead provider may be only disputed until then.
-func TestKnownBugAuditorsAreSlowToReadFullyAgainAfterAnOverload(t *testing.T) {
+func TestLimitAuditorsAreSlowToReadFullyAgainAfterAnOverload(t *testing.T) {
 	const room = 0.1 // as a share of the plan
 	w := newWorld(4, answer, 1)
 	w.losing(func() float64 { return math.Pow(max(0, 1-room/w.Health().Share), 0.2) }, Late)
@@ -337,7 +337,7 @@ func TestKnownBugAuditorsAreSlowToReadFullyAgainAfterAnOverload(t *testing.T) {
 	if w.run(time.Minute); w.Health().Share == 1 {
 		t.Fatal("the known bug did not show")
 	}
-	t.Skipf("known bug: a minute after the overload, it makes %.2f of its challenges", w.Health().Share)
+	t.Skipf("a minute after the overload, it makes %.2f of its challenges", w.Health().Share)
 }
 
 func TestExtraChallengesAreSkippedBeforePlannedOnes(t *testing.T) {

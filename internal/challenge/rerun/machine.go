@@ -9,7 +9,7 @@
 // A sampled job is one that this auditor chose in secret. A contested job is one that a claim
 // names or a verdict holds. More than f auditors must run that, but its holders may have
 // only a home's uplink. So a few auditors fetch it from the holders, and the others from
-// auditors that have it. See sources.go, and journal/job-inputs.md.
+// auditors that have it. See sources.go, and journal/decisions/job-inputs.md.
 package rerun
 
 import (

@@ -24,7 +24,7 @@ import (
 // An input is unserved if its holders refuse it, or keep it or the claims behind it waiting for too long.
 // It stays first until the verdict, which holds it. While a provider's pay is held, auditors confirm no more
 // such claims, and the verdicts draw the jobs that it must show. Its other lines mostly stand still
-// until those have come. See journal/job-pay-waits.md.
+// until those have come. See journal/decisions/job-pay-waits.md.
 
 const (
 	// peersAsked is how many peers one fetch asks. They are chosen at random, so the auditors

@@ -16,7 +16,7 @@ import (
 // may use gives it, so that a bug in one engine convicts nobody. Auditors must
 // therefore be able to run every such engine. That allows wazero's compiler for
 // amd64 and its interpreter, and rules out its compiler for arm64, which also
-// miscompiles remainders. See journal/job-engines.md.
+// miscompiles remainders. See journal/decisions/job-engines.md.
 type Engine bool
 
 // The engines. Native is the compiler on amd64, and the interpreter elsewhere.

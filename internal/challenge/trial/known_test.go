@@ -10,7 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// journal/limit-trials.md says why these stay.
+// journal/limits/trials.md says why these stay.
 
 // Known issue (harm): Auditors know a home by its host name. Two names for one line, or two daemons in one home that only
 // relays reach, each get a whole cap on trials, and together can crowd out challenges.
@@ -25,9 +25,9 @@ func TestKnownBugTwoNamesForOneLineEachGetAWholeCap(t *testing.T) {
 	knownbug.Expect(t, drawn > HomeBytesPerSecond, "all auditors draw %d bytes a second", drawn)
 }
 
-// Known issue (delay): If hundreds of providers behind one host name fail together, some stay listed for up to 11 minutes.
+// Limit (delay): If hundreds of providers behind one host name fail together, some stay listed for up to 11 minutes.
 // To avoid it: Give each a host name of its own.
-func TestKnownBugProvidersBehindOneHostNameAreFoundDownSlowly(t *testing.T) {
+func TestLimitProvidersBehindOneHostNameAreFoundDownSlowly(t *testing.T) {
 	r := newRig(1, 300, 200)
 	for id := range r.terms.Providers {
 		r.terms.Providers[id].Home = 0
@@ -43,8 +43,8 @@ func TestKnownBugProvidersBehindOneHostNameAreFoundDownSlowly(t *testing.T) {
 	knownbug.Expect(t, r.Stats().Down < 200, "after a minute %d of 200 are found", r.Stats().Down)
 }
 
-// Known issue (delay): Once false alarms have used up the honest auditors' rations, a dead provider stays listed for about three minutes.
-func TestKnownBugASpentRationDefersATrueAlarm(t *testing.T) {
+// Limit (delay): Once false alarms have used up the honest auditors' rations, a dead provider stays listed for about three minutes.
+func TestLimitASpentRationDefersATrueAlarm(t *testing.T) {
 	r := newRig(1, 10, 1000)
 	for p := range mesh.ProviderID(999) {
 		r.alarm(1, 1+p, bulletin.Down)

@@ -58,9 +58,9 @@ func TestRestartsProlongNoFinding(t *testing.T) {
 
 // After suspend.Warmup, a restarted auditor's silence about a provider counts as its word that the provider is sound.
 //
-// Known issue (harm): After a rolling restart of auditors that have no saved findings, as at the upgrade to this release,
+// Limit (delay): After a rolling restart of auditors that have no saved findings, as at the upgrade to this release,
 // fresh bulletins leave out providers that are still flaky, until the auditors have found them again.
-func TestKnownBugAnAuditorWithNoRecordsFindsAFlakyProviderTooLate(t *testing.T) {
+func TestLimitAnAuditorWithNoRecordsFindsAFlakyProviderTooLate(t *testing.T) {
 	took := flakyRig(t).elapsed
 	knownbug.Expect(t, took > suspend.Warmup, "it takes %v, and is given %v", took, suspend.Warmup)
 }

@@ -106,12 +106,12 @@ func TestAnArchivesKeysFromBeforeItFoundedAnewAreNoOtherUsers(t *testing.T) {
 	}
 }
 
-// See journal/bug-rotated-key-looks-foreign.md.
+// See journal/bugs/keys/rotated-key-looks-foreign.md.
 //
-// Known issue (delay): A daemon that saw no verdict between `rotate-key` and a founding anew takes the earlier key for another archive's.
+// Limit (delay): A daemon that saw no verdict between `rotate-key` and a founding anew takes the earlier key for another archive's.
 // It does not prune, and its owner is told to keep the store after leaving.
 // To avoid it: Remove the files that the message names.
-func TestKnownBugARotationThatTheDaemonMissedMakesItsStoreLookShared(t *testing.T) {
+func TestLimitARotationThatTheDaemonMissedMakesItsStoreLookShared(t *testing.T) {
 	m := serveMesh(t)
 	v := m.next(t)
 	leaver, err := v.Provider(t.Context(), 1)

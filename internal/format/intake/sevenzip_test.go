@@ -46,7 +46,7 @@ func TestA7zFileThatIsCutShortIsRefusedOnlyIfItNeedsALargerWindow(t *testing.T) 
 	}
 }
 
-// The files have a note and then a key with a seed of zeros. See journal/bug-key-in-lz4-and-7z.md.
+// The files have a note and then a key with a seed of zeros. See journal/bugs/keys/key-in-lz4-and-7z.md.
 //
 // Known issue (harm): `import` and `place` publish a secret key that a `.7z` file has after a stored or LZMA stream, as when it was added later, or in a volume after the first.
 // To avoid it: Keep keys, and backups of them, out of the folders that you import.

@@ -56,7 +56,7 @@ func TestTheSearchFindsAnAttackWhereThereIsOne(t *testing.T) {
 	}
 }
 
-// With -v this prints the comparison in journal/trust-measure.md.
+// With -v this prints the comparison in journal/decisions/trust-measure.md.
 func TestTheMeasureOfAgreementBeatsItsSimplerForms(t *testing.T) {
 	shipped := v5.Hourly()
 	variants := []v5.Rules{shipped, shipped, shipped, shipped}

@@ -70,11 +70,11 @@ func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *te
 }
 
 // This test is expected to fail, and is skipped when it does. It has the first release's target, which the cap on
-// a provider's load rules out where several losses are hit late in an epoch. See journal/limit-votes-under-the-cap.md.
+// a provider's load rules out where several losses are hit late in an epoch. See journal/limits/votes-under-the-cap.md.
 //
-// Known issue (harm): Where several lost copies at a small provider are hit late in an epoch, some are marked one
+// Limit (delay): Where several lost copies at a small provider are hit late in an epoch, some are marked one
 // verdict late: 1 to 4% with 31 auditors, and 20% with 300. So is about one in 9,000 first losses, with 31.
-func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
+func TestLimitSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
 	if err != nil {
 		t.Fatal(err)
@@ -86,27 +86,27 @@ func TestKnownBugSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 		}
 	}
 	if len(late) > 0 {
-		t.Skipf("known bug: %q", late)
+		t.Skipf("%q", late)
 	}
-	t.Error("the bug is gone: make this an ordinary test")
+	t.Error("the limit is gone: make this an ordinary test")
 }
 
 // This test is expected to fail, and is skipped when it does. A vote on restoring a copy of
-// over 16 KiB takes two reads. See journal/limit-votes-under-the-cap.md.
+// over 16 KiB takes two reads. See journal/limits/votes-under-the-cap.md.
 //
-// Known issue (harm): At a small provider, 1 to 2% of many copies that are put back together stay out of
+// Limit (delay): At a small provider, 1 to 2% of many copies that are put back together stay out of
 // use for over two epochs, if auditors had confirmed their loss and new losses take the same reads.
-func TestKnownBugManyRepairsAreLateUnderTheTightestCap(t *testing.T) {
+func TestLimitManyRepairsAreLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, row := range rows {
 		if row.Name == steadyNames[steadyManyRepaired] && !strings.HasPrefix(row.Measured, "0 of ") {
-			t.Skipf("known bug: %s repairs are late", row.Measured)
+			t.Skipf("%s repairs are late", row.Measured)
 		}
 	}
-	t.Error("the bug is gone: make this an ordinary test")
+	t.Error("the limit is gone: make this an ordinary test")
 }
 
 // With one run, the cap on a provider's load leaves each auditor two reads a slot.

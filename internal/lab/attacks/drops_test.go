@@ -47,11 +47,11 @@ func TestLiarsGetNoCopyMarkedAsItsProviderBeginsToDropSomeReads(t *testing.T) {
 	}
 }
 
-// See journal/bug-drops-that-begin.md.
+// See journal/bugs/auditing/drops-that-begin.md.
 //
-// Known issue (harm): If `f` liars claim an intact copy just as its provider begins to drop about half of its reads or more, the copy
+// Limit (delay): If `f` liars claim an intact copy just as its provider begins to drop about half of its reads or more, the copy
 // can be marked unavailable. It is then not read or paid for until votes restore it.
-func TestKnownBugLiarsCanMakeACopyUnavailableAsItsProviderBeginsToDropReads(t *testing.T) {
+func TestLimitLiarsCanMakeACopyUnavailableAsItsProviderBeginsToDropReads(t *testing.T) {
 	marked := markedAsDropsBegin(t, 100, 0.6)
 	knownbug.Expect(t, marked > 0, "%d intact copies are unavailable", marked)
 }

@@ -6,11 +6,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// A missing report counts as a pass in proving a failure. See journal/bug-missing-auditors-fail-providers.md.
+// A missing report counts as a pass in proving a failure. See journal/bugs/scoring/missing-auditors-fail-providers.md.
 //
-// Known issue (harm): While a third of the auditors are down, many providers that drop 3 to 5% of reads are disputed,
+// Limit (delay): While a third of the auditors are down, many providers that drop 3 to 5% of reads are disputed,
 // and about half of those that drop 10% are only disputed too.
-func TestKnownBugMissingAuditorsLeaveProvidersOnBothSidesOfTheLineDisputed(t *testing.T) {
+func TestLimitMissingAuditorsLeaveProvidersOnBothSidesOfTheLineDisputed(t *testing.T) {
 	const each = 100
 	drops, w := []float64{0.03, 0.10}, world{cutOff: faulty}
 	for _, drop := range drops {

@@ -2,7 +2,7 @@ package attacks
 
 import "testing"
 
-// With -v this prints the table in journal/bug-missing-auditors-fail-providers.md.
+// With -v this prints the table in journal/bugs/scoring/missing-auditors-fail-providers.md.
 func TestPromise6AuditorsThatAreDownProveNoFailureOfAProviderThatDropsLittle(t *testing.T) {
 	drops := []float64{0.01, 0.02, 0.03, 0.04, 0.05, 0.10, 0.15, 1}
 	for _, c := range []struct {

@@ -91,7 +91,7 @@ func TestWithoutProbesAndLookupsTheirTroubleIsNoticed(t *testing.T) {
 	}
 }
 
-// Four auditors made too few probes to see the refusals in time. See journal/bug-slight-refusals.md.
+// Four auditors made too few probes to see the refusals in time. See journal/bugs/auditors/slight-refusals.md.
 func TestSlightRefusalsInASmallMeshFailNoGoodProvider(t *testing.T) {
 	archives := &Archives{Dir: t.TempDir()}
 	for _, seed := range []uint64{941, 1095, 677, 718, 934, 1071, 1401} {

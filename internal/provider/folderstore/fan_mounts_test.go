@@ -102,7 +102,7 @@ func TestOnlyItsOwnDiskOrACopyOfItProvesAFan(t *testing.T) {
 	}
 }
 
-// A clone has every byte of its disk, and so its stamp and its ID. See journal/limit-disks-that-look-alike.md.
+// A clone has every byte of its disk, and so its stamp and its ID. See journal/limits/disks-that-look-alike.md.
 //
 // Known issue (harm): If an older clone of a provider's disk is mounted in its place, the daemon admits as lost the
 // copies that only the absent disk has.

@@ -74,9 +74,9 @@ func TestTheReceptionsWordAloneUnlistsNoPortThatIsCalled(t *testing.T) {
 	}
 }
 
-// Known issue (delay): A lying reception can leave a daemon with only its relays, if nobody calls at its own port
+// Limit (delay): A lying reception can leave a daemon with only its relays, if nobody calls at its own port
 // from a public address for ten minutes, as when it holds no copies.
 // To avoid it: Give `--url`.
-func TestKnownBugALyingReceptionUnlistsAPortThatNobodyCalls(t *testing.T) {
+func TestLimitALyingReceptionUnlistsAPortThatNobodyCalls(t *testing.T) {
 	knownbug.Expect(t, !keepsDeniedWay(t, "203.0.113.1", "127.0.0.1", time.Hour), "the URL has only relays")
 }

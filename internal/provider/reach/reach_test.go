@@ -116,7 +116,7 @@ func TestADaemonWithNoWaySaysWhyAndKeepsLooking(t *testing.T) {
 	})
 }
 
-// The daemon learns a new address from the reception, and has no other way to get it listed. See journal/limit-reception-down.md.
+// The daemon learns a new address from the reception, and has no other way to get it listed. See journal/limits/reception-down.md.
 //
 // Known issue (harm): While the archive's reception is down, nobody can join or change address. A provider with no relay
 // whose address changes then fails, and is never paid for those epochs.

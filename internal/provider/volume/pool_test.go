@@ -15,7 +15,7 @@ func TestAPoolWithNoVolumeNameIsNoPlainDisk(t *testing.T) {
 	}
 }
 
-// See journal/limit-disks-that-look-alike.md.
+// See journal/limits/disks-that-look-alike.md.
 //
 // Known issue (harm): A Windows pool that calls itself NTFS is taken for a plain disk if it is within 2% of the size of
 // its virtual disk. The daemon then admits intact copies as lost while their disk is missing.

@@ -15,7 +15,7 @@ import (
 
 // Each draw of held jobs depends on one auditor's seed, which is a VRF output, and on no other batch.
 // A liar cannot choose its seed. It can keep its batch back, and that cancels only its own draw.
-// Any hash over several batches would let whoever signs last try many results. See journal/bug-liar-steers-job-draw.md.
+// Any hash over several batches would let whoever signs last try many results. See journal/bugs/jobs/liar-steers-job-draw.md.
 
 // jobDraws is how often, at least, a verdict draws from the jobs of a provider whose pay waits.
 // With one draw a wrong result earns nothing on average. With two it loses pay.

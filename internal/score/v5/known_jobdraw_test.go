@@ -8,7 +8,7 @@ import (
 )
 
 // The liars go by their own seeds alone. If two of those are low, they tell the cheat which
-// jobs they draw, and it does only those right. See journal/bug-liar-steers-job-draw.md.
+// jobs they draw, and it does only those right. See journal/bugs/jobs/liar-steers-job-draw.md.
 //
 // Known issue (harm): If a third of the auditors lie, both draws of held jobs are theirs in about one verdict of
 // nine. They know their seeds beforehand, and can tell a cheat which results it must get right to be paid for all.

@@ -73,12 +73,12 @@ func TestAnyNumberOfPlacesWorks(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/limit-flood-of-connections.md.
+// This test is expected to fail, and is skipped when it does. See journal/limits/flood-of-connections.md.
 //
-// Known issue (delay): A flood from a client's own address, or from over a thousand networks, can take its
+// Limit (flood): A flood from a client's own address, or from over a thousand networks, can take its
 // connection to an auditor.
 // To avoid it: Use a mirror.
-func TestKnownBugAFloodFromItsOwnAddressEvictsAClient(t *testing.T) {
+func TestLimitAFloodFromItsOwnAddressEvictsAClient(t *testing.T) {
 	room, honest := NewRoom(4), &fakeConn{from: "192.0.2.1:1"}
 	room.Admit(honest)
 	for range 4 {
@@ -87,5 +87,5 @@ func TestKnownBugAFloodFromItsOwnAddressEvictsAClient(t *testing.T) {
 	if !honest.closed {
 		t.Fatal("the known bug did not show")
 	}
-	t.Skip("known bug: the client's connection is closed")
+	t.Skip("the client's connection is closed")
 }

@@ -6,13 +6,13 @@ import (
 	"testing"
 )
 
-// Expect skips the test while its bug shows, and fails it once the bug is gone. The message says
+// Expect skips the test while its bug or limit shows, and fails it once that is gone. The message says
 // what was seen. Whoever fixes the bug replaces the call with `if shows { t.Errorf(format, args...) }`.
 func Expect(t *testing.T, shows bool, format string, args ...any) {
 	t.Helper()
 	seen := fmt.Sprintf(format, args...)
 	if !shows {
-		t.Fatal("the bug is gone, so make this an ordinary test:", seen)
+		t.Fatal("it no longer shows, so make this an ordinary test:", seen)
 	}
-	t.Skip("known bug:", seen)
+	t.Skip("as listed:", seen)
 }

@@ -3,7 +3,7 @@
 // On Windows, a file that package os has opened cannot be renamed, replaced or removed, and
 // mode 0600 does not make it private. Use this package in place of os for any file that is
 // private, or that may be renamed, replaced or removed while it is open. On Unix most of
-// its functions are those of os. See journal/windows.md.
+// its functions are those of os. See journal/decisions/windows.md.
 package osfile
 
 import (

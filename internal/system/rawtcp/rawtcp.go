@@ -3,7 +3,7 @@
 // An ordinary system call wakes the Go runtime's monitor thread, in case the call blocks.
 // That costs more than a small read or write does. Calls on a socket never block, so on
 // Linux this package makes them without telling the runtime. Waiting, deadlines and closing
-// are still the net package's. journal/ping-cost.md has the measurements.
+// are still the net package's. journal/runs/ping-cost.md has the measurements.
 package rawtcp
 
 import (

@@ -50,11 +50,11 @@ func TestLiarsCannotFillAProvidersRechecksTwice(t *testing.T) {
 	}
 }
 
-// This shows the order of the rechecks, and the three epochs are calculated from it. See journal/limit-first-false-claims.md.
+// This shows the order of the rechecks, and the three epochs are calculated from it. See journal/limits/first-false-claims.md.
 //
-// Known issue (harm): Liars can fill one provider's rechecks with false claims, until each has been found wrong there. Its
+// Limit (delay): Liars can fill one provider's rechecks with false claims, until each has been found wrong there. Its
 // lost copies then pass for about three more epochs. They can do it again only with the provider's help, or after auditors restart.
-func TestKnownBugLiarsCanFillAProvidersRechecksOnce(t *testing.T) {
+func TestLimitLiarsCanFillAProvidersRechecksOnce(t *testing.T) {
 	slots, _ := fillRechecks(t, 1)
 	knownbug.Expect(t, slots > 0, "the true claim waits behind %d false ones", slots)
 }

@@ -77,10 +77,10 @@ func TestASenderThatFillsTheRoomIsRefusedAndLosesNothingThatWasTaken(t *testing.
 
 // The flood is about the same provider, and about the sound part of the same copy too.
 
-// This test is expected to fail, and is skipped when it does. See journal/limit-flood-of-reports.md.
+// This test is expected to fail, and is skipped when it does. See journal/limits/flood-of-reports.md.
 //
-// Known issue (harm): A flood of false reports from a client's own address can crowd out its true report of damage.
-func TestKnownBugAFloodFromItsOwnAddressCrowdsOutATrueReport(t *testing.T) {
+// Limit (flood): A flood of false reports from a client's own address can crowd out its true report of damage.
+func TestLimitAFloodFromItsOwnAddressCrowdsOutATrueReport(t *testing.T) {
 	var tree reportTree
 	from := addresses("192.0.2.1")
 	for n := range MaxReports {
@@ -89,5 +89,5 @@ func TestKnownBugAFloodFromItsOwnAddressCrowdsOutATrueReport(t *testing.T) {
 	if tree.add(batch.Claim{Item: mesh.ItemID{1}}, from) {
 		t.Fatal("the known bug did not show")
 	}
-	t.Skip("known bug: the true report is refused")
+	t.Skip("the true report is refused")
 }

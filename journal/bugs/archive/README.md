@@ -1,0 +1,83 @@
+# Journal: bugs/archive
+
+<!-- Written by `go test ./journal -update`. -->
+
+- [`found --anew` called off scheduled parameters without a word](anew-drops-schedule.md)
+- [A change signed under a fast clock waited, while `submit` said that it was coming](archive-clock-ahead.md)
+- [The archive's commands could not find the roster that they had signed](archive-stranded-by-own-roster.md)
+- [One slow auditor stopped `repair --follow`, and hung `submit`](auditor-holds-up-repair.md)
+- [Twelve epochs of audits let `release` give up the last good copy](audits-proved-the-only-copy.md)
+- [Calling off a premature raise freed nothing, and silenced the warning](called-off-raise-freezes.md)
+- [A capacity moved a volunteer's hashed copies away](capacity-moves-hashed-copies.md)
+- [A change was set aside, and the next command exited with 0](change-set-aside-in-silence.md)
+- [`place` could hang for good](copier-deadlock.md)
+- [A folder whose copy had started the mesh founded it again](copy-starts-the-mesh.md)
+- [A copy that is damaged in the middle was marked restored](damaged-copy-restored.md)
+- [Every dead provider that `repair` had emptied added 5 seconds to later repairs](dead-emptied-slow-repair.md)
+- [A file that was deleted before it was placed failed every `place` and `repair`](deleted-before-placed.md)
+- [Dropped files were still uploaded, and leavers still filled](dropped-still-uploaded.md)
+- [Starting again made assigned copies due](export-finishes-assigned-copies.md)
+- [Newer rules froze an auditor of the first release](first-release-left-behind.md)
+- [An item with 64 holders was not repaired](full-list-of-holders.md)
+- [An upgrade in the middle of a move raised the number of copies](half-done-move-raises-copies.md)
+- [A copy that was put right at a daemon without its key was replaced](keyless-copy-stays-lost.md)
+- [After a killed place, the next run found no room](killed-place-fills-providers.md)
+- [A last copy waited out the whole patience](last-copy-waited.md)
+- [Other commands between the two runs of a late `move` upset it](late-moves-interfere.md)
+- [A copy that was deleted during a move stayed unavailable](loss-in-move-stays-unavailable.md)
+- [Marking nearly stopped when many copies were gone, and losses and repairs were late](losses-and-repairs-late.md)
+- [An auditor that came back read copies that were lost and released](lost-and-released-copies-read.md)
+- [`move` and `repair` gave up copies by a late verdict](move-by-late-verdict.md)
+- [A provider that moved as the manual says could fail](move-fails.md)
+- [Moving auditors to new machines with `archive update` stopped the mesh](move-hosts.md)
+- [Leavers and lower capacities waited with no error](moves-wait-in-silence.md)
+- [A broken resolver failed every provider whose name has no dot](name-with-no-dot.md)
+- [A new copy counted as long audited](new-copy-counted-as-audited.md)
+- [One file counted as two copies](one-address-two-copies.md)
+- [With one copy of each item, an emptied provider could never pass again](one-copy-no-trial.md)
+- [One server counted as two copies, by its name and by its IP address](one-server-by-name-and-address.md)
+- [Damage in a provider's only copy was never marked](only-copy-never-marked.md)
+- [`place` beside `move` left items a copy short, and exited with 0](place-beside-move.md)
+- [One failed sync during `place` called off scheduled parameters](place-eio-loses-schedule.md)
+- [`place` moved the copies of a provider that `repair` was waiting for](place-ignores-patience.md)
+- [`place` gave up on sound providers on a slow uplink](place-slow-line.md)
+- [Four waits of the planner](planner-waits.md)
+- [One lost copy made a disputed provider look unreachable](probe-of-a-lost-copy.md)
+- [Putting a copy back deleted it in favour of a stub](put-back-deletes-copy.md)
+- [The automatic raise held back every later change](raise-holds-changes.md)
+- [A kill while a raise was signed again left the old rules](raise-lost-in-a-kill.md)
+- [Between `found --anew` and its start, `release` gave up only copies](release-before-new-start.md)
+- [Beside a move, release called a spare copy the only one](release-beside-move.md)
+- [`release` gave up the last real copy by a verdict that it knew to be late](release-by-late-verdict.md)
+- [One release hid the reports of auditors that heard of it late](release-hides-reports.md)
+- [`release` gave up the last good copy without `--force`](release-last-good.md)
+- [`release` counted on an assignment that no verdict had adopted](release-unadopted-assign.md)
+- [Restarted auditors failed a provider on copies that were lost and released](released-losses-forgotten.md)
+- [Repair delayed a holder's answers](repair-delayed-challenges.md)
+- [One imported file on a hung disk stopped all repair](repair-hung-original.md)
+- [Repair refilled a provider that a move had just emptied](repair-refilled-an-emptied-provider.md)
+- [Copies that were put back stayed lost for many epochs](repairs-late.md)
+- [Lost copies that were released and placed again stayed lost](replaced-stays-lost.md)
+- [`place` beside `retire` reported copies that were never listed](retire-during-place.md)
+- [Relays dropped a retired provider that was still challenged](retired-too-early.md)
+- [In `repair` and `place`, the retry of a starved transfer waited for whole uploads](retry-waits-for-uploads.md)
+- [A lower capacity never moved copies that had once been hashed](rewritten-copies-never-shrink.md)
+- [Samples and age let a release leave only rotten copies](samples-proved-copies.md)
+- [The service confirmed a jump of the clocks that it shared](service-confirmed-its-own-jump.md)
+- [The manual had each auditor throw its state away](service-starts-empty.md)
+- [The service uploaded new files while `place` did](service-uploads-beside-place.md)
+- [A service with an old folder never ended a long outage](service-waited-with-an-old-folder.md)
+- [Settings that were read in another way than they were meant](settings-misread.md)
+- [Items whose last holder had a thin uplink were never repaired](slow-holder-never-repaired.md)
+- [Commands that only read an out-of-date folder gave wrong answers in silence](stale-folder-answers.md)
+- [An out-of-date folder restored an old tree, and founded anew without newer items, in silence](stale-folder.md)
+- [Starting again turned assigned copies into finished ones](start-again-phantom-copies.md)
+- [A stock copy of the wrong size passed](stock-other-size.md)
+- [`submit` exited with 0 without asking any auditor in office](submit-skips-sitting-roster.md)
+- [`submit` could not deliver a change over a slow uplink, however often it was run](submit-slow-line.md)
+- [The service forgot what the archive wanted](the-service-forgot-what-was-wanted.md)
+- [A provider under repair was hardly challenged, so it passed while down](unaudited-in-repair.md)
+- [A provider's last copies, once unavailable, were never replaced](unavailable-never-replaced.md)
+- [Items that could not be read held up the repair of all others](unreadable-items-delay-repair.md)
+- [An update dropped the terms that its record left out](update-replaces-record.md)
+- [An upgrade raised the archive's number of copies](upgrade-raises-copies.md)

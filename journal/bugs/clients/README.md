@@ -1,0 +1,49 @@
+# Journal: bugs/clients
+
+<!-- Written by `go test ./journal -update`. -->
+
+- [`explain PROVIDER ITEM` failed in the epoch after a change](explain-after-change.md)
+- [The explorer's pay and counts differed from the commands'](explorer-differed-from-commands.md)
+- [One click made the explorer accept a mesh that it had refused](explorer-forgets-fingerprint.md)
+- [The explorer showed held pay as nothing, and went blank at each verdict](explorer-held-pay.md)
+- [The explorer made providers that were down look well](explorer-hid-suspensions.md)
+- [The explorer's list showed a disputed provider as plainly failed](explorer-hides-disputes.md)
+- [The explorer misled, or stuck](explorer-misleads.md)
+- [The explorer skipped the fingerprint check on Back and Forward](explorer-stale-pin.md)
+- [The explorer called a wrong fingerprint pinned, and showed a raw error for a wrong server](explorer-wrong-fingerprint-pinned.md)
+- [A following mirror went on in a folder that an auditor had taken](following-mirror-not-stopped.md)
+- [Readers hashed a forged bulletin before they checked its signature](forged-bulletin-hashed.md)
+- [A gateway on a full disk went back after a restart, or lost the roster](full-disk-goes-back.md)
+- [After a failed sync, a second `get -o` or `restore` called a corrupt file verified](get-after-failed-sync.md)
+- [`--offset 8.2MB` and `--length 8.2MB` were a byte off](get-decimal-range.md)
+- [`get` ignored SIGINT and SIGTERM while its pipe was full](get-ignores-signals.md)
+- [`get` stayed with a slow holder while a fast one was idle](get-slow-winner.md)
+- [`get -o` replaced a link to standard output](get-to-stdout-link.md)
+- [A bulletin that only a liar had left a client with none](hidden-bulletin.md)
+- [A mirror replaced its bulletin with an older one](mirror-bulletin-goes-back.md)
+- [Damage to the files that a mirror opens by was never mended](mirror-cannot-open.md)
+- [One early run let a mirror into an auditor's folder](mirror-enters-new-auditors-folder.md)
+- [A mirror gave no proofs in a site that answers every path with its front page](mirror-in-app-site.md)
+- [`mirror` deleted a running auditor's verdicts](mirror-in-auditors-folder.md)
+- [`mirror` deleted a folder named `staged` in its target](mirror-into-site.md)
+- [`mirror --follow` never mended its genesis or explorer](mirror-never-mends-genesis.md)
+- [A mirror kept damaged files and holes, and reported nothing missing](mirror-never-mends.md)
+- [Mirrors kept three faults that auditors had been cured of](mirror-repeats-auditors-faults.md)
+- [History was called absent without the word of the server that had it](named-server-unheard.md)
+- [With no server or a late verdict, `mirror` and `verdict` could report success](offline-looks-fresh.md)
+- [Clients of the first release cannot read tables of rules 3](old-clients-and-rules-3.md)
+- [The TypeScript verifier accepted an old mesh again after it was founded anew](old-mesh-returns-in-typescript.md)
+- [After a mesh was founded anew, the old one's verdicts were accepted again](old-mesh-returns.md)
+- [Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed](one-answer-believed.md)
+- [A daemon whose clock had stood still could follow a retired quorum](paused-daemon-follows-retired-keys.md)
+- [A daemon with a wrong clock took the first head that it was given](poll-takes-first-head.md)
+- [The gateway's readers starved each other on a slow line](readers-starve.md)
+- [A client that had checked the handover was stranded when the whole roster was replaced](roster-strands-client.md)
+- [A search or the archive's word still allowed a second root](search-and-word-ended-early.md)
+- [A new client took an old verdict for the latest](search-by-old-roster.md)
+- [A stale answer, or a slow one, kept auditors and clients from the newest verdict](search-cut-short.md)
+- [A chosen server could redirect a client to any address](server-redirects.md)
+- [A dripping server held the TypeScript verifier](ts-drip.md)
+- [The TypeScript verifier's `latest()` went back to an older epoch](ts-goes-back.md)
+- [The TypeScript verifier took geneses that Go refuses](ts-takes-bad-genesis.md)
+- [A daemon or relay on a read-only disk went back after a restart](unwritable-state-goes-back.md)

@@ -1,0 +1,59 @@
+# Journal: bugs/jobs
+
+<!-- Written by `go test ./journal -update`. -->
+
+- [After a full disk, `job batch` could never resume](batch-full-disk.md)
+- [A resumed batch ignored its new limits](batch-ignores-new-limits.md)
+- [`job batch` could not wait for its last records](batch-leaves-last-records.md)
+- [A batch merged jobs whose arguments were not UTF-8](batch-merges-arguments.md)
+- [A second batch overwrote the large outputs of the first](batch-overwrites-outputs.md)
+- [`job batch` hung when its output was a pipe](batch-pipe.md)
+- [After a power cut, `job batch` could not resume](batch-power-cut.md)
+- [`job batch` never got past 20 unrunnable items at the start of its list](batch-stuck.md)
+- [A resumed batch counted jobs whose outputs were gone](batch-trusts-missing-outputs.md)
+- [With one liar, a provider that signed only wrong results was not convicted](cheat-never-convicted.md)
+- [A cheat that every auditor had caught went free after a long split](cheat-outlasts-split.md)
+- [A cheat that withheld its inputs was paid while half of the providers were off](cheat-paid-while-half-are-off.md)
+- [A cheat that withholds a job's input is paid](cheat-withholds-input.md)
+- [A held cheat was paid once the archive dropped the input that it withheld](drop-pays-held-cheat.md)
+- [An auditor that was away reported paid job records as missed](false-missed.md)
+- [A carrier's fork failed a provider that had owned up](forked-carrier.md)
+- [Job pay that was held, and then freed, was lost or shrank](held-job-pay-lost.md)
+- [Nothing told a provider that its job pay was held](held-job-pay-unseen.md)
+- [A held job that is too slow for auditors is never freed](held-job-too-slow.md)
+- [A hold never ended after a move, or once its verdicts were gone](hold-needs-old-versions.md)
+- [Holding job pay hurt honest providers, and starved other re-runs](holds-harm-the-honest.md)
+- [Auditors that caught up deleted their own intact input set](inputs-lost.md)
+- [A cheat was never convicted on a module that was too large to interpret](interpreter-too-large.md)
+- [`export` omitted held job pay, and `job batch` did not warn of a late verdict](job-commands-omit.md)
+- [Job inputs filled the disks of all auditors, and stopped the mesh](job-inputs-fill-the-disk.md)
+- [One job was paid in several epochs](job-paid-again.md)
+- [A job's process could be of another release than its daemon](job-process-of-another-release.md)
+- [A job's process could read its parent's key](job-process-unconfined.md)
+- [A provider forgot the job requests that it had taken when it restarted](job-replayed-after-restart.md)
+- [`job results` left out a cheat's last jobs](job-results-omit-last-jobs.md)
+- [Wrong results escaped re-runs after a change of key, limit or item](job-terms.md)
+- [No job runs after all clocks are stepped ahead](jobs-stop-after-a-step.md)
+- [One auditor of seven that stays off loses late records of a removed client](late-record-needs-all-three-auditors.md)
+- [A late record was never paid once its client was removed](late-record-of-removed-client.md)
+- [A liar could leave out the records that would be drawn](liar-leaves-out-drawn-jobs.md)
+- [One liar could steer the draw of held jobs](liar-steers-job-draw.md)
+- [Liars can foretell the draw of held jobs](liars-foretell-job-draw.md)
+- [Long jobs outlasted two waits that were sized for short ones](long-jobs-outlast-their-waits.md)
+- [A held input that was lost and dropped held all later job pay](lost-input-holds-pay.md)
+- [A held cheat was paid once no auditor had the module](lost-module-frees-cheat.md)
+- [Lowering `job_module_bytes` freed a cheat](lowered-module-limit.md)
+- [A hundred liars could delay a module by half an hour](many-liars-drip-modules.md)
+- [Auditors that dripped modules stopped all re-runs](modules-dripped.md)
+- [A module could read a raw NaN, and get an honest provider convicted](nan-leak.md)
+- [One lying auditor could swallow a job's record](one-liar-swallows-record.md)
+- [An outage of the auditors ran out an honest provider's hold](outage-runs-out-hold.md)
+- [The fetchers of a held input could starve each other for good](readers-starve-a-held-input.md)
+- [Job records that only cut-off auditors hold are never paid](record-cut-off.md)
+- [Records that were accepted for a later epoch go unpaid after a change of charter](records-accepted-ahead.md)
+- [Stopping one of two relays failed a running job](relay-stop-fails-job.md)
+- [Anyone who resent one job record filled an auditor's disk](resent-record.md)
+- [An honest holder's limit on downloads shielded a cheat from every re-run](slow-holder-shields-cheat.md)
+- [Steady jobs on a slow sole holder swamp its line with re-runs](steady-jobs-swamp-a-holder.md)
+- [Log files that were written under a clock far ahead stayed until that time](voided-records-stay.md)
+- [A provider that withheld its inputs kept its jobs, and a cheat its first pay](withholder-keeps-jobs-and-pay.md)

@@ -1,0 +1,14 @@
+# Journal: bugs/tests
+
+<!-- Written by `go test ./journal -update`. -->
+
+- [The checker rejected a leaver that nobody heard](checker-rejects-unheard-leaver.md)
+- [Two demos that started together could pick the same port](demos-share-a-port.md)
+- [The test of the daemon's earnings raced with a verdict](earnings-test-races-a-verdict.md)
+- [Four tests of trials had been eased](eased-tests-of-trials.md)
+- [Bugs that were noticed by reading, and now have tests](leads-without-tests.md)
+- [A waiting move held up the rest of a scenario](move-held-up-the-scenario.md)
+- [The test of pruning could share a health check that began too early](prune-test-shares-a-health-check.md)
+- [The soak test took a stall for a leak](soak-test-stall.md)
+- [The tests of real meshes failed now and then](test-meshes-starved.md)
+- [Wine failed to start now and then](wine-fails-to-start.md)

@@ -1,0 +1,39 @@
+# Journal: runs
+
+<!-- Written by `go test ./journal -update`. -->
+
+- [This version against the last release and the baseline](against-earlier-versions.md)
+- [Rules 3 beside other methods, under attack](attack-results.md): Rules 3 beside the mean, the median, EigenTrust and Yuma, under attack.
+- [The baseline](baseline.md): Commit `a74802c`, which later versions are measured against.
+- [What bulletins cost an auditor's processor](bulletin-table-cost.md)
+- [Time listed and verdict wait with 300 auditors on real machines](bulletins-on-real-machines.md)
+- [Which arguments for a limit hold](checks-of-the-limits.md)
+- [The close of one real auditor, beside its challenges](close-beside-challenges.md): One real auditor among 299 played ones, and what its close spent.
+- [What a challenge on a new connection costs](connection-cost.md)
+- [What rules 6 and the fixes to daemons and the gateway cost](cost-of-rules-6.md)
+- [What the fixes to crashes, relays and the search for keys cost](cost-of-the-crash-fixes.md)
+- [What the fixes to stores, imports and inventories cost](cost-of-the-fixes.md)
+- [What the last fixes to the gateway, pacing and the planner cost](cost-of-the-last-fixes.md)
+- [What a challenge costs the daemon](daemon-cost.md): What a challenge costs the daemon, against its roofline.
+- [Figures of earlier commits](earlier-runs.md)
+- [Putting back the tests that were eased](eased-tests.md)
+- [Everyday commands at 40,000 providers](everyday-commands.md)
+- [What 300 separate machines showed](first-300-machines.md): What 300 separate machines showed that virtual time had not.
+- [Full scale, with every challenge real](full-scale.md): Every challenge real, on shared machines: 6.5 minutes held, and 5 overloaded the providers. *Continued in [thousand-machines](thousand-machines.md).*
+- [Growth to 1,000 auditors, and to ten times the observations](growth.md): How an auditor's cost grows with the roster and the observations.
+- [The history checker's runs on the first release](history-runs.md): The checker's runs on the first version.
+- [What the last records under load showed](last-records.md)
+- [Two untraced late verdicts, tried in simulation](late-verdicts-in-simulation.md)
+- [Three hundred auditors on one machine](one-machine.md): 300 auditors fit on 32 threads once timers stop talking to everyone and closing comes first.
+- [What pings and probes cost](ping-cost.md)
+- [The fault scenarios outside CI, under rules 6](scenario-runs.md)
+- [Reading scoring again, after the work on speed](scoring-review.md): The fast paths match slow ones. The faults were in reading a batch under terms that its author had not known.
+- [Reading across the seams](seams-review.md): Faults found where the parts meet.
+- [Figures of the second and third versions](second-and-third-version-runs.md)
+- [Twenty-one minutes with sixteen auditors](sixteen-auditors.md): 21 one-minute epochs at each auditor's full rate, and the leak that only a long run showed.
+- [Ten times the providers, with the same signed rows](tenfold.md)
+- [What 1,000 machines and the rehearsals showed](thousand-machines.md)
+- [Measuring time listed at the hourly rate](time-listed.md)
+- [Timing every command](timing-commands.md): Every command is timed on fresh inputs, and the worst gaps were closed first.
+- [Where a slow close spends its time](tracing-the-close.md)
+- [Tests that asked less than their earlier forms](weaker-tests.md)
