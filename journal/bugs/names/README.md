@@ -23,7 +23,7 @@
 - [`archive files` exited with 0 while names were lost](files-hides-lost-names.md)
 - [A backup of the first release brought back a dropped path](first-backup-undoes-drop.md)
 - [Where a folder became a link, the manifest kept both as current](folder-and-link-both-current.md)
-- [](folder-becomes-link.md)
+- [A folder that became a link](folder-becomes-link.md)
 - [After a head was given up whole, `restore` gave the snapshot before and exited with 0](given-up-head-leaves-no-doubt.md)
 - [After a lost pack was given up, `restore` gave part of a folder and exited with 0](given-up-names-leave-no-trace.md)
 - [Hard links came back apart if their device was renumbered between two imports](hard-links-after-reboot.md)
