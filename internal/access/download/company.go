@@ -2,6 +2,7 @@ package download
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -83,12 +84,33 @@ func (m *member) Read(ctx context.Context, w io.Writer, from fetch.Source, id me
 	}
 	shared := m.enter(from.URL)
 	defer m.leave(from.URL)
-	for range 1 + maxDisturbed {
+	for left := maxDisturbed; ; left-- {
 		// Each arrival shows that no trial so far was alone, so holders get new names on the line.
-		arrived := m.arrived.Load()
-		if !timesOut(sharedReader{shared, m.reader, fmt.Sprint(" ", arrived)}) || m.arrived.Load() == arrived {
-			break
+		r := round{member: m, arrived: m.arrived.Load(), last: left == 0}
+		timedOut := timesOut(sharedReader{shared, r, fmt.Sprint(" ", r.arrived)})
+		if !errors.Is(err, errOutdated) && (!timedOut || !r.outdated()) {
+			return written, err
 		}
 	}
-	return written, err
+}
+
+var errOutdated = errors.New("the holder has a new name on the line")
+
+// A round is one read's tries under one name of its holder.
+type round struct {
+	member  *member
+	arrived int64 // the company's count when the round began
+	last    bool
+}
+
+// outdated reports whether the read will start again, even if this round's trial blames the holder.
+func (r round) outdated() bool { return !r.last && r.member.arrived.Load() != r.arrived }
+
+// Read keeps a timeout from starting a trial that could not blame the holder. Each trial stops the line for a time limit.
+func (r round) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (uint64, error) {
+	n, err := r.member.reader.Read(ctx, w, from, id, size, offset, length)
+	if line.TimedOut(err) && r.outdated() {
+		return n, errOutdated
+	}
+	return n, err
 }

@@ -50,7 +50,7 @@ func TestReadersOfADeadHolderHoldUpNoOthers(t *testing.T) {
 		for range 60 {
 			began := time.Now()
 			readers.Go(func() {
-				if _, err := Range(t.Context(), company.Join(all), dead, 0, mb, io.Discard); err == nil || time.Since(began) > time.Minute {
+				if _, err := Range(t.Context(), company.Join(all), dead, 0, mb, io.Discard); err == nil || time.Since(began) > 30*time.Second {
 					t.Errorf("a read of the dead holder took %v: %v", time.Since(began), err)
 				}
 			})
