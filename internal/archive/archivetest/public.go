@@ -26,7 +26,7 @@ func (f *Fixture) ReadPublic() (paths []string, items []byte) {
 		}
 		head := must(nametree.DecodePublicHead(held(nametree.PointedAt(sizes))))
 		read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error { copy(into, held(p.ID)[offset:]); return nil })
-		check(f.T, nametree.Tree{Root: head.Root, Read: read, Cache: new(nametree.Cache)}.Scan("", func(path string, value []byte) error {
+		check(f.T, nametree.Tree{Root: head.Root, Read: read, Cache: new(nametree.Cache)}.List("", "", "", func(path string, value []byte) error {
 			paths = append(paths, path+"="+string(held(must(nametree.DecodePublicFile(value)).ID)))
 			return nil
 		}))

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 )
 
 // importUntil imports a folder, and interrupts that once it has read so many files. It reports whether the import finished.
@@ -70,7 +71,7 @@ func TestAnInterruptedImportLeavesTheLastFinishedOneToRestore(t *testing.T) {
 		}
 	}
 	wantContents(f, "", want) // which places first
-	if got := must(names.Publish(t.Context(), f.Archive, f.Data, "data")); got.Files != 6 {
+	if got := must(names.Publish(t.Context(), f.Archive, publication.Request{Folder: f.Data, Name: "data"})); got.Files != 6 {
 		t.Errorf("%d files are published", got.Files)
 	}
 	f.Reimport()
@@ -86,7 +87,7 @@ func TestAFolderWhoseOnlyImportWasInterruptedIsRestoredWithAFailure(t *testing.T
 	if got, report := tryRestore(f, ""); got["a"] != "a" || report.Failed.Count != 1 || !strings.Contains(report.Failed.First[0].Why, "interrupted") {
 		t.Errorf("restore gives %q: %+v", got, report.Failed)
 	}
-	_, err := names.Publish(t.Context(), f.Archive, f.Data, "data")
+	_, err := names.Publish(t.Context(), f.Archive, publication.Request{Folder: f.Data, Name: "data"})
 	wantError(t, err, "interrupted")
 	f.Reimport()
 	wantRestored(f, "", false, "a")

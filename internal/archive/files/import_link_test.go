@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 )
 
 func importPaths(f *archivetest.Fixture, paths ...string) (last *files.Imported) {
@@ -65,7 +66,7 @@ func TestNothingBehindALinkIsPublishedWithItsFolder(t *testing.T) {
 			f := withLink(t, to)
 			importPaths(f, order...)
 			must(place.Place(t.Context(), f.Archive, 1, f.How))
-			if got := must(names.Publish(t.Context(), f.Archive, f.DataPath("top"), "")); got.Files != 1 {
+			if got := must(names.Publish(t.Context(), f.Archive, publication.Request{Folder: f.DataPath("top")})); got.Files != 1 {
 				t.Errorf("with a link to %s and imports of %q, %d files are published", to, order, got.Files)
 			}
 		}

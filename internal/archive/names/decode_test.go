@@ -7,13 +7,14 @@ import (
 	"testing"
 	"testing/quick"
 
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func FuzzDecoders(f *testing.F) {
 	f.Add(encodeVersions([]File{{Link: "\xff", Modified: -1, Added: true}, {Size: 3, Earlier: true}}))
-	f.Add((&head{replaces: []mesh.ItemID{{1}}, public: publication{folders: map[string]string{"a": "/\xff"}}}).encode())
+	f.Add((&head{replaces: []mesh.ItemID{{1}}, public: publicNames{State: publication.State{Folders: map[string]string{"a": "/\xff"}}}}).encode())
 	f.Add([]byte(`{"path":"/a","size":1,"path_bytes":"/w=="}`))
 	f.Add([]byte(`{"manifest_version":3}`))
 	f.Add(Snapshot{Command: "import"}.encode())

@@ -205,7 +205,7 @@ func (d *drop) takeAway(names []string) error {
 		return err
 	}
 	d.report.Items = len(d.drop)
-	if err := d.remove(concerned); err != nil || len(gaps) == 0 || len(d.next.public.folders) == 0 {
+	if err := d.remove(concerned); err != nil || len(gaps) == 0 || len(d.next.public.Folders) == 0 {
 		return err
 	}
 	return d.withdrawLost(names)
@@ -339,7 +339,7 @@ func (d *drop) remove(concerned []string) error {
 			var kept []File
 			for _, f := range versions {
 				c, taken := d.items[f.ID], d.takes(f)
-				if taken && len(d.next.public.folders) > 0 {
+				if taken && len(d.next.public.Folders) > 0 {
 					removed = append(removed, f)
 				}
 				switch {

@@ -2,9 +2,7 @@ package names
 
 import (
 	"slices"
-	"strings"
 
-	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -49,19 +47,13 @@ func (d *drop) withdrawLost(names []string) error {
 			folders = append(folders, folder)
 		}
 	}
-	published := d.next.public.folders
-	return d.editPublic(published, func(old nametree.Tree, put func(string, []byte) error) error {
-		return old.ScanPrefix("", func(public string, value []byte) error {
-			f, err := nametree.DecodePublicFile(value)
-			if err != nil {
-				return err
-			}
-			name, rest, _ := strings.Cut(public, "/")
-			path, c := strings.TrimSuffix(published[name], "/")+"/"+rest, d.items[f.ID]
-			if c != nil && c.byID || slices.ContainsFunc(folders, func(folder string) bool { return Within(path, folder) }) {
-				return put(public, nil)
-			}
-			return nil
-		})
+	everyFolder := func(string) bool { return true }
+	next, err := d.next.public.Withdraw(publicStore{d.archive}, everyFolder, func(imported string, id mesh.ItemID) (bool, error) {
+		c := d.items[id]
+		return c != nil && c.byID || slices.ContainsFunc(folders, func(folder string) bool { return Within(imported, folder) }), nil
 	})
+	if err == nil {
+		d.setPublic(next)
+	}
+	return err
 }

@@ -233,7 +233,7 @@ func (e *Edit) seal(command string, key sealed.Key) (err error) {
 	}
 	h.addFallbacks(e.from.current)
 	h.item = nametree.Pack{}
-	needed := slices.Concat(h.packs, h.public.items())
+	needed := slices.Concat(h.packs, h.public.Items())
 	slices.SortFunc(h.replaces, catalog.CompareIDs)
 	h.replaces = slices.DeleteFunc(slices.Compact(h.replaces), func(id mesh.ItemID) bool {
 		_, listed, err := a.Version.Item(id)

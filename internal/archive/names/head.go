@@ -36,7 +36,7 @@ type head struct {
 	replaces []mesh.ItemID
 
 	copies folderCopies
-	public publication
+	public publicNames
 
 	// draft marks a head that is only in the cache, and that continues the listed head base.
 	// Commands read it in place of that one, and the next edit signs it.
@@ -49,7 +49,7 @@ func (h *head) items() nametree.Packs {
 	if h.item.Size == 0 {
 		return nil
 	}
-	return slices.Concat(h.packs, h.public.items(), nametree.Packs{h.item})
+	return slices.Concat(h.packs, h.public.Items(), nametree.Packs{h.item})
 }
 
 func (h *head) needs(id mesh.ItemID) bool {
@@ -78,7 +78,7 @@ func (h *head) encode() []byte {
 	w.Uint(h.copies.revision)
 	encodeMap(w, h.copies.byFolder, w.Count)
 	w.Uint(h.public.revision)
-	encodeMap(w, h.public.folders, func(folder string) { w.Bytes([]byte(folder)) })
+	encodeMap(w, h.public.Folders, func(folder string) { w.Bytes([]byte(folder)) })
 	h.public.Packs.Encode(w)
 	h.public.Root.Encode(w)
 	w.Bool(h.draft)
@@ -105,7 +105,7 @@ func decodeHead(item nametree.Pack, plain []byte) (*head, error) {
 	h.copies.revision = r.Uint()
 	h.copies.byFolder = decodeMap(r, func() int { return int(r.UintUpTo(catalog.MaxHolders)) })
 	h.public.revision = r.Uint()
-	h.public.folders = decodeMap(r, func() string { return string(r.Bytes(len(plain))) })
+	h.public.Folders = decodeMap(r, func() string { return string(r.Bytes(len(plain))) })
 	h.public.Packs, h.public.Root = nametree.DecodePacks(r), nametree.DecodeRef(r)
 	h.draft = r.Bool()
 	r.Fixed(h.base[:])

@@ -1,239 +1,183 @@
 package names
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A publication is the part of a head that describes the published names. They are a tree in
+// publicNames is the part of a head that describes the published names. They are a tree in
 // a log of their own, which has nothing of any other name.
-type publication struct {
+type publicNames struct {
 	revision uint64 // of the last edit to it
-	// folders has the imported folder behind each public name.
-	folders map[string]string
-	nametree.PublicHead
+	publication.State
 }
 
-// items returns the packs of the published names, and then their head.
-func (p publication) items() nametree.Packs {
-	if len(p.folders) == 0 {
-		return nil
-	}
-	item := p.Encode()
-	return slices.Concat(p.Packs, nametree.Packs{{ID: content.ID(item), Size: uint64(len(item))}})
-}
-
-// Published says what Publish did.
+// Published says what Publish or Unpublish did.
 type Published struct {
-	Name    string `json:"name"`
-	Files   uint64 `json:"files"`
-	Changed uint64 `json:"changed"` // paths that were added, replaced or removed
+	publication.Report
 	NamesKept
 }
 
-// Publish makes public the files that restore would give for a folder, under a name, or the folder's own
-// if that is empty. Later imports change nothing until it is called again. A drop takes its names out.
-func Publish(ctx context.Context, a *archive.Archive, folder, name string) (*Published, error) {
-	folder, err := Absolute(folder)
-	if err != nil {
+// Publish makes public the files that restore would give for a folder.
+// Later imports change nothing until it is called again. A drop takes its names out.
+func Publish(ctx context.Context, a *archive.Archive, request publication.Request) (got *Published, err error) {
+	if request.Folder, err = Absolute(request.Folder); err != nil {
 		return nil, err
 	}
-	got := &Published{Name: cmp.Or(name, filepath.Base(folder))}
-	if strings.Contains(got.Name, "/") || got.Name == "." || got.Name == ".." {
-		return nil, fmt.Errorf("%q cannot be a public name, which must be like that of one folder; give another with --as", got.Name)
-	}
+	got = new(Published)
 	return got, Change(ctx, a, func(e *Edit) error {
-		if err := e.publish(ctx, folder, got); err != nil {
+		if err := knowsAllNames(a); err != nil {
 			return err
 		}
-		_, err := e.Commit(ctx, "publish "+folder)
+		next, report, err := e.next.public.Publish(publicStore{a}, e.publicFolder(ctx, request.Folder), request)
+		if err != nil {
+			return err
+		}
+		got.Report = report
+		e.setPublic(next)
+		_, err = e.Commit(ctx, "publish "+request.Folder)
 		return err
 	})
 }
 
-func (e *Edit) publish(ctx context.Context, folder string, got *Published) (err error) {
-	if other, taken := e.next.public.folders[got.Name]; taken && other != folder {
-		return fmt.Errorf("%q is published as %q already; unpublish that, or give another name with --as", other, got.Name)
-	}
-	files := func(visit func([]File) error) error { return e.publicFiles(ctx, folder, got, visit) }
-	got.Changed, err = e.setPublic(got.Name, folder, files)
-	return err
-}
-
-// publicFiles visits the files to publish, by their public paths, and counts them.
-func (e *Edit) publicFiles(ctx context.Context, folder string, got *Published, visit func([]File) error) error {
+// publicFolder returns the entries of a folder that may be published.
+func (e *Edit) publicFolder(ctx context.Context, folder string) publication.Folder {
 	prefix := strings.TrimSuffix(folder, "/") + "/"
-	err := e.View().publishable(folder, func(f File) error {
-		if Holders(e.archive, f.ID) == 0 {
-			return fmt.Errorf("no provider holds %q yet, so nobody could read it; run 'auditmesh archive place' first", f.Path)
-		}
-		got.Files++
-		e.archive.Progress(got.Files, 0)
-		f.Path = got.Name + "/" + f.Path[len(prefix):]
-		return cmp.Or(ctx.Err(), visit([]File{f}))
-	})
-	if err == nil && got.Files == 0 {
-		err = fmt.Errorf("no file was imported inside %s; 'auditmesh archive files' lists what was", folder)
+	return func(visit func(publication.Entry) error) error {
+		var count uint64
+		return e.View().publishable(folder, func(f File) error {
+			if f.IsRegular() && Holders(e.archive, f.ID) == 0 {
+				return fmt.Errorf("no provider holds %q yet, so nobody could read it; run 'auditmesh archive place' first", f.Path)
+			}
+			count++
+			e.archive.Progress(count, 0)
+			file := nametree.PublicFile{ID: f.ID, Size: f.Size, Modified: f.ModTime()}
+			return cmp.Or(ctx.Err(), visit(publication.Entry{Path: f.Path[len(prefix):], Link: f.Link, File: file}))
+		})
 	}
-	return err
 }
 
-// Unpublish takes a public name away. Whoever has read its paths still knows them.
-// It may be repeated, so that the caller can finish storing the edit.
+// Unpublish takes a public name away. It may be repeated, so that the caller can finish storing the edit.
 func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published, error) {
-	got := &Published{Name: name}
-	return got, Change(ctx, a, func(e *Edit) (err error) {
-		if _, published := e.next.public.folders[name]; !published {
+	got := &Published{Report: publication.Report{Name: name}}
+	return got, Change(ctx, a, func(e *Edit) error {
+		if err := knowsAllNames(a); err != nil {
+			return err
+		}
+		next, withdrawn, err := e.next.public.Unpublish(publicStore{a}, name)
+		if errors.Is(err, publication.ErrNotPublished) {
 			if repeats, err := e.repeatsUnpublish(name); repeats || err != nil {
 				return err
 			}
-			return fmt.Errorf("nothing is published as %q; 'auditmesh archive published' lists what is", name)
 		}
-		if got.Changed, err = e.setPublic(name, "", func(func([]File) error) error { return nil }); err != nil {
+		if err != nil {
 			return err
 		}
-		if len(e.next.public.folders) == 0 { // readers need nothing uploaded for that
-			pointers, err := e.from.pointAt(e.next.public)
-			if e.drop = pointers.Drop; err != nil {
-				return err
-			}
-		}
+		got.Changed = withdrawn
+		e.setPublic(next)
 		_, err = e.Commit(ctx, "unpublish "+name)
 		return err
 	})
 }
 
-// publishNothing is for an edit that lacks the newest published names. Older ones may have paths that were taken back since.
-func (e *Edit) publishNothing() {
-	e.next.public = publication{revision: e.Revision()}
-	e.archive.Warn("the newest published names are lost, so nothing is published now; run 'archive publish' for each folder that should be")
+// setPublic gives the edit its published names.
+func (e *Edit) setPublic(next publication.State) {
+	if now := e.next.public; next.Root != now.Root || !maps.Equal(next.Folders, now.Folders) {
+		e.next.public, e.changed = publicNames{e.Revision(), next}, true
+	}
 }
 
-// setPublic makes a public name stand for a folder and its files, or for nothing. It counts the paths that change.
-func (e *Edit) setPublic(name, folder string, files func(visit func([]File) error) error) (changed uint64, err error) {
-	if err := knowsAllNames(e.archive); err != nil {
-		return 0, err
-	}
-	folders := map[string]string{}
-	maps.Copy(folders, e.next.public.folders)
-	if folders[name] = folder; folder == "" {
-		delete(folders, name)
-	}
-	err = e.editPublic(folders, func(old nametree.Tree, put func(string, []byte) error) error {
-		published := func(visit func([]File) error) error {
-			return old.ScanPrefix(name+"/", func(path string, value []byte) error {
-				p, err := nametree.DecodePublicFile(value)
-				return cmp.Or(err, visit([]File{{Path: path, ID: p.ID, Size: p.Size, ModifiedSeconds: p.Modified.Unix()}}))
-			})
-		}
-		return PairPaths(published, files, func(was, is []File) error {
-			if bytes.Equal(publicValue(was), publicValue(is)) {
-				return nil
-			}
-			changed++
-			return put(append(was, is...)[0].Path, publicValue(is))
-		})
-	})
-	return changed, err
-}
-
-func publicValue(versions []File) []byte {
-	if versions == nil {
-		return nil
-	}
-	return nametree.PublicFile{ID: versions[0].ID, Size: versions[0].Size, Modified: versions[0].ModTime()}.Encode()
-}
-
-// editPublic changes the public tree and its list of folders, and writes their items to the cache.
-func (e *Edit) editPublic(folders map[string]string, fill func(old nametree.Tree, put func(string, []byte) error) error) error {
-	a, p := e.archive, &e.next.public
-	read, closeLog := cachedLog(a, p.Packs)
-	defer closeLog()
-	log, err := newTail(a, p.Packs, read)
+// publishNothing is for an edit that lacks the newest published names.
+// Lost has the public names of those, if their private head can be read.
+func (e *Edit) publishNothing(lost map[string]string) error {
+	known := e.next.public.State
+	readable := allCached(e.archive, known.Packs)
+	known.Folders = map[string]string{}
+	maps.Copy(known.Folders, e.next.public.Folders)
+	maps.Copy(known.Folders, lost)
+	next, err := known.AfterLoss(publicStore{e.archive}, readable)
 	if err != nil {
 		return err
 	}
-	defer log.file.Close()
-	old := nametree.Tree{Root: p.Root, Read: log.read, Cache: new(nametree.Cache)}
-	root, err := old.Edit(log.append, func(put func(string, []byte) error) error { return fill(old, put) })
-	if err != nil || root == p.Root && maps.Equal(folders, p.folders) {
-		return err
-	}
-	e.changed = true
-	if *p = (publication{revision: e.Revision(), folders: folders}); len(folders) == 0 {
+	e.next.public, e.changed = publicNames{e.Revision(), next}, true
+	e.archive.Warn("the newest published names are lost, so nothing is published now; run 'archive publish' for each folder that should be, " +
+		"and give a new name with --as to any folder that was first published after the names that are left")
+	return nil
+}
+
+// withdraw takes dropped versions out of the published names. A public path goes if its imported path was
+// named, or with the version that was published. A link that was published as a file goes with that file.
+func (d *drop) withdraw(dropped []File) error {
+	if len(dropped) == 0 {
 		return nil
 	}
-	p.Root = root
-	if p.Packs, err = log.save(a); err == nil {
-		_, err = cacheNewItem(a, p.Encode())
+	ids, named := map[mesh.ItemID]bool{}, map[string]bool{}
+	for _, f := range dropped {
+		ids[f.ID] = true
+		named[f.Path] = d.paths[f.Path]
+	}
+	concerns := func(folder string) bool {
+		return slices.ContainsFunc(dropped, func(f File) bool { return Within(f.Path, folder) })
+	}
+	left := d.View().paths
+	next, err := d.next.public.Withdraw(publicStore{d.archive}, concerns, func(imported string, id mesh.ItemID) (bool, error) {
+		if named[imported] || !ids[id] {
+			return named[imported], nil
+		}
+		versions, err := versionsAt(left, imported)
+		return !slices.ContainsFunc(versions, func(f File) bool { return f.ID == id && !f.Dropped }), err
+	})
+	if err == nil {
+		d.setPublic(next)
 	}
 	return err
 }
 
-// withdraw takes dropped versions out of the published names. A path goes with
-// its current version, or with the one that was published.
-func (e *Edit) withdraw(dropped []File) error {
-	byPublicPath := map[string][]File{}
-	for name, folder := range e.next.public.folders {
-		for _, f := range dropped {
-			if rest, inside := strings.CutPrefix(f.Path, strings.TrimSuffix(folder, "/")+"/"); inside {
-				byPublicPath[name+"/"+rest] = append(byPublicPath[name+"/"+rest], f)
-			}
-		}
-	}
-	if len(byPublicPath) == 0 {
-		return nil
-	}
-	return e.editPublic(e.next.public.folders, func(old nametree.Tree, put func(string, []byte) error) error {
-		for _, path := range slices.Sorted(maps.Keys(byPublicPath)) {
-			value, err := old.Get(path)
-			published, absent := nametree.DecodePublicFile(value)
-			if err == nil && absent == nil && slices.ContainsFunc(byPublicPath[path], func(f File) bool { return f.IsCurrent() || f.ID == published.ID }) {
-				err = put(path, nil)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+// pointAt returns the change that points the catalog at some published names. It may be empty.
+func (s *state) pointAt(public publicNames) (catalog.Draft, error) {
+	return publication.PointAt(s.archive.Version, public.Head())
 }
 
-// pointAt returns the change that points the catalog at some published names. It may be empty.
-func (s *state) pointAt(public publication) (d catalog.Draft, err error) {
-	var want mesh.ItemID
-	if items := public.items(); len(items) > 0 {
-		want = items[len(items)-1].ID
+// publicStore keeps the items of the published names in the cache.
+type publicStore struct{ archive *archive.Archive }
+
+func (s publicStore) SaveItem(data []byte) error {
+	_, err := cacheNewItem(s.archive, data)
+	return err
+}
+
+func (s publicStore) OpenLog(packs nametree.Packs) (publication.Log, error) {
+	read, closePacks := cachedLog(s.archive, packs)
+	end, err := newTail(s.archive, packs, read)
+	if err != nil {
+		closePacks()
+		return nil, err
 	}
-	free := 0
-	for set := range nametree.PointerSets {
-		var sizes [nametree.PointerWords]uint64
-		for word := range sizes {
-			it, listed, err := s.archive.Version.Item(nametree.PointerID(set, word))
-			if err != nil {
-				return d, err
-			} else if listed {
-				sizes[word], d.Drop, free = it.Size, append(d.Drop, it.ID), 1-set
-			}
-		}
-		if sizes[0] > 0 && nametree.PointedAt(sizes) == want {
-			return catalog.Draft{}, nil
-		}
-	}
-	if want != (mesh.ItemID{}) {
-		d.Items = catalog.Sorted(nametree.PointerTo(free, want)...)
-	}
-	return d, nil
+	return publicLog{s.archive, end, closePacks}, nil
+}
+
+type publicLog struct {
+	archive    *archive.Archive
+	tail       *tail
+	closePacks func()
+}
+
+func (l publicLog) Read(into []byte, offset uint64) error { return l.tail.read(into, offset) }
+func (l publicLog) Append(node []byte) (uint64, error)    { return l.tail.append(node) }
+func (l publicLog) Save() (nametree.Packs, error)         { return l.tail.save(l.archive) }
+
+func (l publicLog) Close() {
+	l.tail.file.Close()
+	l.closePacks()
 }

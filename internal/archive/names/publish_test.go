@@ -10,6 +10,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 func TestReadersSeeExactlyWhatWasPublishedAndNotDropped(t *testing.T) {
@@ -27,12 +29,12 @@ func TestReadersSeeExactlyWhatWasPublishedAndNotDropped(t *testing.T) {
 	}
 	check(t, os.Symlink("../open-secret", f.DataPath("open/link")))
 	f.Reimport()
-	_, err := names.Publish(ctx, f.Archive, f.DataPath("open"), "")
+	_, err := names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("open")})
 	wantError(t, err, "no provider holds")
 	placeTwoCopies(f)
 	check(t, os.Remove(f.DataPath("open/deleted")))
 	placeTwoCopies(f)
-	must(names.Publish(ctx, f.Archive, f.DataPath("open"), ""))
+	must(names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("open")}))
 	if got, _ := f.ReadPublic(); got != nil {
 		t.Errorf("the catalog points at names that no provider holds")
 	}
@@ -42,25 +44,49 @@ func TestReadersSeeExactlyWhatWasPublishedAndNotDropped(t *testing.T) {
 	f.Write("open/new", []byte("6"))
 	placeTwoCopies(f)
 	want("open/a=1 open/d/\xff=2")
-	_, err = names.Publish(ctx, f.Archive, f.DataPath("more"), "open")
+	_, err = names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("more"), Name: "open"})
 	wantError(t, err, "already")
-	if got := must(names.Publish(ctx, f.Archive, f.DataPath("open"), "")); got.Files != 3 || got.Changed != 2 {
+	_, err = names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("open")})
+	wantError(t, err, `"open/a"`)
+	want("open/a=1 open/d/\xff=2")
+	f.Write("open/a", []byte("1"))
+	placeTwoCopies(f)
+	if got := must(names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("open")})); got.Files != 3 || got.LinksLeft.Count != 1 {
 		t.Errorf("%+v", got)
 	}
 	check(t, names.SetFolderCopies(ctx, f.Archive, f.DataPath("more"), 2))
-	want("open/a=5 open/d/\xff=2 open/new=6")
+	want("open/a=1 open/d/\xff=2 open/new=6")
 
 	f.Archive = must(f.RecoverWith(f.Secret))
 	if got := must(names.FolderCopies(f.Archive)); !maps.Equal(got, map[string]int{f.DataPath("more"): 2}) {
 		t.Errorf("the recovered folder wants %v", got)
 	}
-	must(names.Publish(ctx, f.Archive, f.DataPath("more"), "other"))
+	must(names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("more"), Name: "other"}))
 	must(names.DropFolders(ctx, f.Archive, f.DataPath("open/d"), f.DataPath("open/new")))
-	want("open/a=5 other/b=4")
+	want("open/a=1 other/b=4")
 	must(names.Unpublish(ctx, f.Archive, "open"))
 	want("other/b=4")
 	must(names.Unpublish(ctx, f.Archive, "other"))
 	if want(""); f.FileItems() != 4 {
 		t.Errorf("%d items are left", f.FileItems())
+	}
+}
+
+func TestADropTakesAFileWithItsLinksAndLeavesOtherEditions(t *testing.T) {
+	t.Parallel()
+	f, ctx := archivetest.NewFounded(t), t.Context()
+	f.Write("open/a", []byte("1"))
+	f.Write("open/b", []byte("2"))
+	f.Write("private", []byte("2"))
+	check(t, os.Symlink("b", f.DataPath("open/link")))
+	for _, edition := range []string{"first", "second"} {
+		placeTwoCopies(f)
+		must(names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("open"), Name: edition}))
+		f.Write("open/a", []byte("3"))
+	}
+	must(names.Drop(ctx, f.Archive, content.ID([]byte("3")).String(), f.DataPath("open/b")))
+	must(place.StoreNames(ctx, f.Archive, 2, f.How))
+	if got, _ := f.ReadPublic(); strings.Join(got, " ") != "first/a=1" {
+		t.Errorf("readers see %q", got)
 	}
 }

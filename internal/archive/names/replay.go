@@ -70,8 +70,8 @@ func (e *Edit) joinChain() error {
 	all := func(visit func([]File) error) error { return e.View().PathsUnder("/", visit) }
 	err := e.amend(all, func(f *File) error { f.inherit(); return nil })
 	h.revision, h.copies.revision, h.public.revision, h.converted = leastRevision(e.archive), 0, 0, h.paths
-	if slices.ContainsFunc(h.public.items(), func(p nametree.Pack) bool { return Holders(e.archive, p.ID) == 0 }) {
-		e.publishNothing() // the old archive's inventory lacks them
+	if slices.ContainsFunc(h.public.Items(), func(p nametree.Pack) bool { return Holders(e.archive, p.ID) == 0 }) {
+		return cmp.Or(err, e.publishNothing(nil)) // the old archive's inventory lacks them
 	}
 	return err
 }

@@ -50,7 +50,7 @@ func Retire(a *archive.Archive, wanted int, copies func(catalog.Item) int) error
 			}
 			return n
 		}
-		if fewest(s.signed.public.items()) == 0 || len(s.unread) > 0 {
+		if fewest(s.signed.public.Items()) == 0 || len(s.unread) > 0 {
 			return nil
 		}
 		d, err := s.pointAt(s.signed.public)

@@ -79,14 +79,14 @@ func (e *Edit) salvagePublication(h *head) error {
 		if seen, err := e.from.pointsAt(e.next.public); seen || err != nil {
 			return err // readers see the older snapshot's already
 		}
+		return e.publishNothing(nil)
 	} else if h.public.revision <= e.next.public.revision {
 		return nil
-	} else if allCached(e.archive, h.public.items()) {
+	} else if allCached(e.archive, h.public.Items()) {
 		e.next.public = h.public
 		return nil
 	}
-	e.publishNothing()
-	return nil
+	return e.publishNothing(h.public.Folders)
 }
 
 // findOrphans notes the items without a copy that a head's change listed. Those without a name can never get one.

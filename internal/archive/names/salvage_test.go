@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 )
 
 // giveUp drops the head that the folder cannot fetch, and places what is left.
@@ -38,7 +39,7 @@ func TestGivingUpASnapshotPublishesNothingAgain(t *testing.T) {
 		f.Write("open/secret", []byte("2"))
 		f.Write("private", []byte("2"))
 		placeTwoCopies(f)
-		must(names.Publish(ctx, f.Archive, f.DataPath("open"), ""))
+		must(names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("open")}))
 		must(place.StoreNames(ctx, f.Archive, 2, f.How))
 		backup := f.KeepNames()
 		switch c.edit {

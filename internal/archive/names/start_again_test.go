@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
 
@@ -118,7 +119,7 @@ func TestStartingAgainPublishesOnlyWhatTheOldArchiveStillDid(t *testing.T) {
 		old, f, ctx := archivetest.NewFixture(t, 2), archivetest.NewFixture(t, 2), t.Context()
 		old.Write("a", []byte("a"))
 		placeTwoCopies(old)
-		must(names.Publish(ctx, old.Archive, old.Data, "open"))
+		must(names.Publish(ctx, old.Archive, publication.Request{Folder: old.Data, Name: "open"}))
 		must(place.StoreNames(ctx, old.Archive, 2, old.How))
 		if overlay(t, f.Path(names.CacheDir), old.Path(names.CacheDir)); unpublished {
 			must(names.Unpublish(ctx, old.Archive, "open"))
@@ -134,9 +135,18 @@ func TestStartingAgainPublishesOnlyWhatTheOldArchiveStillDid(t *testing.T) {
 		_, err := f.ImportInventory(ctx, rows, archive.Inventory{})
 		check(t, err)
 		must(names.Settle(ctx, f.Archive, false))
+		if unpublished { // the binding of the withdrawn path is a new item
+			must(place.StoreNames(ctx, f.Archive, 1, f.How))
+		}
 		check(t, names.Retire(f.Archive, 1, func(it catalog.Item) int { return len(it.Holders) }))
 		if got, newest, err := names.ReadersSee(f.Archive); (len(got) == 0) != unpublished || !newest || err != nil {
 			t.Errorf("unpublished since the backup: %v; the new archive publishes %v", unpublished, got)
 		}
+		f.Data = old.Data
+		f.Write("a", []byte("corrected"))
+		f.Reimport()
+		must(place.Place(ctx, f.Archive, 1, f.How))
+		_, err = names.Publish(ctx, f.Archive, publication.Request{Folder: f.Data, Name: "open"})
+		wantError(t, err, `keeps its bytes for good`)
 	}
 }

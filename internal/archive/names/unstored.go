@@ -20,7 +20,7 @@ func ReadersSee(a *archive.Archive) (folders map[string]string, newest bool, err
 		newest = len(s.unread) > 0 // the folder is the one that is behind
 		for _, h := range append([]*head{s.current}, s.heads...) {
 			if seen, err := s.pointsAt(h.public); seen || err != nil {
-				folders, newest = h.public.folders, h == s.current
+				folders, newest = h.public.Published(), h == s.current
 				return err
 			}
 		}
@@ -30,7 +30,7 @@ func ReadersSee(a *archive.Archive) (folders map[string]string, newest bool, err
 }
 
 // pointsAt reports whether the catalog points readers at some published names.
-func (s *state) pointsAt(public publication) (bool, error) {
+func (s *state) pointsAt(public publicNames) (bool, error) {
 	d, err := s.pointAt(public)
 	return d.Items == nil && d.Drop == nil, err
 }

@@ -100,7 +100,7 @@ func Doubts() func(File) error {
 	}
 }
 
-// publishable visits the files that restore gives for a folder, less those behind a link in it. It fails if any entry is in doubt.
+// publishable visits the files and links that restore gives for a folder, less those behind a link in it. It fails if any entry is in doubt.
 func (v View) publishable(folder string, visit func(File) error) error {
 	if err := v.CheckWhole(folder); err != nil {
 		return fmt.Errorf("%q cannot be published: %w", folder, err)
@@ -111,7 +111,7 @@ func (v View) publishable(folder string, visit func(File) error) error {
 			return nil
 		} else if err := doubt(f); err != nil {
 			return fmt.Errorf("%q cannot be published: %w", f.Path, err)
-		} else if !f.IsRegular() || f.Path == folder {
+		} else if f.IsFolder() || f.Path == folder {
 			return nil
 		}
 		return visit(f)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -20,7 +21,7 @@ func giveUpPartOfWide(t *testing.T) (f *archivetest.Fixture, backup func()) {
 		f.Write(fmt.Sprintf("copies/%02d", i), fmt.Append(nil, i))
 	}
 	_, packs := placeInParts(f)
-	must(names.Publish(t.Context(), f.Archive, f.DataPath("wide"), "public"))
+	must(names.Publish(t.Context(), f.Archive, publication.Request{Folder: f.DataPath("wide"), Name: "public"}))
 	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
 	head, _ := f.StoredNames()
 	backup = f.KeepNames()

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
@@ -277,7 +278,7 @@ func TestTheServiceListsNoFileOfAnInterruptedImport(t *testing.T) {
 			t.Errorf("dropping %s gave the error %v, and left %d files listed; want a refusal and 1", mistake, err, f.FileItems())
 		}
 	}
-	if _, err := names.Publish(ctx, f.Archive, f.DataPath("misspelt"), ""); err == nil || f.FileItems() != 1 {
+	if _, err := names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("misspelt")}); err == nil || f.FileItems() != 1 {
 		t.Errorf("a mistyped publish gave the error %v, and left %d files listed", err, f.FileItems())
 	}
 	if _, err := names.Unpublish(ctx, f.Archive, "misspelt"); err == nil || f.FileItems() != 1 {

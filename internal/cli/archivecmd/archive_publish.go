@@ -7,12 +7,15 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 )
@@ -41,25 +44,73 @@ func (k *nameKeeper) publishing(edit func(context.Context, *archive.Archive, str
 }
 
 func (f *archiveFlags) publishCommand() *cobra.Command {
-	var name string
+	var request publication.Request
 	keeper := &nameKeeper{archive: f}
 	cmd := keeper.add(&cobra.Command{
 		Use:   "publish FOLDER",
 		Short: "Let anyone with the genesis list a folder's files, and read them by path",
 		Long: `It publishes the path inside FOLDER, the ID, the size and the time of each file that
 the last import found. The files must have been placed. All other names stay encrypted.
+A link to a file in FOLDER is published as that file.
+
+A published path keeps its bytes for good. If a file has changed, publish the folder
+as a new edition with --as. The old edition stays, and shares the unchanged files.
 
 Later imports publish nothing: run it again for that. A drop takes its names out.`,
-		Example: "  auditmesh archive publish /data/films\n  auditmesh get films/trailer.mkv -o trailer.mkv",
-		Args:    cobra.ExactArgs(1),
-		RunE: keeper.publishing(func(ctx context.Context, a *archive.Archive, folder string) (*names.Published, error) {
-			return names.Publish(ctx, a, folder, name)
-		}, func(got *names.Published) string {
-			return fmt.Sprintf("Published %d files under %q; %d paths changed.", got.Files, got.Name+"/", got.Changed)
-		}),
+		Example: `  auditmesh archive publish /data/films
+  auditmesh get films/trailer.mkv -o trailer.mkv
+  auditmesh archive publish /data/films --as films-v2`,
+		Args: cobra.ExactArgs(1),
 	})
-	cmd.Flags().StringVar(&name, "as", "", "the `name` that begins the public paths (default: the folder's own)")
+	cmd.RunE = keeper.publishing(func(ctx context.Context, a *archive.Archive, folder string) (*names.Published, error) {
+		request.Folder = folder
+		got, err := names.Publish(ctx, a, request)
+		if refusal, refused := errors.AsType[*publication.Refusal](err); refused {
+			err = withNextStep(cmd, folder, refusal)
+		}
+		return got, err
+	}, describePublished)
+	cmd.Flags().StringVar(&request.Name, "as", "", "the `name` that begins the public paths (default: the folder's own)")
+	cmd.Flags().BoolVar(&request.Withdraw, "withdraw", false, "take out the published paths that the folder no longer has")
 	return cmd
+}
+
+// withNextStep adds to a refusal the command that publishes the folder as a new edition.
+func withNextStep(cmd *cobra.Command, folder string, refusal *publication.Refusal) error {
+	words := []string{cmd.CommandPath(), display.ShellWord(folder), "--as", display.ShellWord(refusal.Edition)}
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Name == "as" || flag.Name == "withdraw" {
+			return
+		}
+		values := []string{flag.Value.String()}
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			values = list.GetSlice()
+		}
+		for _, value := range values {
+			words = append(words, "--"+flag.Name+"="+display.ShellWord(value))
+		}
+	})
+	advice := "Nothing was published. To publish a new edition beside the old one, run:"
+	if !refusal.NeedsEdition() {
+		advice = "Nothing was published. Add --withdraw to take them out. Or keep them, and publish a new edition:"
+	}
+	return fmt.Errorf("%w\n%s\n  %s", refusal, advice, strings.Join(words, " "))
+}
+
+func describePublished(got *names.Published) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Published %d files under %q; %d paths changed.", got.Files, got.Name+"/", got.Changed)
+	left := got.LinksLeft
+	if left.Count > 0 {
+		fmt.Fprintf(&text, "\nLeft out %d links that lead to no file of the folder:", left.Count)
+	}
+	for _, link := range left.First[:min(left.Count, problemsShown)] {
+		fmt.Fprintf(&text, "\n  %s", display.QuoteIfOdd(link))
+	}
+	if more := left.Count - problemsShown; more > 0 {
+		fmt.Fprintf(&text, "\n  and %d more; --json lists up to %d", more, archive.MaxListed)
+	}
+	return text.String()
 }
 
 func (f *archiveFlags) unpublishCommand() *cobra.Command {
@@ -67,7 +118,7 @@ func (f *archiveFlags) unpublishCommand() *cobra.Command {
 	return keeper.add(&cobra.Command{
 		Use:     "unpublish NAME",
 		Short:   "Stop publishing a folder's names",
-		Long:    "The files stay in the archive. Whoever has read their paths and IDs still knows them.",
+		Long:    "The files stay in the archive. Whoever has read their paths and IDs still knows them.\nThe paths can be published again, but only with the same bytes.",
 		Example: "  auditmesh archive unpublish films",
 		Args:    cobra.ExactArgs(1),
 		RunE: keeper.publishing(names.Unpublish, func(got *names.Published) string {

@@ -111,7 +111,7 @@ func PointedAt(sizes [PointerWords]uint64) (head mesh.ItemID) {
 // paths that have it after the prefix are cut after it, and each such folder is visited once, with a nil value.
 // It reads no more of such a folder than its first path.
 func (t Tree) List(prefix, after, delimiter string, visit func(path string, value []byte) error) error {
-	for from := max(prefix, after+"\x00"); ; {
+	for from := max(prefix, after+"\x00", firstPath); ; {
 		var folder string
 		err := t.Scan(from, func(path string, value []byte) error {
 			rest, inside := strings.CutPrefix(path, prefix)
