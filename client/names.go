@@ -28,6 +28,10 @@ type Name struct {
 // IsFolder reports whether the name stands for the paths under it.
 func (n Name) IsFolder() bool { return n.ID == ItemID{} }
 
+// ErrWithdrawn means that a path was published, and is not now. It can return, but only with the same bytes.
+// An error that wraps it also wraps ErrNotFound.
+var ErrWithdrawn = errors.New("the archive has withdrawn it")
+
 // Lookup returns the published file at a path, or ErrNotFound if it is proved that there is none.
 // The latest verdict vouches for the answer, and Get reads the file by its ID.
 func (c *Client) Lookup(ctx context.Context, path string) (*Name, error) {
@@ -35,14 +39,20 @@ func (c *Client) Lookup(ctx context.Context, path string) (*Name, error) {
 }
 
 func lookUpName(tree nametree.Tree, v *Verdict, path string) (*Name, error) {
-	value, err := tree.Get(path)
+	f, found, err := tree.File(path)
 	if err != nil {
 		return nil, err
-	} else if value == nil {
-		return nil, v.notFound(fmt.Sprintf("a published file at %q", path))
+	} else if found {
+		return &Name{Path: path, ID: f.ID, Size: f.Size, Modified: f.Modified}, nil
 	}
-	name, err := decodeName(path, value)
-	return &name, err
+	absent := v.notFound(fmt.Sprintf("a published file at %q", path))
+	_, withdrawn, err := tree.Bound(path)
+	if err != nil {
+		return nil, err
+	} else if withdrawn {
+		return nil, fmt.Errorf("%w: %w", absent, ErrWithdrawn)
+	}
+	return nil, absent
 }
 
 func decodeName(path string, value []byte) (Name, error) {

@@ -114,7 +114,6 @@ type answer struct {
 	status    int
 	begun     time.Time
 	sent      int64
-	ofPath    bool // it is about a published file
 	broken    bool // by the gateway
 	abandoned bool // by the client
 }
@@ -123,9 +122,7 @@ func (w *answer) WriteHeader(status int) { w.status = status }
 
 func (w *answer) begin() {
 	if w.begun.IsZero() {
-		if w.begun = time.Now(); w.ofPath && w.status == http.StatusOK {
-			letNginxCut(w.Header())
-		}
+		w.begun = time.Now()
 		w.ResponseWriter.WriteHeader(w.status)
 	}
 }

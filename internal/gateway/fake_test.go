@@ -43,12 +43,13 @@ type fakeSource struct {
 	mu    sync.Mutex
 	epoch client.Epoch
 	names map[string]client.Name
+	gone  map[string]bool // the paths that were withdrawn
 	items map[client.ItemID][]byte
 	fault func() error // is asked before each call, and each piece of a read
 }
 
 func newSource() *fakeSource {
-	return &fakeSource{epoch: 1, names: map[string]client.Name{}, items: map[client.ItemID][]byte{}, fault: func() error { return nil }}
+	return &fakeSource{epoch: 1, names: map[string]client.Name{}, gone: map[string]bool{}, items: map[client.ItemID][]byte{}, fault: func() error { return nil }}
 }
 
 func (s *fakeSource) change(edit func()) {
@@ -64,6 +65,22 @@ func (s *fakeSource) publish(path string, data []byte) client.ItemID {
 		s.items[id], s.names[path] = data, client.Name{Path: path, ID: id, Size: uint64(len(data)), Modified: time.Unix(1e9, 0)}
 	})
 	return id
+}
+
+func (s *fakeSource) withdraw(path string) {
+	s.change(func() {
+		delete(s.names, path)
+		s.gone[path] = true
+	})
+}
+
+// date gives a published file another time.
+func (s *fakeSource) date(path string, modified time.Time) {
+	s.change(func() {
+		name := s.names[path]
+		name.Modified = modified
+		s.names[path] = name
+	})
 }
 
 func (s *fakeSource) item(id client.ItemID) ([]byte, error) {
@@ -110,6 +127,8 @@ func (s *fakeSource) Lookup(_ context.Context, path string) (*client.Name, error
 	defer s.mu.Unlock()
 	if name, published := s.names[path]; published {
 		return &name, s.fault()
+	} else if s.gone[path] {
+		return nil, errors.Join(client.ErrNotFound, client.ErrWithdrawn)
 	}
 	return nil, client.ErrNotFound
 }
@@ -187,7 +206,7 @@ type reply struct {
 func ask(method, url string, headers ...string) reply {
 	request := must(http.NewRequest(method, url, nil))
 	for pair := range slices.Chunk(headers, 2) {
-		request.Header.Set(pair[0], pair[1])
+		request.Header.Add(pair[0], pair[1])
 	}
 	request.Host = request.Header.Get("Host")
 	response, err := http.DefaultTransport.RoundTrip(request)

@@ -31,6 +31,10 @@ var listingFormats = map[string]listingFormat{
 // serveFolder lists a whole folder in one answer, since tools that follow links would take
 // a first page for all of it. It goes by one verdict, and holds one page in memory at a time.
 func (g *Gateway) serveFolder(w *answer, r *http.Request, folder string, query url.Values) error {
+	// After a listing, rclone's http backend asks about each file, and 'sync' deletes its copy of any that gets no answer.
+	if strings.HasPrefix(r.UserAgent(), "rclone/") {
+		return refuse(http.StatusForbidden, "", "rclone's http backend can delete files during an outage, so it gets no listings; use the gateway's S3 port")
+	}
 	format, known := listingFormats[cmp.Or(query.Get("format"), "html")]
 	if !known {
 		return badRequest("format must be html or jsonl")

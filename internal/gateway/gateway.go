@@ -2,6 +2,8 @@
 //
 // It sends only verified bytes, and says that something is absent only if a verdict proves it.
 // Any other failure is a 503, or breaks the connection if the answer has begun.
+//
+// A published path names one content for good, so the gateway keeps no record of what it has served.
 package gateway
 
 import (
@@ -55,9 +57,7 @@ type Config struct {
 	CacheBytes int64
 	// Hosts are the names that requests may use, besides localhost and IP addresses.
 	Hosts []string
-	// StateDir is where the gateway records which versions it has served. If it is empty, only memory has that.
-	StateDir string
-	Log      *slog.Logger
+	Log   *slog.Logger
 }
 
 // Gateway has the handlers, and the memory that they share.
@@ -66,7 +66,6 @@ type Gateway struct {
 	hosts     []string
 	log       *slog.Logger
 	cache     *cache
-	served    *table
 	readAhead *budget
 	metrics   *metrics
 }
@@ -74,7 +73,6 @@ type Gateway struct {
 // New returns a gateway. It makes no request.
 func New(c Config) *Gateway {
 	g := &Gateway{source: c.Source, hosts: c.Hosts, log: c.Log, cache: newCache(c.CacheBytes), readAhead: new(budget)}
-	g.served = newTable(c.StateDir, c.Log)
 	g.metrics = newMetrics(g)
 	return g
 }

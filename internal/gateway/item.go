@@ -23,7 +23,13 @@ func (g *Gateway) serveItem(w *answer, r *http.Request, file client.Name, change
 	w.Header().Set("ETag", etag(file.ID))
 	w.Header().Set("Content-Type", inertType(cmp.Or(w.Header().Get("Content-Type"), mime.TypeByExtension(path.Ext(file.Path)))))
 	out, ranges := &contentWriter{answer: w}, parseRanges(r.Header.Get("Range"))
-	http.ServeContent(out, withRanges(r, ranges), "", changed, g.newReader(ctx, file.ID, size, rangeEnds(ranges)))
+	http.ServeContent(out, forServeContent(r, ranges), "", changed, g.newReader(ctx, file.ID, size, rangeEnds(ranges)))
+
+	// ServeContent ignores every range of an empty file. Amazon's SDK for Go then asks for the next one, without end.
+	ifRange := r.Header.Get("If-Range")
+	if size == 0 && w.status == http.StatusOK && skipStart(ranges) && (ifRange == "" || ifRange == etag(file.ID)) {
+		w.status = http.StatusRequestedRangeNotSatisfiable
+	}
 
 	switch w.status {
 	case http.StatusPreconditionFailed:
@@ -64,6 +70,25 @@ func modified(file client.Name) time.Time {
 	last := time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
 	return time.Unix(min(max(file.Modified.Unix(), time.Time{}.Unix()), last.Unix()), 0).UTC()
 }
+
+// earliestDate is the first date that is sent for a file. No object in S3 is dated before 1970, and s3fs reads
+// such a one as zeros. ServeContent takes the very start of 1970 for no date.
+var earliestDate = time.Unix(1, 0).UTC()
+
+// lastModified returns the date of a file in headers and S3 listings. That is its own time, unless that is too early or
+// has not come yet. s5cmd takes an object that is dated after its listing began for absent, and deletes its copy.
+func lastModified(file client.Name) time.Time {
+	own := modified(file)
+	if own.Before(earliestDate) || own.After(time.Now()) {
+		return earliestDate
+	}
+	return own
+}
+
+// fileCaching lets caches keep a published file for a minute, which bounds how long they serve a withdrawn one.
+// With its cache on, nginx strips a request's Range, and cuts the range itself only from an answer that it may keep.
+// Otherwise it sends the whole file, which aws and rclone take for their range.
+const fileCaching = "max-age=60"
 
 // inertType returns the nearest type in which a browser runs no script. HTML is served as plain text.
 func inertType(wanted string) string {

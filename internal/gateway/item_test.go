@@ -95,6 +95,13 @@ func TestConditionsAndRanges(t *testing.T) {
 		{[]string{"Range", "bytes=-3"}, 206, "789"},
 		{[]string{"Range", "bytes=8-"}, 206, "89"},
 		{[]string{"Range", "bytes=8-9223372036854775807"}, 206, "89"},
+		{[]string{"Range", "bytes=8-99999999999999999999999"}, 206, "89"},
+		{[]string{"Range", "bytes=-99999999999999999999999"}, 206, "0123456789"},
+		{[]string{"Range", "bytes=8-99999999999999999999999x"}, 416, "InvalidRange"},
+		{[]string{"Range", "bytes=99999999999999999999999-"}, 416, "InvalidRange"},
+		{[]string{"If-Match", `"older"`, "If-Match", tag}, 200, "0123456789"},
+		{[]string{"If-None-Match", `"older"`, "If-None-Match", tag}, 304, ""},
+		{[]string{"If-Unmodified-Since", before, "If-Modified-Since", "Fri, 01 Jan 2999 00:00:00 GMT"}, 412, "PreconditionFailed"},
 		{[]string{"Range", "bytes=10-"}, 416, "InvalidRange"},
 		{[]string{"Range", "bytes=-0"}, 416, "InvalidRange"},
 		{[]string{"Range", "bytes=5-2"}, 416, "InvalidRange"},
@@ -197,4 +204,42 @@ func TestAClientThatLeavesFreesItsMemoryAtOnce(t *testing.T) {
 			t.Errorf("it holds %d bytes", used)
 		}
 	})
+}
+
+func TestRangesOfAnEmptyFileEndAfterTheFirst(t *testing.T) {
+	g := newRig(t, 0)
+	tag := etag(g.publish("b/f", nil))
+	for _, url := range []string{g.plain + "/files/b/f", g.s3 + "/b/f"} {
+		if got := get(url, "Range", "bytes=0-5242879"); got.status != http.StatusOK {
+			t.Errorf("the first range gave %+v", got)
+		}
+		for ifRange, want := range map[string]int{"": 416, tag: 416, `"other"`: 200} {
+			if got := get(url, "Range", "bytes=5242880-10485759", "If-Range", ifRange); got.status != want {
+				t.Errorf("with If-Range %s, the second range gave %+v", ifRange, got)
+			}
+		}
+	}
+}
+
+func TestOnlyS3TakesARangeInAHead(t *testing.T) {
+	g := newRig(t, 0)
+	g.publish("b/f", []byte("0123456789"))
+	for url, want := range map[string]string{g.plain + "/files/b/f": "200 10", g.s3 + "/b/f": "206 2"} {
+		if got := ask(http.MethodHead, url, "Range", "bytes=1-2"); fmt.Sprint(got.status, " ", got.header.Get("Content-Length")) != want {
+			t.Errorf("%s gave %+v", url, got)
+		}
+	}
+}
+
+func TestCachesMayKeepAFileBrieflyButNoListingOrError(t *testing.T) {
+	g := newRig(t, 0)
+	g.publish("b/f", []byte("text"))
+	g.withdraw("b/gone")
+	for path, want := range map[string]string{"/b/f": "max-age=60", "/b/": "no-cache", "/b/gone": "no-store"} {
+		for _, url := range []string{g.plain + "/files" + path, g.s3 + path} {
+			if got := get(url).header.Get("Cache-Control"); got != want {
+				t.Errorf("%s has %q", url, got)
+			}
+		}
+	}
 }

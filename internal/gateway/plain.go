@@ -24,6 +24,10 @@ func (g *Gateway) HTTP() http.Handler {
 }
 
 func (g *Gateway) servePlain(w *answer, r *http.Request, query url.Values) error {
+	if r.Method == http.MethodHead { // only GET has ranges (RFC 9110, 14.2), though S3 takes them in both
+		r = r.Clone(r.Context())
+		r.Header.Del("Range")
+	}
 	if id, ok := strings.CutPrefix(r.URL.Path, itemsRoute); ok {
 		return g.serveID(w, r, id)
 	}
@@ -71,7 +75,7 @@ func (g *Gateway) servePath(w *answer, r *http.Request, path string, query url.V
 	// A path may turn from a folder into a file between the two questions, so both must be asked under one verdict.
 	for asked := client.Epoch(0); ; {
 		err := g.serveFileOrFolder(w, r, path)
-		if e, refused := errors.AsType[*refusal](err); !refused || e.status != http.StatusNotFound {
+		if e, refused := errors.AsType[*refusal](err); !refused || e.status != http.StatusNotFound && e.status != http.StatusGone {
 			return err
 		}
 		now, doubt := g.source.Current(r.Context())
@@ -86,33 +90,30 @@ func (g *Gateway) servePath(w *answer, r *http.Request, path string, query url.V
 func (g *Gateway) serveFileOrFolder(w *answer, r *http.Request, path string) error {
 	file, err := g.source.Lookup(r.Context(), path)
 	if err == nil {
-		return g.serveFile(w, r, *file, g.versionOf(r.Context(), *file).since)
+		return g.serveFile(w, r, *file)
 	} else if !errors.Is(err, client.ErrNotFound) {
-		return answerInDoubt(w, r, err)
-	}
-	if err := g.requireFolder(r, path+"/", refuse(http.StatusNotFound, "", "%v", err)); err != nil {
 		return err
 	}
-	if r.Method == http.MethodGet && fromRclone(r) { // after answerInDoubt, it would save the listing as a file
-		return refuse(http.StatusConflict, "", "%q is a folder, and not a file", path)
+	status := http.StatusNotFound
+	if errors.Is(err, client.ErrWithdrawn) {
+		status = http.StatusGone
+	}
+	if err := g.requireFolder(r, path+"/", refuse(status, "", "%v", err)); err != nil {
+		return err
 	}
 	folder := url.URL{Path: r.URL.Path + "/", RawQuery: r.URL.RawQuery}
 	http.Redirect(w, r, folder.String(), http.StatusFound)
 	return nil
 }
 
-func fromRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
-
-// answerInDoubt returns the error of a lookup, except to rclone's HEAD. That takes any failure for
-// an absent file, and a sync then deletes its copy. An answer with no size and no time makes it
-// ask for the file, and the failure of that request it does report.
-func answerInDoubt(w *answer, r *http.Request, err error) error {
-	if r.Method != http.MethodHead || !fromRclone(r) {
-		return err
+func (g *Gateway) serveFile(w *answer, r *http.Request, file client.Name) error {
+	date := lastModified(file)
+	// 'wget --mirror' saves a folder's listing under this name, and would keep that in place of a file with an earlier date.
+	if strings.HasSuffix(file.Path, "/index.html") {
+		date = time.Time{}
 	}
-	w.Header().Set("Cache-Control", "no-store")
-	w.WriteHeader(http.StatusAccepted)
-	return nil
+	w.Header().Set("Cache-Control", fileCaching)
+	return g.serveItem(w, r, file, date)
 }
 
 // requireFolder returns absent if it is proved that no path is under a folder.

@@ -14,6 +14,9 @@ func TestEachBadRequestGetsItsStatus(t *testing.T) {
 	g.publish("b/dir/f", []byte("text"))
 	dropped := g.publish("b/dropped", []byte("gone"))
 	g.change(func() { delete(g.items, dropped) })
+	g.withdraw("b/withdrawn")
+	g.withdraw("b/dir")
+	g.withdraw("unpublished/f")
 	for request, want := range map[string]string{
 		"GET http/items/xyz":                         "400",
 		"GET http/items/" + strings.Repeat("ab", 32): "404",
@@ -26,6 +29,8 @@ func TestEachBadRequestGetsItsStatus(t *testing.T) {
 		"GET http/files/b/?format=csv":               "400",
 		"GET http/files/b/?recursive=maybe":          "400",
 		"GET http/files/b/dropped":                   "503",
+		"GET http/files/b/withdrawn":                 "410 withdrawn",
+		"HEAD http/files/unpublished/f":              "410",
 		"GET http/metrics":                           "404",
 		"GET http/readyz":                            "200",
 		"PUT http/files/b/new":                       "405",
@@ -45,6 +50,10 @@ func TestEachBadRequestGetsItsStatus(t *testing.T) {
 		"GET s3/b?prefix=%zz":                        "400 InvalidArgument",
 		"GET s3/b?encoding-type=hex":                 "400 InvalidArgument",
 		"GET s3/b?list-type=2&continuation-token=ab": "400 InvalidArgument",
+		"GET s3/b/withdrawn":                         "404 NoSuchKey",
+		"GET s3/unpublished/f":                       "404 NoSuchKey",
+		"GET s3/b/dir/f?partNumber=0":                "400 InvalidArgument",
+		"GET s3/b/dir/f?partNumber=2":                "416 InvalidPartNumber",
 		"GET s3/b?versions":                          "501 NotImplemented",
 		"GET s3/b/dir/f?acl":                         "501 NotImplemented",
 		"DELETE s3/b/dir/f":                          "405 MethodNotAllowed",

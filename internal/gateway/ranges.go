@@ -1,15 +1,17 @@
 package gateway
 
 import (
+	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // A byteRange is one range of a Range header. A number that is absent or malformed is -1.
 type byteRange struct {
-	text        string
+	text        string // as http.ServeContent reads it rightly
 	first, last int64
 }
 
@@ -19,33 +21,44 @@ func parseRanges(header string) (ranges []byteRange) {
 	if !strings.EqualFold(unit, "bytes") {
 		return nil
 	}
-	number := func(text string) int64 {
-		n, err := strconv.ParseUint(strings.TrimSpace(text), 10, 62)
-		if err != nil {
-			return -1
-		}
-		return int64(n)
-	}
 	for text := range strings.SplitSeq(set, ",") {
-		first, last, _ := strings.Cut(text, "-")
-		ranges = append(ranges, byteRange{text, number(first), number(last)})
+		firstText, lastText, hasDash := strings.Cut(text, "-")
+		first, firstText := parsePosition(firstText)
+		last, lastText := parsePosition(lastText)
+		switch {
+		case first < 0 && last == 0: // ServeContent would take "-0" for satisfiable
+			text = strconv.FormatInt(math.MaxInt64, 10) + "-"
+		case hasDash:
+			text = firstText + "-" + lastText
+		}
+		ranges = append(ranges, byteRange{text, first, last})
 	}
 	return ranges
 }
 
-// withRanges returns a request whose Range header http.ServeContent reads rightly.
-func withRanges(r *http.Request, ranges []byteRange) *http.Request {
-	if r.Header.Get("Range") == "" {
-		return r
+// parsePosition returns a number of a range, and its text. One that is too large to compute with is lowered to one that is past any file.
+func parsePosition(text string) (int64, string) {
+	n, err := strconv.ParseUint(strings.TrimSpace(text), 10, 62)
+	if err != nil && (!errors.Is(err, strconv.ErrRange) || strings.Trim(text, "0123456789 \t") != "") {
+		return -1, text
+	}
+	return int64(n), strconv.FormatUint(n, 10)
+}
+
+// forServeContent returns a request whose ranges and lists of tags http.ServeContent reads rightly.
+func forServeContent(r *http.Request, ranges []byteRange) *http.Request {
+	r = r.Clone(r.Context())
+	for _, name := range []string{"If-Match", "If-None-Match"} { // it reads only the first line of each
+		if lines := r.Header.Values(name); len(lines) > 1 {
+			r.Header.Set(name, strings.Join(lines, ","))
+		}
 	}
 	texts := make([]string, len(ranges))
 	for i, one := range ranges {
-		if texts[i] = one.text; one.first < 0 && one.last == 0 { // it would take "-0" for satisfiable
-			texts[i] = strconv.FormatInt(math.MaxInt64, 10) + "-"
-		}
+		texts[i] = one.text
 	}
-	r = r.Clone(r.Context())
-	if r.Header.Del("Range"); len(texts) > 0 {
+	r.Header.Del("Range")
+	if len(texts) > 0 {
 		r.Header.Set("Range", "bytes="+strings.Join(texts, ","))
 	}
 	return r
@@ -63,7 +76,7 @@ func rangeEnds(ranges []byteRange) map[int64]int64 {
 	return ends
 }
 
-// asksForAll reports whether a request with these ranges gets the whole file, whatever its size.
-func asksForAll(ranges []byteRange) bool {
-	return len(ranges) == 0 || len(ranges) == 1 && ranges[0].first == 0 && ranges[0].last < 0
+// skipStart reports whether there are ranges, and all of them begin after byte 0.
+func skipStart(ranges []byteRange) bool {
+	return len(ranges) > 0 && !slices.ContainsFunc(ranges, func(one byteRange) bool { return one.first <= 0 })
 }

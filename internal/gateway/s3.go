@@ -22,7 +22,7 @@ func (g *Gateway) serveS3(w *answer, r *http.Request, query url.Values) error {
 	switch {
 	case r.URL.Path == "/" && hasOnly(query, listBucketsParameters...):
 		return g.listBuckets(w, r, query)
-	case key != "" && hasOnly(query):
+	case key != "" && hasOnly(query, "partNumber"):
 		return g.getObject(w, r, bucket, key, query)
 	case bucket == "" || key != "":
 		// The remaining calls are about a bucket.
@@ -34,7 +34,7 @@ func (g *Gateway) serveS3(w *answer, r *http.Request, query url.Values) error {
 		return g.getBucketLocation(w, r, bucket)
 	}
 	return refuse(http.StatusNotImplemented, "NotImplemented",
-		"the gateway has only ListBuckets, HeadBucket, GetBucketLocation, ListObjects, ListObjectsV2, HeadObject and GetObject, without versions or parts")
+		"the gateway has only ListBuckets, HeadBucket, GetBucketLocation, ListObjects, ListObjectsV2, HeadObject and GetObject, without versions")
 }
 
 // ignoredParameters begin the names of parameters that select no call, such as those of a presigned URL.
@@ -63,8 +63,10 @@ func (g *Gateway) getObject(w *answer, r *http.Request, bucket, key string, quer
 	} else if !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	if err := g.requireBucket(r, bucket); err != nil {
-		return err
+	if !errors.Is(err, client.ErrWithdrawn) {
+		if err := g.requireBucket(r, bucket); err != nil {
+			return err
+		}
 	}
 	return refuse(http.StatusNotFound, "NoSuchKey", "%v", err)
 }
@@ -73,6 +75,7 @@ func (g *Gateway) getObject(w *answer, r *http.Request, bucket, key string, quer
 var overridable = []string{"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
 
 func (g *Gateway) serveObject(w *answer, r *http.Request, file client.Name, query url.Values) error {
+	w.Header().Set("Cache-Control", fileCaching)
 	for _, header := range overridable {
 		if value := query.Get("response-" + header); value != "" {
 			w.Header().Set(header, value)
@@ -84,9 +87,27 @@ func (g *Gateway) serveObject(w *answer, r *http.Request, file client.Name, quer
 			r.Header.Set(condition, tag)
 		}
 	}
-	date := g.versionOf(r.Context(), file).s3Date
-	w.Header().Set("Last-Modified", date.Format(http.TimeFormat)) // ServeContent leaves out 1970, but S3 clients need a time
-	return g.serveFile(w, r, file, date)
+	if query.Has("partNumber") {
+		if err := selectPart(w, r, query.Get("partNumber")); err != nil {
+			return err
+		}
+	}
+	return g.serveItem(w, r, file, lastModified(file))
+}
+
+// selectPart turns a request for a part into one for its range. Each object is one part, as its ETag says.
+func selectPart(w *answer, r *http.Request, text string) error {
+	switch number, err := strconv.Atoi(text); {
+	case err != nil || number < 1:
+		return badRequest("partNumber must be a whole number of at least 1")
+	case r.Header.Get("Range") != "":
+		return refuse(http.StatusBadRequest, "InvalidRequest", "a request may have a Range or a partNumber, but not both")
+	case number > 1:
+		return refuse(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "each object has one part")
+	}
+	r.Header.Set("Range", "bytes=0-")
+	w.Header().Set("X-Amz-Mp-Parts-Count", "1")
+	return nil
 }
 
 // getBucketLocation gives the empty location, which stands for us-east-1.

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 )
@@ -128,7 +127,7 @@ func (g *Gateway) listObjects(w *answer, r *http.Request, bucket string, query u
 	if err != nil {
 		return err
 	}
-	return writeXML(w, q.answer(page, func(file client.Name) time.Time { return g.listedDate(r.Context(), file) }))
+	return writeXML(w, q.answer(page))
 }
 
 // requireBucketAt is requireBucket after an empty page of some epoch, or 0 if none was fetched.
@@ -144,7 +143,7 @@ func (g *Gateway) requireBucketAt(r *http.Request, bucket string, epoch client.E
 	return err
 }
 
-func (q listRequest) answer(page *client.Page, date func(client.Name) time.Time) objectList {
+func (q listRequest) answer(page *client.Page) objectList {
 	text := exactText
 	if q.encoding == "url" {
 		text = func(s string) *xmlText { return &xmlText{escape(s)} }
@@ -170,7 +169,7 @@ func (q listRequest) answer(page *client.Page, date func(client.Name) time.Time)
 		if name.IsFolder() {
 			list.CommonPrefixes = append(list.CommonPrefixes, prefixEntry{key(name.Path)})
 		} else {
-			list.Contents = append(list.Contents, objectEntry{key(name.Path), date(name).Format(s3Time), etag(name.ID), name.Size, "STANDARD"})
+			list.Contents = append(list.Contents, objectEntry{key(name.Path), lastModified(name).Format(s3Time), etag(name.ID), name.Size, "STANDARD"})
 		}
 	}
 	return list

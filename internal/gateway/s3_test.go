@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 type parsedList struct {
@@ -110,6 +111,39 @@ func TestAKeyThatXMLCannotCarryIsNeverListedAsAnother(t *testing.T) {
 		var list parsedList
 		if err := xml.Unmarshal([]byte(get(g.s3+"/b").body), &list); (err == nil) != fits || fits && !slices.Equal(list.Keys, []string{key}) {
 			t.Errorf("%q was listed as %q, %v", key, list.Keys, err)
+		}
+	}
+}
+
+func TestS3TakesABareTagAndOverridesButServesNoPage(t *testing.T) {
+	g := newRig(t, 0)
+	tag := etag(g.publish("b/f", []byte("<script>")))
+	got := get(g.s3+"/b/f?response-content-disposition=attachment&response-content-type=Text/HTML", "If-Match", strings.Trim(tag, `"`))
+	if got.status != http.StatusOK || got.header.Get("Content-Disposition") != "attachment" || !strings.HasPrefix(got.header.Get("Content-Type"), "text/plain") {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestTheFirstPartIsTheWholeObject(t *testing.T) {
+	g := newRig(t, 0)
+	g.publish("b/f", []byte("text"))
+	got := get(g.s3 + "/b/f?partNumber=1")
+	if got.status != http.StatusPartialContent || got.body != "text" || got.header.Get("Content-Range") != "bytes 0-3/4" || got.header.Get("X-Amz-Mp-Parts-Count") != "1" {
+		t.Errorf("got %+v", got)
+	}
+	if got := get(g.s3+"/b/f?partNumber=1", "Range", "bytes=1-"); got.status != http.StatusBadRequest {
+		t.Errorf("with a range, it gave %+v", got)
+	}
+}
+
+func TestAnObjectAndItsListingHaveOneDateBetween1970AndNow(t *testing.T) {
+	g := newRig(t, 0)
+	g.publish("b/f", nil)
+	for own, want := range map[int64]int64{1e9: 1e9, 0: 1, -1e9: 1, time.Now().Unix() + 3600: 1, 1e12: 1} {
+		g.date("b/f", time.Unix(own, 0))
+		date := time.Unix(want, 0).UTC()
+		if header, listing := get(g.s3+"/b/f").header.Get("Last-Modified"), get(g.s3+"/b").body; header != date.Format(http.TimeFormat) || !strings.Contains(listing, date.Format(s3Time)) {
+			t.Errorf("a file of time %d is dated %s, and the listing is %s", own, header, listing)
 		}
 	}
 }

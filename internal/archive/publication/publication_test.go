@@ -80,6 +80,13 @@ func (s *site) publish(name string, f files, withdraw bool) (publication.Report,
 	return report, refusal
 }
 
+func (s *site) mustPublish(name string, f files, withdraw bool) {
+	s.t.Helper()
+	if _, refusal := s.publish(name, f, withdraw); refusal != nil {
+		s.t.Fatal(refusal)
+	}
+}
+
 func (s *site) unpublish(name string) {
 	s.t.Helper()
 	next, _, err := s.state.Unpublish(&s.store, name)
@@ -159,14 +166,14 @@ func publishAtRandom(s *site, random *rand.Rand, name string, ever map[string]me
 
 func TestAChangedFileIsNamedAndGoesInANewEdition(t *testing.T) {
 	s := &site{t: t}
-	s.publish("set", files{"a": "1", "b": "2"}, false)
+	s.mustPublish("set", files{"a": "1", "b": "2"}, false)
 	for i, edition := range []string{"set-v2", "set-v3"} {
 		corrected := files{"a": "1", "b": fmt.Sprint(3 + i)}
 		_, refusal := s.publish("set", corrected, true)
 		if refusal == nil || !slices.Equal(refusal.Changed.First, []string{"set/b"}) || refusal.Edition != edition {
 			t.Fatalf("%+v", refusal)
 		}
-		s.publish(refusal.Edition, corrected, false)
+		s.mustPublish(refusal.Edition, corrected, false)
 	}
 	s.unpublish("set-v3")
 	if _, refusal := s.publish("set-v2", files{"a": "5"}, true); refusal == nil || refusal.Edition != "set-v4" {
@@ -177,19 +184,19 @@ func TestAChangedFileIsNamedAndGoesInANewEdition(t *testing.T) {
 
 func TestPublishWithdrawsPathsOnlyWhenTold(t *testing.T) {
 	s := &site{t: t}
-	s.publish("set", files{"a": "1", "b": "2", "c": "3"}, false)
+	s.mustPublish("set", files{"a": "1", "b": "2", "c": "3"}, false)
 	_, refusal := s.publish("set", files{"b": "2"}, false)
 	if refusal == nil || refusal.NeedsEdition() || !slices.Equal(refusal.Missing.First, []string{"set/a", "set/c"}) {
 		t.Fatalf("%+v", refusal)
 	}
 	s.want(files{"set/a": "1", "set/b": "2", "set/c": "3"})
-	s.publish("set", files{"b": "2"}, true)
+	s.mustPublish("set", files{"b": "2"}, true)
 	s.want(files{"set/b": "2"})
 }
 
 func TestAMistakenUnpublishBurnsNoPathAndLeavesNoName(t *testing.T) {
 	s := &site{t: t}
-	s.publish("patients", files{"jane-doe": "1"}, false)
+	s.mustPublish("patients", files{"jane-doe": "1"}, false)
 	s.unpublish("patients")
 	s.check(s.tree().Scan("", func(key string, value []byte) error {
 		if text := key + string(value); strings.Contains(text, "jane-doe") || strings.Contains(text, "patients") {
@@ -200,14 +207,14 @@ func TestAMistakenUnpublishBurnsNoPathAndLeavesNoName(t *testing.T) {
 	if _, refusal := s.publish("patients", files{"jane-doe": "2"}, false); refusal == nil {
 		t.Error("the path came back with other bytes")
 	}
-	s.publish("patients", files{"jane-doe": "1"}, false)
+	s.mustPublish("patients", files{"jane-doe": "1"}, false)
 	s.want(files{"patients/jane-doe": "1"})
 }
 
 func TestAfterALossANameTakesBackOnlyThePathsThatItKnows(t *testing.T) {
 	for _, readable := range []bool{true, false} {
 		s := &site{t: t}
-		s.publish("set", files{"a": "1"}, false)
+		s.mustPublish("set", files{"a": "1"}, false)
 		next, err := s.state.AfterLoss(&s.store, readable)
 		s.check(err)
 		s.state = next

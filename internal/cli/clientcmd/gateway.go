@@ -77,7 +77,7 @@ func (f *gatewayFlags) serve(cmd *cobra.Command, _ []string) error {
 	}
 	defer c.Close()
 	source := gateway.NewMesh(c)
-	g := gateway.New(gateway.Config{Source: source, CacheBytes: int64(min(f.cache, math.MaxInt64)), Hosts: f.hosts, StateDir: c.StateDir(), Log: log})
+	g := gateway.New(gateway.Config{Source: source, CacheBytes: int64(min(f.cache, math.MaxInt64)), Hosts: f.hosts, Log: log})
 
 	handlers := map[net.Listener]http.Handler{}
 	for _, service := range []struct {

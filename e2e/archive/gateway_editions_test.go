@@ -28,34 +28,40 @@ const filmBytes, editionNames = 64 << 20, 2500
 
 func film(edition int) []byte { return bytes.Repeat([]byte{byte(edition)}, filmBytes) }
 
+func filmName(edition int) string { return fmt.Sprint("film", edition) }
+
 func newEditionsSite(t *testing.T) *gatewaySite {
-	files := map[string][]byte{"film": film(0)}
+	files := map[string][]byte{filmName(0): film(0)}
 	for i := range editionNames {
 		files[fmt.Sprint("edition0/", i)] = []byte{byte(i % 5)}
 	}
 	return newGatewaySite(t, 2, map[string]map[string][]byte{"data": files})
 }
 
-// publishEdition drops the film, puts one of the same size and time in its place, and renames the subfolder.
+// publishEdition drops the film, adds the next, and renames the subfolder.
 func (s *gatewaySite) publishEdition(n int) {
-	path := s.path("data", "film")
-	modified := must(os.Stat(path)).ModTime()
-	s.run("archive", "drop", path)
-	s.check(os.WriteFile(path, film(n), 0o644))
-	s.check(os.Chtimes(path, modified, modified))
+	s.run("archive", "drop", s.path("data", filmName(n-1)))
+	s.check(os.Remove(s.path("data", filmName(n-1))))
+	s.check(os.WriteFile(s.path("data", filmName(n)), film(n), 0o644))
 	s.check(os.Rename(s.path("data", fmt.Sprint("edition", n-1)), s.path("data", fmt.Sprint("edition", n))))
 	s.run("archive", "import", "data")
 	s.run("archive", "place")
-	s.run("archive", "publish", "data")
-	id := content.ID(film(n)).String()
-	s.until("the gateway has the edition", func(*client.Verdict, *client.Table) bool {
-		header, _ := s.tool("curl", "-sfI", s.plain+"/files/data/film").Output()
-		return bytes.Contains(header, []byte(id))
+	s.refused("Add --withdraw", "archive", "publish", "data")
+	s.run("archive", "publish", "data", "--withdraw")
+	s.untilStatus(s.plain+"/files/data/"+filmName(n), "200")
+}
+
+func (s *gatewaySite) untilStatus(url, status string) {
+	s.until(url+" has the status "+status, func(*client.Verdict, *client.Table) bool {
+		got, _ := s.tool("curl", "-sI", "-o", "header", "-w", "%{http_code}", url).Output()
+		return string(got) == status
 	})
 }
 
-func isOneFilm(got []byte) bool {
-	return len(got) == filmBytes && bytes.Count(got, got[:1]) == filmBytes
+func isFilm(edition int) func([]byte) bool {
+	return func(got []byte) bool {
+		return len(got) == filmBytes && bytes.Count(got, []byte{byte(edition)}) == filmBytes
+	}
 }
 
 var editionName = regexp.MustCompile(`edition\d+/\d+`)
@@ -65,7 +71,7 @@ func isOneListing(got []byte) bool {
 	return len(names) == editionNames && filepath.Dir(names[0]) == filepath.Dir(names[editionNames-1])
 }
 
-func TestEveryAnswerIsWholeAndOfOneVersionWhileFilesAreReplacedDroppedAndRenamed(t *testing.T) {
+func TestEveryAnswerIsWholeAndOfOneVersionWhileFilesAreDroppedAndRenamed(t *testing.T) {
 	t.Parallel()
 	s := newEditionsSite(t)
 	ctx, stop := context.WithCancel(t.Context())
@@ -73,7 +79,7 @@ func TestEveryAnswerIsWholeAndOfOneVersionWhileFilesAreReplacedDroppedAndRenamed
 	defer readers.Wait()
 	defer stop()
 	for url, right := range map[string]func([]byte) bool{
-		s.plain + "/files/data/film": isOneFilm, s.s3 + "/data/film": isOneFilm, s.plain + "/files/data/?recursive": isOneListing,
+		s.plain + "/files/data/film0": isFilm(0), s.s3 + "/data/film1": isFilm(1), s.plain + "/files/data/?recursive": isOneListing,
 	} {
 		readers.Go(func() {
 			answers := 0
@@ -95,7 +101,7 @@ func TestEveryAnswerIsWholeAndOfOneVersionWhileFilesAreReplacedDroppedAndRenamed
 	defer c.Close()
 	for edition := range 2 {
 		must(c.Latest(ctx))
-		download, file := s.begin("data/film"), must(c.Open(ctx, content.ID(film(edition))))
+		download, file := s.begin("data/"+filmName(edition)), must(c.Open(ctx, content.ID(film(edition))))
 		options := client.ListOptions{Prefix: "data/", Recursive: true}
 		page := must(c.List(ctx, options))
 		s.publishEdition(edition + 1)
@@ -133,32 +139,42 @@ import boto3, botocore, os, sys
 s3, film = boto3.client("s3", endpoint_url=sys.argv[1]), dict(Bucket="data", Key="film")
 own, head = int(os.path.getmtime(sys.argv[2])), s3.head_object(**film)
 assert s3.list_objects_v2(Bucket="data", Prefix="film")["Contents"][0]["LastModified"] == head["LastModified"]
-for asked in dict(IfModifiedSince=own), dict(IfUnmodifiedSince=own), dict(IfModifiedSince=head["LastModified"]), dict(IfMatch=head["ETag"].strip('"')):
+for asked in dict(IfModifiedSince=own - 1), dict(IfUnmodifiedSince=own - 1), dict(IfModifiedSince=head["LastModified"]), dict(IfMatch=head["ETag"].strip('"')):
     try:
         print(s3.get_object(**film, **asked, Range="bytes=0-0", ResponseContentLanguage="sent")["ContentLanguage"])
     except botocore.exceptions.ClientError as e:
         print(e.response["Error"]["Code"])
 `
 
-func TestCommonToolsNeitherJoinNorKeepAReplacedFileAcrossARestart(t *testing.T) {
+// correctFilm gives the film other bytes of the same size and time, and imports and places them.
+func (s *gatewaySite) correctFilm() {
+	path := s.path("data", "film")
+	modified := must(os.Stat(path)).ModTime()
+	s.check(os.WriteFile(path, film(1), 0o644))
+	s.check(os.Chtimes(path, modified, modified))
+	s.run("archive", "import", "data")
+	s.run("archive", "place")
+}
+
+func TestCommonToolsFinishTheirEditionAcrossACorrectionAndANewGateway(t *testing.T) {
 	t.Parallel()
-	s := newEditionsSite(t)
+	s := newGatewaySite(t, 2, map[string]map[string][]byte{"data": {"film": film(0)}})
 	url := s.plain + "/files/data/film"
-	refresh := func(edition int) (sent string) {
-		s.use("wget", "-qN", "-P", "kept", url)
-		s.use("rclone", "copy", "--max-depth=1", "--http-url", s.plain+"/files/data/", ":http:", "kept/http")
-		s.use("rclone", "copy", "--max-depth=1", "mesh:data", "kept/s3")
-		sent = s.use("curl", "-sfR", "-z", "kept/curl", "-o", "kept/curl", "-w", "%{http_code}", url)
-		s.wantFiles("kept", map[string][]byte{"film": film(edition), "curl": film(edition), "http/film": film(edition), "s3/film": film(edition)})
+	refresh := func(name string, edition int) (sent string) {
+		kept := "kept-" + name
+		s.use("wget", "-qN", "-P", kept, s.plain+"/files/"+name+"/film")
+		s.use("rclone", "copy", "mesh:"+name, kept+"/s3")
+		sent = s.use("curl", "-sfR", "-z", kept+"/curl", "-o", kept+"/curl", "-w", "%{http_code}", s.plain+"/files/"+name+"/film")
+		s.wantFiles(kept, map[string][]byte{"film": film(edition), "curl": film(edition), "s3/film": film(edition)})
 		return sent
 	}
-	refresh(0)
+	refresh("data", 0)
 
-	// Each tool is paused once it has some bytes, and resumes by itself after the restart.
+	// Each tool is paused once it has some bytes, and resumes by itself at a gateway that has never seen it.
 	var finish []func()
 	for name, args := range map[string][]string{
 		"wget":   {"-q", "--limit-rate=20m", "-P", "wget", url},
-		"rclone": {"copy", "--max-depth=1", "--bwlimit=20M", "--buffer-size=0", "mesh:data", "rclone"},
+		"rclone": {"copy", "--bwlimit=20M", "--buffer-size=0", "mesh:data", "rclone"},
 	} {
 		tool := s.tool(name, args...)
 		s.check(tool.Start())
@@ -167,27 +183,39 @@ func TestCommonToolsNeitherJoinNorKeepAReplacedFileAcrossARestart(t *testing.T) 
 		}
 		s.check(tool.Process.Signal(syscall.SIGSTOP))
 		finish = append(finish, func() {
-			if s.check(tool.Process.Signal(syscall.SIGCONT)); tool.Wait() == nil && !isOneFilm(must(os.ReadFile(s.path(name, "film")))) {
-				t.Errorf("%s succeeded with a file that is not one whole version", name)
-			}
+			s.check(tool.Process.Signal(syscall.SIGCONT))
+			s.check(tool.Wait())
+			s.wantFiles(name, map[string][]byte{"film": film(0)})
 		})
 	}
-	s.publishEdition(1)
+	s.correctFilm()
+	s.refused(`"data/film"`, "archive", "publish", "data")
+	s.refused("auditmesh archive publish data --as data-v2", "archive", "publish", "data", "--withdraw")
+	s.run("archive", "publish", "data", "--as", "data-v2")
 	s.kill("gateway")
-	s.start("gateway", ":7900", "gateway", "--genesis", "archive/genesis.json", "--state", "gateway", "--s3-listen", strings.TrimPrefix(s.s3, "http://"))
+	s.start("gateway", ":7900", "gateway", "--genesis", "archive/genesis.json", "--state", "another", "--s3-listen", strings.TrimPrefix(s.s3, "http://"))
+	s.untilStatus(s.plain+"/files/data-v2/film", "200")
 	for _, f := range finish {
 		f()
 	}
 	s.check(os.WriteFile(s.path("part"), film(0)[:100], 0o644))
-	if s.tool("curl", "-sf", "-C", "-", "-o", "part", url).Run() == nil {
-		t.Error("curl resumed into the new version")
+	s.use("curl", "-sf", "-C", "-", "-o", "part", url)
+	if !isFilm(0)(must(os.ReadFile(s.path("part")))) {
+		t.Error("curl resumed into other bytes")
 	}
-	if first, again := refresh(1), refresh(1); first != "200" || again != "304" {
-		t.Errorf("curl -z got %s, and then %s", first, again)
+	if old, corrected := refresh("data", 0), refresh("data-v2", 1); old != "304" || corrected != "200" {
+		t.Errorf("curl -z got %s for the old edition, and %s for the new", old, corrected)
 	}
 	if got := s.use(python, "-c", botoConditions, s.s3, s.path("data", "film")); got != "sent\nPreconditionFailed\n304\nsent\n" {
 		t.Errorf("boto3 gave:\n%s", got)
 	}
+
+	s.run("archive", "unpublish", "data")
+	s.untilStatus(url, "410")
+	if got := s.use("curl", "-s", s.s3+"/data/film"); !strings.Contains(got, "<Code>NoSuchKey<") {
+		t.Errorf("S3 answers with %s", got)
+	}
+	s.refused("--as data-v3", "archive", "publish", "data")
 }
 
 func hasBytes(pattern string) bool {
