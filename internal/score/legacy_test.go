@@ -31,6 +31,7 @@ func TestPromise3VerdictsUnderReleasedRulesRecompute(t *testing.T) {
 		3: "71e0ebfb579e7797de2b7ea78e1b1396585be35b595e2aecffe86542f5b13812",
 		4: "088ff25af4fa4821f1e840850df10f8afd477d6a7c72c5d4306354d4a08fc325",
 		5: "56e52ff23ae17331b01e7e6eec5987cfa754bf62e0d1631a404b9865c6d29282",
+		6: "cd94a9b4d06606088afb298b0d8003494b3c9d529dbd9706d1c4af68115e4026",
 	} {
 		c := newChainWith(t, func(g *mesh.Genesis) { g.Charter.Params = releasedParams; g.Charter.Params.Rules = rules })
 		r := rand.New(rand.NewPCG(rules, 6))
