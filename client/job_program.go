@@ -35,7 +35,7 @@ func (c *Client) programOf(key *Key, j Job, params mesh.Params) job.Program {
 
 // checkOrder returns the reason, if any, why a mesh does not allow a job.
 func checkOrder(order job.Job, module []byte, params mesh.Params) error {
-	if order.Features&job.InputFile != 0 && !params.RerunsInputFiles() {
+	if order.Features&job.InputFile != 0 && !params.Row().RerunsInputFiles {
 		return fmt.Errorf("the input as a file needs rules 5, and this mesh has rules %d", params.Rules)
 	}
 	return errors.Join(order.Check(params), job.CheckModuleSize(module, params))

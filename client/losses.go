@@ -54,7 +54,7 @@ func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider 
 // handed over as an admission is, and needs rules 4 or later. No copy is paid for until auditors
 // have read from it. One whose loss they confirmed does not pass until then either.
 func (c *Client) Withdraw(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
-	if !latest.Charter().Params.Revised() {
+	if !latest.Charter().Rules().TakesWithdrawals {
 		return errors.New("this mesh's rules take no withdrawals")
 	}
 	return c.tell(ctx, latest, key, batch.Admission{Provider: provider, Catalog: batch.Withdrawal, Items: items})

@@ -20,7 +20,7 @@ var ErrUncounted = errors.New("no verdict has counted some job records, and it i
 // It downloads the verdict's lists of paid jobs if any record is that old. Under rules 1 to 3 it does
 // nothing and returns no records, since a job that is handed over twice could be paid twice.
 func (v *Verdict) Remind(ctx context.Context, key *Key, module []byte, records []JobRecord) (uncounted []JobRecord, err error) {
-	if !v.charter.Params.Revised() {
+	if !v.charter.Rules().PaysEachJobOnce {
 		return nil, nil
 	}
 	late := func(rec JobRecord) bool { return rec.Due < v.Epoch }

@@ -101,7 +101,7 @@ func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID, se
 				continue
 			}
 			_, known := clients[record.Client]
-			if !known && v.charter.Params.Sixth() {
+			if !known && v.charter.Rules().KeepsFormerClients {
 				if former, err = formerClients(); err != nil {
 					return nil, err
 				}

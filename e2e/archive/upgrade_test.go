@@ -15,13 +15,13 @@ import (
 
 // olderBuild compiles a program that knows only version 1 of the scoring rules.
 func (s *site) olderBuild() (program string) {
-	const supported = "version <= NewestRules"
+	const supported = "rules.Known(version)"
 	path := must(filepath.Abs("../../internal/score/score.go"))
 	source := string(must(os.ReadFile(path)))
 	if !strings.Contains(source, supported) {
 		s.Fatalf("%s no longer has %q", path, supported)
 	}
-	s.check(os.WriteFile(s.path("rules.go"), []byte(strings.Replace(source, supported, "version <= 1", 1)), 0o644))
+	s.check(os.WriteFile(s.path("rules.go"), []byte(strings.Replace(source, supported, "version == 1", 1)), 0o644))
 	overlay := map[string]any{"Replace": map[string]string{path: s.path("rules.go")}}
 	s.check(os.WriteFile(s.path("overlay.json"), must(json.Marshal(overlay)), 0o644))
 	if out, err := exec.Command("go", "build", "-overlay", s.path("overlay.json"), "-o", s.path("older"), "../../cmd/auditmesh").CombinedOutput(); err != nil {

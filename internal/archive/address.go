@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 // checkDialable refuses an address to listen on, given where others need one to dial.
@@ -52,15 +53,12 @@ func CheckProviderURL(p catalog.Provider) error {
 	return cmp.Or(relayed.CheckOwner(p.URL, p.Key), checkDialableURL(p.URL))
 }
 
-// relayRules is the first version of the rules that only auditors which know relays can run.
-const relayRules = 5
-
 // CheckAuditable refuses a URL with only relays while the charter admits older auditors.
 // Those take the first relay for the provider, so that relay alone could fail it.
 func CheckAuditable(url string, charter *mesh.Charter) error {
-	if a, err := relayed.Parse(url); err == nil && a.Direct == "" && charter.Params.Rules < relayRules {
+	if a, err := relayed.Parse(url); err == nil && a.Direct == "" && !charter.Rules().AuditsThroughRelays {
 		return fmt.Errorf("a provider that only relays reach needs rules %d, and the mesh has rules %d; the archive can raise them once the auditors are upgraded",
-			relayRules, charter.Params.Rules)
+			rules.First(func(r rules.Row) bool { return r.AuditsThroughRelays }), charter.Params.Rules)
 	}
 	return nil
 }

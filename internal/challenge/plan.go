@@ -46,7 +46,7 @@ type Plan struct {
 func NewPlan(cat Catalog, epoch mesh.Epoch) (*Plan, error) {
 	providers, charter := cat.Providers(), cat.Charter()
 	p := &Plan{Catalog: cat, Epoch: epoch, version: batch.VersionUnder(charter), held: make([]catalog.Holdings, len(providers))}
-	if p.version == batch.V3 || charter.Params.Sixth() { // Rules 6 deal nothing, and batch.Sign raises the batches that need V3.
+	if (p.version == batch.V3 || p.version == batch.V4) && !charter.Rules().DealsCopies { // Only a deal needs V4, and batch.Sign raises the batches that need V3.
 		p.version = batch.V2
 	}
 	runs, total := make([]uint64, len(providers)), uint64(0)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
@@ -32,30 +33,6 @@ type Params struct {
 	JobModuleBytes   uint64 `json:"job_module_bytes"`
 }
 
-// Revised reports whether the rules are of version 4 or later. docs/old-rules.md
-// lists how version 3 differs.
-func (p *Params) Revised() bool { return p.Rules >= 4 }
-
-// NeedsWholeReads reports whether only a whole read clears a lost copy, as from rules 5 on.
-// Under earlier rules, votes on a few ranges do.
-func (p *Params) NeedsWholeReads() bool { return p.Rules >= 5 }
-
-// HoldsAwaitReruns reports whether held job pay waits for re-runs however long they take, as from rules 5 on.
-// Under rules 4 it is forfeited after a time.
-func (p *Params) HoldsAwaitReruns() bool { return p.Rules >= 5 }
-
-// RerunsInputFiles reports whether every auditor can re-run a job that has its input as a file, as from rules 5 on.
-func (p *Params) RerunsInputFiles() bool { return p.Rules >= 5 }
-
-// Sixth reports whether the rules are of version 6 or later. docs/old-rules.md lists how version 5 differs.
-func (p *Params) Sixth() bool { return p.Rules >= 6 }
-
-// MayFollow reports whether a mesh that has adopted some rules may go on to p's.
-// From version 4 on they never fall. Programs that know only older ones allow it.
-func (p *Params) MayFollow(adopted uint64) bool {
-	return p.Rules >= adopted || !(&Params{Rules: adopted}).Revised()
-}
-
 // param describes one parameter: the one place that gives its default and range.
 type param struct {
 	name                string
@@ -66,7 +43,7 @@ type param struct {
 // table lists the parameters in their encoded order.
 func (p *Params) table() []param {
 	return []param{
-		{"rules", &p.Rules, 6, 1, 1 << 16},
+		{"rules", &p.Rules, rules.Newest, 1, 1 << 16},
 		{"answer_ms", &p.AnswerMillis, 5000, 10, 60_000},
 		{"min_runs", &p.MinRuns, 300, 1, 10_000},
 		{"placements_per_run", &p.PlacementsPerRun, 1800, 100, 1 << 40},

@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/lab/day"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 	"github.com/auditmesh/auditmesh/internal/score/arith"
 )
 
@@ -231,7 +232,7 @@ func TestRulesChangeAtTheEpochThatTheCharterDoes(t *testing.T) {
 		t.Fatalf("the first row under rules 3 is %+v", row)
 	}
 
-	charter.Params.Rules = NewestRules + 1
+	charter.Params.Rules = rules.Last() + 1
 	c.Change(t, catalog.Draft{Charter: &charter})
 	c.finish(nil)
 	c.finish(nil)

@@ -11,9 +11,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
+	"github.com/auditmesh/auditmesh/internal/score/judge"
 	"github.com/auditmesh/auditmesh/internal/score/tally"
 	"github.com/auditmesh/auditmesh/internal/score/v1to4"
-	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
 )
 
 const (
@@ -69,8 +69,8 @@ func gradeHearing(rules int, hearing *tally.Hearing, rows *Rows, findings []Find
 	if rules <= v1to4.Last {
 		v1to4.Versions[rules].Grade(hearing, rows, findings, 20)
 	} else {
-		r := v5.Hourly()
-		r.Fifth = rules == 5
+		r := judge.Hourly()
+		r.Row = (&mesh.Params{Rules: uint64(rules)}).Row()
 		r.Grade(hearing, rows, findings, 20)
 	}
 }

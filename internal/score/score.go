@@ -3,7 +3,7 @@
 //
 // This package only picks the version of the rules that the epoch's charter names:
 //
-//	v5      rules 5, frozen, and rules 6, the place for any change to scoring or pay
+//	judge   rules 5 and later, as stages that the table in mesh/rules picks
 //	v1to4   the earlier rules, frozen
 //
 // Both use epoch, which opens the input set; tally, which counts its reports; trust; and arith.
@@ -18,26 +18,27 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 	"github.com/auditmesh/auditmesh/internal/score/arith"
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
+	"github.com/auditmesh/auditmesh/internal/score/judge"
 	"github.com/auditmesh/auditmesh/internal/score/tally"
 	"github.com/auditmesh/auditmesh/internal/score/v1to4"
-	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
 )
 
-// NewestRules is the highest version of the scoring rules that this build knows.
-const NewestRules = v5.Last
+// NewestRules is the version of the scoring rules that new meshes get.
+const NewestRules = rules.Newest
 
 // ErrUnknownRules means that the epoch's charter names a version of the rules
 // that only a newer build can compute.
 var ErrUnknownRules = errors.New("unknown scoring rules")
 
 // Supports reports whether this build can compute verdicts under a version.
-func Supports(version uint64) bool { return version >= 1 && version <= NewestRules }
+func Supports(version uint64) bool { return rules.Known(version) }
 
 func check(version uint64) error {
 	if !Supports(version) {
-		return fmt.Errorf("%w: version %d, and this build knows 1 to %d; upgrade it", ErrUnknownRules, version, NewestRules)
+		return fmt.Errorf("%w: version %d, and this build knows 1 to %d; upgrade it", ErrUnknownRules, version, rules.Last())
 	}
 	return nil
 }
@@ -72,22 +73,21 @@ func compute(ctx context.Context, in Input) (*verdict.Table, error) {
 		return nil, err
 	}
 	defer e.Close()
-	version := e.Charter.Params.Rules
-	if err := check(version); err != nil {
+	if err := check(e.Charter.Params.Rules); err != nil {
 		return nil, err
 	}
-	if version <= v1to4.Last {
+	if !e.Charter.Rules().ScoredByJudge {
 		return v1to4.Compute(ctx, e)
 	}
-	return v5.Compute(ctx, e)
+	return judge.Compute(ctx, e)
 }
 
 // Settle is the part of Compute that decides claims and admissions. The charter's rules must be supported.
 func Settle(in docket.Input) (*docket.Findings, error) {
-	if in.Charter.Params.Rules <= v1to4.Last {
+	if !in.Charter.Rules().ScoredByJudge {
 		return v1to4.Settle(in)
 	}
-	return v5.Settle(in)
+	return judge.Settle(in)
 }
 
 // NewDraft returns an empty draft of the verdict after prev. It returns nil under
@@ -98,7 +98,7 @@ func NewDraft(g *mesh.Genesis, prev *verdict.Table, catalogs epoch.Catalogs) (*D
 		return nil, err
 	}
 	version := terms.Charter().Params.Rules
-	if err := check(version); err != nil || version <= v1to4.Last && !v1to4.Versions[version].Waits {
+	if err := check(version); err != nil || !rules.Of(version).ScoredByJudge && !v1to4.Versions[version].Waits {
 		return nil, err
 	}
 	return epoch.NewDraft(g, prev, terms, catalogs)

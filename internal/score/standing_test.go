@@ -10,9 +10,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/judge"
 	"github.com/auditmesh/auditmesh/internal/score/tally"
 	"github.com/auditmesh/auditmesh/internal/score/v1to4"
-	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
 )
 
 // steady is a report in which the given providers never answer, and the rest always do.
@@ -358,7 +358,7 @@ func TestPromise6ALateChangeOfRunsCostsASlanderedProviderNothing(t *testing.T) {
 func TestScoresAndTrustFollowTheClock(t *testing.T) {
 	for epoch, memory := range map[time.Duration]uint64{2 * time.Hour: 4, time.Hour: 4, 5 * time.Minute: 48, time.Minute: 240} {
 		g := &mesh.Genesis{Schedule: mesh.NewSchedule(time.Unix(0, 0), epoch)}
-		if r := v5.For(g); r.ScoreMemory != memory || r.Trust.Return != unit/2/memory {
+		if r := judge.For(g); r.ScoreMemory != memory || r.Trust.Return != unit/2/memory {
 			t.Errorf("epochs of %v have the rules %+v", epoch, r)
 		}
 		if r := v1to4.Versions[3].Paced(g); r.ScoreMemory != memory || r.Trust.Return != unit/2/memory || v1to4.Versions[1].Paced(g).ScoreMemory != 4 {

@@ -25,9 +25,9 @@ func AuditEpochs(p *mesh.Params, slots int) uint64 {
 	// A provider gets at least MinRuns runs for so many copies, and a run draws one by copies in every second slot.
 	copies := max(p.PlacementsPerRun, challenge.PlacementsPerMinRuns)
 	readInTwoEpochs := p.MinRuns * uint64(slots)
-	reads := uint64(proofDeals)
-	if p.Sixth() {
-		reads = proofDraws
+	reads := uint64(proofDraws)
+	if !p.Row().ProvesByRandomDraws {
+		reads = proofDeals
 	}
 	return max(proofDeals, (2*reads*copies+readInTwoEpochs-1)/readInTwoEpochs)
 }

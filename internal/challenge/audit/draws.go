@@ -50,7 +50,7 @@ func (s *Sheet) draw(a Ask, lot challenge.Lot) (batch.Target, error) {
 // undrawn returns the count for batch.Body.SetUndrawn.
 func (s *Sheet) undrawn() (runs int) {
 	for run := range s.marks {
-		if s.marks[run].undrawn && s.runs.state[run] == clean && s.Charter.Params.Sixth() {
+		if s.marks[run].undrawn && s.runs.state[run] == clean && s.Charter.Rules().CountsUndrawnRuns {
 			runs++
 		}
 	}
@@ -127,7 +127,7 @@ func (d *Desk) released(t batch.Target) bool {
 func (d *Desk) postponed(t batch.Target) bool {
 	plan, postponed := d.now.plan, d.agenda.State().Postponed
 	dueBy := min(plan.Epoch, d.verdict.Epoch+adoptionLag)
-	if len(postponed) == 0 && dueBy == plan.Epoch || !d.now.Charter.Params.Revised() {
+	if len(postponed) == 0 && dueBy == plan.Epoch || !d.now.Charter.Rules().PostponesCopies {
 		return false
 	}
 	sure := dueBy // most providers have no copy that is due later

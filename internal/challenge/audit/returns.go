@@ -49,7 +49,7 @@ func (l *lateness) failAgain(run int) bool {
 // settle returns what a slot reports, and a function to call once the runs have taken that.
 func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Result, reported func()) {
 	results = s.results()
-	if !s.Charter.Params.Sixth() {
+	if !s.Charter.Rules().ReadsSecondFailures {
 		return results, func() {}
 	}
 	resumed, broke := w.noteBreak(s, results, schedule)

@@ -135,7 +135,7 @@ func (r *runs) recall(plan *challenge.Plan, own *batch.Batch) {
 		r.report(run, 0, result)
 	}
 	broke := isBreak(unasked-own.Undrawn(), plan.Runs())
-	if (broke || own.Slot != r.afterWhole) && plan.Catalog.Charter().Params.Sixth() {
+	if (broke || own.Slot != r.afterWhole) && plan.Catalog.Charter().Rules().ReadsSecondFailures {
 		r.await(silent, true) // Had nothing cut them off, the next batch would have ended them.
 	}
 	if r.lastBroke = broke; !broke {

@@ -56,7 +56,7 @@ func (a *Account) Turns() int { return a.turns }
 // Where many copies are gone its controls meet more, so the revised rules allow two for each run.
 func (a *Account) Left(plan *challenge.Plan, c *batch.Claim) int {
 	runs, more := plan.RunsOf(c.Provider), 1
-	if !c.Kind.OfJob() && plan.Catalog.Charter().Params.Revised() {
+	if !c.Kind.OfJob() && plan.Catalog.Charter().Rules().DoublesCopyClaims {
 		more = max(runs, 1)
 	}
 	return runs + more - a.claims[quotaOf(c)]
@@ -89,7 +89,7 @@ func Weight(a *batch.Admission) int { return max(leastAdmitted, len(a.Items)) }
 
 // RoomToAdmit returns the weight of the admissions that the auditor's next batch may carry.
 func (a *Account) RoomToAdmit(params *mesh.Params) int {
-	if params.Sixth() {
+	if params.Row().ConfirmsAdmissions {
 		return a.share
 	}
 	return a.admitted
@@ -102,7 +102,7 @@ func (a *Account) Admitted(meshID mesh.Hash, params *mesh.Params, plan *challeng
 	return func(yield func(batch.Admission) bool) {
 		a.admitted = a.RoomToAdmit(params)
 		for admission := range b.Admissions.All() {
-			if params.Sixth() && admission.Catalog == batch.Confirmation {
+			if params.Row().ConfirmsAdmissions && admission.Catalog == batch.Confirmation {
 				continue
 			}
 			if a.admitted -= Weight(&admission); a.admitted < 0 {

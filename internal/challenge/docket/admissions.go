@@ -29,7 +29,7 @@ func countAdmissions(in Input, authors [][]*batch.Batch) (carried []Carried) {
 			confirmers[digest]++
 		}
 	}
-	if !in.Charter.Params.Sixth() {
+	if !in.Charter.Rules().ConfirmsAdmissions {
 		return carried
 	}
 	carried = slices.DeleteFunc(carried, func(c Carried) bool { return confirmers[c.Digest(in.Mesh)] <= in.Charter.Roster.Faulty() })

@@ -111,7 +111,7 @@ func (e *Evidence) countJobs(in Input, authors [][]*batch.Batch) Paid {
 	}
 	paid := make([]uint64, 0, records)
 	for _, j := range distinct(lists, records) {
-		if in.Charter.Params.Revised() && in.Prev.Paid.hasSince(j.id, j.ran) {
+		if in.Charter.Rules().PaysEachJobOnce && in.Prev.Paid.hasSince(j.id, j.ran) {
 			continue
 		}
 		if paid = append(paid, j.short); int(j.provider) < len(e.Providers) {

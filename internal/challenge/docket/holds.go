@@ -73,7 +73,7 @@ func (s *State) HeldModules() []mesh.Hash {
 // ages by the verdicts that were not thin, and not by the clock.
 func (s *State) Timely(c *batch.Claim, epoch mesh.Epoch, charter *mesh.Charter) bool {
 	first, soonest := max(epoch+1, Lifetime)-Lifetime, epoch
-	if charter.Params.Sixth() {
+	if charter.Rules().AgesJobsByVerdicts {
 		first, soonest = min(first, s.ClaimsFrom()), min(epoch, s.Paid.last()+1)
 	}
 	switch rec := c.Job; {
@@ -83,7 +83,7 @@ func (s *State) Timely(c *batch.Claim, epoch mesh.Epoch, charter *mesh.Charter) 
 		return false
 	case rec.Due >= first:
 		return true
-	case !charter.Params.Revised():
+	case !charter.Rules().HoldsJobPay:
 		return false
 	default:
 		id := rec.ID()

@@ -84,7 +84,7 @@ func (p Paid) owes(id mesh.Hash, due mesh.Epoch) bool {
 // then returns the lists of the next verdict, which counts the given jobs, in order.
 func (p Paid) then(c *mesh.Charter, epoch mesh.Epoch, jobs []uint64) Paid {
 	kept := job.LateEpochs
-	if c.Params.Revised() {
+	if c.Rules().PaysEachJobOnce {
 		kept += job.MaxDelay
 	}
 	return slices.Concat(p[max(0, len(p)-kept):], Paid{newPaidEpoch(epoch, jobs)})

@@ -11,7 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
+	"github.com/auditmesh/auditmesh/internal/score/judge"
 )
 
 // This file simulates 300 auditors and one provider, which is the only holder of its jobs' inputs.
@@ -342,7 +342,7 @@ func (s *sim) drawHolds() {
 	for i, rec := range s.undrawn {
 		ids[i] = rec.ID()
 	}
-	for _, at := range v5.DrawJobs(v5.DrawingSeeds(seeds, len(seeds)), 0, uint32(s.unpaid-len(ids)), ids) {
+	for _, at := range judge.DrawJobs(judge.DrawingSeeds(seeds, len(seeds)), 0, uint32(s.unpaid-len(ids)), ids) {
 		if !s.holding(s.undrawn[at]) {
 			s.holds = append(s.holds, docket.Hold{Record: *s.undrawn[at], Since: s.epoch})
 		}

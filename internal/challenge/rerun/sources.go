@@ -188,7 +188,7 @@ func (m *Machine) onlyCalledUnserved(e *entry) bool {
 	return m.holdsAwaitReruns() && e.claimed(batch.Unserved) && !e.claimed(batch.WrongJob) && !e.claimed(batch.RightJob)
 }
 
-func (m *Machine) holdsAwaitReruns() bool { return m.slot.Charter.Params.HoldsAwaitReruns() }
+func (m *Machine) holdsAwaitReruns() bool { return m.slot.Charter.Rules().HoldsAwaitReruns }
 
 // isOpen reports whether, under the latest verdict, a provider's other jobs are fetched although
 // its pay is held. Auditors agree on that, and a cheat cannot know it when it signs a result.
@@ -355,7 +355,7 @@ func (m *Machine) finishFetch(t *Task, o Outcome) {
 	if e.held != 0 && t.Fetch.Holders && !t.Fetch.Probe {
 		m.rest(e, o.Starved && errors.Is(o.Err, ErrIncomplete))
 	}
-	if e.held != 0 && t.Fetch.Holders && m.slot.Charter.Params.Sixth() {
+	if e.held != 0 && t.Fetch.Holders && m.slot.Charter.Rules().HearsMissingInputs {
 		m.noteGone(e, o.Gone)
 	}
 	if !t.awaited || !m.host.Reaching() || errors.Is(o.Err, ErrOwnTrouble) {
@@ -400,7 +400,7 @@ func (m *Machine) noteUnserved(t *Task, refused bool) {
 	// More holds would come as fast as a slow line could end them, and the verdicts draw enough.
 	drawing := m.holdsAwaitReruns() && m.host.PayWaits(e.record.Provider)
 	worthAClaim := !drawing || refused || e.urgent // which can be confirmed once the pay is freed
-	if worthAClaim && e.input.fetcher && e.held == 0 && !e.claimed(batch.Unserved) && m.slot.Charter.Params.Revised() {
+	if worthAClaim && e.input.fetcher && e.held == 0 && !e.claimed(batch.Unserved) && m.slot.Charter.Rules().HoldsJobPay {
 		m.host.Accuse(batch.Unserved, &e.record)
 	}
 	if t.contested {

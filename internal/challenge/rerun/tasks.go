@@ -174,7 +174,7 @@ func (m *Machine) finishRun(t *Task, o Outcome) {
 		e.state, e.next = lacking, m.now.Add(m.pause())
 	case errors.Is(o.Err, ErrUnproved):
 		m.judge(e, unproved)
-	case errors.Is(o.Err, ErrEndless) && m.slot.Charter.Params.Sixth():
+	case errors.Is(o.Err, ErrEndless) && m.slot.Charter.Rules().JudgesEndlessJobs:
 		m.noteEndless(e, endless)
 	case errors.Is(o.Err, ErrEndless):
 		m.noteEndless(e, excused)

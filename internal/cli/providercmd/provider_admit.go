@@ -42,7 +42,7 @@ func (o *ownVerdicts) Latest(ctx context.Context) (provider.Duty, bool) {
 	case v.row == nil || batch.VersionUnder(v.Charter()) < batch.V2:
 		return provider.Duty{}, false
 	case v != o.current:
-		duty := provider.Duty{Epoch: v.Epoch, Catalog: v.CatalogVersion(), Copies: o.duty.Copies, Lost: v.row.Lost, Withdrawals: v.Charter().Params.Revised()}
+		duty := provider.Duty{Epoch: v.Epoch, Catalog: v.CatalogVersion(), Copies: o.duty.Copies, Lost: v.row.Lost, Withdrawals: v.Charter().Rules().TakesWithdrawals}
 		if o.current == nil || duty.Catalog != o.duty.Catalog {
 			account, err := v.Account(ctx, v.row.ID)
 			if err != nil || account == nil {

@@ -29,25 +29,9 @@ const (
 	V4
 )
 
-// firstRulesOfV2 is the first version of the scoring rules that reads V2. The
-// rules change only once a quorum knows them, so auditors can upgrade in turn.
-const firstRulesOfV2 = 3
-
-// firstRulesOfV4 is the same for V4.
-const firstRulesOfV4 = 5
-
-// VersionUnder returns the newest version that is valid under a charter.
-func VersionUnder(c *mesh.Charter) Version {
-	switch {
-	case c.Params.Rules >= firstRulesOfV4:
-		return V4
-	case c.Params.Revised():
-		return V3
-	case c.Params.Rules >= firstRulesOfV2:
-		return V2
-	}
-	return V1
-}
+// VersionUnder returns the newest version that is valid under a charter. The rules
+// change only once a quorum knows them, so auditors can upgrade in turn.
+func VersionUnder(c *mesh.Charter) Version { return Version(c.Rules().NewestBatch - 1) }
 
 // LastEpoch returns the last in which a job's record may count, under a charter's rules.
 func LastEpoch(c *mesh.Charter, rec *job.Record) mesh.Epoch {

@@ -31,7 +31,7 @@ func VoteBytes(c *mesh.Charter) int { return 24 * len(c.Roster) }
 // JobLimit returns the most job records that a batch may have. It binds only in a small
 // mesh, whose few batches are large. In a mesh of 300, Limit allows fewer.
 func JobLimit(c *mesh.Charter) int {
-	if c.Params.Rules < 5 {
+	if !c.Rules().LongJobLists {
 		return 256
 	}
 	return MaxJobs

@@ -29,11 +29,11 @@ func TestVersion2IsValidOnlyUnderRulesThatReadIt(t *testing.T) {
 	sign := func(v Version) []byte {
 		return Sign(m.Auditors[0], scope.Mesh, Header{Version: v, Epoch: 1}, someBody()).Bytes()
 	}
-	scope.Charter.Params.Rules = firstRulesOfV2 - 1
+	scope.Charter.Params.Rules = 2
 	if _, err := scope.Open(sign(V2)); !errors.Is(err, ErrInvalid) {
 		t.Errorf("under older rules: %v", err)
 	}
-	scope.Charter.Params.Rules = firstRulesOfV2
+	scope.Charter.Params.Rules = 3
 	if b, err := scope.Open(sign(V1)); err != nil || b.Newest != 0 || b.Admissions.Size() != 0 {
 		t.Errorf("version 1: %+v, %v", b, err)
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
+	"github.com/auditmesh/auditmesh/internal/score/judge"
 )
 
 func TestTheGeneratorFailsAsManyChallengesAsPlanned(t *testing.T) {
@@ -58,8 +58,8 @@ func TestTheSearchFindsAnAttackWhereThereIsOne(t *testing.T) {
 
 // With -v this prints the comparison in journal/decisions/trust-measure.md.
 func TestTheMeasureOfAgreementBeatsItsSimplerForms(t *testing.T) {
-	shipped := v5.Hourly()
-	variants := []v5.Rules{shipped, shipped, shipped, shipped}
+	shipped := judge.Hourly()
+	variants := []judge.Rules{shipped, shipped, shipped, shipped}
 	variants[1].Trust.Squarings = 2
 	variants[2].Trust.Bands = []int64{2}
 	variants[3].Trust.Bands, variants[3].Trust.Squarings = []int64{2}, 2

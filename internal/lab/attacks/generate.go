@@ -10,8 +10,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
+	"github.com/auditmesh/auditmesh/internal/score/judge"
 	"github.com/auditmesh/auditmesh/internal/score/tally"
-	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
 )
 
 // A mask has a bit for each slot whose planned challenge fails, or is said to,
@@ -44,7 +44,7 @@ type trial struct {
 func newTrial(w world, seed uint64) *trial {
 	t := &trial{world: w, rand: rand.New(rand.NewPCG(seed, 0)), params: mesh.DefaultParams(), epoch: -1}
 	if t.rules == nil {
-		t.rules = new(v5.Hourly())
+		t.rules = new(judge.Hourly())
 	}
 	for i := range w.cohorts {
 		for c := &w.cohorts[i]; len(t.cohortOf) < t.firstOf(i+1); {

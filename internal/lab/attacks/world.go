@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	v5 "github.com/auditmesh/auditmesh/internal/score/v5"
+	"github.com/auditmesh/auditmesh/internal/score/judge"
 )
 
 // The mesh under attack.
@@ -33,7 +33,7 @@ type world struct {
 	cohorts []cohort
 
 	noContests bool
-	rules      *v5.Rules // nil for the default
+	rules      *judge.Rules // nil for the default
 }
 
 // A cohort is providers that behave alike and are lied about alike.

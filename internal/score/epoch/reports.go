@@ -18,7 +18,7 @@ func (e *Epoch) Setup(plan *challenge.Plan) tally.Setup {
 func setupOf(g *mesh.Genesis, prev *verdict.Table, charter *mesh.Charter, plan *challenge.Plan) tally.Setup {
 	return tally.Setup{
 		Layout: layoutOf(plan), Seats: len(charter.Roster), Slots: g.Schedule.Slots,
-		Extra: int(charter.Params.ContestExtra), Away: awayAfter(prev, charter.Roster), UndrawnAreBreaks: !charter.Params.Sixth(),
+		Extra: int(charter.Params.ContestExtra), Away: awayAfter(prev, charter.Roster), UndrawnAreBreaks: !charter.Rules().CountsUndrawnRuns,
 	}
 }
 

@@ -193,7 +193,7 @@ func (l *Ledger) settleAccounts(charter *mesh.Charter, rows []verdict.ProviderRo
 		retired := row.Standing == verdict.Retired
 		verified := row.Verified() && !retired
 		heard, forIt := score.Speaks(row, auditors)
-		if heard && !forIt && retired && charter.Params.Revised() && !a.spared && row.BadData == 0 && 2*row.Silences > row.Challenges {
+		if heard && !forIt && retired && charter.Rules().HoldsLeaversPay && !a.spared && row.BadData == 0 && 2*row.Silences > row.Challenges {
 			a.good, a.spared = false, true
 			continue
 		}
@@ -209,7 +209,7 @@ func (l *Ledger) settleAccounts(charter *mesh.Charter, rows []verdict.ProviderRo
 				l.pay(a.heard)
 			}
 			clear(a.heard)
-			if len(a.unheard) == 0 || retired && (!charter.Params.Revised() || row.Runs == 0 && !planUnknown()) {
+			if len(a.unheard) == 0 || retired && (!charter.Rules().HoldsLeaversPay || row.Runs == 0 && !planUnknown()) {
 				delete(l.held, id)
 			}
 		}

@@ -144,7 +144,7 @@ func lastReportsSettle(t *testing.T, auditors *mesh.Charter) {
 	)
 	// From rules 4 on, a report on a retired provider counts for as long as auditors ask it.
 	unasked, stillAsked := verdict.ProviderRow{Name: "p", Standing: verdict.Retired}, uint64(0)
-	if auditors.Params.Revised() {
+	if auditors.Rules().HoldsLeaversPay {
 		stillAsked = 1
 	}
 	type rows = []verdict.ProviderRow

@@ -31,7 +31,7 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 	for _, row := range d.Prev.WrongJobs {
 		// Outliving the claims that could name it keeps one result from counting twice.
 		claimable := row.Record.Due
-		if d.Charter.Params.Revised() {
+		if d.Charter.Rules().HoldsJobPay {
 			claimable = max(row.Caught, batch.LastEpoch(d.Charter, &row.Record))
 		}
 		if d.Plan.Epoch < max(row.OutUntil, claimable+2*docket.Lifetime) {
@@ -59,7 +59,7 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 	earlier := len(d.rows)
 	err := d.keepLosses()
 	provedLost(d.rows, earlier)
-	if d.next.Placements = bestOfEach(d.rows, earlier); err != nil || !d.Charter.Params.Revised() {
+	if d.next.Placements = bestOfEach(d.rows, earlier); err != nil || !d.Charter.Rules().TakesWithdrawals {
 		return err
 	}
 	if err := d.dropUnowed(); err != nil {
@@ -142,7 +142,7 @@ func (d *decider) decideFiling(b *docket.Ballot) error {
 		row := verdict.PlacementRow{Target: t, Lost: standing>>i&1 != 0, Since: b.Epoch, Confirmers: uint32(b.Confirmers[i])}
 		if row.Fails() {
 			row.Since = d.Plan.Epoch
-			if d.Charter.Params.Revised() && docket.Unavailable(b.Confirmers[i], b.Silent[i], len(d.Charter.Roster)) {
+			if d.Charter.Rules().MarksUnavailable && docket.Unavailable(b.Confirmers[i], b.Silent[i], len(d.Charter.Roster)) {
 				row.Lost, row.Unavailable = false, true
 			}
 		}
@@ -166,10 +166,10 @@ func (d *decider) lifetime(c *batch.Claim) mesh.Epoch {
 // a restoration, since only the provider may know where a copy is damaged.
 func (d *decider) admit(admissions []docket.Carried) error {
 	for _, a := range admissions {
-		if d.Charter.Params.Revised() && !sameKey(a.Under, d.InForce, a.Provider) {
+		if d.Charter.Rules().TakesWithdrawals && !sameKey(a.Under, d.InForce, a.Provider) {
 			continue // In a quiet archive, a batch can name a retired key's version for good.
 		}
-		if d.Charter.Params.Revised() && a.Catalog == batch.Withdrawal {
+		if d.Charter.Rules().TakesWithdrawals && a.Catalog == batch.Withdrawal {
 			d.withdraw(&a.Admission)
 			continue
 		}

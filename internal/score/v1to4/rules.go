@@ -19,7 +19,7 @@ type Rules struct {
 	// Waits is set from version 3 on. Judgement, trust and pay then wait for more
 	// evidence than f liars could have made up, and no single read is excused.
 	Waits bool
-	// Revised is set from version 4 on, as mesh.Params.Revised is.
+	// Revised is set in version 4.
 	Revised bool
 	// ScoreMemory is how slowly a score follows: it moves 1/ScoreMemory of the
 	// way to each epoch's own figure.

@@ -13,7 +13,7 @@ import (
 func Settle(in docket.Input) (*docket.Findings, error) {
 	evidence := docket.Count(in)
 	out := &evidence.Findings
-	d := decider{Input: in, providers: out.Providers, next: &docket.State{Catalog: in.Plan.Catalog.Ref().Seq, Postponed: in.Postponed, Paid: evidence.Paid, PaidApart: in.Charter.Params.Revised()}}
+	d := decider{Input: in, providers: out.Providers, next: &docket.State{Catalog: in.Plan.Catalog.Ref().Seq, Postponed: in.Postponed, Paid: evidence.Paid, PaidApart: in.Charter.Rules().PaysEachJobOnce}}
 	if err := d.decide(evidence); err != nil {
 		return nil, fmt.Errorf("settling the claims of epoch %d: %w", in.Plan.Epoch, err)
 	}

@@ -43,7 +43,7 @@ func (a *Agenda) hearAdmissions(plan *challenge.Plan, roster mesh.Roster, b *bat
 	known, params := a.admissionsOf(b.Epoch), &plan.Catalog.Charter().Params
 	for admission := range a.account(b.Epoch, b.Author, len(roster)).Admitted(a.mesh, params, plan, b, a.vouchers) {
 		known.used[admission.Provider] += docket.Weight(&admission)
-		if a.noteAdmission(&admission, params); params.Sixth() {
+		if a.noteAdmission(&admission, params); params.Row().ConfirmsAdmissions {
 			a.noteConfirmer(known.add(admission, admission.Digest(a.mesh)), b.Author, roster)
 		}
 	}

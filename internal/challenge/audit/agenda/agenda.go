@@ -99,7 +99,7 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 
 // UseRules takes the parameters of the slot that begins.
 func (a *Agenda) UseRules(params *mesh.Params) {
-	a.wholeReads, a.shortLives = params.NeedsWholeReads(), batch.VersionUnder(&mesh.Charter{Params: *params}) >= batch.V2
+	a.wholeReads, a.shortLives = params.Row().NeedsWholeReads, batch.VersionUnder(&mesh.Charter{Params: *params}) >= batch.V2
 }
 
 // State returns the state of the latest verdict learnt.

@@ -162,7 +162,7 @@ func (a *Agenda) noteAdmission(admission *batch.Admission, params *mesh.Params) 
 		}
 		return
 	}
-	carried := !params.Sixth() && a.carryIfMissed(admission)
+	carried := !params.Row().ConfirmsAdmissions && a.carryIfMissed(admission)
 	for _, item := range admission.Items {
 		if c := (copyID{admission.Provider, item}); carried || !a.missed(c) {
 			a.expect(c, admission.Epoch)

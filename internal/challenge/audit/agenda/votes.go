@@ -79,7 +79,7 @@ func (e *entry) votes(plan *challenge.Plan, seed challenge.Seed) batch.Votes {
 	if e.pinned {
 		all = e.Open
 	}
-	if plan.Catalog.Charter().Params.Revised() {
+	if plan.Catalog.Charter().Rules().MarksUnavailable {
 		v.Silent = v.Confirmed & e.silentOn
 	}
 	if short && e.confirmed&all == all && v.Silent == 0 {

@@ -6,8 +6,8 @@ var bugs = []bug{
 	{
 		name: "liars-alone-judge-after-a-split", audit: true,
 		edits: []edit{
-			{"internal/score/v5/standing.go", "case int(row.Reporters) <= f:", "case row.Reporters == 0:"},
-			{"internal/score/v5/reach.go", "row.Disputed = accusers <= ", "row.Disputed = false && accusers <= "},
+			{"internal/score/judge/standing.go", "case int(row.Reporters) <= f:", "case row.Reporters == 0:"},
+			{"internal/score/judge/reach.go", "row.Disputed = accusers <= ", "row.Disputed = false && accusers <= "},
 		},
 		symptom: "promise 6",
 	},
@@ -19,7 +19,7 @@ var bugs = []bug{
 	{
 		name: "failures-excused-and-passes-kept", audit: true,
 		edits: []edit{
-			{"internal/score/score.go", "if version <= v1to4.Last {", "if true {"},
+			{"internal/score/score.go", "if !e.Charter.Rules().ScoredByJudge {", "if true {"},
 			{"internal/score/v1to4/compute.go", "Versions[opened.Charter.Params.Rules]", "Versions[Last]"},
 			{"internal/score/v1to4/epoch.go", "if !e.rules.Waits {", "if true {"},
 		},

@@ -1,10 +1,11 @@
-package v5
+package judge
 
 import (
 	"math/bits"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
 	"github.com/auditmesh/auditmesh/internal/score/tally"
 )
@@ -186,12 +187,14 @@ func (c *reach) spareSmallSides() {
 
 // dispute marks the failures that have f accusers or fewer, not counting the
 // auditors that were cut off. It returns their seats.
-func (c *reach) dispute(fifth bool) (cutOff []int) {
-	if fifth {
-		c.spareLate(c.hearing.MostlySilentAway)
-	} else {
+func (c *reach) dispute(r rules.Challenges) (cutOff []int) {
+	if r.SparesSmallSides {
 		c.spareSmallSides()
+	}
+	if r.ReadsSecondFailures {
 		c.spareLate(c.hearing.ReturnedLate)
+	} else {
+		c.spareLate(c.hearing.MostlySilentAway)
 	}
 	discounted := make([]uint64, (len(c.accused)+63)/64)
 	up := c.reached

@@ -1,4 +1,4 @@
-package v5
+package judge
 
 import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -7,19 +7,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
 	"github.com/auditmesh/auditmesh/internal/score/tally"
 )
-
-// scoring is one epoch on its way to a verdict.
-type scoring struct {
-	*epoch.Epoch
-	usual     *challenge.Plan // the one that most auditors followed
-	unplanned bool            // too few reported to show that auditors followed any plan
-}
-
-func (e *scoring) rules() Rules {
-	r := For(e.Genesis)
-	r.Fifth = !e.Charter.Params.Sixth()
-	return r
-}
 
 // choosePlan sets the usual plan. Each author has one vote: if liars could pick the plan,
 // they would pick the one with most runs.
@@ -33,12 +20,12 @@ func (e *scoring) choosePlan() (err error) {
 	return err
 }
 
-// hearing counts the epoch's results.
-func (e *scoring) hearing() (*tally.Hearing, error) {
+// countResults counts the results of the epoch's challenges.
+func (e *scoring) countResults() error {
 	hearing := tally.NewHearing(e.Setup(e.usual))
 	freed, err := e.freed()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	e.Record(hearing, e.usual, func(b *batch.Batch, r *tally.Report) {
 		if freed == nil || b.Catalog >= freed.Ref().Seq {
@@ -50,7 +37,8 @@ func (e *scoring) hearing() (*tally.Hearing, error) {
 			r.Layout = hearing.Layout
 		}
 	})
-	return hearing, nil
+	e.hearing = hearing
+	return nil
 }
 
 // freed returns the newest version whose released copies a provider may have deleted,

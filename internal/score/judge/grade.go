@@ -1,4 +1,4 @@
-package v5
+package judge
 
 import (
 	"math"
@@ -24,7 +24,7 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 		lastBand := r.Trust.Band(row)
 		held[p] = heldPayAfter(row, mesh.Faulty(s.Seats))
 		surpluses[p] = all.Count(row, id)
-		if !r.Fifth {
+		if r.ForgetsOutages {
 			resume(row, findings[p])
 			hadFailed[p] = row.FailedEpochs > 0
 		}
@@ -38,7 +38,7 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 		}
 		conduct.Add(row, lastBand, all.Marks(), all.Accusers())
 	}
-	cutOff := reach.dispute(r.Fifth)
+	cutOff := reach.dispute(r.Challenges)
 	for p := range rows.Providers {
 		showStanding(&rows.Providers[p], &findings[p], held[p], mesh.Faulty(s.Seats))
 		if conclude(&rows.Providers[p], findings[p]); hadFailed[p] {

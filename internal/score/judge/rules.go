@@ -1,36 +1,38 @@
-// Package v5 is rules 5 and their revision, rules 6, which docs/scoring.md and docs/losses.md describe.
-// Rules 5 are released and frozen, so every change must depend on [mesh.Params.Sixth].
+// Package judge computes verdicts under rules 5 and later, which docs/scoring.md and docs/losses.md describe.
 //
-// [Compute] has the steps in order. [Settle] decides claims about copies and jobs, and
+// [Compute] runs a list of stages, and the rules' row in package rules picks them. Released rules are frozen
+// under pinned roots. So a changed stage is a new function that a new field picks, and the old one stays.
+//
+// [Settle] is the stage that decides claims about copies and jobs, and has a list of its own.
 // [Rules.Grade] turns the counts of challenges into standings, trust, scores and shares.
-package v5
+package judge
 
 import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 	"github.com/auditmesh/auditmesh/internal/score/trust"
 )
 
-// Last is the newest version of the rules that this package computes.
-const Last = 6
-
 const unit = verdict.Unit
 
-// Rules are the numbers that depend on the length of an epoch, or that experiments vary.
+// Rules are a version of the rules, with the numbers that depend on the length of an epoch or that experiments vary.
 type Rules struct {
+	rules.Row
 	// ScoreMemory is how slowly a score follows: it moves 1/ScoreMemory of the
 	// way to each epoch's own figure.
 	ScoreMemory uint64
 	Trust       trust.Params
-	// Fifth leaves out what rules 6 changed.
-	Fifth bool
 }
 
-// Hourly returns the rules for epochs of an hour or more.
+// Hourly returns the newest rules for epochs of an hour or more.
 func Hourly() Rules {
-	return Rules{ScoreMemory: 4, Trust: trust.Params{Return: unit / 8, PreTrust: unit / 10, Bands: []int64{8, 4, 2}, Squarings: 3}}
+	return Rules{
+		Row: rules.Of(rules.Newest), ScoreMemory: 4,
+		Trust: trust.Params{Return: unit / 8, PreTrust: unit / 10, Bands: []int64{8, 4, 2}, Squarings: 3},
+	}
 }
 
 // For returns the rules for a mesh. With shorter epochs, scores and trust move no faster

@@ -1,4 +1,4 @@
-package v5
+package judge
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package v5
+package judge
 
 import (
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -6,6 +6,17 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
 )
+
+// takeBackJobPay is the stage that stops the jobs of providers that withhold an input, and deducts their pay and that of cheats.
+func (e *scoring) takeBackJobPay() error {
+	state := e.settled.State
+	withholding, err := e.stopJobs(&e.rows, state)
+	if err != nil {
+		return err
+	}
+	state.Revocable = takeBack(&e.rows, e.Header.Epoch, e.cases.Prev.Revocable, state, withholding)
+	return nil
+}
 
 // stopJobs gives no more jobs to the providers with a hold that has outlasted the time for claims. That accuses
 // nobody, and ends with the hold. Clients would otherwise go on getting results that nobody can check.

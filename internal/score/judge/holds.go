@@ -1,4 +1,4 @@
-package v5
+package judge
 
 import (
 	"maps"
@@ -70,7 +70,7 @@ type heldInput struct {
 // No copy of a dropped item can be marked lost. So auditors claim the job unserved once more, and
 // mark their confirmations with the bit that otherwise means silence.
 func (d *decider) missingInputs(ballots []*docket.Ballot) map[heldInput]bool {
-	if !d.Charter.Params.Sixth() || len(d.Prev.Holds) == 0 {
+	if !d.Charter.Rules().HearsMissingInputs || len(d.Prev.Holds) == 0 {
 		return nil
 	}
 	missing := map[heldInput]bool{}

@@ -1,4 +1,4 @@
-package v5
+package judge
 
 import (
 	"bytes"
@@ -18,6 +18,7 @@ import (
 // decider builds the next state.
 type decider struct {
 	docket.Input
+	evidence            *docket.Evidence
 	providers           []docket.ProviderFindings
 	next                *docket.State
 	restored, withdrawn map[*verdict.PlacementRow]bool // rows of Prev
@@ -25,19 +26,24 @@ type decider struct {
 	located             []batch.Claim                  // room for the claims that are being looked up in the catalog
 }
 
-func (d *decider) decide(evidence *docket.Evidence) error {
-	d.restored, d.withdrawn = map[*verdict.PlacementRow]bool{}, map[*verdict.PlacementRow]bool{}
+// keepJobCases carries over the holds, and the wrong jobs that still matter.
+func (d *decider) keepJobCases() error {
 	for _, row := range d.Prev.WrongJobs {
 		// Outliving the claims that could name it keeps one result from counting twice.
 		claimable := max(row.Caught, batch.LastEpoch(d.Charter, &row.Record))
-		stalled := d.Charter.Params.Sixth() && d.next.ClaimsFrom() <= claimable+docket.Lifetime+1
+		stalled := d.Charter.Rules().AgesJobsByVerdicts && d.next.ClaimsFrom() <= claimable+docket.Lifetime+1
 		if stalled || d.Plan.Epoch < max(row.OutUntil, claimable+2*docket.Lifetime) {
 			d.next.WrongJobs = append(d.next.WrongJobs, row)
 		}
 	}
 	d.next.Holds = slices.Clone(d.Prev.Holds)
-	admissions := d.takeWithdrawals(evidence.Admissions)
-	ballots, open := evidence.Ballots, 0
+	return nil
+}
+
+// decideClaims applies the withdrawals, the votes on every open claim, and then the admissions.
+func (d *decider) decideClaims() error {
+	admissions := d.takeWithdrawals(d.evidence.Admissions)
+	ballots, open := d.evidence.Ballots, 0
 	for _, b := range ballots {
 		open += bits.OnesCount32(b.Open)
 	}
@@ -47,15 +53,22 @@ func (d *decider) decide(evidence *docket.Evidence) error {
 			return err
 		}
 	}
-	if err := d.admit(admissions); err != nil {
-		return err
-	}
+	return d.admit(admissions)
+}
+
+// decideJobs draws new holds, and ends those that need no re-run.
+func (d *decider) decideJobs() error {
 	d.next.WrongJobs = firstOfEach(d.next.WrongJobs)
 	d.drawHolds()
-	if err := d.settleHolds(d.missingInputs(ballots)); err != nil {
+	if err := d.settleHolds(d.missingInputs(d.evidence.Ballots)); err != nil {
 		return err
 	}
-	d.listUndrawn(evidence)
+	d.listUndrawn(d.evidence)
+	return nil
+}
+
+// decideCopies merges the epoch's findings about copies with the earlier losses and trials.
+func (d *decider) decideCopies() error {
 	earlier := len(d.rows)
 	if err := d.keepLosses(); err != nil {
 		return err

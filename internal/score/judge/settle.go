@@ -1,4 +1,4 @@
-package v5
+package judge
 
 import (
 	"bytes"
@@ -6,35 +6,53 @@ import (
 	"fmt"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
+
+// settleStages returns the steps that decide an epoch's claims under some rules, in order.
+func settleStages(r rules.Row) (list []func(*decider) error) {
+	if r.AgesJobsByVerdicts {
+		list = append(list, (*decider).carryJobTerms)
+	}
+	return append(list,
+		(*decider).keepJobCases,
+		(*decider).decideClaims,
+		(*decider).decideJobs,
+		(*decider).decideCopies,
+	)
+}
 
 // Settle decides an epoch's claims and admissions. It ignores entries that are not justified,
 // and fails only if the catalog's files are damaged.
 func Settle(in docket.Input) (*docket.Findings, error) {
 	evidence := docket.Count(in)
 	out := &evidence.Findings
-	d := decider{Input: in, providers: out.Providers, next: &docket.State{Catalog: in.Plan.Catalog.Ref().Seq, Postponed: in.Postponed, Paid: evidence.Paid, PaidApart: true}}
-	if in.Charter.Params.Sixth() {
-		d.carryJobTerms()
+	out.State = &docket.State{Catalog: in.Plan.Catalog.Ref().Seq, Postponed: in.Postponed, Paid: evidence.Paid, PaidApart: true}
+	d := &decider{
+		Input: in, evidence: evidence, providers: out.Providers, next: out.State,
+		restored: map[*verdict.PlacementRow]bool{}, withdrawn: map[*verdict.PlacementRow]bool{},
 	}
-	if err := d.decide(evidence); err != nil {
-		return nil, fmt.Errorf("settling the claims of epoch %d: %w", in.Plan.Epoch, err)
+	for _, stage := range settleStages(in.Charter.Rules()) {
+		if err := stage(d); err != nil {
+			return nil, fmt.Errorf("settling the claims of epoch %d: %w", in.Plan.Epoch, err)
+		}
 	}
-	out.State = d.next
 	summarize(in, out)
 	holdJobPay(in, out)
 	return out, nil
 }
 
 // carryJobTerms moves on what the state knows of thin verdicts and of removed clients.
-func (d *decider) carryJobTerms() {
+func (d *decider) carryJobTerms() error {
 	heard := d.Prev.Heard()
 	if !d.AfterThin {
 		heard[0], heard[1] = heard[1], d.Plan.Epoch-1
 	}
 	d.next.SetHeard(heard)
 	d.next.Former = d.Prev.Former.Then(d.Plan.Epoch, d.Charter, cmp.Or(d.NextCharter, d.Charter))
+	return nil
 }
 
 // summarize adds up the new state by provider, and counts jobs on record.

@@ -1,4 +1,4 @@
-package v5
+package judge
 
 import (
 	"cmp"
@@ -40,15 +40,15 @@ func (e *scoring) providerRows(settled *docket.Findings, auditedLost []uint64) (
 		intact = max(intact, min(row.PassingBytes, less(audited.Bytes, found.LostBytes)))
 		// New bytes do not make up for lost ones.
 		intact = min(intact, less(audited.Bytes, auditedLost[i]))
-		leaving := false
-		if e.Charter.Params.Sixth() {
+		if e.rules.PaysDrawnBytes {
 			// What was drawn from is paid, whatever the last epoch earned and whatever the archive has signed since.
 			drawn, err := e.drawnBytes(p.ID, audited.Bytes)
 			if err != nil {
 				return nil, nil, err
 			}
-			intact, leaving = max(intact, less(drawn, auditedLost[i])), p.Retired && e.usual.RunsOf(p.ID) > 0
+			intact = max(intact, less(drawn, auditedLost[i]))
 		}
+		leaving := e.rules.PaysLeavers && p.Retired && e.usual.RunsOf(p.ID) > 0
 		findings[i] = epoch.Finding{
 			Retired: p.Retired && !leaving, Leaving: leaving, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, JobPay: found.JobPay,
 			Undrawn: due.Placements > 0 && uint64(found.Lost)+uint64(found.Unavailable) >= due.Placements,

@@ -1,0 +1,177 @@
+// Package rules is the one table of what differs between the versions of the rules. A charter names the
+// version for its epochs. Other code reads a field of that version's row, and never compares versions.
+//
+// A released row never changes, or published verdicts would no longer recompute. To change the rules, add
+// a field that is false in the released rows and set it in the last row. docs/old-rules.md describes the released ones.
+package rules
+
+// Newest is the version that new meshes get, and that auditors offer to the archive.
+const Newest = 6
+
+// A Row says how one version of the rules works.
+type Row struct {
+	Version uint64
+	// NeverLowered means that auditors adopt no change that names a lower version.
+	NeverLowered bool
+	// NewestBatch is the newest layout of a batch that is valid, counted from 1.
+	NewestBatch uint8
+	// ScoredByJudge means that package judge computes the verdicts. Package v1to4 computes the others.
+	ScoredByJudge bool
+
+	Challenges
+	Copies
+	Jobs
+	Pay
+}
+
+// Challenges are the differences in how auditors ask, and in how their results are read.
+type Challenges struct {
+	// DealsCopies means that half of the planned challenges follow a public deal. Otherwise every draw is secret.
+	DealsCopies bool
+	// ProvesByRandomDraws means that the archive expects no deal, and waits longer before it takes a copy for audited.
+	ProvesByRandomDraws bool
+	// AuditsThroughRelays means that every auditor can challenge a provider that only relays reach.
+	AuditsThroughRelays bool
+	// CountsUndrawnRuns means that a batch says how many runs had nothing to ask for, and that those make no break.
+	CountsUndrawnRuns bool
+	// ReadsSecondFailures means that a run which met silence after a break goes on, and that its next failure accuses.
+	ReadsSecondFailures bool
+	// SparesSmallSides disputes the failure of a provider that may have been on the small side of a split.
+	SparesSmallSides bool
+}
+
+// Copies are the differences in how single copies are lost and restored.
+type Copies struct {
+	// PostponesCopies gives more time for copying when a change is adopted late.
+	PostponesCopies bool
+	// MarksUnavailable means that votes tell silence from bad data, and that a silent copy is unavailable and not lost.
+	MarksUnavailable bool
+	// DoublesCopyClaims allows an auditor two claims about copies for each run, and not one.
+	DoublesCopyClaims bool
+	// TakesWithdrawals lets a provider withdraw its admission of a loss.
+	TakesWithdrawals bool
+	// NeedsWholeReads means that only a whole read clears a lost copy. Otherwise votes on a few ranges do.
+	NeedsWholeReads bool
+	// ConfirmsAdmissions counts an admission only if the provider's address confirmed it to more than f auditors.
+	ConfirmsAdmissions bool
+}
+
+// Jobs are the differences in how jobs are recorded, re-run and paid.
+type Jobs struct {
+	// PaysEachJobOnce means that verdicts list paid jobs for as long as a record can count, so it may be handed in again.
+	PaysEachJobOnce bool
+	// HoldsJobPay holds a provider's pay for jobs while it does not serve an input to the auditors.
+	HoldsJobPay bool
+	// HoldsAwaitReruns means that held job pay waits for re-runs however long they take. Otherwise it is forfeited after a time.
+	HoldsAwaitReruns bool
+	// RerunsInputFiles means that every auditor can re-run a job that has its input as a file.
+	RerunsInputFiles bool
+	// LongJobLists lets a batch have more than 256 job records.
+	LongJobLists bool
+	// AgesJobsByVerdicts means that a thin verdict uses up none of the time in which a job can be claimed.
+	AgesJobsByVerdicts bool
+	// KeepsFormerClients counts a late record whose client has since been removed.
+	KeepsFormerClients bool
+	// HearsMissingInputs ends a hold once its provider has refused the input as missing to more than f auditors.
+	HearsMissingInputs bool
+	// JudgesEndlessJobs means that a re-run which does not end counts against the result.
+	JudgesEndlessJobs bool
+	// TakesBackJobPay stops the jobs of a provider that withholds an input, and deducts the latest job pay of a cheat.
+	TakesBackJobPay bool
+}
+
+// Pay is the differences in scores and in pay for storage.
+type Pay struct {
+	// HoldsLeaversPay keeps a retired provider's held pay open for as long as a verdict can still report on it.
+	HoldsLeaversPay bool
+	// PaysLeavers judges and pays a retired provider for as long as it is audited.
+	PaysLeavers bool
+	// PaysDrawnBytes pays for all the bytes that auditors drew from, whatever the archive has released since.
+	PaysDrawnBytes bool
+	// ForgetsOutages drops the score that failures left as soon as a row no longer shows them, verified or not.
+	ForgetsOutages bool
+}
+
+// table has the rows in order. Each starts as a copy of the one before, and its function says what differs.
+var table = build(
+	func(r *Row) { r.NewestBatch = 1 },
+	func(*Row) {}, // Version 2 differs only in numbers that package v1to4 keeps.
+	func(r *Row) { r.NewestBatch = 2 },
+	func(r *Row) { // 4
+		r.NewestBatch = 3
+		r.NeverLowered = true
+		r.PostponesCopies = true
+		r.MarksUnavailable = true
+		r.DoublesCopyClaims = true
+		r.TakesWithdrawals = true
+		r.PaysEachJobOnce = true
+		r.HoldsJobPay = true
+		r.HoldsLeaversPay = true
+	},
+	func(r *Row) { // 5
+		r.NewestBatch = 4
+		r.ScoredByJudge = true
+		r.DealsCopies = true
+		r.AuditsThroughRelays = true
+		r.NeedsWholeReads = true
+		r.HoldsAwaitReruns = true
+		r.RerunsInputFiles = true
+		r.LongJobLists = true
+	},
+	func(r *Row) { // 6
+		r.DealsCopies = false
+		r.ProvesByRandomDraws = true
+		r.CountsUndrawnRuns = true
+		r.ReadsSecondFailures = true
+		r.SparesSmallSides = true
+		r.ConfirmsAdmissions = true
+		r.AgesJobsByVerdicts = true
+		r.KeepsFormerClients = true
+		r.HearsMissingInputs = true
+		r.JudgesEndlessJobs = true
+		r.TakesBackJobPay = true
+		r.PaysLeavers = true
+		r.PaysDrawnBytes = true
+		r.ForgetsOutages = true
+	},
+	func(r *Row) { // 7
+		// Formats:
+		r.NewestBatch = 4
+
+		// Copies:
+
+		// Jobs:
+
+		// Pay:
+	},
+)
+
+func build(changes ...func(*Row)) (rows []Row) {
+	var row Row
+	for _, change := range changes {
+		row.Version++
+		change(&row)
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// Last returns the highest version that this build knows.
+func Last() uint64 { return uint64(len(table)) }
+
+// Known reports whether this build has a row for a version.
+func Known(version uint64) bool { return version >= 1 && version <= Last() }
+
+// Of returns a version's row. For an unknown version it returns the nearest row, so that a program
+// can still follow a newer mesh. Whoever computes a verdict must check Known first.
+func Of(version uint64) Row { return table[min(max(version, 1), Last())-1] }
+
+// First returns the lowest version whose row has a property, for messages that say what a mesh needs.
+func First(has func(Row) bool) uint64 {
+	for _, row := range table {
+		if has(row) {
+			return row.Version
+		}
+	}
+	panic("no version of the rules has the property")
+}

@@ -1,0 +1,165 @@
+package judge
+
+import (
+	"cmp"
+	"context"
+	"maps"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
+	"github.com/auditmesh/auditmesh/internal/score/epoch"
+	"github.com/auditmesh/auditmesh/internal/score/tally"
+)
+
+// scoring is one epoch on its way to a verdict. Each stage fills in some fields, which later ones read.
+type scoring struct {
+	*epoch.Epoch
+	rules Rules
+
+	usual     *challenge.Plan // the one that most auditors followed
+	unplanned bool            // too few reported to show that auditors followed any plan
+
+	cases   docket.Input
+	settled *docket.Findings
+	hearing *tally.Hearing
+
+	rows     epoch.Rows
+	findings []epoch.Finding // by provider
+
+	sections map[verdict.SectionName]*merkle.Map // of the verdict; any stage may add its own
+}
+
+// stages returns the steps that make a verdict under some rules, in order.
+func stages(r rules.Row) []func(*scoring) error {
+	list := []func(*scoring) error{
+		(*scoring).choosePlan,
+		(*scoring).openDocket,
+		(*scoring).settleClaims,
+		(*scoring).countResults,
+		(*scoring).fillRows,
+		(*scoring).grade,
+	}
+	if r.TakesBackJobPay {
+		list = append(list, (*scoring).takeBackJobPay)
+	}
+	return append(list, (*scoring).writeSections)
+}
+
+// Compute returns the verdict of an epoch. It gives up between its stages once ctx has ended.
+func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
+	e := &scoring{Epoch: opened, rules: For(opened.Genesis), sections: map[verdict.SectionName]*merkle.Map{}}
+	e.rules.Row = opened.Charter.Rules()
+	for _, stage := range stages(e.rules.Row) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if err := stage(e); err != nil {
+			return nil, err
+		}
+	}
+	e.Header.Plan, e.Header.Unallocated = e.usual.Catalog.Ref().Seq, e.rows.Unallocated
+	return verdict.NewTable(e.Header, e.sections), nil
+}
+
+// openDocket gathers what the claims are decided on.
+func (e *scoring) openDocket() (err error) {
+	if e.cases, err = e.Docket(); err != nil {
+		return err
+	}
+	if e.cases.Postponed, err = e.postpone(e.cases.Prev.Postponed); err != nil {
+		return err
+	}
+	if e.rules.KeepsFormerClients && e.Header.Next.Charter != e.Header.Terms.Charter {
+		next, err := epoch.VersionAt(e.Catalogs, e.Header.Next.Catalog)
+		if err != nil {
+			return err
+		}
+		e.cases.NextCharter = next.Charter()
+	}
+	return nil
+}
+
+func (e *scoring) settleClaims() (err error) {
+	e.settled, err = Settle(e.cases)
+	return err
+}
+
+// fillRows readies the rows and findings for grading.
+func (e *scoring) fillRows() error {
+	losses, err := e.auditedLosses(e.Prev, e.cases.Prev, e.settled.State)
+	if err != nil {
+		return err
+	}
+	e.sections[verdict.ReleasedLosses] = losses.released
+	e.rows.AfterThin = e.Prev.Thin()
+	if e.rows.Providers, e.findings, err = e.providerRows(e.settled, losses.bytes); err != nil {
+		return err
+	}
+	e.rows.Auditors, err = e.AuditorRows(e.settled)
+	return err
+}
+
+func (e *scoring) grade() error {
+	e.rules.Grade(e.hearing, &e.rows, e.findings, e.Charter.Params.JobRewardPercent)
+	return nil
+}
+
+// writeSections adds the sections that hold the graded rows and the docket.
+func (e *scoring) writeSections() (err error) {
+	rows, settled, sections := &e.rows, e.settled, e.sections
+	maps.Copy(sections, settled.State.Sections())
+	if sections[verdict.LargeLossSection], err = e.markLargeLosses(rows.Providers, settled); err != nil {
+		return err
+	}
+	sections[verdict.AwaySection] = awaySection(e.hearing, e.Charter.Roster)
+	sections[verdict.Providers] = verdict.ProviderSection(rows.Providers)
+	sections[verdict.Names] = e.Names
+	sections[verdict.CopiesSection] = e.Copies
+	sections[verdict.Auditors] = verdict.AuditorSection(rows.Auditors)
+	sections[verdict.HeldSection] = verdict.NumberSection(rows.Held)
+	sections[verdict.JobPaySection] = rows.JobPays.Section()
+	rows.Coverage.AddTo(sections)
+
+	var errTotals, errPassed error
+	sections[verdict.TotalsSection], errTotals = e.totals(rows, settled)
+	sections[verdict.PassedSection], errPassed = passedSection(e.Prev, rows.Providers)
+	return cmp.Or(errTotals, errPassed)
+}
+
+func (e *scoring) totals(rows *epoch.Rows, settled *docket.Findings) (*merkle.Map, error) {
+	totals := verdict.Totals{StorageShare: rows.StorageShare, JobShare: rows.JobShare}
+	for i := range rows.Providers {
+		due, err := owed(e.Newest, settled.State.Postponed, mesh.ProviderID(i))
+		if err != nil {
+			return nil, err
+		}
+		totals.Add(&rows.Providers[i], due.Placements)
+		if rows.Providers[i].Standing.Passes() {
+			totals.PassingCopies -= min(uint64(settled.Providers[i].Unavailable), totals.PassingCopies)
+		}
+	}
+	return totals.Section(), nil
+}
+
+// passedSection adds one for each verified pass to the last verdict's counts, and takes one off for each verified failure.
+func passedSection(prev *verdict.Table, rows []verdict.ProviderRow) (*merkle.Map, error) {
+	last, err := prev.PassedEpochs()
+	if err != nil {
+		return nil, err
+	}
+	passed := make([]uint64, len(rows))
+	copy(passed, last)
+	for p := range rows {
+		switch row := &rows[p]; {
+		case row.Verified() && row.Standing.Passes():
+			passed[p]++
+		case row.Verified() && row.Standing.Failed() && passed[p] > 0:
+			passed[p]--
+		}
+	}
+	return verdict.PassedEpochsSection(passed), nil
+}
