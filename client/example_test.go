@@ -83,6 +83,29 @@ func ExampleClient_Run() {
 	}
 }
 
+func ExampleVerdict_Convictions() {
+	key, err := client.LoadKey("client.key")
+	check(err)
+	module, err := os.ReadFile("count.wasm")
+	check(err)
+	id, err := client.ParseItemID(os.Args[1])
+	check(err)
+	ctx, c, job := context.Background(), open(), client.Job{Module: module, Input: id}
+	run, err := c.Run(ctx, key, job)
+	check(err)
+
+	v, err := c.Latest(ctx) // hours or weeks later
+	check(err)
+	convictions, err := v.Convictions(ctx, run.Epoch+1)
+	check(err)
+	if convictions.Against(run.Record.Provider, run.Epoch) != nil {
+		job.Avoid = append(job.Avoid, run.Record.Provider)
+		run, err = c.Run(ctx, key, job)
+		check(err)
+	}
+	fmt.Printf("%s", run.Result.Output)
+}
+
 func open() *client.Client {
 	genesis, err := client.LoadGenesis("genesis.json")
 	check(err)

@@ -71,6 +71,8 @@ type Job struct {
 	// Output, if not nil, gets the job's output in place of JobResult.Output. It is written
 	// once, after the provider's signature is verified. Until then a large output is in a temporary file.
 	Output io.Writer
+	// Avoid lists providers that must not run the job, such as those whose results it is to replace.
+	Avoid []ProviderID
 }
 
 // JobRun says how a job was run.
@@ -88,8 +90,8 @@ type JobRun struct {
 // busy or out of reach. It hands the signed record to auditors, who re-run a secret
 // sample. The archive must have authorized key.
 //
-// The result is signed, not verified: if its provider is later caught cheating,
-// Results lists what to redo. With ErrUnaudited the JobRun is still complete.
+// The result is signed, not verified, and its provider may be caught cheating later. Verdict.Convictions
+// says whether it has been; the job should then run again, with that provider in Job.Avoid. With ErrUnaudited the JobRun is still complete.
 func (c *Client) Run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 	var output jobOutput
 	defer output.discard()
@@ -159,6 +161,9 @@ func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*
 	holders := slices.DeleteFunc(ranking{c.loadFailures(), routing.Bulletin}.order(item.Passing()), func(h Holder) bool { return !h.Provider.TakesJobs() })
 	if len(holders) == 0 {
 		return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d%s", j.Input, ErrNoHolder, v.Epoch, statuses(item))
+	}
+	if holders = slices.DeleteFunc(holders, func(h Holder) bool { return slices.Contains(j.Avoid, h.Provider.ID) }); len(holders) == 0 {
+		return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d, apart from those that the job must avoid%s", j.Input, ErrNoHolder, v.Epoch, statuses(item))
 	}
 	failures := make([]error, len(holders)) // the latest of each
 	for round := range jobRounds {

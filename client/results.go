@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -17,7 +18,7 @@ type Results struct {
 	Provider ProviderID `json:"provider"`
 	From     Epoch      `json:"from"`
 	To       Epoch      `json:"to"`
-	// Wrong are those that auditors confirmed wrong, as of epoch To.
+	// Wrong are those that any verdict of the range lists as confirmed wrong.
 	Wrong []WrongJob `json:"wrong"`
 	// Records are all on record, newest epoch first. If the provider has been
 	// caught once, these are the ones to redo elsewhere.
@@ -33,24 +34,26 @@ type Results struct {
 // Results lists a provider's jobs in the given number of epochs, up to this
 // verdict's. It downloads the inputs of each.
 func (v *Verdict) Results(ctx context.Context, provider ProviderID, epochs int) (*Results, error) {
-	answer, err := v.Ask(ctx, Question{Kind: AskWrongJobs, Provider: provider})
-	if err != nil {
-		return nil, err
-	}
 	c, last := v.client, v.head.Epoch
 	r := &Results{
 		Provider: provider, From: last + 1 - min(Epoch(max(epochs, 1)), last+1-c.genesis.Schedule.First), To: last,
-		Wrong: append([]WrongJob{}, answer.WrongJobs...), Records: []JobRecord{}, Missing: []Epoch{},
+		Records: []JobRecord{}, Missing: []Epoch{},
 	}
+	convictions, err := v.Convictions(ctx, r.From)
+	if err != nil {
+		return nil, err
+	}
+	r.Wrong = slices.DeleteFunc(convictions.Wrong, func(wrong WrongJob) bool { return wrong.Record.Provider != provider })
 	r.MoreUntil = c.moreUntil(ctx, last, provider)
 	seen := map[Hash]bool{}
 	for e := r.To; e >= r.From; e-- {
 		c.options.Progress(fmt.Sprint("searching epoch ", e))
 		records, err := c.recordsIn(ctx, e, provider, seen)
-		if remote.Absent(err) {
-			r.Missing = append(r.Missing, e)
-		} else if err != nil {
+		if err != nil && !remote.Absent(err) {
 			return nil, err
+		}
+		if err != nil || slices.Contains(convictions.Missing, e) {
+			r.Missing = append(r.Missing, e)
 		}
 		r.Records = append(r.Records, records...)
 	}

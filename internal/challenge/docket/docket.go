@@ -29,6 +29,11 @@ const (
 	// CopyLifetime replaces it for claims about copies, where batches are V2.
 	// Every open one is a row of each verdict, and can be made again at little cost.
 	CopyLifetime = 2
+	// ConvictedWithin is how many verdicts after the one that counts a job can convict its provider,
+	// unless the job is held or verdicts are thin. The claim has a Lifetime to be made, and one to be decided.
+	ConvictedWithin = 2 * (Lifetime - 1)
+	// ConvictionEpochs is the least number of verdicts that list a wrong result, from rules 4 on.
+	ConvictionEpochs = 2 * Lifetime
 	// ReadWhole is the size of the largest copy that a voter reads whole. Larger
 	// reads by every auditor would starve the provider's challenges.
 	ReadWhole = 16 << 10

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,7 +50,11 @@ output's file is gone.
 While it runs, it hands a job's record to other auditors if two verdicts lack it.
 With --wait it goes on until all are counted, which takes two or three epochs.
 
-The exit code is 3 if any job gave no result, or did not exit with 0.`,
+Auditors re-run a sample of jobs. If they convict a provider, the batch withdraws all
+its results and runs those jobs elsewhere. That can come several verdicts after the
+batch has ended, so run the same command again before you rely on the results.
+
+The exit code is 3 if any job has no result, or did not exit with 0.`,
 		Example: "  auditmesh job batch count.wasm items.txt --out counts.jsonl --key client.key",
 		Args:    jobArgs,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -71,7 +74,7 @@ The exit code is 3 if any job gave no result, or did not exit with 0.`,
 			if v, err := b.client.Latest(cmd.Context()); err == nil { // otherwise each job tries again, and says why not
 				connect.WarnIfStale(cmd, v)
 			}
-			b.progress = display.SlowProgress(cmd)
+			b.progress, b.notice = display.SlowProgress(cmd), func(text string) { cmd.PrintErrln(text) }
 			err = errors.Join(b.runAll(cmd.Context(), list), b.results.close())
 			cmd.PrintErrf("%s. Results are in %s.\n", b.summary(), b.out)
 			if err == nil && b.failed+b.unrun > 0 {
@@ -96,40 +99,62 @@ type jobBatch struct {
 	parallel int
 	retries  uint8
 	wait     bool
-	progress func(string)
+	progress func(string) // may drop a phrase
+	notice   func(string)
 	tries    batchTries
 
 	mu      sync.Mutex
 	results *jobResults
-	// Jobs in all, and those that exited with 0, ended otherwise, or gave no result.
-	total, succeeded, failed, unrun int
+	listed  map[string]bool // the names of its jobs
+	// The jobs that exited with 0, ended otherwise, or gave no result.
+	succeeded, failed, unrun int
 	// unexplained are those of unrun whose item was not plainly the cause.
 	unexplained int
-	// handedOver are the records that auditors have taken since remind last looked.
+	// handedOver are the records that auditors have taken since the batch last looked at a verdict.
 	handedOver []client.JobRecord
+	// withdrawn are the jobs that must run again, since their providers are convicted.
+	withdrawn []listedJob
 }
 
 func (b *jobBatch) summary() string {
-	return fmt.Sprintf("%d of %d jobs succeeded, %d failed, %d gave no result", b.succeeded, b.total, b.failed, b.unrun)
+	return fmt.Sprintf("%d of %d jobs succeeded, %d failed, %d gave no result", b.succeeded, len(b.listed), b.failed, b.unrun)
 }
 
+// runAll runs the jobs that have no result, and again those whose results are withdrawn meanwhile.
 func (b *jobBatch) runAll(ctx context.Context, list []listedJob) error {
 	var todo []listedJob
+	b.listed = map[string]bool{}
 	for _, j := range list {
-		if failed, done := b.results.earlier[j.name()]; done {
-			b.count(failed)
+		b.listed[j.name()] = true
+		if result, done := b.results.standing[j.name()]; done {
+			b.count(result.failed, 1)
 		} else {
 			todo = append(todo, j)
 		}
 	}
 	// Items that gave no result go last, so that they never keep the others from their turn.
 	slices.SortStableFunc(todo, func(x, y listedJob) int { return cmp.Compare(b.results.misses[x.name()], b.results.misses[y.name()]) })
-	b.total = len(list)
-	reminding, stop := context.WithCancel(ctx)
-	defer stop()
-	var reminder errgroup.Group
-	var allRun atomic.Bool
-	reminder.Go(func() error { return b.remind(reminding, &allRun) })
+	watch := batchWatch{batch: b}
+	for {
+		if err := watch.during(ctx, func() error { return b.runEach(ctx, todo) }); err != nil {
+			return errors.Join(err, watch.givenUp)
+		}
+		doubt := watch.look(ctx)
+		todo, b.withdrawn = b.withdrawn, nil
+		if len(todo) > 0 {
+			continue
+		}
+		if !b.wait || len(watch.uncounted) == 0 {
+			watch.warnOfLaterConvictions()
+			return errors.Join(doubt, watch.givenUp)
+		}
+		b.progress(fmt.Sprintf("waiting for verdicts to count %d job records", len(watch.uncounted)))
+		wait.For(ctx, b.client.Genesis().Schedule.SlotLength())
+	}
+}
+
+// runEach runs some jobs, several at once, and writes a line for each.
+func (b *jobBatch) runEach(ctx context.Context, todo []listedJob) error {
 	jobs, running := errgroup.WithContext(ctx)
 	jobs.SetLimit(b.parallel)
 	for _, j := range todo {
@@ -144,38 +169,14 @@ func (b *jobBatch) runAll(ctx context.Context, list []listedJob) error {
 			return errors.Join(b.record(j, run, err), b.results.sync())
 		})
 	}
-	err := jobs.Wait()
-	if allRun.Store(true); err != nil || !b.wait {
-		stop()
-	}
-	return errors.Join(err, reminder.Wait(), ctx.Err())
+	return errors.Join(jobs.Wait(), ctx.Err())
 }
 
-// remind follows the batch's records until all jobs have run and a verdict counts each, or ctx ends.
-// It fails if it has had to give any up.
-func (b *jobBatch) remind(ctx context.Context, allRun *atomic.Bool) (givenUp error) {
-	var uncounted []client.JobRecord
-	var seen client.Epoch
-	for wait.For(ctx, b.client.Genesis().Schedule.SlotLength()) {
-		last := allRun.Load()
-		b.mu.Lock()
-		uncounted, b.handedOver = append(uncounted, b.handedOver...), nil
-		b.mu.Unlock()
-		if v, err := b.client.Latest(ctx); err == nil && v.Epoch != seen {
-			if uncounted, err = v.Remind(ctx, b.key, b.job.Module, uncounted); errors.Is(err, client.ErrUncounted) {
-				givenUp = errors.Join(givenUp, err)
-			} else if err != nil && ctx.Err() == nil {
-				b.progress(fmt.Sprint("cannot hand uncounted job records to other auditors yet: ", err))
-			}
-			seen = v.Epoch
-		}
-		if last && len(uncounted) == 0 {
-			break
-		} else if last {
-			b.progress(fmt.Sprintf("waiting for verdicts to count %d job records", len(uncounted)))
-		}
-	}
-	return givenUp
+// convicted returns the providers that get no more of the batch's jobs.
+func (b *jobBatch) convicted() []client.ProviderID {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.results.convicted)
 }
 
 // run tries one job until it has a result that auditors will hear of.
@@ -222,11 +223,16 @@ func (b *jobBatch) record(j listedJob, run *batchRun, cause error) error {
 	if err := b.results.add(j, run, cause); err != nil {
 		return err
 	}
-	if cause == nil {
-		b.count(run.Result.Failed())
+	switch {
+	case cause == nil:
+		b.count(run.Result.Failed(), 1)
 		b.handedOver = append(b.handedOver, run.Record)
-	} else if b.unrun++; !errors.Is(cause, client.ErrInputTooLarge) && !errors.Is(cause, client.ErrNotFound) {
-		if b.unexplained++; b.unexplained == hopelessJobs && b.succeeded+b.failed == 0 {
+	case errors.Is(cause, client.ErrInputTooLarge), errors.Is(cause, client.ErrNotFound), errors.Is(cause, client.ErrNoHolder) && len(b.results.convicted) > 0:
+		b.unrun++
+	default:
+		b.unrun++
+		b.unexplained++
+		if b.unexplained == hopelessJobs && b.succeeded+b.failed == 0 {
 			return fmt.Errorf("stopping, since none of the first %d jobs gave a result: %w", b.unrun, cause)
 		}
 	}
@@ -234,10 +240,11 @@ func (b *jobBatch) record(j listedJob, run *batchRun, cause error) error {
 	return nil
 }
 
-func (b *jobBatch) count(failed bool) {
+// count adds n to the jobs that failed, or to those that succeeded.
+func (b *jobBatch) count(failed bool, n int) {
 	if failed {
-		b.failed++
+		b.failed += n
 	} else {
-		b.succeeded++
+		b.succeeded += n
 	}
 }

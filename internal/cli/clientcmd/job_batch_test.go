@@ -51,7 +51,7 @@ func TestABatchResumesWhateverAPowerCutLeftUnwritten(t *testing.T) {
 				t.Fatalf("zeros from %d to %d, opened again: %v", from, to, err)
 			}
 			for n := range count {
-				if _, kept := r.earlier[client.ItemID{byte(n)}.String()]; kept != (to <= n*each || from >= (n+1)*each) {
+				if _, kept := r.standing[client.ItemID{byte(n)}.String()]; kept != (to <= n*each || from >= (n+1)*each) {
 					t.Errorf("zeros from %d to %d: result %d is kept: %v", from, to, n, kept)
 				}
 			}
@@ -136,9 +136,9 @@ func TestAFailedJobRunsAgainOnceItsSettingsChange(t *testing.T) {
 			if r, err = openJobResults(path, then); err != nil || r.close() != nil {
 				t.Fatal(err)
 			}
-			_, skipsFailed := r.earlier[failed.name()]
-			if _, skipsOther := r.earlier[succeeded.name()]; !skipsOther || skipsFailed != (i == k) {
-				t.Errorf("with settings %d after %d, it skips %v", k, i, r.earlier)
+			_, skipsFailed := r.standing[failed.name()]
+			if _, skipsOther := r.standing[succeeded.name()]; !skipsOther || skipsFailed != (i == k) {
+				t.Errorf("with settings %d after %d, it skips %v", k, i, r.standing)
 			}
 		}
 	}

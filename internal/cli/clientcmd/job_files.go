@@ -40,6 +40,30 @@ type jobLine struct {
 	Provider     string       `json:"provider,omitempty"`
 	Job          string       `json:"job,omitempty"`
 	Due          client.Epoch `json:"due,omitempty"`
+
+	ProviderID *client.ProviderID `json:"provider_id,omitempty"`
+	Verdict    client.Epoch       `json:"verdict,omitempty"` // that chose the provider
+	// Convicted comes with Error, in a line that withdraws the job's result. It is the epoch of the provider's conviction.
+	Convicted client.Epoch `json:"convicted,omitempty"`
+}
+
+// A jobResult is what a batch remembers of a job's last line, if that has a result.
+type jobResult struct {
+	job    listedJob
+	failed bool
+	// The provider that gave it, and the verdict that chose that one. Lines of earlier releases have only the name.
+	provider   string
+	providerID *client.ProviderID
+	verdict    client.Epoch
+	due        client.Epoch // of its record
+}
+
+func (line *jobLine) result() jobResult {
+	return jobResult{
+		job: listedJob{line.Input, line.LineArgs}, failed: line.Status != client.JobExited.String() || *line.ExitCode != 0,
+		provider: line.Provider, providerID: line.ProviderID, due: line.Due,
+		verdict: cmp.Or(line.Verdict, line.Due-min(line.Due, job.CountedWithin)), // no older verdict can have chosen it
+	}
 }
 
 // jobSettings are the flags that can make a module fail. Zero stands for a flag that was not given.
@@ -53,9 +77,11 @@ type jobSettings struct {
 type jobResults struct {
 	file    *os.File
 	program jobLine // what all lines share
-	// earlier has the names of the jobs that had a result at the start, and whether each failed.
-	// It leaves out those that failed with other settings or whose output's file is gone, so they run again.
-	earlier map[string]bool
+	// standing has the jobs that have a result, by name. It leaves out those that were withdrawn, that
+	// failed with other settings or whose output's file is gone, so they run again.
+	standing map[string]jobResult
+	// convicted has the providers whose results were withdrawn.
+	convicted []client.ProviderID
 	// misses counts the lines that said, at the start, that a job gave no result.
 	misses map[string]int
 	// failed is why a write did, which may have left half a line. The next run mends that only at the file's end.
@@ -64,7 +90,7 @@ type jobResults struct {
 
 // openJobResults makes or continues the results of j's module and arguments.
 func openJobResults(path string, j client.Job) (_ *jobResults, err error) {
-	r := &jobResults{program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, earlier: map[string]bool{}, misses: map[string]int{}}
+	r := &jobResults{program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, standing: map[string]jobResult{}, misses: map[string]int{}}
 	r.program.jobSettings = jobSettings{j.InputFile, j.MemoryBytes, j.OutputBytes}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s: %w, and a batch reads its results back to go on", path, durable.ErrNotRegular)
@@ -148,21 +174,32 @@ func (r *jobResults) remember(line jobLine) error {
 		return errors.New("is of another module or other arguments")
 	}
 	name := listedJob{line.Input, line.LineArgs}.name()
-	if line.ExitCode == nil {
+	switch {
+	case line.Convicted != 0 && line.ProviderID != nil:
+		r.forget(name, *line.ProviderID)
+	case line.ExitCode == nil:
 		r.misses[name]++
-	} else if failed := line.Status != client.JobExited.String() || *line.ExitCode != 0; !failed || line.jobSettings == r.program.jobSettings {
-		r.earlier[name] = failed
+	case !line.result().failed || line.jobSettings == r.program.jobSettings:
+		r.standing[name] = line.result()
 	}
 	if line.OutputFile == "" {
 		return nil
 	}
 	folder, _ := filepath.Split(r.file.Name())
 	if _, err := os.Stat(folder + filepath.FromSlash(line.OutputFile)); errors.Is(err, fs.ErrNotExist) {
-		delete(r.earlier, name)
+		delete(r.standing, name)
 	} else if err != nil {
 		return fmt.Errorf("names an output that cannot be found (%w)", err)
 	}
 	return nil
+}
+
+// forget drops a job's result, whose provider is convicted.
+func (r *jobResults) forget(name string, provider client.ProviderID) {
+	delete(r.standing, name)
+	if !slices.Contains(r.convicted, provider) {
+		r.convicted = append(r.convicted, provider)
+	}
 }
 
 // repair cuts the file after its last whole line, and turns the holes before that into
@@ -194,6 +231,7 @@ func (r *jobResults) add(j listedJob, run *batchRun, cause error) error {
 	result := run.Result
 	line.Status, line.ExitCode, line.Stderr = result.Status.String(), &result.ExitCode, string(result.Stderr)
 	line.Provider, line.Job, line.Due = run.Attempts[len(run.Attempts)-1].Name, run.Record.ID().String(), run.Record.Due
+	line.ProviderID, line.Verdict = new(run.Record.Provider), run.Epoch
 	switch {
 	case run.outputFile != "":
 		line.OutputFile = run.outputFile
@@ -202,7 +240,21 @@ func (r *jobResults) add(j listedJob, run *batchRun, cause error) error {
 	default:
 		line.OutputBase64 = result.Output
 	}
+	r.standing[j.name()] = line.result()
 	return r.write(line)
+}
+
+// withdraw writes a line that takes the place of a result, whose provider has been caught with a wrong one.
+func (r *jobResults) withdraw(result jobResult, wrong *client.WrongJob) error {
+	line := r.program
+	line.Input, line.LineArgs = result.job.Input, result.job.Args
+	line.Provider, line.ProviderID, line.Convicted = result.provider, new(wrong.Record.Provider), wrong.Caught
+	line.Error = fmt.Sprintf("the result is withdrawn, since verdict %d convicted %s of a wrong one", wrong.Caught, result.provider)
+	if err := r.write(line); err != nil {
+		return err
+	}
+	r.forget(result.job.name(), wrong.Record.Provider)
+	return nil
 }
 
 func (r *jobResults) write(line jobLine) error {

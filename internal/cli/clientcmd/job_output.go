@@ -36,6 +36,7 @@ func (b *jobBatch) try(ctx context.Context, listed listedJob) (*batchRun, error)
 	defer buffer.Close()
 	j := b.job
 	j.Input, j.Args, j.Output = listed.Input, slices.Concat(j.Args, listed.Args), buffer
+	j.Avoid = b.convicted()
 	ran, failed := b.client.Run(ctx, b.key, j)
 	run := &batchRun{JobRun: ran}
 	output, err := buffer.Contents()

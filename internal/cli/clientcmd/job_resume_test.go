@@ -27,7 +27,7 @@ func TestAResumedBatchRunsAJobAgainIfItsOutputIsGone(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, done := r.earlier[listed.name()]
+		_, done := r.standing[listed.name()]
 		return done
 	}
 	resume(func(r *jobResults) error {
