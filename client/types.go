@@ -1,6 +1,7 @@
 package client
 
 import (
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -72,6 +73,10 @@ type (
 	QuestionKind = proof.Kind
 	// Answer is what a proof shows. What it lacks is proved absent.
 	Answer = proof.Answer
+	// RecordKey names one of the catalog's typed records.
+	RecordKey = catalog.RecordKey
+	// RecordReader gets and lists typed records.
+	RecordReader = catalog.RecordReader
 	// Explanation says what auditors saw of a provider. Its method WriteText
 	// puts that in plain words.
 	Explanation = explain.Explanation
@@ -136,6 +141,7 @@ const (
 	AskAccount     = proof.Account     // Provider
 	AskObservation = proof.Observation // Auditor, Slot, Provider
 	AskRun         = proof.Run         // Auditor, Slot, Run
+	AskRecord      = proof.Record      // Record
 )
 
 // LoadGenesis reads and checks a genesis file.

@@ -23,8 +23,6 @@ const (
 	MaxAddress  = 512 // bytes in a URL or host:port
 )
 
-const charterVersion = 1
-
 // Auditor is one member of the roster.
 type Auditor struct {
 	ID   AuditorID   `json:"id"`
@@ -60,6 +58,8 @@ type Charter struct {
 	Roster  Roster       `json:"roster"`
 	Params  Params       `json:"params"`
 	Clients []Client     `json:"clients"`
+	// Fields has the tagged fields other than the parameters. Only a Tagged charter has any.
+	Fields wire.Fields `json:"fields,omitzero"`
 }
 
 // Authorizes reports whether key may submit jobs and upload.
@@ -73,14 +73,19 @@ func (c *Charter) Hash() Hash { return Sum("charter", c.Encode()) }
 // Encode returns the charter's canonical bytes.
 func (c *Charter) Encode() []byte {
 	var w wire.Writer
-	w.Uint(charterVersion)
+	w.Uint(c.version())
 	w.Fixed(c.Archive[:])
 	wire.WriteList(&w, c.Roster, Auditor.Write)
-	c.Params.Write(&w)
+	if !c.Tagged() {
+		c.Params.Write(&w)
+	}
 	w.Count(len(c.Clients))
 	for _, cl := range c.Clients {
 		w.Text(cl.Name)
 		w.Fixed(cl.Key[:])
+	}
+	if c.Tagged() {
+		c.Params.addTo(c.Fields).Write(&w)
 	}
 	return w.Buf
 }
@@ -88,15 +93,23 @@ func (c *Charter) Encode() []byte {
 // DecodeCharter is the inverse of Encode. It does not call Check.
 func DecodeCharter(data []byte) (*Charter, error) {
 	r := wire.NewReader("charter", data)
-	r.Version(charterVersion)
+	version := r.VersionUpTo(taggedCharter)
 	c := new(Charter)
 	r.Fixed(c.Archive[:])
 	c.Roster = wire.ReadList(r, MaxAuditors, ReadAuditor)
-	c.Params = ReadParams(r)
+	if version == plainCharter {
+		c.Params = ReadParams(r)
+	}
 	for range r.Count(MaxClients) {
 		cl := Client{Name: r.Text(MaxName)}
 		r.Fixed(cl.Key[:])
 		c.Clients = append(c.Clients, cl)
+	}
+	if version == taggedCharter {
+		c.Params, c.Fields = cutParams(charterFields.Read(r))
+	}
+	if version != c.version() {
+		r.Failf("rules %d do not go with format version %d", c.Params.Rules, version)
 	}
 	if err := r.Close(); err != nil {
 		return nil, err
@@ -133,6 +146,12 @@ func (c *Charter) Check(s Schedule, test bool) error {
 	}
 	if len(c.Clients) > MaxClients {
 		return fmt.Errorf("%d clients are over the limit of %d", len(c.Clients), MaxClients)
+	}
+	if !c.Tagged() && !c.Fields.IsZero() {
+		return fmt.Errorf("a charter has tagged fields only from rules %d on", FirstTaggedRules)
+	}
+	if err := charterFields.Check(c.Fields); err != nil {
+		return err
 	}
 	owner := map[any]string{}
 	for i, a := range c.Roster {

@@ -8,8 +8,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
-// GenesisVersion is the format version of the genesis file.
-const GenesisVersion = 1
+// GenesisVersion is the newest format version of the genesis file. A file has the version of its charter.
+const GenesisVersion = taggedCharter
 
 // CatalogRef names the catalog as it stands after change Seq.
 type CatalogRef struct {
@@ -68,7 +68,7 @@ type Genesis struct {
 // It encodes the whole charter, so keep the result.
 func (g *Genesis) ID() Hash {
 	var w wire.Writer
-	w.Uint(GenesisVersion)
+	w.Uint(g.Charter.version())
 	w.Text(g.Name)
 	w.Bool(g.Test)
 	s := g.Schedule
@@ -88,8 +88,8 @@ func (g *Genesis) Terms() Terms {
 
 // Check returns the reason, if any, why g would void a promise.
 func (g *Genesis) Check() error {
-	if g.Version != GenesisVersion {
-		return fmt.Errorf("format version is %d, and this build reads version %d", g.Version, GenesisVersion)
+	if g.Version < 1 || g.Version > GenesisVersion {
+		return fmt.Errorf("format version is %d, and this build reads versions 1 to %d", g.Version, GenesisVersion)
 	}
 	if g.Charter == nil {
 		return fmt.Errorf("mesh %q has no charter", g.Name)
@@ -105,7 +105,11 @@ func (g *Genesis) Check() error {
 
 // Encode returns the genesis file.
 func (g *Genesis) Encode() []byte {
-	data, err := json.MarshalIndent(g, "", "  ")
+	file := *g
+	if g.Charter != nil {
+		file.Version = int(g.Charter.version())
+	}
+	data, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {
 		panic(err) // every field is plain data
 	}

@@ -35,29 +35,33 @@ type Params struct {
 
 // param describes one parameter: the one place that gives its default and range.
 type param struct {
+	field               uint32 // its number in a tagged charter
 	name                string
 	value               *uint64
 	standard, low, high uint64
 }
 
-// table lists the parameters in their encoded order.
+// plainParams is how many parameters a charter had before it had tagged fields. Later ones are 0 in such a charter.
+const plainParams = 15
+
+// table lists the parameters. The first plainParams are in their encoded order.
 func (p *Params) table() []param {
 	return []param{
-		{"rules", &p.Rules, rules.Newest, 1, 1 << 16},
-		{"answer_ms", &p.AnswerMillis, 5000, 10, 60_000},
-		{"min_runs", &p.MinRuns, 300, 1, 10_000},
-		{"placements_per_run", &p.PlacementsPerRun, 1800, 100, 1 << 40},
-		{"contest_extra", &p.ContestExtra, 20, 0, 100},
-		{"batch_providers", &p.BatchProviders, 40_000, 1000, 1 << 22},
-		{"copy_epochs", &p.CopyEpochs, 24, 0, 1 << 20},
-		{"rerun_percent", &p.RerunPercent, 10, 1, 100},
-		{"job_reward_percent", &p.JobRewardPercent, 20, 0, 100},
-		{"cheat_epochs", &p.CheatEpochs, 24, 1, 1 << 20},
-		{"job_ms", &p.JobMillis, 120_000, 100, 3_600_000},
-		{"job_memory_bytes", &p.JobMemoryBytes, 512 << 20, 1 << 20, 4 << 30},
-		{"job_input_bytes", &p.JobInputBytes, 1 << 30, 1 << 10, 4 << 30},
-		{"job_output_bytes", &p.JobOutputBytes, 1 << 30, 1 << 10, 1 << 30},
-		{"job_module_bytes", &p.JobModuleBytes, 8 << 20, 1 << 10, 64 << 20},
+		{1, "rules", &p.Rules, rules.Newest, 1, 1 << 16},
+		{2, "answer_ms", &p.AnswerMillis, 5000, 10, 60_000},
+		{3, "min_runs", &p.MinRuns, 300, 1, 10_000},
+		{4, "placements_per_run", &p.PlacementsPerRun, 1800, 100, 1 << 40},
+		{5, "contest_extra", &p.ContestExtra, 20, 0, 100},
+		{6, "batch_providers", &p.BatchProviders, 40_000, 1000, 1 << 22},
+		{7, "copy_epochs", &p.CopyEpochs, 24, 0, 1 << 20},
+		{8, "rerun_percent", &p.RerunPercent, 10, 1, 100},
+		{9, "job_reward_percent", &p.JobRewardPercent, 20, 0, 100},
+		{10, "cheat_epochs", &p.CheatEpochs, 24, 1, 1 << 20},
+		{11, "job_ms", &p.JobMillis, 120_000, 100, 3_600_000},
+		{12, "job_memory_bytes", &p.JobMemoryBytes, 512 << 20, 1 << 20, 4 << 30},
+		{13, "job_input_bytes", &p.JobInputBytes, 1 << 30, 1 << 10, 4 << 30},
+		{14, "job_output_bytes", &p.JobOutputBytes, 1 << 30, 1 << 10, 1 << 30},
+		{15, "job_module_bytes", &p.JobModuleBytes, 8 << 20, 1 << 10, 64 << 20},
 	}
 }
 
@@ -101,9 +105,9 @@ func (p Params) Differences(old Params) string {
 	return strings.Join(pairs, " ")
 }
 
-// Write appends the parameters to w as a counted list of numbers.
+// Write appends the parameters to w as a counted list of numbers, as before tagged fields.
 func (p Params) Write(w *wire.Writer) {
-	table := p.table()
+	table := p.table()[:plainParams]
 	w.Count(len(table))
 	for _, f := range table {
 		w.Uint(*f.value)
@@ -112,7 +116,7 @@ func (p Params) Write(w *wire.Writer) {
 
 // ReadParams is the inverse of Params.Write.
 func ReadParams(r *wire.Reader) (p Params) {
-	table := p.table()
+	table := p.table()[:plainParams]
 	if n := r.Uint(); n != uint64(len(table)) {
 		r.Failf("%d parameters, and this build knows %d", n, len(table))
 	}
@@ -125,7 +129,11 @@ func ReadParams(r *wire.Reader) (p Params) {
 // Check returns the reason, if any, why p would void a promise under s. A test
 // mesh may shorten the time to answer.
 func (p Params) Check(s Schedule, test bool) error {
-	for _, f := range p.table() {
+	table := p.table()
+	if !p.Tagged() {
+		table = table[:plainParams]
+	}
+	for _, f := range table {
 		if *f.value < f.low || *f.value > f.high {
 			return fmt.Errorf("parameter %s is %d; it must be from %d to %d", f.name, *f.value, f.low, f.high)
 		}

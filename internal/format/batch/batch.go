@@ -27,6 +27,8 @@ const (
 	V3
 	// V4 is V3 with turns: half of its planned challenges ask for the copies that were dealt to its author.
 	V4
+	// V5 is V4 with tagged fields in place of Suspects. It alone may carry tagged jobs.
+	V5
 )
 
 // VersionUnder returns the newest version that is valid under a charter. The rules
@@ -46,6 +48,9 @@ func LastEpoch(c *mesh.Charter, rec *job.Record) mesh.Epoch {
 
 // MayCount reports whether the batch, of an epoch with charter c, is in time for a job's record.
 func (h *Header) MayCount(c *mesh.Charter, rec *job.Record) bool {
+	if rec.Tagged && h.Version < V5 {
+		return false
+	}
 	return rec.Due == h.Epoch || h.Version > V1 && rec.Due < h.Epoch && h.Epoch <= LastEpoch(c, rec)
 }
 
@@ -95,11 +100,7 @@ func (s *Signed) Write(w *wire.Writer) {
 
 // ReadSigned is the inverse of Signed.Write.
 func ReadSigned(r *wire.Reader) (s Signed) {
-	if written := r.Uint(); written >= 1 && written <= uint64(V4)+1 {
-		s.Version = Version(written - 1)
-	} else {
-		r.Failf("format version is %d, and this build reads versions 1 to 4", written)
-	}
+	s.Version = Version(r.VersionUpTo(uint64(V5)+1) - 1)
 	s.Epoch = mesh.Epoch(r.Uint())
 	s.Slot = mesh.Slot(r.UintUpTo(mesh.MaxSlots - 1))
 	s.Author = mesh.AuditorID(r.Uint32())
@@ -160,10 +161,13 @@ type Body struct {
 	Newest     uint64
 	Redraws    RedrawList    // challenges whose first draw was known to be lost
 	Admissions AdmissionList // carried for providers
-	Suspects   Set           // providers that seemed to refuse connections, in batches of the second release; no verdict depends on it
+	Suspects   Set           // from V2 to V4: providers that seemed to refuse connections, and from rules 6 on what Undrawn reads
 
-	Turns Turns // from V4 on
+	Turns  Turns       // from V4 on
+	Fields wire.Fields // from V5 on
 }
+
+var bodyFields = wire.NewSchema("batch")
 
 // MaxSuspects bounds Body.Suspects.
 const MaxSuspects = 64
@@ -180,10 +184,16 @@ func (b *Body) EncodeAs(v Version) []byte {
 		w.Uint(b.Newest)
 		w.Bytes(b.Redraws.data)
 		w.Bytes(b.Admissions.data)
-		b.Suspects.Write(&w)
+	}
+	if v >= V2 && v < V5 {
+		suspects := b.withoutFields().Suspects
+		suspects.Write(&w)
 	}
 	if v >= V4 {
 		w.Fixed(b.Turns[:])
+	}
+	if v >= V5 {
+		b.Fields.Write(&w)
 	}
 	return w.Buf
 }
@@ -191,10 +201,16 @@ func (b *Body) EncodeAs(v Version) []byte {
 func readBody(r *wire.Reader, v Version) Body {
 	b := Body{Results: readResults(r), Evidence: readEvidence(r, v)}
 	if v >= V2 {
-		b.Newest, b.Redraws, b.Admissions, b.Suspects = r.Uint(), readRedraws(r), readAdmissions(r), ReadSet(r, MaxRuns)
+		b.Newest, b.Redraws, b.Admissions = r.Uint(), readRedraws(r), readAdmissions(r)
+	}
+	if v >= V2 && v < V5 {
+		b.Suspects = ReadSet(r, MaxRuns)
 	}
 	if v >= V4 {
 		b.Turns = readTurns(r)
+	}
+	if v >= V5 {
+		b.Fields = bodyFields.Read(r)
 	}
 	if b.Suspects.Len() > MaxSuspects {
 		r.Failf("%d suspects; the limit is %d", b.Suspects.Len(), MaxSuspects)
@@ -259,6 +275,11 @@ func Sign(secret *keys.Secret, meshID mesh.Hash, h Header, body Body) *Batch {
 	}
 	if h.Version < V4 {
 		body.Turns = Turns{}
+	}
+	if h.Version < V5 {
+		body = body.withoutFields()
+	} else {
+		body.Suspects = Set{}
 	}
 	b := &Batch{Body: body}
 	encoded := body.EncodeAs(h.Version)

@@ -122,11 +122,14 @@ func readEvidence(r *wire.Reader, v Version) (e Evidence) {
 		if c.Kind.OfJob() {
 			jobs++
 		}
+		if c.Job != nil && c.Job.Tagged && v < V5 {
+			r.Failf("this version cannot carry a claim about a tagged job")
+		}
 		e.Claims = append(e.Claims, c)
 	}
 	e.Votes = readVotes(r, v)
 	e.ShutOut = ReadSet(r, MaxRuns)
-	e.Jobs = readJobs(r)
+	e.Jobs = readJobs(r, v)
 	e.Tickets = ReadSet(r, MaxRuns)
 	e.Idle = ReadSet(r, mesh.MaxAuditors)
 	if jobs > 1 || e.Tickets.Len() > MaxTickets {

@@ -46,9 +46,13 @@ func (l JobList) write(w *wire.Writer) {
 	w.Fixed(l.data)
 }
 
-func readJobs(r *wire.Reader) JobList {
+func readJobs(r *wire.Reader, v Version) JobList {
 	start := *r
-	if job.SkipRecords(r, MaxJobs) == 0 || r.Err() != nil {
+	count, tagged := job.SkipRecords(r, MaxJobs)
+	if tagged && v < V5 {
+		r.Failf("this version cannot carry a tagged job")
+	}
+	if count == 0 || r.Err() != nil {
 		return JobList{}
 	}
 	return JobList{start.Take(start.Left() - r.Left())}

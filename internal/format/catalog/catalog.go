@@ -1,9 +1,10 @@
 // Package catalog keeps the archive's signed chain of changes and the catalog
-// that it builds: providers, items, and which providers hold which items.
+// that it builds: providers, items, which providers hold which items, and typed
+// records for all else that the archive states.
 //
 // A Store imports changes and hands out an immutable Version for each. A
 // version is two packs (see package pack): the tree pack holds the
-// authenticated tries of items and providers, and is what mirrors publish; the
+// authenticated tries, one of items and one of providers and records, and is what mirrors publish; the
 // index pack holds each provider's placements in order, for drawing challenges.
 // A small change writes only the paths it touches. Now and then a version is
 // written out whole, which starts a new generation and lets Prune delete the

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
@@ -32,6 +33,16 @@ type Draft struct {
 	Err func() error
 	// Drop takes items out of the catalog, releasing their copies.
 	Drop []mesh.ItemID
+	// Records are added or replaced, and deleted where the value is empty. They need a tagged charter. See RecordKind.
+	Records map[RecordKey][]byte
+}
+
+// SetRecord adds or replaces a record, or deletes it if value is empty.
+func (d *Draft) SetRecord(key RecordKey, value []byte) {
+	if d.Records == nil {
+		d.Records = map[RecordKey][]byte{}
+	}
+	d.Records[key] = value
 }
 
 // Sorted returns items in the order that a Draft needs.
@@ -96,6 +107,9 @@ func (d Draft) writeBody(to io.Writer, h *Header) error {
 		}
 		w.record(providerKey(p.ID), p.appendValue(nil))
 	}
+	if err := d.writeRecords(w); err != nil {
+		return err
+	}
 	h.ProviderBytes = w.endPart()
 	if err := d.writeItems(w); err != nil {
 		return err
@@ -106,6 +120,21 @@ func (d Draft) writeBody(to io.Writer, h *Header) error {
 	}
 	h.Body = mesh.Hash(hash.Sum(nil))
 	return h.checkLimits()
+}
+
+func (d Draft) writeRecords(w *bodyWriter) error {
+	byKey := func(a, b RecordKey) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.ID[:], b.ID[:])) }
+	for _, key := range slices.SortedFunc(maps.Keys(d.Records), byKey) {
+		value := d.Records[key]
+		if err := key.check(); err != nil {
+			return refuse("%w", err)
+		}
+		if len(value) > MaxRecordBytes {
+			return refuse("record %s has %d bytes, over the limit of %d", key, len(value), MaxRecordBytes)
+		}
+		w.record(key.inTree(), value)
+	}
+	return nil
 }
 
 func (d Draft) writeItems(w *bodyWriter) error {

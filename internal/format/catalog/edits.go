@@ -138,6 +138,18 @@ func (s *Store) Arrivals(seq uint64, items []mesh.ItemID) (map[mesh.ItemID]Arriv
 
 // edits calls visit with the record of each item in a change. A drop's is empty.
 func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, value []byte)) error {
+	return s.readChange(seq, Visitor{}, visit)
+}
+
+// RecordsEditedBy calls visit for each typed record that one change writes, or deletes with an empty value.
+func (s *Store) RecordsEditedBy(seq uint64, visit func(RecordKey, []byte)) error {
+	if err := s.readChange(seq, Visitor{Record: visit}, func(mesh.ItemID, []byte) {}); err != nil {
+		return fmt.Errorf("change %d in %s: %w", seq, s.dir, err)
+	}
+	return nil
+}
+
+func (s *Store) readChange(seq uint64, others Visitor, item func(id mesh.ItemID, value []byte)) error {
 	h, err := s.Header(seq)
 	if err != nil {
 		return err
@@ -147,30 +159,50 @@ func (s *Store) edits(seq uint64, visit func(id mesh.ItemID, value []byte)) erro
 		return err
 	}
 	defer file.Close()
-	_, err = readRecords(h, io.NewSectionReader(file, int64(HeaderSize), h.bodySize()), nil, visit)
+	_, err = readRecords(h, io.NewSectionReader(file, int64(HeaderSize), h.bodySize()), others, item)
 	return err
 }
 
-// ReadEdits reads the body of a change, and calls visit with each item that it lists
-// or drops, and provider, unless that is nil, with each provider's new record. It returns the change's charter, or nil
-// if it has none. Only a nil error shows that the body, and so what they were told, is the one that h signs.
-func ReadEdits(h *Header, body io.Reader, provider func(Provider), visit func(id mesh.ItemID, drops bool)) (*mesh.Charter, error) {
-	return readRecords(h, body, provider, func(id mesh.ItemID, value []byte) { visit(id, len(value) == 0) })
+// A Visitor is told what a change edits. Any of its functions may be nil.
+type Visitor struct {
+	Provider func(Provider)
+	Record   func(key RecordKey, value []byte) // an empty value deletes
+	Item     func(id mesh.ItemID, drops bool)
 }
 
-func readRecords(h *Header, body io.Reader, provider func(Provider), visit func(id mesh.ItemID, value []byte)) (*mesh.Charter, error) {
+// visit takes one entry of the providers' part.
+func (v Visitor) visit(key *trie.Key, value []byte) {
+	switch {
+	case isRecord(key) && v.Record != nil:
+		v.Record(recordKeyOf(key), slices.Clone(value))
+	case !isRecord(key) && v.Provider != nil:
+		if p, malformed := decodeProvider(key, value); malformed == nil {
+			v.Provider(p)
+		}
+	}
+}
+
+// ReadChange reads the body of a change, and tells v of each edit. It returns the change's charter, or nil
+// if it has none. Only a nil error shows that the body, and so what v was told, is the one that h signs.
+func ReadChange(h *Header, body io.Reader, v Visitor) (*mesh.Charter, error) {
+	return readRecords(h, body, v, func(id mesh.ItemID, value []byte) {
+		if v.Item != nil {
+			v.Item(id, len(value) == 0)
+		}
+	})
+}
+
+// ReadEdits is ReadChange for a reader of providers and items alone.
+func ReadEdits(h *Header, body io.Reader, provider func(Provider), visit func(id mesh.ItemID, drops bool)) (*mesh.Charter, error) {
+	return ReadChange(h, body, Visitor{Provider: provider, Item: visit})
+}
+
+func readRecords(h *Header, body io.Reader, others Visitor, visit func(id mesh.ItemID, value []byte)) (*mesh.Charter, error) {
 	hash := sha256.New()
 	body = io.TeeReader(body, hash)
 	charter, err := io.ReadAll(io.LimitReader(body, int64(h.CharterBytes)))
 	if err == nil {
-		err = scanRecords(body, h.ProviderBytes, func(key *trie.Key, value []byte) {
-			if provider == nil {
-				return
-			}
-			if p, malformed := decodeProvider(key, value); malformed == nil {
-				provider(p)
-			}
-		})
+		err = scanRecords(body, h.ProviderBytes, others.visit)
 	}
 	if err == nil {
 		err = scanRecords(body, h.ItemBytes, func(key *trie.Key, value []byte) { visit(mesh.ItemID(*key), value) })

@@ -21,7 +21,7 @@ const (
 type Header struct {
 	Seq       uint64
 	NotBefore mesh.Epoch // the first epoch that may run under this change
-	// The lengths of the body's three parts.
+	// The lengths of the body's three parts. The providers' part has the typed records too.
 	CharterBytes, ProviderBytes, ItemBytes uint64
 
 	Prev   mesh.Hash // the root of the change before; zero in the first

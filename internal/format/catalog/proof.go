@@ -27,6 +27,8 @@ type Prover interface {
 	ProveItem(mesh.ItemID) ([]byte, error)
 	// ProveProvider proves a provider's record, or its absence.
 	ProveProvider(mesh.ProviderID) ([]byte, error)
+	// ProveRecord proves a typed record's value, or its absence.
+	ProveRecord(RecordKey) ([]byte, error)
 }
 
 func (h *treeHead) proveItem(src pack.Source, id mesh.ItemID) ([]byte, error) {

@@ -49,17 +49,26 @@ type Provider struct {
 	Kind     Kind            `json:"kind"`
 	RunsJobs bool            `json:"runs_jobs,omitempty"`
 	Retired  bool            `json:"retired,omitempty"` // holds nothing and can be given nothing
+	// Fields has the tagged fields. A change may give any only under a tagged charter.
+	Fields wire.Fields `json:"fields,omitzero"`
 }
+
+// MaxProviderFieldBytes bounds Provider.Fields, so that any provider fits a value in the tree.
+const MaxProviderFieldBytes = 1024
+
+var providerFields = wire.NewSchema("provider")
 
 // Check returns the reason, if any, why no catalog could list the provider.
 func (p Provider) Check() error {
-	err := errors.Join(mesh.CheckName(p.Name), mesh.CheckURL(p.URL))
+	err := errors.Join(mesh.CheckName(p.Name), mesh.CheckURL(p.URL), providerFields.Check(p.Fields))
 	switch {
 	case err != nil:
 	case p.ID >= MaxProviders:
 		err = fmt.Errorf("a catalog has at most %d providers", MaxProviders)
 	case len(p.Payee) > MaxPayee || !utf8.ValidString(p.Payee) || strings.ContainsFunc(p.Payee, unicode.IsControl):
 		err = fmt.Errorf("the payee must be at most %d bytes of UTF-8 with no control characters", MaxPayee)
+	case p.Fields.Size() > MaxProviderFieldBytes:
+		err = fmt.Errorf("its fields are over the limit of %d bytes", MaxProviderFieldBytes)
 	case p.Kind > Stock:
 		err = fmt.Errorf("kind %d is unknown", p.Kind)
 	case p.RunsJobs && (p.Kind != Daemon || p.Key == keys.SignKey{}):
@@ -87,6 +96,9 @@ func (p Provider) appendValue(b []byte) []byte {
 	w.Uint(uint64(p.Kind))
 	w.Bool(p.RunsJobs)
 	w.Bool(p.Retired)
+	if !p.Fields.IsZero() {
+		p.Fields.Write(&w)
+	}
 	return w.Buf
 }
 
@@ -103,6 +115,13 @@ func (p *Provider) decode(key *trie.Key, value []byte) error {
 	p.Capacity = r.Uint()
 	r.Fixed(p.Key[:])
 	p.Kind, p.RunsJobs, p.Retired = Kind(r.UintUpTo(uint64(Stock))), r.Bool(), r.Bool()
+	p.Fields = wire.Fields{}
+	if r.Left() > 0 {
+		p.Fields = providerFields.Read(r)
+		if p.Fields.IsZero() {
+			r.Failf("an empty list of fields must be left out")
+		}
+	}
 	if *key != *providerKey(p.ID) {
 		r.Failf("key %x is not a provider's ID", *key)
 	}

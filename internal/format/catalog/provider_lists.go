@@ -14,7 +14,12 @@ type providerList struct{ all []Provider }
 
 // providersOf returns a list that some version still uses, or else reads it. The caller holds s.mu.
 func (s *Store) providersOf(v *Version) (*providerList, error) {
-	if list := s.lists[v.header.Providers].Value(); list != nil {
+	// Every provider's key begins with four zero bits, and no record's does.
+	tree, err := trie.Child(v.trees, v.tree.Providers, 0)
+	if err != nil {
+		return nil, err
+	}
+	if list := s.lists[tree.Hash].Value(); list != nil {
 		return list, nil
 	}
 	var similar []Provider
@@ -22,8 +27,8 @@ func (s *Store) providersOf(v *Version) (*providerList, error) {
 		similar = s.recent[0].Providers()
 	}
 	list := &providerList{make([]Provider, 0, min(v.index.Providers, MaxProviders))}
-	cursor := trie.Scan(v.trees, v.tree.Providers)
-	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
+	cursor := trie.Scan(v.trees, tree)
+	for r, ok := cursor.Next(); ok && !isRecord(r.Key); r, ok = cursor.Next() {
 		var p Provider
 		if id := len(list.all); id < len(similar) {
 			p = similar[id]
@@ -40,6 +45,6 @@ func (s *Store) providersOf(v *Version) (*providerList, error) {
 		s.lists = map[mesh.Hash]weak.Pointer[providerList]{}
 	}
 	maps.DeleteFunc(s.lists, func(_ mesh.Hash, old weak.Pointer[providerList]) bool { return old.Value() == nil })
-	s.lists[v.header.Providers] = weak.Make(list)
+	s.lists[tree.Hash] = weak.Make(list)
 	return list, nil
 }

@@ -73,8 +73,12 @@ func (t *transition) checkNewcomers(roster mesh.Roster) error {
 	return nil
 }
 
-// setProviders applies a list of provider records that trie.CheckEdits accepted.
-func (t *transition) setProviders(edits []byte) error {
+// setProviders applies the providers' part of a change, which trie.CheckEdits accepted.
+func (t *transition) setProviders(part []byte) error {
+	edits, records := cutProviders(part)
+	if len(records) > 0 && !t.charter.Tagged() {
+		return refuse("typed records need rules %d; run 'auditmesh archive upgrade'", mesh.FirstTaggedRules)
+	}
 	if len(edits) == 0 {
 		return nil
 	}
@@ -88,6 +92,8 @@ func (t *transition) setProviders(edits []byte) error {
 		switch next := len(t.providers); {
 		case err != nil:
 			return refuse("%w", err)
+		case !p.Fields.IsZero() && !t.charter.Tagged():
+			return refuse("provider %q: tagged fields need rules %d", p.Name, mesh.FirstTaggedRules)
 		case int(p.ID) > next:
 			return refuse("provider %q has ID %d, but the next free ID is %d", p.Name, p.ID, next)
 		case int(p.ID) == next:
@@ -108,6 +114,15 @@ func (t *transition) setProviders(edits []byte) error {
 		named[p.Name] = p.ID
 	}
 	return nil
+}
+
+// cutProviders divides the providers' part of a change where its typed records begin.
+func cutProviders(part []byte) (providers, records []byte) {
+	records = part
+	for r, rest, ok := trie.CutRecord(records); ok && !isRecord(r.Key); r, rest, ok = trie.CutRecord(records) {
+		records = rest
+	}
+	return part[:len(part)-len(records)], records
 }
 
 // setItem replaces old by next. Either is nil if the item is not listed.

@@ -143,6 +143,32 @@ func (v *Version) ItemsWithPrefix(prefix []byte, visit func(Item) error) error {
 	})
 }
 
+// Record implements RecordReader.
+func (v *Version) Record(key RecordKey) ([]byte, error) {
+	if err := key.check(); err != nil {
+		return nil, err
+	}
+	trees := v.trees.Stepper()
+	defer trees.Release()
+	value, _, err := trie.Get(trees, v.tree.Providers, key.inTree())
+	return bytes.Clone(value), err
+}
+
+// Records implements RecordReader. It reads hardly any records but those that it visits.
+func (v *Version) Records(kind uint8, prefix []byte, visit func(RecordID, []byte) error) error {
+	whole := append([]byte{kind}, prefix...)
+	cursor := trie.ScanNear(v.trees, v.tree.Providers, whole)
+	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
+		if !isRecord(r.Key) || !bytes.HasPrefix(r.Key[:], whole) {
+			continue
+		}
+		if err := visit(recordKeyOf(r.Key).ID, bytes.Clone(r.Value)); err != nil {
+			return err
+		}
+	}
+	return cursor.Err()
+}
+
 // HeldBy calls visit for each item placed on p, due or not, until it returns an error.
 func (v *Version) HeldBy(p mesh.ProviderID, visit func(Placement) error) error {
 	all, err := v.Holdings(p, Eventually)

@@ -20,9 +20,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// version covers the formats here and the sandbox's behaviour.
-const version = 1
-
 // MaxArgBytes bounds a job's arguments, counting one more byte for each.
 // Arguments travel in every record, to every auditor.
 const MaxArgBytes = 256
@@ -42,6 +39,9 @@ type Program struct {
 	MemoryBytes uint64   `json:"memory_bytes"`
 	OutputBytes uint64   `json:"output_bytes"`
 	Features    Features `json:"features,omitzero"`
+	// Tagged means that the job is of version 2, which has tagged fields and needs a tagged charter.
+	Tagged        bool        `json:"tagged,omitzero"`
+	ProgramFields wire.Fields `json:"program_fields,omitzero"` // apart from Features
 }
 
 // Features are what a job asks to see beyond its arguments and standard streams.
@@ -53,11 +53,6 @@ const (
 
 	knownFeatures = InputFile
 )
-
-// featureShift places a program's features above its memory limit, in one encoded number.
-// A release that lacks a feature can thus read, verify and pay the record. It cannot run
-// the job and get another result, since to it the job is over any limit on memory.
-const featureShift = 40
 
 // The limits of a job that asks for no others, if the mesh allows as much.
 const (
@@ -77,6 +72,7 @@ type Job struct {
 	InputSize uint64          `json:"input_size"`
 	Args      []string        `json:"args"`
 	Nonce     [4]byte         `json:"-"` // tells equal jobs apart
+	JobFields wire.Fields     `json:"job_fields,omitzero"`
 }
 
 // ModuleHash returns the hash by which jobs name a module.
@@ -85,7 +81,7 @@ func ModuleHash(module []byte) mesh.Hash { return mesh.Sum("job module", module)
 // NewProgram returns a program with the default limits, or those of params if they are lower.
 func NewProgram(client keys.SignKey, module []byte, params mesh.Params) Program {
 	return Program{
-		Client: Tag(client), Module: ModuleHash(module),
+		Client: Tag(client), Module: ModuleHash(module), Tagged: params.Tagged(),
 		MemoryBytes: min(DefaultMemoryBytes, params.JobMemoryBytes), OutputBytes: min(DefaultOutputBytes, params.JobOutputBytes),
 	}
 }
@@ -102,7 +98,7 @@ func (j Job) ID() mesh.Hash {
 	w := idWriters.Get().(*wire.Writer)
 	defer idWriters.Put(w)
 	w.Buf = w.Buf[:0]
-	w.Uint(version)
+	w.Uint(j.version())
 	j.Program.write(w)
 	j.write(w)
 	return mesh.Sum("job", w.Buf)
@@ -192,22 +188,6 @@ func checkArgs(args []string) error {
 	return within("argument list", total, MaxArgBytes)
 }
 
-func (p Program) write(w *wire.Writer) {
-	w.Fixed(p.Client[:])
-	w.Fixed(p.Module[:])
-	w.Uint(uint64(p.Features)<<featureShift | p.MemoryBytes)
-	w.Uint(p.OutputBytes)
-}
-
-func readProgram(r *wire.Reader) (p Program) {
-	r.Fixed(p.Client[:])
-	r.Fixed(p.Module[:])
-	packed := r.Uint()
-	p.Features, p.MemoryBytes = Features(packed>>featureShift), packed%(1<<featureShift)
-	p.OutputBytes = r.Uint()
-	return p
-}
-
 // write appends all of j but its program.
 func (j Job) write(w *wire.Writer) {
 	w.Uint(uint64(j.Epoch))
@@ -219,6 +199,7 @@ func (j Job) write(w *wire.Writer) {
 		w.Text(arg)
 	}
 	w.Fixed(j.Nonce[:])
+	j.writeFields(w, j.JobFields)
 }
 
 func readJob(r *wire.Reader, p Program) Job {
@@ -232,5 +213,6 @@ func readJob(r *wire.Reader, p Program) Job {
 		r.Failf("%v", err)
 	}
 	r.Fixed(j.Nonce[:])
+	j.JobFields = p.readFields(r, jobFields)
 	return j
 }

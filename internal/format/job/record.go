@@ -21,7 +21,7 @@ const (
 	CountedWithin = MaxDelay + LateEpochs
 	// MaxRecordBytes bounds one encoded record. A usual one has about 190
 	// bytes, and 47 more if it is the first in its list with its program.
-	MaxRecordBytes = 320 + 2*MaxArgBytes
+	MaxRecordBytes = 320 + 2*MaxArgBytes + 3*MaxFieldBytes
 )
 
 // Record is the evidence of one finished job.
@@ -33,6 +33,7 @@ const (
 type Record struct {
 	Job
 	Result            Digest         `json:"result"`
+	ResultFields      wire.Fields    `json:"result_fields,omitzero"` // signed with the result
 	ProviderSignature keys.Signature `json:"provider_signature"`
 	Due               mesh.Epoch     `json:"due"` // the first epoch whose input set may count it
 	ClientSignature   keys.Signature `json:"client_signature"`
@@ -40,7 +41,15 @@ type Record struct {
 
 // Sign returns a provider's record of a result, not yet countersigned.
 func Sign(provider *keys.Secret, meshID mesh.Hash, j Job, result Digest) Record {
+	return SignWith(provider, meshID, j, result, wire.Fields{})
+}
+
+// SignWith is Sign for a result that has fields. Only a tagged job keeps them.
+func SignWith(provider *keys.Secret, meshID mesh.Hash, j Job, result Digest, fields wire.Fields) Record {
 	rec := Record{Job: j, Result: result, Due: j.Epoch}
+	if j.Tagged {
+		rec.ResultFields = fields
+	}
 	rec.ProviderSignature = provider.Sign(rec.providerDigest(meshID))
 	return rec
 }
@@ -59,7 +68,9 @@ func (rec *Record) Countersign(client *keys.Secret, meshID mesh.Hash, due mesh.E
 
 func (rec Record) providerDigest(meshID mesh.Hash) mesh.Hash {
 	id := rec.ID()
-	return mesh.Sum("job record", meshID[:], id[:], rec.Result[:])
+	var fields wire.Writer
+	rec.writeFields(&fields, rec.ResultFields)
+	return mesh.Sum("job record", meshID[:], id[:], rec.Result[:], fields.Buf)
 }
 
 func (rec Record) clientDigest(meshID mesh.Hash) mesh.Hash {
@@ -103,7 +114,8 @@ func ClientsOf(charter *mesh.Charter) Clients {
 
 // AppendRecords appends a counted list to w, inside a format that has its own
 // version. Each record starts with the number of its program in order of first
-// use, and the program itself follows only that first time.
+// use, and the program itself follows only that first time. For a tagged program
+// the number is then one higher, which no reader of version 1 accepts.
 func AppendRecords(w *wire.Writer, records []Record) {
 	w.Count(len(records))
 	numbers := make(map[Program]int)
@@ -111,12 +123,13 @@ func AppendRecords(w *wire.Writer, records []Record) {
 		if n, seen := numbers[rec.Program]; seen {
 			w.Count(n)
 		} else {
-			w.Count(len(numbers))
+			w.Uint(uint64(len(numbers)) + rec.version() - plainVersion)
 			numbers[rec.Program] = len(numbers)
 			rec.Program.write(w)
 		}
 		rec.write(w)
 		w.Fixed(rec.Result[:])
+		rec.writeFields(w, rec.ResultFields)
 		w.Fixed(rec.ProviderSignature[:])
 		w.Uint(uint64(rec.Due - rec.Epoch))
 		w.Fixed(rec.ClientSignature[:])
@@ -133,27 +146,29 @@ func ReadRecords(r *wire.Reader, limit int) (records []Record) {
 	return records
 }
 
-// SkipRecords checks a list as ReadRecords does, keeps nothing, and returns its length.
-func SkipRecords(r *wire.Reader, limit int) int {
-	count := r.Count(limit)
-	readList(r, count, func(Record) {})
-	return count
+// SkipRecords checks a list as ReadRecords does, and keeps nothing. It returns its length, and whether any job is tagged.
+func SkipRecords(r *wire.Reader, limit int) (count int, tagged bool) {
+	count = r.Count(limit)
+	readList(r, count, func(rec Record) { tagged = tagged || rec.Tagged })
+	return count, tagged
 }
 
 func readList(r *wire.Reader, count int, visit func(Record)) {
 	var programs []Program
 	seen := make(map[Program]bool)
 	for i := 0; i < count && r.Err() == nil; i++ {
-		n := r.UintUpTo(uint64(len(programs)))
-		if n == uint64(len(programs)) {
-			p := readProgram(r)
+		next := uint64(len(programs))
+		n := r.UintUpTo(next + 1)
+		if n >= next {
+			p := readProgram(r, n > next)
 			if seen[p] {
 				r.Failf("a job program is written twice")
 			}
 			programs, seen[p] = append(programs, p), true
 		}
-		rec := Record{Job: readJob(r, programs[n])}
+		rec := Record{Job: readJob(r, programs[min(n, next)])}
 		r.Fixed(rec.Result[:])
+		rec.ResultFields = rec.readFields(r, resultFields)
 		r.Fixed(rec.ProviderSignature[:])
 		rec.Due = rec.Epoch + mesh.Epoch(r.UintUpTo(MaxDelay))
 		r.Fixed(rec.ClientSignature[:])
@@ -164,7 +179,7 @@ func readList(r *wire.Reader, count int, visit func(Record)) {
 // Encode returns the record on its own, as a client hands it to auditors.
 func (rec Record) Encode() []byte {
 	var w wire.Writer
-	w.Uint(version)
+	w.Uint(rec.version())
 	AppendRecords(&w, []Record{rec})
 	return w.Buf
 }
@@ -172,10 +187,12 @@ func (rec Record) Encode() []byte {
 // DecodeRecord is the inverse of Encode.
 func DecodeRecord(data []byte) (Record, error) {
 	r := wire.NewReader("job record", data)
-	r.Version(version)
+	tagged := readVersion(r)
 	records := ReadRecords(r, 1)
 	if len(records) == 0 {
 		r.Failf("no record")
+	} else if records[0].Tagged != tagged {
+		r.Failf("the job is not of the record's version")
 	}
 	if err := r.Close(); err != nil {
 		return Record{}, err

@@ -12,7 +12,7 @@ import (
 )
 
 // maxReplyHead bounds what a reply has before its output.
-const maxReplyHead = 128
+const maxReplyHead = 128 + MaxFieldBytes
 
 // errUnread marks a reply that broke off.
 var errUnread = errors.New("reading the job's result")
@@ -26,7 +26,8 @@ func Reply(provider *keys.Secret, meshID mesh.Hash, j Job, result Result) []byte
 // ReplyHead returns all of a reply that comes before its output, which has size bytes.
 func ReplyHead(signed Record, result Result, size uint64) []byte {
 	var w wire.Writer
-	w.Uint(version)
+	w.Uint(signed.version())
+	signed.writeFields(&w, signed.ResultFields)
 	w.Fixed(signed.ProviderSignature[:])
 	result.writeHead(&w, size)
 	return w.Buf
@@ -42,7 +43,8 @@ func ReadReply(body io.Reader, output io.Writer, meshID mesh.Hash, provider keys
 	}
 	rec := Record{Job: j, Due: j.Epoch}
 	r := wire.NewReader("job reply", head)
-	r.Version(version)
+	r.Version(j.version())
+	rec.ResultFields = j.readFields(r, resultFields)
 	r.Fixed(rec.ProviderSignature[:])
 	result := Result{Status: Status(r.UintUpTo(uint64(OutputLimit))), ExitCode: r.Uint32()}
 	size := r.UintUpTo(j.OutputBytes)

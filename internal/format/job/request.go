@@ -50,7 +50,7 @@ func (req Request) Verify(meshID mesh.Hash, provider keys.SignKey) bool {
 // Encode returns the value of Header.
 func (req Request) Encode() string {
 	var w wire.Writer
-	w.Uint(version)
+	w.Uint(req.version())
 	req.Program.write(&w)
 	req.write(&w)
 	w.Fixed(req.Key[:])
@@ -65,8 +65,7 @@ func DecodeRequest(header string) (Request, error) {
 		return Request{}, fmt.Errorf("job request: %w", err)
 	}
 	r := wire.NewReader("job request", data)
-	r.Version(version)
-	req := Request{Job: readJob(r, readProgram(r))}
+	req := Request{Job: readJob(r, readProgram(r, readVersion(r)))}
 	r.Fixed(req.Key[:])
 	r.Fixed(req.Signature[:])
 	return req, r.Close()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 // Answer is what a verified proof shows. A field that the question asks for
@@ -22,6 +23,9 @@ type Answer struct {
 	Postponed verdict.Postponed     `json:"-"` // comes with an account
 	Nearest   mesh.ItemID           `json:"-"` // comes with an item, listed or not: see catalog.NearestItem
 	Report    *Report               `json:"report,omitempty"`
+	Record    RecordValue           `json:"record,omitempty"`
+	// RecordProof comes with a record, present or not: see catalog.RecordProofs.
+	RecordProof []byte `json:"-"`
 }
 
 // Absent reports whether what the question asks for is proved absent.
@@ -30,8 +34,14 @@ func (a *Answer) Absent() bool {
 		return a.Provider == nil || a.Report == nil
 	}
 	return a.Provider == nil && a.Auditor == nil && a.Item == nil && a.Totals == nil &&
-		a.Coverage == nil && a.Account == nil && a.Report == nil && len(a.WrongJobs) == 0
+		a.Coverage == nil && a.Account == nil && a.Report == nil && len(a.WrongJobs) == 0 && a.Record == nil
 }
+
+// RecordValue is the value of a typed record.
+type RecordValue []byte
+
+// MarshalText returns lower-case hex.
+func (v RecordValue) MarshalText() ([]byte, error) { return wire.Hex(v) }
 
 // ItemVerdict is an item with the verdict on each of its copies.
 type ItemVerdict struct {

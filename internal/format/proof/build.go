@@ -26,7 +26,7 @@ type Files struct {
 }
 
 // Build returns the proof that answers q: an excerpt of the table, then for an
-// item its proof in the catalog, or for an observation its author's batches.
+// item or a record its proof in the catalog, or for an observation its author's batches.
 func (f Files) Build(q Question) ([]byte, error) { return f.Append(nil, q) }
 
 // Append appends what Build returns.
@@ -59,6 +59,8 @@ func (f Files) gather(q Question) (queries []verdict.Query, attached []byte, err
 		queries = append(queries, verdict.Exact(verdict.Auditors, verdict.AuditorKey(q.Auditor)))
 	case Item:
 		return f.item(q.Item)
+	case Record:
+		attached, err = f.record(q.Record)
 	case WrongJobs:
 		queries = append(queries, wrongJobsOf(q.Provider))
 	case Totals:
@@ -111,6 +113,15 @@ func (f Files) item(id mesh.ItemID) (queries []verdict.Query, listing []byte, er
 		}
 	}
 	return queries, listing, nil
+}
+
+// record proves under the same version as item.
+func (f Files) record(key catalog.RecordKey) ([]byte, error) {
+	prover, err := f.Catalog(f.Table.After.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	return prover.ProveRecord(key)
 }
 
 func (f Files) batch(q Question) ([]byte, error) {

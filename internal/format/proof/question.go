@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -27,6 +28,7 @@ const (
 	Account     Kind = "account"     // Provider's held share and number of copies
 	Observation Kind = "observation" // what Auditor saw of Provider in Slot
 	Run         Kind = "run"         // what Auditor reported at position Run in Slot
+	Record      Kind = "record"      // the value of the catalog's typed Record
 )
 
 // Question asks about one entry of a verdict. Kind says which fields matter.
@@ -38,6 +40,7 @@ type Question struct {
 	Item     mesh.ItemID
 	Slot     mesh.Slot
 	Run      uint32
+	Record   catalog.RecordKey
 }
 
 // String returns the question as the query of a URL, such as "provider=7".
@@ -52,6 +55,8 @@ func (q Question) String() string {
 		value = fmt.Sprint(q.Auditor)
 	case Item:
 		value = q.Item.String()
+	case Record:
+		value = q.Record.String()
 	case Observation:
 		value = fmt.Sprintf("%d.%d.%d", q.Auditor, q.Slot, q.Provider)
 	case Run:
@@ -74,6 +79,8 @@ func ParseQuestion(text string) (q Question, err error) {
 		q.Auditor, err = parseNumber[mesh.AuditorID](value)
 	case Item:
 		q.Item, err = mesh.ParseItemID(value)
+	case Record:
+		err = q.Record.UnmarshalText([]byte(value))
 	case Totals, Coverage:
 		if value != "" {
 			err = fmt.Errorf("%s takes no value", kind)
@@ -83,7 +90,7 @@ func ParseQuestion(text string) (q Question, err error) {
 	case Run:
 		q.Auditor, q.Slot, q.Run, err = parsePosition[uint32](value)
 	default:
-		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, totals, coverage, account, observation and run", kind)
+		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, totals, coverage, account, observation, run and record", kind)
 	}
 	if err != nil {
 		return Question{}, fmt.Errorf("bad question: %w", err)

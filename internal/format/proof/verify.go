@@ -23,7 +23,7 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 	r := wire.NewReader("proof", proof)
 	r.Version(version)
 	encoded, attached := r.Bytes(MaxBytes), r.Bytes(MaxBytes)
-	if len(attached) > 0 && q.Kind != Item && q.Kind != Observation && q.Kind != Run {
+	if len(attached) > 0 && q.Kind != Item && q.Kind != Observation && q.Kind != Run && q.Kind != Record {
 		r.Failf("it has an attachment that the question does not call for")
 	}
 	if err := r.Close(); err != nil {
@@ -44,6 +44,9 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 	case Item:
 		a.Item, err = v.item(table, q.Item, attached)
 		a.Nearest = catalog.NearestItem(attached)
+	case Record:
+		a.Record, err = catalog.VerifyRecord(v.Header.After.Catalog.Root, q.Record, attached)
+		a.RecordProof = attached
 	case WrongJobs:
 		a.WrongJobs, err = findWrongJobs(table, q.Provider)
 	case Totals:

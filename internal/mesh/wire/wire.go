@@ -71,7 +71,14 @@ func NewReader(what string, buf []byte) *Reader { return &Reader{what: what, buf
 // Failf records why the input is unacceptable, unless a reason is known already.
 func (r *Reader) Failf(format string, args ...any) {
 	if r.err == nil {
-		r.err = fmt.Errorf("%w %s at byte %d: %s", ErrMalformed, r.what, r.pos, fmt.Sprintf(format, args...))
+		r.Fail(fmt.Errorf(format, args...))
+	}
+}
+
+// Fail is Failf for a reason that callers can still test for with errors.Is.
+func (r *Reader) Fail(reason error) {
+	if r.err == nil {
+		r.err = fmt.Errorf("%w %s at byte %d: %w", ErrMalformed, r.what, r.pos, reason)
 		r.pos = len(r.buf)
 	}
 }
@@ -95,6 +102,20 @@ func (r *Reader) Version(want uint64) {
 	if got := r.Uint(); got != want {
 		r.Failf("format version is %d, and this build reads version %d", got, want)
 	}
+}
+
+// VersionUpTo reads a format version, and fails unless it is from 1 to newest.
+func (r *Reader) VersionUpTo(newest uint64) uint64 {
+	got := r.Uint()
+	switch {
+	case got > newest:
+		r.Fail(fmt.Errorf("format version is %d, and this build reads versions 1 to %d; %w", got, newest, ErrTooNew))
+	case got == 0:
+		r.Failf("format version is 0")
+	default:
+		return got
+	}
+	return 1
 }
 
 // Uint reads a number.

@@ -81,3 +81,15 @@ func (c *Cursor) descend() error {
 	c.records, err = n.records(&c.buf)
 	return err
 }
+
+// Child returns the subtree of the keys that begin with a nibble. If t is one bucket, it returns t itself.
+func Child(src pack.Source, t Tree, nibble int) (Tree, error) {
+	if t.Ref == 0 {
+		return t, nil
+	}
+	n, err := load(src, t.Ref, 0)
+	if err != nil || !n.inner {
+		return t, err
+	}
+	return n.child(nibble), nil
+}

@@ -91,3 +91,22 @@ func Evaluate(proof []byte, key *Key) (root mesh.Hash, value []byte, err error) 
 	}
 	return root, value, nil
 }
+
+// Path returns the leaf of a proof that Evaluate has accepted, and the bit of each
+// fork from the root down to it. It reports false for an empty tree.
+func Path(proof []byte) (leaf Record, forks []byte, ok bool) {
+	leaf, steps, ok := CutRecord(proof)
+	for ; len(steps) >= stepSize; steps = steps[stepSize:] {
+		forks = append(forks, steps[0])
+	}
+	return leaf, forks, ok
+}
+
+// FirstRightOf returns the lowest key that agrees with key before a bit, and has that bit set.
+func FirstRightOf(key *Key, bit byte) *Key {
+	var first Key
+	copy(first[:bit/8], key[:])
+	mask := byte(0x80) >> (bit % 8)
+	first[bit/8] = key[bit/8]&^(mask-1) | mask
+	return &first
+}
