@@ -23,7 +23,7 @@ func (c *Client) programOf(key *Key, j Job, params mesh.Params) job.Program {
 		output = job.DefaultStreamBytes
 	}
 	p := job.Program{
-		Client: job.Tag(key.Public().Sign), Module: c.modules.hash(j.Module),
+		Client: job.Tag(key.Public().Sign), Module: c.modules.hash(j.Module), Tagged: params.Tagged(),
 		MemoryBytes: cmp.Or(j.MemoryBytes, min(job.DefaultMemoryBytes, params.JobMemoryBytes)),
 		OutputBytes: cmp.Or(j.OutputBytes, min(output, params.JobOutputBytes)),
 	}

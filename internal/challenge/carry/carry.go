@@ -107,6 +107,9 @@ func (b *Book) Accept(rec job.Record, rank int, c *mesh.Charter, now time.Time) 
 	if rec.Due < epoch {
 		return fmt.Errorf("%w: it was due in epoch %d, and this is epoch %d", ErrOverdue, rec.Due, epoch)
 	}
+	if rec.Tagged && !c.Tagged() {
+		return fmt.Errorf("the job has tagged fields, and the rules of epoch %d have none", rec.Due)
+	}
 	e := b.newEntry(rec, rank, c, now)
 	b.mu.Lock()
 	defer b.mu.Unlock()
