@@ -106,7 +106,7 @@ func (g *Genesis) Check() error {
 // Encode returns the genesis file.
 func (g *Genesis) Encode() []byte {
 	file := *g
-	if g.Charter != nil {
+	if g.Version == GenesisVersion && g.Charter != nil {
 		file.Version = int(g.Charter.version())
 	}
 	data, err := json.MarshalIndent(file, "", "  ")
@@ -124,6 +124,9 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	}
 	if err := g.Check(); err != nil {
 		return nil, fmt.Errorf("genesis refused: %w", err)
+	}
+	if uint64(g.Version) != g.Charter.version() {
+		return nil, fmt.Errorf("genesis refused: rules %d do not go with format version %d", g.Charter.Params.Rules, g.Version)
 	}
 	return g, nil
 }

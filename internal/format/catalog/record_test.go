@@ -27,7 +27,7 @@ func meshUnder(tb testing.TB, rules uint64, providers int) *catalogtest.Mesh {
 	return catalogtest.Found(tb, founders, catalogtest.Providers(providers), nil)
 }
 
-func listed(t *testing.T, kind catalog.RecordKind[uint64], from catalog.RecordReader, prefix []byte) map[catalog.RecordID]uint64 {
+func recordsOf(t *testing.T, kind catalog.RecordKind[uint64], from catalog.RecordReader, prefix []byte) map[catalog.RecordID]uint64 {
 	t.Helper()
 	all, last := map[catalog.RecordID]uint64{}, []byte(nil)
 	if err := kind.EachWithPrefix(from, prefix, func(id catalog.RecordID, value uint64) error {
@@ -82,7 +82,7 @@ func TestRecordsReadAsWrittenFromAStoreAServerAndAMirror(t *testing.T) {
 					if _, exists := want[k][id]; err != nil || found != exists || value != want[k][id] {
 						t.Fatalf("seed %d, %T: %d, %v, %v", seed, from, value, found, err)
 					}
-					if !maps.Equal(listed(t, kind, from, nil), want[k]) || !maps.Equal(listed(t, kind, from, []byte{1}), ones) {
+					if !maps.Equal(recordsOf(t, kind, from, nil), want[k]) || !maps.Equal(recordsOf(t, kind, from, []byte{1}), ones) {
 						t.Fatalf("seed %d, %T: kind %d lists other records", seed, from, kind.Number())
 					}
 				}
@@ -143,7 +143,7 @@ func TestRecordsAndProviderFieldsNeedATaggedCharter(t *testing.T) {
 	}
 	d.Charter, d.Providers = new(*m.Version.Charter()), provider
 	d.Charter.Params.Rules = 7
-	if v := m.Change(t, d); v.Providers()[0] != provider[0] || len(listed(t, testKinds[0], v, nil)) != 1 {
+	if v := m.Change(t, d); v.Providers()[0] != provider[0] || len(recordsOf(t, testKinds[0], v, nil)) != 1 {
 		t.Errorf("the change that switches the charter lost its edits: %+v", v.Providers())
 	}
 }
