@@ -125,9 +125,6 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err := g.Check(); err != nil {
 		return nil, fmt.Errorf("genesis refused: %w", err)
 	}
-	if uint64(g.Version) != g.Charter.version() {
-		return nil, fmt.Errorf("genesis refused: rules %d do not go with format version %d", g.Charter.Params.Rules, g.Version)
-	}
 	return g, nil
 }
 

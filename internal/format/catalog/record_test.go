@@ -97,7 +97,8 @@ func TestAServerCannotHideARecord(t *testing.T) {
 	for n := range uint64(50) {
 		kind.Put(&d, catalog.NumberID(n), n)
 	}
-	before, v := m.Version, m.Change(t, d)
+	before := m.Version
+	v := m.Change(t, d)
 	hidden := kind.Key(catalog.NumberID[uint64](32))
 	for name, lie := range map[string][]byte{
 		"an older version": must(before.ProveRecord(hidden)),
