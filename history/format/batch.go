@@ -48,9 +48,14 @@ func (g *Genesis) OpenReceipt(c *Charter, file []byte) (*Receipt, error) {
 	return receipt, r.end()
 }
 
+// newestBatch returns the highest version of a batch that is valid under the charter.
+func (c *Charter) newestBatch() int {
+	return []int{1, 1, 1, 2, 3, 4, 4, 5}[min(c.Params["rules"], firstTaggedRules)]
+}
+
 func (g *Genesis) signed(c *Charter, r *reader) (s Signed) {
 	start := r.at
-	if version := r.uint(); version != 1 && (version != 2 || !c.Verifies()) && (version != 3 || !c.Revised()) && (version != 4 || c.Params["rules"] < 5) {
+	if version := r.int(); version < 1 || version > c.newestBatch() {
 		r.refuse("a batch of version %d", version)
 	}
 	s.Epoch, s.Slot, s.Seat, s.Catalog = r.int(), r.upTo(g.Schedule.Slots-1), c.Seat(r.int()), r.int()
@@ -72,17 +77,25 @@ func (g *Genesis) openBatch(c *Charter, file []byte) (*Batch, error) {
 	start := r.at
 	r.results()
 	b.Encoded = file[start:r.at]
-	if c.Sixth() && file[0] > 1 { // the version
-		if suspects := r.suspects(); len(suspects) > 0 {
+	switch version := file[0]; {
+	case version >= 5:
+		r.skipEvidence()
+		r.take(turnsSize)
+		b.Undrawn = r.numberField(r.fields(knownInBatch), undrawnField)
+	case version > 1 && c.Sixth():
+		r.skipEvidence()
+		if suspects := r.numbers(setLimit); len(suspects) > 0 {
 			b.Undrawn = suspects[0] + 1
 		}
 	}
 	return b, r.err
 }
 
-// suspects skips a batch's evidence and its other additions, and reads the gaps of that set.
-func (r *reader) suspects() []int {
-	const setLimit, wrongJob = 1 << 22, 2
+const setLimit, turnsSize = 1 << 22, 32
+
+// skipEvidence skips what follows a batch's results, up to and with its admissions.
+func (r *reader) skipEvidence() {
+	const wrongJob = 2
 	for range r.count() { // claims
 		if r.uint() >= wrongJob {
 			r.skipJobs()
@@ -100,17 +113,26 @@ func (r *reader) suspects() []int {
 	r.uint()            // newest
 	r.bytes()           // redraws
 	r.bytes()           // admissions
-	return r.numbers(setLimit)
 }
 
 func (r *reader) skipJobs() {
-	programs := 0
+	var tagged []bool // by program
 	for range r.count() {
-		if r.int() == programs {
-			programs++
+		number := r.upTo(len(tagged) + 1)
+		program, isNew := min(number, len(tagged)), number >= len(tagged)
+		if isNew {
+			tagged = append(tagged, number > program)
+		}
+		skipFields := func() {
+			if tagged[program] {
+				r.anyFields()
+			}
+		}
+		if isNew {
 			r.take(8 + 32) // client and module
 			r.uint()
 			r.uint()
+			skipFields()
 		}
 		r.uint() // epoch
 		r.uint() // provider
@@ -119,7 +141,11 @@ func (r *reader) skipJobs() {
 		for range r.count() {
 			r.text()
 		}
-		r.take(4 + 16 + 64) // nonce, result and the provider's signature
+		r.take(4) // nonce
+		skipFields()
+		r.take(16) // result
+		skipFields()
+		r.take(64) // the provider's signature
 		r.uint()            // delay
 		r.take(64)
 	}

@@ -25,6 +25,7 @@ type Charter struct {
 		Name string
 		Key  Hex
 	}
+	Fields Hex // in a genesis file: the tagged fields other than the parameters
 
 	hash Hash
 	keys []bls.G2
@@ -57,6 +58,14 @@ func (c *Charter) Fifth() bool { return c.Params["rules"] >= 5 }
 // Sixth reports whether they are of version 6 or later.
 func (c *Charter) Sixth() bool { return c.Params["rules"] >= 6 }
 
+// version returns that of the charter's format.
+func (c *Charter) version() int {
+	if c.Params["rules"] >= firstTaggedRules {
+		return 2
+	}
+	return 1
+}
+
 // Revised reports whether they are of version 4 or later.
 func (c *Charter) Revised() bool { return c.Params["rules"] >= 4 }
 
@@ -75,37 +84,62 @@ func (c *Charter) Seat(id int) int {
 	return slices.IndexFunc(c.Roster, func(a Auditor) bool { return a.ID == id })
 }
 
-func (c *Charter) encode() []byte {
-	parts := [][]byte{number(1), c.Archive, number(len(c.Roster))}
+func (c *Charter) encode() ([]byte, error) {
+	parts := [][]byte{number(c.version()), c.Archive, number(len(c.Roster))}
 	for _, a := range c.Roster {
 		parts = append(parts, number(a.ID), text(a.Name), text(a.Peer), text(a.URL), a.Keys.Sign, a.Keys.VRF, a.Keys.BLS, a.Keys.Possession)
 	}
-	parts = append(parts, number(len(paramOrder)))
-	for _, name := range paramOrder {
-		parts = append(parts, number(c.Params[name]))
+	if c.version() == 1 {
+		parts = append(parts, number(len(paramOrder)))
+		for _, name := range paramOrder {
+			parts = append(parts, number(c.Params[name]))
+		}
 	}
 	parts = append(parts, number(len(c.Clients)))
 	for _, client := range c.Clients {
 		parts = append(parts, text(client.Name), client.Key)
 	}
-	return slices.Concat(parts...)
+	if c.version() == 1 {
+		return slices.Concat(parts...), nil
+	}
+	all, r := fields{}, &reader{data: c.Fields}
+	if r.left() > 0 {
+		all = r.fields(knownInCharter)
+	}
+	for i, name := range paramOrder {
+		if c.Params[name] > 0 {
+			all[requiredTag(i+1)] = number(c.Params[name])
+		}
+	}
+	return slices.Concat(append(parts, all.encode())...), r.end()
 }
 
 // decodeCharter leaves out the clients, which no check uses.
 func decodeCharter(file []byte) (*Charter, error) {
 	r := &reader{data: file}
-	r.version()
+	version := r.int()
 	c := &Charter{Archive: r.take(32), Params: map[string]int{}}
 	for range r.upTo(2048) {
 		a := Auditor{ID: r.int(), Name: r.text(), Peer: r.text(), URL: r.text()}
 		a.Keys.Sign, a.Keys.VRF, a.Keys.BLS, a.Keys.Possession = r.take(32), r.take(32), r.take(96), r.take(48)
 		c.Roster = append(c.Roster, a)
 	}
-	for i := range r.upTo(len(paramOrder)) {
-		c.Params[paramOrder[i]] = r.int()
+	if version == 1 {
+		for i := range r.upTo(len(paramOrder)) {
+			c.Params[paramOrder[i]] = r.int()
+		}
 	}
 	for range r.count() {
 		_, _ = r.text(), r.take(32)
+	}
+	if version == 2 {
+		all := r.fields(knownInCharter)
+		for i, name := range paramOrder {
+			c.Params[name] = r.numberField(all, i+1)
+		}
+	}
+	if version != c.version() {
+		r.refuse("a charter of version %d with rules %d", version, c.Params["rules"])
 	}
 	return c, r.end()
 }

@@ -47,10 +47,14 @@ func ParseGenesis(file []byte) (*Genesis, error) {
 		return nil, err
 	}
 	s := g.Schedule
-	if g.Version != 1 || s.EpochMS <= 0 || s.Slots <= 0 || g.Charter == nil {
-		return nil, errors.New("not a genesis of version 1")
+	if g.Version < 1 || g.Version > 2 || s.EpochMS <= 0 || s.Slots <= 0 || g.Charter == nil {
+		return nil, errors.New("not a genesis of version 1 or 2")
 	}
-	if err := g.Charter.prepare(g.Charter.encode()); err != nil {
+	charter, err := g.Charter.encode()
+	if err != nil {
+		return nil, err
+	}
+	if err := g.Charter.prepare(charter); err != nil {
 		return nil, err
 	}
 	g.charters.Store(g.Charter.hash, g.Charter)
@@ -58,7 +62,7 @@ func ParseGenesis(file []byte) (*Genesis, error) {
 	if g.Test {
 		test = 1
 	}
-	g.mesh = Sum("genesis", number(1), text(g.Name), number(test), number(s.FirstEpoch), number(s.StartMS),
+	g.mesh = Sum("genesis", number(g.Charter.version()), text(g.Name), number(test), number(s.FirstEpoch), number(s.StartMS),
 		number(s.EpochMS), number(s.Slots), number(s.GraceMS), number(g.Catalog.Seq), g.Catalog.Root, g.Charter.hash[:])
 	return g, nil
 }

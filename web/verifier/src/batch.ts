@@ -22,7 +22,7 @@ export interface Batch extends SignedHeader {
 
 export function readSignedHeader(r: Reader, mesh: Hex): SignedHeader {
   const start = r.offset;
-  r.version(4); // the versions differ only in their evidence, and in what a position stands for
+  r.version(5); // the versions differ only in what follows the results, and in what a position stands for
   const fields = { epoch: r.uint(), slot: r.uint(), author: r.uint32(), catalog: r.uint() };
   r.fixed(80); // the seed's proof
   return { ...fields, bodyHash: r.hex(), id: sum("batch", fromHex(mesh), r.since(start)), signature: r.hex(64) };

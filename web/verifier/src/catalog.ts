@@ -1,4 +1,4 @@
-// An item's size and holders, proved under a catalog root (catalog-format.md).
+// An item's size and holders, or a typed record, proved under a catalog root (catalog-format.md).
 
 import { sum } from "./crypto.js";
 import { at, check } from "./errors.js";
@@ -36,40 +36,54 @@ function readListing(r: Reader): Listing {
   return { size, holders };
 }
 
+/** The catalog has two trees. Typed records are in the first, with the providers. */
+type Tree = "records" | "items";
+
+const FIRST_RECORD_KIND = 16;
+
 /** Returns the item's listing, or undefined if it is proved absent. */
 export function verifyItem(proof: Uint8Array, root: Hex, id: Hex): Listing | undefined {
-  const key = fromHex(id);
+  const value = verify(proof, root, "items", fromHex(id));
+  return value && decode(value, readListing);
+}
+
+/** Returns the value of a typed record, or undefined if it is proved absent. */
+export function verifyRecord(proof: Uint8Array, root: Hex, key: Hex): Uint8Array | undefined {
+  check(at(fromHex(key), 0, "kind") >= FIRST_RECORD_KIND, `the kinds of record begin at ${FIRST_RECORD_KIND}`);
+  return verify(proof, root, "records", fromHex(key));
+}
+
+function verify(proof: Uint8Array, root: Hex, tree: Tree, key: Uint8Array): Uint8Array | undefined {
   const r = new Reader(proof);
   r.version();
-  const [digest, providers] = [r.fixed(32), r.fixed(32)];
+  const [digest, otherTree] = [r.fixed(32), r.fixed(32)];
   const leaf = r.left > 0 ? readRecord(r) : undefined;
   const steps = [];
   while (r.left > 0) steps.push({ b: r.byte(), other: r.fixed(32) });
   checkRising(steps, (x, y) => x.b - y.b, "a catalog proof's steps");
 
   // The sides come from the key that was asked for: reaching another's leaf that way is what proves absence.
-  const items = steps.reduceRight(
+  const proved = steps.reduceRight(
     (hash, { b, other }) => (bit(key, b) ? fork(b, other, hash) : fork(b, hash, other)),
     leaf?.hash ?? new Uint8Array(32),
   );
-  check(
-    sum("catalog/root", digest, providers, items) === root,
-    "the item's proof does not match the certified catalog",
-  );
-  return leaf && equal(leaf.key, key) ? decode(leaf.value, readListing) : undefined;
+  const trees = tree === "items" ? [otherTree, proved] : [proved, otherTree];
+  check(sum("catalog/root", digest, ...trees) === root, "the proof does not match the certified catalog");
+  return leaf && equal(leaf.key, key) ? leaf.value : undefined;
 }
 
-/** Reads the head of a version's tree files. `top` is the `ref` of the items' first node, or 0. */
+/** Reads the head of a version's tree files. Each tree's `top` is the `ref` of its first node, or 0. */
 async function openTree(tree: (seq: number) => ReadAt, seq: number) {
   check(equal(await tree(seq)(0, MAGIC.length), MAGIC), "a catalog tree file has an unknown format");
   const head = await readNode(tree(seq), MAGIC.length);
   const [base, digest] = [head.bigEndian(8), head.fixed(32)];
-  const providers = head.fixed(8 + 32).subarray(8);
+  const readTree = () => ({ top: head.bigEndian(8), hash: head.fixed(32) });
+  const [records, items] = [readTree(), readTree()];
   async function node(ref: number, depth: number): Promise<Entry[]> {
     check(depth <= 64, "a catalog tree is too deep");
     return readEntries(await readNode(tree(base + Math.floor(ref / 2 ** 36)), ref % 2 ** 36), depth);
   }
-  return { digest, providers, top: head.bigEndian(8), node };
+  return { digest, trees: { records, items }, node };
 }
 
 /**
@@ -77,7 +91,8 @@ async function openTree(tree: (seq: number) => ReadAt, seq: number) {
  * place that `seed` chooses. IDs are hashes, so neighbours are a fair sample.
  */
 export async function sampleItems(tree: (seq: number) => ReadAt, { seq, root }: CatalogRef, seed: Hex, count: number) {
-  const { digest, providers, top, node } = await openTree(tree, seq);
+  const { digest, trees, node } = await openTree(tree, seq);
+  const [providers, top] = [trees.records.hash, trees.items.top];
   const mismatch = "the catalog's tree file does not match the certified catalog";
   const items: ({ id: Hex } & Listing)[] = [];
   async function open(entry: Entry, depth: number): Promise<Entry[]> {
@@ -100,11 +115,12 @@ export async function sampleItems(tree: (seq: number) => ReadAt, { seq, root }: 
   return { items: items.slice(0, count), whole: items.length <= count };
 }
 
-/** Builds an item's proof from a mirror's tree files. Nothing is checked until `verifyItem`. */
-export async function proveItem(tree: (seq: number) => ReadAt, { seq }: CatalogRef, id: Hex): Promise<Uint8Array> {
+/** Builds the proof of an item or a record from a mirror's tree files. Nothing is checked until it is verified. */
+export async function prove(files: (seq: number) => ReadAt, { seq }: CatalogRef, tree: Tree, id: Hex): Promise<Uint8Array> {
   const key = fromHex(id);
-  const { digest, providers, top, node } = await openTree(tree, seq);
-  const start = [encode.uint(VERSION), digest, providers];
+  const { digest, trees, node } = await openTree(files, seq);
+  const { top } = trees[tree];
+  const start = [encode.uint(VERSION), digest, trees[tree === "items" ? "records" : "items"].hash];
 
   const steps = [];
   for (let ref = top, depth = 0; ref > 0; depth++) {

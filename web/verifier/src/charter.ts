@@ -2,8 +2,9 @@
 
 import { sum } from "./crypto.js";
 import { check } from "./errors.js";
+import { encodeFields, type Field, numberField, readFields } from "./fields.js";
 import * as json from "./json.js";
-import { checkRising, concat, decode, encode, fromHex, type Hex, type Reader, VERSION } from "./wire.js";
+import { checkRising, concat, decode, encode, fromHex, type Hex, type Reader } from "./wire.js";
 
 // prettier-ignore
 const PARAMS = [
@@ -11,6 +12,13 @@ const PARAMS = [
   "rerun_percent", "job_reward_percent", "cheat_epochs", "job_ms", "job_memory_bytes", "job_input_bytes",
   "job_output_bytes", "job_module_bytes",
 ] as const;
+
+/** From these rules on a charter is of version 2, and its parameters are its fields from number 1 on. */
+const FIRST_TAGGED_RULES = 7;
+const KNOWN_FIELDS = PARAMS.map((_, i) => i + 1);
+
+/** The version of a charter's format, and of a genesis that has it. */
+export const versionUnder = (rules: number): number => (rules >= FIRST_TAGGED_RULES ? 2 : 1);
 
 const KEY_SIZES = { sign: 32, vrf: 32, bls: 96, possession: 48 };
 type KeyName = keyof typeof KEY_SIZES;
@@ -54,15 +62,22 @@ function readAuditor(r: Reader): Auditor {
   };
 }
 
+function readPlainParams(r: Reader): Charter["params"] {
+  check(r.uint() === PARAMS.length, `a charter must have ${PARAMS.length} parameters`);
+  return record(PARAMS, () => r.uint());
+}
+
 export function decodeCharter(data: Uint8Array): Charter {
   return decode(data, (r) => {
-    r.version();
+    const version = r.version(2);
     const archive = r.hex();
     const roster = r.list(MAX_AUDITORS, readAuditor);
     checkRising(roster, (a, b) => a.id - b.id, "auditors");
-    check(r.uint() === PARAMS.length, `a charter must have ${PARAMS.length} parameters`);
-    const params = record(PARAMS, () => r.uint());
+    const plain = version === 1 ? readPlainParams(r) : undefined;
     const clients = r.list(65536, () => ({ name: r.text(MAX_NAME), key: r.hex() }));
+    const fields = plain ? [] : readFields(r, "charter", KNOWN_FIELDS);
+    const params = plain ?? record(PARAMS, (name) => numberField(fields, PARAMS.indexOf(name) + 1));
+    check(version === versionUnder(params.rules), `rules ${params.rules} do not go with format version ${version}`);
     return { hash: sum("charter", data), archive, roster, params, clients };
   });
 }
@@ -71,9 +86,16 @@ const jsonText = (value: unknown) => encode.text(json.text(value ?? ""));
 const jsonUint = (value: unknown) => encode.uint(json.number(value));
 const jsonKey = (value: unknown, size?: number) => fromHex(json.hex(value, size), size);
 
+/** A genesis file has the fields other than the parameters in hex. */
+function fieldsFromJSON(value: unknown): Field[] {
+  const digits = json.text(value ?? "");
+  if (digits === "") return [];
+  return decode(jsonKey(digits, Math.floor(digits.length / 2)), (r) => readFields(r, "charter", KNOWN_FIELDS));
+}
+
 /** Reads the charter of a genesis file, by way of its binary form, so that both have the same limits. */
 export function charterFromJSON(value: unknown): Charter {
-  const charter = json.object(value, ["archive", "roster", "params", "clients"]);
+  const charter = json.object(value, ["archive", "roster", "params", "clients", "fields"]);
   const params = json.object(charter.params, PARAMS);
   const roster = encode.list(json.list(charter.roster), (entry) => {
     const { id, name, peer, url, keys } = json.object(entry, ["id", "name", "peer", "url", "keys"]);
@@ -88,6 +110,14 @@ export function charterFromJSON(value: unknown): Charter {
     const { name, key } = json.object(entry, ["name", "key"]);
     return concat([jsonText(name), jsonKey(key)]);
   });
-  const values = encode.list(PARAMS, (name) => jsonUint(params[name]));
-  return decodeCharter(concat([encode.uint(VERSION), jsonKey(charter.archive), roster, values, clients]));
+  const version = versionUnder(json.number(params.rules));
+  const start = [encode.uint(version), jsonKey(charter.archive), roster];
+  const fields = fieldsFromJSON(charter.fields);
+  if (version === 1) {
+    check(fields.length === 0, `a charter has tagged fields only from rules ${FIRST_TAGGED_RULES} on`);
+    return decodeCharter(concat([...start, encode.list(PARAMS, (name) => jsonUint(params[name])), clients]));
+  }
+  for (const [i, name] of PARAMS.entries())
+    if (json.number(params[name]) > 0) fields.push({ number: i + 1, required: true, value: jsonUint(params[name]) });
+  return decodeCharter(concat([...start, clients, encodeFields(fields)]));
 }

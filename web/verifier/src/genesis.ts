@@ -1,12 +1,12 @@
 // The one thing that a verifier trusts (protocol.md, "Genesis").
 
-import { type Charter, charterFromJSON } from "./charter.js";
+import { type Charter, charterFromJSON, versionUnder } from "./charter.js";
 import { sum } from "./crypto.js";
 import { check } from "./errors.js";
 import * as json from "./json.js";
 import { checkLimits } from "./limits.js";
 import type { Schedule } from "./schedule.js";
-import { encode, fromHex, type Hex, VERSION } from "./wire.js";
+import { encode, fromHex, type Hex } from "./wire.js";
 
 export interface CatalogRef {
   seq: number;
@@ -33,7 +33,7 @@ export function parseGenesis(text: string, pinned?: Hex): Genesis {
     "catalog",
     "charter",
   ]);
-  check(file.version === VERSION, "the genesis has a version unknown to this verifier");
+  check(file.version === 1 || file.version === 2, "the genesis has a version unknown to this verifier");
   const name = json.text(file.name);
   const test = file.test ?? false;
   check(typeof test === "boolean", '"test" must be true or false');
@@ -49,7 +49,7 @@ export function parseGenesis(text: string, pinned?: Hex): Genesis {
   );
   const id = sum(
     "genesis",
-    encode.uint(VERSION),
+    encode.uint(versionUnder(charter.params.rules)),
     encode.text(name),
     ...numbers,
     fromHex(catalog.root),

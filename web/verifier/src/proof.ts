@@ -1,7 +1,7 @@
 // Proofs that a server built, alone or in an evidence file (protocol.md, "Proofs" and "Evidence files").
 
 import { checkSignature } from "./batch.js";
-import { verifyItem } from "./catalog.js";
+import { verifyItem, verifyRecord } from "./catalog.js";
 import { decodeCharter } from "./charter.js";
 import { check } from "./errors.js";
 import { Follower } from "./follow.js";
@@ -35,12 +35,13 @@ export async function verifyProof(proof: Uint8Array, scope: Scope, question: Que
     return { excerpt: r.bytes(), attached: r.bytes() };
   });
   check(
-    attached.length === 0 || ["item", "observation", "run"].includes(question.kind),
+    attached.length === 0 || ["item", "record", "observation", "run"].includes(question.kind),
     "the proof has an attachment that is not called for",
   );
   const facts: Facts = {
     query: openExcerpt(excerpt, header),
     listing: (id) => Promise.resolve(verifyItem(attached, header.after.catalog.root, id)),
+    record: (key) => Promise.resolve(verifyRecord(attached, header.after.catalog.root, key)),
     reports(auditor, last) {
       const proofs = decode(attached, (r) => Array.from({ length: last + 1 }, () => openBatchProof(r.bytes(), header)));
       return Promise.all(

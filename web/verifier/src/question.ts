@@ -8,7 +8,7 @@ import type { Query, Row } from "./merkle.js";
 import { type RunResult, Series } from "./results.js";
 import * as rows from "./rows.js";
 import type { SectionName } from "./table.js";
-import { encode, fromHex, type Hex, utf8 } from "./wire.js";
+import { encode, fromHex, type Hex, toHex, utf8 } from "./wire.js";
 
 /** What one auditor reported in one slot. */
 export interface Report {
@@ -44,6 +44,8 @@ export interface Answer {
   provider?: rows.ProviderRow;
   auditor?: rows.AuditorRow;
   item?: Item;
+  /** The value of one of the catalog's typed records. */
+  record?: Hex;
   wrongJobs?: rows.WrongJob[];
   report?: Report;
   totals?: rows.Totals;
@@ -56,13 +58,14 @@ export type Question =
   | { kind: "totals" | "coverage" }
   | { kind: "provider" | "auditor" | "wrong-jobs" | "account"; id: number }
   | { kind: "name"; name: string }
-  | { kind: "item"; id: Hex }
+  | { kind: "item" | "record"; id: Hex }
   | { kind: "observation" | "run"; auditor: number; slot: number; target: number };
 
 /** Proved facts about one verdict. A server's proof supplies them, or else ranges of its files. */
 export interface Facts {
   query(section: SectionName, query: Query): Promise<Row[]>;
   listing(id: Hex): Promise<Listing | undefined>;
+  record(key: Hex): Promise<Uint8Array | undefined>;
   /** What an auditor reported for each slot up to `last`. */
   reports(auditor: number, last: number): Promise<Reported[]>;
 }
@@ -95,6 +98,7 @@ export function parseQuestion(text: string): Question {
     case "name":
       return { kind, name: value };
     case "item":
+    case "record":
       return { kind, id: value };
     case "observation":
     case "run": {
@@ -141,6 +145,10 @@ export async function answerFrom(facts: Facts, header: Header, q: Question): Pro
     }
     case "item":
       return { item: await item(facts, header, q.id) };
+    case "record": {
+      const value = await facts.record(q.id);
+      return { record: value && toHex(value) };
+    }
     case "observation": {
       const row = await provider(facts, q.target);
       return {

@@ -2,6 +2,7 @@
 
 import { MAX_AUDITORS, MAX_NAME, MAX_URL } from "./charter.js";
 import { at, check } from "./errors.js";
+import { numberField, readFields } from "./fields.js";
 import type { Row } from "./merkle.js";
 import { decode, type Reader } from "./wire.js";
 
@@ -133,17 +134,29 @@ export function decodeWrongJob(row: Row) {
   }));
 }
 
-/** A program's features lie above its memory limit, in one number. */
-function splitMemory(packed: number): { memoryBytes: number; features?: number } {
-  const features = Math.floor(packed / 2 ** 40);
-  return features > 0 ? { memoryBytes: packed % 2 ** 40, features } : { memoryBytes: packed };
+/** The required fields of a tagged job that this verifier knows. The first of a program has its features. */
+const KNOWN_JOB_FIELDS = { program: [1], job: [], result: [] } satisfies Record<string, number[]>;
+
+/** Before tagged fields, a program's features lay above its memory limit, in one number. */
+function readProgram(r: Reader, tagged: boolean) {
+  r.fixed(8); // the start of the client's key
+  const [module, memory, outputBytes] = [r.hex(), r.uint(), r.uint()];
+  const features = tagged
+    ? numberField(readFields(r, "job's program", KNOWN_JOB_FIELDS.program), 1)
+    : Math.floor(memory / 2 ** 40);
+  return {
+    module,
+    memoryBytes: tagged ? memory : memory % 2 ** 40,
+    outputBytes,
+    ...(features > 0 && { features }),
+    ...(tagged && { tagged }),
+  };
 }
 
 function readOnlyRecord(r: Reader) {
-  r.version();
-  check(r.uint() === 1 && r.uint() === 0, "a wrong job must have exactly one record");
-  r.fixed(8); // the start of the client's key
-  const program = { module: r.hex(), ...splitMemory(r.uint()), outputBytes: r.uint() };
+  const tagged = r.version(2) === 2;
+  check(r.uint() === 1 && r.uint() === Number(tagged), "a wrong job must have exactly one record");
+  const program = readProgram(r, tagged);
   const job = {
     epoch: r.uint(2 ** 62),
     provider: r.uint32(),
@@ -152,10 +165,13 @@ function readOnlyRecord(r: Reader) {
     args: r.list(256, () => r.text(255)),
   };
   r.fixed(4); // the nonce
+  if (tagged) readFields(r, "job", KNOWN_JOB_FIELDS.job);
+  const result = r.hex(16);
+  if (tagged) readFields(r, "job's result", KNOWN_JOB_FIELDS.result);
   return {
     ...program,
     ...job,
-    result: r.hex(16),
+    result,
     providerSignature: r.hex(64),
     due: job.epoch + r.uint(32),
     clientSignature: r.hex(64),

@@ -1,7 +1,7 @@
 // A certified verdict, and the server that is asked for its contents.
 
 import type { Batch } from "./batch.js";
-import { proveItem, sampleItems, verifyItem } from "./catalog.js";
+import { prove, sampleItems, verifyItem, verifyRecord } from "./catalog.js";
 import type { Charter } from "./charter.js";
 import { at, isMissing, Unavailable } from "./errors.js";
 import { cutoff, isLate, type Schedule } from "./schedule.js";
@@ -184,7 +184,8 @@ export class Verdict implements Scope {
     const [{ catalog }, tree] = [this.header.after, this.treeFiles()];
     return {
       query: async (section, query) => (await Table.open(this.table, this.header)).section(section).query(query),
-      listing: async (id) => verifyItem(await proveItem(tree, catalog, id), catalog.root, id),
+      listing: async (id) => verifyItem(await prove(tree, catalog, "items", id), catalog.root, id),
+      record: async (key) => verifyRecord(await prove(tree, catalog, "records", key), catalog.root, key),
       reports: async (auditor, last) => {
         const inputs = await InputFile.open(this.inputs, this);
         return Promise.all(Array.from({ length: last + 1 }, (_, slot) => lookUp(inputs, this, auditor, slot)));

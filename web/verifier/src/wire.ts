@@ -130,9 +130,10 @@ export class Reader {
   }
 
   /** Versions count from 1. */
-  version(newest = VERSION): void {
+  version(newest = VERSION): number {
     const version = this.uint();
     if (version < 1 || version > newest) throw new Refused(`format version ${version} is unknown to this verifier`);
+    return version;
   }
 
   bytes(max = Infinity): Uint8Array {

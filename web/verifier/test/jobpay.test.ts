@@ -10,6 +10,7 @@ test("an account has the job pay that is held", async () => {
   const facts: Facts = {
     query: (section) => Promise.resolve(section === "job pay" ? [row] : []),
     listing: () => Promise.resolve(undefined),
+    record: () => Promise.resolve(undefined),
     reports: () => Promise.resolve([]),
   };
   const { account } = await answerFrom(facts, { sections: [{ name: "coverage" }] } as Header, {

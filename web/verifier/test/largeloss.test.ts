@@ -17,6 +17,7 @@ async function withLargeLossAt(provider: string) {
     query: (section, { key }) =>
       Promise.resolve((sections[section] ?? []).filter((row) => Buffer.compare(row.key, key) === 0) as Row[]),
     listing: () => Promise.resolve({ size: 1, holders: [{ provider: 0, due: 0 }] }),
+    record: () => Promise.resolve(undefined),
     reports: () => Promise.resolve([]),
   };
   const { item } = await answerFrom(facts, { epoch: 5 } as Header, { kind: "item", id: "00".repeat(32) });
