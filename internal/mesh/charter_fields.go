@@ -1,10 +1,13 @@
 package mesh
 
-import "github.com/auditmesh/auditmesh/internal/mesh/wire"
+import (
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
 
 // FirstTaggedRules is the version of the rules from which a charter has tagged fields.
 // No earlier release can read such a charter, so none follows the mesh by halves.
-const FirstTaggedRules = 7
+var FirstTaggedRules = rules.First(func(r rules.Row) bool { return r.Tagged })
 
 // The versions of the charter's format. The genesis has the version of its charter.
 const (
@@ -23,7 +26,7 @@ var paramFields = func() (fields []wire.Field[uint64]) {
 }()
 
 // Tagged reports whether a mesh with these parameters has the formats with tagged fields and typed records.
-func (p *Params) Tagged() bool { return p.Rules >= FirstTaggedRules }
+func (p *Params) Tagged() bool { return p.Row().Tagged }
 
 // Tagged is Params.Tagged.
 func (c *Charter) Tagged() bool { return c.Params.Tagged() }

@@ -13,6 +13,8 @@ type Row struct {
 	Version uint64
 	// NeverLowered means that auditors adopt no change that names a lower version.
 	NeverLowered bool
+	// Tagged means that the charter, providers, jobs and batches have tagged fields, and the catalog typed records.
+	Tagged bool
 	// NewestBatch is the newest layout of a batch that is valid, counted from 1.
 	NewestBatch uint8
 	// ScoredByJudge means that package judge computes the verdicts. Package v1to4 computes the others.
@@ -136,7 +138,8 @@ var table = build(
 	},
 	func(r *Row) { // 7
 		// Formats:
-		r.NewestBatch = 4
+		r.Tagged = true
+		r.NewestBatch = 5
 
 		// Copies:
 
