@@ -9,8 +9,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A seal must name every batch that its signer has acknowledged and that gets a receipt. In a forgotten epoch the
-// auditor cannot tell which those are, so it seals only once it holds one of these:
+// A seal must name every batch that its signer has acknowledged and that gets a receipt. In a forgotten epoch, or in
+// one that its folder's mark covers, the auditor cannot tell which those are. So it seals only once it holds one of these:
 //
 //   - Every other seat's own batches, as reported since this start. An honest author has a batch before anyone acknowledges it.
 //   - All that a quorum of the others have sealed. Beside f liars, one of those is honest and has signed the receipt
@@ -21,7 +21,13 @@ import (
 // A peer that says that it has forgotten too counts without a seal, or the two could wait for each other for good.
 // A liar gains nothing by saying so, since it could as well seal nothing.
 
-// sealWait tracks the wait of a forgotten epoch for the others' seals.
+// mayLackRecords reports whether this auditor may have acknowledged or sealed things in e that its log lacks.
+// A person's word ends a mark, and with it the wait of an epoch that is not forgotten.
+func (m *Machine) mayLackRecords(e *epoch) bool {
+	return e.forgotten || m.marked() && e.Epoch <= m.stamp.MarkedTo
+}
+
+// sealWait tracks the wait of such an epoch for the others' seals.
 type sealWait struct {
 	authored   map[int][]mesh.Slot // by seat, from its first report
 	alsoForgot bitset.BitSet       // by seat
@@ -29,9 +35,9 @@ type sealWait struct {
 	excused    bool                // a person has ended the wait
 }
 
-// noteAuthored keeps which of its own batches a peer holds, if e is forgotten.
-func (e *epoch) noteAuthored(seat int, held exchange.Inventory) {
-	if _, noted := e.authored[seat]; noted || !e.forgotten {
+// noteAuthored keeps which of its own batches a peer holds, if our seal of e will depend on that.
+func (m *Machine) noteAuthored(e *epoch, seat int, held exchange.Inventory) {
+	if _, noted := e.authored[seat]; noted || !m.mayLackRecords(e) {
 		return
 	}
 	var slots []mesh.Slot
@@ -57,8 +63,8 @@ func (e *epoch) holdsAllAuthored() bool {
 }
 
 // missingSeals returns how many more peers must seal e before this auditor may.
-func (e *epoch) missingSeals() int {
-	if !e.seated() || !e.forgotten || e.excused || e.sealed() || e.holdsAllAuthored() {
+func (m *Machine) missingSeals(e *epoch) int {
+	if !e.seated() || !m.mayLackRecords(e) || e.excused || e.sealed() || e.holdsAllAuthored() {
 		return 0
 	}
 	missing := e.Charter.Roster.Quorum()
@@ -72,7 +78,7 @@ func (e *epoch) missingSeals() int {
 
 // awaitSeals reports whether our seal of e must wait for others, and keeps telling them so.
 func (m *Machine) awaitSeals(e *epoch) bool {
-	if e.missingSeals() == 0 {
+	if m.missingSeals(e) == 0 {
 		return false
 	}
 	if m.due(e.sayAt) {
@@ -97,7 +103,7 @@ func (m *Machine) excuse() {
 // lackingSeals returns how many more the auditor waits for, apart from the moment that a healthy close takes.
 func (m *Machine) lackingSeals() int {
 	if e := m.open[0]; e.sayAt != 0 && e.ripe && m.now.Mono > e.ripeAt+maxAdoptWait {
-		return e.missingSeals()
+		return m.missingSeals(e)
 	}
 	return 0
 }

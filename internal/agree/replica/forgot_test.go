@@ -6,7 +6,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
 	"github.com/auditmesh/auditmesh/internal/exchange"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // The receipt is signed by the author, a liar and an auditor that then loses its log. The author is slow from then on.
@@ -121,12 +120,8 @@ func TestACertificateEndsTheWaitForSeals(t *testing.T) {
 	}
 }
 
-// The receipt is signed by the author, a liar and an auditor that is then put back from a backup. See journal/limits/unnoticed-old-disk.md.
-//
-// Known issue (harm): An auditor whose folder was put back from a backup seals without the reports that it has acknowledged since, unless a peer shows it the loss.
-// Together with `f` liars, it can get such a report left out of the verdict.
-// To avoid it: Start a restored auditor only after the epoch in which it stopped has a verdict.
-func TestKnownBugFLiarsAndACopiedFolderCanLoseAnAcknowledgedReport(t *testing.T) {
+// The receipt is signed by the author, a liar and an auditor that is then put back from a backup.
+func TestPromise2HoldsWithFLiarsAndACopiedFolder(t *testing.T) {
 	w := newWorld(t, 4, 2).stamped()
 	restored, author, bystander, liar := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]
 	restored.mute, bystander.mute, liar.mute, liar.faulty = true, true, true, true
@@ -142,8 +137,7 @@ func TestKnownBugFLiarsAndACopiedFolderCanLoseAnAcknowledgedReport(t *testing.T)
 	if w.runUntil(12 * time.Second); len(w.receipts) != 1 {
 		t.Fatalf("there are %d receipts", len(w.receipts))
 	}
-	acknowledged := w.receipts[0].Batch
-	slow, liar.log, w.receipts = true, nil, nil // or the world's own check would end the test
+	slow, liar.log = true, nil
 	w.restart(liar)
 	w.crash(restored)
 	restore(restored)
@@ -152,6 +146,6 @@ func TestKnownBugFLiarsAndACopiedFolderCanLoseAnAcknowledgedReport(t *testing.T)
 	if restored.stamp.MarkedTo == 0 {
 		t.Fatal("the folder was not marked")
 	}
-	lost := bystander.base.Epoch >= 1 && !w.sets[1].Includes(acknowledged.Author, acknowledged.Slot, acknowledged.ID(w.id))
-	knownbug.Expect(t, lost, "verdict 1 lacks a batch that has a receipt")
+	w.tamper = nil
+	w.expectFinal(1, w.now+15*time.Second) // the world checks the receipt
 }

@@ -144,7 +144,7 @@ func (m *Machine) compareProgress(e *epoch, seat int, p *peer) {
 	if progress == nil {
 		return
 	}
-	e.noteAuthored(seat, progress.Held)
+	m.noteAuthored(e, seat, progress.Held)
 	e.pool.HearProgress(m.paced(), seat, &progress.Progress)
 	if m.recovered && e.signed != nil && m.paced() >= e.signedAt+exchange.Patience &&
 		!progress.Shares.Expand(e.Seats(), 1).Test(uint(e.seat)) {

@@ -9,7 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Unless its epoch is forgotten, a seal is safe at any time. These waits only let it cover more batches.
+// Unless the auditor may lack records of its epoch, a seal is safe at any time. These waits only let it cover more batches.
 const (
 	// settleTime follows a start or the return of a quorum, for the other peers to connect.
 	settleTime = time.Second
@@ -101,7 +101,7 @@ func (m *Machine) trySeal(e *epoch) {
 		return
 	}
 	if !e.ripe {
-		e.ripe, e.ripeAt, e.late = true, m.now.Mono, e.forgotten || m.now.Mono > m.mono(cutoff)+settleTime
+		e.ripe, e.ripeAt, e.late = true, m.now.Mono, m.mayLackRecords(e) || m.now.Mono > m.mono(cutoff)+settleTime
 	}
 	lagUntil := e.ripeAt + min(promptSync, m.schedule.EpochLength()/lagsPerEpoch)
 	if e.late && m.now.Mono < lagUntil && m.peersLag(e) && !m.due(lagUntil) {
