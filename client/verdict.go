@@ -60,9 +60,14 @@ func (v *Verdict) Late() bool { return v.Thin || v.Overdue() }
 
 // Overdue reports whether the next verdict should have come: a slot ago, or ten
 // seconds if that is longer. The mesh may lack a quorum, or the client may be
-// cut off from it.
+// cut off from it. If the verdict came before its time, the client's clock is
+// slow, and the servers' clocks decide.
 func (v *Verdict) Overdue() bool {
-	return v.overdue() > max(v.client.genesis.Schedule.SlotLength(), closingTime)
+	age, schedule := v.Age(), v.client.genesis.Schedule
+	if age < -closingTime {
+		age = max(age, v.client.clocks.now().Sub(v.Cutoff))
+	}
+	return age > schedule.EpochLength()+max(schedule.SlotLength(), closingTime)
 }
 
 // NextPossible reports whether a newer verdict may exist: its cutoff has passed, by the client's clock

@@ -17,7 +17,6 @@
 //	unlisted-copies-*  the copies that a running or killed command has made, and not signed
 //	aliases.json    the providers whose names lead to another's IP address
 //	networks.json   a cache: the network of each provider's name
-//	clock           the service's steady clock, until the next reboot
 //	founding-word   until a new mesh has been told to start
 //	last-verdict.json  the latest verdict that the archive has verified
 package archive

@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
 	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // The receipt is signed by the author, a liar and an auditor that then loses its log. The author is slow from then on.
@@ -148,4 +149,51 @@ func TestPromise2HoldsWithFLiarsAndACopiedFolder(t *testing.T) {
 	}
 	w.tamper = nil
 	w.expectFinal(1, w.now+15*time.Second) // the world checks the receipt
+}
+
+// The peer that is down may hold the only copy of a batch that the moved auditor has acknowledged.
+func TestAMarkedAuditorThatMakesUpABareQuorumSealsOnlyWithThePeerOrAPersonsWord(t *testing.T) {
+	for name, release := range map[string]func(*world){
+		"the peer returns": func(w *world) { w.start(w.nodes[3]) },
+		"a person's word":  func(w *world) { w.giveWord(w.nodes[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := stampedAfterOne(t, 4)
+			n := w.nodes[0]
+			w.crashAll()
+			n.custody = Copied
+			w.runUntil(w.cutoff(2) + time.Second)
+			w.startEach(w.nodes[:3]...)
+			w.runUntil(w.now + 12*time.Second)
+			if s := n.m.Status(w.clock(n)); s.Final != 1 || s.Phase != Waiting || !s.Waits || !s.Marked {
+				t.Fatalf("it should wait for a person, and its status is %+v", s)
+			}
+			release(w)
+			w.expectFinal(2, w.now+10*time.Second)
+			w.expectFinal(3, w.cutoff(3)+5*time.Second)
+			if n.m.marked() {
+				t.Error("the mark has not ended")
+			}
+		})
+	}
+}
+
+// It may have sealed the open epochs already, and that seal would not cover a new batch.
+func TestAMarkedAuditorAcknowledgesNothingUntilItsMarkEnds(t *testing.T) {
+	w := stampedAfterOne(t, 4)
+	n := w.nodes[0]
+	w.crash(n)
+	n.custody = Copied
+	acknowledged := map[mesh.Epoch]bool{}
+	w.tamper = func(from, _ *node, p Packet) exchange.Message {
+		if from == n && p.Message.Kind() == exchange.KindAck {
+			acknowledged[p.Epoch] = true
+		}
+		return p.Message
+	}
+	w.start(n)
+	w.expectFinal(4, w.cutoff(4)+5*time.Second)
+	if acknowledged[2] || acknowledged[3] || !acknowledged[4] {
+		t.Errorf("it acknowledged batches of these epochs: %v", acknowledged)
+	}
 }

@@ -248,7 +248,7 @@ func TestLimitAMarkOutlastsARunOfAnEarlierRelease(t *testing.T) {
 }
 
 func TestFoldersThatWereCopiedNeedNoWordWhileEnoughOthersWereNot(t *testing.T) {
-	for name, c := range map[string]struct{ copied, running int }{"power cut": {0, 3}, "one moved, one down": {1, 3}, "two moved": {2, 4}} {
+	for name, c := range map[string]struct{ copied, running int }{"power cut": {0, 3}, "one moved": {1, 4}, "two moved": {2, 4}} {
 		t.Run(name, func(t *testing.T) {
 			w := stampedAfterOne(t, 4)
 			w.crashAll()

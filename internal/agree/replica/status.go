@@ -90,7 +90,7 @@ func (m *Machine) explain(e *epoch, s *Status) (Phase, string) {
 	case m.lackingWitnesses() > 0 && (m.searched || m.needsWord()):
 		return Waiting, m.explainMark()
 	case m.lackingSeals() > 0:
-		return Waiting, fmt.Sprintf("this auditor has lost records, so it seals only after %d more peers have; if they are gone for good, "+
+		return Waiting, fmt.Sprintf("this auditor has lost records or was restored, so it seals only after %d more peers have; if they are gone for good, "+
 			"'auditmesh archive vouch --epoch %d' ends the wait, and gives up the batches that only they hold", m.lackingSeals(), m.final.Epoch)
 	case s.Waits && (m.needsWord() && m.doubts() || e.seated() && !e.sealed() && m.doubtsClock(e)):
 		return Waiting, m.explainWait()

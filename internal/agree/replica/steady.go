@@ -24,10 +24,10 @@ type Steady struct {
 // SteadyAt resumes the clock of an earlier process, by which the time is now t. It returns the zero value if t is
 // zero, or if the wall clock has gone back since: clocks that were ahead together may have been put right.
 func SteadyAt(schedule mesh.Schedule, now Now, t time.Time) Steady {
-	if t.IsZero() || t.Sub(now.Wall) > LargestStep(schedule) {
+	if t.IsZero() || t.Sub(now.Wall) > largestStepOf(schedule) {
 		return Steady{}
 	}
-	return Steady{Now{t, now.Mono}.origin(), LargestStep(schedule)}
+	return Steady{Now{t, now.Mono}.origin(), largestStepOf(schedule)}
 }
 
 // Confirmed returns the time whatever the wall clock says, and whether a quorum has borne any out.
@@ -65,10 +65,10 @@ func (s *Steady) reach(now Now, t time.Time) {
 // Steady returns the clock by which the host should run its slots.
 func (m *Machine) Steady() Steady { return m.steady }
 
-func (m *Machine) largestStep() time.Duration { return LargestStep(m.schedule) }
+func (m *Machine) largestStep() time.Duration { return largestStepOf(m.schedule) }
 
-// LargestStep returns how far a wall clock may step ahead and still be followed.
-func LargestStep(schedule mesh.Schedule) time.Duration {
+// largestStepOf returns how far a wall clock may step ahead and still be followed.
+func largestStepOf(schedule mesh.Schedule) time.Duration {
 	return max(schedule.EpochLength()/stepsPerEpoch, clockTolerance)
 }
 

@@ -39,10 +39,22 @@ type Vouching struct {
 //
 // The error wraps ErrMeshWaits if the mesh still cannot go on. The Vouching is valid all the same.
 func Vouch(ctx context.Context, a *archive.Archive, seen mesh.Epoch) (*Vouching, error) {
+	return VouchUnlessRefused(ctx, a, seen, nil)
+}
+
+// VouchUnlessRefused is Vouch for a caller with a condition of its own. Unless refusal is nil,
+// it is called just before any word is signed, and its error is the reason for signing none.
+func VouchUnlessRefused(ctx context.Context, a *archive.Archive, seen mesh.Epoch, refusal func(context.Context) error) (*Vouching, error) {
 	r, err := newRound(ctx, a, seen, nil)
 	if err != nil {
 		return nil, err
 	}
+	r.refusal = refusal
+	return r.vouch(ctx)
+}
+
+func (r *round) vouch(ctx context.Context) (_ *Vouching, err error) {
+	a := r.archive
 	if r.begun() {
 		err = spendFoundingWord(a)
 	}
@@ -92,7 +104,8 @@ type round struct {
 	vouch.Poll
 	Vouching
 	archive *archive.Archive
-	names   map[string]string // by URL, of all that were asked
+	names   map[string]string           // by URL, of all that were asked
+	refusal func(context.Context) error // the caller's condition, or nil
 }
 
 // newRound asks every roster that may be in office for its status, and for proof of its verdicts.
@@ -204,6 +217,11 @@ func (r *round) give(ctx context.Context, urls []string) error {
 	}
 	if err := r.archive.LoadKey(); err != nil {
 		return err
+	}
+	if r.refusal != nil {
+		if err := r.refusal(ctx); err != nil {
+			return err
+		}
 	}
 	words := map[string]vouch.Word{}
 	for _, url := range urls {

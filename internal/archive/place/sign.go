@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
@@ -185,15 +186,11 @@ func (c *copier) askVerdict() *health.Health {
 		h = c.Verdict()
 	}
 	if a := c.archive; h == nil {
-		h = &health.Health{Epoch: a.Epoch(), Late: VerdictIsDue(a), Unaudited: !VerdictIsDue(a)}
+		due := deliver.VerdictIsDue(a)
+		h = &health.Health{Epoch: a.Epoch(), Late: due, Unaudited: !due}
 	}
 	h = WithOwnKnowledge(c.archive, h)
 	c.health.Store(h)
 	c.judge.Store(nil)
 	return h
-}
-
-// VerdictIsDue reports whether an archive's mesh can have had a verdict by now.
-func VerdictIsDue(a *archive.Archive) bool {
-	return a.Genesis != nil && !a.Now().Before(a.Genesis.Schedule.Cutoff(a.Genesis.Schedule.First))
 }

@@ -1,93 +1,112 @@
 package service
 
 import (
-	"cmp"
-	"path/filepath"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/agree/replica"
-	"github.com/auditmesh/auditmesh/internal/format/uptime"
-	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
+
+// Auditors take the time in the archive's word as proof that a jump of their clocks was right, and
+// the service may share their bad source of time. So it first compares its clock with the providers'.
+// This assumes that the service and most providers are not wrong together.
 
 const (
-	// clockFile holds the steady clock, so that a restart under a wrong clock does not confirm that one.
-	clockFile = "clock"
-	// clockDrift is how far the stored clock may be off. It is well under the smallest step that is doubted.
-	clockDrift = 250 * time.Millisecond
+	// clockSample is how many providers are asked for the time.
+	clockSample = 100
+	// dateTimeout is how long each of them has to answer.
+	dateTimeout = 10 * time.Second
 )
 
-// A reading is one look at the machine's clocks.
-type reading struct {
-	wall time.Time
-	up   uptime.Reading
-}
+// errClockUnconfirmed means that the providers do not bear out the system's clock.
+var errClockUnconfirmed = errors.New("the service cannot confirm this machine's clock")
 
-func readClocks() reading { return reading{time.Now(), uptime.Read()} }
-
-// since returns the time that has passed, whatever the wall clock did. It counts sleep where the system tells it.
-func (r reading) since(earlier reading) time.Duration {
-	if r.up.Boot != "" && r.up.Boot == earlier.up.Boot {
-		return r.up.Up - earlier.up.Up
-	}
-	return r.wall.Sub(earlier.wall) // by the monotonic clock
-}
-
-// A steadyClock gives the time for the archive's word.
-//
-// Auditors take that time as proof that a jump of their clocks was right, and the service may share their
-// bad source. So once a verdict has borne its wall clock out, it leaves out jumps ahead as they do.
-// Until then it follows the wall clock, which may have been wrong at the start.
-type steadyClock struct {
-	schedule mesh.Schedule
-	path     string
-	last     reading
-	mono     time.Duration // from the first reading to the last
-	steady   replica.Steady
-	stored   time.Time  // as of the boot
-	found    mesh.Epoch // the first verdict seen, which may be from before an outage
-}
-
-// loadClock takes over the clock of an earlier process, unless the machine has rebooted since.
-func loadClock(dir string, schedule mesh.Schedule, r reading) *steadyClock {
-	durable.RemoveStale(dir, "."+clockFile+"*", time.Hour)
-	c := &steadyClock{schedule: schedule, path: filepath.Join(dir, clockFile), last: r}
-	c.steady = replica.SteadyAt(schedule, c.now(), uptime.Load(c.path, r.up))
-	return c
-}
-
-func (c *steadyClock) now() replica.Now { return replica.Now{Wall: c.last.wall.Round(0), Mono: c.mono} }
-
-// advance returns the time at r, less any jump ahead. seen is the epoch of the newest verdict.
-func (c *steadyClock) advance(r reading, seen mesh.Epoch) time.Time {
-	c.last, c.mono = r, c.mono+r.since(c.last)
-	now, begun := c.now(), c.schedule.Start(max(seen+1, c.schedule.First))
-	t, set := c.steady.Confirmed(now)
-	c.found = cmp.Or(c.found, seen)
-	// A machine may boot with the time at which it went down, and its last verdict would bear that out.
-	telling := set || seen == 0 || seen > c.found
-	if set && seen > 0 && begun.Sub(t) > replica.LargestStep(c.schedule) { // the verdict proves it slow
-		c.steady, set = replica.Steady{}, false
-	}
-	read := c.steady.Read(now)
-	borneOut := telling && !read.Before(begun) && read.Before(lateAt(c.schedule, seen))
-	if read.Equal(now.Wall) && (borneOut || set && read.After(t)) {
-		c.steady = replica.SteadyAt(c.schedule, now, read)
-	}
-	return read
-}
-
-// save stores the clock if it has moved against the machine's uptime.
-func (c *steadyClock) save() error {
-	t, set := c.steady.Confirmed(c.now())
-	booted := t.Add(-c.last.up.Up)
-	if !set || c.last.up.Boot == "" || booted.Sub(c.stored).Abs() <= clockDrift {
+// confirmClock returns nil if the median date of a random sample of providers is within a slot of now.
+// At least half of the sample must answer, or the few that can be reached would decide.
+func (s *Service) confirmClock(ctx context.Context, providers []catalog.Provider, now func() time.Time) error {
+	sample := sampleProviders(providers)
+	offsets := s.askOffsets(ctx, sample, now)
+	var why string
+	if len(offsets) == 0 || 2*len(offsets) < len(sample) {
+		why = fmt.Sprintf("only %d of %d providers told the time", len(offsets), len(sample))
+	} else if offset := median(offsets); offset > s.schedule.SlotLength() {
+		why = fmt.Sprintf("it is %v behind the median of %d providers", offset.Round(time.Second), len(offsets))
+	} else if offset < -s.schedule.SlotLength() {
+		why = fmt.Sprintf("it is %v ahead of the median of %d providers", -offset.Round(time.Second), len(offsets))
+	} else {
 		return nil
 	}
-	err := uptime.Save(c.path, c.last.up, t)
-	if err == nil {
-		c.stored = booted
+	return fmt.Errorf("%w: %s; put the clock right, or if you know that it is right, run 'auditmesh archive submit'", errClockUnconfirmed, why)
+}
+
+func sampleProviders(all []catalog.Provider) []catalog.Provider {
+	listed := slices.DeleteFunc(slices.Clone(all), func(p catalog.Provider) bool { return p.Retired })
+	rand.Shuffle(len(listed), func(i, j int) { listed[i], listed[j] = listed[j], listed[i] })
+	return listed[:min(len(listed), clockSample)]
+}
+
+// median returns the middle offset. Of two middle ones it returns the larger in size, so a tie confirms nothing.
+func median(offsets []time.Duration) time.Duration {
+	sorted := slices.Sorted(slices.Values(offsets))
+	low, high := sorted[(len(sorted)-1)/2], sorted[len(sorted)/2]
+	if low.Abs() > high.Abs() {
+		return low
 	}
-	return err
+	return high
+}
+
+// askOffsets returns how far each provider that tells the time is ahead of now.
+func (s *Service) askOffsets(ctx context.Context, providers []catalog.Provider, now func() time.Time) (offsets []time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, dateTimeout)
+	defer cancel()
+	client := s.How.Fetcher.HTTPClient()
+	defer client.CloseIdleConnections()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, p := range providers {
+		calls.Go(func() {
+			sent := now()
+			if date, err := askDate(ctx, client, p.URL); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				offsets = append(offsets, leastOffset(date, sent, now()))
+			}
+		})
+	}
+	calls.Wait()
+	return offsets
+}
+
+// askDate returns the time by a provider's clock. Any answer has it, including a stock server's "not found".
+func askDate(ctx context.Context, client *http.Client, url string) (time.Time, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+content.HealthPath, nil)
+	if err != nil {
+		return time.Time{}, err
+	}
+	answer, err := client.Do(request)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer answer.Body.Close()
+	date, err := http.ParseTime(answer.Header.Get("Date"))
+	cached, _ := strconv.ParseUint(answer.Header.Get("Age"), 10, 32) // without one it is fresh
+	return date.Add(time.Duration(cached) * time.Second), err
+}
+
+// leastOffset returns the smallest offset of a clock that can have written date between our times sent and
+// received. A date is cut to whole seconds. One from centuries away gives the largest duration.
+func leastOffset(date, sent, received time.Time) time.Duration {
+	if date.After(received) {
+		return date.Sub(received)
+	}
+	return -max(sent.Sub(date.Add(time.Second)), 0)
 }

@@ -2,33 +2,53 @@ package service
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
-	"github.com/auditmesh/auditmesh/internal/format/uptime"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
-// A clockRig is a service whose clocks the test sets, and four auditors that always wait for the word.
+// A clockRig is a service and providers whose clocks the test sets, and four auditors that always wait for the word.
+// Its times are in epochs since the mesh began.
 type clockRig struct {
 	*Service
-	t     *testing.T
-	dir   string
-	boot  string
-	dated atomic.Int64 // the time in the last word
+	t      *testing.T
+	dir    string
+	actual atomic.Pointer[time.Time]
+	dated  atomic.Int64 // the time in the last word
 }
 
-func newClockRig(t *testing.T) *clockRig {
-	r := &clockRig{t: t, dir: t.TempDir(), boot: "first"}
+// A providerClock writes the header of a provider's answer, given the true time.
+type providerClock func(h http.Header, actual time.Time)
+
+func offBy(d time.Duration) providerClock {
+	return func(h http.Header, actual time.Time) { h.Set("Date", actual.Add(d).UTC().Format(http.TimeFormat)) }
+}
+
+func undated(h http.Header, _ time.Time) { h["Date"] = nil }
+
+func cachedForADay(h http.Header, actual time.Time) {
+	offBy(-24*time.Hour)(h, actual)
+	h.Set("Age", "86400")
+}
+
+func newClockRig(t *testing.T, providers ...providerClock) *clockRig {
+	r := &clockRig{t: t, dir: t.TempDir()}
 	var a *archive.Archive
 	records := archivetest.AuditorRecords(4)
 	for i := range records {
@@ -48,35 +68,48 @@ func newClockRig(t *testing.T) *clockRig {
 		t.Cleanup(server.Close)
 		records[i].URL = server.URL
 	}
+	for i, clock := range providers {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			clock(w.Header(), *r.actual.Load())
+			w.WriteHeader(http.StatusNotFound)
+		}))
+		t.Cleanup(server.Close)
+		name := fmt.Sprint("p", i)
+		records = append(records, archive.Record{Role: archive.RoleProvider, Name: name, URL: server.URL, Keys: meshtest.Key(name).Public()})
+	}
 	a = must(archive.Init(r.dir, "", records...))
 	archivetest.FoundMesh(t, a)
 	must(0, a.Close())
-	open := func() (*archive.Archive, error) { return archive.Open(r.dir, "") }
-	r.Service = must(New(t.Context(), Config{Open: open, Log: slog.New(slog.DiscardHandler)}))
+	r.restart()
 	return r
 }
 
-// reading takes times in epochs since the mesh began.
-func (r *clockRig) reading(actual, wall float64) reading {
-	length := float64(r.schedule.EpochLength())
-	return reading{r.schedule.Start(1).Add(time.Duration(wall * length)), uptime.Reading{Boot: r.boot, Up: time.Duration(actual * length)}}
+func (r *clockRig) restart() {
+	r.Service = must(New(r.t.Context(), Config{
+		Open: func() (*archive.Archive, error) { return archive.Open(r.dir, "") },
+		How:  transfer.Copying{Fetcher: fetch.New(fetch.Config{Allow: fetch.Loopback})}, Log: slog.New(slog.DiscardHandler),
+	}))
 }
 
-func (r *clockRig) start(actual, wall float64) {
-	r.clock = loadClock(r.dir, r.schedule, r.reading(actual, wall))
+func (r *clockRig) at(epochs float64) time.Time {
+	return r.schedule.Start(1).Add(time.Duration(epochs * float64(r.schedule.EpochLength())))
 }
 
 // word returns the epoch by which the service dates a word at this moment, or 0 if it gives none.
-func (r *clockRig) word(actual, wall float64) mesh.Epoch {
+func (r *clockRig) word(actual, wall float64) (mesh.Epoch, error) {
 	r.dated.Store(0)
-	if err := r.vouchIfLate(r.t.Context(), func() reading { return r.reading(actual, wall) }); err != nil {
-		r.t.Fatal(err)
-	}
+	r.actual.Store(new(r.at(actual)))
+	err := r.vouchIfLate(r.t.Context(), r.at(wall))
 	if r.dated.Load() == 0 {
-		return 0
+		return 0, err
 	}
 	e, _, _ := r.schedule.At(time.UnixMilli(r.dated.Load()))
-	return e
+	return e, err
+}
+
+// asksForAPerson reports whether the service would log err, and whether that says what to do.
+func asksForAPerson(err error) bool {
+	return errors.Is(err, deliver.ErrMeshWaits) && errors.Is(err, errClockUnconfirmed) && strings.Contains(err.Error(), "auditmesh archive submit")
 }
 
 func TestTheServiceConfirmsNoJumpOfItsOwnClock(t *testing.T) {
@@ -87,103 +120,93 @@ func TestTheServiceConfirmsNoJumpOfItsOwnClock(t *testing.T) {
 		want         mesh.Epoch
 	}
 	for name, steps := range map[string][]step{
-		"a jump":                   {{0.2, 0.2, true, 0}, {0.4, 30.4, false, 0}, {2.1, 32.1, false, 3}, {3.1, 3.1, false, 4}},
-		"a restart under a jump":   {{0.2, 0.2, true, 0}, {0.4, 30.4, true, 0}, {2.1, 32.1, true, 3}},
-		"a jump during an outage":  {{0.2, 0.2, true, 0}, {9.1, 9.1, false, 10}, {9.2, 39.2, false, 10}},
-		"a jump back, then ahead":  {{0.2, 0.2, true, 0}, {0.3, -30, false, 0}, {0.4, 30.4, false, 0}, {5.1, 5.1, false, 6}},
-		"a long sleep":             {{0.2, 0.2, true, 0}, {30.1, 30.1, false, 31}},
-		"slow at first, put right": {{30.1, -900, true, 0}, {30.2, 30.2, false, 31}},
-		"slow, right, then a jump": {{0.1, -1, true, 0}, {0.2, 0.2, false, 0}, {0.3, 30.3, false, 0}},
+		"a jump":                       {{0.2, 0.2, true, 0}, {0.4, 30.4, false, 0}, {2.1, 32.1, false, 0}, {3.1, 3.1, false, 4}},
+		"a restart under a jump":       {{0.2, 0.2, true, 0}, {0.4, 30.4, true, 0}, {2.1, 32.1, true, 0}},
+		"a first start under a jump":   {{0.4, 30.4, true, 0}},
+		"a jump during an outage":      {{0.2, 0.2, true, 0}, {9.1, 9.1, false, 10}, {9.2, 39.2, false, 0}},
+		"a jump back, then ahead":      {{0.2, 0.2, true, 0}, {0.3, -30, false, 0}, {0.4, 30.4, false, 0}, {5.1, 5.1, false, 6}},
+		"a long sleep":                 {{0.2, 0.2, true, 0}, {30.1, 30.1, false, 31}},
+		"slow at first, put right":     {{30.1, -900, true, 0}, {30.2, 30.2, false, 31}},
+		"slow, right, then a jump":     {{0.1, -1, true, 0}, {0.2, 0.2, false, 0}, {0.3, 30.3, false, 0}},
+		"a right step while stopped":   {{0.2, 0.2, true, 0}, {50.1, 50.1, true, 51}},
+		"slow in an outage, put right": {{2.25, 2.25, true, 3}, {6.25, 2.25, false, 0}, {7.25, 7.25, false, 8}},
+		"under and over a slot ahead":  {{9.1, 9.15, true, 10}, {9.1, 9.25, false, 0}},
+		"under and over a slot behind": {{9.5, 9.45, true, 10}, {9.5, 9.35, false, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := newClockRig(t)
+			r := newClockRig(t, offBy(0), offBy(0), offBy(0))
 			for _, s := range steps {
 				if s.restart {
-					r.start(s.actual, s.wall)
+					r.restart()
 				}
-				if got := r.word(s.actual, s.wall); got != s.want {
-					t.Errorf("at %v, with the clock at %v, the word is dated in epoch %d, want %d", s.actual, s.wall, got, s.want)
+				got, err := r.word(s.actual, s.wall)
+				if refuses := s.want == 0 && s.wall > 2; got != s.want || refuses != asksForAPerson(err) || !refuses && err != nil {
+					t.Errorf("at %v, with the clock at %v, the word is dated in epoch %d, want %d; the error is %v", s.actual, s.wall, got, s.want, err)
 				}
 			}
 		})
 	}
 }
 
-func TestAVerdictConfirmsAJumpThatWasRight(t *testing.T) {
+func TestOnlyMostOfASampleOfProvidersConfirmsTheServicesClock(t *testing.T) {
 	t.Parallel()
-	r := newClockRig(t)
-	r.start(0.2, 0.2)
-	for _, s := range []struct {
-		actual, wall float64
-		seen         mesh.Epoch
-		want         float64
-	}{{0.25, 0.25, 0, 0.25}, {0.5, 30.5, 0, 0.5}, {1.25, 31.25, 31, 31.25}, {1.5, 60, 31, 31.5}} {
-		if got, want := r.clock.advance(r.reading(s.actual, s.wall), s.seen), r.reading(0, s.want).wall; !got.Equal(want) {
-			t.Errorf("at %+v it is %v, want %v", s, got, want)
-		}
+	const century = 100 * 365 * 24 * time.Hour
+	right, fast, slow := offBy(0), offBy(century), offBy(-century/2)
+	for name, c := range map[string]struct {
+		providers []providerClock
+		confirms  bool
+	}{
+		"no provider":           {nil, false},
+		"a minority is wrong":   {[]providerClock{fast, right, fast, right, right}, true},
+		"most are ahead":        {[]providerClock{fast, right, fast}, false},
+		"most are behind":       {[]providerClock{slow, right, slow}, false},
+		"half are ahead":        {[]providerClock{fast, right, fast, right}, false},
+		"half are behind":       {[]providerClock{slow, right, slow, right}, false},
+		"half tell the time":    {[]providerClock{undated, right, undated, right}, true},
+		"too few tell the time": {[]providerClock{undated, right, undated}, false},
+		"behind a cache":        {[]providerClock{cachedForADay}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dated, err := newClockRig(t, c.providers...).word(9.5, 9.5)
+			if c.confirms != (dated == 10) || c.confirms == asksForAPerson(err) {
+				t.Errorf("the word is dated in epoch %d, and the error is %v", dated, err)
+			}
+		})
 	}
 }
 
-// See journal/bugs/archive/service-confirmed-its-own-jump.md.
-//
-// Known issue (harm): If the clocks of the auditors and of the service jump ahead together, and the service's machine reboots
-// under the jump, or the service first starts then or restarts off Linux, it confirms the jump. So it does until the first new verdict after such a start. Those epochs become final early.
-// To avoid it: Give the archive's machine another source of time than the auditors, and check its clock before you start the service.
-func TestKnownBugAServiceThatBootsUnderASharedJumpConfirmsIt(t *testing.T) {
+func TestTheSampleIsRandomAndHasNoRetiredProvider(t *testing.T) {
 	t.Parallel()
-	r := newClockRig(t)
-	r.start(0.2, 0.2)
-	r.word(0.2, 0.2)
-	r.boot = "second"
-	r.start(0.4, 30.4)
-	knownbug.Expect(t, r.word(0.4, 30.4) > 1, "the word is dated in an epoch that has yet to come")
-}
-
-// A machine with no battery boots with the time at which it went down, when its last verdict was on time.
-func TestAVerdictFromBeforeTheStartConfirmsNoClock(t *testing.T) {
-	t.Parallel()
-	r := newClockRig(t)
-	r.start(0, 2.1)
-	for _, s := range []struct {
-		actual, wall float64
-		seen         mesh.Epoch
-		want         float64
-	}{{0, 2.25, 2, 2.25}, {0.25, 9.25, 2, 9.25}, {1.25, 10.25, 10, 10.25}, {1.5, 40, 10, 10.5}} {
-		if got, want := r.clock.advance(r.reading(s.actual, s.wall), s.seen), r.reading(0, s.want).wall; !got.Equal(want) {
-			t.Errorf("at %+v it is %v, want %v", s, got, want)
+	all := make([]catalog.Provider, 4*clockSample)
+	for i := range all {
+		all[i] = catalog.Provider{ID: mesh.ProviderID(i), Retired: i%2 == 0}
+	}
+	drawn := map[mesh.ProviderID]bool{}
+	for range 50 {
+		sample := sampleProviders(all)
+		for _, p := range sample {
+			if p.Retired || len(sample) != clockSample {
+				t.Fatalf("a sample of %d has %+v", len(sample), p)
+			}
+			drawn[p.ID] = true
 		}
+	}
+	if len(drawn) != len(all)/2 {
+		t.Errorf("%d providers were ever drawn", len(drawn))
 	}
 }
 
-// See journal/bugs/archive/service-confirmed-its-own-jump.md.
-//
-// Known issue (delay): If all clocks are rightly stepped ahead while the service is stopped, and it next starts during a long outage with no reboot
-// in between, it dates the archive's word by the old time. Auditors refuse that word, and the log says so.
-// To avoid it: Run `archive submit`.
-func TestKnownBugAServiceThatMissedARightStepKeepsTheOldTime(t *testing.T) {
+func TestAServiceWhoseClockWasResetStillNoticesThatVerdictsHaveStopped(t *testing.T) {
 	t.Parallel()
-	r := newClockRig(t)
-	r.start(0.2, 0.2)
-	r.word(0.2, 0.2)
-	r.start(20.1, 50.1)
-	dated := r.word(20.1, 50.1)
-	knownbug.Expect(t, dated != 51, "in epoch 51, the word is dated in epoch %d", dated)
-}
-
-// See journal/bugs/archive/service-confirmed-its-own-jump.md.
-//
-// Known issue (delay): If the service's clock runs slow during a long outage of the auditors and is then put right, the service can keep
-// the slow time, also after a restart. Auditors refuse its word, so verdicts stay stopped, and the log says so.
-// To avoid it: Run `archive submit`.
-func TestKnownBugAServiceKeepsATimeThatWasSlowDuringAnOutage(t *testing.T) {
-	t.Parallel()
-	r := newClockRig(t)
-	r.start(0.25, 0.25)
-	r.clock.advance(r.reading(0.25, 0.25), 0)
-	r.clock.advance(r.reading(2.25, 2.25), 2)
-	r.clock.advance(r.reading(6.25, 2.25), 2)
-	right := r.reading(7.25, 7.25)
-	behind := right.wall.Sub(r.clock.advance(right, 2))
-	knownbug.Expect(t, behind > 0, "it is %v behind", behind)
+	r := newClockRig(t, offBy(0))
+	r.metrics.since.Store(new(time.Now().Add(-4 * r.schedule.EpochLength())))
+	if dated, err := r.word(9.5, -900); dated != 0 || !asksForAPerson(err) {
+		t.Errorf("the word is dated in epoch %d, and the error is %v", dated, err)
+	}
+	r.metrics.epoch.Store(5)
+	if behind := r.metrics.epochsBehind(r.schedule, r.at(-900)); behind != 4 {
+		t.Errorf("it is %v epochs behind, want 4", behind)
+	}
 }

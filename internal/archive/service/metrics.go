@@ -18,7 +18,8 @@ import (
 type metrics struct {
 	handler http.Handler
 	epoch   atomic.Uint64
-	trouble sync.Map // a set of the loops whose last work failed
+	since   atomic.Pointer[time.Time] // when epoch was last changed
+	trouble sync.Map                  // a set of the loops whose last work failed
 
 	items, failing                            *prometheus.GaugeVec
 	toRepair, unplaced, lost, toMove, standby prometheus.Gauge
@@ -55,10 +56,10 @@ func newMetrics(schedule mesh.Schedule) *metrics {
 		requestsFailing: add.NewGauge(gauge("requests_failing", "1 if the service could not fetch or answer the requests of providers at its last try.")),
 	}
 	m.epoch.Store(uint64(schedule.First - 1))
+	m.since.Store(new(time.Now()))
 	add.NewGaugeFunc(gauge("verdict_epoch", "The epoch of the verdict that the other figures are from."), func() float64 { return float64(m.epoch.Load()) })
 	add.NewGaugeFunc(gauge("epochs_behind", "Epochs that have begun since the one after that verdict's. Up to 1 is normal."), func() float64 {
-		now, _, _ := schedule.At(time.Now())
-		return max(float64(now)-float64(m.epoch.Load())-1, 0)
+		return m.epochsBehind(schedule, time.Now())
 	})
 	add.NewGaugeFunc(gauge("repair_incomplete", "1 if the last repair failed, left items short, or was not delivered."), func() (incomplete float64) {
 		m.trouble.Range(func(_, _ any) bool { incomplete = 1; return false })
@@ -90,7 +91,23 @@ func (m *metrics) setCensus(c *health.Census) {
 	m.toRepair.Set(float64(c.ToRepair))
 	m.unplaced.Set(float64(c.Unplaced))
 	m.lost.Set(float64(c.Lost))
-	m.epoch.Store(uint64(c.Judge.Health.Epoch))
+	if epoch := uint64(c.Judge.Health.Epoch); epoch != m.epoch.Load() {
+		m.since.Store(new(time.Now()))
+		m.epoch.Store(epoch)
+	}
+}
+
+// waited returns for how long there has been no new verdict, by the monotonic clock.
+func (m *metrics) waited() time.Duration { return time.Since(*m.since.Load()) }
+
+// epochsBehind goes by the system's time, or by the wait since the last verdict if that shows the time to be slow.
+func (m *metrics) epochsBehind(schedule mesh.Schedule, wall time.Time) float64 {
+	seen := mesh.Epoch(m.epoch.Load())
+	if least := schedule.Cutoff(seen).Add(m.waited()); seen >= schedule.First && wall.Before(least) {
+		wall = least
+	}
+	now, _, _ := schedule.At(wall)
+	return max(float64(now)-float64(seen)-1, 0)
 }
 
 func (m *metrics) setFailing(failing map[string]uint32) {

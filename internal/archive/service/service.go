@@ -4,7 +4,7 @@
 // a census of the copies (watch.go). One lane copies the items that are down to their last copy, as
 // soon as the census has any. The other does all the rest, after each verdict (lanes.go).
 // They share one set of the tasks that are under way, and neither waits for a transfer.
-// The fourth answers the requests of providers (requests.go), and the fifth gives the archive's word after a long outage (vouch.go).
+// The fourth answers the requests of providers (requests.go), and the fifth gives the archive's word after a long outage (vouch.go, clock.go).
 //
 // The service keeps no state that matters. What the archive wants is in the signed catalog, and
 // package place decides every change anew when it signs. So a service may be killed at any moment,
@@ -29,7 +29,8 @@ import (
 
 // Verdicts says what the newest verdict and bulletin show about an archive's copies. It must be safe for concurrent use.
 type Verdicts interface {
-	// Latest fails with deliver.ErrStale if the verdict has adopted a change that a lacks.
+	// Latest returns nil if the mesh has had no verdict, and none is due.
+	// It fails with deliver.ErrStale if the verdict has adopted a change that a lacks.
 	Latest(a *archive.Archive) (*health.Health, error)
 	// LatestOrLate is as transfer.Copying.Verdict asks.
 	LatestOrLate(a *archive.Archive) *health.Health
@@ -59,7 +60,6 @@ type Config struct {
 type Service struct {
 	Config
 	schedule mesh.Schedule
-	clock    *steadyClock // only for keepVouching
 	metrics  *metrics
 	standby  standby
 	tasks    place.Tasks
@@ -85,7 +85,6 @@ func New(ctx context.Context, config Config) (*Service, error) {
 	if s.How.DryRun {
 		return s, nil
 	}
-	s.clock = loadClock(a.Dir, s.schedule, readClocks())
 	for tries := 0; ; tries++ {
 		if _, err = place.AdoptPolicy(a, s.Asked, false); !errors.Is(err, deliver.ErrStale) || tries == maxCatchUps {
 			return s, err

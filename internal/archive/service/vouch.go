@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
@@ -21,7 +20,7 @@ func (s *Service) keepVouching(ctx context.Context) {
 			noted = seen
 		}
 		// The other loops report an unreadable folder, and auditors that are down.
-		if err := s.vouchIfLate(ctx, readClocks); errors.Is(err, deliver.ErrMeshWaits) || errors.Is(err, deliver.ErrStale) {
+		if err := s.vouchIfLate(ctx, time.Now()); errors.Is(err, deliver.ErrMeshWaits) || errors.Is(err, deliver.ErrStale) {
 			s.Log.Error("verdicts have stopped", "error", err)
 		}
 	}
@@ -32,23 +31,15 @@ func lateAt(schedule mesh.Schedule, seen mesh.Epoch) time.Time {
 	return schedule.Cutoff(max(seen+1, schedule.First)).Add(schedule.EpochLength() / 2)
 }
 
-// vouchIfLate calls vouch if the next verdict is late. Both go by the steady clock.
-func (s *Service) vouchIfLate(ctx context.Context, read func() reading) error {
-	seen := mesh.Epoch(s.Epoch())
-	r, began := read(), time.Now()
-	now := s.clock.advance(r, seen)
-	if err := s.clock.save(); err != nil {
-		s.Log.Warn("cannot store the time, so a restart may go by the system's clock", "error", err)
-	}
-	if now.Before(lateAt(s.schedule, seen)) {
+// vouchIfLate calls vouch if the next verdict is late. wall is the system's time. That may be
+// slow, so the verdict is also late once the service has waited long enough by the monotonic clock.
+func (s *Service) vouchIfLate(ctx context.Context, wall time.Time) error {
+	read := time.Now()
+	if wall.Before(lateAt(s.schedule, mesh.Epoch(s.Epoch()))) && s.metrics.waited() < s.schedule.EpochLength()*3/2 {
 		return nil
 	}
-	err := s.vouch(ctx, func() time.Time { return now.Add(time.Since(began)) })
-	if jump := r.wall.Sub(now); jump > 0 && errors.Is(err, deliver.ErrMeshWaits) {
-		return fmt.Errorf("%w; this machine's clock has jumped ahead by %v, and if the new time is right, run 'auditmesh archive submit'",
-			err, jump.Round(time.Second))
-	}
-	return err
+	// One reading serves both the check and the word, so no jump can come between them.
+	return s.vouch(ctx, func() time.Time { return wall.Add(time.Since(read)) })
 }
 
 // noteVerdict keeps any later command from giving the word for an earlier epoch.
@@ -63,7 +54,7 @@ func (s *Service) noteVerdict(e mesh.Epoch) error {
 	return errors.Join(err, a.Close())
 }
 
-// vouch gives the word, dated by now, if the mesh waits for it and that is safe.
+// vouch gives the word, dated by now, if the mesh waits for it, that is safe, and the providers confirm the time.
 // A folder that is out of date catches up instead, and the next call gives the word.
 func (s *Service) vouch(ctx context.Context, now func() time.Time) error {
 	a, err := s.Open()
@@ -73,7 +64,9 @@ func (s *Service) vouch(ctx context.Context, now func() time.Time) error {
 	a.Now = now
 	var word *deliver.Vouching
 	if err = s.submit(ctx, a); err == nil {
-		word, err = deliver.Vouch(ctx, a, mesh.Epoch(s.Epoch()))
+		word, err = deliver.VouchUnlessRefused(ctx, a, mesh.Epoch(s.Epoch()), func(ctx context.Context) error {
+			return s.confirmClock(ctx, a.Version.Providers(), now)
+		})
 	}
 	if word != nil && word.Given > 0 {
 		s.Log.Info("gave the archive's word", "epoch", word.Epoch, "auditors", word.Given)

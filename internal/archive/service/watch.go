@@ -46,7 +46,7 @@ func (s *Service) watch(ctx context.Context, lanes []*lane) {
 
 func (w *watcher) look(ctx context.Context) error {
 	a, err := w.Open()
-	if err != nil || !place.VerdictIsDue(a) {
+	if err != nil {
 		return err
 	}
 	h, err := w.Verdicts.Latest(a)
@@ -55,10 +55,10 @@ func (w *watcher) look(ctx context.Context) error {
 			h, err = w.Verdicts.Latest(a)
 		}
 	}
-	if err == nil {
-		err = a.HoldNewest()
+	if err != nil || h == nil {
+		return err
 	}
-	if err != nil {
+	if err := a.HoldNewest(); err != nil {
 		return err
 	}
 	changed := a.Version.Ref() != w.catalog || h.Epoch != w.epoch

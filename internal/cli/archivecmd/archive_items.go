@@ -164,12 +164,10 @@ unless two have long been audited and their daemons can verify them.
 				return outcome{}, place.ForceRelease(a, args[0], ids)
 			}
 			watch := watchVerdicts(cmd, &reach, a)
-			if place.VerdictIsDue(a) {
-				if _, err = watch.latest(); errors.Is(err, deliver.ErrStale) {
-					return outcome{}, err
-				} else if err != nil {
-					return outcome{}, fmt.Errorf("cannot tell whether the other copies are good: %w; --force releases without that", err)
-				}
+			if _, err = watch.latestIfAny(); errors.Is(err, deliver.ErrStale) {
+				return outcome{}, err
+			} else if err != nil {
+				return outcome{}, fmt.Errorf("cannot tell whether the other copies are good: %w; --force releases without that", err)
 			}
 			fetcher, err := reach.Fetcher(a)
 			if err != nil {

@@ -3,6 +3,7 @@ package archivecmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/service"
@@ -71,14 +73,24 @@ func (w *verdictWatch) latest() (_ *health.Health, err error) {
 	return w.by(v)
 }
 
-// latestOrLate is latest for work that must go on while the mesh is down. It returns nil if no
-// verdict is due yet. If one is due and none can be had, it returns what it knew before, as late.
-func (w *verdictWatch) latestOrLate() *health.Health {
-	if !place.VerdictIsDue(w.archive) {
-		return nil
+// latestIfAny is latest, but returns nil if the mesh has had no verdict, and none is due.
+// It asks the mesh whatever this machine's clock says, since that may have been reset.
+func (w *verdictWatch) latestIfAny() (*health.Health, error) {
+	if w.archive.Genesis == nil {
+		return nil, nil
 	}
-	if time.Since(w.failed) >= min(verdictRetry, w.archive.Genesis.Schedule.EpochLength()) {
-		h, err := w.latest()
+	h, err := w.latest()
+	if errors.Is(err, client.ErrNoVerdict) && !deliver.VerdictIsDue(w.archive) {
+		return nil, nil
+	}
+	return h, err
+}
+
+// latestOrLate is latestIfAny for work that must go on while the mesh is down.
+// If a verdict is due and none can be had, it returns what it knew before, as late.
+func (w *verdictWatch) latestOrLate() *health.Health {
+	if w.failed.IsZero() || time.Since(w.failed) >= min(verdictRetry, w.archive.Genesis.Schedule.EpochLength()) {
+		h, err := w.latestIfAny()
 		if err == nil {
 			return h
 		}
@@ -226,10 +238,7 @@ func (w *verdictWatch) longDisputed(h *health.Health) (disputed []mesh.ProviderI
 
 // healthIfAny returns what the latest verdict says of copies, or nil if none can be had.
 func healthIfAny(cmd *cobra.Command, f *connect.ArchiveFlags, a *archive.Archive) *health.Health {
-	if !place.VerdictIsDue(a) {
-		return nil
-	}
-	h, err := watchVerdicts(cmd, f, a).latest()
+	h, err := watchVerdicts(cmd, f, a).latestIfAny()
 	warnOfNoHealth(cmd, err)
 	return h
 }

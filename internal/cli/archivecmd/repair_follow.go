@@ -147,7 +147,7 @@ func (s *sharedWatch) Latest(a *archive.Archive) (*health.Health, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.watch.archive = a
-	return s.watch.latest()
+	return s.watch.latestIfAny()
 }
 
 func (s *sharedWatch) LatestOrLate(a *archive.Archive) *health.Health {

@@ -30,3 +30,5 @@ By its wall clock the service only retires a provider that holds nothing and doe
 To the service this looks like a start after a real outage. A word that said whether a person gave it would let running auditors refuse, but that changes a signed format, and was not tried.
 
 **Tests.** `TestTheServiceConfirmsNoJumpOfItsOwnClock`, `TestAVerdictConfirmsAJumpThatWasRight` and `TestKnownBugAServiceThatBootsUnderASharedJumpConfirmsIt`.
+
+**Replaced.** The service now [keeps no clock](../../decisions/restarts-and-clocks.md). Of the tests above only the first remains, and it has the cases of the others.
