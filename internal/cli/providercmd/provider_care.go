@@ -32,7 +32,7 @@ type careFlags struct {
 
 func (f *careFlags) add(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.prune, "prune", false, "delete released copies from a folder that serves no other mesh (default: only from a private folder made by join)")
-	option.AddKeepFlag(cmd, &f.keep, prune.DefaultKeep, "keep released copies for this time; the environment and --config can only lengthen it")
+	option.AddKeepFlag(cmd, &f.keep, prune.DefaultKeep, "keep released copies for this time, which only a test mesh may shorten; the environment and --config can only lengthen it")
 	cobra.CheckErr(cmd.Flags().SetAnnotation("keep", option.LeastSetting, nil))
 	cmd.Flags().StringVar(&f.page, "page", "", "loopback `address` for this provider's own web page, or "+noPage+" (default: "+page.DefaultAddress+" for a provider that joins by invitation)")
 	cmd.Flags().StringVar(&f.webhook, "webhook", "", "`URL` to POST to when this provider is suspended or failed, and when that ends")

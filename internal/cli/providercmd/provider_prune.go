@@ -45,7 +45,8 @@ func newProviderPruneCommand() *cobra.Command {
 the archive has released, and uploads that it never listed. Unless the item has
 been dropped, each is first taken out of service and downloaded whole from a
 passing holder, so the last copy is never deleted. A copy stays while a change
-that concerns it is on its way, so a quorum of the auditors must answer.
+that concerns it is on its way, so a quorum of the auditors must answer. It also
+stays for a week after its release, in which the archive can undo a thief's changes.
 
 A daemon that has joined, or has --prune, does this by itself a week after each
 release. It can keep running.
@@ -60,7 +61,7 @@ It works on a folder, and not on a bucket.`,
 	f.mesh.AddCatalogFlag(cmd)
 	cmd.Flags().StringVar(&f.dir, "dir", "", "`folder` that holds the store")
 	cmd.Flags().StringVar(&f.key, "key", "provider.key", "the provider's secret key `file`, to guard against a wrong NAME")
-	option.AddKeepFlag(cmd, &f.keep, prune.DefaultKeep, "keep copies written within this time; the environment and --config can only lengthen it")
+	option.AddKeepFlag(cmd, &f.keep, prune.DefaultKeep, "keep copies released or written within this time, which only a test mesh may shorten; the environment and --config can only lengthen it")
 	cobra.CheckErr(cmd.Flags().SetAnnotation("keep", option.LeastSetting, nil))
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "list the items, and delete nothing")
 	cmd.Flags().StringVar(&f.bucket, "bucket", "", "")
@@ -99,7 +100,11 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
+	f.keep = prune.KeepIn(c.Genesis(), f.keep)
 	copies, err := oldCopies(store, time.Now().Add(-f.keep))
+	if err == nil {
+		copies, err = prune.UnplacedFor(cmd.Context(), c, v, row.ID, copies, f.keep)
+	}
 	if err != nil {
 		return err
 	}
@@ -115,7 +120,7 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	}
 	return display.Show(cmd, run.Done, func(w io.Writer) {
 		if printPruned(w, run.Done, f.dryRun); f.keep > 0 {
-			fmt.Fprintf(w, "Any written in the last %v stay (--keep).\n", model.Duration(f.keep))
+			fmt.Fprintf(w, "Any released or written in the last %v stay (--keep).\n", model.Duration(f.keep))
 		}
 	})
 }

@@ -224,8 +224,9 @@ func newProviderLeaveCommand() *cobra.Command {
 		Use:   "leave",
 		Short: "Hand all copies to other providers, and leave the mesh",
 		Long: `Keep the daemon running until the archive has moved your copies and retired you,
-which takes a day or more. 'auditmesh provider status' and the daemon's log then
-say that you may switch off. You are paid for the copies that you still hold.`,
+which takes a day or more. You are paid for the copies that you still hold. Keep
+the store for another week, in which the archive can undo a thief's changes.
+'auditmesh provider status' and the daemon's log then say that you may delete it.`,
 		Example: "  auditmesh provider leave --dir /srv/items",
 		Args:    cobra.NoArgs,
 	}

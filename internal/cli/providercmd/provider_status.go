@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
+	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
 )
 
 const maySwitchOff = "This provider is retired, and no copy depends on it. You may switch it off, and delete its store."
@@ -100,6 +101,10 @@ func hasLeftForGood(ctx context.Context, c *client.Client, v *client.Verdict, ro
 	if done := err == nil && !record.Vanished && !record.Leaving; !done {
 		return false, nil
 	}
+	// A stolen key may have retired it, and the archive then has a week to take that back.
+	if final, err := prune.PastUndoing(ctx, c, v, row.ID); !final {
+		return false, err
+	}
 	// The folder need not know of a return, and copies can come before any verdict shows it.
 	users, _ := folderstore.UsersOf(dir) // farewell reports a folder that cannot be read
 	returned, err := v.ListedSince(ctx, append(users.Keys(), row.Key)...)
@@ -164,7 +169,7 @@ func (s *memberStatus) print(w io.Writer) {
 	if s.Farewell != "" {
 		fmt.Fprintf(w, "\n%s\n", display.Printable(s.Farewell))
 	} else if join := s.Last(member.Join); s.Leaving() && (join == nil || join.Outcome.Final()) {
-		fmt.Fprintln(w, "\nThis provider is leaving. Keep it running while its copies move to others.")
+		fmt.Fprintln(w, "\nThis provider is leaving. Keep it running while its copies move to others, and keep its store for a week after it is retired.")
 	} else if s.Leaving() || s.Row != nil && s.Row.Standing == client.Retired {
 		fmt.Fprintln(w, "\nThis provider may be given copies again, so keep its store. To leave for good, run 'auditmesh provider leave'.")
 	}

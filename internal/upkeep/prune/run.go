@@ -20,9 +20,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
-// DefaultKeep is how long a copy is safe from pruning after it was written. An
-// upload comes before the change that lists it, which an offline key may delay.
-const DefaultKeep = 7 * 24 * time.Hour
+// DefaultKeep is how long a copy is safe from pruning after it was released, and after it was
+// written. An upload comes before the change that lists it, which an offline key may delay.
+const DefaultKeep = UndoTime
 
 // Config is what pruning works with.
 type Config struct {

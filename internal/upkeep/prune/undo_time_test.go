@@ -1,0 +1,83 @@
+package prune
+
+import (
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+)
+
+// inEarnest makes the keeper's client take the mesh for one that is no test, and restarts the keeper with no keep time.
+func (w *world) inEarnest() {
+	config := w.keeper.KeeperConfig
+	config.Client.Genesis().Test, config.Keep = false, 0
+	w.keeper = NewKeeper(config)
+	w.t.Cleanup(func() { config.Client.Genesis().Test = true })
+}
+
+func TestACopyCountsAsReleasedOnlyOnceNoVerdictOfTheKeepTimePlacesIt(t *testing.T) {
+	w := released(t)
+	c := w.keeper.Client
+	w.keeper = nil
+	isFree := func() bool {
+		free, err := UnplacedFor(t.Context(), c, must(c.Latest(t.Context())), 0, []Copy{{Item: id(1)}}, keepEpochs*time.Hour)
+		return len(must(free, err)) == 1
+	}
+	waitOut := func(when string) {
+		for i := range keepEpochs {
+			if w.epochs(1); isFree() {
+				t.Fatalf("%s: it is free after %d verdicts", when, i+1)
+			}
+		}
+		if w.epochs(1); !isFree() {
+			t.Fatalf("%s: it is not free after the keep time", when)
+		}
+	}
+	waitOut("released")
+
+	w.place(1, 0, 1)
+	w.epochs(1)
+	w.Change(t, catalog.Draft{Drop: []mesh.ItemID{id(1)}})
+	waitOut("listed again for one verdict, and dropped")
+}
+
+func TestOnlyATestMeshKeepsAReleasedCopyForLessThanAWeek(t *testing.T) {
+	for asked, want := range map[time.Duration]time.Duration{0: UndoTime, time.Hour: UndoTime, 2 * UndoTime: 2 * UndoTime} {
+		if got, inTest := KeepIn(&client.Genesis{}, asked), KeepIn(&client.Genesis{Test: true}, asked); got != want || inTest != asked {
+			t.Errorf("asked for %v: got %v, and %v in a test mesh", asked, got, inTest)
+		}
+	}
+	w := released(t)
+	w.inEarnest()
+	if w.keeper.Keep != UndoTime || w.keeper.keep != 7*24 {
+		t.Errorf("a daemon keeps copies for %v and %d verdicts", w.keeper.Keep, w.keeper.keep)
+	}
+}
+
+func TestARetiredProviderMustKeepItsStoreForAWeek(t *testing.T) {
+	w := newWorld(t)
+	c := w.keeper.Client
+	w.epochs(1)
+	w.place(0, 1, 2)
+	retired := w.listed[0]
+	retired.Retired = true
+	w.Change(t, catalog.Draft{Providers: []catalog.Provider{retired}})
+	mayDelete := func(epochs int) bool {
+		for range epochs {
+			w.Close(publishtest.Epoch{})
+		}
+		v := must(c.Latest(t.Context()))
+		c.Genesis().Test = false
+		defer func() { c.Genesis().Test = true }()
+		return must(PastUndoing(t.Context(), c, v, 0))
+	}
+	if mayDelete(7 * 24) {
+		t.Error("it may delete its store within the week")
+	}
+	if !mayDelete(3) {
+		t.Error("it must keep its store after the week")
+	}
+}
