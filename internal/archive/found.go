@@ -43,7 +43,7 @@ func (a *Archive) init(records []Record) error {
 	_, err := os.Stat(a.KeyPath)
 	newKey := errors.Is(err, fs.ErrNotExist)
 	if newKey {
-		if err := keys.Generate().Save(a.KeyPath); err != nil {
+		if err := keys.Generate().SaveWrapped(a.KeyPath); err != nil {
 			return err
 		}
 	}

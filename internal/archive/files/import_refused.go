@@ -36,7 +36,7 @@ func (im *importer) reportFailure(e *entry) (skipped bool, err error) {
 
 // isOnlySecret reports whether a file is a key file, or one that opens an archive's names, and does not just contain one.
 func isOnlySecret(path string) bool {
-	if _, err := keys.Load(path); err == nil {
+	if keys.IsFile(path) {
 		return true
 	}
 	file, err := os.Open(path)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/system/userconfig"
 )
 
 // asOrdinaryUser makes the process one that permissions bind, until the test ends.
@@ -21,6 +22,7 @@ func asOrdinaryUser(t *testing.T) {
 	if err := errors.Join(os.Chown(dir, nobody, nobody), syscall.Seteuid(nobody), os.Chmod(dir, 0o700)); err != nil {
 		t.Skip("no other user can work in the temporary folder:", err)
 	}
+	t.Setenv(userconfig.Variable, t.TempDir())
 }
 
 func TestASecondRestoreAcceptsWhatTheFirstLeftUnreadable(t *testing.T) {

@@ -83,6 +83,7 @@ type copier struct {
 	networks map[string]string // by host
 	reader   *transfer.Reader
 	files    map[mesh.ItemID][]string          // of this round's items
+	searched map[mesh.ItemID]bool              // of those, the ones that need no search for secret keys
 	outdated map[mesh.ItemID]bool              // of those, the ones that are only earlier or deleted versions
 	audited  map[mesh.ItemID][]mesh.ProviderID // see findAudited
 	begun    map[mesh.ItemID][]mesh.ProviderID // see findBegun
@@ -175,6 +176,7 @@ func (c *copier) provider(id mesh.ProviderID) *catalog.Provider {
 
 func (c *copier) findFiles(ctx context.Context, tasks []task) error {
 	c.files, c.outdated = make(map[mesh.ItemID][]string, len(tasks)), map[mesh.ItemID]bool{}
+	c.searched = map[mesh.ItemID]bool{}
 	cached, err := names.Cached(c.archive)
 	if err != nil {
 		return err
@@ -188,6 +190,9 @@ func (c *copier) findFiles(ctx context.Context, tasks []task) error {
 		}
 	}
 	return names.FilesOf(c.archive, ids, func(f names.File) error {
+		if f.Searched {
+			c.searched[f.ID] = true
+		}
 		if paths := c.files[f.ID]; f.Earlier || f.Deleted != 0 && !looksUnchanged(ctx, f) {
 			c.outdated[f.ID] = true
 		} else if len(paths) < maxPaths/2 || len(paths) < maxPaths && looksUnchanged(ctx, f) {

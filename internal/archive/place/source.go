@@ -77,7 +77,8 @@ func (s *source) findOriginal(ctx context.Context) bool {
 }
 
 func (s *source) tryNextFile(ctx context.Context, patience time.Duration) {
-	s.original = &transfer.Original{Path: s.copier.files[s.task.item.ID][s.filesTried], Item: s.task.item, Patience: patience}
+	id := s.task.item.ID
+	s.original = &transfer.Original{Path: s.copier.files[id][s.filesTried], Item: s.task.item, Patience: patience, Searched: s.copier.searched[id]}
 	s.filesTried++
 	s.spoiled(ctx)
 }

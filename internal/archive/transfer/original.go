@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/intake"
 )
 
@@ -37,14 +38,20 @@ type Original struct {
 	Path     string
 	Item     catalog.Item
 	Patience time.Duration
+	// Searched means that an import has searched the item's bytes for secret keys.
+	Searched bool
 }
 
 // Check returns nil if the file has its item's bytes, and they hold no secret key.
-// An earlier release may have listed the file without finding one.
+// It searches only a file that an earlier release has listed without a search.
 func (o Original) Check(ctx context.Context) error {
 	data := o.Open(ctx)
 	defer data.Close()
-	id, err := intake.Hash(data, o.Item.Size, nil)
+	hash := intake.Hash
+	if o.Searched {
+		hash = content.Hash
+	}
+	id, err := hash(data, o.Item.Size, nil)
 	if err == nil && id != o.Item.ID {
 		err = errChanged
 	}

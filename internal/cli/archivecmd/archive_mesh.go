@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -44,13 +43,17 @@ func (f *archiveFlags) initCommand() *cobra.Command {
 			}
 			defer a.Close()
 			warnOfPrivateAddresses(cmd, records)
+			wrapping, err := keys.WrappingPath()
+			if err != nil {
+				return err
+			}
 			out := membersOutcome(memberLines(records))
 			list := out.text
 			out.text = func(w io.Writer) {
 				list(w)
 				fmt.Fprintf(w, "The archive's public key is %x.\n", a.Version.Charter().Archive)
 				fmt.Fprintf(w, "Its secret key is %s, and whoever has it controls the mesh.\n", a.KeyPath)
-				fmt.Fprintf(w, "A backup of the folder %s holds that key, so keep such backups private, and do not import them.\n", filepath.Dir(a.KeyPath))
+				fmt.Fprintf(w, "That file is encrypted under %s. Back up both, in different places, and do not import them.\n", wrapping)
 			}
 			out.details = map[string]any{"records": out.details, "archive_key": a.Version.Charter().Archive}
 			return f.report(cmd, a, true, out)

@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/system/userconfig"
 )
 
 const (
@@ -72,7 +74,7 @@ func (s *stage) command(ctx context.Context, args []string) *exec.Cmd {
 	cmd.Dir, cmd.SysProcAttr = s.dir, dieWithParent()
 	// The user's own settings are for another mesh.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "AUDITMESH_") })
-	cmd.Env = append(cmd.Env, "AUDITMESH_STATE="+filepath.Join(s.dir, stateDir))
+	cmd.Env = append(cmd.Env, "AUDITMESH_STATE="+filepath.Join(s.dir, stateDir), userconfig.Variable+"="+filepath.Join(s.dir, "config"))
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = 3 * time.Second // and then it is killed
 	return cmd

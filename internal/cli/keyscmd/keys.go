@@ -116,7 +116,11 @@ func makeKeys(cmd *cobra.Command, record archive.Record, out string, keep bool) 
 		return err
 	}
 	if secret != nil && !keep {
-		if err := secret.Save(made.Key); err != nil {
+		save := secret.Save
+		if record.Role == archive.RoleArchive {
+			save = secret.SaveWrapped
+		}
+		if err := save(made.Key); err != nil {
 			return err
 		}
 	}

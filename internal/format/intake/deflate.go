@@ -44,10 +44,10 @@ func readGzipHeader(r *bufio.Reader) bool {
 type method int
 
 const (
-	nothingToUnpack method = iota // no header, or the data is encrypted or has a signature of its own
+	nothingToUnpack method = iota // no header, or the data is encrypted, has an unknown method or has a signature of its own
 	stored
 	deflated
-	unsupported
+	lzmaPacked
 )
 
 // zipMethods is from PKWARE's APPNOTE, section 4.4.5. Deflate64, number 9, differs from deflate
@@ -56,7 +56,7 @@ const (
 var zipMethods = map[uint16]method{
 	0: stored,
 	8: deflated, 9: deflated,
-	14: unsupported, 98: unsupported, // LZMA and PPMd
+	14: lzmaPacked,
 }
 
 func unpackZip(m *member) bool {
@@ -65,25 +65,42 @@ func unpackZip(m *member) bool {
 		unpackGitObject(m)
 	case deflated:
 		m.copy(m.inflate())
-	case unsupported:
-		m.inner.finish(ErrUnsearchable)
+	case lzmaPacked:
+		unpackZippedLZMA(m)
 	case nothingToUnpack:
 	}
 	return false
 }
 
+// unpackZippedLZMA reads the header of APPNOTE, section 5.8.8, and the stream after it. A stream
+// need not mark its end, so its failure shows nothing, and never refuses the file.
+func unpackZippedLZMA(m *member) {
+	var header struct {
+		_          uint16
+		Length     uint16
+		Properties byte
+		Window     uint32
+	}
+	if binary.Read(m.in, binary.LittleEndian, &header) != nil || header.Length != 5 || header.Properties != defaultLZMAProperties {
+		return
+	}
+	m.withWindow(uint64(header.Window), func(window uint64) bool {
+		m.copyLZMA(window)
+		return true
+	})
+}
+
 // readZipHeader reads a local file header: APPNOTE, section 4.3.7. A stored member needs no
 // unpacking, since the layer around it searches its bytes.
 func readZipHeader(r *bufio.Reader) method {
-	const length, encrypted, newestVersion = 30, 1, 63
+	const length, encrypted = 30, 1
 	header, err := r.Peek(length)
 	if err != nil {
 		return nothingToUnpack
 	}
 	field := func(at int) uint16 { return binary.LittleEndian.Uint16(header[at:]) }
-	version, flags, m, name, extra := field(4), field(6), zipMethods[field(8)], field(26), field(28)
-	// An unsupported method refuses the file, so such a header must be less likely to occur by chance.
-	if flags&encrypted != 0 || m == unsupported && version > newestVersion {
+	flags, m, name, extra := field(6), zipMethods[field(8)], field(26), field(28)
+	if flags&encrypted != 0 {
 		return nothingToUnpack
 	}
 	if _, err := r.Discard(length + int(name) + int(extra)); err != nil {

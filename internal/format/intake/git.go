@@ -28,7 +28,7 @@ var gitBlob = []byte("blob ")
 func (l *layer) findGitObjects(p []byte) {
 	for at := int(-l.offset % tarBlock); at < len(p) && l.result == nil; at += tarBlock {
 		if p[at] == zlibDeflate {
-			l.unpack(format{unpack: unpackGitObject}, l.offset+uint64(at), p[at:])
+			l.unpack(format{unpack: unpackGitObject, container: true}, l.offset+uint64(at), p[at:])
 		}
 	}
 }

@@ -15,9 +15,8 @@ import (
 var (
 	// ErrSecretKey means that a file holds a secret key of some role, or what opens an archive's names.
 	ErrSecretKey = errors.New("it holds a secret key or an archive's private names, and all that is stored is public")
-	// ErrUnsearchable means that a file needs more output or memory than the search allows, or is a zip file
-	// whose compression the search does not know. It may hold a secret key.
-	ErrUnsearchable = errors.New("it cannot be searched for secret keys, since it unpacks to too much or has unusual compression; unpack its outer layer, or encrypt it")
+	// ErrUnsearchable means that a container needs more output or memory than the search allows. It may hold a secret key.
+	ErrUnsearchable = errors.New("it cannot be searched for secret keys, since it unpacks to too much or needs too much memory; unpack its outer layer, or encrypt it")
 )
 
 // A SizeError means that a file ended before or after the size that was stated for it.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
+	"github.com/ulikunitz/xz/lzma"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -70,6 +71,16 @@ func zipped(method uint16, files ...[]byte) []byte {
 	}
 	must(0, w.Close())
 	return out.Bytes()
+}
+
+// zippedLZMA returns the data of a zip file's member with method 14.
+func zippedLZMA(data []byte) []byte {
+	var out bytes.Buffer
+	w := must(lzma.NewWriter(&out))
+	must(w.Write(data))
+	must(0, w.Close())
+	const properties, size = 5, 8
+	return slices.Concat([]byte{9, 20, properties, 0}, out.Bytes()[:properties], out.Bytes()[properties+size:])
 }
 
 func noise(r *rand.Rand, size int) []byte {
@@ -194,7 +205,7 @@ func TestABombIsRefusedAndNeverPassed(t *testing.T) {
 	for range maxOpen + 1 {
 		deep = gzipped(9, slices.Concat(deep, make([]byte, 40<<10)))
 	}
-	zeros := gzipped(9, make([]byte, 16<<20))
+	zeros := gzipped(9, tarred(make([]byte, 16<<20)))
 	wide := gzipped(9, slices.Concat(bytes.Repeat(zeros, 80), gzipped(9, keyFile(t))))
 	if err := hash(deep); !errors.Is(err, ErrUnsearchable) {
 		t.Errorf("a deep one: got %v", err)
@@ -208,7 +219,7 @@ func TestABombIsRefusedAndNeverPassed(t *testing.T) {
 	}
 }
 
-func TestNoMethodOfZipPassesAKeyInSilence(t *testing.T) {
+func TestAKeyIsFoundInEachKnownMethodOfZipAndNoMethodIsRefused(t *testing.T) {
 	// A key file with a seed of zeros, packed by bzip2.
 	bzippedKey := must(hex.DecodeString("425a6839314159265359de208d8400000b1b805000401400008e001c0a20003100000a7a9a6d40fd490b4397748ed84819351f177245385090de208d84"))
 	var deflatedKey bytes.Buffer
@@ -222,7 +233,8 @@ func TestNoMethodOfZipPassesAKeyInSilence(t *testing.T) {
 	}{
 		{9, deflatedKey.Bytes(), ErrSecretKey}, {12, bzippedKey, ErrSecretKey},
 		{93, zstded(keyFile(t)), ErrSecretKey}, {95, xzed(xz.WriterConfig{}, keyFile(t)), ErrSecretKey},
-		{14, nil, ErrUnsearchable}, {98, nil, ErrUnsearchable},
+		{14, zippedLZMA(keyFile(t)), ErrSecretKey}, {14, zippedLZMA(table(rand.New(rand.NewPCG(1, 1)), 2<<20)), nil},
+		{98, []byte("data in PPMd"), nil},
 	} {
 		var out bytes.Buffer
 		w := zip.NewWriter(&out)
@@ -235,7 +247,7 @@ func TestNoMethodOfZipPassesAKeyInSilence(t *testing.T) {
 }
 
 func TestOneLayerOfTheDensestPackingNeedsNoBaseBudget(t *testing.T) {
-	data := bytes.Repeat(gzipped(9, make([]byte, 16<<20)), 3)
+	data := bytes.Repeat(gzipped(9, tarred(make([]byte, 16<<20))), 3)
 	s := newSearch(uint64(len(data)))
 	s.budget -= baseBudget
 	l := &layer{search: s}

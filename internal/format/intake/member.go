@@ -18,20 +18,22 @@ type format struct {
 	// unpack reads one stream, from its signature on. It reports whether a stream that
 	// follows at once is to continue the same data, as with bgzip, pbzip2 and pzstd.
 	unpack func(*member) (joins bool)
+	// container means that the format holds several files. Any other compresses one stream of bytes.
+	container bool
 }
 
 var formats []format
 
 func init() { // unpacking refers to formats, so an initializer would be a cycle
 	formats = []format{
-		{[]byte("\x1f\x8b\x08"), unpackGzip},
-		{[]byte("PK\x03\x04"), unpackZip},
-		{[]byte(bzip2Signature), unpackBzip2},
-		{[]byte(zstdSignature), unpackZstd},
-		{[]byte("\xfd7zXZ\x00"), unpackXZ},
-		{[]byte(gitPackSignature), unpackGitPack},
-		{[]byte(lz4Signature), unpackLZ4},
-		{[]byte(sevenZipSignature), unpack7z},
+		{[]byte("\x1f\x8b\x08"), unpackGzip, false},
+		{[]byte("PK\x03\x04"), unpackZip, true},
+		{[]byte(bzip2Signature), unpackBzip2, false},
+		{[]byte(zstdSignature), unpackZstd, false},
+		{[]byte("\xfd7zXZ\x00"), unpackXZ, false},
+		{[]byte(gitPackSignature), unpackGitPack, true},
+		{[]byte(lz4Signature), unpackLZ4, false},
+		{[]byte(sevenZipSignature), unpack7z, true},
 	}
 }
 
@@ -53,6 +55,7 @@ type member struct {
 	*inflater
 	outer   *layer
 	inner   *layer
+	sample  sample
 	written uint64 // to inner
 	offset  uint64 // in outer, of the start of pending
 	end     uint64 // in outer, of the packed data, if a header gives that
@@ -64,7 +67,7 @@ type member struct {
 }
 
 func openMember(outer *layer, f format, offset uint64) *member {
-	m := &member{outer: outer, offset: offset}
+	m := &member{outer: outer, offset: offset, sample: sample{whole: f.container}}
 	m.resume, m.stop = iter.Pull(func(wait func(struct{}) bool) {
 		m.wait = wait
 		outer.open++
@@ -95,6 +98,9 @@ func (m *member) Read(p []byte) (int, error) {
 // position returns the offset in the outer layer of the next byte that m.in will give.
 func (m *member) position() uint64 { return m.offset - uint64(m.in.Buffered()) }
 
+// isData reports whether the member has shown itself to be compressed data, of which the rest is not unpacked.
+func (m *member) isData() bool { return m.written >= dataSample && !m.sample.whole }
+
 // isCutShort reports whether the decoder has used up an input that stops before its stated end.
 func (m *member) isCutShort() bool { return m.ranOut && m.in.Buffered() == 0 && m.offset < m.end }
 
@@ -109,7 +115,10 @@ func (m *member) unpack(f format) {
 	defer m.inner.end()
 	start := m.offset
 	for joined := true; joined; {
-		joined = f.unpack(m) && m.takeOverNext(f.signature)
+		joined = f.unpack(m) && !m.isData() && m.takeOverNext(f.signature)
+	}
+	if start == 0 && m.isData() {
+		m.outer.data = true
 	}
 	m.inner.spend(int(m.position() - start))
 }
@@ -123,10 +132,11 @@ func (m *member) inflate() io.Reader {
 // copy writes a stream to the inner layer, and reports whether it reached the end.
 func (m *member) copy(unpacked io.Reader) bool {
 	var err error
-	for err == nil && m.inner.result == nil {
+	for err == nil && m.inner.result == nil && !m.isData() {
 		var n int
 		n, err = unpacked.Read(m.out[:])
 		m.written += uint64(n)
+		m.sample.add(m.out[:n])
 		m.inner.write(m.out[:n])
 		m.inner.spend(n)
 	}

@@ -90,7 +90,7 @@ func TestConsecutiveStreamsAreUnpackedOnce(t *testing.T) {
 	}
 }
 
-func TestAStreamThatNeedsALargerWindowThanIsFreeIsRefusedAndNeverPassed(t *testing.T) {
+func TestAContainerThatNeedsALargerWindowThanIsFreeIsRefusedAndNeverPassed(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	repeated := noise(r, 64<<10)
 	near := slices.Concat(repeated, make([]byte, minWindow+64<<10))
@@ -107,7 +107,7 @@ func TestAStreamThatNeedsALargerWindowThanIsFreeIsRefusedAndNeverPassed(t *testi
 			s := newSearch(0)
 			s.windows = c.taken
 			l := &layer{search: s}
-			l.write(pack(c.data))
+			l.write(pack(tarred(c.data)))
 			if l.end(); !errors.Is(s.result, c.want) {
 				t.Errorf("%s of %d bytes, with %d taken: got %v, want %v", name, len(c.data), c.taken, s.result, c.want)
 			}

@@ -28,7 +28,7 @@ func TestALongWindowInsideAnotherZstdIsSearched(t *testing.T) {
 }
 
 func TestOneLayerOfZstdNeedsNoBaseBudget(t *testing.T) {
-	data := zstded(make([]byte, 16<<20))
+	data := zstded(tarred(make([]byte, 16<<20)))
 	s := newSearch(uint64(len(data)))
 	s.budget -= baseBudget // to save the test's time
 	l := &layer{search: s}

@@ -11,6 +11,7 @@ import (
 // every other format that stores files as they are. Wherever the bytes look like the start
 // of compressed data, it also unpacks them, and searches the result in the same way.
 // So it needs no file name or index, and a damaged member does not hide the next one.
+// It unpacks containers whole, and only the start of other compressed data; see sample.go.
 
 // The bounds against decompression bombs. A file that exceeds one gets ErrUnsearchable.
 const (
@@ -60,6 +61,8 @@ type layer struct {
 	// continued has the offsets of members that the member before them has taken over.
 	continued map[uint64]bool
 	base64    base64Words
+	// data means that the whole layer is one file of compressed data, so that the later streams in it are only more of that.
+	data bool
 }
 
 // write searches the next bytes. How the stream is cut into calls makes no difference.
@@ -102,6 +105,9 @@ func (l *layer) write(p []byte) {
 
 // unpack opens a member at an offset, and feeds it the bytes that have arrived since.
 func (l *layer) unpack(f format, offset uint64, arrived ...[]byte) {
+	if l.data {
+		return
+	}
 	if l.continued[offset] {
 		delete(l.continued, offset)
 		return

@@ -10,7 +10,10 @@ import (
 	"github.com/ulikunitz/xz/lzma"
 )
 
-const sevenZipSignature = "7z\xbc\xaf\x27\x1c"
+const (
+	sevenZipSignature     = "7z\xbc\xaf\x27\x1c"
+	defaultLZMAProperties = 0x5d
+)
 
 // unpack7z reads the streams that follow the first header of "7zFormat.txt". Their methods are named only
 // at the end of the file, so it goes by their first bytes, and knows the two that 7-Zip has had as its default.
@@ -39,9 +42,9 @@ func unpack7z(m *member) bool {
 
 // copyLZMA unpacks a stream with the default properties. Nothing marks its end, so it goes on until it fails.
 func (m *member) copyLZMA(window uint64) bool {
-	const defaultProperties, unknownSize = 0x5d, math.MaxUint64
+	const unknownSize = math.MaxUint64
 	window = max(window, lzma.MinDictCap)
-	header := binary.LittleEndian.AppendUint32([]byte{defaultProperties}, uint32(window))
+	header := binary.LittleEndian.AppendUint32([]byte{defaultLZMAProperties}, uint32(window))
 	header = binary.LittleEndian.AppendUint64(header, unknownSize)
 	in := struct {
 		io.Reader

@@ -109,15 +109,23 @@ func TestKeyFileIsPrivateKeptAndChecked(t *testing.T) {
 		t.Fatalf("loading: %v", err)
 	}
 	data, _ := os.ReadFile(path)
-	if _, err := parseSecret(bytes.Replace(data, []byte(`"01`), []byte(`"03`), 1)); err == nil || !strings.Contains(err.Error(), "damaged") {
+	if _, err := loadBytes(t, bytes.Replace(data, []byte(`"01`), []byte(`"03`), 1)); err == nil || !strings.Contains(err.Error(), "damaged") {
 		t.Errorf("a changed seed gave %v", err)
 	}
+}
+
+func loadBytes(t *testing.T, data []byte) (*Secret, error) {
+	path := filepath.Join(t.TempDir(), "key")
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Load(path)
 }
 
 func FuzzKeyFile(f *testing.F) {
 	f.Add([]byte(`{"version":1,"secret_seed":"00"}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if s, err := parseSecret(data); err == nil && s.Public().Check() != nil {
+		if s, err := loadBytes(t, data); err == nil && s.Public().Check() != nil {
 			t.Fatal("loaded an unusable key")
 		}
 	})
