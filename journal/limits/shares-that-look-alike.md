@@ -1,5 +1,7 @@
 # Shares that `import` cannot tell apart
 
+Since replaced by [markers](../decisions/sources-of-imports.md).
+
 A share shows its source, and its files with their inodes and times. In one world each file was rewritten overnight, and some were added. In another the server has put a second disk behind the share, with exactly those files.
 Every answer to `import` is the same. It must go on in the first, and refuse in the second. It goes on, since no name is then marked as deleted. This does not cover an inner folder with the same inode on both disks. Its files get no check, and a checker saw names marked as deleted there.
 

@@ -10,10 +10,10 @@ import (
 
 // Resume makes file hold the item, fetching only what an earlier call left to
 // do. What it finds there is hashed with the rest, and fetched again if it was
-// wrong. Every byte fetched is also written to progress.
+// wrong. Every byte fetched is also written to progress. Blocks of zeros become holes.
 func Resume(ctx context.Context, r Reader, it Item, file *os.File, progress io.Writer) ([]Share, error) {
 	fetchFrom := func(offset uint64) ([]Share, error) {
-		return Range(ctx, r, it, offset, it.Size-offset, io.MultiWriter(io.NewOffsetWriter(file, int64(offset)), progress))
+		return Range(ctx, r, it, offset, it.Size-offset, io.MultiWriter(&sparseWriter{file, int64(offset)}, progress))
 	}
 	info, err := file.Stat()
 	if err != nil {

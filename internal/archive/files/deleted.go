@@ -1,134 +1,131 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"github.com/moby/sys/mountinfo"
+	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 )
 
-// A path that the manifest has and a walk did not find was deleted, unless the walk could
-// not have seen it. It could not if a folder above it was unreadable, if it lies behind a
-// link, or if its file system is not mounted.
+// A path that the archive has and a walk did not find is marked as deleted only if that is certain: the walk could
+// have seen it, its folder is on the source that it was imported from, and this folder of the archive has seen it there.
+// Otherwise its folder stays as it was last imported, until the user says what has happened.
 
-// mountPoints lists the system's mount points. Tests replace it, since they cannot mount.
-var mountPoints = func() map[string]bool {
-	// An automounter's own mount is there whether or not the disk is.
-	list, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.FSType == "autofs", false })
-	points := make(map[string]bool, len(list)) // if there is no list, every File.Mount stays unknown
-	for _, m := range list {
-		points[m.Mountpoint] = true
+const assumeAdvice = "or give --assume-deleted once to import what is there now"
+
+// oldFolders follows the old entries by rising path, and keeps the folders that later entries may lie in, the outermost first.
+type oldFolders []names.File
+
+// enter takes in the next entry.
+func (o *oldFolders) enter(f names.File) {
+	*o = slices.DeleteFunc(*o, func(folder names.File) bool { return !strings.HasPrefix(f.Path, folder.Path) })
+	if f.IsFolder() && isStanding(f) {
+		*o = append(*o, f)
 	}
-	return points
 }
 
-// mountOf returns the mount point of a path at or under the walk's root, or nothing if it is unknown.
-func (w *walk) mountOf(path string) string {
-	if w.realRoot == "" {
-		return ""
+// isStanding reports whether the last finished import found an entry.
+func isStanding(f names.File) bool { return f.IsCurrent() && f.Deleted == 0 && !f.Unfinished }
+
+// top returns the outermost of the folders that came from the same source as the innermost.
+func (o oldFolders) top() string {
+	i := len(o) - 1
+	for i > 0 && o[i-1].Stamp == o[i].Stamp {
+		i--
 	}
-	for path = w.realPath(path); !w.mounts[path]; path = filepath.Dir(path) {
-		if path == "/" {
-			return ""
-		}
-	}
-	return path
+	return o[i].Path
 }
 
-// realPath resolves the links in the part of a path that is the walk's root.
-func (w *walk) realPath(path string) string { return filepath.Join(w.realRoot, path[len(w.root):]) }
+// A doubt says why an entry may not have been deleted, and which folder is left out for that.
+type doubt struct{ folder, why string }
 
-// readMounts takes a new look at the mounts.
-func (w *walk) readMounts() {
-	w.mounts, w.emptyMounts, w.disks = mountPoints(), map[string]bool{}, map[string]disk{}
+// doubtAbout returns the doubt that an entry would raise if it were missing, or nil. around has entered it.
+func (w *walk) doubtAbout(old names.File, around oldFolders) *doubt {
+	folder := filepath.Dir(old.Path) // a folder's path ends in a slash, so this is the folder itself
+	now, top, stamp := w.sources.at(w.realPath(folder)), folder, ""
+	if len(around) > 0 {
+		top, stamp = around.top(), around[len(around)-1].Stamp
+	} else if now.id != "" && old.Line().Device == now.number(0) { // the file was imported by itself
+		stamp = now.stamp()
+	}
+	switch likeness := now.compare(stamp); {
+	case likeness == otherSource:
+		return &doubt{top, "another disk or share is there, or its own is not mounted; mount that, " + assumeAdvice}
+	case likeness == unknownSource:
+		return &doubt{top, fmt.Sprintf("it lacks %q, and nothing shows that this is the disk or share which had that; mount the right one, %s. "+
+			"A share is known from then on if it has a file %s with some unique text", old.Path, assumeAdvice, MarkerFile)}
+	case !isOldStamp(stamp) && !w.seen.has(old):
+		return &doubt{folder, fmt.Sprintf("it lacks %q, which another machine or another folder of the archive imported; import from a path of your own, %s", old.Path, assumeAdvice)}
+	}
+	return nil
 }
 
-// unmounted reports whether the file system that held an entry seems not to be mounted.
-// So does one that is empty: a bind mount, such as a container's volume, is listed
-// whether or not the disk behind it is there.
-func (w *walk) unmounted(old names.File) bool {
-	if old.Mount == "" {
-		return false
-	}
-	if !w.mounts[old.Mount] {
-		return true
-	}
-	if _, known := w.emptyMounts[old.Mount]; !known {
-		w.emptyMounts[old.Mount] = isEmptyFolder(old.Mount)
-	}
-	return w.emptyMounts[old.Mount]
-}
-
-// isBareMountPoint reports whether a folder that was found only stands in for the one that was imported.
-// An empty file system that is mounted does so only if the archive has files that it lacks.
-func (w *walk) isBareMountPoint(old names.File, hadFiles func(folder string) bool) bool {
-	if !old.IsFolder() || w.assumeDeleted || !w.unmounted(old) || !isEmptyFolder(old.Path) {
-		return false
-	}
-	return !w.mounts[old.Mount] || hadFiles(old.Path)
-}
-
-// wasDeleted reports whether an entry that the walk has passed without finding it was
-// deleted. If that cannot be told for want of a mounted disk, it reports the problem.
-func (w *walk) wasDeleted(old names.File) bool {
-	path := filepath.Clean(old.Path)
-	if !old.IsCurrent() || old.Deleted != 0 || !names.Within(path, w.root) || w.mayBeBehindLink(old) || w.follows(old) || w.mayHaveMissed(path) {
-		return false
-	}
+// leaveOutDoubted goes through the old entries before the walk. It leaves out each folder that is on another
+// source now, or that lacks an entry which may not have been deleted. Another disk's files are not the ones to publish.
+func (w *walk) leaveOutDoubted(ctx context.Context, before names.View) error {
 	if w.assumeDeleted {
+		return nil
+	}
+	var around oldFolders
+	return before.Under(w.root, func(old names.File) error {
+		if !isStanding(old) || old.Through > len(w.root) || old.Path == w.root || w.isLeftOut(old.Path) {
+			return ctx.Err()
+		}
+		around.enter(old)
+		moved := old.IsFolder() && w.sources.at(w.realPath(old.Path)).compare(old.Stamp) == otherSource
+		if d := w.doubtAbout(old, around); d != nil && (moved || isMissing(old.Path)) {
+			if moved {
+				d.folder = old.Path
+			}
+			w.leftOut[filepath.Clean(d.folder)] = true
+			w.unreadable(d.folder, "it stays as it was last imported, since "+d.why)
+		}
+		return ctx.Err()
+	})
+}
+
+func isMissing(path string) bool {
+	_, err := os.Lstat(filepath.Clean(path))
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+func (w *walk) isLeftOut(path string) bool { return w.isAtOrUnder(w.leftOut, path) }
+
+// wasDeleted reports whether an entry that the walk has passed without finding it was deleted.
+func (w *walk) wasDeleted(old names.File, around oldFolders) bool {
+	path := filepath.Clean(old.Path)
+	if !old.IsCurrent() || old.Deleted != 0 || !names.Within(path, w.root) || w.mayBeBehindLink(old) || w.follows(old) || w.isAtOrUnder(w.unseen, path) {
+		return false
+	}
+	if w.assumeDeleted || old.Unfinished || path == w.root {
 		return true
 	}
 	if folder := filepath.Dir(path); folder != w.lastShort { // a disk may have gone during the walk
-		w.lastShort = folder
-		w.readMounts()
+		w.lastShort, w.sources = folder, newSources()
 	}
-	where, why := old.Mount, "it is empty, as if its disk were not mounted"
-	if old.Mount == "" { // an earlier release imported it, and an empty folder is the only sign
-		where = emptyFolderAbove(path)
-	} else if !w.unmounted(old) {
-		where = ""
-	} else if !w.mounts[old.Mount] {
-		why = "it is not mounted"
+	d := w.doubtAbout(old, around)
+	if d != nil && isMissing(old.Path) {
+		w.unreadable(d.folder, "nothing in it is marked as deleted, since "+d.why)
+		return false
 	}
-	if where == "" {
-		return true
-	}
-	if !w.doubted[where] {
-		w.doubted[where] = true
-		w.problems(where, fmt.Sprintf("%s, so files such as %q are missing; mount it, or give --assume-deleted if they are gone", why, old.Path))
-	}
-	return false
+	return true
 }
 
-// mayHaveMissed reports whether the walk could not read a path, or a folder above it.
-func (w *walk) mayHaveMissed(path string) bool {
-	for path = filepath.Clean(path); names.Within(path, w.root); path = filepath.Dir(path) {
-		if w.unseen[path] || path == "/" {
-			return w.unseen[path]
+// isAtOrUnder reports whether a set has a path, or a folder above it in the walk.
+func (w *walk) isAtOrUnder(set map[string]bool, path string) bool {
+	for path = filepath.Clean(path); len(set) > 0 && names.Within(path, w.root); path = filepath.Dir(path) {
+		if set[path] || path == "/" {
+			return set[path]
 		}
 	}
 	return false
-}
-
-// missed returns the paths at and under which the walk may have missed something.
-func (w *walk) missed() []string {
-	paths := slices.Collect(maps.Keys(w.unseen))
-	for where := range w.doubted {
-		if names.Within(where, w.realRoot) {
-			paths = append(paths, filepath.Join(w.root, where[len(w.realRoot):]))
-		} else {
-			paths = append(paths, w.root)
-		}
-	}
-	return paths
 }
 
 // mayBeBehindLink reports whether an entry may have been imported through a link under the
@@ -147,30 +144,6 @@ func (w *walk) mayBeBehindLink(old names.File) bool {
 // follows reports whether an entry is the link that the walk began at. The walk finds what that leads to, and not the link.
 func (w *walk) follows(old names.File) bool {
 	return old.Link != "" && old.Path == w.root && w.through == len(w.root)
-}
-
-// emptyFolderAbove returns the nearest folder above path that exists, if it is empty.
-func emptyFolderAbove(path string) string {
-	for path != "/" {
-		path = filepath.Dir(path)
-		if _, err := os.Lstat(path); err == nil {
-			break
-		}
-	}
-	if !isEmptyFolder(path) {
-		return ""
-	}
-	return path
-}
-
-func isEmptyFolder(path string) bool {
-	dir, err := os.Open(strings.TrimSuffix(path, "/") + "/") // the slash keeps it from opening a pipe
-	if err != nil {
-		return false
-	}
-	defer dir.Close()
-	_, err = dir.Readdirnames(1)
-	return errors.Is(err, io.EOF)
 }
 
 // markDeleted puts a path's versions with a mark on those that are gone, unless they have one.

@@ -156,37 +156,6 @@ func TestDeletedFilesKeepTheirNamesAndCanBeRestored(t *testing.T) {
 	wantRestored(f, "set/early", false, "early")
 }
 
-func TestAnUnmountedDiskIsNotTakenForDeletions(t *testing.T) {
-	defer func(system func() map[string]bool) { *files.MountPoints = system }(*files.MountPoints)
-	for name, leave := range map[string]func(f *archivetest.Fixture){
-		"an empty mount point": func(f *archivetest.Fixture) { check(t, os.Mkdir(f.DataPath("disk"), 0o755)) },
-		"no mount point":       func(*archivetest.Fixture) {},
-		"an empty subfolder":   func(f *archivetest.Fixture) { check(t, os.MkdirAll(f.DataPath("disk/films"), 0o755)) },
-	} {
-		f := archivetest.NewFixture(t, 1)
-		f.Write("disk/films/a", []byte("a"))
-		f.Write("local", []byte("local"))
-		mounts := map[string]bool{"/": true, must(filepath.EvalSymlinks(f.DataPath("disk"))): true}
-		*files.MountPoints = func() map[string]bool { return mounts }
-		f.Reimport()
-		wantRestored(f, "", false, "disk disk/films disk/films/a local")
-
-		mounts = map[string]bool{"/": true}
-		check(t, errors.Join(os.RemoveAll(f.DataPath("disk")), os.Remove(f.DataPath("local"))))
-		leave(f)
-		for range 2 {
-			if got := f.Reimport(); got.Unreadable.Count != 1 {
-				t.Errorf("%s: %+v", name, got)
-			}
-			wantRestored(f, "", false, "disk disk/films disk/films/a")
-		}
-		must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{AssumeDeleted: true}))
-		if got := restored(f, "", false); !maps.Equal(got, onDisk(t, f.Data)) || f.Reimport().Unreadable.Count > 0 {
-			t.Errorf("%s: once they are assumed deleted, restore gives %v", name, got)
-		}
-	}
-}
-
 func TestAnEmptyFolderIsNotTakenForDeletionsIfItsMountIsUnknown(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
@@ -194,7 +163,7 @@ func TestAnEmptyFolderIsNotTakenForDeletionsIfItsMountIsUnknown(t *testing.T) {
 	check(t, os.Mkdir(f.DataPath("disk"), 0o755))
 	manifest := f.Version2(archivetest.FileLine("/disk/films/a", 1, `"mode":33188`), archivetest.FileLine("/in-use/b", 2, `"mode":33188`))
 	check(t, os.WriteFile(f.Path(archive.ManifestFile), manifest, 0o600))
-	if got := f.Reimport(); got.Unreadable.Count != 1 || !slices.Equal(got.Deleted.First, []string{f.DataPath("in-use/b")}) {
+	if got := f.Reimport(); got.Unreadable.Count != 2 || got.Deleted.Count != 0 {
 		t.Errorf("%+v", got)
 	}
 }
@@ -213,28 +182,6 @@ func TestAnUnreadableFolderIsNotTakenForDeletions(t *testing.T) {
 	}
 }
 
-// A container's volume is a mount point whether or not the host has mounted the disk behind it.
-func TestAnEmptyVolumeIsNotTakenForDeletions(t *testing.T) {
-	defer func(system func() map[string]bool) { *files.MountPoints = system }(*files.MountPoints)
-	f := archivetest.NewFixture(t, 1)
-	f.Write("volume/films/a", []byte("a"))
-	mounts := map[string]bool{"/": true, must(filepath.EvalSymlinks(f.DataPath("volume"))): true}
-	*files.MountPoints = func() map[string]bool { return mounts }
-	f.Reimport()
-	wantRestored(f, "volume", false, "films films/a")
-
-	check(t, os.RemoveAll(f.DataPath("volume/films")))
-	if got := f.Reimport(); got.Unreadable.Count != 1 || got.Deleted.Count != 0 {
-		t.Errorf("%+v", got)
-	}
-	wantRestored(f, "volume", false, "films films/a")
-	must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{AssumeDeleted: true}))
-	wantRestored(f, "volume", false, "")
-	if got := f.Reimport(); got.Unreadable.Count != 0 {
-		t.Errorf("once they are assumed deleted: %+v", got)
-	}
-}
-
 func TestAFolderThatIsImportedAnewInsideADeletedOneGetsNoOldFiles(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 1)
@@ -250,11 +197,9 @@ func TestAFolderThatIsImportedAnewInsideADeletedOneGetsNoOldFiles(t *testing.T) 
 }
 
 func TestImportRecordsANewModeOfAnEmptyMountPoint(t *testing.T) {
-	defer func(system func() map[string]bool) { *files.MountPoints = system }(*files.MountPoints)
 	f := archivetest.NewFixture(t, 0)
 	check(t, os.Mkdir(f.DataPath("volume"), 0o755))
-	mounts := map[string]bool{"/": true, must(filepath.EvalSymlinks(f.DataPath("volume"))): true}
-	*files.MountPoints = func() map[string]bool { return mounts }
+	mountAt(f, "volume", "disk")
 	f.Reimport()
 	check(t, os.Chmod(f.DataPath("volume"), 0o700))
 	f.Reimport()

@@ -1,16 +1,32 @@
 package files
 
-// MountPoints lets tests stand in for the system's list of mounts.
-var MountPoints = &mountPoints
+import (
+	"os"
+	"strings"
+	"testing"
+)
 
-// MakeDisksAlike gives all disks one stamp, as those without birth times have, until the returned function is called.
-func MakeDisksAlike(swappable bool) (undo func()) {
-	describeDisk = func(mount string) disk { return disk{mount: mount, stamp: "alike", swappable: swappable} }
-	return func() { describeDisk = systemDisk }
+// A Mounted is what a test pretends is mounted at a folder. With no ID it is a share.
+type Mounted struct {
+	ID     string
+	Device uint64
 }
 
-// MakeDisksSSHFS is MakeDisksAlike for shares whose inodes say nothing.
-func MakeDisksSSHFS() (undo func()) {
-	describeDisk = func(mount string) disk { return disk{mount: mount, stamp: "alike", inodesByLookup: true} }
-	return func() { describeDisk = systemDisk }
+// Mount makes everything under a folder seem to be on whatever m says at the time, until the test ends. The test must not be parallel.
+func Mount(t *testing.T, folder string, m *Mounted) {
+	device, describe := deviceOf, describeVolume
+	t.Cleanup(func() { deviceOf, describeVolume = device, describe })
+	covers := func(path string) bool { return m.Device != 0 && strings.HasPrefix(path+"/", folder+"/") }
+	deviceOf = func(path string, info os.FileInfo) uint64 {
+		if covers(path) {
+			return m.Device
+		}
+		return device(path, info)
+	}
+	describeVolume = func(path string) volume {
+		if covers(path) {
+			return volume{id: m.ID}
+		}
+		return describe(path)
+	}
 }

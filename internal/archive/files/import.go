@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
+	"maps"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,8 +21,10 @@ const importAhead = 1 << 14
 
 // Importing says how a folder is imported.
 type Importing struct {
-	// AssumeDeleted takes missing files for deleted even if their disk seems not to be mounted, or another is in its place.
+	// AssumeDeleted takes missing files for deleted, even if another source is in their place or another machine imported them.
 	AssumeDeleted bool
+	// TrustTimes spares reading a file whose size, times and inode are unchanged, also on a file system that is not a listed local one.
+	TrustTimes bool
 }
 
 // Imported says what ImportFolder found.
@@ -69,7 +70,7 @@ func Import(ctx context.Context, a *archive.Archive, root string, how Importing)
 	if err != nil {
 		return nil, err
 	}
-	im := &importer{archive: a, began: a.Now().UnixNano()}
+	im := &importer{archive: a, began: a.Now().UnixNano(), found: map[int64]bool{}}
 	// Change first lists the files of an interrupted import, which a mistyped path must not cause.
 	if _, err := os.Stat(root); err != nil {
 		return &im.report, err
@@ -95,7 +96,12 @@ func Import(ctx context.Context, a *archive.Archive, root string, how Importing)
 		if err := cmp.Or(im.settleOldFolders(), edit.SettleClashes(root, im.report.Displaced.Add)); err != nil {
 			return err
 		}
-		edit.NoteImport(root, append(im.walk.missed(), im.unread...), im.began)
+		if im.walk.seen.add(root, im.found) {
+			if err := a.WriteNote(seenFile, im.walk.seen); err != nil {
+				return err
+			}
+		}
+		edit.NoteImport(root, append(slices.Collect(maps.Keys(im.walk.unseen)), im.unread...), im.began)
 		im.report.NewItems, err = edit.Commit(ctx, "import "+root)
 		return err
 	})
@@ -110,6 +116,8 @@ type importer struct {
 	// behind means that the mesh has names that the folder lacks. What looks
 	// unchanged here may then be news to those.
 	behind bool
+	// found has the times of import of the entries that were found.
+	found map[int64]bool
 	// unread are the files that were found, and whose old versions stay.
 	unread []string
 	// goneFolder is the outermost folder that was last found deleted.
@@ -121,17 +129,17 @@ type importer struct {
 	report Imported
 }
 
-// A source visits the versions of each path, by rising path.
-type source = func(visit func([]names.File) error) error
+// A lister visits the versions of each path, by rising path.
+type lister = func(visit func([]names.File) error) error
 
 // startWalk lists what is under root, which may itself be a link, until ctx ends.
-func (im *importer) startWalk(ctx context.Context, root string, how Importing) (source, error) {
+func (im *importer) startWalk(ctx context.Context, root string, how Importing) (lister, error) {
 	info, err := os.Stat(root)
 	if err != nil {
 		return nil, err
 	}
 	w := newWalk(root)
-	im.walk, w.assumeDeleted = w, how.AssumeDeleted
+	im.walk, w.assumeDeleted, w.trustTimes, w.seen = w, how.AssumeDeleted, how.TrustTimes, loadSeen(im.archive)
 	w.skips = func(path, why string) { im.note(&im.report.Skipped, path, why) }
 	w.problems = func(path, why string) { im.note(&im.report.Unreadable, path, why) }
 	for _, path := range []string{im.archive.Dir, im.archive.KeyPath} {
@@ -147,7 +155,7 @@ func (im *importer) startWalk(ctx context.Context, root string, how Importing) (
 			return err == nil
 		})
 		return err
-	}, nil
+	}, w.leaveOutDoubted(ctx, im.before)
 }
 
 // An entry is one path under the root.
@@ -160,7 +168,7 @@ type entry struct {
 }
 
 // merge puts the paths that differ between files and the last snapshot. It stops without an error when ctx ends.
-func (im *importer) merge(ctx context.Context, files source, put func(string, []names.File) error) error {
+func (im *importer) merge(ctx context.Context, files lister, put func(string, []names.File) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	entries := make(chan *entry, importAhead)
@@ -205,6 +213,7 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 		}
 	}
 	f.Imported = im.began
+	defer func() { im.found[f.Imported] = true }()
 	superseded := slices.DeleteFunc(names.Current(e.old), func(old names.File) bool { return !f.Supersedes(old) })
 	if len(superseded) > 0 && !superseded[0].SameContent(*f) && !superseded[0].Unfinished {
 		im.report.Replaced.Add(f.Path)
@@ -224,26 +233,22 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 }
 
 // pair sends an entry for each path in order, and has new and changed files hashed.
-func (im *importer) pair(ctx context.Context, files source, entries chan<- *entry) error {
+func (im *importer) pair(ctx context.Context, files lister, entries chan<- *entry) error {
+	var around oldFolders
 	var hashers errgroup.Group
 	hashers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
 	before := func(visit func([]names.File) error) error { return im.before.PathsUnder(im.walk.root, visit) }
 	return names.PairPaths(before, files, func(old, found []names.File) error {
-		e, either := &entry{old: old}, found
+		e := &entry{old: old}
 		if old != nil {
-			if err := im.walk.checkDisk(im.before, old[0]); err != nil {
-				return err
-			}
-			either = old
+			around.enter(old[0])
 		}
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case im.walk.isOnOtherDisk(either[0].Path):
 		case found == nil:
 			im.noteOldFolder(old[0])
-			e.gone = slices.DeleteFunc(names.Current(old), func(f names.File) bool { return !im.walk.wasDeleted(f) })
-		case old != nil && im.walk.isBareMountPoint(old[0], im.hadFiles):
+			e.gone = slices.DeleteFunc(names.Current(old), func(f names.File) bool { return !im.walk.wasDeleted(f, around) })
 		case !found[0].IsRegular():
 			e.found = &found[0]
 		case recall(old, &found[0]):
@@ -267,16 +272,6 @@ func recall(versions []names.File, found *names.File) bool {
 		}
 	}
 	return false
-}
-
-// hadFiles reports whether the last import found anything in a folder. If the names cannot be read, it may have.
-func (im *importer) hadFiles(folder string) bool {
-	return im.before.Tree(filepath.Clean(folder), func(f names.File) error {
-		if f.Path != folder && f.Deleted == 0 {
-			return fs.ErrExist
-		}
-		return nil
-	}) != nil
 }
 
 func (im *importer) hash(ctx context.Context, f *names.File) error {

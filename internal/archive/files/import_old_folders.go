@@ -37,7 +37,7 @@ func (im *importer) settleOldFolders() error {
 		err = im.before.Under(path, func(f names.File) error {
 			if wasNoLink && f.IsRegular() && f.IsCurrent() {
 				info, absent := os.Lstat(f.Path)
-				wasNoLink = absent != nil || !hasSizeAndTime(f, info)
+				wasNoLink = absent != nil || uint64(info.Size()) != f.Size || info.ModTime().Unix() != f.ModTime().Unix()
 			}
 			return nil
 		})

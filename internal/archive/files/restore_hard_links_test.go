@@ -9,7 +9,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestHardLinksThatSeveralImportsFoundAreRestoredAsOneFile(t *testing.T) {
@@ -42,17 +41,7 @@ func TestHardLinksThatSeveralImportsFoundAreRestoredAsOneFile(t *testing.T) {
 	}
 }
 
-// linkedAfterRenumbering imports two names of a file under different numbers of its device, and reports whether they are restored as one file.
-func linkedAfterRenumbering(t *testing.T, inSubvolume bool) bool {
-	return linkedAfter(t, func(beforeReboot *names.File) {
-		beforeReboot.Device++
-		if inSubvolume {
-			beforeReboot.SetDevice(beforeReboot.Line().Device, 0)
-		}
-	})
-}
-
-// linkedAfter is linkedAfterRenumbering for any change to the record of the first import.
+// linkedAfter imports two names of a file, with a change to the record of the first, and reports whether they are restored as one file.
 func linkedAfter(t *testing.T, change func(*names.File)) bool {
 	f := archivetest.NewFixture(t, 2)
 	f.Write("a", []byte("a"))
@@ -73,24 +62,30 @@ func TestHardLinksStayOneFileIfTheDeviceWasRenumberedBetweenTheirImports(t *test
 		t.Skip("import knows no mount points on Windows")
 	}
 	t.Parallel()
-	if !linkedAfterRenumbering(t, false) {
+	if !linkedAfter(t, func(beforeReboot *names.File) { beforeReboot.Device++ }) {
 		t.Error("they are two files")
 	}
-}
-
-// Two snapshots of a subvolume have the same records, and must stay apart.
-//
-// Known issue (harm): Hard links that separate imports found come back as separate files if their device's number changed in between, as it can at a reboot,
-// and they are in a btrfs subvolume that is not mounted by itself, or an earlier release made the first import.
-// To avoid it: Import a folder that has all the names.
-func TestKnownBugHardLinksInASubvolumeStayApartIfItWasRenumberedBetweenTheirImports(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, !linkedAfterRenumbering(t, true), "they are two files")
 }
 
 func TestHardLinksStayOneFileIfAnEarlierReleaseImportedOneOfThem(t *testing.T) {
 	t.Parallel()
 	if !linkedAfter(t, func(first *names.File) { first.Device = first.Line().Device }) {
+		t.Error("they are two files")
+	}
+}
+
+func TestHardLinksInASubvolumeStayOneFileIfItWasRenumberedBetweenTheirImports(t *testing.T) {
+	f := archivetest.NewFixture(t, 2)
+	m, _ := mountAt(f, "sub", "subvolume")
+	f.Write("sub/a", []byte("a"))
+	check(t, os.Link(f.DataPath("sub/a"), f.DataPath("sub/b")))
+	importPaths(f, "sub/a")
+	m.Device++
+	importPaths(f, "sub/b")
+	restored(f, "", false)
+	target := t.TempDir()
+	restore(f, target, false)
+	if !os.SameFile(must(os.Stat(target+"/sub/a")), must(os.Stat(target+"/sub/b"))) {
 		t.Error("they are two files")
 	}
 }

@@ -7,12 +7,14 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 // oneUser is a list that lets the owner and user 1234 read and write, and the group do nothing.
@@ -67,5 +69,22 @@ func TestRestoreLeavesTheListsOfATargetWhoseModeOnlyLooksAlike(t *testing.T) {
 	placeTwoCopies(f)
 	if restore(f, target, false); must(files.ReadACL(target, files.AccessACL)) != oneUser {
 		t.Error("the target lost its list")
+	}
+}
+
+func TestRestoreKeepsTheHolesOfASparseFile(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 2)
+	data := make([]byte, 8<<20+5)
+	copy(data[3<<20-2:], "across two blocks")
+	id := f.Write("image", data)
+	placeTwoCopies(f)
+	target := t.TempDir()
+	restore(f, target, false)
+	if got := must(os.ReadFile(target + "/image")); content.ID(got) != id {
+		t.Error("the file differs")
+	}
+	if used := must(os.Stat(target+"/image")).Sys().(*syscall.Stat_t).Blocks * 512; used > 64<<10 {
+		t.Errorf("it takes %d bytes", used)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
+
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 	"github.com/auditmesh/auditmesh/internal/system/xattr"
@@ -20,31 +22,51 @@ import (
 // is not quite filepath.WalkDir's order: "a.txt" comes before "a/". It holds only
 // the names in the folders that it is inside.
 type walk struct {
-	root, realRoot string        // the second has its links resolved, or is empty if that fails
+	root, realRoot string        // the second has its links resolved
 	private        []fs.FileInfo // the archive's folder and key, which must not be published
 	through        int           // see File.Through
 	assumeDeleted  bool          // see Importing
 	// skips hears of what is left out on purpose, and problems of what should have been found.
 	skips, problems func(path, why string)
 
-	inMemory    map[uint64]bool // by device
-	mounts      map[string]bool // the mount points
-	emptyMounts map[string]bool // for some of them, whether they are empty
-	unseen      map[string]bool // paths at or under which the walk may have missed something
-	doubted     map[string]bool // folders that were reported as unmounted
-	lastShort   string          // the last folder that lacked an entry
-
-	disks     map[string]disk       // by mount point
-	accepted  map[diskChange]string // the last folder whose files showed that a change is harmless
-	otherDisk string                // the last folder that was left out, since another disk is there
+	trustTimes bool // see Importing
+	seen       seen
+	sources    sources
+	mounts     map[string]bool // the mount points
+	unseen     map[string]bool // paths at or under which the walk may have missed something
+	leftOut    map[string]bool // those of them that it does not enter
+	lastShort  string          // the last folder that lacked an entry
 }
 
 func newWalk(root string) *walk {
-	realRoot, _ := filepath.EvalSymlinks(root)
+	realRoot, _ := filepath.EvalSymlinks(root) // it fails for an open file under /proc, which can be read all the same
 	return &walk{
-		root: root, realRoot: realRoot, through: len(names.LastLink(root)),
-		inMemory: map[uint64]bool{}, unseen: map[string]bool{}, doubted: map[string]bool{}, accepted: map[diskChange]string{},
+		root: root, realRoot: cmp.Or(realRoot, root), through: len(names.LastLink(root)),
+		sources: newSources(), mounts: mountPoints(), unseen: map[string]bool{}, leftOut: map[string]bool{},
 	}
+}
+
+// realPath resolves the links in the part of a path that is the walk's root.
+func (w *walk) realPath(path string) string { return filepath.Join(w.realRoot, path[len(w.root):]) }
+
+// mountPoints lists the system's mount points.
+func mountPoints() map[string]bool {
+	list, _ := mountinfo.GetMounts(nil)
+	points := make(map[string]bool, len(list)) // if there is no list, every File.Mount stays unknown
+	for _, m := range list {
+		points[m.Mountpoint] = true
+	}
+	return points
+}
+
+// mountOf returns the mount point of a path that has no links, or nothing if it is unknown.
+func mountOf(mounts map[string]bool, path string) string {
+	for ; !mounts[path]; path = filepath.Dir(path) {
+		if path == filepath.Dir(path) {
+			return ""
+		}
+	}
+	return path
 }
 
 func (w *walk) unreadable(path, why string) {
@@ -54,24 +76,22 @@ func (w *walk) unreadable(path, why string) {
 
 // files yields path, and all under it. It reports whether to go on.
 func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool) bool {
-	device, mode, links := statOf(info)
-	if _, known := w.inMemory[device]; !known && info.Mode().Type() != fs.ModeSymlink { // InMemory would follow a link
-		w.inMemory[device] = InMemory(path)
-		w.readMounts() // the walk may just have made an automounter mount the device
+	if w.isLeftOut(path) {
+		return true
 	}
-	f := names.File{Path: path, Mode: mode, Mount: w.mountOf(path), Through: w.through}
+	_, mode, links := statOf(info)
+	resolved := w.realPath(path)
+	f := names.File{Path: path, Mode: mode, Mount: mountOf(w.mounts, resolved), Through: w.through}
 	f.SetModTime(info.ModTime())
 	switch {
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
 		w.skips(path, "it belongs to the archive itself")
 	case info.Mode().IsRegular():
-		f.Size, f.Stamp, f.Unsettled = uint64(info.Size()), stamp.Of(path, info), w.inMemory[device]
-		f.Linked = links > 1
-		f.SetDevice(device, w.diskOf(f.Mount).device)
+		f.Size, f.Stamp, f.Linked = uint64(info.Size()), stamp.Of(path, info), links > 1
+		w.describeVolume(&f, resolved, deviceOf(resolved, info))
 		return !w.readExtras(&f) || yield(f)
 	case info.IsDir():
-		f.Path, f.Stamp = strings.TrimSuffix(path, "/")+"/", w.diskOf(f.Mount).stamp
-		f.Device = w.diskOf(f.Mount).folderMark(path)
+		f.Path, f.Stamp = strings.TrimSuffix(path, "/")+"/", w.sources.at(resolved).stamp()
 		return (!w.readExtras(&f) || yield(f)) && w.folder(path, yield)
 	case info.Mode().Type() == fs.ModeSymlink:
 		var err error
@@ -83,6 +103,13 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 		w.skips(path, "it is a device, pipe or socket")
 	}
 	return true
+}
+
+// describeVolume records a file's volume, and whether its stamp can be trusted to show a change.
+func (w *walk) describeVolume(f *names.File, resolved string, device uint64) {
+	v, mount := w.sources.volumeOf(resolved, device), w.sources.at(cmp.Or(f.Mount, "/"))
+	f.Unsettled = v.inMemory || v.id == "" && !w.trustTimes
+	f.SetDevice(v.number(device), mount.number(mount.device))
 }
 
 // The extended attributes in which Linux keeps access control lists.
@@ -132,8 +159,6 @@ func (w *walk) folder(dir string, yield func(names.File) bool) bool {
 		name, wasDir := strings.CutSuffix(name, "/")
 		path := strings.TrimSuffix(dir, "/") + "/" + name
 		switch info, err := os.Lstat(path); {
-		case w.isOnOtherDisk(path):
-			return true
 		case err != nil:
 			w.unreadable(path, err.Error())
 		case info.IsDir() != wasDir:

@@ -37,12 +37,12 @@ type File struct {
 	Modified        int64 `json:"modified"`
 	ModifiedSeconds int64 `json:"modified_seconds,omitempty"`
 	Imported        int64 `json:"imported,omitempty"`
-	// Stamp spares hashing the file again, unless that was done within settleTime or inMemory,
-	// which Unsettled marks. Linked marks a file that had other names. A folder's Stamp is that of its disk.
+	// Stamp spares hashing the file again, unless that was done within SettleTime or on a volume whose
+	// times are not trusted, which Unsettled marks. Linked marks a file that had other names. A folder's Stamp names its source.
 	Stamp     string `json:"stamp,omitempty"`
 	Unsettled bool   `json:"unsettled,omitempty"`
 	Linked    bool   `json:"hard_link,omitempty"`
-	// Device is the number of a file's device, perhaps with mountsDevice. A folder has its inode or another mark here, if only that tells its disk from others.
+	// Device is the number of a file's device, or of its volume if that has an ID, perhaps with mountsDevice.
 	Device uint64 `json:"device,omitempty"`
 	// Searched marks a file that was read to its real end and holds no secret key.
 	// Releases before version 4 made neither check in full.

@@ -222,7 +222,7 @@ func TestAFileIsHashedAgainUntilItHasSettled(t *testing.T) {
 	if !hashedAgain(30 * time.Second) {
 		t.Error("a stamp was trusted that was taken while pages could be dirty")
 	}
-	if hashedAgain(time.Hour) != files.InMemory(f.Data) {
+	if hashedAgain(time.Hour) != archivetest.Entries(f.Archive)[1].Unsettled { // which a file in memory always is
 		t.Error("a settled file was read again, or one in memory was not")
 	}
 }

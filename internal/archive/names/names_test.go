@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -95,7 +96,7 @@ func TestAManifestOfVersion1OpensWhole(t *testing.T) {
 	if got := must(names.Resolve(f.Archive, f.DataPath("a"), f.DataPath("b"))); !slices.Equal(got, []mesh.ItemID{kept, replaced}) {
 		t.Errorf("%v", got)
 	}
-	f.Reimport()
+	must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{AssumeDeleted: true})) // the manifest names no disk
 	f.WantNames("a b b*")
 	if got := must(names.Resolve(f.Archive, f.DataPath("a"), f.DataPath("b"))); !slices.Equal(got, []mesh.ItemID{kept, now}) {
 		t.Errorf("%v", got)

@@ -2,12 +2,10 @@ package names
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	slashed "path"
 	"slices"
-	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -108,32 +106,6 @@ func (all scopes) add(a *archive.Archive, key string, record []byte) error {
 func (s scope) covers(f File) bool {
 	missed := slices.ContainsFunc(s.unseen, func(path string) bool { return Within(f.Path, path) })
 	return !missed && f.Through <= len(s.root) && (f.Link == "" || f.Path != s.root)
-}
-
-// PartsSince returns a function that says which import of a part of a folder has recorded an entry in it.
-// It counts those since the last import of the whole from 1, and gives 0 for any other entry.
-func (v View) PartsSince(folder File) (func(File) int, error) {
-	all, err := v.scopes()
-	var parts []scope
-	for _, s := range all {
-		if Within(folder.Path, s.root) && s.covers(folder) {
-			parts = nil
-		} else if len(s.root) > len(folder.Path) && strings.HasPrefix(s.root, folder.Path) {
-			parts = append(parts, s)
-		}
-	}
-	first := map[string]int{}
-	for i, s := range slices.Backward(parts) {
-		first[s.root] = i + 1
-	}
-	return func(f File) (part int) {
-		for root := slashed.Clean(f.Path); len(root) > len(folder.Path); root = slashed.Dir(root) {
-			if n := first[root]; n > 0 && !f.precedes(parts[n-1].after.Seq) {
-				part = min(cmp.Or(part, n), n)
-			}
-		}
-		return part
-	}, err
 }
 
 // A moment is when a scope began, by the chain of changes and by a clock.

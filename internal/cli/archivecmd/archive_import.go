@@ -19,6 +19,7 @@ func (f *archiveFlags) importCommand() *cobra.Command {
 		Short: "Hash a folder's files and list them in the catalog",
 		Long: `Names go into an encrypted snapshot; the catalog has only IDs and sizes. Run it
 again after an interruption or a change, and it reads only new and changed files.
+On a file system that is not a local one it reads them all, unless you give --trust-times.
 What a changed or deleted file held stays in the archive. A file that holds a secret
 key of auditmesh is left out.
 
@@ -40,21 +41,22 @@ stores the new names, and exits with 3 if it cannot.`,
 			case got.Refused.Count > 0:
 				out.shortfall = fmt.Errorf("%d files hold or may hold a secret key, and are not imported", got.Refused.Count)
 			case got.Unreadable.Count > 0:
-				out.shortfall = fmt.Errorf("%d files or folders could not be read", got.Unreadable.Count)
+				out.shortfall = fmt.Errorf("%d files or folders are not imported", got.Unreadable.Count)
 			default:
 				out.shortfall = names.shortfall(got.NamesKept)
 			}
 			return out, nil
 		}),
 	})
-	cmd.Flags().BoolVar(&how.AssumeDeleted, "assume-deleted", false, "take missing files for deleted, even if their disk seems not to be mounted, or another is in its place")
+	cmd.Flags().BoolVar(&how.AssumeDeleted, "assume-deleted", false, "take missing files for deleted, even if another disk is in their place, or another machine imported them")
+	cmd.Flags().BoolVar(&how.TrustTimes, "trust-times", false, "on a share or a FUSE mount, do not read a file again whose size, times and inode are unchanged")
 	return cmd
 }
 
 func printImported(w io.Writer, got *files.Imported) {
 	printProblems(w, "skipped", got.Skipped)
 	printProblems(w, "refused", got.Refused)
-	printProblems(w, "could not read", got.Unreadable)
+	printProblems(w, "left out", got.Unreadable)
 	printProblems(w, "cannot keep some extended attributes of", got.AttributesLeft)
 	fmt.Fprintf(w, "%d files (%s) gave %d new items.\n", got.Files, humanize.IBytes(got.Bytes), got.NewItems)
 	if got.Displaced.Count > 0 {

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package files
-
-func systemDisk(mount string) disk { return disk{mount: mount} }

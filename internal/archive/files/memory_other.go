@@ -1,5 +1,0 @@
-//go:build !linux
-
-package files
-
-func InMemory(string) bool { return false }

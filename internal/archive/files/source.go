@@ -1,0 +1,161 @@
+package files
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
+)
+
+// MarkerFile names the source that holds it, and everything below it on the same file system. Any text that no other source has will do.
+const MarkerFile = ".auditmesh-source"
+
+const (
+	maxMarker = 4096
+	// cachedSources bounds the folders whose source a walk remembers.
+	cachedSources = 10_000
+)
+
+// A volume is a mounted file system, or a subvolume of one.
+type volume struct {
+	// id is the volume's own ID. Only the listed local file systems have one, and only their times and inodes are trusted.
+	id string
+	// inMemory means that pages are never written back, so a write through a memory mapping may never move a file's times.
+	inMemory bool
+}
+
+// describeVolume returns the volume that holds a path. Tests replace it, since they cannot mount.
+var describeVolume = systemVolume
+
+// number stands for the volume in File.Device. Unlike the system's number, it is the same after a reboot.
+func (v volume) number(device uint64) uint64 {
+	if v.id == "" {
+		return device
+	}
+	sum := sha256.Sum256([]byte(v.id))
+	return binary.BigEndian.Uint64(sum[:]) >> 3 // File.SetDevice uses the highest bits
+}
+
+// A source is where a folder's files come from. If it has neither ID nor marker, it cannot be told from any other.
+type source struct {
+	volume
+	device uint64
+	marker string // a hash of the nearest MarkerFile
+}
+
+const (
+	volumeLabel = "volume="
+	markerLabel = " marker="
+)
+
+// stamp returns what a folder's record keeps of its source.
+func (s source) stamp() string { return volumeLabel + s.id + markerLabel + s.marker }
+
+// A likeness says whether a source is the one that a folder was imported from.
+type likeness int
+
+const (
+	unknownSource likeness = iota
+	sameSource
+	otherSource
+)
+
+func likenessOf(same bool) likeness {
+	if same {
+		return sameSource
+	}
+	return otherSource
+}
+
+// compare takes the stamp in a folder's record. Markers decide if both have one, so that a copy of a disk can stand for it.
+func (s source) compare(stamp string) likeness {
+	id, marker, _ := strings.Cut(strings.TrimPrefix(stamp, volumeLabel), markerLabel)
+	switch {
+	case isOldStamp(stamp):
+		return s.compareOld(stamp)
+	case marker != "" && (s.marker != "" || id == ""):
+		return likenessOf(marker == s.marker)
+	case id != "":
+		return likenessOf(id == s.id)
+	}
+	return unknownSource
+}
+
+func isOldStamp(stamp string) bool { return !strings.HasPrefix(stamp, volumeLabel) }
+
+// compareOld is compare for the record of an earlier release. The stamp of a local disk had its ID,
+// and then the inode and time of birth of its top folder. No other stamp had a dot.
+func (s source) compareOld(stamp string) likeness {
+	if !strings.Contains(stamp, ".") {
+		return unknownSource
+	}
+	return likenessOf(s.id != "" && (strings.HasPrefix(stamp, s.id+"-") || strings.HasSuffix(stamp, "-"+s.id)))
+}
+
+// sources finds the sources of folders, and remembers them.
+type sources struct {
+	byFolder map[string]source
+	byDevice map[uint64]volume
+}
+
+func newSources() sources {
+	return sources{byFolder: map[string]source{}, byDevice: map[uint64]volume{}}
+}
+
+// volumeOf returns the volume of a path that is on a device.
+func (all sources) volumeOf(path string, device uint64) volume {
+	v, known := all.byDevice[device]
+	if !known {
+		v = describeVolume(path)
+		all.byDevice[device] = v
+	}
+	return v
+}
+
+// at returns the source of a folder whose path has no links. For one that is not there, it is that of the folder above.
+func (all sources) at(folder string) source {
+	if s, known := all.byFolder[folder]; known {
+		return s
+	}
+	var s source
+	if above := filepath.Dir(folder); above != folder {
+		s = all.at(above)
+	}
+	if info, err := os.Lstat(folder); err == nil && info.IsDir() {
+		if device := deviceOf(folder, info); device != s.device {
+			s = source{volume: all.volumeOf(folder, device), device: device}
+		}
+		if marker := readMarker(folder); marker != "" {
+			s.marker = marker
+		}
+	}
+	if len(all.byFolder) >= cachedSources {
+		clear(all.byFolder)
+	}
+	all.byFolder[folder] = s
+	return s
+}
+
+// deviceOf returns the number of a path's device. Tests replace it, since they cannot mount.
+var deviceOf = func(_ string, info os.FileInfo) uint64 {
+	device, _, _ := statOf(info)
+	return device
+}
+
+// readMarker returns a hash of a folder's own marker, or nothing if it has none that is readable and has some text.
+func readMarker(folder string) string {
+	path := filepath.Join(folder, MarkerFile)
+	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	text, err := userfile.ReadText(path, maxMarker)
+	if text = bytes.TrimSpace(text); err != nil || len(text) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256(text))
+}
