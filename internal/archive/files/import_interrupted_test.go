@@ -27,7 +27,7 @@ func importUntil(t *testing.T, a *archive.Archive, root string, count uint64) (f
 			interrupt()
 		}
 	}
-	_, err := files.ImportFolder(ctx, a, root)
+	_, err := files.Import(ctx, a, root, files.Importing{AssumeDeleted: true})
 	if !errors.Is(err, context.Canceled) {
 		check(t, err)
 	}
