@@ -93,15 +93,11 @@ func (f Fields) Write(w *Writer) {
 	w.Buf = append(w.Buf, f.encoded...)
 }
 
-// MarshalText returns the encoding in hex.
-func (f Fields) MarshalText() ([]byte, error) { return Hex([]byte(f.encoded)) }
+// MarshalBinary returns the encoding, or nothing if there are no fields.
+func (f Fields) MarshalBinary() ([]byte, error) { return []byte(f.encoded), nil }
 
-// UnmarshalText is the inverse of MarshalText. The container must still call Schema.Check.
-func (f *Fields) UnmarshalText(text []byte) error {
-	data, err := hex.AppendDecode(nil, text)
-	if err != nil {
-		return fmt.Errorf("fields are not hexadecimal: %w", err)
-	}
+// UnmarshalBinary is the inverse of MarshalBinary. The container must still call Schema.Check.
+func (f *Fields) UnmarshalBinary(data []byte) error {
 	*f = Fields{}
 	if len(data) == 0 {
 		return nil
@@ -109,6 +105,18 @@ func (f *Fields) UnmarshalText(text []byte) error {
 	r := NewReader("fields", data)
 	*f = fieldsOf(readEntries(r))
 	return r.Close()
+}
+
+// MarshalText is MarshalBinary in hex.
+func (f Fields) MarshalText() ([]byte, error) { return Hex([]byte(f.encoded)) }
+
+// UnmarshalText is the inverse of MarshalText.
+func (f *Fields) UnmarshalText(text []byte) error {
+	data, err := hex.AppendDecode(nil, text)
+	if err != nil {
+		return fmt.Errorf("fields are not hexadecimal: %w", err)
+	}
+	return f.UnmarshalBinary(data)
 }
 
 // A Schema has the fields of one kind of container that this build knows. They are all
