@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 )
 
@@ -188,7 +189,7 @@ func (c *Client) publishedTree(ctx context.Context, v *Verdict) (nametree.Tree, 
 	return nametree.Tree{Root: head.Root, Read: read, Cache: &c.names.nodes}, nil
 }
 
-// publicHead returns the head of the published names by a verdict. That takes 14 proofs, so callers share one fetch.
+// publicHead returns the head of the published names by a verdict. Callers share one fetch.
 func (c *Client) publicHead(ctx context.Context, v *Verdict) (nametree.PublicHead, error) {
 	if known, ok := c.names.heads.Get(v.Epoch); ok {
 		return known.PublicHead, nil
@@ -219,7 +220,34 @@ func (c *Client) readNames(ctx context.Context, v *Verdict, id ItemID, offset, l
 }
 
 func (c *Client) fetchPublicHead(ctx context.Context, v *Verdict) (nametree.PublicHead, error) {
-	var sizes [nametree.PointerSets][nametree.PointerWords]uint64
+	id, err := v.publicHeadID(ctx)
+	if err != nil || id == (ItemID{}) {
+		return nametree.PublicHead{}, err
+	}
+	item, err := c.readNames(ctx, v, id, 0, nametree.MaxPublicHead)
+	if err != nil {
+		return nametree.PublicHead{}, err
+	}
+	return nametree.DecodePublicHead(item)
+}
+
+// publicHeadID returns the item that the verdict's newest catalog points readers at, or zero if there is none.
+// It goes by that catalog's charter, which takes force only two epochs later.
+func (v *Verdict) publicHeadID(ctx context.Context) (ItemID, error) {
+	charter, err := v.announcedCharter(ctx, v.head.After.Charter)
+	if err != nil {
+		return ItemID{}, err
+	}
+	if !charter.Tagged() {
+		return v.oldPublicHeadID(ctx)
+	}
+	id, _, err := nametree.Published.Get(v.Records(ctx), catalog.RecordID{})
+	return id, err
+}
+
+// oldPublicHeadID is publicHeadID for an archive that has not upgraded.
+func (v *Verdict) oldPublicHeadID(ctx context.Context) (ItemID, error) {
+	var sizes nametree.PointerSizes
 	var asking errgroup.Group
 	for set := range sizes {
 		for word := range sizes[set] {
@@ -234,17 +262,6 @@ func (c *Client) fetchPublicHead(ctx context.Context, v *Verdict) (nametree.Publ
 			})
 		}
 	}
-	if err := asking.Wait(); err != nil {
-		return nametree.PublicHead{}, err
-	}
-	for _, set := range sizes {
-		if set[0] > 0 {
-			item, err := c.readNames(ctx, v, nametree.PointedAt(set), 0, nametree.MaxPublicHead)
-			if err != nil {
-				return nametree.PublicHead{}, err
-			}
-			return nametree.DecodePublicHead(item)
-		}
-	}
-	return nametree.PublicHead{}, nil
+	err := asking.Wait()
+	return sizes.Head(), err
 }

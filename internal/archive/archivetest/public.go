@@ -3,6 +3,7 @@ package archivetest
 import (
 	"os"
 
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -15,21 +16,15 @@ func (f *Fixture) ReadPublic() (paths []string, items []byte) {
 		items = append(items, data...)
 		return data
 	}
-	for set := range nametree.PointerSets {
-		var sizes [nametree.PointerWords]uint64
-		for word := range sizes {
-			it, _ := f.Listed(nametree.PointerID(set, word))
-			sizes[word] = it.Size
-		}
-		if sizes[0] == 0 {
-			continue
-		}
-		head := must(nametree.DecodePublicHead(held(nametree.PointedAt(sizes))))
-		read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error { copy(into, held(p.ID)[offset:]); return nil })
-		check(f.T, nametree.Tree{Root: head.Root, Read: read, Cache: new(nametree.Cache)}.List("", "", "", func(path string, value []byte) error {
-			paths = append(paths, path+"="+string(held(must(nametree.DecodePublicFile(value)).ID)))
-			return nil
-		}))
+	id := must(publication.Seen(f.Version))
+	if id == (mesh.ItemID{}) {
+		return nil, nil
 	}
+	head := must(nametree.DecodePublicHead(held(id)))
+	read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error { copy(into, held(p.ID)[offset:]); return nil })
+	check(f.T, nametree.Tree{Root: head.Root, Read: read, Cache: new(nametree.Cache)}.List("", "", "", func(path string, value []byte) error {
+		paths = append(paths, path+"="+string(held(must(nametree.DecodePublicFile(value)).ID)))
+		return nil
+	}))
 	return paths, items
 }

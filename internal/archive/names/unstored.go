@@ -2,6 +2,7 @@ package names
 
 import (
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 )
 
 // An edit is signed first, and stored afterwards. The catalog shows whether that is still owed: its
@@ -31,8 +32,8 @@ func ReadersSee(a *archive.Archive) (folders map[string]string, newest bool, err
 
 // pointsAt reports whether the catalog points readers at some published names.
 func (s *state) pointsAt(public publicNames) (bool, error) {
-	d, err := s.pointAt(public)
-	return d.Items == nil && d.Drop == nil, err
+	seen, err := publication.Seen(s.archive.Version)
+	return seen == public.Head(), err
 }
 
 // repeatsUnpublish reports whether a name has been taken away by the last edit, or by one that readers do not see yet.

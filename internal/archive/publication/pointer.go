@@ -6,25 +6,27 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// PointAt returns the change that points readers at a head, or at none if that is zero. It may be empty.
+// Seen returns the head that a catalog points readers at, or zero if there is none.
+func Seen(v *catalog.Version) (mesh.ItemID, error) {
+	if !v.Charter().Tagged() {
+		sizes, _, err := oldPointer(v)
+		return sizes.Head(), err
+	}
+	head, _, err := nametree.Published.Get(v, catalog.RecordID{})
+	return head, err
+}
+
+// PointAt returns the change that points readers at a head, or at none if that is zero. It is empty if they are.
 func PointAt(v *catalog.Version, head mesh.ItemID) (d catalog.Draft, err error) {
-	free := 0
-	for set := range nametree.PointerSets {
-		var sizes [nametree.PointerWords]uint64
-		for word := range sizes {
-			it, listed, err := v.Item(nametree.PointerID(set, word))
-			if err != nil {
-				return d, err
-			} else if listed {
-				sizes[word], d.Drop, free = it.Size, append(d.Drop, it.ID), 1-set
-			}
-		}
-		if sizes[0] > 0 && nametree.PointedAt(sizes) == head {
-			return catalog.Draft{}, nil
-		}
+	seen, err := Seen(v)
+	switch {
+	case err != nil || seen == head:
+	case !v.Charter().Tagged():
+		return pointInOldFormat(v, head)
+	case head == mesh.ItemID{}:
+		nametree.Published.Delete(&d, catalog.RecordID{})
+	default:
+		nametree.Published.Put(&d, catalog.RecordID{}, head)
 	}
-	if head != (mesh.ItemID{}) {
-		d.Items = catalog.Sorted(nametree.PointerTo(free, head)...)
-	}
-	return d, nil
+	return d, err
 }

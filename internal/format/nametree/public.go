@@ -1,8 +1,6 @@
 package nametree
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"strings"
 	"time"
@@ -68,44 +66,14 @@ func DecodePublicFile(value []byte) (f PublicFile, err error) {
 	return f, r.Close()
 }
 
-// The catalog points at the public head through entries that have fixed IDs and no holders, since
-// a client can have any entry proved whose ID it knows. Their sizes spell the head's ID.
-// No change may alter a size, so there are two sets: a change drops one, and lists the other.
-const (
-	PointerSets  = 2
-	PointerWords = 7
-
-	PointerPrefix = "auditmesh/published/1/"
-	wordBytes     = 5
-)
-
-// PointerID returns the ID of one entry of a set.
-func PointerID(set, word int) (id mesh.ItemID) {
-	copy(id[:], PointerPrefix)
-	id[30], id[31] = byte(set), byte(word)
-	return id
-}
-
-// IsPointer reports whether an ID is that of such an entry.
-func IsPointer(id mesh.ItemID) bool { return bytes.HasPrefix(id[:], []byte(PointerPrefix)) }
-
-// PointerTo returns the entries by which a set points at a head.
-func PointerTo(set int, head mesh.ItemID) (entries []catalog.Item) {
-	for word := range PointerWords {
-		var number [8]byte
-		copy(number[8-wordBytes:], head[word*wordBytes:])
-		entries = append(entries, catalog.Item{ID: PointerID(set, word), Size: 1 + binary.BigEndian.Uint64(number[:])})
-	}
-	return entries
-}
-
-// PointedAt returns the head that the sizes of a set spell.
-func PointedAt(sizes [PointerWords]uint64) (head mesh.ItemID) {
-	for word, size := range sizes {
-		copy(head[word*wordBytes:], binary.BigEndian.AppendUint64(nil, size-1)[8-wordBytes:])
-	}
-	return head
-}
+// Published is the kind of the catalog's one record that has the ID of the public head. Its RecordID is zero.
+// A catalog without it has never published anything.
+var Published = catalog.NewRecordKind(104, "head of the published names",
+	func(head mesh.ItemID, w *wire.Writer) { w.Fixed(head[:]) },
+	func(r *wire.Reader) (head mesh.ItemID) {
+		r.Fixed(head[:])
+		return head
+	})
 
 // List visits in order the paths that have a prefix and come after a given one. If the delimiter is not empty,
 // paths that have it after the prefix are cut after it, and each such folder is visited once, with a nil value.
