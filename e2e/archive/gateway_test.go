@@ -222,7 +222,8 @@ func TestRcloneSyncsAFolderWhileProvidersDieAndDeletesNothingOnceAllAreDead(t *t
 		files[fmt.Sprintf("more/%d/%d", i%7, i)] = noise(1 + 1000*i)
 	}
 	s := newGatewaySite(t, 3, map[string]map[string][]byte{"data": files, "other": {"large": other}})
-	s.use("wget", "-q", "-r", "-l", "inf", "-np", "-nH", "--cut-dirs=2", "--restrict-file-names=nocontrol", "-R", "index.html", "-P", "by-http", s.plain+"/files/data/")
+	// Under another name, rclone stands for any tool that follows the links of the listings.
+	s.use("rclone", "copy", "--user-agent", "crawler", "--http-url", s.plain+"/files/data/", ":http:", "by-http")
 	s.wantFiles("by-http", files)
 	// A new gateway without a cache has to fetch each byte from the providers that are left.
 	s.kill("gateway")

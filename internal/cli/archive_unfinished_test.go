@@ -62,12 +62,13 @@ func TestAKilledEditIsShownAndFinishedByRunningItAgain(t *testing.T) {
 	inArchive(f, exit.Failure, "neither an item ID nor", "drop", f.DataPath("films/a"))
 	wantStoredAndSent(f)
 
-	// Readers see each until the names are stored.
+	// Readers see the first until the names are stored, and the last until the change is sent.
+	shown := map[string]string{"films": f.DataPath("films"), "books": "archive submit"}
 	for _, name := range []string{"films", "books"} {
 		if _, err := names.Unpublish(t.Context(), f.Archive, name); err != nil {
 			t.Fatal(err)
 		}
-		inArchive(f, exit.Negative, f.DataPath(name), "published")
+		inArchive(f, exit.Negative, shown[name], "published")
 		inArchive(f, 0, "", "unpublish", name)
 		wantStoredAndSent(f)
 		if out := inArchive(f, 0, "", "published"); strings.Contains(out, f.DataPath(name)) {

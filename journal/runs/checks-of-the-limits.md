@@ -72,5 +72,5 @@ These are the parts of [one entry](../limits/trials.md).
 | [retired keys](../limits/retired-keys.md) | A misled client is proved only for today's inputs: a recent checkpoint from the archive would fix it. A verdict behind a head that nobody has is proved. A checkpoint was since tried by hand. It works only if renewed after each handover, by a way that the mesh lacks. |
 | [unwritable state](../limits/unwritable-state.md) | Not proved, as it says. Needing a quorum's word after every start would fix it, also under a slow clock, and cost only availability. |
 | [a flood of connections](../limits/flood-of-connections.md) | Proved, while clients have no keys. No promise breaks. |
-| [resuming elsewhere](../limits/resume-elsewhere.md) | Proved, for a gateway that never saw the start. |
-| [rclone without an answer](../limits/rclone-without-answer.md) | Not proved. An attempt failed: it saved a plain `sync`, but not a filtered one, and made listings wrong. |
+| [resuming elsewhere](../bugs/gateway/resume-elsewhere.md) | Proved, for a gateway that never saw the start. |
+| [rclone without an answer](../bugs/gateway/rclone-without-answer.md) | Not proved. An attempt failed: it saved a plain `sync`, but not a filtered one, and made listings wrong. |

@@ -86,8 +86,10 @@ func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published
 		}
 		got.Changed = withdrawn
 		e.setPublic(next)
-		_, err = e.Commit(ctx, "unpublish "+name)
-		return err
+		if _, err := e.Commit(ctx, "unpublish "+name); err != nil || len(next.Published()) > 0 {
+			return err
+		}
+		return publication.HideAll(a)
 	})
 }
 

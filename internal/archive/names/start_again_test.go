@@ -135,9 +135,6 @@ func TestStartingAgainPublishesOnlyWhatTheOldArchiveStillDid(t *testing.T) {
 		_, err := f.ImportInventory(ctx, rows, archive.Inventory{})
 		check(t, err)
 		must(names.Settle(ctx, f.Archive, false))
-		if unpublished { // the binding of the withdrawn path is a new item
-			must(place.StoreNames(ctx, f.Archive, 1, f.How))
-		}
 		check(t, names.Retire(f.Archive, 1, func(it catalog.Item) int { return len(it.Holders) }))
 		if got, newest, err := names.ReadersSee(f.Archive); (len(got) == 0) != unpublished || !newest || err != nil {
 			t.Errorf("unpublished since the backup: %v; the new archive publishes %v", unpublished, got)

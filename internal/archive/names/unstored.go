@@ -20,7 +20,7 @@ func ReadersSee(a *archive.Archive) (folders map[string]string, newest bool, err
 	err = with(a, func(s *state) error {
 		newest = len(s.unread) > 0 // the folder is the one that is behind
 		for _, h := range append([]*head{s.current}, s.heads...) {
-			if seen, err := s.pointsAt(h.public); seen || err != nil {
+			if seen, err := h.public.IsListedBy(a.Version); seen || err != nil {
 				folders, newest = h.public.Published(), h == s.current
 				return err
 			}

@@ -151,14 +151,15 @@ func TestALogHasFewSmallPacksAndIsUploadedFewTimes(t *testing.T) {
 
 func TestAPointerSpellsItsHeadInEntriesThatACatalogTakes(t *testing.T) {
 	for _, head := range [][32]byte{{}, [32]byte(bytes.Repeat([]byte{0xff}, 32)), content.ID(nil)} {
-		var sizes [PointerWords]uint64
+		var sizes PointerSizes
 		for word, it := range PointerTo(1, head) {
-			if sizes[word] = it.Size; it.Check() != nil || !IsPointer(it.ID) {
+			sizes[1][word] = it.Size
+			if it.Check() != nil || !IsPointer(it.ID) {
 				t.Errorf("entry %+v", it)
 			}
 		}
-		if PointedAt(sizes) != head {
-			t.Errorf("%x became %s", head, PointedAt(sizes))
+		if sizes.Head() != head {
+			t.Errorf("%x became %s", head, sizes.Head())
 		}
 	}
 }

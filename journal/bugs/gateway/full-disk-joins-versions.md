@@ -14,3 +14,5 @@ A page in memory was also written over what another gateway had recorded meanwhi
 **Cost.** A gateway with a full state disk serves no new download by path. Listings, reads by ID and ranges with `If-Match` go on. Otherwise a download takes one more lock in memory.
 
 **Tests.** `TestNoDownloadBeginsThatARestartWouldForget`, `TestATableThatCannotBeOpenedForAMomentForgetsNothing` and `TestAPageFromMemoryErasesNothingThatAnotherGatewayWrote`. Each fails without the fix.
+
+**Since then,** [a published path keeps its bytes](../../decisions/published-paths.md). That ends this bug, and its fix and tests are deleted.

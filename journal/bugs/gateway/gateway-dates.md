@@ -13,3 +13,5 @@
 **Cost.** Plain HTTP no longer gives a download the file's own time, and `wget -N` fetches each file once more after the upgrade or the loss of the state folder. The first request after a replacement [may wait](gateway-second-per-file.md) for up to a second.
 
 **Tests.** `TestADateStandsForOneVersionWhateverTheFilesOwnTimes`, `TestConditionsAndRanges`, `TestS3TakesABareTagAndOverridesButServesNoPage` and `TestCommonToolsNeitherJoinNorKeepAReplacedFileAcrossARestart`.
+
+**Since then,** [a published path keeps its bytes](../../decisions/published-paths.md). That ends this bug, and its fix and tests are deleted.

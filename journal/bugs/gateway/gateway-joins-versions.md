@@ -12,6 +12,8 @@ The record is a hash table in a sparse file, so it is bounded, outlasts a restar
 
 **Other ways.** These were reasoned, and not built. A redirect to the ID breaks `curl` without `-L`, and S3 clients. Answering a range with the whole file does not help a tool that skips what it has. Refusing all ranges of a replaced path stops readers that never saw the old version.
 
-**Cost.** A request by path makes two to six small locked reads of that file, and writes what has changed. A new download of 1 MiB or more waits for one sync. Some harmless ranges get 412 after a replacement. [One case remains](../../limits/resume-elsewhere.md).
+**Cost.** A request by path makes two to six small locked reads of that file, and writes what has changed. A new download of 1 MiB or more waits for one sync. Some harmless ranges get 412 after a replacement. [One case remains](resume-elsewhere.md).
 
 **Tests.** `TestDroppingAFileBreaksNoRunningDownload`, `internal/gateway/versions_test.go`, and with the real tools `e2e/archive/gateway_versions_test.go`.
+
+**Since then,** [a published path keeps its bytes](../../decisions/published-paths.md). That ends this bug, and its fix and tests are deleted.

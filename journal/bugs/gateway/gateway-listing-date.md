@@ -11,3 +11,5 @@
 **Cost.** An S3 listing reads a record for each key, and writes those of paths that have been served.
 
 **Test.** `TestAnS3ListingGivesTheDateOfTheObject`.
+
+**Since then,** [a published path keeps its bytes](../../decisions/published-paths.md). That ends this bug, and its fix and tests are deleted.

@@ -13,3 +13,5 @@
 **Left open, and [fixed later](pieces-join-versions.md).** Two readers with one program and address send the same requests. Once one has read a range of the new version, the other's ranges pass. That now includes the rest of a broken whole download, which was refused before. Refusing it is what stopped the new boto3 downloads.
 
 **Tests.** `TestAnAbandonedReadStopsNoNewDownloadInPieces`, `TestAHeadLetsNoReaderOfPiecesGoOnIntoANewVersion`, `TestADownloadThatAProxyTookWholeIsNotResumedIntoANewVersion` and `TestAReaderOfPiecesLetsNoOtherAtItsAddressJoinTwoVersions`.
+
+**Since then,** [a published path keeps its bytes](../../decisions/published-paths.md). That ends this bug, and its fix and tests are deleted.

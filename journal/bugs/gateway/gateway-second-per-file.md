@@ -11,3 +11,5 @@
 **Cost.** A path's record is written in each second in which it is served, and records have 48 bytes in place of 40.
 
 **Test.** `TestManyReplacedFilesCostOneWaitInAll`.
+
+**Since then,** [a published path keeps its bytes](../../decisions/published-paths.md). That ends this bug, and its fix and tests are deleted.

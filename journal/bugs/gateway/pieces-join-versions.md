@@ -16,3 +16,5 @@ Only time ends a record, and it counts from the end of the answer. Refused reque
 **Still open.** boto3's last piece has the form of a resumption, and passes if it begins where this address's furthest piece ends. A whole download that broke at that very byte passes too. Refusing both would stop boto3 for a day.
 
 **Tests.** `TestNoOrderOfPiecesRetriesAddressesAndReplacementsJoinsTwoVersions`, which failed at its first seed, the others in `internal/gateway/resume_test.go`, and `TestKnownBugADownloadThatBrokeWhereAPieceEndsIsTakenForALastPiece`.
+
+**Since then,** [a published path keeps its bytes](../../decisions/published-paths.md). That ends this bug, and its fix and tests are deleted.

@@ -14,3 +14,5 @@
 Passing `Range` on with `proxy_set_header` worked for the tester, but is not advised: nginx could then store a part of an item under the key of the whole.
 
 **Tests.** `TestNginxMayStoreAWholeFileAsExpiredAndNoPartOrError` and `TestKnownBugAProxyThatHidesRangesLetsADownloadResumeIntoANewVersion`. Neither runs nginx; the tester's script did.
+
+**Since then,** [a published path keeps its bytes](../../decisions/published-paths.md). That ends this bug, and its fix and tests are deleted.

@@ -8,6 +8,8 @@
 
 **Fix.** In doubt, the gateway answers rclone's `HEAD` with 202, and no size or date. rclone then asks for the file, gets 503, keeps its copy and fails.
 
-**Cost.** The gateway goes by `User-Agent` here, since other programs must get their 503. [One case remains](../../limits/rclone-without-answer.md).
+**Cost.** The gateway goes by `User-Agent` here, since other programs must get their 503. [One case remains](rclone-without-answer.md).
 
 **Tests.** `TestRcloneDeletesNothingWhenTheGatewayFallsIntoDoubt`.
+
+**Since then,** [rclone's `http` backend gets no listings](readers-tools.md). That ends this bug, and the answers 202 and 409 are deleted.

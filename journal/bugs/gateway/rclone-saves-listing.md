@@ -11,3 +11,5 @@
 **Cost.** That sync must be run again.
 
 **Test.** `TestRcloneGetsNoListingForAFolderThatItTookForAFile`.
+
+**Since then,** [rclone's `http` backend gets no listings](readers-tools.md). That ends this bug, and the answers 202 and 409 are deleted.

@@ -9,3 +9,5 @@
 **Cost.** A small file takes four records in place of two, as large ones did. So the table holds about 350,000 such paths, by calculation.
 
 **Test.** `TestASmallFileIsNotResumedIntoItsReplacement`, which failed before the fix.
+
+**Since then,** [a published path keeps its bytes](../../decisions/published-paths.md). That ends this bug, and its fix and tests are deleted.

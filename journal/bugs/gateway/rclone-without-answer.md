@@ -21,6 +21,8 @@ Only refusing the listing saves the second world's files, and the first world ne
 Seven other links were tried, for one that rclone follows and does not list. `./`, `../`, `.//` and `%2F` change nothing. `%2E/`, `%2E%2E/` and the file's own name with a slash are listed too.
 It was not kept: every listing would be wrong, and a filtered sync would still delete. Refusing rclone all listings would end the bug, and with it `copy`, `ls` and `mount` by that backend, which the last release serves. The bug is open.
 
-**What was fixed.** [A gateway that is up, and in doubt](../bugs/gateway/rclone-deletes-in-doubt.md).
+**What was fixed.** [A gateway that is up, and in doubt](rclone-deletes-in-doubt.md).
 
 **Test.** `TestKnownBugRcloneDeletesAFileWhoseHeadGetsNoAnswer`.
+
+**Since then,** [rclone's `http` backend gets no listings](readers-tools.md). That ends this bug, and the answers 202 and 409 are deleted.
