@@ -9,7 +9,7 @@
 | `wget --mirror` | kept the listing in place of a published `index.html` | it saves the listing under that name, and then asks only for a newer file | that file has no date over plain HTTP |
 | s3fs | read a file from before 1970 as zeros | no object in S3 has such a date | dates begin in 1970 |
 | `s5cmd sync --delete` | takes a file that is dated in the future for absent | it skips objects that are dated after its listing began | such a file is dated 1970 |
-| `s5cmd sync --delete` | emptied its copy on a 503, with exit 0 | its own: it goes on after a failed listing | the manual gives `--exit-on-error` |
+| `s5cmd sync --delete` | emptied its copy on a 503, with exit 0 | its own: it goes on after a failed listing | the manual gives `--exit-on-error`, which fails on an empty folder, so the first copy goes without it |
 | `rclone sync`, `http` backend | deleted files whose `HEAD` got no answer | its own | it gets no listings, and has S3 |
 | `publish` | left out every file of a git-annex data set, in silence | they are links | a link to a file of the folder is published as that file, and others are named |
 
