@@ -9,11 +9,14 @@
 | `wget --mirror` | kept the listing in place of a published `index.html` | it saves the listing under that name, and then asks only for a newer file | that file has no date over plain HTTP |
 | s3fs | read a file from before 1970 as zeros | no object in S3 has such a date | dates begin in 1970 |
 | `s5cmd sync --delete` | takes a file that is dated in the future for absent | it skips objects that are dated after its listing began | such a file is dated 1970 |
-| `s5cmd sync --delete` | emptied its copy on a 503, with exit 0 | its own: it goes on after a failed listing | the manual gives `--exit-on-error`, which fails on an empty folder, so the first copy goes without it |
+| `s5cmd sync --delete` | emptied its copy on a 503, with exit 0 | its own: it goes on after a failed listing | none; the manual says to leave out `--delete` |
 | `rclone sync`, `http` backend | deleted files whose `HEAD` got no answer | its own | it gets no listings, and has S3 |
 | `publish` | left out every file of a git-annex data set, in silence | they are links | a link to a file of the folder is published as that file, and others are named |
 
 Three small faults against RFC 9110 came from `http.ServeContent` too: a range's end above 2^63, a second line of `If-Match`, and a range in a `HEAD`. S3 takes that last one, so only plain HTTP ignores it.
+
+**A wrong guess.** The manual first gave s5cmd's `--exit-on-error`. On a real mesh with two of four auditors down, s5cmd 2.3.0 then exited with 1, and had still deleted 20 of 20 files.
+The gateway cannot tell that listing from one for `ls`, and answering it from an old verdict would call new files absent.
 
 **Not chosen.** An early date on each listing would also make wget fetch `index.html`. But wget skips an answer whose date is no later than its copy, so a second run would be likely to miss new files. That was not tried.
 
