@@ -139,6 +139,7 @@ func TestStartingAgainPublishesOnlyWhatTheOldArchiveStillDid(t *testing.T) {
 		if got, newest, err := names.ReadersSee(f.Archive); (len(got) == 0) != unpublished || !newest || err != nil {
 			t.Errorf("unpublished since the backup: %v; the new archive publishes %v", unpublished, got)
 		}
+		must(place.StoreNames(ctx, f.Archive, 1, f.How))
 		f.Data = old.Data
 		f.Write("a", []byte("corrected"))
 		f.Reimport()
