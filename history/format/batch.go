@@ -146,7 +146,7 @@ func (r *reader) skipJobs() {
 		r.take(16) // result
 		skipFields()
 		r.take(64) // the provider's signature
-		r.uint()            // delay
+		r.uint()   // delay
 		r.take(64)
 	}
 }

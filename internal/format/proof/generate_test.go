@@ -33,6 +33,14 @@ const (
 	split     = 10
 )
 
+// laterField stands for an optional field of a later release, which every reader must pass over.
+var laterField = wire.Optional(wire.NewSchema("anything"), 1000, "later", wire.WriteUint[uint64], wire.ReadNonzero)
+
+// recordKey returns the key of one of the records, of which the second change writes the even ones.
+func recordKey(n uint64) catalog.RecordKey {
+	return catalog.RecordKey{Kind: 250, ID: catalog.NumberID(n)}
+}
+
 // story is the mesh behind the vectors. Auditors 0 to 3 found it. Auditors 2
 // to 8 take over in epoch 5, and auditors 5 to 13 in epoch 7.
 type story struct {
@@ -44,8 +52,10 @@ type story struct {
 func newStory(t testing.TB) *story {
 	founders := meshtest.New(4)
 	founders.Genesis.Charter.Params.MinRuns = 8
+	laterField.Set(&founders.Genesis.Charter.Fields, 1)
 	providers, items := catalogtest.WithJobs(catalogtest.Providers(40)), catalogtest.Items(60, 40, 3)
 	providers[9].Name = oddName
+	laterField.Set(&providers[9].Fields, 2)
 	s := &story{Mesh: publishtest.New(t, catalogtest.Found(t, founders, providers, items)), items: items, cheat: 11}
 	s.Close(publishtest.Epoch{})
 	s.Close(s.troubles())
@@ -67,12 +77,14 @@ func newStory(t testing.TB) *story {
 	return s
 }
 
-// Close has auditor 2, and those from 8 on, write the newest version of the batch.
+// Close has the auditors up to 2, and those from 8 on, write the newest version of the batch.
 func (s *story) Close(e publishtest.Epoch) {
 	edit := e.Edit
 	e.Edit = func(h *batch.Header, body *batch.Body) {
-		if h.Author == 2 || h.Author >= 8 {
-			h.Version, body.Newest = batch.V2, h.Catalog
+		if h.Author <= 2 || h.Author >= 8 {
+			h.Version, body.Newest = batch.V5, h.Catalog
+			laterField.Set(&body.Fields, 3)
+			body.SetUndrawn(int(h.Slot % 2))
 		}
 		if edit != nil {
 			edit(h, body)
@@ -88,6 +100,7 @@ func (s *story) troubles() publishtest.Epoch {
 		Program: job.NewProgram(s.Archive.Public().Sign, job.WordCount, s.Genesis.Charter.Params),
 		Epoch:   eventful, Provider: s.cheat, Input: s.items[0].ID, InputSize: s.items[0].Size, Args: []string{"-w"},
 	}
+	order.Features = job.InputFile
 	record := job.Sign(catalogtest.ProviderKey(s.cheat), s.Last.Mesh, order, job.Digest{1})
 	must(0, record.Countersign(s.Archive, s.Last.Mesh, eventful))
 	loss := func(item catalog.Item) batch.Claim {
@@ -121,7 +134,11 @@ func (s *story) reseat(t testing.TB, first, last mesh.AuditorID) {
 		a, _ := meshtest.Auditor(id)
 		charter.Roster = append(charter.Roster, a)
 	}
-	s.Change(t, catalog.Draft{Charter: &charter})
+	d := catalog.Draft{Charter: &charter}
+	for n := range uint64(40) {
+		d.SetRecord(recordKey(2*n), fmt.Append(nil, "record ", 2*n))
+	}
+	s.Change(t, d)
 }
 
 func (s *story) head(e mesh.Epoch) *verdict.Head { return must(s.Published.Head(e)) }
@@ -225,6 +242,9 @@ func (s *story) validProofs() (cases []proofCase) {
 	add("a slot with no report", 3, "observation=1.0.0")
 	add("an observation under the third roster", lastEpoch, "observation=13.9.39")
 	add("an item under the third catalog", lastEpoch, "item="+s.items[20].ID.String())
+	add("a record before there are any", 1, "record="+recordKey(6).String())
+	add("a record", lastEpoch, "record="+recordKey(6).String())
+	add("no such record", lastEpoch, "record="+recordKey(7).String())
 	add("full coverage", lastEpoch, "coverage=")
 	add("an account with nothing held", lastEpoch, "account=5")
 	add("the account of no provider", lastEpoch, "account=40")
@@ -282,6 +302,9 @@ func (s *story) falseProofs() (cases []proofCase) {
 	bad("a holder's row left out", question, excerpt(listing, holders[0], verdict.Prefix(verdict.Placements, lost.ID[:])))
 	bad("another item's listing", question, of("item="+s.items[21].ID.String()))
 	bad("an item's proof from a later catalog", question, s.prove(lastEpoch, question))
+
+	bad("a record's proof from a later catalog", "record="+recordKey(6).String(), s.prove(lastEpoch, "record="+recordKey(6).String()))
+	bad("an item's proof for a record", "record="+recordKey(6).String(), excerpt(listing))
 
 	bad("another slot's batch", "observation=2.4.3", of("observation=2.3.3"))
 	bad("another auditor's batch", "observation=2.4.3", of("observation=0.4.3"))

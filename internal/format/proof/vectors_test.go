@@ -26,17 +26,18 @@ import (
 )
 
 // The shapes of the vectors are described in their README.md. Those of released
-// rules, 1 and 3, are never written again.
+// rules, 1, 3 and 4, are never written again.
 const (
 	firstVectors  = "../../../testdata/vectors"
 	secondVectors = firstVectors + "/rules3"
-	newestVectors = firstVectors + "/rules4"
+	thirdVectors  = firstVectors + "/rules4"
+	newestVectors = firstVectors + "/rules7"
 )
 
 // vectorDir is the set that is being read.
 var vectorDir = newestVectors
 
-var update = flag.Bool("update", false, "write testdata/vectors/rules4 anew")
+var update = flag.Bool("update", false, "write testdata/vectors/rules7 anew")
 
 type hexBytes []byte
 
@@ -180,14 +181,16 @@ func TestVectors(t *testing.T) {
 	if *update {
 		writeVectors(t)
 	}
-	for _, vectorDir = range []string{firstVectors, secondVectors, newestVectors} {
+	for _, vectorDir = range []string{firstVectors, secondVectors, thirdVectors, newestVectors} {
 		t.Run(filepath.Base(vectorDir), func(t *testing.T) {
 			t.Run("primitives", checkPrimitives)
 			t.Run("heads", checkHeads)
 			t.Run("proofs", checkProofs)
 			t.Run("files", checkFiles)
 			t.Run("evidence", checkEvidence)
-			t.Run("verdicts", checkVerdicts)
+			if vectorDir != newestVectors { // those rules may still be amended
+				t.Run("verdicts", checkVerdicts)
+			}
 		})
 	}
 }

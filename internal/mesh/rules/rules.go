@@ -6,7 +6,7 @@
 package rules
 
 // Newest is the version that new meshes get, and that auditors offer to the archive.
-const Newest = 6
+const Newest = 7
 
 // A Row says how one version of the rules works.
 type Row struct {

@@ -116,7 +116,12 @@ export async function sampleItems(tree: (seq: number) => ReadAt, { seq, root }: 
 }
 
 /** Builds the proof of an item or a record from a mirror's tree files. Nothing is checked until it is verified. */
-export async function prove(files: (seq: number) => ReadAt, { seq }: CatalogRef, tree: Tree, id: Hex): Promise<Uint8Array> {
+export async function prove(
+  files: (seq: number) => ReadAt,
+  { seq }: CatalogRef,
+  tree: Tree,
+  id: Hex,
+): Promise<Uint8Array> {
   const key = fromHex(id);
   const { digest, trees, node } = await openTree(files, seq);
   const { top } = trees[tree];
