@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
@@ -16,4 +17,23 @@ func (v *Verdict) Records(ctx context.Context) RecordReader {
 		}
 		return answer.RecordProof, nil
 	}}
+}
+
+// WrittenSince reports whether changes after the verdict's give each of some records a value, which
+// is empty for a deletion. It needs answers from a quorum of auditors.
+func (v *Verdict) WrittenSince(ctx context.Context, records map[RecordKey][]byte) (bool, error) {
+	pending, err := v.laterChanges(ctx)
+	if err != nil {
+		return false, err
+	}
+	pending.AwaitedRecords = maps.Clone(records)
+	err = v.readPending(ctx, pending, func(ItemID) {})
+	return err == nil && len(pending.AwaitedRecords) == 0, err
+}
+
+// HasRecords reports whether the newest catalog that the verdict adopted can have typed records.
+// If not, its auditors may not know the question for one.
+func (v *Verdict) HasRecords(ctx context.Context) (bool, error) {
+	charter, err := v.announcedCharter(ctx, v.head.After.Charter)
+	return err == nil && charter.Tagged(), err
 }

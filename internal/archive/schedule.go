@@ -72,7 +72,7 @@ func (a *Archive) SignedOutlook() (Outlook, error) {
 
 // Commit signs a change that takes force as soon as it can.
 func (a *Archive) Commit(d catalog.Draft) error {
-	if d.Charter == nil && d.Items == nil && len(d.Providers)+len(d.Drop) == 0 {
+	if d.Charter == nil && d.Items == nil && len(d.Providers)+len(d.Drop)+len(d.Records) == 0 {
 		return ErrNoChange
 	}
 	o, err := a.Outlook()

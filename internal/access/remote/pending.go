@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ type Pending struct {
 	Listed func(catalog.Provider)
 	// Awaited loses each of its items that is listed or dropped in a change that Read has verified.
 	Awaited map[mesh.ItemID]bool
+	// AwaitedRecords loses each of its records to which such a change gives that value.
+	AwaitedRecords map[catalog.RecordKey][]byte
 
 	seq uint64
 	// tips has the root of each change seq that was met, and the key that may sign the next.
@@ -164,16 +167,29 @@ func (p *Pending) changeEdits(ctx context.Context, s Server, h *catalog.Header, 
 		keep = nil
 	}
 	met := map[mesh.ItemID]bool{}
-	charter, err := catalog.ReadEdits(h, body, keep, func(id mesh.ItemID, _ bool) {
-		if edited(id); p.Awaited[id] {
-			met[id] = true
-		}
+	var written []catalog.RecordKey
+	charter, err := catalog.ReadChange(h, body, catalog.Visitor{
+		Provider: keep,
+		Record: func(key catalog.RecordKey, value []byte) {
+			if want, awaited := p.AwaitedRecords[key]; awaited && bytes.Equal(value, want) {
+				written = append(written, key)
+			}
+		},
+		Item: func(id mesh.ItemID, _ bool) {
+			edited(id)
+			if p.Awaited[id] {
+				met[id] = true
+			}
+		},
 	})
 	if err != nil {
 		return nil, err
 	}
 	for id := range met {
 		delete(p.Awaited, id)
+	}
+	for _, key := range written {
+		delete(p.AwaitedRecords, key)
 	}
 	for _, record := range providers {
 		p.Listed(record)

@@ -355,9 +355,7 @@ func TestProofsAloneGiveTheReceptionsURL(t *testing.T) {
 	o.want(request.Done, "", o.joining("ann", o.invite(1)))
 	for _, url := range []string{"http://example.org/" + strings.Repeat("x", 400), "http://a.org", ""} {
 		must(0, SetPolicy(o.Archive, func(p *settings.Policy) { p.Reception = url }))
-		got, err := settings.FindReception(func(id mesh.ItemID) (mesh.ItemID, error) {
-			return catalog.NearestItem(must(o.Version.ProveItem(id))), nil
-		})
+		got, err := settings.FindReception(catalog.RecordProofs{Root: o.Version.Ref().Root, Prove: o.Version.ProveRecord})
 		if got != url || err != nil {
 			t.Errorf("got %q (%v), want %q", got, err, url)
 		}

@@ -2,7 +2,6 @@ package settings
 
 import (
 	"maps"
-	"math"
 	"net/netip"
 	"reflect"
 	"testing"
@@ -10,7 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
-	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func must[T any](v T, err error) T {
@@ -20,7 +19,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// Any record is refused, or gives a setting that survives being written again.
+// Any record, in either form, is refused, or gives a setting that survives being written again.
 func FuzzRecords(f *testing.F) {
 	m := catalogtest.New(f, 4, catalogtest.Providers(1), nil)
 	samples := Edits{}
@@ -29,10 +28,11 @@ func FuzzRecords(f *testing.F) {
 	samples.ReplacePolicy(Policy{}, Policy{Reception: "http://reception.example", Relays: []string{"relay.example:7700"}})
 	samples.PutNetwork(0, netip.MustParsePrefix("192.0.2.0/24"), m.Archive)
 	for _, record := range samples {
-		f.Add(record)
+		f.Add(record, false)
+		f.Add(record, true)
 	}
-	f.Fuzz(func(t *testing.T, record []byte) {
-		if len(record) > math.MaxUint8*pieceSize {
+	f.Fuzz(func(t *testing.T, record []byte, tagged bool) {
+		if len(record) > catalog.MaxRecordBytes {
 			return
 		}
 		m := catalogtest.Found(t, m.Mesh, catalogtest.Providers(1), nil)
@@ -42,8 +42,20 @@ func FuzzRecords(f *testing.F) {
 			return m.Change(t, d)
 		}
 		raw, again := Edits{}, Edits{}
-		for _, kind := range []byte{kindMember, kindInvitation, kindPolicy, kindRelay, kindNetwork, kindOwedItem, kindOwedParams, kindInventory, kindNamesItem, kindNamesBytes} {
-			raw.put(kind, 0, func(w *wire.Writer) { w.Fixed(record) })
+		for kind := range oldKinds {
+			raw[catalog.RecordKey{Kind: kind}] = record
+		}
+		if tagged {
+			raw[wantedKind.Key(catalog.RecordID{})], raw[moveKind.Key(catalog.RecordID{})] = record, record
+		} else {
+			m.SetParams(t, func(p *mesh.Params) { p.Rules = 6 })
+			var names []catalog.Item
+			for _, kind := range []byte{kindNamesItem, kindNamesBytes} {
+				for _, id := range entriesOf(string(recordPrefix(kind, 0)), record) {
+					names = append(names, catalog.Item{ID: id, Size: size})
+				}
+			}
+			m.Change(t, catalog.Draft{Items: catalog.Sorted(names...)})
 		}
 		v := write(raw)
 		_, _ = Networks(v, m.Archive) // it must not panic
@@ -51,7 +63,7 @@ func FuzzRecords(f *testing.F) {
 		_, _ = Inventories(v)
 		items, _ := NamesItems(v)
 		_, _ = ReadInline(v, items[0].ID)
-		must(Read(v))
+		_, _ = Read(v)
 		members, _ := Members(v)
 		invitations, _ := Invitations(v)
 		policy, policyErr := ReadPolicy(v)

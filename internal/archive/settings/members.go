@@ -30,40 +30,33 @@ type Member struct {
 	Left bool
 }
 
+var memberKind = newKind(18, 5, "member", func(m Member, w *wire.Writer) {
+	w.Uint(uint64(m.Invitation))
+	w.Uint(m.LastRequest)
+	w.Bool(m.LastRefused)
+	w.Uint(uint64(m.RequestsThatDay))
+	w.Uint(uint64(m.AwayUntil))
+	w.Bool(m.Leaving)
+	w.Bool(m.SetCapacity)
+	w.Bool(m.Vanished)
+	w.Bool(m.Left)
+}, func(r *wire.Reader) Member {
+	return Member{r.Uint32(), r.Uint(), r.Bool(), r.Uint32(), int64(r.Uint()), r.Bool(), r.Bool(), r.Bool(), r.Left() > 0 && r.Bool()}
+})
+
 // Members returns a version's members.
 func Members(v *catalog.Version) (map[mesh.ProviderID]Member, error) {
-	return readRecords[mesh.ProviderID](v, kindMember, readMember)
-}
-
-func readMember(r *wire.Reader) Member {
-	return Member{r.Uint32(), r.Uint(), r.Bool(), r.Uint32(), int64(r.Uint()), r.Bool(), r.Bool(), r.Bool(), r.Left() > 0 && r.Bool()}
+	return readAll[mesh.ProviderID](v, memberKind)
 }
 
 // FindMember returns one member to a reader that has only proofs of the catalog. It is zero if there is none.
-func FindMember(nearest Nearest, id mesh.ProviderID) (Member, error) {
-	record, err := findRecord(nearest, kindMember, uint32(id))
-	if err != nil || record == nil {
-		return Member{}, err
-	}
-	r := wire.NewReader("member in the catalog", record)
-	m := readMember(r)
-	return m, r.Err()
+func FindMember(from Finder, id mesh.ProviderID) (Member, error) {
+	m, _, err := memberKind.find(from, uint32(id))
+	return m, err
 }
 
 // PutMember writes a member.
-func (e Edits) PutMember(id mesh.ProviderID, m Member) {
-	e.put(kindMember, uint32(id), func(w *wire.Writer) {
-		w.Uint(uint64(m.Invitation))
-		w.Uint(m.LastRequest)
-		w.Bool(m.LastRefused)
-		w.Uint(uint64(m.RequestsThatDay))
-		w.Uint(uint64(m.AwayUntil))
-		w.Bool(m.Leaving)
-		w.Bool(m.SetCapacity)
-		w.Bool(m.Vanished)
-		w.Bool(m.Left)
-	})
-}
+func (e Edits) PutMember(id mesh.ProviderID, m Member) { memberKind.put(e, uint32(id), m) }
 
 // An Invitation is the public part of one that the archive has issued. They are numbered from 1.
 type Invitation struct {
@@ -76,25 +69,25 @@ type Invitation struct {
 	Revoked bool      `json:"revoked"`
 }
 
+var invitationKind = newKind(20, 7, "invitation", func(inv Invitation, w *wire.Writer) {
+	w.Fixed(inv.Key[:])
+	w.Bool(inv.Open)
+	w.Uint(uint64(inv.Uses))
+	w.Uint(uint64(inv.Expires.Unix()))
+	w.Bool(inv.Revoked)
+}, func(r *wire.Reader) (inv Invitation) {
+	r.Fixed(inv.Key[:])
+	inv.Open, inv.Uses, inv.Expires, inv.Revoked = r.Bool(), r.Uint32(), time.Unix(int64(r.Uint()), 0).UTC(), r.Bool()
+	return inv
+})
+
 // Invitations returns a version's invitations, by number.
 func Invitations(v *catalog.Version) (map[uint32]Invitation, error) {
-	return readRecords[uint32](v, kindInvitation, func(r *wire.Reader) (inv Invitation) {
-		r.Fixed(inv.Key[:])
-		inv.Open, inv.Uses, inv.Expires, inv.Revoked = r.Bool(), r.Uint32(), time.Unix(int64(r.Uint()), 0).UTC(), r.Bool()
-		return inv
-	})
+	return readAll[uint32](v, invitationKind)
 }
 
 // PutInvitation writes an invitation.
-func (e Edits) PutInvitation(number uint32, inv Invitation) {
-	e.put(kindInvitation, number, func(w *wire.Writer) {
-		w.Fixed(inv.Key[:])
-		w.Bool(inv.Open)
-		w.Uint(uint64(inv.Uses))
-		w.Uint(uint64(inv.Expires.Unix()))
-		w.Bool(inv.Revoked)
-	})
-}
+func (e Edits) PutInvitation(number uint32, inv Invitation) { invitationKind.put(e, number, inv) }
 
 // Policy says which requests of providers the archive grants.
 type Policy struct {
@@ -117,48 +110,39 @@ func DefaultPolicy() Policy {
 	return Policy{PerPayee: 16, PerNetwork: 16, LongestAbsence: 14 * 24 * time.Hour}
 }
 
+// The policy's one record has all but its relays.
+var policyKind = newKind(21, 8, "policy", func(p Policy, w *wire.Writer) {
+	w.Text(p.Reception)
+	w.Uint(uint64(p.PerPayee))
+	w.Uint(uint64(p.PerNetwork))
+	w.Uint(uint64(p.LongestAbsence))
+	w.Bool(p.ApproveJoins)
+	w.Bool(p.ApprovePayees)
+}, func(r *wire.Reader) Policy {
+	return Policy{Reception: r.Text(mesh.MaxAddress), PerPayee: r.Uint32(), PerNetwork: r.Uint32(),
+		LongestAbsence: time.Duration(r.Uint()), ApproveJoins: r.Bool(), ApprovePayees: r.Bool()}
+})
+
 // ReadPolicy returns a version's policy.
 func ReadPolicy(v *catalog.Version) (Policy, error) {
-	stored, err := readRecords[uint32](v, kindPolicy, func(r *wire.Reader) Policy {
-		return Policy{r.Text(mesh.MaxAddress), nil, r.Uint32(), r.Uint32(), time.Duration(r.Uint()), r.Bool(), r.Bool()}
-	})
+	stored, err := readAll[uint32](v, policyKind)
 	p, found := stored[0]
 	if !found {
 		return DefaultPolicy(), err
 	}
-	relays, err := readRecords[uint32](v, kindRelay, func(r *wire.Reader) string { return r.Text(mesh.MaxAddress) })
-	for i := range uint32(len(relays)) {
-		p.Relays = append(p.Relays, relays[i])
-	}
+	relays, err := readAll[uint32](v, relayKind)
+	p.Relays = byNumber(relays)
 	return p, err
 }
 
 // FindReception returns the policy's Reception to a reader that has only proofs of the catalog.
-func FindReception(nearest Nearest) (string, error) {
-	record, err := findRecord(nearest, kindPolicy, 0)
-	if err != nil || record == nil {
-		return "", err
-	}
-	r := wire.NewReader("policy in the catalog", record)
-	url := r.Text(mesh.MaxAddress)
-	return url, r.Err()
+func FindReception(from Finder) (string, error) {
+	p, _, err := policyKind.find(from, 0)
+	return p.Reception, err
 }
 
 // ReplacePolicy writes p in place of old.
 func (e Edits) ReplacePolicy(old, p Policy) {
-	e.put(kindPolicy, 0, func(w *wire.Writer) {
-		w.Text(p.Reception)
-		w.Uint(uint64(p.PerPayee))
-		w.Uint(uint64(p.PerNetwork))
-		w.Uint(uint64(p.LongestAbsence))
-		w.Bool(p.ApproveJoins)
-		w.Bool(p.ApprovePayees)
-	})
-	for i := range max(len(old.Relays), len(p.Relays)) {
-		e.put(kindRelay, uint32(i), func(w *wire.Writer) {
-			if i < len(p.Relays) {
-				w.Text(p.Relays[i])
-			}
-		})
-	}
+	policyKind.put(e, 0, p)
+	relayKind.replaceList(e, len(old.Relays), p.Relays)
 }

@@ -20,22 +20,29 @@ func networkCipher(archive *keys.Secret) cipher.AEAD {
 
 const maxSealedNetwork = 64
 
+var networkKind = newKind(19, 6, "network",
+	func(sealed []byte, w *wire.Writer) { w.Bytes(sealed) },
+	func(r *wire.Reader) []byte { return r.Bytes(maxSealedNetwork) })
+
 // Networks returns the network that each member's last request came from.
 // One that the archive's key does not open is the zero prefix.
 func Networks(v *catalog.Version, archive *keys.Secret) (map[mesh.ProviderID]netip.Prefix, error) {
-	aead := networkCipher(archive)
-	return readRecords[mesh.ProviderID](v, kindNetwork, func(r *wire.Reader) (network netip.Prefix) {
-		if plain, err := aead.Open(nil, nil, r.Bytes(maxSealedNetwork), nil); err == nil {
+	stored, err := readAll[mesh.ProviderID](v, networkKind)
+	networks, aead := make(map[mesh.ProviderID]netip.Prefix, len(stored)), networkCipher(archive)
+	for id, sealed := range stored {
+		var network netip.Prefix
+		if plain, err := aead.Open(nil, nil, sealed, nil); err == nil {
 			_ = network.UnmarshalBinary(plain) // PutNetwork wrote it
 		}
-		return network
-	})
+		networks[id] = network
+	}
+	return networks, err
 }
 
 // PutNetwork writes a member's network.
 func (e Edits) PutNetwork(id mesh.ProviderID, network netip.Prefix, archive *keys.Secret) {
 	plain, _ := network.MarshalBinary() // it never fails
-	e.put(kindNetwork, uint32(id), func(w *wire.Writer) { w.Bytes(networkCipher(archive).Seal(nil, nil, plain, nil)) })
+	networkKind.put(e, uint32(id), networkCipher(archive).Seal(nil, nil, plain, nil))
 }
 
 // Rekey makes the draft that rotates the archive's key encrypt all networks for the next.

@@ -11,9 +11,9 @@ import (
 )
 
 // The records of each of these kinds are numbered in the order in which they are to be signed.
-const (
-	kindOwedItem   = 16
-	kindOwedParams = 17
+var (
+	owedItemKind   = newKind(23, 16, "owed item", OwedItem.write, readOwedItem)
+	owedParamsKind = newKind(24, 17, "owed parameters", Scheduled.write, readScheduled)
 )
 
 // Owed is what the changes after a version must do, to finish work that takes several.
@@ -40,19 +40,50 @@ type Scheduled struct {
 // IsZero reports whether nothing is owed.
 func (o Owed) IsZero() bool { return len(o.Items)+len(o.Params) == 0 }
 
+func (it OwedItem) write(w *wire.Writer) {
+	w.Fixed(it.ID[:])
+	w.Uint(it.Size)
+	w.Bool(it.Dropped)
+	w.Count(len(it.Holders))
+	for _, h := range it.Holders {
+		w.Uint(uint64(h.Provider))
+		w.Uint(uint64(h.Due))
+	}
+}
+
+func readOwedItem(r *wire.Reader) (it OwedItem) {
+	r.Fixed(it.ID[:])
+	it.Size, it.Dropped = r.UintUpTo(catalog.MaxItemSize), r.Bool()
+	for range r.Count(catalog.MaxHolders) {
+		it.Holders = append(it.Holders, catalog.Holder{Provider: mesh.ProviderID(r.Uint32()), Due: mesh.Epoch(r.Uint())})
+	}
+	return it
+}
+
+// write gives the parameters the form that their charter has. A 0, which no list of numbers begins with, announces tagged fields.
+func (s Scheduled) write(w *wire.Writer) {
+	w.Uint(uint64(s.From))
+	if s.Params.Tagged() {
+		w.Uint(0)
+		s.Params.WriteTagged(w)
+	} else {
+		s.Params.Write(w)
+	}
+}
+
+func readScheduled(r *wire.Reader) Scheduled {
+	from := mesh.Epoch(r.Uint())
+	if ahead := *r; ahead.Uint() != 0 {
+		return Scheduled{from, mesh.ReadParams(r)}
+	}
+	r.Uint()
+	return Scheduled{from, mesh.ReadTaggedParams(r)}
+}
+
 // ReadOwed returns what is owed after a version.
 func ReadOwed(v *catalog.Version) (Owed, error) {
-	items, errItems := readRecords[uint32](v, kindOwedItem, func(r *wire.Reader) (it OwedItem) {
-		r.Fixed(it.ID[:])
-		it.Size, it.Dropped = r.UintUpTo(catalog.MaxItemSize), r.Bool()
-		for range r.Count(catalog.MaxHolders) {
-			it.Holders = append(it.Holders, catalog.Holder{Provider: mesh.ProviderID(r.Uint32()), Due: mesh.Epoch(r.Uint())})
-		}
-		return it
-	})
-	params, errParams := readRecords[uint32](v, kindOwedParams, func(r *wire.Reader) Scheduled {
-		return Scheduled{mesh.Epoch(r.Uint()), mesh.ReadParams(r)}
-	})
+	items, errItems := readAll[uint32](v, owedItemKind)
+	params, errParams := readAll[uint32](v, owedParamsKind)
 	return Owed{byNumber(items), byNumber(params)}, cmp.Or(errItems, errParams)
 }
 
@@ -65,28 +96,6 @@ func byNumber[T any](records map[uint32]T) (list []T) {
 
 // ReplaceOwed writes what is owed after a change, in place of what was owed before it.
 func (e Edits) ReplaceOwed(old, owed Owed) {
-	for i := range old.Items {
-		e.put(kindOwedItem, uint32(i), func(*wire.Writer) {})
-	}
-	for i := range old.Params {
-		e.put(kindOwedParams, uint32(i), func(*wire.Writer) {})
-	}
-	for i, it := range owed.Items {
-		e.put(kindOwedItem, uint32(i), func(w *wire.Writer) {
-			w.Fixed(it.ID[:])
-			w.Uint(it.Size)
-			w.Bool(it.Dropped)
-			w.Count(len(it.Holders))
-			for _, h := range it.Holders {
-				w.Uint(uint64(h.Provider))
-				w.Uint(uint64(h.Due))
-			}
-		})
-	}
-	for i, s := range owed.Params {
-		e.put(kindOwedParams, uint32(i), func(w *wire.Writer) {
-			w.Uint(uint64(s.From))
-			s.Params.Write(w)
-		})
-	}
+	owedItemKind.replaceList(e, len(old.Items), owed.Items)
+	owedParamsKind.replaceList(e, len(old.Params), owed.Params)
 }

@@ -2,128 +2,100 @@ package settings
 
 import (
 	"bytes"
-	"encoding/binary"
-	"iter"
-	"maps"
-	"math"
-	"slices"
+	"cmp"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// A record is a setting of any length, known by its kind and number. It is cut into entries: the
-// key of each is the piece's index in one byte, and then the piece. Zeros pad the last.
-const pieceSize = len(Key{}) - 1
-
-func recordPrefix(kind byte, number uint32) []byte {
-	return binary.BigEndian.AppendUint32(append([]byte(mark), kind), number)
+// A kind is a kind of setting whose records are numbered, such as by provider.
+type kind[T any] struct {
+	catalog.RecordKind[T]
+	read func(*wire.Reader) T
 }
 
-// readRecords decodes all the records of a kind. decode need not read the padding.
-func readRecords[N ~uint32, T any](v *catalog.Version, kind byte, decode func(*wire.Reader) T) (map[N]T, error) {
-	joined := map[N][]byte{}
-	err := v.ItemsWithPrefix(append([]byte(mark), kind), func(it catalog.Item) error {
-		if number := N(binary.BigEndian.Uint32(it.ID[numberAt:])); Is(it) {
-			joined[number] = append(joined[number], it.ID[keyAt+1:]...)
-		}
-		return nil
+// newKind declares a kind. old is its number in a catalog that has no typed records.
+func newKind[T any](number, old uint8, name string, write func(T, *wire.Writer), read func(*wire.Reader) T) kind[T] {
+	oldKinds[number] = old
+	return kind[T]{catalog.NewRecordKind(number, name, write, read), read}
+}
+
+// decode leaves unread what follows the value: zeros in an old catalog, or what a later release has added.
+func (k kind[T]) decode(data []byte) (T, error) {
+	r := wire.NewReader("setting in the catalog", data)
+	value := k.read(r)
+	return value, r.Err()
+}
+
+// readAll returns all the records of a kind, by number.
+func readAll[N ~uint32, T any](v *catalog.Version, k kind[T]) (map[N]T, error) {
+	if !v.Charter().Tagged() {
+		return readRecords[N](v, oldKinds[k.Number()], k.read)
+	}
+	all := map[N]T{}
+	err := v.Records(k.Number(), nil, func(id catalog.RecordID, data []byte) (err error) {
+		all[N(id.Number())], err = k.decode(data)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	records := make(map[N]T, len(joined))
-	for number, data := range joined {
-		r := wire.NewReader("setting in the catalog", data)
-		records[number] = decode(r)
-		if err := r.Err(); err != nil {
-			return nil, err
-		}
-	}
-	return records, nil
+	return all, nil
 }
 
-// Nearest returns the listed ID that shares the longest prefix with an ID.
-type Nearest func(mesh.ItemID) (mesh.ItemID, error)
-
-// findRecord joins the pieces of one record, or returns nil if there is none.
-func findRecord(nearest Nearest, kind byte, number uint32) (record []byte, err error) {
-	for index := range byte(math.MaxUint8) {
-		var id mesh.ItemID
-		prefix := append(recordPrefix(kind, number), index)
-		copy(id[:], prefix)
-		if id, err = nearest(id); err != nil || !bytes.HasPrefix(id[:], prefix) {
-			break
-		}
-		record = append(record, id[len(prefix):]...)
-	}
-	return record, err
+// A Finder gets single records for a reader that has only proofs of the catalog.
+// A catalog.RecordReader is one, and so is Nearest for a catalog that has no typed records.
+type Finder interface {
+	Record(catalog.RecordKey) ([]byte, error)
 }
 
-// Edits has records that are to be written, by their prefixes. An empty one is to be deleted.
-type Edits map[string][]byte
+// find returns one record, and whether there is one.
+func (k kind[T]) find(from Finder, number uint32) (value T, found bool, err error) {
+	data, err := from.Record(k.Key(catalog.NumberID(number)))
+	if err != nil || data == nil {
+		return value, false, err
+	}
+	value, err = k.decode(data)
+	return value, err == nil, err
+}
 
-func (e Edits) put(kind byte, number uint32, encode func(*wire.Writer)) {
-	var w wire.Writer
-	encode(&w)
-	e[string(recordPrefix(kind, number))] = w.Buf
+// Edits has records that are to be written. An empty one is to be deleted.
+type Edits map[catalog.RecordKey][]byte
+
+func (k kind[T]) put(e Edits, number uint32, value T) {
+	e[k.Key(catalog.NumberID(number))] = k.Encode(value)
+}
+
+func (k kind[T]) delete(e Edits, number uint32) { e[k.Key(catalog.NumberID(number))] = nil }
+
+// replaceList writes a list, whose records are numbered from 0, in place of one with a given length.
+func (k kind[T]) replaceList(e Edits, oldLength int, list []T) {
+	for i := range oldLength {
+		k.delete(e, uint32(i))
+	}
+	for i, value := range list {
+		k.put(e, uint32(i), value)
+	}
 }
 
 // AddTo makes a draft write the records over those of v. It adds nothing for a record that is unchanged.
 func (e Edits) AddTo(d *catalog.Draft, v *catalog.Version) error {
-	var items []catalog.Item
-	for _, prefix := range slices.Sorted(maps.Keys(e)) {
-		missing := entriesOf(prefix, e[prefix])
-		err := v.ItemsWithPrefix([]byte(prefix), func(it catalog.Item) error {
-			if i := slices.Index(missing, it.ID); i >= 0 {
-				missing = slices.Delete(missing, i, i+1)
-			} else if Is(it) {
-				d.Drop = append(d.Drop, it.ID)
-			}
-			return nil
-		})
+	if len(e) == 0 {
+		return nil
+	}
+	if !cmp.Or(d.Charter, v.Charter()).Tagged() {
+		return e.addAsItems(d, v)
+	}
+	for key, value := range e {
+		old, err := v.Record(key)
 		if err != nil {
 			return err
 		}
-		for _, id := range missing {
-			items = append(items, catalog.Item{ID: id, Size: size})
+		if bytes.Equal(old, value) {
+			delete(d.Records, key)
+		} else {
+			d.SetRecord(key, value)
 		}
-	}
-	if len(items) > 0 {
-		d.Items = merged(items, d.Items)
 	}
 	return nil
-}
-
-// merged joins sorted items with a draft's stream of others, which may be nil.
-func merged(items []catalog.Item, stream iter.Seq[catalog.Item]) iter.Seq[catalog.Item] {
-	if stream == nil {
-		return slices.Values(items)
-	}
-	return func(yield func(catalog.Item) bool) {
-		rest := items
-		for it := range stream {
-			for ; len(rest) > 0 && catalog.CompareIDs(rest[0].ID, it.ID) < 0; rest = rest[1:] {
-				if !yield(rest[0]) {
-					return
-				}
-			}
-			if !yield(it) {
-				return
-			}
-		}
-		slices.Values(rest)(yield)
-	}
-}
-
-func entriesOf(prefix string, record []byte) (ids []mesh.ItemID) {
-	for piece := range slices.Chunk(record, pieceSize) {
-		var id mesh.ItemID
-		copy(id[:], prefix)
-		id[keyAt] = byte(len(ids))
-		copy(id[keyAt+1:], piece)
-		ids = append(ids, id)
-	}
-	return ids
 }

@@ -1,46 +1,20 @@
 // Package settings keeps what the archive wants for its copies, and what it knows of its providers,
 // in the signed catalog. So a folder that is recovered, or a service on another machine, works towards the same state.
 //
-// Each setting is listed like an item of one byte with no holders. Its ID is the setting:
-// a mark, a kind, and a value. No real item of one byte has such an ID, and the mark sorts
-// first, so reading the settings does not read the catalog. No verdict depends on them.
+// Each setting is a typed record, and no verdict depends on any. A mesh that has not been
+// upgraded has them in another form, which the same functions read; see old.go.
 package settings
 
 import (
 	"encoding/binary"
-	"errors"
-	"maps"
-	"math"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-)
-
-// An ID has the mark, one byte for the kind, a number of four bytes, and a key.
-const (
-	mark     = "\x00\x00\x00\x00am"
-	kindAt   = len(mark)
-	numberAt = kindAt + 1
-	keyAt    = numberAt + 4
-	size     = 1
-)
-
-// The kinds of setting. Entries of other kinds are left as they are.
-const (
-	kindCopies = 1 + iota
-	kindInferredCopies
-	kindPatience
-	kindMove
-	// These are records; see records.go.
-	kindMember
-	kindNetwork
-	kindInvitation
-	kindPolicy
-	kindRelay
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 // A Key is the start of an item's ID.
-type Key [len(mesh.ItemID{}) - keyAt]byte
+type Key [21]byte
 
 // A Move asks that a provider give up one item, or all that it holds if the key is zero.
 type Move struct {
@@ -50,6 +24,19 @@ type Move struct {
 
 // MoveOf returns the move of one item.
 func MoveOf(from mesh.ProviderID, id mesh.ItemID) Move { return Move{from, Key(id[:])} }
+
+// A move's record says all in its ID.
+var moveKind = catalog.NewRecordKind(17, "move", func(open bool, w *wire.Writer) { w.Bool(open) }, (*wire.Reader).Bool)
+
+func (m Move) id() (id catalog.RecordID) {
+	binary.BigEndian.PutUint32(id[:], uint32(m.From))
+	copy(id[4:], m.Item[:])
+	return id
+}
+
+func moveWith(id catalog.RecordID) Move {
+	return Move{mesh.ProviderID(binary.BigEndian.Uint32(id[:])), Key(id[4:])}
+}
 
 // Settings is what the archive wants. Zero values are not stated.
 type Settings struct {
@@ -63,76 +50,44 @@ type Settings struct {
 	Moves map[Move]bool
 }
 
-// Is reports whether an entry of the catalog is a setting, and no item to store.
-func Is(it catalog.Item) bool { return it.Size == size && len(it.Holders) == 0 && HasMark(it.ID) }
-
-// HasMark reports whether an ID is one of those that are kept for settings.
-func HasMark(id mesh.ItemID) bool { return string(id[:kindAt]) == mark }
+// One record has all of Settings but its moves.
+var wantedKind = catalog.NewRecordKind(16, "wanted copies", func(s Settings, w *wire.Writer) {
+	w.Count(s.Copies)
+	w.Bool(s.Inferred && s.Copies > 0)
+	w.Uint(uint64(s.Patience))
+}, func(r *wire.Reader) Settings {
+	return Settings{Copies: int(r.UintUpTo(catalog.MaxHolders)), Inferred: r.Bool(), Patience: r.Uint32()}
+})
 
 // Leaves reports whether a provider is to give up its copy of an item.
 func (s *Settings) Leaves(p mesh.ProviderID, id mesh.ItemID) bool {
 	return len(s.Moves) > 0 && (s.Moves[Move{From: p}] || s.Moves[MoveOf(p, id)])
 }
 
-var errPastMark = errors.New("no setting follows")
-
-// each visits the entries of the kinds up to last.
-func each(v *catalog.Version, last byte, visit func(mesh.ItemID)) error {
-	end := string(append([]byte(mark), last))
-	err := v.Items(func(it catalog.Item) error {
-		if string(it.ID[:numberAt]) > end {
-			return errPastMark
-		}
-		if Is(it) {
-			visit(it.ID)
-		}
-		return nil
-	})
-	if errors.Is(err, errPastMark) {
-		return nil
-	}
-	return err
-}
-
-// Count returns how many of a version's entries are settings.
-func Count(v *catalog.Version) (n uint64, err error) {
-	err = each(v, math.MaxUint8, func(mesh.ItemID) { n++ })
-	return n, err
-}
-
 // Read returns a version's settings.
 func Read(v *catalog.Version) (*Settings, error) {
-	s := &Settings{Moves: map[Move]bool{}}
-	return s, each(v, kindMove, func(id mesh.ItemID) {
-		switch kind, number := id[kindAt], binary.BigEndian.Uint32(id[numberAt:]); kind {
-		case kindCopies, kindInferredCopies:
-			s.Copies, s.Inferred = int(min(number, catalog.MaxHolders)), kind == kindInferredCopies
-		case kindPatience:
-			s.Patience = number
-		case kindMove:
-			s.Moves[Move{mesh.ProviderID(number), Key(id[keyAt:])}] = true
-		}
+	if !v.Charter().Tagged() {
+		return readOld(v)
+	}
+	s, _, err := wantedKind.Get(v, catalog.RecordID{})
+	s.Moves = map[Move]bool{}
+	if err != nil {
+		return &s, err
+	}
+	return &s, moveKind.Each(v, func(id catalog.RecordID, _ bool) error {
+		s.Moves[moveWith(id)] = true
+		return nil
 	})
 }
 
-func (s *Settings) entries() map[mesh.ItemID]bool {
-	ids := map[mesh.ItemID]bool{}
-	add := func(kind byte, number uint32, key Key) {
-		id := binary.BigEndian.AppendUint32(append([]byte(mark), kind), number)
-		ids[mesh.ItemID(append(id, key[:]...))] = true
-	}
-	if s.Copies > 0 && s.Inferred {
-		add(kindInferredCopies, uint32(s.Copies), Key{})
-	} else if s.Copies > 0 {
-		add(kindCopies, uint32(s.Copies), Key{})
-	}
-	if s.Patience > 0 {
-		add(kindPatience, s.Patience, Key{})
+// Put writes the settings, and deletes none.
+func (e Edits) Put(s *Settings) {
+	if s.Copies > 0 || s.Patience > 0 {
+		e[wantedKind.Key(catalog.RecordID{})] = wantedKind.Encode(*s)
 	}
 	for m := range s.Moves {
-		add(kindMove, uint32(m.From), m.Item)
+		e[moveKind.Key(m.id())] = moveKind.Encode(true)
 	}
-	return ids
 }
 
 // Edit returns the change that edit makes to a version's settings, and false if it makes none.
@@ -141,22 +96,15 @@ func Edit(v *catalog.Version, edit func(*Settings) error) (d catalog.Draft, chan
 	if err != nil {
 		return d, false, err
 	}
-	before := s.entries()
+	edits := Edits{}
+	edits.Put(s)
+	for key := range edits {
+		edits[key] = nil
+	}
 	if err := edit(s); err != nil {
 		return d, false, err
 	}
-	after := s.entries()
-	var added []catalog.Item
-	for id := range after {
-		if !before[id] {
-			added = append(added, catalog.Item{ID: id, Size: size})
-		}
-	}
-	for id := range before {
-		if !after[id] {
-			d.Drop = append(d.Drop, id)
-		}
-	}
-	d.Items = catalog.Sorted(added...)
-	return d, !maps.Equal(before, after), nil
+	edits.Put(s)
+	err = edits.AddTo(&d, v)
+	return d, len(d.Records) > 0, err
 }

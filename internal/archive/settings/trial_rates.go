@@ -13,9 +13,14 @@ type RateSource byte
 
 // The sources.
 const (
-	SetByArchive    RateSource = 24
-	AskedByProvider RateSource = 25
+	SetByArchive RateSource = iota
+	AskedByProvider
 )
+
+var trialRateKinds = [...]kind[uint32]{
+	SetByArchive:    newKind(26, 24, "rate of trials that the archive set", wire.WriteUint[uint32], (*wire.Reader).Uint32),
+	AskedByProvider: newKind(27, 25, "rate of trials that a provider asked for", wire.WriteUint[uint32], (*wire.Reader).Uint32),
+}
 
 // LeastTrialRate is the lowest rate that a provider may state. At that, 300 auditors need 100 s to read it once each.
 const LeastTrialRate = 3
@@ -35,14 +40,14 @@ func TrialRates(v *catalog.Version) (map[mesh.ProviderID]uint32, error) {
 
 // TrialRatesFrom returns the rates that one source has stated.
 func TrialRatesFrom(v *catalog.Version, source RateSource) (map[mesh.ProviderID]uint32, error) {
-	return readRecords[mesh.ProviderID](v, byte(source), (*wire.Reader).Uint32)
+	return readAll[mesh.ProviderID](v, trialRateKinds[source])
 }
 
 // PutTrialRate writes a provider's rate. Zero deletes it.
 func (e Edits) PutTrialRate(id mesh.ProviderID, source RateSource, rate uint32) {
-	e.put(byte(source), uint32(id), func(w *wire.Writer) {
-		if rate > 0 {
-			w.Uint(uint64(rate))
-		}
-	})
+	if rate > 0 {
+		trialRateKinds[source].put(e, uint32(id), rate)
+	} else {
+		trialRateKinds[source].delete(e, uint32(id))
+	}
 }

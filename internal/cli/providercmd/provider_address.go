@@ -9,7 +9,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/seen"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // The reception tells a member its address and the suggested relays. It is not trusted, so this file checks both with the mesh.
@@ -44,23 +43,12 @@ func trustedRelays(ctx context.Context, signed []string, v *client.Verdict) []st
 	if v == nil {
 		return signed
 	}
-	hosts, err := settings.FindRelays(nearestIn(ctx, v)) // the daemon asks again while it lacks relays
+	hosts, err := settings.FindRelays(settingsIn(ctx, v)) // the daemon asks again while it lacks relays
 	if err != nil || len(signed) == 0 || slices.Equal(hosts, signed) {
 		return hosts
 	}
-	if newer, _ := v.EditedSince(ctx, settings.RelayEdits(hosts, signed)); !newer {
+	if newer, _ := v.WrittenSince(ctx, settings.RelayEdits(hosts, signed)); !newer {
 		return hosts
 	}
 	return signed
-}
-
-// nearestIn reads the settings of a verdict's catalog.
-func nearestIn(ctx context.Context, v *client.Verdict) settings.Nearest {
-	return func(id mesh.ItemID) (mesh.ItemID, error) {
-		answer, err := v.Ask(ctx, client.Question{Kind: client.AskItem, Item: id})
-		if err != nil {
-			return id, err
-		}
-		return answer.Nearest, nil
-	}
 }

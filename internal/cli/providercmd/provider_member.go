@@ -220,7 +220,7 @@ func (n *memberNews) watchOtherAddress(ctx context.Context, v *ownVerdict) {
 
 // followReception takes the reception's URL from a verdict's catalog. If that fails, the next verdict is tried.
 func (n *memberNews) followReception(ctx context.Context, v *client.Verdict) {
-	url, err := settings.FindReception(nearestIn(ctx, v))
+	url, err := settings.FindReception(settingsIn(ctx, v))
 	if err == nil && url != "" {
 		_, _ = n.member.Update(func(s *member.State) { s.ReceptionIn(v.CatalogVersion(), url) }) // the agent reports a folder that fails
 	}

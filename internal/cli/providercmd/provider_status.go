@@ -97,7 +97,7 @@ func hasLeftForGood(ctx context.Context, c *client.Client, v *client.Verdict, ro
 		return false, nil
 	}
 	// One that has vanished is listed again when its daemon starts. One that is still leaving may have another provider's copies in its store.
-	record, err := settings.FindMember(nearestIn(ctx, v), row.ID)
+	record, err := settings.FindMember(settingsIn(ctx, v), row.ID)
 	if done := err == nil && !record.Vanished && !record.Leaving; !done {
 		return false, nil
 	}
