@@ -15,8 +15,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
-	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 // checkDialable refuses an address to listen on, given where others need one to dial.
@@ -51,16 +49,6 @@ func CheckProviderURL(p catalog.Provider) error {
 		return fmt.Errorf("%s is an IPv6 address, and a provider must be reachable over IPv4; give an IPv4 address, or a name that has one", ip)
 	}
 	return cmp.Or(relayed.CheckOwner(p.URL, p.Key), checkDialableURL(p.URL))
-}
-
-// CheckAuditable refuses a URL with only relays while the charter admits older auditors.
-// Those take the first relay for the provider, so that relay alone could fail it.
-func CheckAuditable(url string, charter *mesh.Charter) error {
-	if a, err := relayed.Parse(url); err == nil && a.Direct == "" && !charter.Rules().AuditsThroughRelays {
-		return fmt.Errorf("a provider that only relays reach needs rules %d, and the mesh has rules %d; the archive can raise them once the auditors are upgraded",
-			rules.First(func(r rules.Row) bool { return r.AuditsThroughRelays }), charter.Params.Rules)
-	}
-	return nil
 }
 
 func literalHost(text string) (netip.Addr, bool) {

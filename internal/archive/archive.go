@@ -75,6 +75,8 @@ type Archive struct {
 	Unanswered time.Time
 	// Signed reports whether this process has signed a change.
 	Signed bool
+	// Upgrading lets this process sign changes for a mesh that is on older rules.
+	Upgrading bool
 
 	Dir, KeyPath string
 	Secret       *keys.Secret

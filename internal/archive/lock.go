@@ -64,7 +64,15 @@ func (a *Archive) LockNames() (*flock.Flock, error) {
 
 // Begin starts every change: it takes the folder, checks that it and the key are
 // current, and signs what an interrupted command still owes.
+// It refuses if the mesh is on older rules, unless that change is the upgrade.
 func (a *Archive) Begin() error {
+	if err := a.takeAndSettle(); err != nil {
+		return err
+	}
+	return a.checkUpgraded()
+}
+
+func (a *Archive) takeAndSettle() error {
 	if a.lock == nil {
 		err := a.Exclude()
 		if err == nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/score"
 )
 
 // members is a change to the charter and the providers in the making.
@@ -145,9 +144,6 @@ func (m *members) checkAddresses() error {
 		if p.Retired {
 			continue
 		}
-		if err := CheckAuditable(p.URL, m.charter); err != nil && m.arrives(p) {
-			return fmt.Errorf("provider %q: %w", p.Name, err)
-		}
 		address := AddressOf(p.URL)
 		if other, taken := users[address]; taken && (m.arrives(p) || m.arrives(other)) {
 			return fmt.Errorf("providers %q and %q would both be at %s, and each needs an address of its own", other.Name, p.Name, p.URL)
@@ -254,13 +250,13 @@ func (a *Archive) EditProvider(name string, edit func(*catalog.Provider)) error 
 
 // SetParams gives parameters the values that the operator named.
 func SetParams(p *mesh.Params, values map[string]uint64) error {
+	if version, set := values["rules"]; set && version != p.Rules {
+		return fmt.Errorf("the rules are of version %d, and cannot be set to version %d; only 'auditmesh archive upgrade' changes them", p.Rules, version)
+	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if err := p.Set(name, values[name]); err != nil {
 			return err
 		}
-	}
-	if rules, set := values["rules"]; set && !score.Supports(rules) {
-		return fmt.Errorf("this build does not know version %d of the scoring rules", rules)
 	}
 	return nil
 }

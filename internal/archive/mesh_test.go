@@ -32,6 +32,7 @@ func TestAGenesisThatVoidsAPromiseIsRefusedWithTheReason(t *testing.T) {
 		"rerun_percent":     {Params: map[string]uint64{"rerun_percent": 0}},
 		"no parameter":      {Params: map[string]uint64{"typo": 1}},
 		"version 99":        {Params: map[string]uint64{"rules": 99}},
+		"version 6":         {Params: map[string]uint64{"rules": 6}},
 		"no earlier":        {Anew: true},
 	} {
 		how.Name = "m"
@@ -100,14 +101,14 @@ func TestMembersKeepTheirIDsAndNobodyInheritsOne(t *testing.T) {
 func TestParametersCannotBeScheduledInThePastOrFarAhead(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
-	rules := map[string]uint64{"rules": 2}
-	wantError(t, f.SetParams(rules, 20), "not founded")
+	cheat := map[string]uint64{"cheat_epochs": 2}
+	wantError(t, f.SetParams(cheat, 20), "not founded")
 	must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
-	wantError(t, f.SetParams(rules, 2), "from epoch 3 to 100003")
-	wantError(t, f.SetParams(rules, 100_004), "from epoch 3 to 100003")
-	check(t, f.SetParams(rules, 20))
-	if f.Version.NotBefore() != 20 || f.Version.Charter().Params.Rules != 2 {
-		t.Errorf("rules %d from epoch %d", f.Version.Charter().Params.Rules, f.Version.NotBefore())
+	wantError(t, f.SetParams(cheat, 2), "from epoch 3 to 100003")
+	wantError(t, f.SetParams(cheat, 100_004), "from epoch 3 to 100003")
+	check(t, f.SetParams(cheat, 20))
+	if f.Version.NotBefore() != 20 || f.Version.Charter().Params.CheatEpochs != 2 {
+		t.Errorf("cheat_epochs %d from epoch %d", f.Version.Charter().Params.CheatEpochs, f.Version.NotBefore())
 	}
 }
 
@@ -124,14 +125,14 @@ func inForce(f *archivetest.Fixture, epoch mesh.Epoch) *mesh.Charter {
 func TestScheduledParametersHoldNothingBack(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 0)
-	g := must(founding.Found(f.Archive, founding.Founding{Name: "m", Params: map[string]uint64{"rules": 1}}))
-	want := func(epoch mesh.Epoch, rules, rerun uint64, auditors int) {
+	g := must(founding.Found(f.Archive, founding.Founding{Name: "m", Params: map[string]uint64{"cheat_epochs": 1}}))
+	want := func(epoch mesh.Epoch, cheat, rerun uint64, auditors int) {
 		t.Helper()
-		if c := inForce(f, epoch); c.Params.Rules != rules || c.Params.RerunPercent != rerun || len(c.Roster) != auditors {
+		if c := inForce(f, epoch); c.Params.CheatEpochs != cheat || c.Params.RerunPercent != rerun || len(c.Roster) != auditors {
 			t.Errorf("epoch %d has %d auditors and %+v", epoch, len(c.Roster), c.Params)
 		}
 	}
-	check(t, f.SetParams(map[string]uint64{"rules": 2}, 20))
+	check(t, f.SetParams(map[string]uint64{"cheat_epochs": 2}, 20))
 	check(t, errors.Join(f.Add(archivetest.AuditorRecord(4)), f.RotateKey(meshtest.Key("next")), f.SetParams(map[string]uint64{"rerun_percent": 30}, 0)))
 	want(3, 1, 30, 5)
 	want(19, 1, 30, 5)
@@ -139,17 +140,17 @@ func TestScheduledParametersHoldNothingBack(t *testing.T) {
 
 	head := f.Store.Head()
 	wantError(t, f.SetParams(map[string]uint64{"answer_ms": 1}, 30), "answer_ms")
-	if err := f.SetParams(map[string]uint64{"rules": 2}, 20); !errors.Is(err, archive.ErrNoChange) || f.Store.Head() != head {
+	if err := f.SetParams(map[string]uint64{"cheat_epochs": 2}, 20); !errors.Is(err, archive.ErrNoChange) || f.Store.Head() != head {
 		t.Errorf("a refused schedule, or the same one again, signed something: %v", err)
 	}
-	check(t, f.SetParams(map[string]uint64{"rules": 2}, 30)) // postponed
+	check(t, f.SetParams(map[string]uint64{"cheat_epochs": 2}, 30)) // postponed
 	want(29, 1, 30, 5)
 	want(30, 2, 30, 5)
-	check(t, f.SetParams(map[string]uint64{"rules": 1}, 0)) // called off
+	check(t, f.SetParams(map[string]uint64{"cheat_epochs": 1}, 0)) // called off
 	want(30, 1, 30, 5)
 
 	// A change signed just before the epoch must not bring the parameters forward.
-	check(t, f.SetParams(map[string]uint64{"rules": 2}, 40))
+	check(t, f.SetParams(map[string]uint64{"cheat_epochs": 2}, 40))
 	f.Now = func() time.Time { return g.Schedule.Start(38) }
 	check(t, f.Add(archivetest.AuditorRecord(5)))
 	want(39, 1, 30, 5)

@@ -113,7 +113,7 @@ func (a *Archive) FinishNoted() error {
 	if owed, err := a.Owed(); err != nil || owed.IsZero() && !a.hasOldNotes() {
 		return err
 	}
-	if err := a.Ready(); err != nil {
+	if err := errors.Join(a.takeAndSettle(), a.Close()); err != nil {
 		return fmt.Errorf("an interrupted command still owes a change: %w", err)
 	}
 	return nil

@@ -110,16 +110,11 @@ func streaming(d catalog.Draft, list func(add func(catalog.Item) error) error) c
 // commitBefore signs d, after which next is the archive's key, and then the
 // parameters in later, if any.
 func (a *Archive) commitBefore(later *Scheduled, o Outlook, d catalog.Draft, next *keys.Secret) error {
-	return a.CommitOwing(nil, later, o, d, next)
-}
-
-// CommitOwing is commitBefore with a further change, to the parameters in first, between d and later.
-func (a *Archive) CommitOwing(first, later *Scheduled, o Outlook, d catalog.Draft, next *keys.Secret) error {
 	if d.NotBefore = max(d.NotBefore, o.NotBefore); o.Scheduled != nil {
 		d.Charter = cmp.Or(d.Charter, o.Charter)
 	}
-	makeRoom(&d, o.Charter, len(a.Version.Providers()), first, later)
-	owed := settings.Owed{Params: Steps(cmp.Or(d.Charter, o.Charter).Params, first, later)}
+	makeRoom(&d, o.Charter, len(a.Version.Providers()), later)
+	owed := settings.Owed{Params: Steps(cmp.Or(d.Charter, o.Charter).Params, later)}
 	if err := a.SignOwing(d, owed); err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func TestParametersCanBeScheduledForTheFirstAndLastEpochAllowed(t *testing.T) {
 	for _, from := range []mesh.Epoch{3, 100_003} {
 		f := archivetest.NewFixture(t, 0)
 		must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
-		if check(t, f.SetParams(map[string]uint64{"rules": 2}, from)); f.Version.NotBefore() != from {
+		if check(t, f.SetParams(map[string]uint64{"cheat_epochs": 2}, from)); f.Version.NotBefore() != from {
 			t.Errorf("scheduled for epoch %d, and due in %d", from, f.Version.NotBefore())
 		}
 	}

@@ -69,3 +69,14 @@ func ReadTaggedParams(r *wire.Reader) Params {
 	p, _ := cutParams(charterFields.Read(r))
 	return p
 }
+
+// Upgraded returns p under the newest rules. If p had no room for some parameters, they get their defaults.
+func (p Params) Upgraded() Params {
+	if !p.Tagged() {
+		for _, f := range p.table()[plainParams:] {
+			*f.value = f.standard
+		}
+	}
+	p.Rules = rules.Newest
+	return p
+}

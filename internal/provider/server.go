@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/knownrules"
 	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
@@ -158,10 +159,7 @@ func NewServer(config Config) *Server {
 	if config.Secret != nil {
 		s.routes.Handle("GET "+reception.ProofPath, reception.ProveKey(config.Secret))
 	}
-	s.routes.HandleFunc("GET "+content.HealthPath, func(w http.ResponseWriter, _ *http.Request) {
-		w.Header()["Cache-Control"] = noCaching
-		fmt.Fprint(w, content.HealthAnswer)
-	})
+	s.routes.HandleFunc("GET "+content.HealthPath, knownrules.Answer)
 	return s
 }
 

@@ -15,7 +15,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditmesh/auditmesh/internal/access/knownrules"
 	"github.com/auditmesh/auditmesh/internal/access/tunnel"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
@@ -136,6 +138,8 @@ func (r *Relay) route(w http.ResponseWriter, req *http.Request) {
 	switch {
 	case isRelayed && !target.Direct:
 		r.forward(w, req, target)
+	case path == content.HealthPath:
+		knownrules.Answer(w, req)
 	case path == tunnel.Path:
 		if conn, err := tunnel.Upgrade(w, req); err == nil {
 			r.host(req.Context(), conn)

@@ -54,6 +54,7 @@ type host struct {
 	dir       string
 	Down      atomic.Bool
 	Hung      atomic.Bool
+	Old       atomic.Bool // it does not say which rules it knows, as before tagged charters
 	Authority *provider.Authority
 }
 
@@ -79,6 +80,10 @@ func NewFetching(t *testing.T, providers int, fetching *fetch.Config) *Fixture {
 			}
 			if h.Down.Load() {
 				http.Error(w, "down", http.StatusInternalServerError)
+				return
+			}
+			if h.Old.Load() && r.URL.Path == content.HealthPath {
+				fmt.Fprint(w, content.HealthAnswer)
 				return
 			}
 			daemon.ServeHTTP(w, r)

@@ -36,12 +36,5 @@ func rosters(ctx context.Context, a *archive.Archive, newest mesh.Roster) ([]mes
 
 // adoptedChange returns the change that the middle one of a roster's auditors calls adopted, or 0 if none answers.
 func adoptedChange(ctx context.Context, a *archive.Archive, roster mesh.Roster) uint64 {
-	var said []uint64
-	for _, status := range statuses(ctx, a, roster) {
-		said = append(said, status.Adopted)
-	}
-	if slices.Sort(said); len(said) == 0 {
-		return 0
-	}
-	return said[len(said)/2]
+	return RosterStatus{roster, statuses(ctx, a, roster)}.adopted()
 }

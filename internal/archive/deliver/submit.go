@@ -68,7 +68,6 @@ func Submit(ctx context.Context, a *archive.Archive) (*Delivery, error) {
 	if s.deliver(ctx, a, upTo); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	_ = forgetAdoptedRaise(ctx, a) // a note that stays costs only two more changes for each command
 	d := s.tally(a.Store.Head().Seq)
 	if err := reviewFoundingWord(ctx, a, upTo > 0 && !d.Enough); err != nil {
 		return nil, err

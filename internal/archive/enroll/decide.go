@@ -242,7 +242,7 @@ func networkOf(url string, from netip.Addr) netip.Prefix {
 
 // checkAddress lets a provider take over an address that another has vacated, since homes get each other's IP addresses.
 func (r *Register) checkAddress(was, is entry, q Asked) error {
-	if err := cmp.Or(archive.CheckProviderURL(is.Provider), archive.CheckAuditable(is.URL, r.version.Charter())); err != nil {
+	if err := archive.CheckProviderURL(is.Provider); err != nil {
 		return err
 	}
 	address := archive.AddressOf(is.URL)

@@ -49,11 +49,6 @@ func Found(a *archive.Archive, f Founding) (*mesh.Genesis, error) {
 	if err != nil {
 		return nil, fmt.Errorf("genesis refused: %w", err)
 	}
-	if old != nil {
-		if err := deliver.CheckRulesAnew(context.Background(), a, g.Charter.Params.Rules); err != nil {
-			return nil, fmt.Errorf("genesis refused: %w", err)
-		}
-	}
 	if err := a.CheckChanges(context.Background(), nil); err != nil {
 		return nil, err
 	}
@@ -72,11 +67,6 @@ func Found(a *archive.Archive, f Founding) (*mesh.Genesis, error) {
 			return nil, err
 		}
 	}
-	if rules, set := f.Params["rules"]; set {
-		if err := deliver.NoteChosen(a, rules); err != nil {
-			return nil, err
-		}
-	}
 	g.Catalog = a.Version.Ref()
 	if err := deliver.NoteFounding(a, g); err != nil {
 		return nil, err
@@ -84,11 +74,7 @@ func Found(a *archive.Archive, f Founding) (*mesh.Genesis, error) {
 	if err := a.SetGenesis(g); err != nil {
 		return nil, err
 	}
-	if err := a.Settle(); err != nil {
-		return g, err
-	}
-	_, err = deliver.KeepChosen(a, f.Params) // only now, since what is owed must be the next change
-	return g, err
+	return g, a.Settle()
 }
 
 // draftGenesis also returns the scheduled parameters, if any, as they carry over.

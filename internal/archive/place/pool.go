@@ -54,6 +54,8 @@ type record struct {
 	strikes   int
 	busySince time.Time // zero unless it has been busy since its last success
 	out       bool
+	// asked is set once it need not be asked again which rules it knows.
+	asked bool
 	// fetched and unfetched count the assignments that it has finished, and those for which it needed an upload.
 	fetched, unfetched int
 }
@@ -175,6 +177,10 @@ func (p *pool) recordOf(id mesh.ProviderID) *record {
 // enter waits for a turn at one of a target's gates. It fails if the target has been given up on meanwhile, or is leaving.
 func (c *copier) enter(ctx context.Context, id mesh.ProviderID, g gate, k class) (leave func(), err error) {
 	if leave, err = g.enter(ctx, k); err != nil {
+		return nil, err
+	}
+	if err = c.checkUpgraded(ctx, id); err != nil {
+		leave()
 		return nil, err
 	}
 	if err = c.newest.checkStays(id); err != nil {

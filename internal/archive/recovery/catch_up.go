@@ -73,5 +73,5 @@ func CatchUp(ctx context.Context, a *archive.Archive, servers []string) (setAsid
 	if err = errors.Join(err, a.Reload(), a.Close()); err != nil {
 		return false, err
 	}
-	return setAside, errors.Join(deliver.RecallChosen(a), deliver.RecallRaise(a, adopted.Seq))
+	return setAside, nil
 }

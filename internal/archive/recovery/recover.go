@@ -177,9 +177,6 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 	if err := errors.Join(err, a.Reload(), a.Close()); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(deliver.RecallChosen(a), deliver.RecallRaise(a, adopted.Seq)); err != nil {
-		return nil, err
-	}
 	got.Catalog, got.SetAside = a.Store.Head(), before.Seq > 0 && a.Store.Expect(before) != nil
 	noted, err := takeSetAside(a)
 	if got.SetAside = got.SetAside || noted; err != nil {

@@ -202,9 +202,6 @@ func (s *Service) work(ctx context.Context, a *archive.Archive, r place.Round, r
 		_, unretired := s.apply(a, nil)
 		err = errors.Join(err, unretired, s.retireVanished(ctx, a))
 	}
-	if r.Upkeep && s.AfterVerdict != nil {
-		s.AfterVerdict(a)
-	}
 	return errors.Join(err, s.submit(ctx, a)) // which also sends what a crash or an outage left unsent
 }
 

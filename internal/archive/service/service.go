@@ -51,9 +51,7 @@ type Config struct {
 	Offline bool
 	// Servers are auditors or mirrors to ask for changes, before the mesh's own list.
 	Servers []string
-	// AfterVerdict, unless nil, may sign further changes after the work on each verdict.
-	AfterVerdict func(*archive.Archive)
-	Log          *slog.Logger
+	Log     *slog.Logger
 }
 
 // A Service keeps one archive.

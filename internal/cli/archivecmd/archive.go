@@ -50,7 +50,7 @@ it, and it takes force two epochs later.`,
 		title    string
 		commands []*cobra.Command
 	}{
-		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.vouchCommand(), f.showCommand(), f.paramsCommand(), f.rotateKeyCommand(), f.recoverCommand()}},
+		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.vouchCommand(), f.showCommand(), f.paramsCommand(), f.rotateKeyCommand(), f.recoverCommand(), f.upgradeCommand()}},
 		{"Members:", []*cobra.Command{f.addCommand(), f.updateCommand(), f.removeCommand(), f.editProviderCommand(), f.retireCommand()}},
 		{"Providers that join by themselves:", []*cobra.Command{f.policyCommand(), f.inviteCommand(), f.invitationsCommand(), f.revokeCommand(), f.requestsCommand(), f.approveCommand()}},
 		{"Items:", []*cobra.Command{
@@ -139,11 +139,6 @@ func (f *archiveFlags) changing(change func(cmd *cobra.Command, a *archive.Archi
 		}
 		defer a.Close()
 		out, err := change(cmd, a, args)
-		if a.Signed && err == nil {
-			if news := f.raiseRules(cmd.Context(), a); news != "" {
-				cmd.PrintErrln(news)
-			}
-		}
 		signed := a.Signed
 		a.Close() // delivery can be slow
 		if errors.Is(err, context.Canceled) {

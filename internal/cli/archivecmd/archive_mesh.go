@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
@@ -165,22 +164,20 @@ func (f *archiveFlags) paramsCommand() *cobra.Command {
 	var from uint64
 	cmd := &cobra.Command{
 		Use:   "params NAME=VALUE...",
-		Short: "Change parameters, or the version of the scoring rules",
+		Short: "Change parameters",
 		Long: `With --from-epoch the values wait for that epoch, in place of any that were
 scheduled, and other changes go ahead meanwhile. To call them off, set the
 present values again. 'archive show --json' lists the parameters.
 
-The rules rise by themselves once every auditor knows newer ones, unless older
-ones were chosen here. They never go below those that the mesh has adopted, and
-are raised here only if a quorum of auditors answer that they know them.`,
+Only 'archive upgrade' changes the version of the rules.`,
 		Example: "  auditmesh archive params rerun_percent=20\n  auditmesh archive params cheat_epochs=48 --from-epoch 900",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+		RunE: f.changing(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			values, err := parseParams(args)
 			if err != nil {
 				return outcome{}, exit.UsageError(err)
 			}
-			return outcome{}, deliver.ChooseParams(cmd.Context(), a, values, mesh.Epoch(from), f.noSubmit)
+			return outcome{}, a.SetParams(values, mesh.Epoch(from))
 		}),
 	}
 	cmd.Flags().Uint64Var(&from, "from-epoch", 0, "first `epoch` under the new values (default: as soon as possible)")

@@ -77,11 +77,6 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 		DialBack: fetch.New(fetch.Config{Allow: watch.client.Allowed(), OnlyIPv4: true}).HTTPClient(),
 		Verdicts: &sharedWatch{watch: watch},
 		Asked:    f.policy, How: f.copies.Copying, Offline: f.archive.noSubmit, Servers: f.copies.mesh.Options.Servers, Log: log,
-		AfterVerdict: func(a *archive.Archive) {
-			if news := f.archive.raiseRules(cmd.Context(), a); news != "" {
-				log.Info("rules", "news", news)
-			}
-		},
 	})
 }
 

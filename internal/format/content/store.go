@@ -23,5 +23,9 @@ const (
 // An address can lead to another provider's daemon, which truly lacks the item.
 const KeyHeader = "Auditmesh-Key"
 
+// RulesHeader, in the answer to HealthPath, has the newest version of the rules that a daemon or a relay knows.
+// Releases that cannot read a tagged charter do not send it.
+const RulesHeader = "Auditmesh-Rules"
+
 // A running daemon answers HealthPath with HealthAnswer.
 const HealthPath, HealthAnswer = "/healthz", "ok\n"

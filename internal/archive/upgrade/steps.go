@@ -1,0 +1,16 @@
+package upgrade
+
+// steps are run in this order, phase by phase.
+var steps = []step{
+	unsentStep,
+
+	auditorsStep,
+
+	settingsStep,
+
+	relaysStep,
+
+	daemonsStep,
+
+	notesStep,
+}

@@ -1,0 +1,63 @@
+package archivecmd
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/upgrade"
+	"github.com/auditmesh/auditmesh/internal/cli/connect"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+func (f *archiveFlags) upgradeCommand() *cobra.Command {
+	var options upgrade.Options
+	var reach connect.ArchiveFlags
+	cmd := &cobra.Command{
+		Use:   "upgrade",
+		Short: "Move a mesh that an earlier release founded to the newest rules and formats",
+		Long: `Auditors, relays and daemons upgrade first, and the archive goes last. This
+command refuses, and says who is missing, until every auditor and suggested
+relay runs this release, and upgraded daemons have room for repair. One change
+then converts the catalog and switches the charter. That cannot be undone.
+
+Afterwards older daemons go on serving, but get no copies or jobs, and older
+clients and gateways see no new verdict. Stop the earlier release's service
+first. If this command is interrupted, run it again.`,
+		Example: "  auditmesh archive upgrade --dry-run\n  auditmesh archive upgrade --remove-auditor north",
+		Args:    cobra.NoArgs,
+		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, _ []string) (_ outcome, err error) {
+			if options.Fetcher, err = reach.Fetcher(a); err != nil {
+				return outcome{}, err
+			}
+			options.Say = func(text string) { cmd.PrintErrln(display.Printable(text)) }
+			if options.Anew { // the old mesh will take no change
+				f.noSubmit, a.Guard = true, func(mesh.Roster) error { return nil }
+			}
+			result, err := upgrade.Run(cmd.Context(), a, options)
+			return outcome{details: result, text: func(w io.Writer) { printUpgrade(w, result, options.Check) }}, err
+		}),
+	}
+	reach.Add(cmd)
+	flags := cmd.Flags()
+	flags.BoolVar(&options.Check, "dry-run", false, "only say whether the mesh is ready")
+	flags.StringArrayVar(&options.RemoveAuditors, "remove-auditor", nil, "take the auditor with this `name` off the roster; may be repeated")
+	flags.StringArrayVar(&options.RemoveRelays, "remove-relay", nil, "stop suggesting the relay at `host:port`; may be repeated")
+	flags.BoolVar(&options.AcceptLittleRoom, "accept-little-room", false, "go ahead although upgraded daemons lack room for repair")
+	flags.BoolVar(&options.Anew, "anew", false, "ask nobody, since the mesh cannot go on and 'archive found --anew' follows")
+	return cmd
+}
+
+func printUpgrade(w io.Writer, result upgrade.Result, dryRun bool) {
+	switch {
+	case result.From >= result.To:
+		fmt.Fprintf(w, "The archive is on rules %d already.\n", result.From)
+	case dryRun:
+		fmt.Fprintf(w, "The mesh is ready to go from rules %d to rules %d.\n", result.From, result.To)
+	default:
+		fmt.Fprintf(w, "The archive has gone from rules %d to rules %d.\n", result.From, result.To)
+	}
+}
