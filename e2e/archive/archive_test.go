@@ -21,51 +21,50 @@ import (
 
 func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {
 	t.Parallel()
-	underBothRules(t, func(t *testing.T, s *site, _ string) {
-		s.untilEveryItemHasTwoPassingCopies()
-		s.until("every provider is paid", func(_ *client.Verdict, table *client.Table) bool {
-			return !slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.Share == 0 })
-		})
-		s.check(os.RemoveAll(s.path("files")))
-		s.run("repair", "list")
-
-		victim := s.items[0]
-		holder := s.passing(must(s.client.Latest(t.Context())), victim)[0]
-		damaged := bytes.Repeat([]byte{0xff}, 50_000)
-		if content.ID(damaged) == victim {
-			t.Fatal("the damage would change nothing")
-		}
-		s.check(os.WriteFile(s.path(holder, content.ItemPath(victim)), damaged, 0o644))
-		s.until("the loss is confirmed", func(_ *client.Verdict, table *client.Table) bool {
-			return slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Lost && f.Item == victim })
-		})
-		if code, list, _ := s.try("repair", "list", "--patience", "1000"); code != 3 || !strings.Contains(list, holder+" lost it") || strings.Count(list, "\n") != 2 {
-			t.Fatalf("the repair list exited with %d:\n%s", code, list)
-		}
-		before := s.run("archive", "export")
-		s.run("repair", "--dry-run")
-		s.run("repair", "--max-bytes", fmt.Sprint(smallestItem(before)-1))
-		if s.run("archive", "export") != before {
-			t.Fatal("a dry run, or a cap smaller than any item, changed the catalog")
-		}
-		s.run("repair", "--patience", "1000")
-		s.untilEveryItemHasTwoPassingCopies()
-
-		s.kill("p3")
-		s.until("p3 has failed for three epochs", func(_ *client.Verdict, table *client.Table) bool { return table.Providers[3].FailedEpochs >= 3 })
-		s.run("repair")
-		s.run("archive", "release", "p3", "--all") // an absent provider's copies stay listed
-		s.run("archive", "retire", "p3")
-		s.until("p3 is retired", func(_ *client.Verdict, table *client.Table) bool {
-			return table.Providers[3].Standing == client.Retired
-		})
-		table := s.untilEveryItemHasTwoPassingCopies()
-		s.run("repair", "list")
-		for _, id := range s.items {
-			must(s.client.Get(t.Context(), id, io.Discard))
-		}
-		s.wantExactRewards(table.Epoch)
+	s := newSite(t)
+	s.untilEveryItemHasTwoPassingCopies()
+	s.until("every provider is paid", func(_ *client.Verdict, table *client.Table) bool {
+		return !slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.Share == 0 })
 	})
+	s.check(os.RemoveAll(s.path("files")))
+	s.run("repair", "list")
+
+	victim := s.items[0]
+	holder := s.passing(must(s.client.Latest(t.Context())), victim)[0]
+	damaged := bytes.Repeat([]byte{0xff}, 50_000)
+	if content.ID(damaged) == victim {
+		t.Fatal("the damage would change nothing")
+	}
+	s.check(os.WriteFile(s.path(holder, content.ItemPath(victim)), damaged, 0o644))
+	s.until("the loss is confirmed", func(_ *client.Verdict, table *client.Table) bool {
+		return slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Lost && f.Item == victim })
+	})
+	if code, list, _ := s.try("repair", "list", "--patience", "1000"); code != 3 || !strings.Contains(list, holder+" lost it") || strings.Count(list, "\n") != 2 {
+		t.Fatalf("the repair list exited with %d:\n%s", code, list)
+	}
+	before := s.run("archive", "export")
+	s.run("repair", "--dry-run")
+	s.run("repair", "--max-bytes", fmt.Sprint(smallestItem(before)-1))
+	if s.run("archive", "export") != before {
+		t.Fatal("a dry run, or a cap smaller than any item, changed the catalog")
+	}
+	s.run("repair", "--patience", "1000")
+	s.untilEveryItemHasTwoPassingCopies()
+
+	s.kill("p3")
+	s.until("p3 has failed for three epochs", func(_ *client.Verdict, table *client.Table) bool { return table.Providers[3].FailedEpochs >= 3 })
+	s.run("repair")
+	s.run("archive", "release", "p3", "--all") // an absent provider's copies stay listed
+	s.run("archive", "retire", "p3")
+	s.until("p3 is retired", func(_ *client.Verdict, table *client.Table) bool {
+		return table.Providers[3].Standing == client.Retired
+	})
+	table := s.untilEveryItemHasTwoPassingCopies()
+	s.run("repair", "list")
+	for _, id := range s.items {
+		must(s.client.Get(t.Context(), id, io.Discard))
+	}
+	s.wantExactRewards(table.Epoch)
 }
 
 // smallestItem returns the least size in an export, which lists the items of the names too.
@@ -103,63 +102,49 @@ func (s *site) wantExactRewards(to client.Epoch) {
 
 func TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider(t *testing.T) {
 	t.Parallel()
-	underBothRules(t, func(t *testing.T, s *site, _ string) {
-		s.untilEveryItemHasTwoPassingCopies()
-		s.run("archive", "add", s.providerKeys("p4"))
-		s.startProvider("p4")
-		s.run("archive", "move", "p0", "--all", "--to", "p4")
-		s.run("archive", "params", "copy_epochs=1000")
-		// p0 is given an item that it has never had.
-		s.check(os.WriteFile(s.path("files", "new"), []byte("new"), 0o644))
-		s.run("archive", "import", "files")
-		s.run("archive", "assign", "p0", "files/new")
-		unblamed := func(table *client.Table) {
-			for _, p := range table.Providers {
-				if p.BadData > 0 || len(table.Findings) > 0 {
-					t.Fatalf("epoch %d: %s is blamed for %d reads; findings: %v", table.Epoch, p.Name, p.BadData, table.Findings)
-				}
+	s := newSite(t)
+	s.untilEveryItemHasTwoPassingCopies()
+	s.run("archive", "add", s.providerKeys("p4"))
+	s.startProvider("p4")
+	s.run("archive", "move", "p0", "--all", "--to", "p4")
+	s.run("archive", "params", "copy_epochs=1000")
+	// p0 is given an item that it has never had.
+	s.check(os.WriteFile(s.path("files", "new"), []byte("new"), 0o644))
+	s.run("archive", "import", "files")
+	s.run("archive", "assign", "p0", "files/new")
+	unblamed := func(table *client.Table) {
+		for _, p := range table.Providers {
+			if p.BadData > 0 || len(table.Findings) > 0 {
+				t.Fatalf("epoch %d: %s is blamed for %d reads; findings: %v", table.Epoch, p.Name, p.BadData, table.Findings)
 			}
 		}
-		added := content.ID([]byte("new"))
-		listed := s.until("the catalog has the assigned item", func(v *client.Verdict, table *client.Table) bool {
-			unblamed(table)
-			it, err := v.Item(t.Context(), added)
-			return err == nil && len(it.Holders) == 1
-		})
-		for _, id := range s.items {
-			s.check(os.RemoveAll(s.path("p0", content.ItemPath(id))))
-		}
-		s.until("three more epochs have passed", func(_ *client.Verdict, table *client.Table) bool {
-			unblamed(table)
-			return table.Epoch >= listed.Epoch+3
-		})
-		s.untilEveryItemHasTwoPassingCopies()
-		s.run("archive", "done", "p0", "--all")
-		s.until("the copy that was never made is lost", func(_ *client.Verdict, table *client.Table) bool {
-			return len(table.Findings) == 1 && table.Findings[0].Lost && table.Findings[0].Item == added
-		})
+	}
+	added := content.ID([]byte("new"))
+	listed := s.until("the catalog has the assigned item", func(v *client.Verdict, table *client.Table) bool {
+		unblamed(table)
+		it, err := v.Item(t.Context(), added)
+		return err == nil && len(it.Holders) == 1
+	})
+	for _, id := range s.items {
+		s.check(os.RemoveAll(s.path("p0", content.ItemPath(id))))
+	}
+	s.until("three more epochs have passed", func(_ *client.Verdict, table *client.Table) bool {
+		unblamed(table)
+		return table.Epoch >= listed.Epoch+3
+	})
+	s.untilEveryItemHasTwoPassingCopies()
+	s.run("archive", "done", "p0", "--all")
+	s.until("the copy that was never made is lost", func(_ *client.Verdict, table *client.Table) bool {
+		return len(table.Findings) == 1 && table.Findings[0].Lost && table.Findings[0].Item == added
 	})
 }
 
-// underBothRules runs a test on a mesh that can raise its rules, and on one under the default rules.
-// Those can go neither up nor down, so its change is to another parameter.
-func underBothRules(t *testing.T, test func(t *testing.T, s *site, change string)) {
-	t.Run("rules 3", func(t *testing.T) {
-		t.Parallel()
-		test(t, newSite(t, "--param", "rules=3"), "rules=4")
-	})
-	t.Run("default rules", func(t *testing.T) {
-		t.Parallel()
-		test(t, newSite(t), "cheat_epochs=7")
-	})
-}
+// change is a parameter that the tests schedule.
+const change = "cheat_epochs=7"
 
-func TestARepairGoesAheadOfScheduledRules(t *testing.T) {
+func TestARepairGoesAheadOfScheduledParameters(t *testing.T) {
 	t.Parallel()
-	underBothRules(t, repairGoesAhead)
-}
-
-func repairGoesAhead(t *testing.T, s *site, change string) {
+	s := newSite(t)
 	s.untilEveryItemHasTwoPassingCopies()
 	s.run("archive", "params", change, "--from-epoch", "5000")
 	s.kill("p3")
@@ -187,23 +172,16 @@ func repairGoesAhead(t *testing.T, s *site, change string) {
 	})
 }
 
-func TestRosterKeysAndRulesChangeWhileTheMeshRuns(t *testing.T) {
+func TestRosterKeysAndParametersChangeWhileTheMeshRuns(t *testing.T) {
 	t.Parallel()
-	underBothRules(t, rosterKeysAndRulesChange)
-	t.Run("rules 2", func(t *testing.T) {
-		t.Parallel()
-		rosterKeysAndRulesChange(t, newSite(t, "--param", "rules=2"), "cheat_epochs=7")
-	})
-}
-
-func rosterKeysAndRulesChange(t *testing.T, s *site, change string) {
+	s := newSite(t)
 	s.untilEveryItemHasTwoPassingCopies()
 	s.refused("roster has 3", "archive", "remove", "auditor", "a0")
 	s.refused("does not fit in a slot", "archive", "params", "answer_ms=5000")
 
 	s.run("keys", "archive", "--name", "e2e", "--out", "next")
 	s.run("archive", "rotate-key", "next.key")
-	s.refused("not the archive's current key", "archive", "params", "rules=2")
+	s.refused("not the archive's current key", "archive", "params", change)
 	s.check(os.Rename(s.path("next.key"), s.path("archive", "archive.key")))
 	s.run("archive", "params", change, "--from-epoch", fmt.Sprint(must(s.client.Latest(t.Context())).Epoch+6))
 

@@ -41,7 +41,7 @@ func TestAnArchiveThatLostItsKeyStartsAgainAndClientsKeepTheirState(t *testing.T
 	s := newSite(t)
 	s.untilEveryItemHasTwoPassingCopies()
 	s.check(os.Remove(s.path("archive", "archive.key")))
-	s.refused("archive.key", "archive", "params", "rules=2")
+	s.refused("archive.key", "archive", "params", change)
 	s.check(os.WriteFile(s.path("copies.csv"), []byte(s.run("archive", "export")), 0o644))
 	s.kill("a0", "a1", "a2", "a3")
 	last := s.newest

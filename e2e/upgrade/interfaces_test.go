@@ -12,9 +12,7 @@ import (
 
 // Each line of the list is a command of 840c2e0, followed by the flags that its --help showed.
 func TestEveryReleasedFlagRemainsOrHasAnUpgradeStep(t *testing.T) {
-	s := &site{T: t, dir: t.TempDir()}
-	s.program = s.path("auditmesh")
-	s.tool(".", "go", "build", "-o", s.program, "../../cmd/auditmesh")
+	s := &site{T: t, dir: t.TempDir(), program: built()}
 	changelog := string(must(os.ReadFile("../../CHANGELOG.md")))
 	for line := range strings.Lines(string(must(os.ReadFile("testdata/840c2e0-flags.txt")))) {
 		words := strings.Fields(line)

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -35,6 +36,7 @@ type site struct {
 	*testing.T
 	dir, program string
 	recordedIn   string // the folder that the released program ran in
+	mayComplain  bool   // its daemons may log errors, as those that cannot read the charter do
 	behind       int64  // seconds by which the program's clock is set back
 }
 
@@ -50,7 +52,7 @@ func newSite(t *testing.T, archive string) *site {
 			s.check(os.Symlink(strings.Replace(target, s.recordedIn, s.dir, 1), link))
 		}
 	}
-	s.build()
+	s.program = built()
 	s.rewind()
 	return s
 }
@@ -60,9 +62,27 @@ func (s *site) rewind() {
 	s.behind = time.Now().Unix() - must(strconv.ParseInt(strings.TrimSpace(s.said("stopped")), 10, 64)) - 1
 }
 
-// build compiles the program with a clock that SECONDS_BEHIND sets back. With the
-// true time it would first have to finalize every epoch since the recording.
-func (s *site) build() {
+// shared is a folder for what all tests use.
+var shared string
+
+func TestMain(m *testing.M) {
+	shared = must(os.MkdirTemp("", "auditmesh-upgrade"))
+	defer os.RemoveAll(shared)
+	m.Run()
+}
+
+// built returns today's program, with the clock of overlay.
+var built = sync.OnceValue(func() string {
+	program := filepath.Join(shared, "auditmesh")
+	if output, err := exec.Command("go", "build", "-trimpath", "-overlay", overlay(), "-o", program, "../../cmd/auditmesh").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v: %s", err, output))
+	}
+	return program
+})
+
+// overlay returns the compiler's overlay for a clock that SECONDS_BEHIND sets back. With the
+// true time a program would first have to finalize every epoch since the recording.
+var overlay = sync.OnceValue(func() string {
 	const reading = "sec, nsec, mono := runtimeNow()\n"
 	const setting = `
 var secondsBehind = func() (n int64) {
@@ -72,17 +92,17 @@ var secondsBehind = func() (n int64) {
 	}
 	return n
 }()`
-	path := filepath.Join(strings.TrimSpace(s.tool(".", "go", "env", "GOROOT")), "src/time/time.go")
+	path := filepath.Join(strings.TrimSpace(string(must(exec.Command("go", "env", "GOROOT").Output()))), "src/time/time.go")
 	source := string(must(os.ReadFile(path)))
 	if !strings.Contains(source, reading) {
-		s.Fatalf("%s no longer has %q", path, reading)
+		panic(fmt.Sprintf("%s no longer has %q", path, reading))
 	}
 	source = strings.NewReplacer(reading, reading+"sec -= secondsBehind\n", "import (", "import (\n\"syscall\"").Replace(source) + setting
-	s.check(os.WriteFile(s.path("time.go"), []byte(source), 0o644))
-	s.check(os.WriteFile(s.path("overlay.json"), must(json.Marshal(map[string]any{"Replace": map[string]string{path: s.path("time.go")}})), 0o644))
-	s.program = s.path("auditmesh")
-	s.tool(".", "go", "build", "-overlay", s.path("overlay.json"), "-o", s.program, "../../cmd/auditmesh")
-}
+	edited, list := filepath.Join(shared, "time.go"), filepath.Join(shared, "overlay.json")
+	must(0, os.WriteFile(edited, []byte(source), 0o644))
+	must(0, os.WriteFile(list, must(json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})), 0o644))
+	return list
+})
 
 func (s *site) path(name string) string { return filepath.Join(s.dir, name) }
 
@@ -143,16 +163,20 @@ func ask[T any](s *site, args ...string) (answer T) {
 	return answer
 }
 
-// start runs a daemon until the test ends. It must log no error, and nothing of lost or damaged state.
-func (s *site) start(args ...string) {
+// start runs a daemon until the test ends, or it is killed by stop. It must log no error, and nothing of lost or damaged state.
+func (s *site) start(args ...string) (stop func()) {
 	var log bytes.Buffer
 	cmd := s.command(append(args, "--genesis", "genesis.json")...)
 	cmd.Stderr = &log
 	s.check(cmd.Start())
+	stop = sync.OnceFunc(func() {
+		_ = cmd.Process.Kill() // the test's context may have
+		_ = cmd.Wait()         // it was killed
+	})
 	s.Cleanup(func() {
-		_ = cmd.Wait() // the test's context has killed it
+		stop()
 		for line := range strings.Lines(log.String()) {
-			if strings.Contains(line, `"ERROR"`) || strings.Contains(line, "lost state") || args[0] == "auditor" && strings.Contains(line, "damaged") {
+			if strings.Contains(line, `"ERROR"`) && !s.mayComplain || strings.Contains(line, "lost state") || args[0] == "auditor" && strings.Contains(line, "damaged") {
 				s.Errorf("%v logged %s", args, line)
 			}
 		}
@@ -160,6 +184,7 @@ func (s *site) start(args ...string) {
 			s.Logf("%v said:\n%s", args, log.Bytes()[max(0, log.Len()-1500):])
 		}
 	})
+	return stop
 }
 
 func (s *site) until(what string, holds func() bool) {

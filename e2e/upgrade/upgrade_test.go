@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/score"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 // The recorded mesh has the auditors a0 to a4, of which the last joined later, and the
@@ -35,26 +35,45 @@ type file struct {
 }
 
 // The recorded meshes share their addresses, so they run one after another.
-func TestAMeshOfEachReleaseCarriesOn(t *testing.T) {
-	for _, release := range []string{"first-release", "928f8b1", "840c2e0", lastRelease} {
-		t.Run(release, func(t *testing.T) { carriesOn(newSite(t, "testdata/"+release+".tar.gz"), release) })
+func TestAMeshOfEachReleaseComesThroughTheUpgrade(t *testing.T) {
+	for _, release := range []string{"first-release", "928f8b1", "840c2e0", "1cde446b", lastRelease} {
+		t.Run(release, func(t *testing.T) { carriesOn(newSite(t, "testdata/"+release+".tar.gz")) })
 	}
 }
 
-func carriesOn(s *site, release string) {
+func carriesOn(s *site) {
 	var last verdict
 	s.check(json.Unmarshal([]byte(s.said("verdict.json")), &last))
 	s.opensWithNothingRunning(last)
 
-	s.startProviders()
-	s.startAuditors()
+	for i := range providers {
+		s.startProvider(i)
+	}
+	for i := range auditors {
+		s.startAuditor(i)
+	}
 	s.restartMesh()
 	s.until("every auditor reports under the old rules", func() bool { return s.latest() > last.Epoch+1 && s.allReport() })
 	s.keepsWhatWasStored(last)
 
-	s.run("archive", "params", "cheat_epochs=25") // Any change takes the newest rules with it.
-	s.until("a verdict is under the newest rules", func() bool { return s.rules() == score.NewestRules })
-	s.until("the provider that lost a copy passes on the rest, as only the new rules let it", func() bool {
+	if code, _, stderr := s.try("archive", "params", "cheat_epochs=25"); code == 0 || !strings.Contains(stderr, "archive upgrade") {
+		s.Errorf("an edit before the upgrade exited with %d:\n%s", code, stderr)
+	}
+	if _, absent := os.Stat(s.path("archive/manifest-stored.json")); absent == nil { // the first release stored none
+		if got := s.recovered("before"); !slices.Equal(got, s.files()) {
+			s.Errorf("the stored manifest gives %v, want %v", got, s.files())
+		}
+	}
+	names := s.run("archive", "files", "--all", "--json")
+
+	s.underLoad(func() {
+		s.upgradesThoughKilled()
+		s.until("a verdict is under the newest rules", func() bool { return s.rules() == rules.Newest })
+		switched := s.latest()
+		s.until("every auditor reports under them", func() bool { return s.latest() > switched && s.allReport() })
+	})
+	s.keepsWhatWasStored(last)
+	s.until("the provider that lost a copy passes on the rest", func() bool {
 		row := ask[struct {
 			Provider struct {
 				Standing    string
@@ -72,25 +91,46 @@ func carriesOn(s *site, release string) {
 		code, _, _ := s.try("repair", "list")
 		return code == 0 && s.allReport()
 	})
+	s.verdictsCheck()
+	s.keepsItsNames(names)
+}
+
+// upgradesThoughKilled kills the command later and later, until a run gets to its end.
+func (s *site) upgradesThoughKilled() {
+	s.run("archive", "upgrade", "--dry-run")
+	for lifetime := 20 * time.Millisecond; lifetime < patience; lifetime += lifetime / 4 {
+		cmd := s.command("archive", "upgrade")
+		var output strings.Builder
+		cmd.Stdout, cmd.Stderr = &output, &output
+		s.check(cmd.Start())
+		killing := time.AfterFunc(lifetime, func() { _ = cmd.Process.Kill() }) // it may have ended
+		err := cmd.Wait()
+		killing.Stop()
+		if cmd.ProcessState.Exited() {
+			s.Logf("a run that had %v said:\n%s", lifetime, &output)
+			s.check(err)
+			return
+		}
+	}
+	s.Fatal("the upgrade never ended")
+}
+
+// verdictsCheck recomputes every verdict in Go, and checks each in TypeScript.
+func (s *site) verdictsCheck() {
 	for epoch := range s.latest() {
 		s.run("verify", "--epoch", strconv.Itoa(epoch+1))
 	}
 	s.checksInTypeScript("http://" + subnet + "10:28401")
-	s.convertsItsNames(release != lastRelease)
 }
 
-func (s *site) startProviders(flags ...string) {
-	for i := range providers {
-		name := fmt.Sprint("p", i)
-		s.start(append([]string{"provider", "serve", "--dir", name, "--key", name + ".key", "--jobs", "1", "--listen", fmt.Sprint(subnet, 20+i, ":28500")}, flags...)...)
-	}
+func (s *site) startProvider(i int, flags ...string) (stop func()) {
+	name := fmt.Sprint("p", i)
+	return s.start(append([]string{"provider", "serve", "--dir", name, "--key", name + ".key", "--jobs", "1", "--listen", fmt.Sprint(subnet, 20+i, ":28500")}, flags...)...)
 }
 
-func (s *site) startAuditors() {
-	for i := range auditors {
-		name, host := fmt.Sprint("a", i), fmt.Sprint(subnet, 10+i)
-		s.start("auditor", "--data-dir", name, "--key", name+".key", "--peer-listen", host+":28400", "--listen", host+":28401")
-	}
+func (s *site) startAuditor(i int) (stop func()) {
+	name, host := fmt.Sprint("a", i), fmt.Sprint(subnet, 10+i)
+	return s.start("auditor", "--data-dir", name, "--key", name+".key", "--peer-listen", host+":28400", "--listen", host+":28401")
 }
 
 // restartMesh requires a plain submit to do, unless the last verdict was over two epochs
@@ -116,29 +156,22 @@ func (s *site) restartMesh() {
 	s.run("archive", "submit")
 }
 
-// convertsItsNames checks that the names are whole before and after place turns the manifest into a snapshot.
-func (s *site) convertsItsNames(hadManifest bool) {
-	recovered := func(folder string) []file {
-		s.run("archive", "recover", "--archive", folder, "--genesis", "genesis.json", "--archive-secret", "archive/archive.key")
-		return ask[[]file](s, "archive", "files", "--archive", folder)
-	}
-	if _, absent := os.Stat(s.path("archive/manifest-stored.json")); absent == nil { // the first release stored none
-		if got := recovered("from-manifest"); !slices.Equal(got, s.files()) {
-			s.Errorf("the stored manifest gives %v, want %v", got, s.files())
-		}
-	}
-	before := s.run("archive", "files", "--all", "--json")
+// keepsItsNames checks that the names are as before the upgrade, also in a folder that is recovered from the mesh.
+func (s *site) keepsItsNames(before string) {
 	s.run("archive", "place", "--copies", "3")
 	if after := s.run("archive", "files", "--all", "--json"); after != before {
-		s.Errorf("the manifest had\n%s\nand the snapshot has\n%s", before, after)
+		s.Errorf("the names were\n%s\nand are\n%s", before, after)
 	}
-	if hadManifest {
-		s.check(os.Remove(s.path("archive/manifest.jsonl.converted")))
+	if got := s.recovered("after"); !slices.Equal(got, s.files()) {
+		s.Errorf("the stored names give %v, want %v", got, s.files())
 	}
-	if got := recovered("from-snapshot"); !slices.Equal(got, s.files()) {
-		s.Errorf("the stored snapshot gives %v, want %v", got, s.files())
-	}
-	s.restores("from-snapshot")
+	s.restores("after")
+}
+
+// recovered makes a new folder from what the mesh has, and returns its files.
+func (s *site) recovered(folder string) []file {
+	s.run("archive", "recover", "--archive", folder, "--genesis", "genesis.json", "--archive-secret", "archive/archive.key")
+	return ask[[]file](s, "archive", "files", "--archive", folder)
 }
 
 // restores checks that an archive's folder gives back the tree that the release imported.

@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -166,6 +167,9 @@ func (a *auditing) report(h batch.Header, ended []bool, series *batch.Series) {
 	if a.Edit != nil {
 		a.Edit(&h, &body)
 	}
+	if needsFields(&body) {
+		h.Version = batch.V5
+	}
 	if !a.NoReceipts {
 		body.Results = series.Shorten(h.Catalog, body.Results)
 		series.Next(h.Catalog, &body.Results)
@@ -175,6 +179,12 @@ func (a *auditing) report(h batch.Header, ended []bool, series *batch.Series) {
 	if h.Slot == 0 && slices.Contains(a.Forkers, h.Author) {
 		a.forks = append(a.forks, inputs.Fork{Proof: [2]batch.Signed{b.Signed, batch.Sign(key, meshID, h, batch.Body{}).Signed}})
 	}
+}
+
+// needsFields reports whether only a batch with tagged fields can carry a body's jobs.
+func needsFields(body *batch.Body) bool {
+	return slices.ContainsFunc(body.Jobs.Records(), func(rec job.Record) bool { return rec.Tagged }) ||
+		slices.ContainsFunc(body.Claims, func(c batch.Claim) bool { return c.Job != nil && c.Job.Tagged })
 }
 
 func (a *auditing) results(h batch.Header, seed challenge.Seed, ended []bool) []batch.Result {
