@@ -36,6 +36,7 @@ type site struct {
 	*testing.T
 	dir, program string
 	recordedIn   string // the folder that the released program ran in
+	stamped      bool   // the release left stamps in the auditors' folders
 	mayComplain  bool   // its daemons may log errors, as those that cannot read the charter do
 	behind       int64  // seconds by which the program's clock is set back
 }
@@ -52,6 +53,7 @@ func newSite(t *testing.T, archive string) *site {
 			s.check(os.Symlink(strings.Replace(target, s.recordedIn, s.dir, 1), link))
 		}
 	}
+	s.stamped = strings.Contains(archive, lastRelease)
 	s.program = built()
 	s.rewind()
 	return s
@@ -176,6 +178,9 @@ func (s *site) start(args ...string) (stop func()) {
 	s.Cleanup(func() {
 		stop()
 		for line := range strings.Lines(log.String()) {
+			if s.stamped && strings.Contains(line, "this folder is a copy") {
+				continue
+			}
 			if strings.Contains(line, `"ERROR"`) && !s.mayComplain || strings.Contains(line, "lost state") || args[0] == "auditor" && strings.Contains(line, "damaged") {
 				s.Errorf("%v logged %s", args, line)
 			}

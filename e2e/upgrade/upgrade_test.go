@@ -134,7 +134,7 @@ func (s *site) startAuditor(i int) (stop func()) {
 }
 
 // restartMesh requires a plain submit to do, unless the last verdict was over two epochs
-// overdue before the auditors had started. Only then does it take the changelog's step.
+// overdue before the auditors had started, or their stamps show that the folders are unpacked copies. Only then does it take the changelog's step.
 func (s *site) restartMesh() {
 	var final client.Epoch
 	for i := range auditors {
@@ -150,7 +150,7 @@ func (s *site) restartMesh() {
 		})
 	}
 	recentUntil := must(client.LoadGenesis(s.path("genesis.json"))).Schedule.Cutoff(final + 3)
-	if time.Now().Add(-time.Duration(s.behind) * time.Second).After(recentUntil) {
+	if s.stamped || time.Now().Add(-time.Duration(s.behind)*time.Second).After(recentUntil) {
 		s.run("archive", "vouch", "--epoch", fmt.Sprint(final))
 	}
 	s.run("archive", "submit")

@@ -80,7 +80,6 @@ func (g *Genesis) openBatch(c *Charter, file []byte) (*Batch, error) {
 	switch version := file[0]; {
 	case version >= 5:
 		r.skipEvidence()
-		r.take(turnsSize)
 		b.Undrawn = r.numberField(r.fields(knownInBatch), undrawnField)
 	case version > 1 && c.Sixth():
 		r.skipEvidence()
@@ -91,7 +90,7 @@ func (g *Genesis) openBatch(c *Charter, file []byte) (*Batch, error) {
 	return b, r.err
 }
 
-const setLimit, turnsSize = 1 << 22, 32
+const setLimit = 1 << 22
 
 // skipEvidence skips what follows a batch's results, up to and with its admissions.
 func (r *reader) skipEvidence() {

@@ -32,7 +32,7 @@ type share struct {
 func (d *Drawing) Dealt(author mesh.AuditorID, turns batch.Turns) *Drawing {
 	roster := d.plan.Catalog.Charter().Roster
 	seat, seated := roster.Seat(author)
-	if !seated || d.plan.version < batch.V4 {
+	if !seated || d.plan.version != batch.V4 {
 		return d
 	}
 	dealt := *d

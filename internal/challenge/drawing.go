@@ -43,7 +43,7 @@ func (p *Plan) Drawing(b *batch.Batch, at func(seq uint64) (Catalog, error)) (*D
 		}
 	}
 	d := p.NewDrawing(b.Seed(), newest)
-	if b.Version >= batch.V4 {
+	if b.Version == batch.V4 {
 		d = d.Dealt(b.Author, b.Turns)
 	}
 	if b.Redraws.Size() > 0 {

@@ -101,6 +101,8 @@ func refusal(resp *http.Response, body []byte) error {
 		return fmt.Errorf("%w: %w", upload.ErrBusy, err)
 	case code == http.StatusInsufficientStorage:
 		return fmt.Errorf("%w: %w", upload.ErrNoRoom, err)
+	case code == http.StatusBadRequest && resp.Header.Get(Header) == "1":
+		return fmt.Errorf("%w: %w", ErrUnsupported, upload.ErrOldDaemon)
 	case !fromDaemon && (code < http.StatusInternalServerError || code == http.StatusNotImplemented):
 		return fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}

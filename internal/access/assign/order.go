@@ -22,8 +22,9 @@ const (
 	Path = "/v1/assignments"
 	// Header is on every answer of a daemon that takes orders. It has the version of them that it knows.
 	Header = "Auditmesh-Assignments"
-	// Version is that of an order's encoding.
-	Version = 1
+	// Version is that of an order's encoding. Version 2 has the layout of version 1, and
+	// only a daemon that can read a tagged charter takes it. So no other gets a copy.
+	Version = 2
 
 	// MaxSources is how many sources an assignment can name.
 	MaxSources = 8
@@ -69,6 +70,8 @@ type Order struct {
 	Nonce     [16]byte // tells a new order from the replay of an equal one
 	Key       keys.SignKey
 	Signature keys.Signature
+
+	first bool // it is of version 1, from an archive that has not upgraded
 }
 
 // Sign returns an order for the provider with the given key.
@@ -94,7 +97,11 @@ func (o Order) Encode() []byte { return append(o.signedPart(), o.Signature[:]...
 
 func (o Order) signedPart() []byte {
 	var w wire.Writer
-	w.Uint(Version)
+	if o.first {
+		w.Uint(1)
+	} else {
+		w.Uint(Version)
+	}
 	w.Uint(uint64(o.Verb))
 	w.Fixed(o.Item[:])
 	w.Uint(o.Expires)
@@ -131,7 +138,7 @@ func writePlace(s *fetch.Source, w *wire.Writer) {
 // Decode is the inverse of Order.Encode. It does not check the signature.
 func Decode(data []byte) (o Order, err error) {
 	r := wire.NewReader("assignment order", data)
-	r.Version(Version)
+	o.first = r.VersionUpTo(Version) == 1
 	o.Verb = Verb(r.UintUpTo(uint64(Cancel)))
 	r.Fixed(o.Item[:])
 	o.Expires = r.UintUpTo(1 << 40)

@@ -27,8 +27,11 @@ const (
 	// CapacityHeader has the bytes that the provider offers, by the catalog.
 	CapacityHeader = "Auditmesh-Capacity"
 	// HoldsHeader says that the catalog lists copies at the provider.
-	HoldsHeader   = "Auditmesh-Holds"
-	permitVersion = 1
+	HoldsHeader = "Auditmesh-Holds"
+	// permitVersion 2 has the layout of version 1, and only a daemon that can read a tagged charter takes it.
+	permitVersion = 2
+	// oldRefusal is what the daemon of every earlier release says to it, with status 401.
+	oldRefusal = "format version is 2, and this build reads version 1"
 	// permitLife is how long after it is signed that an upload may begin. It
 	// only keeps old uploads from being replayed, so it allows for bad clocks.
 	permitLife = time.Hour
@@ -40,6 +43,9 @@ var ErrIncomplete = errors.New("the upload did not arrive whole")
 // ErrBusy means that the provider takes no upload just now, and may in a few seconds.
 var ErrBusy = errors.New("the provider is busy")
 
+// ErrOldDaemon means that the daemon cannot read the charter. It goes on serving, but would trust revoked keys and never prune.
+var ErrOldDaemon = errors.New("its daemon is of an earlier release, and gets no copies until its operator upgrades it")
+
 // ErrNoRoom means that the item does not fit on the provider's disk, or within its capacity.
 var ErrNoRoom = errors.New("the provider has no room")
 
@@ -49,6 +55,8 @@ type Permit struct {
 	Expires   uint64 // Unix seconds
 	Key       keys.SignKey
 	Signature keys.Signature
+
+	first bool // it is of version 1, from an archive that has not upgraded
 }
 
 // Digest returns what the sender signs.
@@ -62,7 +70,11 @@ func (p Permit) Digest(provider keys.SignKey, id mesh.ItemID, size uint64) mesh.
 // Encode returns the value of Header.
 func (p Permit) Encode() string {
 	var w wire.Writer
-	w.Uint(permitVersion)
+	if p.first {
+		w.Uint(1)
+	} else {
+		w.Uint(permitVersion)
+	}
 	w.Uint(p.Expires)
 	w.Fixed(p.Key[:])
 	w.Fixed(p.Signature[:])
@@ -76,7 +88,7 @@ func DecodePermit(header string) (p Permit, err error) {
 		return p, fmt.Errorf("upload permit: %w", err)
 	}
 	r := wire.NewReader("upload permit", data)
-	r.Version(permitVersion)
+	p.first = r.VersionUpTo(permitVersion) == 1
 	p.Expires = r.Uint()
 	r.Fixed(p.Key[:])
 	r.Fixed(p.Signature[:])
@@ -130,6 +142,9 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusNoContent {
 		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 300))
+		if bytes.Contains(reason, []byte(oldRefusal)) {
+			return ErrOldDaemon
+		}
 		err := fmt.Errorf("provider refused item %v (status %d): %q", id, resp.StatusCode, bytes.TrimSpace(reason))
 		switch resp.StatusCode {
 		case http.StatusBadRequest, http.StatusRequestTimeout:

@@ -2,6 +2,7 @@ package archivetest
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,12 +15,14 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
@@ -54,7 +57,7 @@ type host struct {
 	dir       string
 	Down      atomic.Bool
 	Hung      atomic.Bool
-	Old       atomic.Bool // it does not say which rules it knows, as before tagged charters
+	Old       atomic.Bool // it answers as a daemon that cannot read a tagged charter does
 	Authority *provider.Authority
 }
 
@@ -85,6 +88,14 @@ func NewFetching(t *testing.T, providers int, fetching *fetch.Config) *Fixture {
 			if h.Old.Load() && r.URL.Path == content.HealthPath {
 				fmt.Fprint(w, content.HealthAnswer)
 				return
+			}
+			if permit, _ := base64.StdEncoding.DecodeString(r.Header.Get(upload.Header)); h.Old.Load() && len(permit) > 0 {
+				old := wire.NewReader("upload permit", permit)
+				old.Version(1)
+				if old.Err() != nil {
+					http.Error(w, old.Err().Error(), http.StatusUnauthorized)
+					return
+				}
 			}
 			daemon.ServeHTTP(w, r)
 		}))

@@ -54,8 +54,6 @@ type record struct {
 	strikes   int
 	busySince time.Time // zero unless it has been busy since its last success
 	out       bool
-	// asked is set once it need not be asked again which rules it knows.
-	asked bool
 	// fetched and unfetched count the assignments that it has finished, and those for which it needed an upload.
 	fetched, unfetched int
 }
@@ -179,10 +177,6 @@ func (c *copier) enter(ctx context.Context, id mesh.ProviderID, g gate, k class)
 	if leave, err = g.enter(ctx, k); err != nil {
 		return nil, err
 	}
-	if err = c.checkUpgraded(ctx, id); err != nil {
-		leave()
-		return nil, err
-	}
 	if err = c.newest.checkStays(id); err != nil {
 		c.pool.close(id)
 	} else if c.pool.struckOut(id) {
@@ -258,6 +252,8 @@ func (p *pool) judge(ctx context.Context, id mesh.ProviderID, failure error) {
 	case failure == nil:
 		r.strikes, r.busySince = 0, time.Time{}
 	case errors.Is(failure, upload.ErrNoRoom): // a smaller item may fit
+	case errors.Is(failure, upload.ErrOldDaemon):
+		p.strikeOut(id, failure)
 	case !errors.Is(failure, upload.ErrBusy):
 		if r.strikes++; r.strikes >= maxStrikes {
 			p.strikeOut(id, failure)

@@ -29,7 +29,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 var fullRepair = flag.Bool("full-repair", false, "run TestRepairOf144GB")
@@ -125,12 +124,9 @@ func (f *simulatedFleet) serve(conn net.Conn, url string) {
 		if err != nil {
 			return
 		}
-		header, status := fmt.Sprint(content.RulesHeader, ": ", rules.Newest), []byte(content.HealthAnswer)
-		if request.URL.Path != content.HealthPath {
-			header, status = assign.Header+": 1", must(json.Marshal(f.obey(url, must(assign.Decode(body)))))
-		}
-		answer := fmt.Appendf(nil, "HTTP/1.1 200 OK\r\n%s\r\nContent-Type: application/json\r\nDate: %s\r\nContent-Length: %d\r\n\r\n%s",
-			header, time.Now().Format(http.TimeFormat), len(status), status)
+		status := must(json.Marshal(f.obey(url, must(assign.Decode(body)))))
+		answer := fmt.Appendf(nil, "HTTP/1.1 200 OK\r\n%s: 1\r\nContent-Type: application/json\r\nDate: %s\r\nContent-Length: %d\r\n\r\n%s",
+			assign.Header, time.Now().Format(http.TimeFormat), len(status), status)
 		time.Sleep(roundTrip + f.archive.down.queue(len(answer)+messageCost))
 		if _, err := conn.Write(answer); err != nil {
 			return

@@ -27,7 +27,7 @@ const (
 	V3
 	// V4 is V3 with turns: half of its planned challenges ask for the copies that were dealt to its author.
 	V4
-	// V5 is V4 with tagged fields in place of Suspects. It alone may carry tagged jobs.
+	// V5 is V3 with tagged fields in place of Suspects. It alone may carry tagged jobs.
 	V5
 )
 
@@ -163,7 +163,7 @@ type Body struct {
 	Admissions AdmissionList // carried for providers
 	Suspects   Set           // from V2 to V4: providers that seemed to refuse connections, and from rules 6 on what Undrawn reads
 
-	Turns  Turns       // from V4 on
+	Turns  Turns       // in V4 alone
 	Fields wire.Fields // from V5 on
 }
 
@@ -189,7 +189,7 @@ func (b *Body) EncodeAs(v Version) []byte {
 		suspects := b.withoutFields().Suspects
 		suspects.Write(&w)
 	}
-	if v >= V4 {
+	if v == V4 {
 		w.Fixed(b.Turns[:])
 	}
 	if v >= V5 {
@@ -206,7 +206,7 @@ func readBody(r *wire.Reader, v Version) Body {
 	if v >= V2 && v < V5 {
 		b.Suspects = ReadSet(r, MaxRuns)
 	}
-	if v >= V4 {
+	if v == V4 {
 		b.Turns = readTurns(r)
 	}
 	if v >= V5 {
@@ -273,7 +273,7 @@ func Sign(secret *keys.Secret, meshID mesh.Hash, h Header, body Body) *Batch {
 	if h.Version == V1 {
 		body = Body{Results: body.Results, Evidence: body.Evidence}
 	}
-	if h.Version < V4 {
+	if h.Version != V4 {
 		body.Turns = Turns{}
 	}
 	if h.Version < V5 {

@@ -185,6 +185,7 @@ func TestEarlierReleasesAgreeOnDigestsAndRunNoJobWithAFeature(t *testing.T) {
 		t.Errorf("the digest is %x: %v", got, err)
 	}
 	rec := sample(t, WordCount)
+	rec.Tagged = false
 	asRead := rec
 	rec.Features, asRead.MemoryBytes = InputFile, 1<<40+rec.MemoryBytes
 	if again, err := DecodeRecord(asRead.Encode()); err != nil || !reflect.DeepEqual(again, rec) || asRead.ID() != rec.ID() {
