@@ -271,7 +271,7 @@ func TestKnownBugAnOutageThatEndsJustAfterARestartIsPaid(t *testing.T) {
 // two slots, and it passes the next.
 func TestKnownBugASplitOfTheLastTwoSlotsKeepsADeadProviderDisputed(t *testing.T) {
 	var disputed bool
-	withRig(t, 4, 5, 5, func(r *rig) {
+	onRig(t, rigMeshUnder(t, 6, 4, 5, 5), func(r *rig) {
 		r.offIn2(1, 0.2, 10)
 		r.splitIn2(0.2, 0.8)
 		r.splitIn2(8.05, 9.9)
