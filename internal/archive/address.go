@@ -67,13 +67,7 @@ func isPrivate(text string) bool {
 	if ip, ok := literalHost(text); ok {
 		return !fetch.Permitted(ip, nil)
 	}
-	u, err := url.Parse(text)
-	if err != nil || u.Host == "" {
-		return false
-	}
-	labels := strings.Split(hostOf(u), ".")
-	top := labels[len(labels)-1]
-	return len(labels) == 1 || slices.Contains([]string{"arpa", "localhost", "local", "internal", "lan"}, top)
+	return fetch.HasPrivateName(text)
 }
 
 func hostOf(u *url.URL) string { return strings.TrimSuffix(strings.ToLower(u.Hostname()), ".") }

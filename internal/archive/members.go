@@ -46,6 +46,11 @@ func (a *Archive) editMembers(edit func(*members) error) error {
 		return err
 	}
 	d := catalog.Draft{Providers: slices.Collect(maps.Values(m.edited))}
+	for _, p := range d.Providers {
+		if err := CheckPublicNames(p); err != nil && m.arrives(p) && a.RefusesPrivateNames() {
+			return err
+		}
+	}
 	if m.charter.Hash() != o.Charter.Hash() {
 		d.Charter = m.charter
 	} else if len(d.Providers) == 0 {

@@ -123,7 +123,6 @@ type node struct {
 	probed     probedAuditors
 	notices    atomic.Pointer[notices]
 	moves      moves
-	dns        dnsState
 	catalogDue chan struct{}
 	download   *semaphore.Weighted // one at a time: a catalog can be a gigabyte
 	prunedTo   uint64              // only keepCatalog touches these two

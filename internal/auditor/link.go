@@ -1,20 +1,17 @@
 package auditor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -29,7 +26,7 @@ func (p pinger) Answers(round uint64, within time.Duration, r mesh.Roster) int {
 
 func (p pinger) Check(ctx context.Context, c link.Check) link.Result {
 	if c.Peer == nil {
-		if p.dns.test.Passes(ctx, p.fetcher(), p.dns.latest(), c.Zone, c.Within) {
+		if p.fetcher().ResolverWorks(ctx, c.Zone, c.Within) {
 			return link.Passed
 		}
 		return link.Late
@@ -44,42 +41,6 @@ func (p pinger) Check(ctx context.Context, c link.Check) link.Result {
 		best = min(best, <-results)
 	}
 	return best
-}
-
-// dnsState is what the tests of the resolver keep.
-type dnsState struct {
-	test fetch.ResolverTest
-
-	mu    sync.Mutex
-	zones *fetch.Zones
-	seq   uint64 // of the catalog version that zones is for
-}
-
-func (d *dnsState) zoneOf(url string) string { return d.latest().Of(url) }
-
-func (d *dnsState) latest() *fetch.Zones {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return cmp.Or(d.zones, new(fetch.Zones))
-}
-
-// follow takes a catalog version that is about to be audited. It keeps the zones of the newest.
-func (d *dnsState) follow(version *catalog.Version) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.zones != nil && d.seq >= version.Ref().Seq {
-		return
-	}
-	var providers, peers []string
-	for _, p := range version.Providers() {
-		if !p.Retired {
-			providers = append(providers, p.URL)
-		}
-	}
-	for _, a := range version.Charter().Roster {
-		peers = append(peers, a.Peer)
-	}
-	d.zones, d.seq = fetch.NewZones(providers, peers), version.Ref().Seq
 }
 
 // fetcher returns the one that challenges use.

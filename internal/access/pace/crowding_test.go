@@ -318,18 +318,16 @@ func TestOnlyLossesLeaveASinglePlace(t *testing.T) {
 	}
 }
 
-// See journal/bugs/relays/short-queue-stalls-tunnels.md.
-//
-// Known issue (harm): On a line of about 350 kbit/s whose router queues only three or four packets, downloads lose so many that a relay's
-// tunnel can stall. A sound provider then fails that epoch.
-// To avoid it: Give `--download-rate`, well below the line's rate.
-func TestKnownBugAThinLineWithAVeryShortQueueLosesManyPackets(t *testing.T) {
+// Otherwise a relay's tunnel stalls. See journal/bugs/relays/short-queue-stalls-tunnels.md.
+func TestAThinLineWithAVeryShortQueueLosesFewPackets(t *testing.T) {
 	r, used := withRush(t, 1, 100*time.Millisecond, 30*time.Second, func(r *rush) {
 		r.router.bytesPerSecond = 350 * 125
 		r.read(1, 16, 1<<20, 10*time.Millisecond)
 	})
 	lost := float64(r.router.dropped) / float64(r.router.packets)
-	knownbug.Expect(t, lost > 0.2 || used < 0.8, "%.2f of the packets were lost, and %.2f of the link was used", lost, used)
+	if t.Log(lost, used); lost > 0.2 || used < 0.8 {
+		t.Errorf("%.2f of the packets were lost, and %.2f of the link was used", lost, used)
+	}
 }
 
 // besideALossyReader times some bytes of an answer on a fast link, after a lead, while another reader's own line drops packets.

@@ -45,7 +45,8 @@ const (
 type gauge struct {
 	landmarks func() *Landmarks
 	dial      Dialer
-	reached   atomic.Bool // whether landmarks have ever answered
+	asked     atomic.Bool // whether a test of the landmarks has ever ended
+	reached   atomic.Bool // whether they have ever answered
 
 	// Only the goroutine that calls read uses these.
 	quickest []landmark    // those that answered last, or nil
@@ -88,6 +89,7 @@ func (g *gauge) wantsBaseline(now time.Time) bool {
 func (g *gauge) read(ctx context.Context) lineState {
 	g.readAt = time.Now()
 	state := g.askLandmarks(ctx)
+	g.asked.Store(true)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if state == unknown && g.readers > 0 {

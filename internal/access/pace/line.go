@@ -79,7 +79,8 @@ func (l *Line) Close() {
 }
 
 // crosses reports whether a connection's traffic may pass the line. That of a private or local peer may if
-// its request shows a proxy, or if the mesh has answered from beyond this machine. In a mesh on one machine none does.
+// its request shows a proxy, or if the mesh has answered from beyond this machine, or has not yet been asked.
+// In a mesh on one machine none does.
 func (l *Line) crosses(c *connection) bool {
 	switch mesh := l.gauge.known(); {
 	case c == nil || c.peer == public:
@@ -89,7 +90,7 @@ func (l *Line) crosses(c *connection) bool {
 	case mesh.scope == machine:
 		return c.forDistant && len(mesh.hosts) == 0
 	}
-	return c.forDistant || l.gauge.reached.Load()
+	return c.forDistant || l.gauge.reached.Load() || !l.gauge.asked.Load()
 }
 
 // sees reports whether the system can tell how a connection fares on the line. A peer that is nearer

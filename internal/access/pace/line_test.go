@@ -15,7 +15,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -101,7 +100,9 @@ func (r *rush) challengeThroughProxy(line *Line) {
 func TestAPeerOnThisMachineIsNotPacedForAuditorsThatNeverAnswered(t *testing.T) {
 	withRush(t, 2, time.Minute, time.Minute, func(r *rush) {
 		line := r.useLine(Config{Landmarks: func() *Landmarks { return farAuditors }, Dial: r.router.handshake(time.Hour)})
-		if r.challengeThroughProxy(line); line.crosses(new(connection)) || !line.crosses(&connection{forDistant: true}) {
+		r.challengeThroughProxy(line)
+		time.Sleep(firstPatience) // for the first test of the line to end
+		if line.crosses(new(connection)) || !line.crosses(&connection{forDistant: true}) {
 			t.Error("only a request that shows a proxy should be paced")
 		}
 		if line.gauge.reached.Store(true); line.crosses(&connection{dialled: true}) {
@@ -137,14 +138,10 @@ func TestBehindAReverseProxyReadsLeaveTheUplinkToChallenges(t *testing.T) {
 	}
 }
 
-// The first request makes the daemon try the auditors, and until one answers it takes a local peer for no proxy.
-//
-// Known issue (delay): Behind a reverse proxy that adds no header, a burst of reads that are a daemon's first requests
-// after its start is not paced, and can crowd out challenges.
-// To avoid it: Have the proxy set `X-Forwarded-For`.
-func TestKnownBugTheFirstReadsThroughAProxyThatAddsNoHeaderFillTheUplink(t *testing.T) {
-	waited := rushThroughProxy(t, false, false)
-	knownbug.Expect(t, waited > fetch.DefaultTimeout, "a challenge would wait %v", waited)
+func TestTheFirstReadsThroughAProxyThatAddsNoHeaderLeaveTheUplinkToChallenges(t *testing.T) {
+	if waited := rushThroughProxy(t, false, false); waited > fetch.DefaultTimeout/5 {
+		t.Errorf("a challenge would wait %v", waited)
+	}
 }
 
 func TestUnseenDownloadsUseTheUplinkAndKeepItsQueueShort(t *testing.T) {

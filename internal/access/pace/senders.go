@@ -21,6 +21,8 @@ const (
 	// byte in crowdedLoss is sent twice, which is all that a short queue shows.
 	crowdedQueue = 5 * queueTarget / 2
 	crowdedLoss  = 10
+	// Once losses have cut the places below leastPlaces, they do not grow for lossPause, since a short queue never looks crowded.
+	lossPause = 10 * time.Second
 	// farthest is the longest round trip that is put down to distance, unless all are longer.
 	// A new connection cannot tell distance from a queue, and would let that grow without end.
 	farthest = 300 * time.Millisecond
@@ -79,6 +81,7 @@ type width struct {
 	places  int
 	crowded bool          // it has been, so places no longer double
 	nearest time.Duration // the least round trip of all
+	lost    time.Time     // when losses last cut the places
 
 	// Of the flights that were sent in this round:
 	began             time.Time
@@ -112,7 +115,7 @@ func (w *width) learn(now time.Time, f flight, sending, waiting int) {
 	}
 	places, least, crowded := w.now(), leastPlaces, w.shortest > crowdedQueue
 	if w.resent*crowdedLoss > w.delivered { // the queue may not even hold the spare segments of a few
-		least, crowded = 1, true
+		least, crowded, w.lost = 1, true, now
 	}
 	mean := w.total / time.Duration(w.flights)
 	switch {
@@ -121,6 +124,7 @@ func (w *width) learn(now time.Time, f flight, sending, waiting int) {
 		places = max(sending/2, least)
 	case crowded:
 		places = max(sending*3/4, least)
+	case now.Sub(w.lost) < lossPause && places < leastPlaces:
 	case waiting == 0: // places that go unused prove nothing about the link
 		places = min(places, max(2*sending, firstPlaces))
 	case mean < queueTarget/2 && !w.crowded:
@@ -128,7 +132,7 @@ func (w *width) learn(now time.Time, f flight, sending, waiting int) {
 	case mean < crowdedQueue || w.shortest < queueTarget/2:
 		places += 1 + places/8
 	}
-	*w = width{places: places, crowded: w.crowded || crowded, nearest: w.nearest, began: now}
+	*w = width{places: places, crowded: w.crowded || crowded, nearest: w.nearest, lost: w.lost, began: now}
 }
 
 // senders hands out the places. Sources take turns, so one that asks for much mostly
@@ -221,6 +225,13 @@ func (s *senders) widenIfUnheard() {
 	if !s.width.crowded && s.waiting > 0 && time.Since(s.heard) > longestRest {
 		s.width.places = max(s.width.places, unheardPlaces)
 	}
+}
+
+// overfull reports whether more answers are sending than the latest cut has left places for.
+func (s *senders) overfull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sending > s.width.now()
 }
 
 func (s *senders) learn(now time.Time, f flight) {

@@ -130,6 +130,9 @@ func (d *download) awaitRoom() (err error) {
 		if f, arrived := d.conn.timing.arrival(now, state, d.conn.outward.bare); arrived {
 			d.uplink.senders.learn(now, f)
 		}
+		if d.seat != nil && state.lossy() && d.uplink.senders.overfull() {
+			d.leaveSeat() // the rest of its turn would mostly be lost
+		}
 		switch {
 		case room == 0 && now.Sub(began) > stallLimit:
 			return errStalled
@@ -141,7 +144,7 @@ func (d *download) awaitRoom() (err error) {
 			d.room = room
 			d.conn.timing.depart(now, state)
 		default:
-			if d.seat, err = d.uplink.senders.take(d.ctx, d.conn.source, d.conn.timing.lossless()); err != nil {
+			if d.seat, err = d.uplink.senders.take(d.ctx, d.conn.source, d.conn.timing.lossless() && !state.lossy()); err != nil {
 				return err
 			}
 			began = time.Now() // the wait was not the reader's doing

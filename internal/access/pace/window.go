@@ -16,6 +16,8 @@ const (
 	// spareSegments is what each download may add to that. It lets a newcomer
 	// gain an equal share, and a reader acknowledge without delay.
 	spareSegments = 2
+	// A download that has sent over one byte in lossyShare twice adds only one segment to the queue.
+	lossyShare = 50
 	// historySteps is how finely a window remembers what was taken.
 	historySteps = 16
 
@@ -41,6 +43,9 @@ type sendState struct {
 
 // queued reports whether packets have been waiting somewhere on the way.
 func (s sendState) queued() bool { return s.recent-s.least > queueTarget/4 }
+
+// lossy reports whether the connection has lost more than a sound path does.
+func (s sendState) lossy() bool { return s.resent*lossyShare > s.acknowledged }
 
 // routerQueue is what downloads know together about the queue before the
 // uplink, or uploads about that before the downlink. It is safe for concurrent use.
@@ -109,11 +114,15 @@ func (w *window) room(now time.Time, s sendState, queue bool) int {
 		w.history = w.history[1:]
 	}
 	oldest := w.history[0]
+	spare := spareSegments * s.segment
+	if s.lossy() { // the router may have no room for queueTarget
+		horizon, queue, spare = s.least, true, s.segment
+	}
 	size := float64(s.acknowledged-oldest.acknowledged) * min(1, float64(horizon)/float64(now.Sub(oldest.at)+1))
 	if !queue {
 		size *= 2 // the link has more to give
 	}
-	if room := int(size) + spareSegments*s.segment - s.underWay; room >= s.segment {
+	if room := max(int(size)+spare, spareSegments*s.segment) - s.underWay; room >= s.segment {
 		return room
 	}
 	return 0

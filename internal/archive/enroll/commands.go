@@ -49,6 +49,7 @@ func editRegister(a *archive.Archive, change func(*Register) error) error {
 	}
 	r, err := Open(a.Version, a.Secret)
 	if err == nil {
+		r.publicNames = a.RefusesPrivateNames()
 		err = change(r)
 	}
 	if err != nil {

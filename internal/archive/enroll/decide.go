@@ -189,6 +189,9 @@ func (r *Register) join(e entry, q Asked, now time.Time) (entry, error) {
 	case !plainName.MatchString(name):
 		return e, fmt.Errorf("the name %.80q must begin with a letter, and have at most 63 lower-case letters, digits, dots, hyphens and underscores", name)
 	}
+	if e.Name == "" { // its line is taken for thin until its daemon has measured it
+		e.trialRate = settings.LeastTrialRate
+	}
 	e.Name, e.Retired, e.Leaving, e.Vanished, e.Left, e.AwayUntil = name, false, false, false, false, 0
 	return e, nil
 }
@@ -243,6 +246,9 @@ func networkOf(url string, from netip.Addr) netip.Prefix {
 // checkAddress lets a provider take over an address that another has vacated, since homes get each other's IP addresses.
 func (r *Register) checkAddress(was, is entry, q Asked) error {
 	if err := archive.CheckProviderURL(is.Provider); err != nil {
+		return err
+	}
+	if err := archive.CheckPublicNames(is.Provider); err != nil && r.publicNames {
 		return err
 	}
 	address := archive.AddressOf(is.URL)

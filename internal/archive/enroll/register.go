@@ -23,6 +23,7 @@ type Register struct {
 	version     *catalog.Version
 	secret      *keys.Secret
 	policy      settings.Policy
+	publicNames bool // whether private names are refused
 	invitations map[uint32]settings.Invitation
 	entries     []entry // by provider ID
 	// before has the edited entries as the version lists them. That of a newcomer is zero.
@@ -144,6 +145,7 @@ func (r *Register) servesCopies(e entry) (bool, error) {
 
 // Draft returns the change that carries out the decisions.
 func (r *Register) Draft() (d catalog.Draft, err error) {
+	r.shareHomes()
 	edits := settings.Edits{}
 	for _, id := range slices.Sorted(maps.Keys(r.before)) {
 		was, is := r.before[id], r.entries[id]

@@ -49,6 +49,9 @@ func Found(a *archive.Archive, f Founding) (*mesh.Genesis, error) {
 	if err != nil {
 		return nil, fmt.Errorf("genesis refused: %w", err)
 	}
+	if err := archive.CheckPublicNames(a.Version.Providers()...); err != nil && !f.Test {
+		return nil, fmt.Errorf("genesis refused: %w", err)
+	}
 	if err := a.CheckChanges(context.Background(), nil); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"fmt"
 	"hash/fnv"
 	"net/url"
 	"time"
@@ -34,8 +35,8 @@ func (p Provider) audited() bool { return p.Bytes > 0 }
 
 func (p Provider) stock() bool { return p.Bytes >= StockBytes }
 
-// At describes a listed provider. Providers share a home if their own machines have the same host.
-// Those of a test mesh on 127.0.0.1 or localhost have no line to share.
+// At describes a listed provider. Providers share a home if their own machines have the same host,
+// or if the archive has given them one. Those of a test mesh on 127.0.0.1 or localhost have no line to share.
 func At(listed *catalog.Provider) Provider {
 	p, host := Provider{Bytes: DaemonBytes}, listed.URL
 	if listed.Kind == catalog.Stock {
@@ -43,6 +44,9 @@ func At(listed *catalog.Provider) Provider {
 	}
 	if name := relayed.Home(listed.URL); name != "" && name != "127.0.0.1" && name != "localhost" {
 		host = name
+	}
+	if home := listed.Home(); home != 0 {
+		host = fmt.Sprint("home ", home)
 	}
 	if u, err := url.Parse(listed.URL); err == nil && u.Scheme == "https" {
 		p.Bytes += TLSBytes

@@ -12,16 +12,31 @@ import (
 
 // journal/limits/trials.md says why these stay.
 
-// Known issue (harm): Auditors know a home by its host name. Two names for one line, or two daemons in one home that only
-// relays reach, each get a whole cap on trials, and together can crowd out challenges.
-// To avoid it: Have the archive give each a share of the line, with `archive edit-provider --trial-rate`.
-func TestKnownBugTwoNamesForOneLineEachGetAWholeCap(t *testing.T) {
+// drawnFromTwoNames returns the bytes a second that all auditors' trials draw from two providers with different names.
+func drawnFromTwoNames(home uint32) int {
 	r := newRig(1, 300, 2)
-	r.terms.Providers = []Provider{At(&catalog.Provider{URL: "http://a.example"}), At(&catalog.Provider{URL: "http://b.example"})}
+	for i, url := range []string{"http://a.example", "http://b.example"} {
+		listed := catalog.Provider{URL: url}
+		listed.SetHome(home)
+		r.terms.Providers[i] = At(&listed)
+	}
 	r.Follow(r.terms)
 	r.LearnBulletin([]bulletin.Entry{{Provider: 0, Reason: bulletin.Flaky}, {Provider: 1, Reason: bulletin.Flaky}})
 	r.run(time.Minute)
-	drawn := len(r.reads) * r.auditors * DaemonBytes / 60
+	return len(r.reads) * r.auditors * DaemonBytes / 60
+}
+
+func TestTwoNamesThatTheArchiveGivesOneHomeShareACap(t *testing.T) {
+	if drawn := drawnFromTwoNames(1); drawn == 0 || drawn > HomeBytesPerSecond {
+		t.Errorf("all auditors draw %d bytes a second", drawn)
+	}
+}
+
+// Known issue (harm): Two providers on one line that the archive lists from their records, under different names, each get a whole cap on trials.
+// Together they can crowd out challenges. Those that join by invitation share one cap.
+// To avoid it: Invite them, or give each a share of the line with `archive edit-provider --trial-rate`.
+func TestKnownBugTwoNamesForOneLineEachGetAWholeCap(t *testing.T) {
+	drawn := drawnFromTwoNames(0)
 	knownbug.Expect(t, drawn > HomeBytesPerSecond, "all auditors draw %d bytes a second", drawn)
 }
 

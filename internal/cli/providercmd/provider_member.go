@@ -102,6 +102,7 @@ func (f *providerServeFlags) prepareMember(cmd *cobra.Command) {
 	}
 	search := &f.reach.config
 	search.Listed, search.PublicIP, search.Test = state.URL, f.agent.PublicIP, f.agent.Test
+	search.NeedsRelay = !f.member.Genesis.Test
 	search.Patience = max(f.member.Genesis.Schedule.EpochLength()/12, 10*time.Second)
 	search.Granted = func() string {
 		now, _ := f.member.State() // the agent reports a folder that fails
@@ -148,7 +149,10 @@ func (f *providerServeFlags) followAddress(ctx context.Context, stop context.Can
 	if f.joining {
 		limited, cancel := context.WithTimeout(ctx, addressPatience)
 		defer cancel()
-		if _, err := ways.Next(limited, ""); err != nil {
+		if _, err := ways.Next(limited, ""); errors.Is(err, reach.ErrNeedsRelay) {
+			stop(fmt.Errorf("not joined: %w\nAsk the archive to suggest relays, or give --url with a fixed address or a name that follows yours. Then run this command again", err))
+			return
+		} else if err != nil {
 			_, port, _ := net.SplitHostPort(ways.Addr().String())
 			stop(fmt.Errorf("not joined: %w\nForward TCP port %s to this machine, or ask the archive to suggest relays. Then run this command again", err, port))
 			return

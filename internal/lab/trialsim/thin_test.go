@@ -66,9 +66,9 @@ func TestManyLiarsCannotOverloadAVeryThinProviderThatStatesARate(t *testing.T) {
 	}
 }
 
-// Known issue (harm): Several lying auditors' trials can fail a provider on a line of under 0.4 Mbit/s, until its lower rate of
-// trials is in force. That takes two or three epochs from its first overload.
-// To avoid it: Have the archive run `archive edit-provider NAME --trial-rate 3` when the provider joins.
+// Known issue (harm): Several lying auditors' trials can fail a provider on a line of under 0.4 Mbit/s that the archive lists from its record.
+// One that joins by invitation begins at the lowest rate of trials, and is safe.
+// To avoid it: Invite it, or run `archive edit-provider NAME --trial-rate 3` when you add it.
 func TestKnownBugManyLiarsOverloadAVeryThinProviderUntilItsRateIsInForce(t *testing.T) {
 	failed, _ := hound(99, 20*time.Second, time.Minute, Provider{Room: 5})
 	knownbug.Expect(t, len(failed) > 0, "failed challenges: %+v", failed)

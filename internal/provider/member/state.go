@@ -103,13 +103,10 @@ func (s *State) Ask(r Request) {
 	s.Requests = slices.Insert(s.Requests, at, r)
 }
 
-// WantTrialRate asks for a rate of trials, unless it is the last that was asked for. Zero only takes back the daemon's own request.
+// WantTrialRate asks for a rate of trials, unless it is the last that was asked for.
+// Zero takes back the daemon's own request, or the low rate that it got when it joined.
 func (s *State) WantTrialRate(rate uint32) {
-	var asked uint32
-	if last := s.Last(Trials); last != nil && last.Change.TrialRate != nil {
-		asked = *last.Change.TrialRate
-	}
-	if rate != asked {
+	if last := s.Last(Trials); last == nil || last.Change.TrialRate == nil || *last.Change.TrialRate != rate {
 		s.Ask(Request{Topic: Trials, Change: request.Change{TrialRate: &rate}})
 	}
 }

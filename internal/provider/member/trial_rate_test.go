@@ -4,8 +4,8 @@ import "testing"
 
 func TestARateOfTrialsIsAskedForOnceAndHoldsUpNoOtherRequest(t *testing.T) {
 	var s State
-	if s.WantTrialRate(0); len(s.Requests) > 0 {
-		t.Fatal("it takes back a rate that it never asked for")
+	if s.WantTrialRate(0); len(s.Requests) != 1 {
+		t.Fatal("it keeps the low rate that it got when it joined")
 	}
 	s.WantTrialRate(3)
 	s.Last(Trials).Number = 7

@@ -26,6 +26,9 @@ import (
 // DefaultPatience stands for a zero Config.Patience.
 const DefaultPatience = 5 * time.Minute
 
+// ErrNeedsRelay means that the daemon has no URL because of Config.NeedsRelay.
+var ErrNeedsRelay = errors.New("a provider whose address is found automatically must list a relay")
+
 // Config sets up a Listener. Only Secret and Listener are required.
 type Config struct {
 	Secret *keys.Secret
@@ -37,6 +40,9 @@ type Config struct {
 	Relays func(context.Context) []string
 	// Pinned, if not empty, are the only relays. They are listed in this order, working or not.
 	Pinned []string
+	// NeedsRelay keeps a provider that is not yet listed from having a URL with no relay.
+	// Its address may change while the archive cannot be told, and only a relay would then carry its reads.
+	NeedsRelay bool
 	// Listed is the provider's URL in the catalog. Its ways are kept while they work.
 	Listed string
 	// Granted, if not nil, returns the last URL that the archive has agreed to list.
@@ -190,7 +196,11 @@ func (l *Listener) run() {
 			if !direct.passes() && len(address.Relays) == 0 {
 				address.Direct = "" // so that a join says why it has no way
 			}
-			l.publish(address, errors.Join(direct.lacking, relays.lacking))
+			lacking := errors.Join(direct.lacking, relays.lacking)
+			if l.config.NeedsRelay && l.config.Listed == "" && len(address.Relays) == 0 {
+				address.Direct, lacking = "", fmt.Errorf("%w: %w", ErrNeedsRelay, relays.lacking)
+			}
+			l.publish(address, lacking)
 		}
 	}
 }

@@ -33,6 +33,8 @@ type outside struct {
 	ip           string
 	closed, down bool // the home's port, and the archive
 	tests        int
+	needsRelay   bool
+	listed       string
 }
 
 func (o *outside) change(edit func()) {
@@ -44,6 +46,7 @@ func (o *outside) change(edit func()) {
 func (o *outside) start(t *testing.T, relays ...string) *Listener {
 	l := Start(Config{
 		Secret: meshtest.Key("attic"), Listener: make(idlePort), Log: slog.New(slog.DiscardHandler),
+		NeedsRelay: o.needsRelay, Listed: o.listed,
 		Relays: func(context.Context) []string { return relays },
 		Dial: func(_ context.Context, _, address string) (net.Conn, error) {
 			t.Errorf("%s was dialled", address)
@@ -101,6 +104,20 @@ func TestTheURLFollowsTheHomesAddressAndNothingElse(t *testing.T) {
 	})
 }
 
+func TestANewProviderWithNoRelayGetsNoURLButAListedOneFollowsItsAddress(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		o := &outside{ip: "203.0.113.1", needsRelay: true}
+		if url, err := nextWithin(o.start(t), time.Hour, ""); !errors.Is(err, ErrNeedsRelay) {
+			t.Errorf("the URL of a new provider is %q: %v", url, err)
+		}
+		listed := relayed.Address{Key: meshtest.Key("attic").Public().Sign, Direct: "203.0.113.1:7500"}.String()
+		o = &outside{ip: "203.0.113.2", needsRelay: true, listed: listed}
+		if url, err := nextWithin(o.start(t), time.Hour, listed); relayed.OwnHost(url) != o.ip {
+			t.Errorf("the URL of a listed provider is %q: %v", url, err)
+		}
+	})
+}
+
 func TestADaemonWithNoWaySaysWhyAndKeepsLooking(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		o := &outside{ip: "203.0.113.1", closed: true}
@@ -118,10 +135,10 @@ func TestADaemonWithNoWaySaysWhyAndKeepsLooking(t *testing.T) {
 
 // The daemon learns a new address from the reception, and has no other way to get it listed. See journal/limits/reception-down.md.
 //
-// Known issue (harm): While the archive's reception is down, nobody can join or change address. A provider with no relay
-// whose address changes then fails, and is never paid for those epochs.
-// To avoid it: Keep a relay, or give `--url` a name in DNS that follows your address.
-func TestKnownBugAnAddressThatChangesWhileTheReceptionIsDownIsNotFollowed(t *testing.T) {
+// Limit (way): While the archive's reception is down, nobody can join or change address. A provider whose address changes then fails, if all of
+// its relays fail too, or if it joined with none under an earlier release and the archive suggests none.
+// To avoid it: Have the archive suggest relays, or give `--url` a name in DNS that follows your address.
+func TestLimitAnAddressThatChangesWhileTheReceptionIsDownIsNotFollowed(t *testing.T) {
 	var moved string
 	bubble.Test(t, func(t *testing.T) {
 		o := &outside{ip: "203.0.113.1"}
