@@ -131,6 +131,18 @@ func TestTheDemoTakesAUsersFilesAndKeepsRunning(t *testing.T) {
 	}
 }
 
+// Most providers then hold nothing.
+func TestTheDemoWorksOnOneFile(t *testing.T) {
+	from := t.TempDir()
+	check(t, os.WriteFile(filepath.Join(from, "only"), []byte("one line\n"), 0o600))
+	s := startDemo(t, "--from", from)
+	got := s.finish(0)
+	if got.Suspended != got.Corrupted || !got.LossFound {
+		t.Errorf("it switched off %s, and %s holds the file; the loss was found: %v", got.Suspended, got.Corrupted, got.LossFound)
+	}
+	s.mustTell(got.Emptied+` +failed`, `Wrote 9 verified bytes`, `(?m)^1 2 9$`)
+}
+
 func TestTheDemoSaysWhyAFolderWillNotDo(t *testing.T) {
 	s := startDemo(t, "--from", t.TempDir())
 	s.finish(1)

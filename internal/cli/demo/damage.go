@@ -22,13 +22,9 @@ const bestShare = 0.02
 // kills an auditor.
 func (d *demo) damage() error {
 	d.heading("Do some damage")
-	victim := chooseVictim(d.files)
-	holders := slices.DeleteFunc(slices.Clone(d.providers), func(p *party) bool {
-		_, err := os.Stat(d.copyPath(p, victim.ID))
-		return err != nil
-	})
-	if len(holders) < copies {
-		return errors.New("the item to damage does not have all its copies")
+	victim, holders, err := d.victim()
+	if err != nil {
+		return err
 	}
 	s, killed := &d.summary, d.auditors[auditors-1]
 	s.Item, s.Corrupted, s.Emptied, s.Killed = victim.ID, holders[0].name, holders[1].name, killed.name
@@ -44,6 +40,19 @@ func (d *demo) damage() error {
 	killed.end(syscall.SIGKILL)
 	d.say("Killed %s.", s.Killed)
 	return nil
+}
+
+// victim returns the file to damage, and its holders. With few files, other providers may hold nothing, and so are not audited.
+func (d *demo) victim() (names.File, []*party, error) {
+	victim := chooseVictim(d.files)
+	holders := slices.DeleteFunc(slices.Clone(d.providers), func(p *party) bool {
+		_, err := os.Stat(d.copyPath(p, victim.ID))
+		return err != nil
+	})
+	if len(holders) < copies {
+		return victim, nil, errors.New("the item to damage does not have all its copies")
+	}
+	return victim, holders, nil
 }
 
 func (d *demo) copyPath(p *party, id mesh.ItemID) string {

@@ -10,10 +10,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// outage kills a provider, and starts it again once a bulletin has suspended it.
+// outage kills a provider that holds a copy, and starts it again once a bulletin has suspended it.
 func (d *demo) outage() error {
 	d.heading("Switch a provider off and on, and watch the bulletins")
-	p := d.providers[0]
+	_, holders, err := d.victim()
+	if err != nil {
+		return err
+	}
+	p := holders[0] // its copy is corrupted next, so no later step relies on its standing
 	v, err := d.client.Latest(d.ctx)
 	if err != nil {
 		return err

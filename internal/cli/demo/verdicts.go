@@ -68,7 +68,7 @@ func (d *demo) secondVerdict() error {
 		return fmt.Errorf("%s has lost everything, and %d verdicts have not failed it", s.Emptied, maxVerdicts)
 	}
 	if thin {
-		d.say("\nThis machine is too busy for epochs of %v. An auditor counts no read while it runs late, so standings are unverified and pay is held.", epoch)
+		d.say("\nThis machine is too busy for epochs of %v. An auditor counts no read while it runs late, so standings are unverified.", epoch)
 	}
 	if !s.LossFound {
 		d.say("\nNo challenge has met the corrupted copy yet: it is one of very many. Readers check every byte, so it cannot mislead them.")
