@@ -15,7 +15,7 @@ DIST ?= dist
 ON_WINDOWS := ./cmd/auditmesh ./client/... ./internal/system/... ./internal/provider \
 	$(addprefix ./internal/provider/,folderstore bucketstore jobqueue modulecache)
 
-.PHONY: build release page quick test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
+.PHONY: build release page quick vet short test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./history
@@ -29,9 +29,14 @@ page: $(NODE_MODULES)
 
 # The check before each commit. It needs only Go, and tests again only what has changed.
 quick:
+	$(MAKE) -j 2 vet short
+
+vet:
 	go vet -trimpath -tags e2e ./...
 	GOOS=windows go vet -trimpath $(ON_WINDOWS)
 	go test -trimpath -count 1 ./internal # Go's cache does not see the imports that this checks
+
+short:
 	scripts/test-units.sh -trimpath -short
 
 # First the stages that have no clock run side by side, with any in ALSO. Those
@@ -48,7 +53,7 @@ timed-%:
 	echo "Stage $*: $$(($$(date +%s) - began)) s, exit status $$status"; exit $$status
 
 unit:
-	scripts/test-units.sh -count 1 -race -skip '^TestInRealTime$$'
+	scripts/test-units.sh -trimpath -race -count 1 -skip '^TestInRealTime$$'
 
 # A mesh in real time takes up to three cores.
 real-time:
@@ -62,11 +67,11 @@ evidence: tools
 	nice $(GO_TEST) -tags e2e -v ./e2e/evidence
 
 # A compiler with an empty cache takes every core, and makes the meshes beside it late. So the
-# program is compiled first, and the suites that compile it in other ways run one at a time.
+# program is compiled first, and the suites that compile it in other ways do that at a low priority.
 # By default Go would start a mesh for each core, and each takes up to three.
 e2e: tools $(NODE_MODULES)
 	go build ./cmd/...
-	$(GO_TEST) -tags e2e -p 1 ./e2e/install ./e2e/upgrade ./e2e/windows
+	GOFLAGS="$(GOFLAGS) -toolexec=nice" $(GO_TEST) -tags e2e -p $(LANES) ./e2e/install ./e2e/upgrade ./e2e/windows
 	$(GO_TEST) -tags e2e -p $(LANES) -parallel $$((2 * $(LANES))) $$(go list -tags e2e ./e2e/... | grep -Ev '/(evidence|history|scenarios|install|upgrade|windows)$$')
 
 # These keep real time. Small ones run side by side, as far as pace.Reserve finds cores for them.

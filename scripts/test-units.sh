@@ -1,36 +1,58 @@
 #!/usr/bin/env bash
 # Usage: test-units.sh [FLAGS OF go test]
 #
-# Runs the tests that need no build tag. Tests in virtual time cannot run in
-# parallel within a process, so each slow package is split over several processes.
+# Runs the tests that need no build tag.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-slow=(./internal/auditor ./internal/challenge/audit ./client)
+# Tests in virtual time cannot run in parallel within a process. So each slow package is split over
+# several processes, about one for each 20 s that its short tests take on a core. The slowest come first.
+slow=(
+	./internal/challenge/audit:8 ./internal/auditor:8 ./internal/score:5 ./internal/agree/replica:4
+	./internal/lab/attacks:3 ./client:3 ./history/check:2 ./internal/lab/auditsim:2
+)
+# The disk is the subject of these. All others keep their temporary files in memory.
+on_disk='/internal/(archive/files|system/.*|provider/(folderstore|hashing))$'
 cores=$(nproc 2>/dev/null || sysctl -n hw.ncpu)
-parts=$((cores > 10 ? 6 : (cores + 1) / 2))
 
 # Prints a pattern for -run that matches one part of a package's tests.
 pattern() {
-	local package=$1 part=$2
+	local package=$1 part=$2 parts=$3
 	grep -Eho '^func (Test|Fuzz|Example)[^(]*' "$package"/*_test.go |
-		awk -v part="$part" -v parts=$parts 'NR % parts == part { names = names "|" $2 } END { print "^(" names ")$" }'
+		awk -v part="$part" -v parts="$parts" 'NR % parts == part { names = names "|" $2 } END { print "^(" names ")$" }'
+}
+
+# Runs a command with a file system in memory as its TMPDIR, if this user may mount one.
+# The folder's name is fixed, since Go's cache of test results goes by it.
+in_memory() {
+	if ! unshare --mount true 2>/dev/null; then
+		"$@"
+		return
+	fi
+	local folder=${TMPDIR:-/tmp}/memory
+	mkdir -p "$folder"
+	# shellcheck disable=SC2016
+	TMPDIR=$folder unshare --mount sh -c 'mount -t tmpfs tmpfs "$TMPDIR" && exec "$@"' sh "$@"
 }
 
 # Compile once. Otherwise every process would compile the same packages.
-go test "$@" -run '^$' "${slow[@]}" >&2
+go list $(printf '%s\n' "$@" | grep -Ex -e '-race|-trimpath') -deps -test -export -f '{{""}}' ./...
 
 running=()
-for package in "${slow[@]}"; do
+for entry in "${slow[@]}"; do
+	package=${entry%:*} parts=${entry#*:}
+	parts=$(((parts * cores + 31) / 32))
 	for ((part = 0; part < parts; part++)); do
-		go test "$@" -timeout 40m -run "$(pattern "$package" $part)" "$package" &
+		in_memory go test "$@" -timeout 40m -run "$(pattern "$package" $part $parts)" "$package" &
 		running+=($!)
 	done
 done
 
+others=$(go list ./... | grep -Fvx "$(go list "${slow[@]%:*}")")
+go test "$@" -timeout 40m $(grep -E "$on_disk" <<<"$others") &
+running+=($!)
 status=0
-others=$(go list ./... | grep -Fvx "$(go list "${slow[@]}")")
-go test "$@" -timeout 40m $others || status=1
+in_memory go test "$@" -timeout 40m $(grep -Ev "$on_disk" <<<"$others") || status=1
 for process in "${running[@]}"; do
 	wait "$process" || status=1
 done
