@@ -29,7 +29,7 @@ type entry struct {
 	limit       bool
 	group       string // a bug's severity, or a limit's assumption
 	what, avoid string
-	test, dir   string
+	test        string
 }
 
 var (
@@ -62,7 +62,6 @@ func entriesIn(t *testing.T, path string) (found []entry) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	dir := filepath.ToSlash(filepath.Dir(strings.TrimPrefix(filepath.ToSlash(path), "../")))
 	for _, decl := range file.Decls {
 		test, ok := decl.(*ast.FuncDecl)
 		if !ok {
@@ -82,7 +81,7 @@ func entriesIn(t *testing.T, path string) (found []entry) {
 		if named != described {
 			t.Errorf("%s: the name of %s and its comment disagree; see knownbugs/doc.go", path, name)
 		} else if m != nil {
-			found = append(found, entry{named == "Limit", m[2], m[3], m[4], name, dir})
+			found = append(found, entry{named == "Limit", m[2], m[3], m[4], name})
 		}
 	}
 	return found
@@ -95,13 +94,13 @@ func take(all *[]entry, limit bool, group string) string {
 		if e.limit != limit || e.group != group {
 			return false
 		}
-		fmt.Fprintf(&rows, "| %s | %s | [test](../%s %q) |\n", e.what, e.avoid, e.dir, e.test)
+		fmt.Fprintf(&rows, "| %s | %s | `%s` |\n", e.what, e.avoid, e.test)
 		return true
 	})
 	if rows.Len() == 0 {
 		return ""
 	}
-	return "| what happens | to avoid it | |\n|---|---|---|\n" + rows.String()
+	return "| what happens | to avoid it | test |\n|---|---|---|\n" + rows.String()
 }
 
 func knownIssues(all *[]entry) string {

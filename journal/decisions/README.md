@@ -3,6 +3,7 @@
 <!-- Written by `go test ./journal -update`. -->
 
 - [Absence is not loss](absence.md)
+- [Addresses stay in the catalog, and a line is slow until it is measured](addresses-and-thin-lines.md): Private names are refused, an address that is found automatically needs a relay, and newcomers begin at the lowest rate of trials.
 - [Tendermint's rules, with no proposer in the first round](agreement.md): Tendermint's rules, with no proposer in the first round. *Its later rounds are superseded by [spread-then-vote](spread-then-vote.md).*
 - [Alarms and trials](alarms-and-trials.md)
 - [Signing, delivering and repairing from the archive](archive-changes.md): The archive applies a change with the auditors' code before it signs, and uploads before it lists.
@@ -88,6 +89,7 @@
 - [One store layout for folders, buckets and stock servers](provider-store.md): One store layout serves folders, buckets and stock servers.
 - [Providers join, move and leave by signed requests](providers-ask-for-themselves.md)
 - [Pruning a provider's store](pruning.md): A provider deletes a copy only once it is released, and after reading the item from another holder.
+- [A published path names one content for good](published-paths.md)
 - [A quick check, and a shorter CI](quick-tests.md)
 - [Reading from several holders](reading-from-several.md): A read uses several holders, and races one that is slow.
 - [Rechecks within a tenth of the plan](recheck-budget.md): Rechecks go in waves, within a tenth of the plan. *Its test is superseded by [evidence-of-loss](evidence-of-loss.md), and its waves by [spending-rechecks](spending-rechecks.md).*
@@ -99,6 +101,7 @@
 - [Removing the datagram path, and freezing the experiments](removing-datagrams.md)
 - [Repair's speed](repair-speed.md)
 - [False reports of damage](reports-of-damage.md): Senders' networks share the reads, so a flood cannot starve a true report.
+- [What an auditor or the archive may believe of its own disk and clock](restarts-and-clocks.md)
 - [Calling the roll](roll-call.md): Unusual silence stands only if a quorum answers a call. Hearing peers is not enough. *Superseded by [link](link.md).*
 - [Changes that could stop the mesh](roster-and-rivals.md): A roster waits until a quorum of it is ready, and of two rival changes the adopted one wins.
 - [Timers against the slowest attacks on agreement](round-timers.md)
@@ -119,6 +122,7 @@
 - [A million seeds of the real protocol](simulation.md): The real protocol runs in virtual time, for a million seeds.
 - [A batch carries up to 1,024 job records](small-roster-jobs.md)
 - [Names as snapshots](snapshots.md)
+- [What `import` believes about a disk](sources-of-imports.md)
 - [Rechecks go where votes are missing](spending-rechecks.md): Waves are as large as the votes that are missing, and liars' claims go last.
 - [Spread values first, then vote without fetching](spread-then-vote.md): Values are spread and fixed first, so that no round waits for a fetch. *Continued in [divided-rounds](divided-rounds.md).*
 - [What the archive checks before it signs and sends](stale-folders.md): The archive signs freely, but sends only if a quorum answers and is on its chain.

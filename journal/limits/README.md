@@ -16,11 +16,9 @@
 - [A retired key opens the names that were stored under it](names-under-a-retired-key.md)
 - [What the manifests of earlier releases leave undecidable](old-manifests.md)
 - [An auditor's own trouble can be the same as a provider's fault](own-trouble.md)
-- [A gateway that is down cannot keep rclone from deleting](rclone-without-answer.md)
 - [While the reception is down](reception-down.md)
 - [A record whose auditors all lie, or stay away, is not paid](record-outlasts-paid-list.md)
 - [All of a provider's relays together can fail it](relays-fail-a-provider.md)
-- [A gateway cannot recognize the resumption of a download that it never saw](resume-elsewhere.md)
 - [Two things that retired keys leave undecidable](retired-keys.md)
 - [Full scale is only partly shown](scale-not-shown.md)
 - [A daemon cannot find out a relay that serves only the daemon](selective-relay.md)

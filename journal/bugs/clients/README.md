@@ -35,6 +35,7 @@
 - [The TypeScript verifier accepted an old mesh again after it was founded anew](old-mesh-returns-in-typescript.md)
 - [After a mesh was founded anew, the old one's verdicts were accepted again](old-mesh-returns.md)
 - [Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed](one-answer-believed.md)
+- [Readers of a dead holder waited for trials whose results were ignored](outdated-trials.md)
 - [A daemon whose clock had stood still could follow a retired quorum](paused-daemon-follows-retired-keys.md)
 - [A daemon with a wrong clock took the first head that it was given](poll-takes-first-head.md)
 - [The gateway's readers starved each other on a slow line](readers-starve.md)

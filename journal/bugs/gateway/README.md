@@ -20,5 +20,8 @@
 - [Behind a caching nginx, ranges gave wrong bytes](ranges-behind-nginx.md)
 - [`rclone sync` deleted files when the gateway was in doubt](rclone-deletes-in-doubt.md)
 - [rclone saved a listing in place of a folder](rclone-saves-listing.md)
+- [A gateway that is down cannot keep rclone from deleting](rclone-without-answer.md)
+- [Common tools hung, deleted files or kept wrong ones](readers-tools.md)
 - [Anyone could learn the length of the file that had replaced a hashed one](replaced-file-length.md)
+- [A gateway cannot recognize the resumption of a download that it never saw](resume-elsewhere.md)
 - [A small file could be resumed into its replacement](small-file-resumed.md)

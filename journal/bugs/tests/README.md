@@ -3,6 +3,7 @@
 <!-- Written by `go test ./journal -update`. -->
 
 - [The checker rejected a leaver that nobody heard](checker-rejects-unheard-leaver.md)
+- [The demo waited for the suspension of a provider that held nothing](demo-with-few-files.md)
 - [Two demos that started together could pick the same port](demos-share-a-port.md)
 - [The test of the daemon's earnings raced with a verdict](earnings-test-races-a-verdict.md)
 - [Four tests of trials had been eased](eased-tests-of-trials.md)

@@ -1,0 +1,76 @@
+// Package docs has no code, only the test of the links in the repository's Markdown pages.
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	code        = regexp.MustCompile("(?s)```.*?```")
+	codeSpan    = regexp.MustCompile("`[^`\n]*`")
+	link        = regexp.MustCompile(`\]\(([^)\s:]+)[)\s]`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
+	journal     = filepath.Join("..", "journal")
+)
+
+// prose returns a page without its blocks of code.
+func prose(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return code.ReplaceAllString(string(text), "")
+}
+
+// anchors returns the names by which links can lead to a page's headings.
+func anchors(t *testing.T, path string) (names []string) {
+	for _, m := range heading.FindAllStringSubmatch(prose(t, path), -1) {
+		names = append(names, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(m[1]), ""), " ", "-"))
+	}
+	return names
+}
+
+func checkLinks(t *testing.T, page string) {
+	for _, m := range link.FindAllStringSubmatch(codeSpan.ReplaceAllString(prose(t, page), ""), -1) {
+		file, anchor, _ := strings.Cut(m[1], "#")
+		target := page
+		if file != "" {
+			target = filepath.Join(filepath.Dir(page), file)
+		}
+		if strings.HasPrefix(page, journal) && !strings.HasPrefix(target, journal) {
+			anchor = "" // a journal entry refers to the manual of its day
+		}
+		if _, err := os.Stat(target); err != nil {
+			t.Errorf("%s links to %s, which does not exist", page, m[1])
+		} else if anchor != "" && filepath.Ext(target) == ".md" && !slices.Contains(anchors(t, target), anchor) {
+			t.Errorf("%s links to %s, which has no such heading", page, m[1])
+		}
+	}
+}
+
+func TestEveryLinkLeadsSomewhere(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the generated pages may be out of date between merges, so only CI checks the links")
+	}
+	err := filepath.WalkDir("..", func(path string, file fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case file.IsDir() && path != ".." && (file.Name() == "node_modules" || file.Name()[0] == '.'):
+			return fs.SkipDir
+		case filepath.Ext(path) == ".md":
+			checkLinks(t, path)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
