@@ -10,6 +10,8 @@ var steps = []step{
 
 	relaysStep,
 
+	addressesStep,
+
 	daemonsStep,
 
 	notesStep,
