@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
@@ -89,4 +90,25 @@ func TestADropTakesAFileWithItsLinksAndLeavesOtherEditions(t *testing.T) {
 	if got, _ := f.ReadPublic(); strings.Join(got, " ") != "first/a=1" {
 		t.Errorf("readers see %q", got)
 	}
+}
+
+func TestBindingsOutlastFoundingAnewAndTheLossOfTheFolder(t *testing.T) {
+	t.Parallel()
+	f, ctx := archivetest.NewFounded(t), t.Context()
+	request := publication.Request{Folder: f.DataPath("open")}
+	f.Write("open/a", []byte("1"))
+	placeTwoCopies(f)
+	must(names.Publish(ctx, f.Archive, request))
+	must(names.Unpublish(ctx, f.Archive, "open"))
+	must(place.StoreNames(ctx, f.Archive, 2, f.How))
+	f.Archive = must(f.RecoverWith(f.Secret))
+	must(founding.Found(f.Archive, founding.Founding{Name: "m", Anew: true}))
+
+	f.Write("open/a", []byte("2"))
+	placeTwoCopies(f)
+	_, err := names.Publish(ctx, f.Archive, request)
+	wantError(t, err, "keeps its bytes for good")
+	f.Write("open/a", []byte("1"))
+	placeTwoCopies(f)
+	must(names.Publish(ctx, f.Archive, request))
 }
