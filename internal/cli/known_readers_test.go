@@ -68,6 +68,9 @@ func publishFolder(t *testing.T, m *publishtest.Mesh, store storage.Store, folde
 	if err != nil {
 		t.Fatal(err)
 	}
+	if !m.Version.Charter().Tagged() {
+		draft = catalog.Draft{Items: catalog.Sorted(nametree.PointerTo(0, content.ID(head))...)}
+	}
 	m.Change(t, draft)
 }
 

@@ -24,8 +24,6 @@ func PointAt(v *catalog.Version, head mesh.ItemID) (d catalog.Draft, err error) 
 	seen, err := Seen(v)
 	switch {
 	case err != nil || seen == head:
-	case !v.Charter().Tagged():
-		return pointInOldFormat(v, head)
 	case head == mesh.ItemID{}:
 		nametree.Published.Delete(&d, catalog.RecordID{})
 	default:

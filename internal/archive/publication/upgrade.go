@@ -35,16 +35,3 @@ func oldPointer(v *catalog.Version) (sizes nametree.PointerSizes, listed []mesh.
 	}
 	return sizes, listed, nil
 }
-
-// pointInOldFormat is PointAt for a catalog without records.
-func pointInOldFormat(v *catalog.Version, head mesh.ItemID) (catalog.Draft, error) {
-	sizes, listed, err := oldPointer(v)
-	d, free := catalog.Draft{Drop: listed}, 0
-	if sizes[0][0] > 0 {
-		free = 1
-	}
-	if head != (mesh.ItemID{}) {
-		d.Items = catalog.Sorted(nametree.PointerTo(free, head)...)
-	}
-	return d, err
-}

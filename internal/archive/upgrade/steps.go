@@ -8,6 +8,8 @@ var steps = []step{
 
 	settingsStep,
 
+	publishedStep,
+
 	relaysStep,
 
 	addressesStep,

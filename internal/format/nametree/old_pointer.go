@@ -29,7 +29,7 @@ func PointerID(set, word int) (id mesh.ItemID) {
 // IsPointer reports whether an ID is that of such an entry.
 func IsPointer(id mesh.ItemID) bool { return bytes.HasPrefix(id[:], []byte(PointerPrefix)) }
 
-// PointerTo returns the entries by which a set points at a head.
+// PointerTo returns the entries by which a set points at a head, as earlier releases listed them.
 func PointerTo(set int, head mesh.ItemID) (entries []catalog.Item) {
 	for word := range PointerWords {
 		var number [8]byte
