@@ -2,7 +2,6 @@ package auditor
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -207,8 +206,7 @@ func (n *node) openStore(overflow *spill.Folder) (Store, store.Replay, error) {
 func (s *session) resume(kept replica.Log) *replica.Machine {
 	cfg := replica.Config{Genesis: s.cfg.Genesis, Secrets: s.cfg.secrets(), Adoptable: s.adoptable, Overflow: s.overflow}
 	cfg.Vouched = s.vouched
-	_, _ = rand.Read(cfg.Nonce[:]) // it never fails
-	cfg.Nonce = replica.Tagged(cfg.Nonce)
+	cfg.Nonce = newNonce(s.final.next)
 	return replica.New(cfg, s.final.summary(), kept)
 }
 

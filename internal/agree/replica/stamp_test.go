@@ -209,7 +209,7 @@ func TestAStampThatHasNotFollowedTheVerdictsCountsAsNone(t *testing.T) {
 	w.expectMarked(n)
 }
 
-func TestAMarkedAuditorThatHasRecoveredAnswersAnEarlierRelease(t *testing.T) {
+func TestAMarkedAuditorSaysSoEvenAfterItHasRecovered(t *testing.T) {
 	w := stampedAfterOne(t, 4)
 	n := w.nodes[0]
 	n.custody = Copied
@@ -222,10 +222,10 @@ func TestAMarkedAuditorThatHasRecoveredAnswersAnEarlierRelease(t *testing.T) {
 		}
 		return p.Message
 	}
-	plain := [16]byte{1}
-	w.inject(w.nodes[1], n, 1, &Question{plain})
-	w.inject(w.nodes[2], n, 1, &Question{Tagged(plain)})
-	if w.runUntil(w.now + time.Second); len(marked) != 2 || marked[plain] || !marked[Tagged(plain)] {
+	nonce := [16]byte{1}
+	w.inject(w.nodes[1], n, 1, &Question{nonce})
+	w.runUntil(w.now + time.Second)
+	if !marked[nonce] {
 		t.Errorf("by nonce, these answers were marked: %v", marked)
 	}
 }

@@ -99,7 +99,6 @@ func (p *process) boot() {
 	p.lives++
 	cfg := replica.Config{Genesis: w.genesis, Secrets: []*keys.Secret{p.secret()}, Adoptable: p.adoptable}
 	binary.BigEndian.PutUint64(cfg.Nonce[:], w.rng.Uint64())
-	cfg.Nonce = replica.Tagged(cfg.Nonce)
 	p.life = &life{
 		machine: replica.New(cfg, p.disk.published, p.disk.kept()),
 		began:   w.now,
