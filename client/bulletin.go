@@ -127,7 +127,7 @@ func (c *Client) advanceBulletin(find func(floor bulletin.Serial) (bulletin.Seri
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrNoBulletin, err)
 		}
-		if floor, err = c.bulletinMark.raise(found); c.state.unwritten(err) != nil {
+		if floor, err = c.bulletinMark.raise(found); err != nil {
 			return fmt.Errorf("%w: recording it: %w", ErrNoBulletin, err)
 		}
 		if floor == found {

@@ -10,11 +10,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
+const bulletinMarkFile = "bulletin.json"
+
 // A bulletinMark is the serial of the newest bulletin that any client of a state folder has used.
 type bulletinMark struct {
 	checkDir func() error
 	dir      string
 	mesh     Hash
+	spare    *bulletinMark // of Options.SpareStateDir, or nil
 
 	mu     sync.Mutex
 	newest bulletin.Serial // outlives a file that is deleted or restored
@@ -34,7 +37,7 @@ func (m *bulletinMark) record(s bulletin.Serial) bulletinRecord {
 	return r
 }
 
-func (m *bulletinMark) path() string { return filepath.Join(m.dir, "bulletin.json") }
+func (m *bulletinMark) path() string { return filepath.Join(m.dir, bulletinMarkFile) }
 
 // get returns the mark. A damaged file counts as none, since refusing every bulletin
 // would do more harm than going back to one that is at most five minutes old.
@@ -42,6 +45,9 @@ func (m *bulletinMark) get() bulletin.Serial {
 	var stored bulletinRecord
 	if data, err := osfile.ReadFile(m.path()); err != nil || json.Unmarshal(data, &stored) != nil || stored != m.record(stored.Serial) {
 		stored = bulletinRecord{}
+	}
+	if m.spare != nil {
+		m.remember(m.spare.get())
 	}
 	return m.remember(stored.Serial)
 }
@@ -55,13 +61,19 @@ func (m *bulletinMark) remember(s bulletin.Serial) bulletin.Serial {
 	return m.newest
 }
 
-// raise moves the mark up to s, and returns it. After an error it has moved only in memory.
+// raise moves the mark up to s, and returns it. After an error it has not moved.
 func (m *bulletinMark) raise(s bulletin.Serial) (bulletin.Serial, error) {
 	if known := m.remember(bulletin.Serial{}); known.Compare(s) >= 0 {
 		return known, nil
 	}
 	err := m.write(s)
-	return m.remember(s), err
+	if m.spare != nil && m.spare.write(s) == nil {
+		err = nil
+	}
+	if err != nil {
+		return bulletin.Serial{}, err
+	}
+	return m.remember(s), nil
 }
 
 func (m *bulletinMark) write(s bulletin.Serial) error {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,8 +39,6 @@ var (
 	ErrTwoHistories = remote.ErrTwoHistories
 	// ErrState means that the state folder is damaged, unusable or of another mesh, so asking again will not help.
 	ErrState = errors.New("recording the highest epoch")
-	// ErrMayGoBack means that a client may have used a newer verdict before it restarted. See Options.Unrecorded.
-	ErrMayGoBack = errors.New("the state folder could not be written, so a newer verdict may have been used before this start")
 	// ErrNoHolder means that the verdict passes no provider that could do the work.
 	ErrNoHolder = errors.New("no passing holder")
 )
@@ -57,11 +56,9 @@ type Options struct {
 	// Any number of clients and processes may share it. The default is a folder
 	// under $XDG_STATE_HOME/auditmesh or ~/.local/state/auditmesh.
 	StateDir string
-	// Unrecorded, if set, is told when StateDir cannot be written, not even in place. The client then
-	// goes on from memory. It is for servers, which would otherwise go on acting on an older verdict.
-	// If the folder is so from the start, its record may be behind. Latest, Poll and Recent then
-	// give ErrMayGoBack until they have once had a verdict that Confirmed would give.
-	Unrecorded func(error)
+	// SpareStateDir, if set, holds a second record for each genesis, and a verdict or bulletin is used
+	// once either folder has it. It is for a server whose StateDir is on a disk that may fail.
+	SpareStateDir string
 	// CheckStateDir, if set, is called before StateDir is written to, and its error counts as that of the write.
 	// It is for a folder on a disk that may be unmounted, or replaced by another.
 	CheckStateDir func() error
@@ -140,8 +137,13 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	c.auditors = servers.RosterHTTP
 	servers.HTTP, servers.RosterHTTP = remote.HearingLatest(servers.HTTP, c.clocks.hear), remote.HearingLatest(servers.RosterHTTP, c.clocks.hear)
 	c.pool = remote.New(genesis, servers)
-	c.state = &state{dir: o.StateDir, checkDir: o.CheckStateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin(), unrecorded: o.Unrecorded}
+	c.state = &state{dir: o.StateDir, checkDir: o.CheckStateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin()}
 	c.bulletins, c.bulletinMark = remote.NewBulletins(c.pool), &bulletinMark{dir: o.StateDir, checkDir: o.CheckStateDir, mesh: c.pool.Origin().Mesh}
+	if o.SpareStateDir != "" {
+		dir := filepath.Join(o.SpareStateDir, genesis.ID().Short())
+		c.state.spare = &state{dir: dir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin()}
+		c.bulletinMark.spare = &bulletinMark{dir: dir, mesh: genesis.ID()}
+	}
 	c.bulletins.Record, c.bulletins.Recorded = c.bulletinMark.keepList, c.bulletinMark.list
 	return c, nil
 }
@@ -235,6 +237,14 @@ func (c *Client) recorded(ctx context.Context) (*Verdict, error) {
 		return nil, fmt.Errorf("%w, and fetching it again failed: %w", err, cause)
 	}
 	return c.record(nil)
+}
+
+// RecordedEpoch returns the epoch of the newest verdict in the state folder, or 0 if none can be read. It asks no server.
+func (c *Client) RecordedEpoch() Epoch {
+	if v, _ := c.record(nil); v != nil { // the next search reports the error
+		return v.Epoch
+	}
+	return 0
 }
 
 // record stores found, if it is not nil, unless a newer verdict is on record.

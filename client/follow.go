@@ -25,14 +25,6 @@ const (
 // new as the client's own record, it returns that record, with Unconfirmed set.
 // Check Age or Late to tell whether the result is fresh enough.
 func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
-	v, err := c.latestOfAll(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return c.notBack(ctx, v)
-}
-
-func (c *Client) latestOfAll(ctx context.Context) (*Verdict, error) {
 	return c.survey(ctx, func(trusted *verdict.Header) (*remote.Found, error) { return c.pool.LatestOfAll(ctx, trusted) })
 }
 
@@ -40,24 +32,7 @@ func (c *Client) latestOfAll(ctx context.Context) (*Verdict, error) {
 // Latest. Later ones ask one server, and several when a verdict is due. It asks them all before it takes a new one.
 // Just after a cutoff it first waits for a twelfth of a slot, which is 30 s with hourly epochs.
 func (c *Client) Poll(ctx context.Context) (*Verdict, error) {
-	v, err := c.survey(ctx, c.pool.Track(ctx))
-	if err != nil {
-		return nil, err
-	}
-	return c.notBack(ctx, v)
-}
-
-// notBack returns v or a newer verdict, unless an earlier process may have used a still newer one from memory.
-func (c *Client) notBack(ctx context.Context, v *Verdict) (*Verdict, error) {
-	if !c.state.mayBeBehind.Load() {
-		return v, nil
-	}
-	v, err := c.confirm(ctx, v)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMayGoBack, err)
-	}
-	c.state.mayBeBehind.Store(false)
-	return v, nil
+	return c.survey(ctx, c.pool.Track(ctx))
 }
 
 func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header) (*remote.Found, error)) (*Verdict, error) {
@@ -189,20 +164,13 @@ func (c *Client) Recent(ctx context.Context) (*Verdict, error) { return c.recent
 // asks all auditors, and fails unless it finds that verdict or a quorum says that there is none.
 func (c *Client) Confirmed(ctx context.Context) (*Verdict, error) {
 	v, err := c.recent(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return c.confirm(ctx, v)
-}
-
-func (c *Client) confirm(ctx context.Context, v *Verdict) (_ *Verdict, err error) {
 	for err == nil && v.NextPossible() {
 		doubt := v.confirmLatest(ctx)
 		if doubt == nil {
 			break
 		}
 		doubted := v.Epoch
-		if v, err = c.latestOfAll(ctx); err == nil && v.Epoch == doubted {
+		if v, err = c.Latest(ctx); err == nil && v.Epoch == doubted {
 			return nil, fmt.Errorf("a verdict after epoch %d may exist: %w", doubted, doubt)
 		}
 	}
@@ -238,7 +206,7 @@ func (c *Client) recent(ctx context.Context) (*Verdict, error) {
 // fresh reports whether Next is watching for the verdict after v, or the servers
 // were heard lately: within a slot, or much less if that verdict has just fallen due.
 func (c *Client) fresh(v *Verdict) bool {
-	if v == nil || c.state.mayBeBehind.Load() {
+	if v == nil {
 		return false
 	}
 	overdue, interval := v.overdue(), c.genesis.Schedule.SlotLength()

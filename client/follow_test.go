@@ -70,18 +70,21 @@ func TestPromise5AClientNeverGoesBackEvenAfterARestart(t *testing.T) {
 	}
 }
 
-func TestAServerThatCannotRecordFollowsFromMemoryAndNeverGoesBack(t *testing.T) {
-	w, dir, reports := newWorld(t), t.TempDir(), 0
+func TestAServerThatCannotRecordWaitsForItsDiskAndNeverGoesBack(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
 	w.pass(1)
-	only := w.offering(must(w.Published.Head(1)))
-	c := w.open(client.Options{StateDir: dir, OnlyServers: true, Unrecorded: func(error) { reports++ }}, only)
+	only, lock := w.offering(must(w.Published.Head(1))), filepath.Join(dir, "lock")
+	c := w.open(client.Options{StateDir: dir, OnlyServers: true}, only)
 	must(c.Latest(t.Context()))
-	must(0, errors.Join(os.Remove(filepath.Join(dir, "lock")), os.Symlink("missing/lock", filepath.Join(dir, "lock"))))
+	must(0, errors.Join(os.Remove(lock), os.Symlink("missing/lock", lock)))
 	w.pass(2)
+	only.serve(w.Handler())
+	wantError(t, second(c.Latest(t.Context())), client.ErrState)
+	must(0, os.Remove(lock))
 	for _, offered := range []client.Epoch{3, 2} {
 		only.serve(*w.offering(must(w.Published.Head(offered))).handler.Load())
-		if v := must(c.Latest(t.Context())); v.Epoch != 3 || reports == 0 {
-			t.Fatalf("offered verdict %d, it has %d after %d reports", offered, v.Epoch, reports)
+		if v := must(c.Latest(t.Context())); v.Epoch != 3 {
+			t.Fatalf("offered verdict %d, it has %d", offered, v.Epoch)
 		}
 	}
 }

@@ -1,9 +1,7 @@
 package client_test
 
 import (
-	"context"
 	"errors"
-	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,12 +9,11 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/gateway"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestARestartOnAFullDiskGoesBackToNoVerdictOrBulletin(t *testing.T) {
 	w := newWorld(t)
-	options := client.Options{StateDir: t.TempDir(), Unrecorded: func(error) {}}
+	options := client.Options{StateDir: t.TempDir()}
 	w.pass(1)
 	w.reseat()
 	oldHead := w.Published.Latest()
@@ -54,22 +51,30 @@ type unwritable struct {
 func newUnwritable(t *testing.T) unwritable {
 	u := unwritable{newWorld(t), filepath.Join(t.TempDir(), "lock")}
 	u.pass(3)
-	must(u.startAt(2, nil))
+	must(u.startAt(2))
 	must(0, errors.Join(os.Remove(u.lock), os.Symlink("missing/lock", u.lock)))
 	return u
 }
 
-// startAt starts a client whose only server has some verdict. Daemons and relays set unrecorded.
-func (u unwritable) startAt(offered client.Epoch, unrecorded func(error)) (*client.Verdict, error) {
-	options := client.Options{StateDir: filepath.Dir(u.lock), OnlyServers: true, Unrecorded: unrecorded}
-	return u.open(options, u.offering(must(u.Published.Head(offered)))).Latest(u.t.Context())
+// startAt starts a client whose only server has some verdict.
+func (u unwritable) startAt(offered client.Epoch) (*client.Verdict, error) {
+	options := client.Options{StateDir: filepath.Dir(u.lock), OnlyServers: true}
+	return u.open(options, u.offering(must(u.Published.Head(offered)))).Poll(u.t.Context())
 }
 
 func TestAServerThatCanWriteNothingDoesNotGoBackAfterARestart(t *testing.T) {
-	u := newUnwritable(t)
-	wantError(t, second(u.startAt(3, nil)), client.ErrState) // as in a gateway
-	must(u.startAt(3, func(error) {}))
-	wantError(t, second(u.startAt(2, func(error) {})), client.ErrMayGoBack)
+	for _, skew := range []time.Duration{0, -time.Hour} {
+		u := newUnwritable(t)
+		u.skew.Store(int64(skew))
+		wantError(t, second(u.startAt(3)), client.ErrState)
+		wantError(t, second(u.startAt(2)), client.ErrState)
+		must(0, os.Remove(u.lock))
+		for _, step := range []struct{ offered, want client.Epoch }{{1, 2}, {3, 3}, {2, 3}} {
+			if v := must(u.startAt(step.offered)); v.Epoch != step.want {
+				t.Errorf("with the disk mended, and offered verdict %d, it uses %d", step.offered, v.Epoch)
+			}
+		}
+	}
 }
 
 func TestAGatewayThatCanWriteNothingUsesNoVerdictThatARestartWouldForget(t *testing.T) {
@@ -80,57 +85,45 @@ func TestAGatewayThatCanWriteNothingUsesNoVerdictThatARestartWouldForget(t *test
 	wantError(t, second(served.Current(t.Context())), client.ErrState)
 }
 
-func TestAServerThatStartsWithNoRoomForARecordNeedsAQuorumsWordOnce(t *testing.T) {
+func TestADiskThatFillsBeforeTheFirstVerdictHasRoomForItsRecord(t *testing.T) {
 	w := newWorld(t)
-	w.pass(2)
-	w.skew.Store(int64(5 * time.Hour))
+	options := client.Options{StateDir: t.TempDir(), OnlyServers: true}
+	wantError(t, second(w.open(options, w.auditors[0]).Poll(t.Context())), client.ErrNoVerdict)
 	client.FillDisks(t)
-	c := w.open(client.Options{Unrecorded: func(error) {}})
-	for step, up := range []int{2, 3, 1} {
-		for i, auditor := range w.auditors {
-			if auditor.serve(http.NotFoundHandler()); i < up {
-				auditor.serve(w.Handler())
-			}
-		}
-		for _, search := range []func(context.Context) (*client.Verdict, error){c.Poll, c.Latest, c.Recent} {
-			if _, err := search(t.Context()); step == 0 {
-				wantError(t, err, client.ErrMayGoBack)
-			} else {
-				wantError(t, err, nil)
-			}
+	w.pass(2)
+	must(w.open(options, w.auditors[0]).Poll(t.Context()))
+	if v := must(w.open(options, w.offering(must(w.Published.Head(1)))).Poll(t.Context())); v.Epoch != 2 {
+		t.Errorf("it went from verdict 2 to %d", v.Epoch)
+	}
+	options.StateDir = t.TempDir()
+	wantError(t, second(w.open(options, w.auditors[0]).Poll(t.Context())), client.ErrState)
+}
+
+func TestAServerWithASpareFolderFollowsWhileEitherCanBeWritten(t *testing.T) {
+	u := newUnwritable(t)
+	options := client.Options{StateDir: filepath.Dir(u.lock), SpareStateDir: t.TempDir(), OnlyServers: true}
+	expect := func(when string, offered, want client.Epoch) {
+		t.Helper()
+		if v, err := u.open(options, u.offering(must(u.Published.Head(offered)))).Poll(t.Context()); err != nil || v.Epoch != want {
+			t.Fatalf("%s, and offered verdict %d, it has %v, %v", when, offered, v, err)
 		}
 	}
-}
-
-// See journal/limits/unwritable-state.md.
-//
-// Known issue (harm): A daemon or relay that could write nothing to its state folder can go back to an older verdict,
-// if the disk is mended as it restarts, and all servers that it then reaches are behind.
-// To avoid it: Heed its warning, and mend the disk a verdict before you restart it.
-func TestKnownBugAServerWhoseDiskIsMendedAsItRestartsGoesBack(t *testing.T) {
-	u := newUnwritable(t)
-	first := must(u.startAt(3, func(error) {}))
+	expect("with only a record that cannot be written", 1, 2)
+	expect("on a read-only disk", 3, 3)
 	must(0, os.Remove(u.lock))
-	again := must(u.startAt(2, func(error) {}))
-	knownbug.Expect(t, again.Epoch < first.Epoch, "it used verdict %d, and then %d", first.Epoch, again.Epoch)
-}
+	expect("with the disk mended", 2, 3)
+	must(0, os.RemoveAll(options.SpareStateDir))
+	expect("with the spare folder lost", 2, 3)
+	must(0, os.RemoveAll(options.StateDir))
+	options.CheckStateDir = func() error { return os.ErrNotExist }
+	expect("with the disk unmounted", 2, 3)
 
-// Known issue (harm): A daemon or relay that can write nothing to its state folder can go back to an older verdict after
-// a restart, if its clock is so slow that this verdict seems current, and all servers that it reaches are behind
-// and tell no later time.
-// To avoid it: Heed its warning, and set the clock before you restart it.
-func TestKnownBugAServerThatCanWriteNothingGoesBackUnderASlowClock(t *testing.T) {
-	u := newUnwritable(t)
-	first := must(u.startAt(3, func(error) {}))
-	date, behind := u.now().UTC().Format(http.TimeFormat), *u.offering(must(u.Published.Head(2))).handler.Load()
-	u.skew.Store(int64(-time.Hour))
-	stale := newHost(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Date", date)
-		behind.ServeHTTP(w, r)
-	}))
-	options := client.Options{StateDir: filepath.Dir(u.lock), OnlyServers: true, Unrecorded: func(error) {}}
-	wantError(t, second(u.open(options, stale).Latest(t.Context())), client.ErrMayGoBack)
-	date = u.now().UTC().Format(http.TimeFormat)
-	again, err := u.open(options, stale).Latest(t.Context())
-	knownbug.Expect(t, err == nil && again.Epoch < first.Epoch, "after verdict %d, verdict 2 gives the error %v", first.Epoch, err)
+	older, newer := u.post(client.Down), u.post(client.Down, 1)
+	must(u.open(options, newHost(t, u.replaying(newer))).Bulletin(t.Context()))
+	wantError(t, second(u.open(options, newHost(t, u.replaying(older))).Bulletin(t.Context())), client.ErrNoBulletin)
+
+	u.pass(1)
+	client.FillDisks(t)
+	options.SpareStateDir = t.TempDir()
+	wantError(t, second(u.open(options, u.auditors[0]).Poll(t.Context())), client.ErrState)
 }

@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -189,23 +187,20 @@ func TestAGatewayWhoseClockWasAheadTrustsNoLateVerdict(t *testing.T) {
 	}
 }
 
-// A folder that cannot be made stands for the full disk.
-func TestAServerThatCannotRecordRemembersAnAnnouncedRoster(t *testing.T) {
+func TestAServerOnAFullDiskRemembersAnAnnouncedRoster(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)
-	founders, full := w.auditors, filepath.Join(t.TempDir(), "state")
+	founders := w.auditors
+	sound, stranded := w.open(client.Options{}), w.open(client.Options{})
+	must(stranded.Latest(t.Context()))
 	w.reseatBeside()
 	announcing := w.offering(must(w.Published.Head(w.Last.Terms.CharterSince - 1)))
 	for _, founder := range founders {
 		founder.serve(*announcing.handler.Load())
 	}
-	must(0, os.Symlink("missing/state", full))
-	sound, stranded := w.open(client.Options{}), w.open(client.Options{StateDir: full, Unrecorded: func(error) {}})
 	must(sound.Latest(t.Context()))
-	if _, err := stranded.Latest(t.Context()); err != nil { // it has only an overdue verdict, unless it asked a successor
-		wantError(t, err, client.ErrMayGoBack)
-	}
-	must(0, os.Remove(full))
+	client.FillDisks(t)
+	must(stranded.Latest(t.Context()))
 	for _, founder := range founders {
 		founder.stop()
 	}

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/gofrs/flock"
 
@@ -71,25 +70,14 @@ func decodeMark(data []byte) (*verdict.Head, error) {
 
 // state is the folder that clients share. The caller serializes advance.
 type state struct {
-	dir        string
-	checkDir   func() error
-	origin     *verdict.Header
-	founding   *mesh.Charter
-	first      mesh.Epoch // of the mesh
-	mark       *mark      // the highest that this client has found durable, or has reported as unrecorded
-	unrecorded func(error)
-	unfiled    sync.Map // by hash, each *mesh.Charter that could not be written
-	// mayBeBehind is set if the first mark could not be written. The last process may have gone on from memory too.
-	mayBeBehind atomic.Bool
-}
-
-// unwritten returns the error of a write, unless the client may go on without.
-func (s *state) unwritten(err error) error {
-	if err == nil || s.unrecorded == nil {
-		return err
-	}
-	s.unrecorded(err)
-	return nil
+	dir      string
+	checkDir func() error
+	origin   *verdict.Header
+	founding *mesh.Charter
+	first    mesh.Epoch // of the mesh
+	mark     *mark      // the highest that this client has found durable
+	unfiled  sync.Map   // by hash, each *mesh.Charter that could not be written
+	spare    *state     // of Options.SpareStateDir, or nil
 }
 
 // lock excludes other users of the named lock, in any process, until unlock. checkDir is Options.CheckStateDir.
@@ -109,53 +97,82 @@ func lock(dir, name string, checkDir func() error) (unlock func(), err error) {
 	return func() { _ = l.Unlock() }, nil // closing the file releases it anyway
 }
 
+func (s *state) markPath() string { return filepath.Join(s.dir, "highest") }
+
 // advance raises the mark to found, if that is not nil and is higher, and
 // returns the mark. When it returns, no crash can lower the mark.
 func (s *state) advance(found *remote.Found) (*mark, error) {
-	path := filepath.Join(s.dir, "highest")
-	if s.mark != nil && (found == nil || !above(found.Head, s.mark)) {
+	var offered *mark
+	if found != nil {
+		offered = &mark{found.Head, found.Charter(), encodeMark(found.Head)}
+	}
+	if s.spare != nil {
+		return s.raiseEither(offered)
+	}
+	return s.raise(offered)
+}
+
+// raiseEither brings both folders up to the highest mark that either has, and succeeds if one takes it.
+// A main folder that is damaged, or that has seen the mesh founded anew, is an error all the same.
+func (s *state) raiseEither(offered *mark) (*mark, error) {
+	stored, err := s.read(s.markPath())
+	if err != nil {
+		return nil, err
+	}
+	spared, _ := s.spare.read(s.spare.markPath()) // then raising it fails too
+	highest := higher(stored, spared, s.mark, s.spare.mark, offered)
+	if highest != nil {
+		if highest.head.Mesh != s.origin.Mesh { // the spare folder is for this mesh alone
+			return s.raise(highest)
+		}
+		if _, err := s.checkFounding(); err != nil {
+			return nil, err
+		}
+	}
+	inMain, errMain := s.raise(highest)
+	inSpare, errSpare := s.spare.raise(highest)
+	if errMain != nil && errSpare != nil {
+		return nil, errors.Join(errMain, errSpare)
+	}
+	return higher(inMain, inSpare), nil
+}
+
+// raise is advance for this folder alone.
+func (s *state) raise(offered *mark) (*mark, error) {
+	path := s.markPath()
+	if s.mark != nil && higher(s.mark, offered) == s.mark {
 		if data, _ := osfile.ReadFile(path); bytes.Equal(data, s.mark.encoded) {
 			return s.mark, nil // the usual case needs no lock
 		}
 	}
-	unlock, unlocked := lock(s.dir, "lock", s.checkDir)
-	if unlocked == nil {
-		defer unlock()
-	} else if err := s.unwritten(unlocked); err != nil {
+	unlock, err := lock(s.dir, "lock", s.checkDir)
+	if err != nil {
 		return nil, err
 	}
+	defer unlock()
 	stored, err := s.read(path)
 	if err != nil {
 		return nil, err
 	}
-	highest := stored
-	if s.mark != nil && above(s.mark.head, highest) { // the file was deleted or restored
-		highest = s.mark
+	highest := higher(stored, s.mark, offered) // s.mark is higher if the file was deleted or restored
+	if highest == nil {
+		reserveRecord(path)
+		reserveRecord(s.foundedPath())
+		reserveRecord(filepath.Join(s.dir, bulletinMarkFile))
+		return nil, nil
 	}
-	if found != nil && above(found.Head, highest) {
-		highest = &mark{found.Head, found.Charter(), encodeMark(found.Head)}
-	}
-	isNew, first := false, s.mark == nil && highest != nil
-	if highest != nil && highest.head.Mesh == s.origin.Mesh {
-		if isNew, err = s.checkFounding(); err != nil {
+	if highest.head.Mesh == s.origin.Mesh {
+		if err := s.recordFounding(); err != nil {
 			return nil, err
 		}
 	}
-	if unlocked == nil && isNew {
-		err = durable.WriteFile(s.foundedPath(), fmt.Appendln(nil, uint64(s.first)))
-	}
-	switch {
-	case unlocked != nil || err != nil:
-	case highest != stored || first && s.unrecorded != nil: // only a write shows that the folder takes one
+	if highest != stored {
 		err = s.write(path, highest, stored)
-	case highest != s.mark:
+	} else if highest != s.mark {
 		err = durable.SyncDir(s.dir) // its writer may have died before syncing
 	}
-	if err := s.unwritten(err); err != nil {
+	if err != nil {
 		return nil, err
-	}
-	if first {
-		s.mayBeBehind.Store(unlocked != nil || err != nil)
 	}
 	s.mark = highest
 	return highest, nil
@@ -184,7 +201,23 @@ func (s *state) checkFounding() (isNew bool, err error) {
 	return newest < s.first, nil
 }
 
-func above(head *verdict.Head, m *mark) bool { return m == nil || head.Epoch > m.head.Epoch }
+func (s *state) recordFounding() error {
+	isNew, err := s.checkFounding()
+	if !isNew {
+		return err
+	}
+	return writeRecord(s.foundedPath(), fmt.Appendln(nil, uint64(s.first)))
+}
+
+// higher returns the first of the highest marks. Any may be nil.
+func higher(marks ...*mark) (highest *mark) {
+	for _, m := range marks {
+		if m != nil && (highest == nil || m.head.Epoch > highest.head.Epoch) {
+			highest = m
+		}
+	}
+	return highest
+}
 
 func (s *state) read(path string) (*mark, error) {
 	data, err := osfile.ReadFile(path)

@@ -26,6 +26,7 @@ type Authority struct {
 	genesis  *mesh.Genesis // nil before the mesh is founded
 	meshID   mesh.Hash
 	charter  atomic.Pointer[mesh.Charters]
+	founding *mesh.Charters                 // the value of charter with which Follow began
 	auditors atomic.Pointer[pace.Landmarks] // of the latest charter known, which may be the founding one
 	standing atomic.Pointer[Standing]
 	stuck    atomic.Pointer[error] // why it cannot follow the mesh, if that is an ErrState
@@ -53,19 +54,24 @@ func NewAuthority(genesis *mesh.Genesis) *Authority {
 // standing once a slot, until ctx ends. Charters may come with an error, and
 // then have no standing. While the auditors cannot be reached, the last stays in
 // force. The founding charter is used only while it cannot yet have changed: a
-// restart must not bring back a client that the archive has removed.
+// restart must not bring back a client that the archive has removed. After an
+// ErrState nobody is authorized, until the daemon can follow the mesh again.
 func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest func(context.Context) (*mesh.Charters, Standing, error)) *Authority {
 	a, schedule := NewAuthority(genesis), genesis.Schedule
 	mayHaveChanged := func() bool { return time.Now().After(schedule.Start(schedule.First + 2)) }
 	if mayHaveChanged() {
 		a.charter.Store(nil)
 	}
+	a.founding = a.charter.Load()
 	go func() {
 		for ctx.Err() == nil {
 			charters, standing, err := latest(ctx) // it gives up on servers that stall, and a long history takes long
 			pause := max(schedule.SlotLength(), time.Second)
 			if errors.Is(err, ErrState) {
 				a.stuck.Store(&err)
+				if mayHaveChanged() || a.charter.Load() != a.founding {
+					a.charter.Store(nil) // a verdict that it cannot record may have removed a client
+				}
 			} else {
 				a.stuck.Store(nil)
 			}
@@ -83,6 +89,14 @@ func Follow(ctx context.Context, genesis *mesh.Genesis, log *slog.Logger, latest
 		}
 	}()
 	return a
+}
+
+// RecallVerdict says that the daemon had verdict e before this start. If that shows that the
+// founding charter may have changed, the daemon stops going by it, whatever its clock says.
+func (a *Authority) RecallVerdict(e mesh.Epoch) {
+	if e > a.genesis.Schedule.First {
+		a.charter.CompareAndSwap(a.founding, nil)
+	}
 }
 
 // ArchiveOnly takes uploads from one key and no jobs. It lets an archive place
@@ -105,7 +119,7 @@ func (a *Authority) learn(charters *mesh.Charters) {
 	a.charter.Store(charters)
 }
 
-var errNoCharter = fault.Refuse(http.StatusServiceUnavailable, "this provider has seen no verdict yet, so it cannot tell who is authorized")
+var errNoCharter = fault.Refuse(http.StatusServiceUnavailable, "this provider has seen no verdict yet, or cannot record the latest, so it cannot tell who is authorized")
 
 // health returns why the daemon cannot tell who is authorized, if it needs to and cannot.
 func (a *Authority) health() error {

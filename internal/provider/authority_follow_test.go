@@ -27,3 +27,19 @@ func TestADaemonFollowsAMeshWhoseHistoryTakesLongToFetch(t *testing.T) {
 		check(t, err)
 	})
 }
+
+func TestAClockFromBeforeTheFoundingDoesNotBringBackTheFoundingCharter(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		genesis := meshtest.New(4).Genesis
+		genesis.Schedule = mesh.NewSchedule(time.Now().Add(100*time.Hour), time.Hour)
+		for recorded, admits := range []bool{true, true, false} {
+			a := Follow(t.Context(), genesis, slog.New(slog.DiscardHandler), func(context.Context) (*mesh.Charters, Standing, error) {
+				return nil, Standing{}, context.DeadlineExceeded
+			})
+			a.RecallVerdict(mesh.Epoch(recorded))
+			if _, err := a.admit(genesis.Charter.Archive); (err == nil) != admits {
+				t.Errorf("with verdict %d on record, the founding key gets %v", recorded, err)
+			}
+		}
+	})
+}

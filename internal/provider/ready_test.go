@@ -69,6 +69,9 @@ func TestADaemonWhoseOwnStateStopsItFollowingIsNotReady(t *testing.T) {
 			if time.Sleep(time.Hour); (a.health() == nil) != step.ready {
 				t.Errorf("step %d, with %v: %v", i, step.err, a.health())
 			}
+			if _, err := a.admit(genesis.Charter.Archive); (err == nil) != step.ready {
+				t.Errorf("step %d, with %v: an upload gets %v", i, step.err, err)
+			}
 		}
 	})
 }

@@ -23,8 +23,8 @@ const leastPause, eagerPause = 200 * time.Millisecond, 30 * time.Second
 // charters of the newest that it has, or nil if it has none.
 type Recorder func(context.Context) (*mesh.Charters, error)
 
-// ErrRecordBehind marks a Recorder's error if the relay may have gone by a newer verdict than any that it can find.
-var ErrRecordBehind = errors.New("the relay takes no new list")
+// ErrUnrecorded marks a Recorder's error if the record cannot be read or written.
+var ErrUnrecorded = errors.New("the relay takes no new list")
 
 // Follow keeps the relay's list of providers up to date, until ctx ends.
 func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remote.Options, record Recorder) {
@@ -45,8 +45,10 @@ func (r *Relay) Follow(ctx context.Context, genesis *mesh.Genesis, options remot
 		incomplete := f.pending.Read(ctx, f.auditors, func(mesh.ItemID) {})
 		// A list that may lack the newest providers replaces no older one, which may have them.
 		// After a restart, the first new list is by no older verdict than the recorded one.
-		notBack := caughtUp || f.head.Epoch >= f.recorded && !errors.Is(unrecorded, ErrRecordBehind)
-		if (incomplete == nil || !known && len(f.keys) > 0) && notBack {
+		notBack := caughtUp || f.head.Epoch >= f.recorded
+		// No list is by a newer verdict than that, since a restart would forget it.
+		onRecord := f.head.Epoch <= max(f.recorded, genesis.Schedule.First-1) && !errors.Is(unrecorded, ErrUnrecorded)
+		if (incomplete == nil || !known && len(f.keys) > 0) && notBack && onRecord {
 			r.keepProviders(maps.Clone(f.keys))
 			caughtUp = true
 		}

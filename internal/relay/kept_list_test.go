@@ -37,7 +37,11 @@ func TestARelayThatRestartsWhileTheAuditorsAreDownKnowsItsProviders(t *testing.T
 			r := must(New(Config{Address: "relay.example.org:7700", ProvidersFile: file, Log: slog.New(slog.DiscardHandler)}))
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()
-			r.Follow(ctx, m.Genesis, remote.Options{RosterHTTP: &http.Client{Transport: auditors}}, func(context.Context) (*mesh.Charters, error) { return nil, nil })
+			r.Follow(ctx, m.Genesis, remote.Options{RosterHTTP: &http.Client{Transport: auditors}}, func(context.Context) (*mesh.Charters, error) {
+				charters := mesh.Unchanging(m.Genesis.Charter)
+				charters.Epoch = m.Last.Epoch
+				return charters, nil
+			})
 			if _, listed := r.tenants.find(providers[0].Key); !listed {
 				t.Errorf("in run %d the relay does not forward for the provider", run)
 			}

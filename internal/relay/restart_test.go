@@ -24,18 +24,19 @@ func (a everyAuditor) RoundTrip(r *http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
-func TestARestartedRelayGoesByNoVerdictBeforeTheRecordedOne(t *testing.T) {
+func TestARestartedRelayGoesByNoVerdictButTheRecordedOne(t *testing.T) {
 	m := publishtest.New(t, catalogtest.New(t, 4, catalogtest.Providers(1), nil))
+	m.Close(publishtest.Epoch{})
 	offered := m.Close(publishtest.Epoch{}).Epoch
 	const unsure = 0
-	for recorded, takes := range map[mesh.Epoch]bool{offered: true, offered + 1: false, unsure: false} {
+	for recorded, takes := range map[mesh.Epoch]bool{offered: true, offered + 1: false, offered - 1: false, unsure: false} {
 		bubble.Test(t, func(t *testing.T) {
 			r := must(New(Config{Address: "relay.example.org:7000", Log: slog.New(slog.DiscardHandler)}))
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()
 			r.Follow(ctx, m.Genesis, remote.Options{RosterHTTP: &http.Client{Transport: everyAuditor{m.Handler()}}}, func(context.Context) (*mesh.Charters, error) {
 				if recorded == unsure {
-					return nil, ErrRecordBehind
+					return nil, ErrUnrecorded
 				}
 				charters := mesh.Unchanging(m.Genesis.Charter)
 				charters.Epoch = recorded

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -17,17 +17,15 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // follow makes the daemon learn from the mesh's verdicts who is authorized, and how it stands.
 func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	if folder, ok := f.config.Store.(*folderstore.Folder); ok && f.mesh.Options.StateDir == "" {
 		f.mesh.Options.StateDir, f.mesh.Options.CheckStateDir = folder.StateDir(), folder.CheckOwn
-	}
-	// Stopping at an old verdict would be worse than returning to it after a restart.
-	seldom := rate.Sometimes{Interval: time.Hour}
-	f.mesh.Options.Unrecorded = func(err error) {
-		seldom.Do(func() { f.config.Log.Warn("cannot record the latest verdict, so only memory has it", "error", err) })
+		f.mesh.Options.SpareStateDir = spareStateDir(folder)
 	}
 	c, err := f.mesh.Open(cmd)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -58,7 +56,19 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 		}
 		return charters, own.Standing, errors.Join(err, unfetched)
 	})
+	f.config.Authority.RecallVerdict(c.RecordedEpoch())
 	return nil
+}
+
+// spareStateDir returns a folder outside the store, or "" if there is no such place. With a second record there,
+// the daemon follows the mesh and admits its losses while the store's disk is read-only or missing.
+func spareStateDir(folder *folderstore.Folder) string {
+	home, errHome := durable.StateHome()
+	inStore, errStore := filepath.Abs(folder.StateDir())
+	if errHome != nil || errStore != nil {
+		return ""
+	}
+	return filepath.Join(home, "store-"+mesh.Sum("store's state", []byte(osfile.Fold(inStore))).Short())
 }
 
 // meshUsers returns what a folder records of a mesh. The name alone is not enough, since two archives may choose the same.

@@ -81,8 +81,8 @@ func TestADaemonWritesNothingToADiskInItsStoresPlace(t *testing.T) {
 		serveOnce(t, flags...)
 		noError(t, errors.Join(os.RemoveAll(dir), os.Rename(other, dir)))
 		before := list()
-		_, err := serveOnce(t, flags...).verdicts.client.Latest(t.Context()) // it finds an overdue verdict, and has lost its record
-		if after := list(); !errors.Is(err, client.ErrMayGoBack) || !slices.Equal(before, after) {
+		_, err := serveOnce(t, flags...).verdicts.client.Latest(t.Context()) // it has a second record outside the store
+		if after := list(); err != nil || !slices.Equal(before, after) {
 			t.Errorf("%s had %q, and has %q: %v", name, before, after, err)
 		}
 	}

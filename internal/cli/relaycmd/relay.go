@@ -65,7 +65,6 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 	}
 	log, flush := streams.StartLog(cmd.ErrOrStderr(), slog.NewJSONHandler, nil)
 	defer flush()
-	f.mesh.Options.Unrecorded = func(err error) { log.Warn("the state folder cannot be written", "error", err) }
 	c, err := f.mesh.Open(cmd)
 	if err != nil {
 		return err
@@ -108,8 +107,8 @@ func recorder(c *client.Client) relay.Recorder {
 		v, err := c.Latest(ctx)
 		if errors.Is(err, client.ErrNoVerdict) {
 			return nil, nil // the relay reports that itself, if one is due
-		} else if errors.Is(err, client.ErrMayGoBack) {
-			return nil, fmt.Errorf("%w: %w", relay.ErrRecordBehind, err)
+		} else if errors.Is(err, client.ErrState) {
+			return nil, fmt.Errorf("%w: %w", relay.ErrUnrecorded, err)
 		} else if err != nil {
 			return nil, err
 		}
