@@ -3,7 +3,12 @@ package auditor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -109,6 +114,27 @@ func (n *node) judgeFile(e mesh.Epoch, name string, err error) {
 func (n *node) doubt(name string, why error) {
 	n.log.Warn("a kept file could not be checked; it stays until it can, or until a good copy is fetched", "name", name, "error", why)
 	n.metrics.diskFailures.Inc()
-	n.shelf.doubts.Store(name, true)
+	n.shelf.doubts.Store(name, why)
 	wait.Signal(n.gaps)
+}
+
+// doubtProblem describes the kept files that are in doubt, or returns "" if there are none.
+// An epoch that has become too old to keep is no longer mended, and does not count.
+func (n *node) doubtProblem() string {
+	causes := map[string]error{}
+	for name, why := range n.shelf.doubts.Range {
+		causes[name.(string)] = why.(error)
+	}
+	maps.DeleteFunc(causes, func(name string, _ error) bool { return n.hasExpired(name) })
+	if len(causes) == 0 {
+		return ""
+	}
+	first := slices.Min(slices.Collect(maps.Keys(causes)))
+	return fmt.Sprintf("%d kept changes or verdicts are damaged or unreadable, and no good copy has been fetched yet, such as %s: %v", len(causes), first, causes[first])
+}
+
+// hasExpired reports whether name is that of an epoch from before the oldest that is kept.
+func (n *node) hasExpired(name string) bool {
+	e, err := strconv.ParseUint(strings.TrimPrefix(name, layout.Epochs+"/"), 10, 64)
+	return err == nil && mesh.Epoch(e) < n.oldestKept()
 }

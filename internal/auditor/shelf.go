@@ -51,7 +51,7 @@ func (h *held) resting() *held {
 type shelf struct {
 	*publish.Dir
 	reckoned reckoning // as it was stored at the start
-	// doubts has the names of the changes and epochs whose files are there, but could not be checked.
+	// doubts has, by name, why the files of a change or an epoch that are there could not be checked.
 	doubts sync.Map
 	// unannounced is the last verdict published, until the node has moved on to it.
 	unannounced atomic.Pointer[held]

@@ -194,6 +194,9 @@ func (n *node) problems() []string {
 	if why := cmp.Or(n.heldUpRoster(), n.passedOver()); why != "" {
 		problems = append(problems, why)
 	}
+	if why := n.doubtProblem(); why != "" {
+		problems = append(problems, why)
+	}
 	if why := n.bulletins.problem(); why != "" {
 		problems = append(problems, why)
 	}
