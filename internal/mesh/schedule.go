@@ -12,9 +12,9 @@ const (
 	MaxSlots      = 16
 )
 
-// standardGrace is the default time to answer, and a second in which the last
-// batch is signed, sent and stored.
-const standardGrace = 6 * time.Second
+// standardGrace lets the last read of an epoch have its whole time to answer, and its leeway for
+// a stall of the auditor, and leaves time in which the last batch is signed, sent and stored.
+const standardGrace = 10 * time.Second
 
 // Schedule maps epochs and slots to wall-clock time. It is fixed at genesis.
 type Schedule struct {

@@ -8,7 +8,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // leeways returns those of a slot's challenges, in order, with 5 s to answer. It checks that each ends before the slot must close.
@@ -31,18 +30,17 @@ func leeways(t *testing.T, grace time.Duration) (all []time.Duration) {
 // A silence that outlasted its slot would go unreported, which would flatter a provider that drops requests.
 func TestAChallengesLeewayIsTheToleranceAndEndsBeforeItsSlotMustClose(t *testing.T) {
 	if all := leeways(t, 6*time.Second); slices.Max(all) != time.Second || all[len(all)*3/4] != time.Second {
-		t.Errorf("with the default grace, the leeways are %v", all)
+		t.Errorf("with a short grace, the leeways are %v", all)
 	}
 	if all := leeways(t, 10*time.Second); slices.Min(all) != time.Second || slices.Max(all) != time.Second {
 		t.Errorf("with a long grace, the leeways are %v", all)
 	}
 }
 
-// See journal/bugs/auditing/own-stall-blamed-slow-providers.md.
-//
-// Known issue (harm): An auditor's own stall of under a second can still count against a provider that takes over 4 s to answer,
-// if it delays a read in the last second of a slot. That auditor counts towards `f`. A `--grace` of 10 s avoids it.
-func TestKnownBugAStallAtASlotsEndIsNotGivenBackInFull(t *testing.T) {
+func TestWithTheDefaultGraceAStallAtASlotsEndIsGivenBackInFull(t *testing.T) {
 	const answersAfter, stall = 4500 * time.Millisecond, 900 * time.Millisecond
-	knownbug.Expect(t, stall+answersAfter > 5*time.Second+slices.Min(leeways(t, 6*time.Second)), "an answer that takes 4.5 s is too late")
+	grace := mesh.NewSchedule(time.Unix(0, 0), time.Hour).Grace()
+	if least := slices.Min(leeways(t, grace)); stall+answersAfter > 5*time.Second+least {
+		t.Errorf("with a leeway of %v, an answer that takes 4.5 s is too late", least)
+	}
 }
