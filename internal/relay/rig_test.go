@@ -105,7 +105,7 @@ func startHandler(t testing.TB, hosts []string, handler http.HandlerFunc) (url s
 }
 
 func suggesting(hosts []string) reach.Config {
-	return reach.Config{Relays: func(context.Context) []string { return hosts }}
+	return reach.Config{Relays: func(context.Context) ([]string, error) { return hosts, nil }}
 }
 
 func next(t testing.TB, l *reach.Listener, last string) string {

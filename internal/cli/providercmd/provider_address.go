@@ -2,6 +2,7 @@ package providercmd
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -33,22 +34,28 @@ func (f *providerServeFlags) anyVerdict(ctx context.Context) *client.Verdict {
 	return nil
 }
 
-func (f *providerServeFlags) suggestedRelays(ctx context.Context) []string {
-	return trustedRelays(ctx, f.agent.Relays(ctx), f.anyVerdict(ctx))
+// suggestedRelays fails if it finds none, and either the reception or the verdict could not be asked.
+func (f *providerServeFlags) suggestedRelays(ctx context.Context) ([]string, error) {
+	signed, unasked := f.agent.Relays(ctx)
+	hosts, err := trustedRelays(ctx, signed, f.anyVerdict(ctx))
+	if len(hosts) > 0 {
+		return hosts, nil
+	}
+	return nil, errors.Join(unasked, err)
 }
 
 // trustedRelays returns the relays of a verdict, or the reception's list if that is newer. The list has no date, and
 // may be a replay. So it counts only if the changes that the archive has sent since the verdict lead to it.
-func trustedRelays(ctx context.Context, signed []string, v *client.Verdict) []string {
+func trustedRelays(ctx context.Context, signed []string, v *client.Verdict) ([]string, error) {
 	if v == nil {
-		return signed
+		return signed, nil
 	}
-	hosts, err := settings.FindRelays(settingsIn(ctx, v)) // the daemon asks again while it lacks relays
+	hosts, err := settings.FindRelays(settingsIn(ctx, v))
 	if err != nil || len(signed) == 0 || slices.Equal(hosts, signed) {
-		return hosts
+		return hosts, err
 	}
-	if newer, _ := v.WrittenSince(ctx, settings.RelayEdits(hosts, signed)); !newer {
-		return hosts
+	if newer, err := v.WrittenSince(ctx, settings.RelayEdits(hosts, signed)); !newer {
+		return hosts, err
 	}
-	return signed
+	return signed, nil
 }

@@ -51,12 +51,12 @@ func TestAnOldListOfRelaysCannotBeReplayed(t *testing.T) {
 		edits.ReplacePolicy(settings.Policy{Relays: lists[i]}, settings.Policy{Relays: list})
 		noError(t, edits.AddTo(&draft, m.Version))
 		m.Change(t, draft)
-		if got := trustedRelays(t.Context(), list, v); list != nil && !slices.Equal(got, list) {
+		if got, _ := trustedRelays(t.Context(), list, v); list != nil && !slices.Equal(got, list) {
 			t.Errorf("with %q, which is newer than the verdict, the relays are %q", list, got)
 		}
 		replay := func(old [][]string, want []string) {
 			for _, replayed := range old {
-				if got := trustedRelays(t.Context(), replayed, v); !slices.Equal(got, want) {
+				if got, _ := trustedRelays(t.Context(), replayed, v); !slices.Equal(got, want) {
 					t.Errorf("with %q replayed the relays are %q, not %q", replayed, got, want)
 				}
 			}

@@ -165,8 +165,12 @@ func TestOnlyTheArchiveCanSuggestRelays(t *testing.T) {
 			return archiveKey.Public().Sign
 		}}
 		must(sender.Update(func(s *State) { s.Reception = server.URL }))
-		if got := sender.Relays(ctx); len(got) != want {
-			t.Errorf("got %v, want %d relays", got, want)
+		if got, err := sender.Relays(ctx); len(got) != want || (err == nil) != (want > 0) {
+			t.Errorf("got %v and %v, want %d relays", got, err, want)
+		}
+		server.Close()
+		if _, err := sender.Relays(t.Context()); err == nil {
+			t.Error("a reception that is down passes for one with no relays")
 		}
 	}
 }

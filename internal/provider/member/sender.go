@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -35,18 +36,21 @@ func (s *Sender) Info(ctx context.Context) (reception.Info, error) {
 
 // Relays returns the host:port of each relay that the archive suggests, or none if the reception has no list with the archive's signature.
 // A daemon that has just started may not know the archive's newest key, so it waits for that until ctx ends.
-func (s *Sender) Relays(ctx context.Context) []string {
-	info, _ := s.Info(ctx) // Agent.PublicIP reports a reception that fails
-	relays, err := info.Relays.Open(s.Genesis.ID())
+func (s *Sender) Relays(ctx context.Context) ([]string, error) {
+	info, err := s.Info(ctx)
 	if err != nil {
-		return nil
+		return nil, err
+	}
+	relays, unsigned := info.Relays.Open(s.Genesis.ID())
+	if unsigned != nil {
+		return nil, nil //nolint:nilerr // the reception has answered, and has no list
 	}
 	for info.Relays.Key != s.ArchiveKey(ctx) {
 		if !wait.For(ctx, lookEvery) {
-			return nil
+			return nil, fmt.Errorf("the reception's list is signed by a key that is not known to be the archive's: %w", ctx.Err())
 		}
 	}
-	return relays.Hosts
+	return relays.Hosts, nil
 }
 
 // Test has the reception check that the daemon answers at a URL.

@@ -2,6 +2,7 @@ package reach
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -64,7 +65,7 @@ func TestClosedRelaysHideNoNewAddress(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			o := &outside{ip: "203.0.113.1"}
 			listed := relayed.Address{Key: meshtest.Key("attic").Public().Sign, Direct: o.ip + ":7500", Relays: relays}.String()
-			l := o.startWith(t, Config{Listed: listed, Relays: func(context.Context) []string { return relays }})
+			l := o.startWith(t, Config{Listed: listed, Relays: func(context.Context) ([]string, error) { return relays, nil }})
 			time.Sleep(time.Minute)
 			o.change(func() { o.ip = "203.0.113.2" })
 			moved := time.Now()
@@ -88,7 +89,7 @@ func TestClosedRelaysHideNoNewAddress(t *testing.T) {
 func TestHungRelaysDoNotHoldBackAWayThatWorks(t *testing.T) {
 	search := func(dial func(context.Context, string, string) (net.Conn, error)) (err error) {
 		bubble.Test(t, func(t *testing.T) {
-			l := (&outside{ip: "203.0.113.1"}).startWith(t, Config{Dial: dial, Relays: func(context.Context) []string { return someRelays }})
+			l := (&outside{ip: "203.0.113.1"}).startWith(t, Config{Dial: dial, Relays: func(context.Context) ([]string, error) { return someRelays, nil }})
 			_, err = nextWithin(l, 30*time.Second, "")
 		})
 		return err
@@ -103,4 +104,20 @@ func TestHungRelaysDoNotHoldBackAWayThatWorks(t *testing.T) {
 	if err != nil {
 		t.Errorf("its own port is open, and after 30 s the error is: %v", err)
 	}
+}
+
+// Join waits for 30 s.
+func TestAFailedRequestForRelaysIsReportedAndRepeatedWhileAJoinWaits(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		down := errors.New("the reception is down")
+		closed := func(context.Context, string) error { return syscall.ECONNREFUSED }
+		l := (&outside{ip: "203.0.113.1"}).startWith(t, Config{Test: closed, Relays: func(context.Context) ([]string, error) {
+			asked.Add(1)
+			return nil, down
+		}})
+		if _, err := nextWithin(l, 29*time.Second, ""); !errors.Is(err, down) || asked.Load() < 3 {
+			t.Errorf("after %d requests, the error is %v", asked.Load(), err)
+		}
+	})
 }

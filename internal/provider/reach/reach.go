@@ -36,8 +36,8 @@ type Config struct {
 	Listener net.Listener
 	// MapPort asks the router to forward that port. It sends discovery packets on the local network.
 	MapPort bool
-	// Relays returns the host:port of relays to choose from. It is asked again when one must be replaced.
-	Relays func(context.Context) []string
+	// Relays returns the host:port of relays to choose from. It is asked again when one must be replaced, and soon after an error.
+	Relays func(context.Context) ([]string, error)
 	// Pinned, if not empty, are the only relays. They are listed in this order, working or not.
 	Pinned []string
 	// NeedsRelay keeps a provider that is not yet listed from having a URL with no relay.

@@ -47,7 +47,7 @@ func (o *outside) start(t *testing.T, relays ...string) *Listener {
 	l := Start(Config{
 		Secret: meshtest.Key("attic"), Listener: make(idlePort), Log: slog.New(slog.DiscardHandler),
 		NeedsRelay: o.needsRelay, Listed: o.listed,
-		Relays: func(context.Context) []string { return relays },
+		Relays: func(context.Context) ([]string, error) { return relays, nil },
 		Dial: func(_ context.Context, _, address string) (net.Conn, error) {
 			t.Errorf("%s was dialled", address)
 			return nil, syscall.ECONNREFUSED

@@ -24,6 +24,8 @@ const (
 	sideBySide = 16
 )
 
+var errNoRelay = errors.New("no relay is known")
+
 // relaySet chooses a daemon's relays, and replaces those that fail.
 type relaySet struct {
 	*Listener
@@ -34,6 +36,7 @@ type relaySet struct {
 	hasDirect bool
 	untried   []string // of the last list of suggestions
 	asked     time.Time
+	askFailed bool
 	early     map[string]*link // to some of those, opened ahead of their turn
 }
 
@@ -43,7 +46,7 @@ type formerLink struct {
 }
 
 func newRelaySet(l *Listener, listed []string) *relaySet {
-	s := &relaySet{Listener: l, lacking: errors.New("no relay is known"), early: map[string]*link{}}
+	s := &relaySet{Listener: l, lacking: errNoRelay, early: map[string]*link{}}
 	if len(l.config.Pinned) > 0 {
 		listed = l.config.Pinned
 	}
@@ -178,7 +181,10 @@ func (s *relaySet) askForSuggestions() {
 	pause := s.config.calmPause()
 	if !slices.ContainsFunc(s.listed, (*link).works) && !s.hasDirect {
 		pause = s.config.checkPause()
-	} else if len(s.spent()) > 0 || len(s.listed) == 0 {
+		if s.askFailed {
+			pause = s.config.retryPause()
+		}
+	} else if len(s.spent()) > 0 || len(s.listed) == 0 || s.askFailed {
 		pause = s.config.Patience
 	}
 	if time.Since(s.asked) < pause {
@@ -186,7 +192,13 @@ func (s *relaySet) askForSuggestions() {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, askLimit)
 	defer cancel()
-	s.untried, s.asked = slices.Clone(s.config.Relays(ctx)), time.Now()
+	suggested, err := s.config.Relays(ctx)
+	if err != nil {
+		s.lacking = fmt.Errorf("cannot ask which relays there are: %w", err)
+	} else if s.askFailed {
+		s.lacking = errNoRelay
+	}
+	s.untried, s.asked, s.askFailed = slices.Clone(suggested), time.Now(), err != nil
 	rand.Shuffle(len(s.untried), func(i, j int) { s.untried[i], s.untried[j] = s.untried[j], s.untried[i] })
 }
 
