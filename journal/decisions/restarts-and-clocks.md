@@ -39,6 +39,7 @@ Half of the sample must answer, or a service that is nearly cut off would go by 
 
 - Commands and the service now always ask for a verdict. They take copies as unaudited only if none comes, and none is due by their own clock, the auditors' or `last-verdict.json`.
 - The service looks for waiting auditors, and counts `epochs_behind`, by the monotonic time since its last verdict too.
+- A daemon does not go by the founding charter if its record has a verdict after the first, whatever its clock says.
 - `Verdict.Overdue` goes by the servers' dates if a verdict came before its time. Using them always was rejected: a client hears only `f+1` servers, so one liar could make every verdict seem overdue.
 
 **What remains.** A reset clock, no auditor in reach and no record of any verdict look exactly like a mesh that has yet to start.

@@ -15,3 +15,5 @@ What is left takes an unwritable folder, a restart that also mends it, and only 
 This is a choice among losses, and no proof that never going back is impossible: the second row would do it, but no restarted daemon could take an upload while the mesh is down.
 
 **Test.** `TestKnownBugAServerWhoseDiskIsMendedAsItRestartsGoesBack`.
+
+**Since then.** Daemons and relays have moved to [the first row](../decisions/unrecorded-verdicts.md), and that test is an ordinary one.

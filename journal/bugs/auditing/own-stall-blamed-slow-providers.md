@@ -24,4 +24,6 @@ A read allocates two more small objects.
 **What remains.** A silence that outlasted its slot would go unreported, while the passes beside it count. So with the default grace, a read in a slot's last 0.75 s or so gets less back, down to about 0.15 s.
 More would take the second in which the last batch is acknowledged. A handshake gets no time back, and neither do stalls of under 0.1 s.
 
-**Tests.** `TestAnAuditorsOwnStallTakesNoTimeFromAProvider`, and `TestAChallengesLeewayIsTheToleranceAndEndsBeforeItsSlotMustClose`. The remainder is `TestKnownBugAStallAtASlotsEndIsNotGivenBackInFull`.
+**Tests.** `TestAnAuditorsOwnStallTakesNoTimeFromAProvider`, and `TestAChallengesLeewayIsTheToleranceAndEndsBeforeItsSlotMustClose`. The remainder is `TestWithTheDefaultGraceAStallAtASlotsEndIsGivenBackInFull`.
+
+**Since then.** The default grace is 10 s, which gives every read its whole leeway. Verdicts come 4 s later. A mesh keeps the grace with which it was founded.

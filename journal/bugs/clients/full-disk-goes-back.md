@@ -11,3 +11,5 @@
 **Cost.** A power cut during a write in place may damage the record, which the client then reports. A gateway whose state folder is read-only gives 503. [One case remains](../../limits/unwritable-state.md).
 
 **Tests.** `TestARestartOnAFullDiskGoesBackToNoVerdictOrBulletin`, `TestAServerThatCannotRecordRemembersAnAnnouncedRoster` and `TestARestartedRelayGoesByNoVerdictBeforeTheRecordedOne`.
+
+**Replaced.** A server now [uses no verdict that it has not recorded](../../decisions/unrecorded-verdicts.md), and the tests of going on from memory went with that code.

@@ -11,3 +11,5 @@
 **Cost.** One small write at each start. A daemon that starts on such a disk while the mesh is late and has no quorum takes no jobs or uploads. It serves reads. [One case remains](../../limits/unwritable-state.md).
 
 **Tests.** `TestAServerThatCanWriteNothingDoesNotGoBackAfterARestart`, `TestAServerThatStartsWithNoRoomForARecordNeedsAQuorumsWordOnce` and `TestARestartedRelayGoesByNoVerdictBeforeTheRecordedOne`.
+
+**Replaced.** A server now [uses no verdict that it has not recorded](../../decisions/unrecorded-verdicts.md), and the tests of going on from memory went with that code.

@@ -13,3 +13,5 @@
 **Tests.** `TestAServerThatCannotRecordFollowsFromMemoryAndNeverGoesBack`.
 
 **Tried.** Keeping the record with the daemon's notes was not taken: on a machine with one disk, those are full too.
+
+**Replaced.** A server now [uses no verdict that it has not recorded](../../decisions/unrecorded-verdicts.md), and the tests of going on from memory went with that code.
