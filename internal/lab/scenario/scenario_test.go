@@ -53,7 +53,7 @@ func TestWindowsFollowTheSchedule(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for second, want := range map[int64]bool{59: false, 60: true, 124: true, 125: false} {
+	for second, want := range map[int64]bool{59: false, 60: true, 128: true, 129: false} {
 		if got := s.Acts[0].Active(s.Schedule(time.Unix(0, 0)), time.Unix(second, 0)); got != want {
 			t.Errorf("active at %d s: %v", second, got)
 		}
@@ -86,7 +86,7 @@ func TestSlowingStretchesEveryTimeAndKeepsTheWork(t *testing.T) {
 		clients: {lookups_per_second: 6, reads_per_second: 3, jobs_per_epoch: 5},
 		acts: [{do: slow, providers: all, by: 2s, from: start 2 + 1s, until: cutoff 2 - 3s}]}`)
 	want := parse(`epoch: 3m, keep: 3h, network: {round_trip: 3ms, mbit: 3},
-		grace: 18s, warmup: 15s, patience: 3m, params: {answer_ms: 15000, job_ms: 360000},
+		grace: 30s, warmup: 15s, patience: 3m, params: {answer_ms: 15000, job_ms: 360000},
 		clients: {lookups_per_second: 2, reads_per_second: 1, jobs_per_epoch: 5},
 		acts: [{do: slow, providers: all, by: 6s, from: start 2 + 3s, until: cutoff 2 - 9s}]}`)
 	want.Slowdown = 3
