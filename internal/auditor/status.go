@@ -94,6 +94,9 @@ func (n *node) status() Status {
 		Bulletins: new(n.bulletins.current()),
 	}
 	s.Problems = append(s.Problems, networkProblems(s.Link, s.Audit.CutOff)...)
+	if why := n.doubtProblem(); why != "" {
+		s.Problems = append(s.Problems, why)
+	}
 	if asksNobody(s.Audit, n.schedule.Slots) {
 		s.Problems = append(s.Problems, "it has been able to make no challenge since it started; check --source, and this machine's routes")
 	}
@@ -192,9 +195,6 @@ func (n *node) problems() []string {
 		problems = append(problems, fmt.Sprintf("change %d needs scoring rules that this program lacks; upgrade it", seq))
 	}
 	if why := cmp.Or(n.heldUpRoster(), n.passedOver()); why != "" {
-		problems = append(problems, why)
-	}
-	if why := n.doubtProblem(); why != "" {
 		problems = append(problems, why)
 	}
 	if why := n.bulletins.problem(); why != "" {
