@@ -126,7 +126,9 @@ func intactItemsPass(h *History, r *Result) {
 			}
 		}
 		for id, since := range v.table.LargeLosses {
-			r.expect(since < v.Epoch || losses[id] >= leastLargeLoss, "epoch %d makes all copies of provider %d suspect, for %d losses", v.Epoch, id, losses[id])
+			// From rules 7 on, true claims that are still open count too.
+			claimed := v.Charter.Params["rules"] >= 7 && losses[id] > 0 && len(slices.Compact(slices.Sorted(slices.Values(of(id).missing)))) >= leastLargeLoss
+			r.expect(since < v.Epoch || losses[id] >= leastLargeLoss || claimed, "epoch %d makes all copies of provider %d suspect, for %d losses", v.Epoch, id, losses[id])
 		}
 	}
 }

@@ -17,6 +17,8 @@ type Row struct {
 	Tagged bool
 	// NewestBatch is the newest layout of a batch that is valid, counted from 1.
 	NewestBatch uint8
+	// CountsCrowdedClaims lets the open claims of more than f accusers help to begin a large loss.
+	CountsCrowdedClaims bool
 	// ScoredByJudge means that package judge computes the verdicts. Package v1to4 computes the others.
 	ScoredByJudge bool
 
@@ -139,6 +141,7 @@ var table = build(
 	func(r *Row) { // 7
 		// Formats:
 		r.Tagged = true
+		r.CountsCrowdedClaims = true
 		r.NewestBatch = 5
 
 		// Copies:

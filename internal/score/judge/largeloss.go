@@ -26,6 +26,8 @@ type lossSigns struct {
 	recent uint64 // copies that votes confirmed lost or unavailable. A daemon that owns up has checked the rest.
 	fresh  bool   // some of them in this epoch
 	open   bool   // more were claimed lost, and the votes did not get to them
+	// crowded is how many of those are surely an honest auditor's claims; see crowdedOut.
+	crowded uint64
 }
 
 func lossSignsOf(settled *docket.Findings, epoch mesh.Epoch) []lossSigns {
@@ -46,7 +48,7 @@ func lossSignsOf(settled *docket.Findings, epoch mesh.Epoch) []lossSigns {
 }
 
 func (s lossSigns) begin(copies uint64) bool {
-	return s.open && s.recent >= max(leastLargeLoss, copies/beginsAtOneIn)
+	return s.open && s.recent > 0 && s.recent+s.crowded >= max(leastLargeLoss, copies/beginsAtOneIn)
 }
 
 func (s lossSigns) goOn(copies uint64) bool {
@@ -61,8 +63,13 @@ func (e *scoring) markLargeLosses(rows []verdict.ProviderRow, settled *docket.Fi
 		return nil, err
 	}
 	since := make([]uint64, len(rows))
+	var crowded map[mesh.ProviderID]uint64
+	if e.Charter.Rules().CountsCrowdedClaims {
+		crowded = crowdedOut(settled.State, e.Charter.Roster.Faulty())
+	}
 	for p, signs := range lossSignsOf(settled, e.Header.Epoch) {
 		row := &rows[p]
+		signs.crowded = crowded[row.ID]
 		began := last[row.ID]
 		if began == 0 && signs.recent == 0 || e.Newest.RunsOf(row.ID) == 0 {
 			continue
