@@ -1,11 +1,15 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -82,4 +86,48 @@ func TestOneAuditorsWordIsNotEnoughWhileTheOthersAreFull(t *testing.T) {
 	}
 	_, err := w.open(client.Options{}).Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.small)})
 	wantError(t, err, client.ErrFull)
+}
+
+func TestAJobSoonLeavesAHolderThatHangsAndTriesItLastNextTime(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.taking()
+	client.LeaveSilentHoldersAfter(t, 3*time.Second)
+	w.providers[0].serve(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body) // so that the server notices when the client leaves
+		<-r.Context().Done()
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute) // without the probes it waits for over five
+	defer cancel()
+	state := t.TempDir()
+	for _, want := range [][]client.ProviderID{{0, 3}, {3}} {
+		run, err := w.open(client.Options{StateDir: state}).Run(ctx, w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.small)})
+		if err != nil || !slices.Equal(tried(run.Attempts), want) {
+			t.Fatalf("got %+v, %v; want tries at %v", run, err, want)
+		}
+	}
+}
+
+func TestAJobStaysWithAHolderThatAnswersWhileItWorks(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	w.taking()
+	client.LeaveSilentHoldersAfter(t, 3*time.Second)
+	probes := make(chan struct{}, 100)
+	w.providers[0].serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == content.HealthPath {
+			probes <- struct{}{}
+		}
+		for n := 0; r.URL.Path == job.Path && n < 8; n++ { // more than fit into the silence
+			select {
+			case <-probes:
+			case <-t.Context().Done():
+			}
+		}
+		w.daemons[0].ServeHTTP(out, r)
+	}))
+	run, err := w.open(client.Options{}).Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.small)})
+	if err != nil || !slices.Equal(tried(run.Attempts), []client.ProviderID{0}) {
+		t.Errorf("got %+v, %v", run, err)
+	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/system/spool"
@@ -47,16 +48,18 @@ type timedOutput struct {
 	timer    *time.Timer
 	patience time.Duration
 	deadline time.Time
+	arrived  atomic.Bool // some output has, since watchHolder last looked
 }
 
 // newTimedOutput allows for a job that is queued for so long before it begins.
 func newTimedOutput(output io.Writer, queued, patience time.Duration, expire func()) *timedOutput {
-	return &timedOutput{output, time.AfterFunc(queued+patience, expire), patience, time.Now().Add(queued + patience)}
+	return &timedOutput{output: output, timer: time.AfterFunc(queued+patience, expire), patience: patience, deadline: time.Now().Add(queued + patience)}
 }
 
 func (t *timedOutput) Write(p []byte) (int, error) {
 	left := min(time.Until(t.deadline)+time.Duration(len(p))*time.Second/leastOutputRate, t.patience)
 	t.deadline = time.Now().Add(left)
 	t.timer.Reset(left)
+	t.arrived.Store(true)
 	return t.output.Write(p)
 }

@@ -64,7 +64,7 @@ func (m *jobModules) hash(module []byte) Hash {
 
 // send uploads a module to an auditor. Jobs that do so at once share one upload.
 func (m *jobModules) send(ctx context.Context, to remote.Copy, hash Hash, module []byte) error {
-	name := "v1/modules/" + hash.String()
+	name := job.ModulePath[1:] + hash.String()
 	for {
 		own := false
 		upload := m.uploads.DoChan(to.URL+name, func() (any, error) {

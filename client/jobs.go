@@ -82,6 +82,8 @@ type JobRun struct {
 	Record    JobRecord `json:"record"`
 	Attempts  []Attempt `json:"attempts"`  // the last one ran it
 	Witnesses int       `json:"witnesses"` // auditors that took the record
+	// ProviderHasRecord says that the provider took the record too, and will repeat it until it is counted. That needs rules 7.
+	ProviderHasRecord bool `json:"provider_has_record"`
 	Routing
 }
 
@@ -180,8 +182,7 @@ func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*
 			}
 			run.Attempts = append(run.Attempts, attempt(p, uint64(received.Size()), err))
 			if err == nil {
-				run.Witnesses, err = c.handOver(ctx, key, &run.Record, j.Module, c.renewed(ctx, charters))
-				return run, err
+				return run, c.recordRun(ctx, key, p, run, j.Module, c.renewed(ctx, charters))
 			}
 			if ctx.Err() != nil {
 				return nil, ctx.Err()
@@ -216,9 +217,13 @@ func (c *Client) epochIn(slots time.Duration) Epoch {
 func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Job, module []byte, params mesh.Params, output io.Writer) (JobResult, JobRecord, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timed := newTimedOutput(output, job.LongestWait(params), order.Patience(params), func() { cancel(context.DeadlineExceeded) })
+	timed := newTimedOutput(output, job.LongestWait(params), order.Patience(params), func() { cancel(errNoResultInTime) })
 	defer timed.timer.Stop()
+	go c.watchHolder(ctx, p, timed, holderSilence, func() { cancel(errHolderHangs) })
 	result, record, err := job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module, timed)
+	if cause := context.Cause(ctx); err != nil && (errors.Is(cause, errHolderHangs) || errors.Is(cause, errNoResultInTime)) {
+		c.noteSlowness(p.ID)
+	}
 	if errors.Is(err, fetch.ErrWayFailed) && !errors.Is(err, job.ErrTryAgain) { // a relay may have used up the time
 		err = fmt.Errorf("%w: %w", job.ErrTryAgain, err)
 	}
@@ -240,6 +245,16 @@ func (c *Client) renewed(ctx context.Context, old *Charters) *Charters {
 		}
 	}
 	return old
+}
+
+// recordRun hands a job's record to auditors, and then to its provider. If the auditors are full the
+// job will run again, so the provider does not get the record.
+func (c *Client) recordRun(ctx context.Context, key *Key, p *Provider, run *JobRun, module []byte, charters *Charters) (err error) {
+	run.Witnesses, err = c.handOver(ctx, key, &run.Record, module, charters)
+	if !errors.Is(err, ErrFull) {
+		run.ProviderHasRecord = c.returnRecord(ctx, p, run.Record, charters)
+	}
+	return err
 }
 
 // handOver countersigns a record and gives it to auditors of its due epoch, chosen at random. One that

@@ -33,6 +33,10 @@ func TestAJobComesBackToAHolderWhoseTroubleMayPass(t *testing.T) {
 		out.WriteHeader(http.StatusForbidden)
 	}))
 	w.providers[3].serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != job.Path {
+			w.daemons[3].ServeHTTP(out, r)
+			return
+		}
 		switch calls.Add(1) {
 		case 1:
 			out.WriteHeader(http.StatusServiceUnavailable)

@@ -109,7 +109,7 @@ func (c *Client) recordsIn(ctx context.Context, e Epoch, provider ProviderID, se
 					return nil, err
 				}
 			}
-			if record.VerifyClient(v.head.Mesh, former.ClientsFor(&record, clients)) && (known || carriers.Add(record.ID(), b.Author, len(v.charter.Roster))) {
+			if record.VerifyClient(v.head.Mesh, former.ClientsFor(&record, clients)) && (known || v.charter.Rules().EndsFormerClients || carriers.Add(record.ID(), b.Author, len(v.charter.Roster))) {
 				seen[record.ID()], records = true, append(records, record)
 			}
 		}

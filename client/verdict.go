@@ -197,7 +197,7 @@ func (v *Verdict) Table(ctx context.Context) (*Table, error) {
 // ReadTable is Table for a caller that reads many. It overwrites t, also if it fails, and reuses its memory.
 func (v *Verdict) ReadTable(ctx context.Context, t *Table) error {
 	whole, err := v.client.pool.Sections(ctx, v.Epoch, v.Root, func(name verdict.SectionName) bool {
-		return name != verdict.Names && name != verdict.CopiesSection && name != verdict.PaidSection
+		return name != verdict.Names && name != verdict.CopiesSection && name != verdict.PaidSection && name != verdict.CountedJobsSection
 	})
 	if err != nil {
 		return err

@@ -120,6 +120,7 @@ paths:
         - {name: name, in: query, description: A provider's row by name., schema: {type: string, minLength: 1, maxLength: 128}}
         - {name: auditor, in: query, description: An auditor's row., schema: {$ref: "#/components/schemas/ID"}}
         - {name: item, in: query, description: An item's holders and their verdicts., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: counted-jobs, in: query, description: The jobs of a provider that this verdict counts., schema: {$ref: "#/components/schemas/ID"}}
         - {name: wrong-jobs, in: query, description: A provider's results that are confirmed wrong., schema: {$ref: "#/components/schemas/ID"}}
         - {name: totals, in: query, description: The sums over all providers., allowEmptyValue: true, schema: {type: string, maxLength: 0}}
         - {name: coverage, in: query, description: How much of the plan the verdict rests on., allowEmptyValue: true, schema: {type: string, maxLength: 0}}
@@ -243,6 +244,22 @@ paths:
         "422": {$ref: "#/components/responses/Refused"}
         "429": {description: "This auditor has no room left in the record's epoch. Ask another, or countersign for a later epoch."}
         "503": {description: "This auditor cannot take the record now, as when no verdict here has fixed the charter of its due epoch. Ask another."}
+  /v1/jobs/repeat:
+    post:
+      tags: [intake]
+      operationId: repeatJobRecord
+      summary: Hand over a job's record that its due epoch's verdict did not count. The job and the epoch fix which three auditors take it.
+      parameters:
+        - {name: epoch, in: query, required: true, description: The epoch that is to count it., schema: {type: integer}}
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses:
+        "204": {description: "The auditor will carry it in that epoch, if it has spare room and does not stop first."}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "409": {description: A verdict has counted the job.}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Refused"}
+        "429": {description: This auditor holds too many such records.}
+        "503": {description: "This auditor lacks the due epoch's verdict, or the one that fixes that epoch's charter."}
   /v1/admissions:
     post:
       tags: [intake]

@@ -8,7 +8,7 @@ import (
 // The required fields that this checker knows, by number. Those of a charter from 1 on are its parameters.
 var (
 	knownInCharter = []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
-	knownInBatch   = []int{undrawnField}
+	knownInBatch   = []int{undrawnField, missingPartsField}
 )
 
 // firstTaggedRules is the version of the rules from which formats have tagged fields.
@@ -16,6 +16,9 @@ const firstTaggedRules = 7
 
 // undrawnField has a batch's number of runs that had nothing to ask for.
 const undrawnField = 1
+
+// missingPartsField lists the inputs and modules of held jobs that are gone. No check depends on it.
+const missingPartsField = 30
 
 // fields has the values of a list of tagged fields, by tag.
 type fields map[int][]byte

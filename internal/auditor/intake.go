@@ -34,15 +34,16 @@ func (n *node) intakeRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("POST /"+layout.Changes, func(w http.ResponseWriter, r *http.Request) { n.takeChange(w, r, changes) })
 	mux.HandleFunc("POST /"+vouch.Path, n.takeWord)
 	mux.Handle("POST "+job.Path, n.whenReady(http.HandlerFunc(n.takeRecord)))
+	mux.Handle("POST "+job.RepeatPath, n.whenReady(http.HandlerFunc(n.takeRepeat)))
 	mux.HandleFunc("POST /"+batch.AdmissionsPath, n.takeAdmission)
 	mux.HandleFunc("POST /"+batch.DamagePath, n.takeDamage)
 	mux.Handle("GET "+cache.Path+"/", n.jobInputs)
-	mux.HandleFunc("PUT /v1/modules/{hash}", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("PUT "+job.ModulePath+"{hash}", func(w http.ResponseWriter, r *http.Request) {
 		if hash, ok := moduleHash(w, r); ok {
 			n.takeModule(w, r, hash, modules)
 		}
 	})
-	mux.HandleFunc("GET /v1/modules/{hash}", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("GET "+job.ModulePath+"{hash}", func(w http.ResponseWriter, r *http.Request) {
 		if hash, ok := moduleHash(w, r); ok {
 			serveFile(w, r, n.modules.Path(hash))
 		}

@@ -18,7 +18,7 @@ import (
 // until the module fits into one.
 var modulePace = remote.Pace{Hedge: 200 * time.Millisecond, Width: 8, Turn: time.Second}
 
-func modulePath(hash mesh.Hash) string { return "v1/modules/" + hash.String() }
+func modulePath(hash mesh.Hash) string { return job.ModulePath[1:] + hash.String() }
 
 // module returns a module from this auditor's disk or from any other's. The limit is its job's, which may have been lowered since.
 func (n *node) module(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte, error) {
@@ -35,10 +35,14 @@ func (n *node) module(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte
 	if err != nil {
 		return nil, fmt.Errorf("module %s: %w", hash.Short(), err)
 	}
+	n.keepModule(hash, data)
+	return data, nil
+}
+
+func (n *node) keepModule(hash mesh.Hash, data []byte) {
 	if err := n.modules.Put(hash, data); err != nil {
 		n.log.Warn("cannot keep a module", "module", hash.Short(), "error", err)
 	}
-	return data, nil
 }
 
 // sweepAfter is how long a module may take before a second search joins the first.

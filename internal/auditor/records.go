@@ -28,13 +28,8 @@ func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
 		answer(w, http.StatusBadRequest, fmt.Sprintf("rank must be a number from 0 to %d", maxRank))
 		return
 	}
-	data, ok := readUpload(w, r, job.MaxRecordBytes)
+	record, ok := readRecord(w, r)
 	if !ok {
-		return
-	}
-	record, err := job.DecodeRecord(data)
-	if err != nil {
-		answer(w, http.StatusBadRequest, err.Error())
 		return
 	}
 	var signature keys.Signature
@@ -76,6 +71,19 @@ func (n *node) takeRecord(w http.ResponseWriter, r *http.Request) {
 		n.modules.Invite(record.Module)
 		w.WriteHeader(http.StatusAccepted)
 	}
+}
+
+// readRecord returns the job record in a request's body, or answers the request with the reason why not.
+func readRecord(w http.ResponseWriter, r *http.Request) (record job.Record, ok bool) {
+	data, ok := readUpload(w, r, job.MaxRecordBytes)
+	if !ok {
+		return record, false
+	}
+	record, err := job.DecodeRecord(data)
+	if err != nil {
+		answer(w, http.StatusBadRequest, err.Error())
+	}
+	return record, err == nil
 }
 
 // charterFor returns the charter of an epoch after h's, or the newest known.

@@ -6,19 +6,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/jobkeep"
 )
 
-const (
-	// jobInputsNote, in Config.Notes, holds jobInputs.until.
-	jobInputsNote = "job-inputs.json"
-	// rerunEpochs is how long after its own epoch a job may be re-run: until its
-	// record has counted, a claim is made, and that is decided.
-	rerunEpochs = job.CountedWithin + 2*docket.Lifetime
-)
+// jobInputsNote, in Config.Notes, holds jobInputs.until.
+const jobInputsNote = "job-inputs.json"
 
 // jobInputs are the items that auditors may need for a re-run. The monthly limit
 // does not stop their downloads. It is safe for concurrent use.
@@ -44,7 +39,7 @@ func (s *Server) oweInput(answer http.Header, asked job.Job, params mesh.Params)
 	if err := s.traffic.admit(answer, now); err != nil || s.traffic.limit == 0 {
 		return err
 	}
-	j, until := &s.jobInputs, s.config.Authority.genesis.Schedule.Start(asked.Epoch+rerunEpochs+1)
+	j, until := &s.jobInputs, s.config.Authority.genesis.Schedule.Start(asked.Epoch+jobkeep.RerunEpochs+1)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.until == nil {

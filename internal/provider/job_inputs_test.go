@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/jobkeep"
 	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 )
 
@@ -31,7 +32,7 @@ func TestADaemonServesTheInputOfAJobThatItTookOrRefusesTheJob(t *testing.T) {
 			t.Errorf("the job's input gives %v, and another item %v", owed, rest)
 		}
 	}
-	if d.jobInputs.has(item.ID, time.Now().Add((rerunEpochs+1)*time.Hour)) {
+	if d.jobInputs.has(item.ID, time.Now().Add((jobkeep.RerunEpochs+1)*time.Hour)) {
 		t.Error("the input is exempt for good")
 	}
 

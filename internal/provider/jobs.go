@@ -71,6 +71,9 @@ func (s *Server) serveJob(turn *jobqueue.Turn, w http.ResponseWriter, r *http.Re
 			return fault.WithStatus(http.StatusBadRequest, err)
 		}
 	}
+	if err := s.keepModule(asked, module, params); err != nil {
+		return err
+	}
 	buffer := &spool.Buffer{Dir: s.config.Store.Scratch(), MinFree: s.config.MinFree}
 	defer buffer.Close()
 	outcome, err := s.run(ctx, params, asked, module, buffer)

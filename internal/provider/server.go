@@ -105,6 +105,7 @@ type Server struct {
 	line      *pace.Line
 	traffic   *traffic
 	jobInputs jobInputs
+	keptJobs  *KeptJobs // nil if it keeps nothing of its jobs
 	suspects  *suspects
 	withheld  withheld
 	stated    statements
@@ -150,6 +151,7 @@ func NewServer(config Config) *Server {
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
 	s.route("job", "POST "+job.Path, s.runJob)
+	s.keepJobs()
 	if config.ScrubEvery > 0 {
 		s.scrubber = s.newScrubber()
 	}

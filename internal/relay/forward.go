@@ -37,7 +37,7 @@ func isShort(req *http.Request, path string) bool {
 	if _, r, err := content.ParseRead(path, req.URL.RawQuery); err == nil && !relayed.IsShort(r) {
 		return false
 	}
-	return path != job.Path && req.ContentLength >= 0 && req.ContentLength <= relayed.ShortBytes
+	return path != job.Path && !strings.HasPrefix(path, job.ModulePath) && req.ContentLength >= 0 && req.ContentLength <= relayed.ShortBytes
 }
 
 // isRoute reports whether a path can be one of a daemon's. None has an escape, which could hide a long read from isShort.

@@ -15,4 +15,6 @@ On larger rosters a record's three auditors can all be liars, and we ask for two
 
 Only a hand-over to `2f + 1` auditors would end both cases: 199 copies of each record in place of three, with 300. Released clients hand it to three, and their records must be paid.
 
-**Test.** `TestKnownBugARemovedKeyAndTwoLiarsCanBackdateRecords`, and [the other side](../bugs/jobs/late-record-needs-all-three-auditors.md).
+[Rules 7](../decisions/providers-repeat-records.md#removed-clients) choose by time and not by number: one auditor is enough for two epochs, and none after that. A record that nobody carries by then is lost.
+
+**Tests.** `TestNobodyGetsARemovedClientsRecordCountedAfterTwoVerdicts` and `TestKnownBugARemovedClientsRecordIsLostIfNobodyCarriesItForThreeEpochs`.

@@ -10,4 +10,6 @@ So some age must end a record. Only a new batch format, with a proof that no old
 **Auditors that lie.** Nobody else has the record once the client has ended. Handing it to `f + 1` auditors would close that, and does up to a roster of nine.
 At 300 it takes 100 copies in place of three. That is a choice of cost, and is not impossible.
 
-**Test.** `TestKnownBugARecordIsLostIfItsAuditorsAreCutOffForOver34Epochs`.
+[Rules 7](../decisions/providers-repeat-records.md#repeats) have the provider repeat the record to three other auditors in each epoch. So it is lost only if that fails too, as when the provider is off.
+
+**Test.** `TestKnownBugARecordIsLostIfNobodyGetsItIntoAVerdictFor34Epochs`.

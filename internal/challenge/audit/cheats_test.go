@@ -121,8 +121,11 @@ func TestAProviderThatWithholdsItsInputsGetsNoJobsAndNoPayUntilItServesThem(t *t
 
 // The provider is off until after the drop, so no verdict marks its copy lost.
 func TestAHoldEndsOnceItsInputIsLostAndDroppedAndLaterJobsArePaid(t *testing.T) {
-	for _, how := range []struct{ lost, dropped bool }{{true, true}, {true, false}, {false, true}} {
-		m := rigMesh(t, 4, 5, 2)
+	for _, how := range []struct {
+		rules         uint64
+		lost, dropped bool
+	}{{6, true, true}, {6, true, false}, {6, false, true}, {7, true, true}, {7, true, false}, {7, false, true}} {
+		m := rigMeshUnder(t, how.rules, 4, 5, 2)
 		founding := m.Version
 		drop := m.Change(t, catalog.Draft{Drop: []mesh.ItemID{m.items[0].ID}}).Ref()
 		m.Version = founding

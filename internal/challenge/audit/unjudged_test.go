@@ -2,13 +2,13 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/job"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestAWrongJobThatAuditorsCannotFinishIsNotPaid(t *testing.T) {
@@ -88,15 +88,39 @@ func TestAHeldJobThatIsTooSlowForAuditorsWaitsUntilMoreThanFFinishIt(t *testing.
 	}
 }
 
-// See journal/bugs/jobs/lost-module-frees-cheat.md.
-//
-// Known issue (harm): If every auditor has lost a held job's module, the job is paid once its input is served, even if its result is wrong.
-func TestKnownBugAHeldJobWhoseModuleIsLostIsPaid(t *testing.T) {
-	var paid int
+func TestAHeldJobWhoseModuleIsLostIsNotPaid(t *testing.T) {
 	withRig(t, 4, 5, 2, func(rig *rig) {
 		r := &payroll{rig: rig}
 		heldThenServed(r, job.Digest{2}, func(int) (job.Digest, error) { return job.Digest{}, rerun.ErrNoModule })
-		paid = r.paid[0]
+		if !isHeld(rig) || r.paid[0] > 100 {
+			r.t.Errorf("the job is held: %v; and its wrong result earns %d", isHeld(rig), r.paid[0])
+		}
 	})
-	knownbug.Expect(t, paid > 190_000, "the wrong result earns %d", paid)
+}
+
+func TestAProviderThatHasLostAHeldModuleForfeitsThatPayAndIsPaidForLaterJobs(t *testing.T) {
+	withRig(t, 4, 5, 2, func(rig *rig) {
+		r := &payroll{rig: rig}
+		held := r.jobOnItem(0, 0, job.Digest{2})
+		r.adjust = func(_ int, c *Config) {
+			refuse := refusing(func(rec *job.Record) bool { return rec.Result == held.Result })
+			c.FetchInput = func(ctx context.Context, v View, rec *job.Record, f *rerun.Fetch) rerun.Outcome {
+				out := refuse(ctx, v, rec, f)
+				out.ModuleGone = errors.Is(out.Err, rerun.ErrRefused)
+				return out
+			}
+		}
+		r.startAll()
+		r.until(1, 0.5)
+		r.carry(held, 1)
+		for range docket.Lifetime + 1 {
+			r.verdict()
+		}
+		forfeited := r.paid[0] < 100
+		r.carry(r.jobOnItem(0, 1, job.Digest{1}), 1)
+		r.verdict()
+		if !forfeited || isHeld(rig) || isBarred(rig) || !r.jobPay(0) || r.paid[0] > 210_000 {
+			r.t.Errorf("there are %d holds, and it is paid %d", len(r.state.Holds), r.paid[0])
+		}
+	})
 }

@@ -52,6 +52,7 @@ type Book struct {
 	mu           sync.Mutex
 	held         map[key]*entry
 	reserved     map[mesh.Epoch]int // weight
+	repeated     int                // the weight of the records that providers have repeated
 	final        mesh.Epoch         // of the last verdict learnt
 	counts       Counts
 	told         uint64 // of counts.Missed, by Take
@@ -76,14 +77,15 @@ type key struct {
 type entry struct {
 	job.Record
 	key
-	weight  int
-	ripe    int        // the first slot of its due epoch in which it is this auditor's turn
-	last    mesh.Epoch // in which it can count
-	roomIn  mesh.Epoch // where its weight is reserved, or 0
-	unpaid  mesh.Epoch // no verdict before this one's has counted it
-	carried mesh.Epoch // the last epoch in which a batch is known to have it, or 0
-	relied  bool       // that batch is another auditor's
-	leaving bool       // a verdict has fixed its client's removal
+	weight   int
+	ripe     int        // the first slot of its due epoch in which it is this auditor's turn
+	last     mesh.Epoch // in which it can count
+	roomIn   mesh.Epoch // where its weight is reserved, or 0
+	unpaid   mesh.Epoch // no verdict before this one's has counted it
+	carried  mesh.Epoch // the last epoch in which a batch is known to have it, or 0
+	relied   bool       // that batch is another auditor's
+	leaving  bool       // a verdict has fixed its client's removal
+	repeated bool       // its provider handed it in, for the epoch last alone
 }
 
 // New returns an empty book.
@@ -151,9 +153,11 @@ func (b *Book) Restore(rec job.Record, c *mesh.Charter, now time.Time) {
 	}
 }
 
+func weightOf(rec job.Record) int { return max(len(rec.Encode()), leastWeight) }
+
 func (b *Book) newEntry(rec job.Record, rank int, c *mesh.Charter, now time.Time) *entry {
 	e := &entry{
-		Record: rec, key: key{rec.Due, rec.ID()}, weight: max(len(rec.Encode()), leastWeight),
+		Record: rec, key: key{rec.Due, rec.ID()}, weight: weightOf(rec),
 		ripe: rank * slotsPerRank, last: batch.LastEpoch(c, &rec), roomIn: rec.Due, unpaid: rec.Due,
 	}
 	if epoch, slot, _ := b.schedule.At(now); rec.Due == epoch {
@@ -185,6 +189,9 @@ func (b *Book) release(e *entry) {
 }
 
 func (b *Book) remove(e *entry) {
+	if e.repeated {
+		b.repeated -= e.weight
+	}
 	b.release(e)
 	delete(b.held, e.key)
 }
@@ -216,6 +223,7 @@ func (b *Book) Learn(final mesh.Epoch, paid func(id mesh.Hash) bool) {
 		case paid(e.id):
 		case e.last > final:
 			continue
+		case e.repeated: // Its provider reports it if it is missed.
 		case e.last < e.unpaid:
 			b.counts.Missed++
 		default:

@@ -46,6 +46,24 @@ type Findings struct {
 	State     *State
 	Providers []ProviderFindings // by ID
 	Idle      []bool             // by seat: shown to have reported work that it did not do
+
+	counted []*paidJob // by rising ID
+}
+
+// CountedJob is a job that the epoch counts.
+type CountedJob struct {
+	ShortID  uint64
+	Provider mesh.ProviderID
+	Ran      mesh.Epoch
+}
+
+// Counted yields those jobs, by rising ID.
+func (f *Findings) Counted(yield func(CountedJob) bool) {
+	for _, j := range f.counted {
+		if !yield(CountedJob{ShortID(j.id), j.provider, j.ran}) {
+			return
+		}
+	}
 }
 
 // ProviderFindings sums up the evidence on one provider.
@@ -70,7 +88,6 @@ type Evidence struct {
 	Admissions []Carried // those that count
 	Paid       Paid      // the lists for the new verdict
 
-	counted  []*paidJob
 	carriers []carrier // by author and slot
 }
 

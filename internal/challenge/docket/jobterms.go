@@ -56,11 +56,25 @@ func (f FormerClients) Then(epoch mesh.Epoch, charter, next *mesh.Charter) Forme
 			after[key] = epoch
 		}
 	}
-	maps.DeleteFunc(after, func(_ keys.SignKey, last mesh.Epoch) bool { return epoch > last+job.CountedWithin })
-	if len(after) == 0 {
-		return nil
+	return after.In(epoch, charter)
+}
+
+// In returns those whose records can still count in an epoch, which has the given charter.
+func (f FormerClients) In(epoch mesh.Epoch, charter *mesh.Charter) (left FormerClients) {
+	var grace mesh.Epoch = job.CountedWithin
+	if charter.Rules().EndsFormerClients {
+		grace = job.LateEpochs
 	}
-	return after
+	for key, last := range f {
+		if epoch > last+grace {
+			continue
+		}
+		if left == nil {
+			left = FormerClients{}
+		}
+		left[key] = last
+	}
+	return left
 }
 
 // ClientsFor returns the keys that may vouch for a record: the present ones, or else the
@@ -79,7 +93,7 @@ func (f FormerClients) ClientsFor(rec *job.Record, present job.Clients) job.Clie
 	return former
 }
 
-// CarriersAfterRemoval returns how many auditors must carry a former client's record in one epoch, since its key
+// CarriersAfterRemoval returns how many auditors must carry a former client's record in one epoch under rules 6, since its key
 // can still sign any date. That is more than f, where a record has so many witnesses. Elsewhere liars could
 // match any number, and it allows for one witness that is gone. See journal/limits/backdated-records.md.
 func CarriersAfterRemoval(auditors int) int {

@@ -8,7 +8,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // settleWith is settle, with the input changed by edit.
@@ -26,7 +25,18 @@ func (c *court) settleWith(edit func(*Input)) {
 }
 
 func TestALateRecordCountsIfItWasDueBeforeItsClientWasRemoved(t *testing.T) {
-	c := newRevisedCourt(t)
+	for _, rules := range []uint64{6, 7} {
+		checkLateRecordOfRemovedClient(t, newCourtUnder(t, rules))
+	}
+}
+
+func newCourtUnder(t *testing.T, rules uint64) *court {
+	c := newCourt(t)
+	c.Genesis.Charter.Params.Rules = rules
+	return c
+}
+
+func checkLateRecordOfRemovedClient(t *testing.T, c *court) {
 	c.settle()
 	before, next := c.record(1, "a"), *c.Genesis.Charter
 	next.Archive[0]++
@@ -48,9 +58,9 @@ func TestALateRecordCountsIfItWasDueBeforeItsClientWasRemoved(t *testing.T) {
 	}
 }
 
-// backdated returns how many jobs count, if so many auditors each carry twice a record that a removed key has backdated.
+// backdated returns how many jobs count, if so many auditors each carry twice a record that a removed key has backdated, under rules 6.
 func backdated(t *testing.T, liars int) uint32 {
-	c := newRevisedCourt(t)
+	c := newCourtUnder(t, 6)
 	c.settle()
 	rec, next := c.record(1, "a"), *c.Genesis.Charter
 	next.Archive[0]++
@@ -62,7 +72,7 @@ func backdated(t *testing.T, liars int) uint32 {
 	return c.settle().Providers[1].Jobs
 }
 
-func TestARemovedKeyAndOneLiarGetNothingPaid(t *testing.T) {
+func TestARemovedKeyAndOneLiarGetNothingPaidUnderRules6(t *testing.T) {
 	if jobs := backdated(t, 1); jobs > 0 {
 		t.Errorf("%d jobs count", jobs)
 	}
@@ -71,15 +81,6 @@ func TestARemovedKeyAndOneLiarGetNothingPaid(t *testing.T) {
 			t.Errorf("%d auditors need %d carriers", auditors, needed)
 		}
 	}
-}
-
-// See journal/limits/backdated-records.md.
-//
-// Known issue (harm): On a roster of ten or more, a removed client's key and two lying auditors can backdate job records
-// for 34 epochs, and have them paid.
-func TestKnownBugARemovedKeyAndTwoLiarsCanBackdateRecords(t *testing.T) {
-	jobs := backdated(t, 2)
-	knownbug.Expect(t, jobs > 0, "%d jobs count", jobs)
 }
 
 func TestThinVerdictsNeitherAgeAJobNorLetItBarTwice(t *testing.T) {
@@ -104,12 +105,12 @@ func TestThinVerdictsNeitherAgeAJobNorLetItBarTwice(t *testing.T) {
 	}
 }
 
-func TestAHoldEndsOnceItsDroppedInputIsMissingByMoreThanFVotes(t *testing.T) {
+func TestAHoldEndsOnceItsDroppedInputIsMissingByMoreThanFVotesUnderRules6(t *testing.T) {
 	for _, how := range []struct {
 		dropped bool
 		told    int
 	}{{true, 4}, {true, 3}, {false, 7}} {
-		c := newRevisedCourt(t)
+		c := newCourtUnder(t, 6)
 		held := c.jobOn(1)
 		claim := batch.ClaimOnJob(batch.Unserved, &held)
 		c.vote(c.accuse(9, 1, claim), 2, 7, 0)
@@ -134,29 +135,4 @@ func TestAHoldEndsOnceItsDroppedInputIsMissingByMoreThanFVotes(t *testing.T) {
 			t.Errorf("%+v: the verdict has %+v, and %d holds", how, pay, len(c.state.Holds))
 		}
 	}
-}
-
-// See journal/limits/backdated-records.md.
-//
-// Known issue (harm): A job record that is still uncounted when its client is removed is never paid, if one of its three auditors
-// stays off for 34 epochs on a roster of seven to nine, or two do on any other.
-// To avoid it: Remove a client only once a verdict has counted its last job.
-func TestKnownBugALateRecordOfARemovedClientIsLostWithOneOfSevenAuditors(t *testing.T) {
-	paid := func(carriers int) uint32 {
-		c := newCourtOf(t, 7)
-		c.Genesis.Charter.Params.Rules = mesh.DefaultParams().Rules
-		c.settle()
-		rec, next := c.record(1, "a"), *c.Genesis.Charter
-		next.Archive[0]++
-		c.settleWith(func(in *Input) { in.NextCharter = &next })
-		c.Genesis.Charter = &next
-		for carrier := range carriers {
-			c.carryJobs(carrier, rec)
-		}
-		return c.settle().Providers[1].Jobs
-	}
-	if paid(job.Witnesses) != 1 {
-		t.Fatal("the record is not paid with all its auditors")
-	}
-	knownbug.Expect(t, paid(job.Witnesses-1) == 0, "the record is not paid, though two of its three auditors carry it")
 }

@@ -76,8 +76,8 @@ func (p Paid) last() mesh.Epoch {
 	return p[len(p)-1].epoch
 }
 
-// owes reports whether a job is unpaid, by lists that go back to its due epoch.
-func (p Paid) owes(id mesh.Hash, due mesh.Epoch) bool {
+// Owes reports whether a job is unpaid, by lists that go back to its due epoch.
+func (p Paid) Owes(id mesh.Hash, due mesh.Epoch) bool {
 	return len(p) > 0 && p[0].epoch <= due && !p.Has(id)
 }
 

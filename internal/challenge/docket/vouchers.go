@@ -33,7 +33,7 @@ type Vouchers struct {
 type carried struct {
 	clients []lookup
 	jobs    []paidJob
-	former  []paidJob // of clients that have been removed, and not among jobs
+	former  []paidJob // that need other Carriers, and are not among jobs
 	forged  bool
 	// What the batch's late records come to, if it has any, depends on the verdict of this epoch, and on the rules.
 	late  bool
@@ -70,7 +70,7 @@ type Counting struct {
 
 // Check returns the records in b that count in its epoch: those that a client
 // countersigned, and that are due then or that the last verdict shows to be owed. It reports false if any such is forged.
-// A former client's needs other Carriers too.
+// Under rules 6 a former client's needs other Carriers too.
 func (v *Vouchers) Check(meshID mesh.Hash, by Counting, b *batch.Batch) (records []*job.Record, ok bool) {
 	records, found := v.check(meshID, by, b)
 	return records, !found.forged
@@ -97,6 +97,7 @@ func (v *Vouchers) gather(meshID mesh.Hash, by Counting, b *batch.Batch) (record
 	all := b.Jobs.Records()
 	found = &carried{jobs: make([]paidJob, 0, len(all)), asOf: by.Paid.last(), rules: by.Charter.Params.Rules}
 	records, unchecked = make([]*job.Record, 0, len(all)), make([]keys.Check, 0, len(all))
+	former, needsCarriers := by.Former.In(b.Epoch, by.Charter), !by.Charter.Rules().EndsFormerClients
 	for i := range all {
 		rec := &all[i]
 		late := rec.Due < b.Epoch
@@ -104,16 +105,16 @@ func (v *Vouchers) gather(meshID mesh.Hash, by Counting, b *batch.Batch) (record
 			continue
 		}
 		id := rec.ID()
-		if late && !by.Paid.owes(id, rec.Due) {
+		if late && !by.Paid.Owes(id, rec.Due) {
 			continue
 		}
 		l := lookUp(by.Clients, rec.Client)
 		if !slices.Contains(found.clients, l) {
 			found.clients = append(found.clients, l)
 		}
-		if claim, known := rec.ClientClaim(meshID, by.Former.ClientsFor(rec, by.Clients)); known {
+		if claim, known := rec.ClientClaim(meshID, former.ClientsFor(rec, by.Clients)); known {
 			list := &found.jobs
-			if !l.known {
+			if !l.known && needsCarriers {
 				list = &found.former
 			}
 			records, *list = append(records, rec), append(*list, paidJob{id, rec.Provider, int32(i), rec.Epoch})

@@ -244,7 +244,7 @@ func (m *Machine) review(e *entry) {
 // vote casts the votes that what is known of a job allows.
 func (m *Machine) vote(e *entry) {
 	for _, c := range e.claims {
-		if vote, known := e.voteOn(c.Kind); known && !c.voted {
+		if vote, known := m.voteOn(e, c.Kind); known && !c.voted {
 			c.voted = true
 			c.Vote(vote)
 		}
@@ -273,17 +273,15 @@ func (e *entry) conclusion() finding {
 	return e.finding
 }
 
-// confirmGone confirms that a held input is unserved, and says that it is gone. A confirmation has one further bit, which for a copy means silence.
-const confirmGone = agenda.Silent
-
-func (e *entry) voteOn(kind batch.ClaimKind) (vote agenda.Vote, known bool) {
+func (m *Machine) voteOn(e *entry, kind batch.ClaimKind) (vote agenda.Vote, known bool) {
 	if e.state == judged {
 		return votes[e.conclusion()][kind], true
 	}
-	if kind == batch.Unserved && e.input.gone {
-		return confirmGone, true
+	gone := e.input.gone != 0
+	if kind == batch.Unserved && gone && !m.slot.Charter.Rules().ListsMissingParts {
+		return agenda.Silent, true // Rules 6 read that bit of a confirmation as "the input is gone".
 	}
-	return agenda.Confirm, kind == batch.Unserved && e.input.unserved
+	return agenda.Confirm, kind == batch.Unserved && (gone || e.input.unserved)
 }
 
 // judge ends the work on a job.

@@ -244,14 +244,19 @@ func TestAHeldJobThatNobodyCanRunIsFreed(t *testing.T) {
 	for name, c := range map[string]struct {
 		err                   error
 		cutOff, freed, served bool
+		rules6                bool
 	}{
-		"no module":                 {err: ErrNoModule, served: true, freed: true},
-		"no module and no input":    {err: ErrNoModule},
-		"no module while it is cut": {err: ErrNoModule, served: true, cutOff: true},
+		"no module":                 {err: ErrNoModule, served: true},
+		"no module under rules 6":   {err: ErrNoModule, served: true, freed: true, rules6: true},
+		"no module and no input":    {err: ErrNoModule, rules6: true},
+		"no module while it is cut": {err: ErrNoModule, served: true, cutOff: true, rules6: true},
 		"no signature":              {err: ErrUnsigned, freed: true},
 		"no input":                  {err: ErrRefused},
 	} {
 		l := newLone()
+		if c.rules6 {
+			l.slot.Charter.Params.Rules = 6
+		}
 		l.cutOff, l.slot.Holds = c.cutOff, []docket.Hold{docket.NewHold(*numbered(1), 1)}
 		l.BeginSlot(l.slot)
 		for now := time.Unix(0, 0); now.Before(time.Unix(3600, 0)); now = now.Add(10 * time.Second) {

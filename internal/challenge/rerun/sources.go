@@ -56,7 +56,8 @@ type progress struct {
 	fetcher   bool          // this auditor has asked the holders for all of it
 	probed    bool
 	unserved  bool
-	gone      bool             // as the last fetch from the holders found
+	gone      batch.JobPart    // as the last fetch from the holders found, or 0
+	listedIn  mesh.Epoch       // the last epoch in which a batch said so
 	givers    []mesh.AuditorID // of the last fetch
 
 	restTurns int       // bounds the next rest
@@ -356,7 +357,7 @@ func (m *Machine) finishFetch(t *Task, o Outcome) {
 		m.rest(e, o.Starved && errors.Is(o.Err, ErrIncomplete))
 	}
 	if e.held != 0 && t.Fetch.Holders && m.slot.Charter.Rules().HearsMissingInputs {
-		m.noteGone(e, o.Gone)
+		m.noteGone(e, o)
 	}
 	if !t.awaited || !m.host.Reaching() || errors.Is(o.Err, ErrOwnTrouble) {
 		in.lastRound = time.Time{}
@@ -413,16 +414,4 @@ func (m *Machine) noteUnserved(t *Task, refused bool) {
 	if e.tries++; !refused || e.tries >= maxTries {
 		m.endSample(e)
 	}
-}
-
-// noteGone takes whether a held input is gone for good. If so, the auditor claims it unserved once
-// more, unless another has since the latest verdict. The votes on that claim end the hold.
-func (m *Machine) noteGone(e *entry, gone bool) {
-	if e.input.gone = gone; !gone {
-		return
-	}
-	if !slices.ContainsFunc(e.claims, func(c *Claim) bool { return c.Kind == batch.Unserved && c.Origin.Epoch > m.slot.Final }) {
-		m.host.Accuse(batch.Unserved, &e.record)
-	}
-	m.vote(e)
 }

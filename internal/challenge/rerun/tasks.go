@@ -54,7 +54,7 @@ type Fetch struct {
 	Holders bool             // are asked too
 	// Probe ends the fetch at its first bytes. That shows whether the holders refuse, at little cost to them.
 	Probe bool
-	// Held has the input fetched even if the job's module is not to be had.
+	// Held has the input fetched even if the job's module is not to be had, under rules in which providers serve no modules.
 	Held bool
 	// Turn is the longest that it may take.
 	Turn time.Duration
@@ -69,6 +69,8 @@ type Outcome struct {
 	Starved bool
 	// Gone says that the job's provider refused the input as missing or damaged. The host clears it while the archive lists any holder.
 	Gone bool
+	// ModuleGone says that no auditor served the job's module, and that its provider has signed that it lacks it.
+	ModuleGone bool
 }
 
 // Next returns a task to begin now, or nil. Give each one's outcome to Finish.
@@ -178,6 +180,8 @@ func (m *Machine) finishRun(t *Task, o Outcome) {
 		m.noteEndless(e, endless)
 	case errors.Is(o.Err, ErrEndless):
 		m.noteEndless(e, excused)
+	case errors.Is(o.Err, ErrNoModule) && m.slot.Charter.Rules().ProvidersServeModules: // The next fetch asks the provider for it.
+		e.state, e.next = lacking, m.now.Add(m.pause())
 	case errors.Is(o.Err, ErrNoModule) && e.held != 0 && m.host.Reaching():
 		m.noteEndless(e, excused) // The provider has served the input. The module was for the client and the auditors to keep.
 	default:

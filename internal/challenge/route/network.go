@@ -21,6 +21,8 @@ type Network struct {
 	Fetch fetch.Config
 	// Module returns the module with the given hash, of at most limit bytes, from anywhere: it is checked.
 	Module func(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte, error)
+	// KeepModule takes a module that came from a job's provider, so that Module finds it.
+	KeepModule func(hash mesh.Hash, module []byte)
 	// Inputs keeps the inputs of jobs, and Auditors reads those that other auditors keep.
 	Inputs   *cache.Cache
 	Auditors *fetch.Fetcher

@@ -24,11 +24,17 @@ import (
 
 // FetchInput adds to a job's input on disk. It suits audit.Config.FetchInput.
 //
-// It gets the job's module first, so that a job which could not be run anyway holds no pay.
-// One that is held already stays so until its input has come.
+// It gets the job's module first. Under rules in which providers serve no modules, a job that could not be
+// run anyway holds no pay, and one that is held already stays so until its input has come.
 func (n *Network) FetchInput(ctx context.Context, view audit.View, rec *job.Record, order *rerun.Fetch) rerun.Outcome {
 	params := view.Charter.Params
-	if _, err := n.module(ctx, params, rec); err != nil && (!order.Held || !errors.Is(err, rerun.ErrNoModule)) {
+	_, err := n.module(ctx, params, rec)
+	switch lacking := errors.Is(err, rerun.ErrNoModule); {
+	case lacking && view.Charter.Rules().ProvidersServeModules:
+		if out := n.fetchModule(ctx, view, rec, order); out.Err != nil {
+			return out
+		}
+	case err != nil && (!lacking || !order.Held):
 		return rerun.Outcome{Err: err}
 	}
 	return fetchInput(ctx, n.Inputs, n.Auditors, n.Fetcher(params.AnswerTime()), view, rec, order)

@@ -33,7 +33,7 @@ const (
 
 // protocol is the version of orders and reports. A child is started from the program's file, which
 // may by then be of another release. Raise it whenever the meaning of a message changes.
-const protocol = 1
+const protocol = 2
 
 // An order starts a job. Only a process's first order has the module.
 type order struct {

@@ -1,6 +1,6 @@
 // Package sandbox runs jobs, so that every machine gets the same result and no
 // job can harm the machine. A module sees its arguments, its input and
-// standard output: no other file, and no network, real clock or randomness.
+// standard output: no other file, and no network, real clock or true randomness.
 package sandbox
 
 import (

@@ -110,6 +110,7 @@ func TestEndsThatDependOnTheMachineAreNotResults(t *testing.T) {
 func TestAJobSeesNothingOfItsHost(t *testing.T) {
 	module := jobtest.Build(t, "./testdata/gojob")
 	j := jobOf(patient(), module, 10, "-x")
+	j.Tagged = false // so its random bytes are zeros
 	first, err := shared.Run(t.Context(), patient(), j, module, strings.NewReader("0123456789"))
 	if want := "[job -x] [] 4 6 true 1970-01-01T01 AAAA\n7ff8000000000000\ncpu clock 28, sleep until 58, poll output 58, years moved 292\n"; err != nil || !strings.HasPrefix(string(first.Output), want) {
 		t.Fatalf("got %q, %v", first.Output, err)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"math/rand/v2"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/experimental/sysfs"
@@ -45,7 +46,7 @@ func (w *world) config(j job.Job) wazero.ModuleConfig {
 	config := wazero.NewModuleConfig().WithName("").WithStartFunctions().
 		WithArgs(append([]string{"job"}, j.Args...)...).
 		WithStdin(w).WithStdout(w).WithStderr(&w.stderr).
-		WithRandSource(zeros{}).
+		WithRandSource(randomBytes(j)).
 		WithNanotime(w.now, tick).
 		WithWalltime(func() (int64, int32) { t := w.now(); return t / 1e9, int32(t % 1e9) }, tick).
 		WithNanosleep(func(ns int64) { w.clock += ns })
@@ -103,6 +104,14 @@ func (e *stderrEnds) Write(p []byte) (int, error) {
 	}
 	*e = all
 	return len(p), nil
+}
+
+// randomBytes returns the source of a job's random bytes. A job of the first format has only zeros, and must re-run as it ran.
+func randomBytes(j job.Job) io.Reader {
+	if !j.Tagged {
+		return zeros{}
+	}
+	return rand.NewChaCha8(j.Seed())
 }
 
 type zeros struct{}

@@ -200,6 +200,7 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	defer server.Close()
 	if f.verdicts != nil {
 		go server.OwnUp(ctx, f.verdicts, f.verdicts.client.Genesis().Schedule, log)
+		go f.repeatRecords(ctx, server)
 		stop, err := f.startCare(cmd, server)
 		if err != nil {
 			return err

@@ -12,18 +12,19 @@ import (
 // Answer is what a verified proof shows. A field that the question asks for
 // and that is nil or empty is proved absent.
 type Answer struct {
-	Question  Question              `json:"question"`
-	Provider  *verdict.ProviderRow  `json:"provider,omitempty"`
-	Auditor   *verdict.AuditorRow   `json:"auditor,omitempty"`
-	Item      *ItemVerdict          `json:"item,omitempty"`
-	WrongJobs []verdict.WrongJobRow `json:"wrong_jobs,omitempty"`
-	Totals    *verdict.Totals       `json:"totals,omitempty"`
-	Coverage  *verdict.Coverage     `json:"coverage,omitempty"`
-	Account   *verdict.Account      `json:"account,omitempty"`
-	Postponed verdict.Postponed     `json:"-"` // comes with an account
-	Nearest   mesh.ItemID           `json:"-"` // comes with an item, listed or not: see catalog.NearestItem
-	Report    *Report               `json:"report,omitempty"`
-	Record    RecordValue           `json:"record,omitempty"`
+	Question    Question              `json:"question"`
+	Provider    *verdict.ProviderRow  `json:"provider,omitempty"`
+	Auditor     *verdict.AuditorRow   `json:"auditor,omitempty"`
+	Item        *ItemVerdict          `json:"item,omitempty"`
+	WrongJobs   []verdict.WrongJobRow `json:"wrong_jobs,omitempty"`
+	CountedJobs []uint64              `json:"counted_jobs,omitempty"` // the first eight bytes of each ID, rising
+	Totals      *verdict.Totals       `json:"totals,omitempty"`
+	Coverage    *verdict.Coverage     `json:"coverage,omitempty"`
+	Account     *verdict.Account      `json:"account,omitempty"`
+	Postponed   verdict.Postponed     `json:"-"` // comes with an account
+	Nearest     mesh.ItemID           `json:"-"` // comes with an item, listed or not: see catalog.NearestItem
+	Report      *Report               `json:"report,omitempty"`
+	Record      RecordValue           `json:"record,omitempty"`
 	// RecordProof comes with a record, present or not: see catalog.RecordProofs.
 	RecordProof []byte `json:"-"`
 }
@@ -34,7 +35,7 @@ func (a *Answer) Absent() bool {
 		return a.Provider == nil || a.Report == nil
 	}
 	return a.Provider == nil && a.Auditor == nil && a.Item == nil && a.Totals == nil &&
-		a.Coverage == nil && a.Account == nil && a.Report == nil && len(a.WrongJobs) == 0 && a.Record == nil
+		a.Coverage == nil && a.Account == nil && a.Report == nil && len(a.WrongJobs) == 0 && len(a.CountedJobs) == 0 && a.Record == nil
 }
 
 // RecordValue is the value of a typed record.

@@ -63,6 +63,8 @@ func (f Files) gather(q Question) (queries []verdict.Query, attached []byte, err
 		attached, err = f.record(q.Record)
 	case WrongJobs:
 		queries = append(queries, wrongJobsOf(q.Provider))
+	case CountedJobs:
+		queries = append(queries, verdict.CountedJobsQuery(q.Provider))
 	case Totals:
 		queries = append(queries, verdict.TotalsQuery())
 	case Coverage:

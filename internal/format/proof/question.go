@@ -18,17 +18,18 @@ type Kind string
 
 // The kinds of question.
 const (
-	Provider    Kind = "provider"    // the row of Provider
-	Name        Kind = "name"        // the row of the provider called Name
-	Auditor     Kind = "auditor"     // the row of Auditor
-	Item        Kind = "item"        // Item's size, holders and their verdicts
-	WrongJobs   Kind = "wrong-jobs"  // Provider's results that are confirmed wrong
-	Totals      Kind = "totals"      // the sums over all providers
-	Coverage    Kind = "coverage"    // how much of the plan the verdict rests on
-	Account     Kind = "account"     // Provider's held share and number of copies
-	Observation Kind = "observation" // what Auditor saw of Provider in Slot
-	Run         Kind = "run"         // what Auditor reported at position Run in Slot
-	Record      Kind = "record"      // the value of the catalog's typed Record
+	Provider    Kind = "provider"     // the row of Provider
+	Name        Kind = "name"         // the row of the provider called Name
+	Auditor     Kind = "auditor"      // the row of Auditor
+	Item        Kind = "item"         // Item's size, holders and their verdicts
+	WrongJobs   Kind = "wrong-jobs"   // Provider's results that are confirmed wrong
+	CountedJobs Kind = "counted-jobs" // Provider's jobs that this verdict counts
+	Totals      Kind = "totals"       // the sums over all providers
+	Coverage    Kind = "coverage"     // how much of the plan the verdict rests on
+	Account     Kind = "account"      // Provider's held share and number of copies
+	Observation Kind = "observation"  // what Auditor saw of Provider in Slot
+	Run         Kind = "run"          // what Auditor reported at position Run in Slot
+	Record      Kind = "record"       // the value of the catalog's typed Record
 )
 
 // Question asks about one entry of a verdict. Kind says which fields matter.
@@ -47,7 +48,7 @@ type Question struct {
 func (q Question) String() string {
 	var value string
 	switch q.Kind {
-	case Provider, WrongJobs, Account:
+	case Provider, WrongJobs, CountedJobs, Account:
 		value = fmt.Sprint(q.Provider)
 	case Name:
 		value = url.QueryEscape(q.Name)
@@ -69,7 +70,7 @@ func (q Question) String() string {
 func ParseQuestion(text string) (q Question, err error) {
 	kind, value, _ := strings.Cut(text, "=")
 	switch q.Kind = Kind(kind); q.Kind {
-	case Provider, WrongJobs, Account:
+	case Provider, WrongJobs, CountedJobs, Account:
 		q.Provider, err = parseNumber[mesh.ProviderID](value)
 	case Name:
 		if q.Name, err = url.QueryUnescape(value); err == nil {
@@ -90,7 +91,7 @@ func ParseQuestion(text string) (q Question, err error) {
 	case Run:
 		q.Auditor, q.Slot, q.Run, err = parsePosition[uint32](value)
 	default:
-		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, totals, coverage, account, observation, run and record", kind)
+		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, counted-jobs, totals, coverage, account, observation, run and record", kind)
 	}
 	if err != nil {
 		return Question{}, fmt.Errorf("bad question: %w", err)

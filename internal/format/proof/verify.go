@@ -49,6 +49,8 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 		a.RecordProof = attached
 	case WrongJobs:
 		a.WrongJobs, err = findWrongJobs(table, q.Provider)
+	case CountedJobs:
+		a.CountedJobs, err = verdict.FindCountedJobs(table, q.Provider)
 	case Totals:
 		a.Totals, err = verdict.FindTotals(table)
 	case Coverage:

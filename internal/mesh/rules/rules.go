@@ -82,6 +82,16 @@ type Jobs struct {
 	JudgesEndlessJobs bool
 	// TakesBackJobPay stops the jobs of a provider that withholds an input, and deducts the latest job pay of a cheat.
 	TakesBackJobPay bool
+	// EndsFormerClients counts a removed client's records for two more epochs, by any one auditor's batch, and none after.
+	EndsFormerClients bool
+	// ListsCountedJobs means that a verdict lists each provider's counted jobs, and that providers repeat the records that it lacks.
+	ListsCountedJobs bool
+	// ProvidersServeModules treats a module that neither the auditors nor the job's provider serve as a withheld input.
+	ProvidersServeModules bool
+	// ListsMissingParts means that batches say in a field of their own which held inputs and modules are gone.
+	ListsMissingParts bool
+	// DrawsByCountersignature makes the draw of a held job depend on its client's signature, which no liar can foresee.
+	DrawsByCountersignature bool
 }
 
 // Pay is the differences in scores and in pay for storage.
@@ -147,6 +157,11 @@ var table = build(
 		// Copies:
 
 		// Jobs:
+		r.EndsFormerClients = true
+		r.ListsCountedJobs = true
+		r.ProvidersServeModules = true
+		r.ListsMissingParts = true
+		r.DrawsByCountersignature = true
 
 		// Pay:
 	},

@@ -43,6 +43,9 @@ func stages(r rules.Row) []func(*scoring) error {
 		(*scoring).fillRows,
 		(*scoring).grade,
 	}
+	if r.ListsCountedJobs {
+		list = append(list, (*scoring).listCountedJobs)
+	}
 	if r.TakesBackJobPay {
 		list = append(list, (*scoring).takeBackJobPay)
 	}

@@ -60,7 +60,7 @@ func (d *decider) decideClaims() error {
 func (d *decider) decideJobs() error {
 	d.next.WrongJobs = firstOfEach(d.next.WrongJobs)
 	d.drawHolds()
-	if err := d.settleHolds(d.missingInputs(d.evidence.Ballots)); err != nil {
+	if err := d.settleHolds(d.missingParts()); err != nil {
 		return err
 	}
 	d.listUndrawn(d.evidence)

@@ -61,32 +61,9 @@ func (d *decider) heldInputs() (holders map[mesh.ItemID]int, err error) {
 	return holders, err
 }
 
-type heldInput struct {
-	provider mesh.ProviderID
-	item     mesh.ItemID
-}
-
-// missingInputs returns the held inputs that their providers have refused to more than f auditors as missing or damaged.
-// No copy of a dropped item can be marked lost. So auditors claim the job unserved once more, and
-// mark their confirmations with the bit that otherwise means silence.
-func (d *decider) missingInputs(ballots []*docket.Ballot) map[heldInput]bool {
-	if !d.Charter.Rules().HearsMissingInputs || len(d.Prev.Holds) == 0 {
-		return nil
-	}
-	missing := map[heldInput]bool{}
-	for _, b := range ballots {
-		for i := range docket.Members(b.Open) {
-			if c := &b.Claims[i]; c.Kind == batch.Unserved && b.Silent[i] > max(d.Charter.Roster.Faulty(), b.Refuters[i]) && d.Prev.Holding(c.Job) {
-				missing[heldInput{c.Provider, c.Job.Input}] = true
-			}
-		}
-	}
-	return missing
-}
-
 // settleHolds ends the holds for which no re-run is needed or possible. Time alone ends none,
 // since an honest provider on a slow line and a cheat that stalls look alike for any length of it.
-func (d *decider) settleHolds(missing map[heldInput]bool) error {
+func (d *decider) settleHolds(missing map[heldPart]bool) error {
 	holders, err := d.heldInputs()
 	if err != nil {
 		return err
@@ -104,7 +81,8 @@ func (d *decider) settleHolds(missing map[heldInput]bool) error {
 			// The input was for others to serve, and they need not keep it. A drop excuses no
 			// holder: a cheat could destroy the only copy, and wait for the archive to give it up.
 			return true
-		case d.next.Barred(p, d.Plan.Epoch), h.Owed && copies == 0 && (d.cannotServe(&h.Record) || missing[heldInput{p, h.Record.Input}]):
+		case d.next.Barred(p, d.Plan.Epoch), missing[partOf(&h.Record, batch.JobModule)],
+			h.Owed && copies == 0 && (d.cannotServe(&h.Record) || missing[partOf(&h.Record, batch.JobInput)]):
 			d.forfeit(p)
 			return true
 		}

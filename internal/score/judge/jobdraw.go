@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -54,6 +55,26 @@ func DrawJobs(seeds []challenge.Seed, p mesh.ProviderID, earlier uint32, added [
 	return drawn
 }
 
+// DrawByCountersignature is DrawJobs where a job's lot depends on its client's signature too. Liars know their own seeds
+// beforehand, but nobody can know that signature before the provider has signed its result.
+//
+// Each seed hits each job on its own, with a chance of one in all the jobs that wait. So the lots of
+// earlier results say nothing of the next one's. If none is hit, and most of those jobs are new, one is drawn all the same.
+func DrawByCountersignature(seeds []challenge.Seed, earlier uint32, added []job.Record) (drawn []int) {
+	lots, waiting := make([]mesh.Hash, len(added)), uint64(earlier)+uint64(len(added))
+	for i := range added {
+		id := added[i].ID()
+		lots[i] = mesh.Sum("job lot", id[:], added[i].ClientSignature[:])
+		if slices.ContainsFunc(seeds, func(seed challenge.Seed) bool { return scaled(mesh.Sum("job hit", seed[:], lots[i][:]), waiting) == 0 }) {
+			drawn = append(drawn, i)
+		}
+	}
+	if len(drawn) == 0 && len(seeds) > 0 && len(added) > int(earlier) {
+		return []int{lowestHash(seeds[0], lots)}
+	}
+	return drawn
+}
+
 // lowestHash picks one of the IDs. Their order has no say, since a liar could change it.
 func lowestHash(random mesh.Hash, ids []mesh.Hash) (at int) {
 	var lowest mesh.Hash
@@ -65,7 +86,7 @@ func lowestHash(random mesh.Hash, ids []mesh.Hash) (at int) {
 	return at
 }
 
-// drawHolds holds the jobs that DrawJobs picks among those that the last verdict counted. Liars can
+// drawHolds holds the jobs that are drawn among those that the last verdict counted. Liars can
 // choose which jobs are claimed, so holds on claimed jobs alone could all be on a cheat's right results.
 //
 // The records are an epoch older than the seeds. Otherwise a liar that signs last
@@ -76,15 +97,23 @@ func (d *decider) drawHolds() {
 	}
 	seeds := DrawingSeeds(lastSeeds(d.Batches, d.Charter.Roster.Faulty()), len(d.Charter.Roster))
 	for p, records := range d.Prev.Undrawn {
-		ids := make([]mesh.Hash, len(records))
-		for i := range records {
-			ids[i] = records[i].ID()
-		}
-		earlier := d.Prev.HeldJobs[p] - uint32(len(records))
-		for _, at := range DrawJobs(seeds, p, earlier, ids) {
+		for _, at := range d.draw(seeds, p, records) {
 			d.addHold(&records[at])
 		}
 	}
+}
+
+// draw returns the positions of those to hold among one provider's new records.
+func (d *decider) draw(seeds []challenge.Seed, p mesh.ProviderID, records []job.Record) []int {
+	earlier := d.Prev.HeldJobs[p] - uint32(len(records))
+	if d.Charter.Rules().DrawsByCountersignature {
+		return DrawByCountersignature(seeds, earlier, records)
+	}
+	ids := make([]mesh.Hash, len(records))
+	for i := range records {
+		ids[i] = records[i].ID()
+	}
+	return DrawJobs(seeds, p, earlier, ids)
 }
 
 // listUndrawn lists this epoch's records whose pay is held, for the next verdict's draw.

@@ -10,4 +10,6 @@ That entry wrongly said that nothing is lost with at most `f` faults, and the ma
 
 **Not fixed.** Asking for two would let two liars of seven backdate records, and rules 6 are frozen. No fix was tried. The manual now states the loss, and how to avoid it.
 
-**Test.** `TestKnownBugALateRecordOfARemovedClientIsLostWithOneOfSevenAuditors`.
+[Rules 7](../../decisions/providers-repeat-records.md#removed-clients) ask for one auditor, for two epochs.
+
+**Test.** `TestOneAuditorIsEnoughForARemovedClientsRecordForTwoVerdicts`.

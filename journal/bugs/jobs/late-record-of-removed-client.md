@@ -13,4 +13,4 @@ So that a first carrier that forks costs nothing, backups no longer rely on it o
 
 **Cost.** A leaving client's last records are carried three times. [Two cases are left](../../limits/backdated-records.md).
 
-**Tests.** `TestALateRecordCountsIfItWasDueBeforeItsClientWasRemoved`, `TestARemovedKeyAndOneLiarGetNothingPaid`, `TestABackupReliesOnNobodyOnceItsClientIsLeaving`.
+**Tests.** `TestALateRecordCountsIfItWasDueBeforeItsClientWasRemoved`, `TestARemovedKeyAndOneLiarGetNothingPaidUnderRules6`, `TestABackupReliesOnNobodyOnceItsClientIsLeaving`.

@@ -1,6 +1,6 @@
 # Liars can foretell the draw of held jobs
 
-**Found by** a review of the documented limits, by a model. **Still open:** the attempt below failed.
+**Found by** a review of the documented limits, by a model. **Fixed in rules 7,** by [the client's countersignature](../../decisions/providers-repeat-records.md#the-draw-of-held-jobs). The attempt below failed.
 
 **Cause.** Each draw uses one auditor's seed, which that auditor knows beforehand. With a third lying, both draws are theirs in about one verdict of nine.
 
@@ -17,4 +17,4 @@ With two draws, cheating stops losing money in every verdict. Three are more tha
 
 A threshold signature as a beacon would end it. That needs a joint key generation at each change of the roster, and a new batch format, which released clients refuse.
 
-**Test.** `TestKnownBugLiarsCanTellACheatWhichHeldJobsWillBeDrawn`.
+**Test.** `TestLiarsCannotTellACheatWhichHeldJobsWillBeDrawn`.

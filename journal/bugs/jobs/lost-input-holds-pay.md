@@ -17,4 +17,4 @@ The votes set the bit that means silence for a copy, so no format changed. Silen
 
 **Cost.** A provider that deletes a dropped input can no longer save its held pay by putting the file back later.
 
-**Tests.** `TestAHoldEndsOnceItsInputIsLostAndDroppedAndLaterJobsArePaid`, `TestAHoldEndsOnceItsDroppedInputIsMissingByMoreThanFVotes` and `TestAnInputIsGoneOnlyIfItsJobsProviderSaysSo`.
+**Tests.** `TestAHoldEndsOnceItsInputIsLostAndDroppedAndLaterJobsArePaid`, `TestAHoldEndsOnceItsDroppedInputIsMissingByMoreThanFVotesUnderRules6` and `TestAnInputIsGoneOnlyIfItsJobsProviderSaysSo`.

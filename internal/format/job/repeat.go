@@ -1,0 +1,27 @@
+package job
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+const (
+	// RecordPath, under a provider's address, takes a POST of the countersigned record of a job that ran there.
+	RecordPath = "/v1/job-records"
+	// RepeatPath, under an auditor's address, takes a POST of a record that is overdue. The query names the epoch that is to count it.
+	RepeatPath = "/v1/jobs/repeat"
+)
+
+// RepeatSeats returns the seats of the auditors that take an overdue record in an epoch. Its provider cannot
+// choose them, so it cannot fill one auditor's batches. They change with the epoch, so liars cannot keep it out for long.
+func RepeatSeats(id mesh.Hash, epoch mesh.Epoch, auditors int) (seats []int) {
+	for try := uint64(0); len(seats) < min(Witnesses, auditors); try++ {
+		sum := mesh.Sum("job repeat", id[:], binary.BigEndian.AppendUint64(nil, uint64(epoch)), binary.BigEndian.AppendUint64(nil, try))
+		if seat := int(binary.BigEndian.Uint64(sum[:]) % uint64(auditors)); !slices.Contains(seats, seat) {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
+}
