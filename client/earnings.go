@@ -13,6 +13,12 @@ import (
 // Earnings is one provider's part in the reward of a range of epochs. Each epoch has Whole.
 type Earnings = reward.Earnings
 
+// Seen says which slots of its epoch a verdict pays storage for, and how much of the reward is for the others.
+type Seen = verdict.Seen
+
+// Earned says how a provider's share in one verdict came about.
+type Earned = verdict.Earned
+
 // settlingEpochs is how many verdicts after a range are read at a time. The first usually settles all.
 const settlingEpochs = 16
 

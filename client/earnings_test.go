@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -16,8 +17,25 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
-func TestHeldEarningsGoToThePayeeThatEarnedThem(t *testing.T) {
+func TestAnUnseenEpochIsSpreadOverThePayeesOfTheSeenOnes(t *testing.T) {
 	w := newWorld(t)
+	changed := w.Version.Providers()[1]
+	changed.Payee = "another"
+	w.pass(1)
+	share := must(verdict.FindProvider(w.Last, 1)).Share
+	w.Change(t, catalog.Draft{Providers: []catalog.Provider{changed}})
+	w.Close(publishtest.Epoch{Silent: []mesh.AuditorID{2, 3}})
+	w.pass(1)
+	for _, s := range []*host{w.auditors[0], newHost(t, http.FileServer(http.Dir(w.Root)))} {
+		got := must(w.open(client.Options{OnlyServers: true}, s).Earnings(t.Context(), 1, 1, 3))
+		if want := share + share/2; got.Paid["provider-1"] != want || got.Paid["another"] != want || got.Spread != share/2*2 || got.Held != 0 {
+			t.Errorf("got %+v, want %d for each payee", got, want)
+		}
+	}
+}
+
+func TestHeldEarningsGoToThePayeeThatEarnedThem(t *testing.T) {
+	w := newWorldUnder(t, 6, time.Hour)
 	w.pass(1)
 	paid := must(verdict.FindProvider(w.Last, 1)).Share
 	w.Close(publishtest.Epoch{Silent: []mesh.AuditorID{2, 3}})

@@ -25,7 +25,7 @@ var smallCatalog uint64 = 1_000_000
 
 func (v *Verdict) questionsOn(s Subject) []Question {
 	questions := []Question{{Kind: AskProvider, Provider: s.Provider}, {Kind: AskWrongJobs, Provider: s.Provider}}
-	if v.head.HoldsJobPay() {
+	if v.head.HoldsJobPay() || v.charter.Rules().PaysForSeenSlots {
 		questions = append(questions, Question{Kind: AskAccount, Provider: s.Provider})
 	}
 	if s.Item != nil {

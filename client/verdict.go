@@ -173,7 +173,10 @@ type Table struct {
 	Findings    []Finding  `json:"findings"` // by item; any other copy passes if its provider does
 	WrongJobs   []WrongJob `json:"wrong_jobs"`
 	Unallocated uint64     `json:"unallocated"` // of Whole: the reward that nobody has earned yet
-	// Held is, by provider ID, the part of Unallocated that waits for a later verdict.
+	// Seen and Earned say how the shares came about. They are empty before rules 7.
+	Seen   *Seen                 `json:"seen,omitempty"`
+	Earned map[ProviderID]Earned `json:"earned,omitempty"`
+	// Held is, by provider ID, the part of Unallocated that waits for a later verdict. It is 0 from rules 7 on.
 	Held []uint64 `json:"held"`
 	// Passed is, by provider ID, for how many epochs it has been seen to pass. It is 0 before rules 5.
 	Passed []uint64 `json:"passed"`
@@ -214,6 +217,12 @@ func (v *Verdict) ReadTable(ctx context.Context, t *Table) error {
 		return err
 	}
 	if t.Held, err = whole.HeldShares(); err != nil {
+		return err
+	}
+	if t.Seen, err = verdict.FindSeen(whole); err != nil {
+		return err
+	}
+	if t.Earned, err = whole.Earnings(); err != nil {
 		return err
 	}
 	if t.Passed, err = whole.PassedEpochs(); err != nil {

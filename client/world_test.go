@@ -79,10 +79,14 @@ func newWorld(t *testing.T) *world { return newWorldOfAge(t, time.Hour) }
 
 // newWorldOfAge returns a world that began so long ago, by its providers' clocks.
 func newWorldOfAge(t *testing.T, age time.Duration) *world {
+	return newWorldUnder(t, mesh.DefaultParams().Rules, age)
+}
+
+func newWorldUnder(t *testing.T, rules uint64, age time.Duration) *world {
 	w := &world{t: t, data: make([]byte, 300_000), small: []byte("one two\nthree\n")}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.data)
 	founders, listed := meshtest.New(4), catalogtest.WithJobs(catalogtest.Providers(4))
-	founders.Genesis.Charter.Params.MinRuns = 8
+	founders.Genesis.Charter.Params.Rules, founders.Genesis.Charter.Params.MinRuns = rules, 8
 	founders.Genesis.Schedule.StartMillis = time.Now().Add(-age).UnixMilli()
 	for i := range 4 {
 		w.auditors, w.providers = append(w.auditors, newHost(t, silent)), append(w.providers, newHost(t, silent))

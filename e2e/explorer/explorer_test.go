@@ -57,7 +57,7 @@ func TestThePageShowsTheTruthOrRefuses(t *testing.T) {
 	vectors := serve(t, withPage(http.FileServer(http.Dir("../../testdata/vectors/site"))))
 	browse(t, "pages", append(env, "VECTORS="+vectors)...)
 	browse(t, "lies", env...)
-	env = append(env, "LAGGING="+serve(t, withPage(laggingMesh(t).Handler())), "SETTLING="+serve(t, withPage(settlingMesh(t).Handler())))
+	env = append(env, "LAGGING="+serve(t, withPage(laggingMesh(t).Handler())), "SETTLING="+serve(t, withPage(settlingMesh(t, holdingRules).Handler())))
 	browse(t, "mishaps", env...)
 }
 

@@ -103,9 +103,11 @@ func laggingMesh(t *testing.T) *publishtest.Mesh {
 
 // settlingMesh has seven epochs. Too few report in the second, so its pay is held.
 // Provider 0 is dead from the third on, and is emptied.
-func settlingMesh(t *testing.T) *publishtest.Mesh {
+func settlingMesh(t *testing.T, rules uint64) *publishtest.Mesh {
 	items := catalogtest.Items(100, 10, 3)
-	m := publishtest.New(t, catalogtest.Found(t, onSchedule(7, 7), catalogtest.Providers(10), items))
+	founders := onSchedule(7, 7)
+	founders.Genesis.Charter.Params.Rules = rules
+	m := publishtest.New(t, catalogtest.Found(t, founders, catalogtest.Providers(10), items))
 	for e := 1; e <= 7; e++ {
 		epoch := publishtest.Epoch{Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
 			if e >= 3 && target.Provider == 0 {
@@ -156,3 +158,6 @@ func fullMesh(t *testing.T) *publishtest.Mesh {
 	m.Close(publishtest.Epoch{Results: results, NoReceipts: true})
 	return m
 }
+
+// holdingRules is the last version of the rules that holds pay for storage.
+const holdingRules = 6

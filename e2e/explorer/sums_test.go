@@ -23,12 +23,12 @@ const (
 	suspended  = 4
 )
 
-// longMesh has pay that is held across the ends of periods, and then paid, refused or still held.
+// longMesh has unseen epochs at the ends of periods. Under the rules that hold pay, theirs is then paid, refused or still held.
 // At its end a provider has failed, one is suspended, a copy is lost, and one is not due yet.
 // Two items have no finished copy, and some entries are no items.
-func longMesh(t *testing.T) *publishtest.Mesh {
+func longMesh(t *testing.T, rules uint64) *publishtest.Mesh {
 	founders, items := onSchedule(4, longEpochs), catalogtest.Items(600, 12, 3)
-	founders.Genesis.Charter.Params.MinRuns = 8
+	founders.Genesis.Charter.Params.Rules, founders.Genesis.Charter.Params.MinRuns = rules, 8
 	m := publishtest.New(t, catalogtest.Found(t, founders, catalogtest.Providers(12), items))
 	for e := 1; e <= longEpochs; e++ {
 		epoch := publishtest.Epoch{Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
@@ -58,7 +58,13 @@ func longMesh(t *testing.T) *publishtest.Mesh {
 }
 
 func TestThePageAddsUpAsTheCommandsDo(t *testing.T) {
-	m := longMesh(t)
+	t.Run("held pay", func(t *testing.T) { addsUp(t, holdingRules, "is held until a later verdict settles it") })
+	t.Run("spread pay", func(t *testing.T) { addsUp(t, mesh.DefaultParams().Rules, "in the 0% of the epoch that was seen") })
+}
+
+// addsUp takes words that the page of provider 0 must have.
+func addsUp(t *testing.T, rules uint64, words string) {
+	m := longMesh(t, rules)
 	live := serve(t, withPage(m.Handler()))
 	c, err := client.New(m.Genesis, client.Options{StateDir: t.TempDir(), Servers: []string{live}, OnlyServers: true})
 	check(t, err)
@@ -85,5 +91,5 @@ func TestThePageAddsUpAsTheCommandsDo(t *testing.T) {
 		check(t, err)
 		return string(data)
 	}
-	browse(t, "sums", "LIVE="+live, "EARNED="+text(earned), "BY_GOOD="+text(census.ByGood))
+	browse(t, "sums", "LIVE="+live, "WORDS="+words, "EARNED="+text(earned), "BY_GOOD="+text(census.ByGood))
 }

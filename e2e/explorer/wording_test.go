@@ -51,7 +51,7 @@ func wipedMesh(t *testing.T) *publishtest.Mesh {
 }
 
 func TestThePageDoesNotMislead(t *testing.T) {
-	settling := settlingMesh(t)
+	settling := settlingMesh(t, mesh.DefaultParams().Rules)
 	settlingAt := serve(t, withPage(settling.Handler()))
 	c, err := client.New(settling.Genesis, client.Options{StateDir: t.TempDir(), Servers: []string{settlingAt}, OnlyServers: true})
 	check(t, err)

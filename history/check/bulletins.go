@@ -25,6 +25,19 @@ type route struct {
 	ended   time.Time
 }
 
+// suspended returns the providers that the bulletin of an answer suspends, if it printed one.
+func (a answer) suspended() (providers []int) {
+	if a.Bulletin == nil {
+		return nil
+	}
+	for _, e := range a.Bulletin.Entries {
+		if e.Reason != "answering" {
+			providers = append(providers, e.Provider)
+		}
+	}
+	return providers
+}
+
 // addRouteOf adds the route of a read or job that printed a bulletin.
 func (h *History) addRouteOf(c call) {
 	b := c.answer.Bulletin
@@ -32,11 +45,7 @@ func (h *History) addRouteOf(c call) {
 		return
 	}
 	r := &record.Route{Began: c.Began, Client: c.Client, Epoch: c.answer.Epoch, Bulletin: &format.Serial{Epoch: b.Epoch, Millis: int(b.Time.UnixMilli())}}
-	for _, e := range b.Entries {
-		if e.Reason != "answering" {
-			r.Suspended = append(r.Suspended, e.Provider)
-		}
-	}
+	r.Suspended = c.answer.suspended()
 	if c.Op == "get" && len(c.answer.Attempts) > 0 {
 		r.Holders, r.Tried = h.foundingHolders(c.Args[0], c.answer.Epoch), []int{c.answer.Attempts[0].Provider}
 	}

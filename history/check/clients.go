@@ -78,14 +78,17 @@ func (h *History) matches(c call, v *verdict) bool {
 	case "show observation":
 		return observed(a, v, v.Seat(number(0)), number(1))
 	case "get":
-		return routed(a.Attempts, h.holders(v, c.Args[0]))
+		return routed(a.Attempts, h.holders(v, c.Args[0]), a.suspended())
 	}
 	return true
 }
 
 // routed reports whether a read went only to holders, and to one that does not pass only if all that pass had failed it.
-func routed(attempts []attempt, holders []holder) bool {
-	passes := func(held holder) bool { return held.Status == "passing" || held.Status == "suspect" }
+// A holder that the read's bulletin suspends counts as one that does not pass. clientsReadBulletins checks that list.
+func routed(attempts []attempt, holders []holder, suspended []int) bool {
+	passes := func(held holder) bool {
+		return (held.Status == "passing" || held.Status == "suspect") && !slices.Contains(suspended, held.Provider.ID)
+	}
 	untried := slices.ContainsFunc(holders, func(held holder) bool {
 		return passes(held) && !slices.ContainsFunc(attempts, func(a attempt) bool { return a.Provider == held.Provider.ID && a.Error != "" })
 	})

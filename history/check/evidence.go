@@ -65,6 +65,10 @@ func (h *History) holdsNothing(v *verdict, provider int) bool {
 // payNeedsEvidence pays only a verified pass, and wants a link's worth of thorough auditors for one.
 func payNeedsEvidence(h *History, r *Result) {
 	for _, v := range h.verifying() {
+		if v.PaysForSeen() {
+			seenPayNeedsEvidence(v, r)
+			continue
+		}
 		for _, p := range v.table.Providers {
 			if read := v.inputs.Readings[p.ID]; p.Share > 0 || p.Standing == "passing" && p.Settled() {
 				r.expect(p.Settled() && read.Thorough >= v.Link(), "epoch %d pays or verifies provider %d on %d thorough reports: %+v", v.Epoch, p.ID, read.Thorough, p)
@@ -85,10 +89,14 @@ func (h *History) ranJobsBefore(v *verdict, provider int) bool {
 }
 
 // payIsHeld wants pay kept for a provider that passes unverified or is disputed,
-// if it was paid for its copies in the verdict before, and for no provider that is settled.
+// if it was paid for its copies in the verdict before, and for no provider that is settled. From rules 7 on
+// such a provider must be paid at once for what it served, and only pay for jobs may be held.
 func payIsHeld(h *History, r *Result) {
 	for _, v := range h.verifying() {
-		total := 0
+		if v.PaysForSeen() {
+			h.payIsFinal(v, r)
+		}
+		total := v.table.Seen.Unseen
 		for _, p := range v.table.Providers {
 			held := v.table.Held[p.ID]
 			was, _ := h.before(v, p.ID)
@@ -100,7 +108,7 @@ func payIsHeld(h *History, r *Result) {
 			}
 			if p.Settled() {
 				r.expect(held == 0, "epoch %d holds pay for provider %d, whose row is settled", v.Epoch, p.ID)
-			} else if was.Share > 0 && p.Runs > 0 && p.Lost == 0 && !h.releases(v, p.ID) {
+			} else if !v.PaysForSeen() && was.Share > 0 && p.Runs > 0 && p.Lost == 0 && !h.releases(v, p.ID) {
 				r.expect(held > 0, "epoch %d holds no pay for provider %d: %+v", v.Epoch, p.ID, p)
 			}
 		}
@@ -111,6 +119,7 @@ func payIsHeld(h *History, r *Result) {
 // earned adds up a provider's shares, with those that were held if its next settled row passes.
 // If it is retired or emptied before that, its last row with more than f reporters decides those up to its own.
 // Under the revised rules the others wait until auditors are known to have stopped asking it, and one retired row of mere silence is passed over.
+// From rules 7 on they wait for a settled row for as long as it is audited, retired or not.
 func earned(verdicts []*verdict, provider int) (shares int) {
 	var judged, unjudged int // what is held up to that row, and since
 	spokenFor, spared := false, false
@@ -121,7 +130,7 @@ func earned(verdicts []*verdict, provider int) (shares int) {
 		p := v.table.Providers[provider]
 		shares, unjudged = shares+p.Share, unjudged+v.table.Held[provider]
 		if pay := v.table.JobPay[provider]; pay.Share > 0 && jobPayFreed(verdicts[i+1:], provider) {
-			if p.Settled() {
+			if p.Settled() || v.PaysForSeen() {
 				shares += pay.Share
 			} else {
 				unjudged += pay.Share
@@ -130,13 +139,18 @@ func earned(verdicts []*verdict, provider int) (shares int) {
 		if p.Reporters > v.F() {
 			fails := p.Failed() || p.HarshFailures > 0 && 10*p.HarshFailures >= p.HarshChallenges
 			forIt := p.Reporters > p.Accusers && (!fails || p.Disputed || p.Accusers <= v.F())
-			if !forIt && !spared && v.Revised() && p.Standing == "retired" && p.BadData == 0 && 2*p.Silences > p.Challenges {
+			if v.PaysForSeen() {
+				forIt = p.Settled() && v.table.Bytes[provider] > 0 || !p.Settled() && (forIt || p.Share > 0)
+			} else if !forIt && !spared && v.Revised() && p.Standing == "retired" && p.BadData == 0 && 2*p.Silences > p.Challenges {
 				spokenFor, spared = false, true
 				continue
 			}
 			judged, unjudged, spokenFor = judged+unjudged, 0, forIt
 		}
 		retired := p.Standing == "retired"
+		if v.PaysForSeen() && p.Runs > 0 && (!p.Settled() || p.Reporters <= v.F()) {
+			continue
+		}
 		if leaves := retired || p.Runs == 0; leaves || p.Settled() {
 			if leaves && spokenFor || !leaves && p.Standing == "passing" {
 				shares += judged
@@ -177,8 +191,9 @@ func payIsSettled(h *History, r *Result) {
 			paid[payment.Payee], _ = strconv.ParseFloat(payment.Amount.String(), 64) // the decoder took it for a number
 		}
 		for _, p := range verdicts[len(verdicts)-1].table.Providers {
-			want := float64(earned(verdicts, p.ID)) * record.EpochBudget / wholeReward
-			r.expect(math.Abs(paid[p.Name]-want) <= 1 || !p.Settled() && p.Runs > 0, "provider %d is paid %.0f, and has earned %.0f. %s", p.ID, paid[p.Name], want, c.Error)
+			want := (float64(earned(verdicts, p.ID)) + spreadTo(verdicts, p.ID)) * record.EpochBudget / wholeReward
+			mayWait := !verdicts[0].PaysForSeen() && !p.Settled() && p.Runs > 0
+			r.expect(math.Abs(paid[p.Name]-want) <= 1 || mayWait, "provider %d is paid %.0f, and has earned %.0f. %s", p.ID, paid[p.Name], want, c.Error)
 		}
 	}
 }

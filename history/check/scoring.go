@@ -64,7 +64,8 @@ func rowsFollowInputs(h *History, r *Result) {
 			if want := h.derive(v, row); !h.excused(v, row.ID) && row.Standing != "retired" {
 				r.expect(row == want, "epoch %d has the row %+v, and its inputs give %+v", v.Epoch, row, want)
 			} else if row.Standing == "retired" && row.Share > 0 {
-				r.expect(want.Standing == "passing" && want.Settled(), "epoch %d pays the retired row %+v, and its inputs give %+v", v.Epoch, row, want)
+				r.expect(want.Standing == "passing" && want.Settled() || v.PaysForSeen() && !row.Settled() && (want.Standing == "passing" || want.Disputed || want.Reporters <= v.F()),
+					"epoch %d pays the retired row %+v, and its inputs give %+v", v.Epoch, row, want)
 			}
 		}
 	}
@@ -112,7 +113,7 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 	}
 	if !p.Unverified && v.Fifth() {
 		failsAsPlanned := read.TenPercentAsPlanned || 100*read.Ended > 45*v.N()*p.Runs || shutOut
-		p.Disputed = p.Failed() && (!failsAsPlanned || read.CountedAsPlanned <= v.F() || read.OnSmallSide)
+		p.Disputed = p.Failed() && (!failsAsPlanned || read.CountedAsPlanned <= v.F() || read.OnSmallSide || read.RestsOnCutOff && !shutOut)
 	}
 	return p
 }
@@ -128,6 +129,9 @@ func (v *verdict) lapses(was format.Provider) bool {
 func payAndWeight(h *History, r *Result) {
 	for _, v := range h.whole() {
 		for _, p := range v.table.Providers {
+			if v.PaysForSeen() && (p.Disputed || p.Standing == "retired" && p.Unverified) {
+				continue // seenPayNeedsEvidence bounds its pay.
+			}
 			if v.Sixth() && p.Standing == "retired" && p.Share > 0 {
 				r.expect(p.Runs > 0 && 10*p.HarshFailures < p.HarshChallenges, "epoch %d pays provider %d, which is retired and did not pass: %+v", v.Epoch, p.ID, p)
 			} else if p.Standing != "passing" {
@@ -177,7 +181,7 @@ func (v *verdict) startsAnew(was, p format.Provider) bool {
 	}
 	switch {
 	case p.Score == 0:
-		return p.Share == 0 && (p.Standing != "passing" || p.Unverified)
+		return (p.Share == 0 || v.PaysForSeen() && !p.Settled()) && (p.Standing != "passing" || p.Unverified)
 	case p.Settled():
 		return scoreIsRate(p, v.table.Auditors, v.F())
 	}

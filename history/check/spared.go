@@ -43,6 +43,9 @@ func deadAreNotSpared(h *History, r *Result) {
 // Whatever happened earlier, that epoch neither pays it nor holds pay for it.
 func deadAreNotPaid(h *History, r *Result) {
 	for _, v := range h.counted() {
+		if v.PaysForSeen() {
+			h.deadEarnNoStorage(v, r)
+		}
 		if !v.Sixth() || len(v.inputs.CutOff) > 0 || !h.steadyAtEnd(v) {
 			continue
 		}

@@ -5,8 +5,8 @@ import "slices"
 // followBreaks walks one auditor's slots. It is away from a break, a slot in which it left over a tenth of the runs unasked, until it
 // has had a pass in a slot that is none. It returns, by provider, in how many runs the auditor met
 // silence while away and the same or, if any of those failed again, no more than 0, the slots whose batches are breaks,
-// whether a break leaves it away at the end, and whether it asked at least half of the runs.
-func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent, late, breaks []int, stillAway, askedHalf bool) {
+// whether those are its own doing, whether a break leaves it away at the end, and whether it asked at least half of the runs.
+func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, results []Results) (silent, late, breaks []int, own, stillAway, askedHalf bool) {
 	runs := 0
 	for _, p := range table.Providers {
 		runs = max(runs, p.FirstRun+p.Runs)
@@ -44,12 +44,13 @@ func (g *Genesis) followBreaks(table *Table, away bool, batches []*Batch, result
 	}
 	// Runs that it never asked may be of providers that have lost everything.
 	never := len(slices.DeleteFunc(asked, func(was bool) bool { return was }))
-	broke := missing || len(breaks) > 0 && (10*(most-never) > runs || 2*never > runs)
+	own = len(breaks) > 0 && (10*(most-never) > runs || 2*never > runs)
+	broke := missing || own
 	if !broke && !beganAway {
 		clear(silent)
 		clear(late)
 	}
-	return silent, late, breaks, away && broke, 2*never <= runs
+	return silent, late, breaks, own, away && broke, 2*never <= runs
 }
 
 // shouldAnswer returns the providers that others reached, if a whole quorum reached one,

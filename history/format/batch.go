@@ -18,6 +18,7 @@ type Batch struct {
 	Signed
 
 	Encoded []byte // its results, without the evidence; nil in most batches of an abstract
+	Later   []byte // from rules 7 on, its later results; likewise
 	Undrawn int    // from rules 6 on, the runs that had nothing to ask for
 }
 
@@ -80,7 +81,8 @@ func (g *Genesis) openBatch(c *Charter, file []byte) (*Batch, error) {
 	switch version := file[0]; {
 	case version >= 5:
 		r.skipEvidence()
-		b.Undrawn = r.numberField(r.fields(knownInBatch), undrawnField)
+		all := r.fields(knownInBatch)
+		b.Undrawn, b.Later = r.numberField(all, undrawnField), all[2*laterField]
 	case version > 1 && c.Sixth():
 		r.skipEvidence()
 		if suspects := r.numbers(setLimit); len(suspects) > 0 {

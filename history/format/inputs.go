@@ -14,6 +14,7 @@ type Inputs struct {
 	Plans    map[int][]int
 	Readings []Reading // by provider; see Read
 	CutOff   []int     // seats; see Read
+	Seen     []int     // from rules 7 on, the slots that were seen
 	Away     []int     // IDs; see Read
 }
 

@@ -77,6 +77,9 @@ type Table struct {
 	Unavailable map[Copy]bool  // those of Lost that met only silence
 	Cheats      []int          // the provider of each wrong job
 	Held        map[int]int    // the share that waits, by provider
+	Bytes       map[int]int    // that pass or are disputed, by provider
+	Seen        Seen           // from rules 7 on
+	Earned      map[int]Earned // likewise, by provider
 	Passed      map[int]int    // the count of passed epochs, by provider
 	JobPay      map[int]JobPay // by provider
 	Postponed   map[int]int    // the due epoch that holds, by the one that the catalog lists
@@ -95,6 +98,7 @@ func OpenTable(h *Head, file []byte) (*Table, error) {
 		return nil, errors.New("the table is of another header")
 	}
 	t := &Table{Lost: map[Copy]bool{}, Unavailable: map[Copy]bool{}, LargeLosses: map[int]int{}, Held: map[int]int{}, Passed: map[int]int{}, JobPay: map[int]JobPay{}, Postponed: map[int]int{}}
+	t.Bytes, t.Earned = map[int]int{}, map[int]Earned{}
 	for i, s := range h.sections {
 		rows, err := openMap(parts[1+i], s.commitment)
 		for j := 0; err == nil && j < len(rows); j++ {
@@ -111,11 +115,11 @@ func (t *Table) add(section string, row row) error {
 	r, key := &reader{data: row.value}, &reader{data: row.key}
 	switch section {
 	case "providers":
-		p := r.provider()
+		p, bytes := r.provider()
 		if p.ID != len(t.Providers) {
 			r.refuse("provider %d is out of place", p.ID)
 		}
-		t.Providers = append(t.Providers, p)
+		t.Providers, t.Bytes[p.ID] = append(t.Providers, p), bytes
 		return r.end()
 	case "auditors":
 		r.version()
@@ -133,6 +137,11 @@ func (t *Table) add(section string, row row) error {
 	case "held":
 		r.version()
 		t.Held[key.be32()] = r.int()
+	case "seen":
+		t.Seen = r.seen()
+	case "earned":
+		r.version()
+		t.Earned[key.be32()] = Earned{r.int(), r.int(), r.int()}
 	case "passed":
 		r.version()
 		for id := key.be32(); r.left() > 0 && r.err == nil; id++ {
@@ -166,20 +175,19 @@ func (r *reader) skip(numbers int) {
 	}
 }
 
-func (r *reader) provider() (p Provider) {
+func (r *reader) provider() (p Provider, bytes int) {
 	r.version()
 	p.ID, p.Name = r.int(), r.text()
 	_, _, _ = r.text(), r.text(), r.hash()
 	flags := r.upTo(15)
 	p.RunsJobs, p.Disputed, p.Unverified, p.Standing = flags&2 != 0, flags&4 != 0, flags&8 != 0, Standings[r.upTo(5)]
 	p.FailedEpochs, p.BarredUntil, p.Score, p.Share = r.int(), r.int(), r.int(), r.int()
-	r.skip(1)
-	p.Jobs, p.Lost = r.int(), r.int()
+	bytes, p.Jobs, p.Lost = r.int(), r.int(), r.int()
 	r.skip(1)
 	p.ShutOutBy, p.Reporters, p.Accusers = r.int(), r.int(), r.int()
 	p.Challenges, p.Silences, p.BadData = r.int(), r.int(), r.int()
 	p.HarshChallenges, p.HarshFailures = r.int(), r.int()
 	r.skip(2)
 	p.FirstRun, p.Runs = r.int(), r.int()
-	return p
+	return p, bytes
 }

@@ -39,6 +39,9 @@ type Reading struct {
 	Doubters            int  // auditors that accuse it, or made fewer challenges than planned
 	SteadyAtEnd         int  // honest auditors that passed all its runs in each of the LastSlots
 	OnSmallSide         bool // from rules 6 on: a split explains its silence
+	RestsOnCutOff       bool // from rules 7 on: the planned challenges of the auditors that were not cut off do not fail it
+	Served              int  // from rules 7 on: the trimmed mean of the shares of right answers, in millionths
+	HonestInMean        int  // the honest auditors among those whose shares that takes
 	TenPercent          bool // for some choice of up to f auditors to disbelieve, the rest saw a tenth fail
 }
 
@@ -131,10 +134,12 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 	last, in.CutOff, in.Away = cmp.Or(last, new(Table)), nil, nil
 	silences, excusable, askedHalf := make([][]int, h.N()), make([][]int, h.N()), make([]bool, h.N())
 	steady, sides := make([]int, len(table.Providers)), make([]division, g.Schedule.Slots)
+	unbroken := make([]int, g.Schedule.Slots)
 	all := g.tallies(h, table, in, func(seat int, batches []*Batch, results []Results) {
 		id := h.Roster[seat].ID
-		silent, late, breaks, away, half := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
+		silent, late, breaks, own, away, half := g.followBreaks(table, slices.Contains(last.Away, id), batches, results)
 		for _, b := range batches {
+			unbroken[b.Slot] += oneIf(!own || !slices.Contains(breaks, b.Slot))
 			if side := &sides[b.Slot]; slices.Contains(breaks, b.Slot) {
 				side.apart = append(side.apart, seat)
 			} else {
@@ -182,9 +187,13 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 		}
 		r.OnSmallSide = h.Sixth() && r.BadData == 0 && !provenFailed(last, id) &&
 			slices.ContainsFunc(sides, func(s division) bool { return s.mayHide(h.Charter, tallies) })
+		r.RestsOnCutOff = h.PaysForSeen() && len(in.CutOff) > 0 && !in.failsAmong(asPlanned, table.Providers[id].Runs, h.F())
 		r.TenPercent = r.Accusers > 0 && tenPercent(tallies, h.F())
 		r.TenPercentAsPlanned = r.Ended > 0 && tenPercent(asPlanned, h.F())
 		in.Readings = append(in.Readings, r)
+	}
+	if h.PaysForSeen() {
+		in.readServed(h, table, unbroken, honest)
 	}
 }
 

@@ -32,7 +32,7 @@ func TestOnlySilenceAfterABreakCutsOff(t *testing.T) {
 		"not back":          {false, []Results{all, all, none}, false, true},
 	} {
 		batches := []*Batch{{}, {Signed: Signed{Slot: 1}}, {Signed: Signed{Slot: 2}}}
-		silent, _, _, away, _ := g.followBreaks(table, c.beganAway, batches, c.results)
+		silent, _, _, _, away, _ := g.followBreaks(table, c.beganAway, batches, c.results)
 		if cutOff := widespread(silent, []int{0, 1, 2}); cutOff != c.cutOff || away != c.away {
 			t.Errorf("%s: cut off %v, away %v", what, cutOff, away)
 		}
@@ -44,7 +44,7 @@ func TestAnAuditorThatNeverAsksMostRunsIsToldFromOneThatReturns(t *testing.T) {
 	g, table := new(Genesis), &Table{Providers: []Provider{{Runs: 5}}}
 	g.Schedule.Slots = 2
 	for want, last := range map[bool]Results{true: {silent, pass, pass, 0, 0}, false: {silent, pass, 0, 0, 0}} {
-		_, _, _, _, askedHalf := g.followBreaks(table, false, []*Batch{{Signed: Signed{Slot: 1}}}, []Results{last})
+		_, _, _, _, _, askedHalf := g.followBreaks(table, false, []*Batch{{Signed: Signed{Slot: 1}}}, []Results{last})
 		if askedHalf != want {
 			t.Errorf("with %v it asked half: %v", last, askedHalf)
 		}

@@ -16,7 +16,7 @@ func Abstracts(g *format.Genesis, head *format.Head, table, last *format.Table, 
 	g.Read(head, table, last, inputs, lying)
 	for _, b := range inputs.Batches {
 		if b.Seat%32 >= 2 {
-			b.Encoded = nil
+			b.Encoded, b.Later = nil, nil
 		}
 	}
 	if ofTable, err = pack(table); err == nil {

@@ -20,7 +20,7 @@ import (
 func TestRewardsPaysAHoldInFullOrFailsOnceVerdictsAreGone(t *testing.T) {
 	for _, gone := range []mesh.Epoch{1, 3, 4} {
 		for _, byAge := range []bool{true, false} {
-			m := publishtest.New(t, catalogtest.New(t, 7, catalogtest.Providers(3), catalogtest.Items(1, 3, 3)))
+			m := publishtest.New(t, holdingMesh(t, catalogtest.Items(1, 3, 3)))
 			thin := publishtest.Epoch{Silent: []mesh.AuditorID{4, 5, 6}}
 			for _, e := range []publishtest.Epoch{{}, thin, thin, thin, {}, {}, {}} {
 				m.Close(e)

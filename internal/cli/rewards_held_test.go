@@ -6,14 +6,23 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
+// holdingMesh has seven auditors and three providers, under the last rules that hold pay for storage.
+func holdingMesh(t *testing.T, items []catalog.Item) *catalogtest.Mesh {
+	founders := meshtest.New(7)
+	founders.Genesis.Charter.Params.Rules = 6
+	return catalogtest.Found(t, founders, catalogtest.Providers(3), items)
+}
+
 func TestRewardsTellsHeldPayFromWhatNobodyEarned(t *testing.T) {
-	m := publishtest.New(t, catalogtest.New(t, 7, catalogtest.Providers(3), catalogtest.Items(1, 3, 3)))
+	m := publishtest.New(t, holdingMesh(t, catalogtest.Items(1, 3, 3)))
 	server := httptest.NewServer(m.Handler())
 	defer server.Close()
 	m.Close(publishtest.Epoch{})

@@ -112,7 +112,7 @@ func TestAStatementProvesEveryEntry(t *testing.T) {
 	verify := func(p mesh.ProviderID, entries ...[]byte) ([]proof.Entry, error) {
 		return proof.VerifyStatement(proof.BuildStatement(entries), p, 3, m.Last.Root())
 	}
-	if got := must(verify(1, entries...)); got[0].Provider.Share == 0 || got[1].Held == 0 {
+	if got := must(verify(1, entries...)); got[0].Provider.Share == 0 || got[1].Seen.Unseen == 0 {
 		t.Fatalf("the entries are %+v", got)
 	}
 	refuses := func(what string, p mesh.ProviderID, entries ...[]byte) {

@@ -135,13 +135,15 @@ func TestAVerdictCarriesItsStateForward(t *testing.T) {
 	if bad := rows[2]; bad.FailedEpochs != 2 || bad.Share != 0 || bad.BadData != 7*43 || bad.Disputed || bad.URL != "http://provider-2.invalid" {
 		t.Errorf("the failed provider has the row %+v", bad)
 	}
-	if paid := rows[0].Share + rows[1].Share + rows[3].Share; paid != verdict.Whole*8/10 || c.last.Unallocated != verdict.Whole*2/10 {
+	passing, paid := rows[0].PassingBytes+rows[1].PassingBytes+rows[3].PassingBytes, rows[0].Share+rows[1].Share+rows[3].Share
+	theirPart := arith.MulDiv(verdict.Whole*8/10, passing, passing+c.plan(1).Holdings(2).Bytes)
+	if arith.Distance(paid, theirPart) > 3 || c.last.Unallocated != verdict.Whole-paid {
 		t.Errorf("with no jobs, %d is paid and %d unallocated", paid, c.last.Unallocated)
 	}
 	value, _ := c.last.Section(verdict.TotalsSection).Get([]byte("totals"))
 	want := verdict.Totals{
-		Copies: 40, PassingCopies: 30, PassingBytes: rows[0].PassingBytes + rows[1].PassingBytes + rows[3].PassingBytes,
-		Challenges: 7 * 43 * 31, Failures: 7 * 43, StorageShare: verdict.Whole * 8 / 10,
+		Copies: 40, PassingCopies: 30, PassingBytes: passing,
+		Challenges: 7 * 43 * 31, Failures: 7 * 43, StorageShare: paid,
 	}
 	want.Standings[verdict.Passing], want.Standings[verdict.FailedRate], want.Scores[19], want.Scores[0] = 3, 1, 3, 1
 	if got := must(verdict.DecodeTotals(value)); got != want {

@@ -2,6 +2,7 @@ package score_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -11,7 +12,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/score"
 	"github.com/auditmesh/auditmesh/internal/score/arith"
+	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
 // paidMesh is four auditors and two providers, which each hold one item of the same size.
@@ -21,10 +24,28 @@ type paidMesh struct {
 	items []catalog.Item
 }
 
-func newPaidMesh(t *testing.T) *paidMesh {
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newPaidMesh(t *testing.T) *paidMesh { return newPaidMeshUnder(t, score.NewestRules) }
+
+// holdingRules is the last version of the rules that holds pay for storage.
+const holdingRules = 6
+
+func newPaidMeshUnder(t *testing.T, rules uint64) *paidMesh {
 	founders, items := meshtest.New(4), catalogtest.Items(2, 2, 1)
+	founders.Genesis.Charter.Params.Rules = rules
 	founders.Genesis.Charter.Params.MinRuns, items[1].Size = 16, items[0].Size
 	return &paidMesh{publishtest.New(t, catalogtest.Found(t, founders, catalogtest.WithJobs(catalogtest.Providers(2)), items)), t, items}
+}
+
+// lastEpoch returns what the last verdict says about pay.
+func (m *paidMesh) lastEpoch() *reward.Epoch {
+	return must(reward.EpochOf(m.Last, m.Charter(m.Last.Terms)))
 }
 
 func (m *paidMesh) pass(epochs int) {
@@ -64,27 +85,34 @@ func (m *paidMesh) pay() (row verdict.ProviderRow, percent uint64) {
 	if row = rows[0]; row.Challenges == 0 || row.Silences+row.BadData > 0 {
 		m.t.Fatalf("the provider did not serve epoch %d: %+v", m.Last.Epoch, row)
 	}
-	return row, arith.MulDiv(row.Share+held[0], 100, rows[1].Share+held[1])
+	return row, arith.MulDiv(row.Share+held[0], 100, max(rows[1].Share+held[1], 1))
 }
 
+// Three auditors of four make a slot seen. Missing two slots leaves a pass unverified.
 func TestAProviderThatReturnsUnverifiedIsPaidInFull(t *testing.T) {
-	payOnReturn := func(silent ...mesh.AuditorID) uint64 {
-		m := newPaidMesh(t)
+	twoSlotsMissed := publishtest.Epoch{Results: func(_ mesh.AuditorID, slot mesh.Slot, runs int) []batch.Result {
+		if slot < 2 {
+			return make([]batch.Result, runs)
+		}
+		return slices.Repeat([]batch.Result{batch.Passed}, runs)
+	}}
+	for name, c := range map[string]struct {
+		rules      uint64
+		back       publishtest.Epoch
+		unverified bool
+	}{
+		"verified":                  {score.NewestRules, publishtest.Epoch{}, false},
+		"unverified":                {score.NewestRules, twoSlotsMissed, true},
+		"verified, under rules 6":   {holdingRules, publishtest.Epoch{}, false},
+		"unverified, under rules 6": {holdingRules, publishtest.Epoch{Silent: []mesh.AuditorID{2, 3}}, true},
+	} {
+		m := newPaidMeshUnder(t, c.rules)
 		m.pass(1)
 		m.off(4)
-		m.Close(publishtest.Epoch{Silent: silent})
-		row, percent := m.pay()
-		if !row.Standing.Passes() || row.Unverified != (len(silent) > 0) {
-			t.Fatalf("with %d auditors silent, the row is %+v", len(silent), row)
+		m.Close(c.back)
+		if row, percent := m.pay(); !row.Standing.Passes() || row.Unverified != c.unverified || percent < 99 {
+			t.Errorf("%s: it gets %d%% of a sound provider's pay by the row %+v", name, percent, row)
 		}
-		return percent
-	}
-	if percent := payOnReturn(); percent < 99 {
-		t.Fatalf("a verified pass pays %d%%", percent)
-	}
-	percent := payOnReturn(2, 3)
-	if percent < 99 {
-		t.Errorf("it gets %d%% of a sound provider's pay", percent)
 	}
 }
 

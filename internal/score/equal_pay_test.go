@@ -1,9 +1,9 @@
 package score_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -11,6 +11,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/score"
+	"github.com/auditmesh/auditmesh/internal/score/arith"
 	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
@@ -26,6 +28,7 @@ type career struct {
 
 type workedEpoch struct {
 	ledger reward.Ledger
+	pay    *reward.Epoch
 	row    verdict.ProviderRow
 	off    bool
 	// waits is set until a verified row or a retirement settles the epoch. An outage in that time may cost its pay.
@@ -63,6 +66,20 @@ func (c *career) admit() {
 func (c *career) work(silent ...mesh.AuditorID) {
 	c.Close(publishtest.Epoch{Silent: silent, Outcome: func(_ mesh.AuditorID, _ mesh.Slot, target batch.Target) mesh.Outcome {
 		if c.off && target.Provider == 0 {
+			return mesh.NoAnswer
+		}
+		return mesh.Pass
+	}})
+	c.enter()
+}
+
+// workAfterABreak closes an epoch in whose first two slots no auditor asks anything.
+func (c *career) workAfterABreak() {
+	c.Close(publishtest.Epoch{Outcome: func(_ mesh.AuditorID, slot mesh.Slot, target batch.Target) mesh.Outcome {
+		switch {
+		case slot < 2:
+			return mesh.NotAsked
+		case c.off && target.Provider == 0:
 			return mesh.NoAnswer
 		}
 		return mesh.Pass
@@ -113,14 +130,13 @@ func (c *career) settledIn() bool {
 
 // enter enters the last epoch in every ledger. Those refuse shares that do not sum to one whole.
 func (c *career) enter() {
-	rows, err := c.Last.ProviderRows()
-	held, heldErr := c.Last.HeldShares()
-	now := &workedEpoch{off: c.off, waits: true}
-	if err := errors.Join(err, heldErr, now.ledger.Add(c.Last.Epoch, c.Genesis.Charter, rows, held, nil, c.Last.Unallocated)); err != nil {
+	pay := c.lastEpoch()
+	rows, now := pay.Rows, &workedEpoch{off: c.off, waits: true, pay: pay}
+	if err := now.ledger.Add(pay); err != nil {
 		c.t.Fatal(err)
 	}
 	for _, e := range c.epochs {
-		e.ledger.Settle(c.Genesis.Charter, rows, nil)
+		e.ledger.Settle(pay)
 	}
 	now.row, c.epochs = rows[0], append(c.epochs, now)
 	for _, e := range c.epochs {
@@ -129,21 +145,21 @@ func (c *career) enter() {
 	}
 }
 
-func TestAProviderIsPaidLikeItsEqualsForEachEpochThatItServedAndForNoOther(t *testing.T) {
+// careers plays seeded careers under some rules. In a quarter of their epochs, trouble leaves a pass unverified.
+func careers(t *testing.T, rules uint64, trouble func(*career), check func(seed uint64, c *career)) {
 	seeds := uint64(12)
 	if testing.Short() {
 		seeds = 4
 	}
-	budget, _ := reward.ParseAmount("1000")
-	served := map[verdict.Standing]int{}
 	for seed := range seeds + seeds/3 { // The further seeds have storms.
-		c := &career{paidMesh: newPaidMesh(t), rand: rand.New(rand.NewPCG(seed, 6))}
+		c := &career{paidMesh: newPaidMeshUnder(t, rules), rand: rand.New(rand.NewPCG(seed, 6))}
 		for range 30 {
 			if seed >= seeds && c.settledIn() {
 				c.storm()
 			}
-			if c.befall(); c.rand.IntN(4) == 0 {
-				c.work(2, 3) // which leaves a pass unverified
+			c.befall()
+			if c.rand.IntN(4) == 0 {
+				trouble(c)
 			} else {
 				c.work()
 			}
@@ -153,6 +169,48 @@ func TestAProviderIsPaidLikeItsEqualsForEachEpochThatItServedAndForNoOther(t *te
 		}
 		c.off = false
 		c.work()
+		check(seed, c)
+	}
+}
+
+// No later outage puts an epoch's pay at risk, and none of it waits. A storm's late return is paid for the three of its four challenges that passed.
+func TestAProviderIsPaidLikeItsEqualsForEachEpochThatItServedAndForNoOther(t *testing.T) {
+	shown := map[string]int{}
+	trouble := func(c *career) {
+		if c.rand.IntN(2) == 0 {
+			c.work(2, 3)
+		} else {
+			c.workAfterABreak()
+		}
+	}
+	careers(t, score.NewestRules, trouble, func(seed uint64, c *career) {
+		for i, e := range c.epochs {
+			own, other := e.row.Share, e.pay.Rows[1].Share
+			want := other
+			switch {
+			case e.off || e.row.Challenges == 0:
+				want = 0
+			case e.row.Disputed:
+				want = other * 3 / 4
+			}
+			if arith.Distance(own, want) > 1 || (other == 0) != (e.pay.Seen.Count() == 0) || slices.Max(e.pay.Held) > 0 || e.ledger.Waiting() {
+				t.Errorf("seed %d: epoch %d pays %d beside %d for the row %+v", seed, i+1, own, other, e.row)
+			}
+			if own > 0 {
+				shown[e.row.Standing.String()]++
+				shown[fmt.Sprint("verified: ", e.row.Verified())]++
+			}
+		}
+	})
+	if shown["passing"] == 0 || shown["retired"] == 0 || shown["failed-rate"] == 0 || shown["verified: false"] == 0 {
+		t.Errorf("the paid rows were only %v", shown)
+	}
+}
+
+func TestUnderRules6AProviderIsPaidLikeItsEqualsOnceItsHeldPayIsSettled(t *testing.T) {
+	budget, _ := reward.ParseAmount("1000")
+	served := map[verdict.Standing]int{}
+	careers(t, holdingRules, func(c *career) { c.work(2, 3) }, func(seed uint64, c *career) {
 		for i, e := range c.epochs {
 			payout, err := e.ledger.Split(budget)
 			if err != nil || e.ledger.Waiting() {
@@ -165,7 +223,7 @@ func TestAProviderIsPaidLikeItsEqualsForEachEpochThatItServedAndForNoOther(t *te
 				served[e.row.Standing]++
 			}
 		}
-	}
+	})
 	if served[verdict.Passing] == 0 || served[verdict.Retired] == 0 {
 		t.Errorf("the epochs served have only the standings %v", served)
 	}

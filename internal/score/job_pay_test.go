@@ -57,12 +57,9 @@ func (m *jobTwins) close(e publishtest.Epoch, withJobs bool) {
 		}
 	}
 	m.Close(e)
-	rows, errRows := m.Last.ProviderRows()
-	held, errHeld := m.Last.HeldShares()
-	jobs, errJobs := m.Last.JobPays()
-	state, errState := docket.Load(m.Last)
-	m.rows, m.state = rows, state
-	if err := errors.Join(errRows, errHeld, errJobs, errState, m.ledger.Add(m.Last.Epoch, m.Genesis.Charter, rows, held, jobs, m.Last.Unallocated)); err != nil {
+	pay := must(reward.EpochOf(m.Last, m.Genesis.Charter))
+	m.rows, m.state = pay.Rows, must(docket.Load(m.Last))
+	if err := m.ledger.Add(pay); err != nil {
 		m.t.Fatal(err)
 	}
 }

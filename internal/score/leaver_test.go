@@ -14,6 +14,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
+// Apart from the helpers and the test of second failures, this file is about rules 6, which hold pay. seen_test.go has the later rules.
+
 // lateSilences has the first auditors meet silence in so many of provider 0's runs, in the last slot.
 func (m *paidMesh) lateSilences(auditors mesh.AuditorID, silent int) publishtest.Epoch {
 	return publishtest.Epoch{Results: func(a mesh.AuditorID, slot mesh.Slot, runs int) []batch.Result {
@@ -43,7 +45,7 @@ func TestTheFourthReleasesRewardsReadALeaversRow(t *testing.T) {
 		"accused by all": func(m *paidMesh) publishtest.Epoch { return m.lateSilences(4, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newPaidMesh(t)
+			m := newPaidMeshUnder(t, holdingRules)
 			m.pass(1)
 			m.Close(publishtest.Epoch{Silent: []mesh.AuditorID{2, 3}}) // which holds its pay
 			m.setRetired(true)
@@ -84,15 +86,13 @@ func afterABreak(again int) publishtest.Epoch {
 }
 
 func TestPromise6ALeaverThatReturnsLateIsPaidWithItsNextPass(t *testing.T) {
-	m := newPaidMesh(t)
+	m := newPaidMeshUnder(t, holdingRules)
 	m.pass(1)
 	m.setRetired(true)
 	var ledger reward.Ledger
 	for _, e := range []publishtest.Epoch{afterABreak(0), {}} {
 		m.Close(e)
-		rows, err := m.Last.ProviderRows()
-		held, heldErr := m.Last.HeldShares()
-		if err := errors.Join(err, heldErr, ledger.Add(m.Last.Epoch, m.Genesis.Charter, rows, held, nil, m.Last.Unallocated)); err != nil {
+		if err := ledger.Add(m.lastEpoch()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -106,7 +106,7 @@ func TestPromise6ALeaverThatReturnsLateIsPaidWithItsNextPass(t *testing.T) {
 // It returns what the first epoch pays that provider and the other, once all is settled.
 func payOfALeaver(t *testing.T, epochs ...publishtest.Epoch) (leaver, other reward.Amount) {
 	t.Helper()
-	m := newPaidMesh(t)
+	m := newPaidMeshUnder(t, holdingRules)
 	if m.pass(1); len(epochs) == 1 {
 		m.setRetired(true)
 		m.pass(1)
@@ -118,14 +118,10 @@ func payOfALeaver(t *testing.T, epochs ...publishtest.Epoch) (leaver, other rewa
 			m.setRetired(true)
 		}
 		m.Close(e)
-		held, heldErr := m.Last.HeldShares()
-		var err error
-		if rows, err = m.Last.ProviderRows(); i == 0 {
-			err = errors.Join(err, ledger.Add(m.Last.Epoch, m.Genesis.Charter, rows, held, nil, m.Last.Unallocated))
-		} else {
-			ledger.Settle(m.Genesis.Charter, rows, nil)
-		}
-		if err := errors.Join(err, heldErr); err != nil {
+		rows = m.lastEpoch().Rows
+		if i > 0 {
+			ledger.Settle(m.lastEpoch())
+		} else if err := ledger.Add(m.lastEpoch()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -194,7 +190,7 @@ func askedByOne() publishtest.Epoch {
 
 // Its retired row is not marked as unverified, though too few have reported. No pay depends on that.
 func TestAFailedLeaverThatGoesUnheardHasNoPayHeldAndGetsNone(t *testing.T) {
-	m := newPaidMesh(t)
+	m := newPaidMeshUnder(t, holdingRules)
 	m.pass(1)
 	m.off(1)
 	m.setRetired(true)

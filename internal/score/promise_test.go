@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/arith"
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
 	"github.com/auditmesh/auditmesh/internal/score/judge"
 	"github.com/auditmesh/auditmesh/internal/score/tally"
@@ -185,12 +186,31 @@ func smallMesh(seed uint64) (layout Layout, all []said, liars int) {
 	return layout, all, liars
 }
 
+// servedPart returns the most that a failed row may be paid, among equals. That is nothing, unless it is disputed under rules that pay for what was seen.
+func servedPart(rows *Rows, p int) uint64 {
+	if rows.Seen == nil || !rows.Providers[p].Disputed {
+		return 0
+	}
+	return (rows.Seen.Budget/uint64(len(rows.Providers)) + 1) * uint64(rows.Earned[mesh.ProviderID(p)].Served) / unit
+}
+
+// isKeptWhole reports whether a row that is not verified loses nothing by that, among equals. Rules 6 hold its pay. Later ones pay
+// it in full for the slots that were seen, and leave the budget of the others to be spread.
+func isKeptWhole(rows *Rows, p int) bool {
+	row := &rows.Providers[p]
+	if rows.Seen == nil {
+		return row.Share == 0 && rows.Held[p] > 0
+	}
+	return arith.Distance(row.Share, rows.Seen.Budget/uint64(len(rows.Providers))) <= 1 && rows.Seen.Budget+rows.Seen.Unseen == verdict.Whole*8/10 && rows.Held[p] == 0
+}
+
 func TestPromise4BadProvidersFail(t *testing.T) {
 	fromRules3(t, func(t *testing.T, grade grader) {
 		bad := 0
 		for seed := range uint64(2000) {
 			layout, all, liars := smallMesh(seed)
-			for p, row := range grade(freshRows(len(all), 8), layout, all).Providers {
+			rows := grade(freshRows(len(all), 8), layout, all)
+			for p, row := range rows.Providers {
 				var challenges, failures int64
 				for _, s := range all[liars:] {
 					tally, _ := slowTally(s, layout[p], layout[p+1]-layout[p])
@@ -198,7 +218,7 @@ func TestPromise4BadProvidersFail(t *testing.T) {
 				}
 				if 10*failures >= challenges {
 					bad++
-					if !row.Standing.Failed() || row.Share != 0 {
+					if !row.Standing.Failed() || row.Share > servedPart(rows, p) {
 						t.Fatalf("seed %d: failed %d of %d honest challenges, yet has the row %+v", seed, failures, challenges, row)
 					}
 				}
@@ -355,7 +375,8 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 		}
 		faulty := mesh.Faulty(len(all))
 		rows, released := gradeUnder(4, freshRows(len(all), 8), layout, all), gradeUnder(3, freshRows(len(all), 8), layout, all)
-		fifth, newest := gradeUnder(5, freshRows(len(all), 8), layout, all), grade(freshRows(len(all), 8), layout, all)
+		fifth, sixth := gradeUnder(5, freshRows(len(all), 8), layout, all), gradeUnder(6, freshRows(len(all), 8), layout, all)
+		newest := grade(freshRows(len(all), 8), layout, all)
 		cutOff, blocked := slowCutOff(layout, all), slowBlocked(layout, all, rows.Providers)
 		if want := len(slices.DeleteFunc(slices.Clone(cutOff), func(c bool) bool { return !c })); len(rows.Coverage.CutOff) != want || len(released.Coverage.CutOff) != want {
 			t.Fatalf("%d auditors are cut off, and %d under rules 3, want %d", len(rows.Coverage.CutOff), len(released.Coverage.CutOff), want)
@@ -406,13 +427,33 @@ func FuzzStandingMatchesBruteForce(f *testing.F) {
 				got.Disputed != (want.Failed() && (!failsAsPlanned || int(provers) <= faulty)) {
 				t.Fatalf("provider %d: the planned challenges are %v, and rules 5 give %+v", p, asPlanned, got)
 			}
-			if got := newest.Providers[p]; got.Standing != want || got.Challenges != row.Challenges || got.EndedRuns != row.EndedRuns ||
+			if got := sixth.Providers[p]; got.Standing != want || got.Challenges != row.Challenges || got.EndedRuns != row.EndedRuns ||
 				got.Disputed != (want.Failed() && (!failsAsPlanned || int(proversNow) <= faulty || row.BadData == 0 && slowOnSmallSide(layout, all, asPlanned))) {
+				t.Fatalf("provider %d: the planned challenges are %v, and rules 6 give %+v", p, asPlanned, got)
+			}
+			restsOnCutOff := slices.Contains(cutOff, true) && !slowFailsWithout(cutOff, asPlanned, layout[p+1]-layout[p], faulty)
+			if got := newest.Providers[p]; got.Standing != want || got.Challenges != row.Challenges || got.EndedRuns != row.EndedRuns ||
+				got.Disputed != (sixth.Providers[p].Disputed || want.Failed() && restsOnCutOff) {
 				t.Fatalf("provider %d: the planned challenges are %v, and the newest rules give %+v", p, asPlanned, got)
 			}
 		}
 	})
 }
+
+// slowFailsWithout applies rules 1 and 2 to the planned challenges of the auditors that are not cut off.
+func slowFailsWithout(cutOff []bool, asPlanned []Tally, runs, f int) bool {
+	var kept []Tally
+	var ended int64
+	for seat, planned := range asPlanned {
+		if !cutOff[seat] {
+			kept, ended = append(kept, planned), ended+planned.Failures
+		}
+	}
+	return slowRule1(kept, f) || float64(ended) > 0.45*float64(runs*len(kept))
+}
+
+// fromRules6 runs a test under the last rules that hold pay, and all later ones.
+func fromRules6(t *testing.T, test func(*testing.T, grader)) { underRules(t, 6, test) }
 
 func TestTooFewReportsKeepTheLastStanding(t *testing.T) {
 	fromRules3(t, func(t *testing.T, grade grader) {
@@ -456,8 +497,10 @@ func TestOnlyContestFailuresEscapeRule2(t *testing.T) {
 type grader func(*Rows, Layout, []said) *Rows
 
 // fromRules3 runs a test under rules 3 and all later ones.
-func fromRules3(t *testing.T, test func(*testing.T, grader)) {
-	for version := 3; version <= NewestRules; version++ {
+func fromRules3(t *testing.T, test func(*testing.T, grader)) { underRules(t, 3, test) }
+
+func underRules(t *testing.T, first int, test func(*testing.T, grader)) {
+	for version := first; version <= NewestRules; version++ {
 		t.Run(fmt.Sprint("rules ", version), func(t *testing.T) {
 			test(t, func(rows *Rows, layout Layout, all []said) *Rows {
 				return gradeUnder(version, rows, layout, all)

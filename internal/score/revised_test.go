@@ -116,7 +116,7 @@ func TestPromise6FLiarsCannotPickThePlan(t *testing.T) {
 		c.calm()
 	}
 	row := c.finish(c.audit(2, always, 0, 1))[0]
-	if c.last.Plan != 3 || !row.Standing.Passes() || must(c.last.HeldShares())[0] == 0 {
+	if c.last.Plan != 3 || !row.Standing.Passes() || row.PassingBytes == 0 || must(verdict.FindSeen(c.last)).Unseen != verdict.Whole*8/10 {
 		t.Errorf("the plan is %d, and the provider that version 2 leaves out has the row %+v", c.last.Plan, row)
 	}
 	if c.finish(c.audit(2, always, 0, 1, 2)); c.last.Plan != 2 {

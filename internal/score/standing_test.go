@@ -32,25 +32,29 @@ func evenly(providers, runs int) Layout {
 
 // established returns the rows after an epoch in which all was well.
 func established(n int, layout Layout) *Rows {
-	return grade(freshRows(n, layout.Providers()), layout, slices.Repeat([]said{steady(layout)}, n))
+	rows := grade(freshRows(n, layout.Providers()), layout, slices.Repeat([]said{steady(layout)}, n))
+	rows.Seen, rows.Earned = nil, nil // The next epoch may be under other rules.
+	return rows
 }
 
 func TestPromise6WhatFLiarsSayAloneChangesNothing(t *testing.T) {
-	layout := evenly(3, 2)
-	for n := 4; n <= 40; n++ {
-		rows, all := established(n, layout), make([]said, n)
-		for seat := range mesh.Faulty(n) {
-			all[seat] = steady(layout, 0, 1, 2)
-		}
-		for p, row := range grade(rows, layout, all).Providers {
-			if !row.Standing.Passes() || !row.Unverified || row.Score != unit || row.Share != 0 || rows.Held[p] == 0 {
-				t.Fatalf("%d auditors: %d is held for a provider with the row %+v", n, rows.Held[p], row)
+	fromRules6(t, func(t *testing.T, grade grader) {
+		layout := evenly(3, 2)
+		for n := 4; n <= 40; n++ {
+			rows, all := established(n, layout), make([]said, n)
+			for seat := range mesh.Faulty(n) {
+				all[seat] = steady(layout, 0, 1, 2)
+			}
+			for p, row := range grade(rows, layout, all).Providers {
+				if !row.Standing.Passes() || !row.Unverified || row.Score != unit || row.Share != 0 || !isKeptWhole(rows, p) {
+					t.Fatalf("%d auditors: %d is held for a provider with the row %+v", n, rows.Held[p], row)
+				}
+			}
+			if i := slices.IndexFunc(rows.Auditors, func(a verdict.AuditorRow) bool { return a.Trust != unit }); i >= 0 || !rows.Coverage.Thin() {
+				t.Fatalf("%d auditors: seat %d lost trust, or the coverage %+v is not thin", n, i, rows.Coverage)
 			}
 		}
-		if i := slices.IndexFunc(rows.Auditors, func(a verdict.AuditorRow) bool { return a.Trust != unit }); i >= 0 || !rows.Coverage.Thin() {
-			t.Fatalf("%d auditors: seat %d lost trust, or the coverage %+v is not thin", n, i, rows.Coverage)
-		}
-	}
+	})
 }
 
 func TestTroubleForTheWholeMeshCostsNoTrust(t *testing.T) {
@@ -69,43 +73,45 @@ func TestTroubleForTheWholeMeshCostsNoTrust(t *testing.T) {
 
 // Any number of honest auditors miss any slots, or lose all their providers.
 func TestPromise6AGoodProviderIsAtWorstDisputedHoweverManyAreMissing(t *testing.T) {
-	disputed := 0
-	for seed := range uint64(3000) {
-		r := rand.New(rand.NewPCG(seed, 7))
-		n, layout := 4+r.IntN(20), evenly(4, 1+r.IntN(3))
-		f, all, away := mesh.Faulty(n), make([]said, n), r.Float64()
-		for seat := range all {
-			all[seat] = steady(layout)
-			switch {
-			case seat < f && seed%2 == 0:
-				all[seat] = anything(r, layout)
-			case seat < f:
-				all[seat] = steady(layout, 0)
-			case seat > 2*f && seed%3 == 0 && r.IntN(2) == 0:
-				all[seat] = steady(layout, 0, 1, 2, 3)
-			case seat > 2*f || seed%3 > 0:
-				for slot := range slots {
-					if r.Float64() < away {
-						all[seat][slot] = nil
+	fromRules6(t, func(t *testing.T, grade grader) {
+		disputed := 0
+		for seed := range uint64(3000) {
+			r := rand.New(rand.NewPCG(seed, 7))
+			n, layout := 4+r.IntN(20), evenly(4, 1+r.IntN(3))
+			f, all, away := mesh.Faulty(n), make([]said, n), r.Float64()
+			for seat := range all {
+				all[seat] = steady(layout)
+				switch {
+				case seat < f && seed%2 == 0:
+					all[seat] = anything(r, layout)
+				case seat < f:
+					all[seat] = steady(layout, 0)
+				case seat > 2*f && seed%3 == 0 && r.IntN(2) == 0:
+					all[seat] = steady(layout, 0, 1, 2, 3)
+				case seat > 2*f || seed%3 > 0:
+					for slot := range slots {
+						if r.Float64() < away {
+							all[seat][slot] = nil
+						}
 					}
 				}
 			}
+			if seed%3 == 0 && f > 0 { // Those that lost their providers are known by the f+1 that did not.
+				all[0] = all[f]
+			}
+			rows := established(n, layout)
+			row := grade(rows, layout, all).Providers[0]
+			if row.ProvenFailed() || row.FailedEpochs > 0 || row.Disputed && (row.Score != unit || !isKeptWhole(rows, 0)) {
+				t.Fatalf("seed %d: %d is held for a perfect provider with the row %+v", seed, rows.Held[0], row)
+			}
+			if row.Disputed {
+				disputed++
+			}
 		}
-		if seed%3 == 0 && f > 0 { // Those that lost their providers are known by the f+1 that did not.
-			all[0] = all[f]
+		if disputed < 500 {
+			t.Fatalf("only %d failures were disputed, so the test proves little", disputed)
 		}
-		rows := established(n, layout)
-		row := grade(rows, layout, all).Providers[0]
-		if row.ProvenFailed() || row.FailedEpochs > 0 || row.Disputed && (row.Score != unit || row.Share != 0 || rows.Held[0] == 0) {
-			t.Fatalf("seed %d: %d is held for a perfect provider with the row %+v", seed, rows.Held[0], row)
-		}
-		if row.Disputed {
-			disputed++
-		}
-	}
-	if disputed < 500 {
-		t.Fatalf("only %d failures were disputed, so the test proves little", disputed)
-	}
+	})
 }
 
 // Accusers add most to the failure rate by failing every run at its first
@@ -132,31 +138,38 @@ func TestPromise4AFailureThatAQuorumSawIsNeverDisputed(t *testing.T) {
 }
 
 func TestAPassIsVerifiedOnlyIfALinkOfAuditorsAskedThroughTheEpoch(t *testing.T) {
-	layout, link := evenly(1, 2), mesh.LinkSize(7)
-	missing := func(slots ...int) said {
-		s := steady(layout)
-		for _, slot := range slots {
-			s[slot] = make([]batch.Result, 2)
+	fromRules6(t, func(t *testing.T, grade grader) {
+		layout, link := evenly(1, 2), mesh.LinkSize(7)
+		missing := func(slots ...int) said {
+			s := steady(layout)
+			for _, slot := range slots {
+				s[slot] = make([]batch.Result, 2)
+			}
+			s[len(s)-1] = slices.Repeat([]batch.Result{{Passes: 1 + uint8(len(slots))}}, 2) // made up for
+			return s
 		}
-		s[len(s)-1] = slices.Repeat([]batch.Result{{Passes: 1 + uint8(len(slots))}}, 2) // made up for
-		return s
-	}
-	for name, c := range map[string]struct {
-		all      []said
-		verified bool
-	}{
-		"a link of them":          {slices.Repeat([]said{missing()}, link), true},
-		"one fewer":               {slices.Repeat([]said{missing()}, link-1), false},
-		"all missed one slot":     {slices.Repeat([]said{missing(4)}, 7), true},
-		"all missed two slots":    {slices.Repeat([]said{missing(4, 5)}, 7), false},
-		"each missed another two": {[]said{missing(0, 1), missing(2, 3), missing(4, 5), missing(), missing(), missing(), missing()}, false},
-	} {
-		rows := freshRows(7, 1)
-		row := grade(rows, layout, append(c.all, make([]said, 7-len(c.all))...)).Providers[0]
-		if !row.Standing.Passes() || row.Verified() != c.verified || (row.Share > 0) != c.verified || row.Share+rows.Held[0] != verdict.Whole*8/10 {
-			t.Errorf("%s: %d is held, and the row is %+v", name, rows.Held[0], row)
+		for name, c := range map[string]struct {
+			all      []said
+			verified bool
+			seen     int // slots
+		}{
+			"a link of them":          {slices.Repeat([]said{missing()}, link), true, 10},
+			"one fewer":               {slices.Repeat([]said{missing()}, link-1), false, 0},
+			"all missed one slot":     {slices.Repeat([]said{missing(4)}, 7), true, 9},
+			"all missed two slots":    {slices.Repeat([]said{missing(4, 5)}, 7), false, 8},
+			"each missed another two": {[]said{missing(0, 1), missing(2, 3), missing(4, 5), missing(), missing(), missing(), missing()}, false, 10},
+		} {
+			rows := freshRows(7, 1)
+			row := grade(rows, layout, append(c.all, make([]said, 7-len(c.all))...)).Providers[0]
+			paid := (row.Share > 0) == c.verified && row.Share+rows.Held[0] == verdict.Whole*8/10
+			if rows.Seen != nil {
+				paid = isKeptWhole(rows, 0) && rows.Seen.Count() == c.seen
+			}
+			if !row.Standing.Passes() || row.Verified() != c.verified || !paid {
+				t.Errorf("%s: %d is held, and the row is %+v", name, rows.Held[0], row)
+			}
 		}
-	}
+	})
 }
 
 func TestAuditorsAreCutOffOnlyFromProvidersThatOthersReach(t *testing.T) {
@@ -239,14 +252,16 @@ func TestSilenceOnReturnFromABreakIsDisputedOnlyIfItIsWidespread(t *testing.T) {
 }
 
 func TestADisputedNewcomerStartsWithItsOwnScore(t *testing.T) {
-	layout, rows := evenly(3, 1), freshRows(7, 3)
-	grade(rows, layout, []said{steady(layout, 0), steady(layout, 0), steady(layout), {}, {}, {}, {}})
-	if row := rows.Providers[0]; !row.Disputed || rows.Held[0] < rows.Held[1] || rows.Held[0] == 0 {
-		t.Fatalf("%v is held, and the row is %+v", rows.Held, row)
-	}
-	if row := grade(rows, layout, slices.Repeat([]said{steady(layout)}, 7)).Providers[0]; row.Score != unit || !row.Verified() {
-		t.Errorf("an epoch later the row is %+v", row)
-	}
+	fromRules6(t, func(t *testing.T, grade grader) {
+		layout, rows := evenly(3, 1), freshRows(7, 3)
+		grade(rows, layout, []said{steady(layout, 0), steady(layout, 0), steady(layout), {}, {}, {}, {}})
+		if row := rows.Providers[0]; !row.Disputed || rows.Held[0] < rows.Held[1] || !isKeptWhole(rows, 0) {
+			t.Fatalf("%v is held, and the row is %+v", rows.Held, row)
+		}
+		if row := grade(rows, layout, slices.Repeat([]said{steady(layout)}, 7)).Providers[0]; row.Score != unit || !row.Verified() {
+			t.Errorf("an epoch later the row is %+v", row)
+		}
+	})
 }
 
 func TestPromise4AReleaseExcusesNoFailureWhileMostAuditorsDrawTheCopy(t *testing.T) {
@@ -350,8 +365,8 @@ func TestPromise6ALateChangeOfRunsCostsASlanderedProviderNothing(t *testing.T) {
 	c.finish(c.audit(1, always, everyone...))
 	slander := c.audit(2, func(target batch.Target) bool { return target.Provider != 0 }, 0, 1)
 	row := c.finish(slices.Concat(slander, c.audit(2, always, 2, 3), c.audit(1, always, 4, 5, 6)))[0]
-	if held := must(c.last.HeldShares())[0]; !row.Disputed || row.Score != unit || row.FailedEpochs != 0 || held == 0 {
-		t.Errorf("%d is held, and the row is %+v", held, row)
+	if served := must(verdict.FindEarned(c.last, 0)).Served; !row.Disputed || row.Score != unit || row.FailedEpochs != 0 || served != unit {
+		t.Errorf("it is paid for serving %d, and the row is %+v", served, row)
 	}
 }
 

@@ -19,3 +19,5 @@ and sound providers behind a firewall at five auditors of seven failed undispute
 A daemon's fresh signature would, unless the provider lends its key. Stock servers and released daemons give none.
 
 **Tests.** `TestKnownBugASplitFailsTheProvidersOnItsSmallSide`, `TestKnownBugAProviderThatIsDeadOnlyDuringASplitIsPaid`, `TestKnownBugOneLiarGetsProvidersPaidThatAllDieAtOnce`.
+
+**Later.** Under [rules 7](../decisions/pay-for-what-was-seen.md) the liar gets nobody paid: `TestOneLiarGetsNoPayForProvidersThatAllDieAtOnce`.

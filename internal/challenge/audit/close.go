@@ -22,9 +22,11 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 		d.stats.CutOff = d.cutOff(s.term)
 	}
 	results, reported := d.returns.settle(s, d.Genesis.Schedule)
-	body := batch.Body{Results: d.fit(results, resultBytes(s.Charter)-redrawBytes*len(s.redraws)), Newest: s.drawing.Newest(), Turns: s.turns}
+	forResults := resultBytes(s.Charter) - redrawBytes*len(s.redraws)
+	body := batch.Body{Results: d.fit(results, forResults), Newest: s.drawing.Newest(), Turns: s.turns}
 	body.Redraws = s.redrawn(results)
 	body.SetUndrawn(s.undrawn())
+	d.addLater(s, &body, forResults)
 	d.closed = closedSlot{s.plan, s.drawing, s.redraws, results}
 	for run, result := range results {
 		m := &s.marks[run]

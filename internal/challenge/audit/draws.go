@@ -21,6 +21,8 @@ type draws struct {
 	turns   batch.Turns
 	gone    func(batch.Target) bool
 	redraws map[[2]int]int // by run and attempt
+	// laterRedraws has, by run, those of the challenges that are only for pay. No batch states them.
+	laterRedraws map[int]int
 
 	hand challenge.Hand // the first draws of the next few challenges
 	held []Ask          // those challenges; the ones before next are spent
@@ -32,7 +34,7 @@ func (d *Desk) newDraws(t *term, slot mesh.Slot, seed challenge.Seed) draws {
 	secret, _ := t.secret.Prove(mesh.Sum("private turns", d.mesh[:], binary.AppendUvarint(nil, uint64(t.plan.Epoch))))
 	turns := challenge.ShuffleTurns(secret, slot)
 	drawing, newest := t.plan.NewDrawing(seed, d.newest).Dealt(t.self, turns), d.newest
-	return draws{desk: d, drawing: drawing, turns: turns, redraws: map[[2]int]int{}, gone: func(t batch.Target) bool {
+	return draws{desk: d, drawing: drawing, turns: turns, redraws: map[[2]int]int{}, laterRedraws: map[int]int{}, gone: func(t batch.Target) bool {
 		// A verdict in the middle of the slot may release more than the drawing knows of.
 		return d.agenda.Lost(t) || d.postponed(t) || d.newest != newest && d.released(t) && d.keepsAny(t.Provider)
 	}}
@@ -67,6 +69,10 @@ func (s *Sheet) drawPresent(a Ask, lot challenge.Lot) (batch.Target, error) {
 		return batch.Target{}, challenge.ErrNothingToAsk
 	}
 	target, redraw, err := s.drawing.Draw(a.Provider, lot, s.gone)
+	if s.asksOnlyForPay(a.Run) {
+		s.laterRedraws[a.Run] = redraw
+		return target, err
+	}
 	if redraw > 0 && redrawBytes*len(s.redraws) >= resultBytes(s.Charter)/2 {
 		return batch.Target{}, challenge.ErrNothingToAsk
 	} else if redraw > 0 {
@@ -100,7 +106,11 @@ func (s *Sheet) deal(asks []Ask) {
 
 // asked returns what a challenge asked for.
 func (s *Sheet) asked(a Ask) (batch.Target, error) {
-	return s.drawing.From(a.Provider, s.Lot(a), s.redraws[[2]int{a.Run, a.Attempt}])
+	redraw, later := s.laterRedraws[a.Run]
+	if !later || a.Attempt > 0 {
+		redraw = s.redraws[[2]int{a.Run, a.Attempt}]
+	}
+	return s.drawing.From(a.Provider, s.Lot(a), redraw)
 }
 
 // redrawn returns the redraws of the challenges that results report.

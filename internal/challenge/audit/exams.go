@@ -48,7 +48,12 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 func (d *Desk) refusedBeside(s *Sheet, run int) {
 	for attempt := range docket.Members(uint32(s.marks[run].refused)) {
 		target, err := s.asked(Ask{Run: run, Attempt: attempt, Provider: s.plan.Provider(run)})
-		if d.note(err); err == nil {
+		d.note(err)
+		switch {
+		case err != nil:
+		case s.asksOnlyForPay(run):
+			d.exams.Noticed(target)
+		default:
 			d.exams.Refused(target)
 		}
 	}

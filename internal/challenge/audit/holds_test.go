@@ -28,14 +28,29 @@ import (
 type payroll struct {
 	*rig
 	ledger       reward.Ledger
-	storage      [4]int // earned in all; an epoch has a million
-	before, paid [4]int // beyond that, before the last verdict and with it
+	ofStorage    reward.Ledger // from rules 7 on: as if there were no jobs
+	storage      [4]int        // earned in all; an epoch has a million
+	before, paid [4]int        // beyond that, before the last verdict and with it
 }
 
 func (r *payroll) verdict() {
 	r.rig.verdict()
-	must(0, r.ledger.Add(r.table.Epoch, r.Genesis.Charter, r.rows, must(r.table.HeldShares()), must(r.table.JobPays()), r.table.Unallocated))
+	pay := must(reward.EpochOf(r.table, r.Genesis.Charter))
+	must(0, r.ledger.Add(pay))
 	r.before = r.paid
+	if pay.Seen == nil {
+		r.addStorage()
+	} else {
+		must(0, r.ofStorage.Add(r.storageOf(pay)))
+		r.storage = r.split(&r.ofStorage)
+	}
+	for p, amount := range r.split(&r.ledger) {
+		r.paid[p] = amount - r.storage[p]
+	}
+}
+
+// addStorage adds what the last verdict's rows earn for storage before rules 7.
+func (r *payroll) addStorage() {
 	claims := make([]uint64, len(r.rows))
 	for p, row := range r.rows {
 		claims[p] = row.PassingBytes * uint64(row.Score) / verdict.Unit
@@ -43,10 +58,40 @@ func (r *payroll) verdict() {
 	for p, part := range score.Apportion(10_000*(100-r.Genesis.Charter.Params.JobRewardPercent), claims) {
 		r.storage[p] += int(part)
 	}
-	for _, payment := range must(r.ledger.Split(must(reward.ParseAmount(fmt.Sprint(r.table.Epoch, "000000"))))).Payments {
-		p := slices.IndexFunc(r.rows, func(row verdict.ProviderRow) bool { return cmp.Or(row.Payee, row.Name) == payment.Payee })
-		r.paid[p] = must(strconv.Atoi(payment.Amount.String())) - r.storage[p]
+}
+
+// storageOf returns what an epoch would pay if there were no jobs, and no pay for them to take back.
+func (r *payroll) storageOf(pay *reward.Epoch) *reward.Epoch {
+	storage := &reward.Epoch{Number: pay.Number, Charter: pay.Charter, Rows: slices.Clone(pay.Rows), Unallocated: verdict.Whole, Seen: pay.Seen}
+	bytes, plan := make([]uint64, len(pay.Rows)), must(challenge.NewPlan(r.Version, pay.Number))
+	for p, row := range pay.Rows {
+		if bytes[p] = row.PassingBytes; row.ProvenFailed() {
+			bytes[p] = plan.Holdings(row.ID).Bytes
+		}
 	}
+	for p, slice := range score.Apportion(pay.Seen.Budget, bytes) {
+		row, rate := &storage.Rows[p], pay.Earned[mesh.ProviderID(p)].Served
+		if row.Verified() && row.Standing.Passes() {
+			rate = row.Score
+		}
+		row.Share = slice * uint64(rate) / verdict.Unit
+		storage.Unallocated -= row.Share
+	}
+	return storage
+}
+
+// split returns what a ledger pays each provider, of a million an epoch.
+func (r *payroll) split(ledger *reward.Ledger) (amounts [4]int) {
+	for _, payment := range must(ledger.Split(must(reward.ParseAmount(fmt.Sprint(r.table.Epoch, "000000"))))).Payments {
+		p := slices.IndexFunc(r.rows, func(row verdict.ProviderRow) bool { return cmp.Or(row.Payee, row.Name) == payment.Payee })
+		amounts[p] = must(strconv.Atoi(payment.Amount.String()))
+	}
+	return amounts
+}
+
+// perByte returns all that a provider has been paid, for each of the bytes that pass in the last verdict.
+func (r *payroll) perByte(p int) float64 {
+	return float64(r.paid[p]+r.storage[p]) / float64(r.rows[p].PassingBytes)
 }
 
 // jobPay reports whether the last verdict pays a provider for more than its storage, rounding apart.

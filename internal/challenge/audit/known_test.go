@@ -20,7 +20,7 @@ func expectKnownBug(t *testing.T, shows bool, what string) {
 // The time to answer is 5 s, and a slot 6 s. See journal/bugs/auditors/one-late-round.md.
 //
 // Limit (delay): With epochs of a minute and no auditor to spare, one late round of pings leaves that epoch's
-// passes unverified, and their pay held.
+// passes unverified.
 // To avoid it: Use longer epochs.
 func TestLimitOneLateRoundUnverifiesAMinuteWhenNoAuditorIsSpare(t *testing.T) {
 	m := rigMeshUnder(t, mesh.DefaultParams().Rules, 8, 10, 3, func(g *mesh.Genesis) {
@@ -52,5 +52,5 @@ func TestLimitOneLateRoundUnverifiesAMinuteWhenNoAuditorIsSpare(t *testing.T) {
 			}
 		}
 	})
-	expectKnownBug(t, unverified > 0, "perfect providers pass unverified, and their pay is held")
+	expectKnownBug(t, unverified > 0, "perfect providers pass unverified")
 }

@@ -9,33 +9,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The reports are those of a firewall before all auditors but one. See journal/bugs/providers/firewall-admits-only-peers.md.
-//
-// Known issue (harm): If all providers die at once and one lying auditor vouches for them, they are only disputed.
-// They are paid for that time once they pass again.
-func TestKnownBugOneLiarGetsProvidersPaidThatAllDieAtOnce(t *testing.T) {
-	epochsPaid := func(liars int) (epochs float64) {
-		withRig(t, 4, 5, 5, func(rig *rig) {
-			r := &payroll{rig: rig}
-			r.answer = func(seat int, _ batch.Target) mesh.Outcome {
-				return outcomeIf(seat >= liars && r.now().After(r.at(2, 2)) && r.now().Before(r.at(3, 0)), mesh.NoAnswer)
-			}
-			r.startAll()
-			r.verdict()
-			first := r.paid[0] + r.storage[0]
-			r.verdict()
-			r.verdict()
-			epochs = float64(r.paid[0]+r.storage[0]) / float64(first)
-		})
-		return epochs
-	}
-	if epochs := epochsPaid(0); epochs > 2.1 {
-		t.Fatalf("with no liar, a provider is paid for %.2f epochs of 3", epochs)
-	}
-	epochs := epochsPaid(1)
-	knownbug.Expect(t, epochs > 2.1, "a provider is paid for %.2f epochs of 3", epochs)
-}
-
 // The copy has a billion chunks, so that no sample meets its one bad byte.
 //
 // Known issue (harm): Auditors only sample a copy, so damage inside it passes until a read meets it, as at a stock

@@ -1,12 +1,11 @@
 package audit
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/score/reward"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // These tests show what the reports cannot tell apart. docs/scoring.md gives the reasons.
@@ -38,10 +37,9 @@ func TestLimitASplitFailsTheProvidersOnItsSmallSide(t *testing.T) {
 
 // No honest auditor reaches it in the split, whether it is dead or sound.
 //
-// Limit (reports): A provider that is dead only during a split, or while most auditors are down, is paid for that time.
-// So is one that goes off in a split, and is back before the epoch ends.
+// Limit (reports): A provider that is dead only during a split, or while most auditors are down, is paid for that time as for the rest of the period.
 func TestLimitAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
-	var paid bool
+	var own, other float64
 	withRig(t, 4, 5, 5, func(r *rig) {
 		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			return outcomeIf(r.cut.Load() && t.Provider == 0, mesh.NoAnswer)
@@ -49,24 +47,14 @@ func TestLimitAProviderThatIsDeadOnlyDuringASplitIsPaid(t *testing.T) {
 		r.startAll()
 		r.until(1, 9)
 		r.cut.Store(true)
-		r.verdict()
-		r.verdict()
-		var ledger reward.Ledger
-		if err := ledger.Add(2, r.Genesis.Charter, r.rows, must(r.table.HeldShares()), nil, r.table.Unallocated); err != nil {
-			r.t.Fatal(err)
-		}
+		pay := &payroll{rig: r}
+		pay.verdict()
+		pay.verdict()
 		r.cut.Store(false)
-		for range 2 {
-			r.verdict()
-			ledger.Settle(r.Genesis.Charter, r.rows, nil)
-		}
-		payout := must(ledger.Split(must(reward.ParseAmount("100"))))
-		paid = slices.ContainsFunc(payout.Payments, func(p reward.Payment) bool { return p.Payee == r.rows[0].Name && p.Amount.String() != "0" })
+		pay.verdict()
+		own, other = pay.perByte(0), pay.perByte(1)
 	})
-	if !paid {
-		t.Error("the epoch of the split is not paid")
-	}
-	t.Skip("a dead provider is paid")
+	knownbug.Expect(t, own > 0.99*other, "it gets %.2f of a sound provider's pay", own/other)
 }
 
 // Those f honest auditors report what f slanderers of a perfect provider would.

@@ -75,16 +75,23 @@ func TestARunEndsAtItsFirstFailureAcrossARestart(t *testing.T) {
 			}
 			r.start(0)
 			r.until(1, 10)
-			if again.Load() != 0 {
-				r.t.Errorf("new catalog %v: ended runs were asked %d more times", newCatalog, again.Load())
-			}
+			asked := again.Load()
 			r.until(2, 2)
+			later := 0
+			for _, b := range r.batches(func(b *batch.Batch) bool { return b.Epoch == 1 && b.Slot >= 4 }) {
+				if results, present := b.Later(); present {
+					later += results.PassedRuns()
+				}
+			}
+			if asked > 6*20 || later < 5*20 {
+				r.t.Errorf("new catalog %v: 20 ended runs were asked %d times in six slots, and have %d later passes", newCatalog, asked, later)
+			}
 			for run := 20; run < 40 && !newCatalog; run++ {
 				if passes, failures := r.reported(0, 1, run); passes != 0 || failures != 1 {
 					r.t.Errorf("run %d reported %d passes and %d failures", run, passes, failures)
 				}
 			}
-			if again.Load() == 0 {
+			if passes, _ := r.reported(0, 2, 20); passes == 0 {
 				r.t.Error("the next epoch did not begin afresh")
 			}
 		})

@@ -31,9 +31,10 @@ const (
 
 // runs is the state of the auditor's own runs in one epoch.
 type runs struct {
-	plan  *challenge.Plan
-	state []runState
-	spent []uint8 // challenges reported, or allotted to a slot that is still open
+	plan    *challenge.Plan
+	state   []runState
+	refused []bool  // it has met bad data
+	spent   []uint8 // challenges reported, or allotted to a slot that is still open
 
 	afterWhole mesh.Slot                     // follows the last recalled slot that was no break
 	lastBroke  bool                          // the last recalled slot was one
@@ -54,7 +55,7 @@ func (q quota) kind(attempt int) Kind {
 }
 
 func newRuns(plan *challenge.Plan) *runs {
-	return &runs{plan: plan, state: make([]runState, plan.Runs()), spent: make([]uint8, plan.Runs()), late: map[mesh.ProviderID]*lateness{}}
+	return &runs{plan: plan, state: make([]runState, plan.Runs()), refused: make([]bool, plan.Runs()), spent: make([]uint8, plan.Runs()), late: map[mesh.ProviderID]*lateness{}}
 }
 
 // pace returns how many of the extra challenges that a run is owed to make in a
@@ -65,8 +66,8 @@ func pace(owed, laterSlots int) int {
 
 // allot returns each run's quota in a slot. Extras come from one budget, first
 // for the contests in their order, and then to make up for missed slots. A part
-// of what is left takes contests beyond their need.
-func (r *runs) allot(slot mesh.Slot, slots int, contests []contest, budget int) []quota {
+// of what is left takes contests beyond their need. A run that has ended gets its planned challenge if it goes on.
+func (r *runs) allot(slot mesh.Slot, slots int, contests []contest, budget int, goesOn func(run int) bool) []quota {
 	quotas := make([]quota, len(r.state))
 	grant := func(run, contested int) {
 		if r.state[run] == ended || quotas[run].challenges > 0 {
@@ -87,6 +88,10 @@ func (r *runs) allot(slot mesh.Slot, slots int, contests []contest, budget int) 
 	}
 	for run := range quotas {
 		grant(run, 0)
+		if r.state[run] == ended && goesOn(run) {
+			quotas[run] = quota{challenges: 1}
+			r.spent[run]++
+		}
 	}
 	budget = min(budget, max(leastSurplus, len(quotas)*surplusPercent/100))
 	for _, c := range contests {
@@ -108,6 +113,7 @@ func (r *runs) anyEnded(p mesh.ProviderID) bool {
 // report settles a run's allotment against what its slot reported.
 func (r *runs) report(run int, allotted uint8, result batch.Result) {
 	r.spent[run] += uint8(result.Challenges()) - allotted
+	r.refused[run] = r.refused[run] || result.End == mesh.BadData
 	switch {
 	case result.End.Failed() && result.Passes == 0:
 		r.state[run] = ended

@@ -118,7 +118,7 @@ func (s *Sheet) Next(now time.Time) (Ask, bool) {
 		s.queue = s.queue[1:]
 		run, attempt := int(uint32(packed)>>8), uint8(packed)
 		m, state := &s.marks[run], s.runs.state[run]
-		if (state == clean || state != ended && attempt == 0) && (!m.end.Failed() || attempt < m.failedAt) {
+		if (state == clean || attempt == 0 && (state != ended || s.asksOnlyForPay(run))) && (!m.end.Failed() || attempt < m.failedAt) {
 			return Ask{run, int(attempt), s.plan.Provider(run), moment}, true
 		}
 	}

@@ -49,22 +49,22 @@ func TestRepeatedBreaksDoNotKeepADeadProviderDisputed(t *testing.T) {
 }
 
 // payForAnOutage runs three epochs, with provider 1 off for the last 70% of the second. It returns how many
-// epochs' pay that provider gets, if provider 2 gets three for each byte. Each function may add trouble to its epoch.
+// epochs' pay that provider gets, if provider 2 gets one for each epoch's worth of seen slots. Each function may add trouble to its epoch.
 func payForAnOutage(t *testing.T, itemsEach int, inFirst, inSecond func(*rig)) (epochs float64) {
 	withRig(t, 4, itemsEach, 5, func(r *rig) {
 		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			return outcomeIf(t.Provider == 1 && r.now().After(r.at(2, 3)) && r.now().Before(r.at(3, 0)), mesh.NoAnswer)
 		}
 		r.startAll()
-		pay := &payroll{rig: r}
+		pay, seen := &payroll{rig: r}, 0.0
 		for _, trouble := range []func(*rig){inFirst, inSecond, nil} {
 			if trouble != nil {
 				trouble(r)
 			}
 			pay.verdict()
+			seen += float64(must(verdict.FindSeen(r.table)).Count()) / float64(r.schedule.Slots)
 		}
-		perByte := func(p int) float64 { return float64(pay.paid[p]+pay.storage[p]) / float64(r.rows[p].PassingBytes) }
-		epochs = 3 * perByte(1) / perByte(2)
+		epochs = seen * pay.perByte(1) / pay.perByte(2)
 	})
 	return epochs
 }
@@ -253,35 +253,6 @@ func TestPromise6APowerCutFailsNobodyIfMostProvidersComeBackAfterTheAuditors(t *
 
 // See journal/bugs/scoring/dead-paid-after-break.md.
 //
-// Known issue (harm): An outage that ends within a slot of a restart or a stall of most auditors is only disputed, and is paid.
-func TestKnownBugAnOutageThatEndsJustAfterARestartIsPaid(t *testing.T) {
-	var held uint64
-	withRig(t, 4, 5, 5, func(r *rig) {
-		r.offIn2(1, 3, 4)
-		if r.powerCutIn2(1.3, 3.1); r.rowIn2().Standing.Failed() {
-			held = must(r.table.HeldShares())[0]
-		}
-	})
-	knownbug.Expect(t, held > 0, "a share of %d waits for its next pass", held)
-}
-
-// See journal/bugs/scoring/dead-paid-after-break.md.
-//
-// Known issue (harm): A provider that goes off in a split and stays off is paid for that epoch, if another split voids its last
-// two slots, and it passes the next.
-func TestKnownBugASplitOfTheLastTwoSlotsKeepsADeadProviderDisputed(t *testing.T) {
-	var disputed bool
-	onRig(t, rigMeshUnder(t, 6, 4, 5, 5), func(r *rig) {
-		r.offIn2(1, 0.2, 10)
-		r.splitIn2(0.2, 0.8)
-		r.splitIn2(8.05, 9.9)
-		disputed = r.rowIn2().Disputed
-	})
-	knownbug.Expect(t, disputed, "it is only disputed")
-}
-
-// See journal/bugs/scoring/dead-paid-after-break.md.
-//
 // Limit (reports): Auditors that restart before they have signed any slot of a split forget it. A sound provider that the split cuts off for longer is then failed.
 func TestLimitARestartInTheFirstSlotOfASplitForgetsIt(t *testing.T) {
 	failedAfter := func(restart float64) (failed bool) {
@@ -297,24 +268,4 @@ func TestLimitARestartInTheFirstSlotOfASplitForgetsIt(t *testing.T) {
 		t.Fatal("the provider is failed after restarts in the next slot too")
 	}
 	knownbug.Expect(t, failedAfter(1.85), "the provider is failed")
-}
-
-// See journal/bugs/scoring/dead-paid-after-break.md.
-//
-// Known issue (harm): Two rounds of restarts of the auditors, up to about a slot apart, can pass for a split. A provider that is then off for half of the epoch is only disputed.
-// To avoid it: Leave three slots between rounds of restarts.
-func TestKnownBugTwoRoundsOfRestartsPassForASplit(t *testing.T) {
-	disputedAfter := func(second float64) (disputed bool) {
-		withRig(t, 4, 5, 5, func(r *rig) {
-			r.offIn2(1, 1.1, 6)
-			r.restartIn2(1.2)
-			r.restartIn2(second)
-			disputed = r.rowIn2().Disputed
-		})
-		return disputed
-	}
-	if disputedAfter(4.2) {
-		t.Fatal("it is only disputed with three slots between the rounds too")
-	}
-	knownbug.Expect(t, disputedAfter(1.6), "it is only disputed")
 }

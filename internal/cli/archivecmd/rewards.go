@@ -34,11 +34,14 @@ func NewRewardsCommand() *cobra.Command {
 if any is missing. Each epoch gets an equal part of the budget. The decimals of
 --budget set the smallest unit paid, and the amounts sum to the budget exactly.
 
-Pay for an epoch in which a provider was unverified or disputed is settled by the
-next verdict that verifies it, which may come after the range. Until then it is
-held: run the command again later, and pay the difference. If it is retired or
-emptied first, the last reports on it decide. Pay for jobs is also held while
-the input of one is not served.
+Storage is paid for the slots that the auditors saw. The storage budget of the
+other slots, as in a split, is spread over the range in proportion to what each
+provider earned for storage. So give the whole period at once: its parts need not
+add up to it. What a provider did not earn is paid to nobody.
+
+Pay for jobs is held while the input of one is not served. Under rules 6 and
+earlier, so was all pay of a provider that was unverified or disputed, until the
+next verdict that verifies it. Run the command again later, and pay the difference.
 
 With --provider it shows only that provider's part, and downloads about 1 kB of
 proofs an epoch. Each amount is rounded down, so the full split may pay one
@@ -90,6 +93,9 @@ func (f *rewardsFlags) run(cmd *cobra.Command, _ []string) error {
 	if ledger.Waiting() {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s is held for providers that no later verdict has verified yet, or whose jobs await a re-run; run this again later, and pay the difference\n", payout.Held)
 	}
+	if ledger.SawNothing() {
+		fmt.Fprintln(cmd.ErrOrStderr(), "warning: the auditors saw none of the slots of these epochs, so nothing shows who should get their storage budget; give a longer range")
+	}
 	return display.Show(cmd, payout, func(w io.Writer) {
 		if f.csv {
 			printPaymentsCSV(w, append(payout.Payments, reward.Payment{Amount: payout.Unallocated}))
@@ -101,6 +107,7 @@ func (f *rewardsFlags) run(cmd *cobra.Command, _ []string) error {
 			fmt.Fprintf(w, "%s is held and ", payout.Held)
 		}
 		fmt.Fprintf(w, "nobody earned %s.\n", payout.Unearned())
+		printSpread(w, payout.Spread)
 	})
 }
 
@@ -125,7 +132,14 @@ func (f *rewardsFlags) showEarnings(cmd *cobra.Command, c *client.Client, last *
 		}
 		printPayments(w, slip.Payments)
 		fmt.Fprintf(w, "\nThat is what %s earned in epochs %d to %d, of %s in all.\n", row.Name, slip.From, slip.To, slip.Budget)
+		printSpread(w, slip.Spread)
 	})
+}
+
+func printSpread(w io.Writer, spread reward.Amount) {
+	if !spread.IsZero() {
+		fmt.Fprintf(w, "Of the payments, %s is for slots that the auditors did not see, and goes by what was earned in the others.\n", spread)
+	}
 }
 
 func printPayments(w io.Writer, payments []reward.Payment) {
@@ -147,7 +161,7 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client, last *client
 	ledger := new(reward.Ledger)
 	err := eachTable(ctx, c, client.Epoch(f.from), last.Epoch, tablesAhead(last.ProviderCount), func(charter *mesh.Charter, table *client.Table) error {
 		f.Options.Progress(fmt.Sprintf("epoch %d of %d to %d", table.Epoch, f.from, f.to))
-		return ledger.Add(table.Epoch, charter, table.Providers, table.Held, table.JobPay, table.Unallocated)
+		return ledger.Add(epochOf(charter, table))
 	})
 	if err != nil {
 		return nil, err
@@ -166,9 +180,16 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client, last *client
 		if err != nil {
 			return nil, err
 		}
-		ledger.Settle(charter, table.Providers, table.JobPay)
+		ledger.Settle(epochOf(charter, table))
 	}
 	return ledger, nil
+}
+
+func epochOf(charter *mesh.Charter, t *client.Table) *reward.Epoch {
+	return &reward.Epoch{
+		Number: t.Epoch, Charter: charter, Rows: t.Providers, Unallocated: t.Unallocated,
+		Held: t.Held, JobPay: t.JobPay, Seen: t.Seen, Earned: t.Earned,
+	}
 }
 
 // tablesAhead returns how many tables to fetch and check at once. Each takes about 500 bytes of memory a provider.

@@ -45,12 +45,25 @@ func printAnswer(w io.Writer, epoch client.Epoch, a *client.Answer) {
 	case a.Coverage != nil:
 		printCoverage(w, epoch, a.Coverage)
 	case a.Account != nil:
-		fmt.Fprintf(w, "provider\t%d\nepoch\t%d\nreward held\t%s\ncopies\t%d\n", a.Question.Provider, epoch, display.PercentOf(a.Account.Held, client.Whole), a.Account.Copies)
-		if pay := a.Account.JobPay; pay != nil {
-			fmt.Fprintf(w, "job pay held\t%s\njobs held\t%d\nearlier job pay forfeited\t%v\n", display.PercentOf(pay.Share, client.Whole), pay.Jobs, pay.Forfeits)
-		}
+		printAccount(w, epoch, a.Question.Provider, a.Account)
 	default:
 		printWrongJobs(w, a.WrongJobs)
+	}
+}
+
+func printAccount(w io.Writer, epoch client.Epoch, id client.ProviderID, a *client.Account) {
+	fmt.Fprintf(w, "provider\t%d\nepoch\t%d\n", id, epoch)
+	if a.Seen == nil {
+		fmt.Fprintf(w, "reward held\t%s\n", display.PercentOf(a.Held, client.Whole))
+	} else {
+		fmt.Fprintf(w, "slots seen\t%d\nreward for jobs\t%s\n", a.Seen.Count(), display.PercentOf(a.Earned.JobShare, client.Whole))
+	}
+	if a.Seen != nil && a.Earned.Served > 0 {
+		fmt.Fprintf(w, "challenges served\t%s\n", display.PercentOf(uint64(a.Earned.Served), client.Unit))
+	}
+	fmt.Fprintf(w, "copies\t%d\n", a.Copies)
+	if pay := a.JobPay; pay != nil {
+		fmt.Fprintf(w, "job pay held\t%s\njobs held\t%d\nearlier job pay forfeited\t%v\n", display.PercentOf(pay.Share, client.Whole), pay.Jobs, pay.Forfeits)
 	}
 }
 
@@ -69,7 +82,9 @@ func printTotals(w io.Writer, epoch client.Epoch, t *client.Totals) {
 func printCoverage(w io.Writer, epoch client.Epoch, c *client.Coverage) {
 	fmt.Fprintf(w, "epoch\t%d\nproviders\t%d of %d verified\n", epoch, c.Verified, c.Providers)
 	fmt.Fprintf(w, "plan\t%d of %d challenges made, or needless after a failure\n", c.Made, c.Planned)
-	fmt.Fprintf(w, "reward held\t%s\n", display.PercentOf(c.Held, client.Whole))
+	if c.Held > 0 {
+		fmt.Fprintf(w, "reward held\t%s\n", display.PercentOf(c.Held, client.Whole))
+	}
 	if len(c.CutOff) > 0 {
 		fmt.Fprintf(w, "auditors cut off\t%s\n", strings.Trim(fmt.Sprint(c.CutOff), "[]"))
 	}
@@ -119,7 +134,12 @@ func printProviders(w io.Writer, t *client.Table, rows []client.Provider) {
 	if forJobs > 0 {
 		fmt.Fprintf(w, "%s of the reward is held for jobs, until their providers' inputs are served and re-run.\n", display.PercentOf(forJobs, client.Whole))
 	}
-	if held += forJobs; t.Unallocated > held {
+	held += forJobs
+	if t.Seen != nil && t.Seen.Unseen > 0 {
+		fmt.Fprintf(w, "%s of the reward is for slots that too few auditors saw. 'auditmesh rewards' spreads it over its range of epochs.\n", display.PercentOf(t.Seen.Unseen, client.Whole))
+		held += t.Seen.Unseen
+	}
+	if t.Unallocated > held {
 		fmt.Fprintf(w, "%s of the reward is unallocated: nobody qualified for it.\n", display.PercentOf(t.Unallocated-held, client.Whole))
 	}
 }

@@ -28,6 +28,8 @@ type Entry struct {
 	Provider *verdict.ProviderRow // nil if it had not joined
 	Held     uint64
 	JobPay   *verdict.JobPay
+	Seen     *verdict.Seen // nil before rules 7
+	Earned   verdict.Earned
 }
 
 // BuildEntry returns a table's part of a provider's statement.
@@ -36,7 +38,7 @@ func BuildEntry(table *verdict.File, p mesh.ProviderID) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	queries := []verdict.Query{verdict.ProviderQuery(p), verdict.JobPayQuery(p)}
+	queries := []verdict.Query{verdict.ProviderQuery(p), verdict.JobPayQuery(p), verdict.SeenQuery(), verdict.EarnedQuery(p)}
 	if mayHoldPay(row) {
 		queries = append(queries, verdict.HeldQuery(p))
 	}
@@ -105,6 +107,12 @@ func (e *Entry) verify(header, excerpt []byte, p mesh.ProviderID, root mesh.Hash
 		return err
 	}
 	if e.Provider, err = verdict.FindProvider(table, p); err != nil {
+		return err
+	}
+	if e.Seen, err = verdict.FindSeen(table); err != nil {
+		return err
+	}
+	if e.Earned, err = verdict.FindEarned(table, p); err != nil {
 		return err
 	}
 	if e.JobPay, err = verdict.FindJobPay(table, p); err == nil && mayHoldPay(e.Provider) {

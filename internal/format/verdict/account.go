@@ -18,14 +18,17 @@ const (
 
 // Account is what a verdict says of a provider beside its row.
 type Account struct {
-	// Held is what an unverified or disputed provider would have earned in this
-	// epoch, of Whole. It is paid if the next row that is Verified passes.
+	// Held is what an unverified or disputed provider would have earned in this epoch, of Whole.
+	// It is paid if the next row that is Verified passes. From rules 7 on it is 0.
 	Held uint64 `json:"held"`
 	// Copies counts its placements in the newest adopted catalog, due or not,
 	// apart from that of the empty item.
 	Copies uint64 `json:"copies"`
 	// JobPay is nil unless its pay for jobs is held or forfeited.
 	JobPay *JobPay `json:"job_pay,omitempty"`
+	// Seen and Earned say how its share came about. They are nil before rules 7.
+	Seen   *Seen   `json:"seen,omitempty"`
+	Earned *Earned `json:"earned,omitempty"`
 }
 
 // NumberSection returns a section of numbers by provider ID.
@@ -86,7 +89,7 @@ func copiesQuery(id mesh.ProviderID) Query { return Exact(CopiesSection, Provide
 
 // AccountQueries returns the queries for a provider's account.
 func AccountQueries(id mesh.ProviderID) []Query {
-	return []Query{HeldQuery(id), copiesQuery(id), JobPayQuery(id)}
+	return []Query{HeldQuery(id), copiesQuery(id), JobPayQuery(id), SeenQuery(), EarnedQuery(id)}
 }
 
 // FindAccount returns a provider's account, or nil under rules 1 and 2. That of
@@ -98,8 +101,14 @@ func FindAccount(h *Header, r Reader, id mesh.ProviderID) (*Account, error) {
 	held, errHeld := FindHeld(r, id)
 	copies, errCopies := findNumber(r, copiesQuery(id))
 	jobPay, errJobPay := FindJobPay(r, id)
-	if err := cmp.Or(errHeld, errCopies, errJobPay); err != nil {
+	seen, errSeen := FindSeen(r)
+	earned, errEarned := FindEarned(r, id)
+	if err := cmp.Or(errHeld, errCopies, errJobPay, errSeen, errEarned); err != nil {
 		return nil, err
 	}
-	return &Account{held, copies, jobPay}, nil
+	account := &Account{Held: held, Copies: copies, JobPay: jobPay, Seen: seen}
+	if seen != nil {
+		account.Earned = &earned
+	}
+	return account, nil
 }

@@ -25,7 +25,7 @@ type Coverage struct {
 	Planned uint64 `json:"planned"`
 	Made    uint64 `json:"made"`
 	// Held is the part of Whole that waits for later verdicts. The header's
-	// Unallocated includes it.
+	// Unallocated includes it. From rules 7 on it is 0.
 	Held uint64 `json:"held"`
 	// CutOff lists the auditors that kept or regained their peers, and not the
 	// providers. They are not counted as accusers.

@@ -17,7 +17,7 @@ const JobPaySection SectionName = "job pay"
 // are paid once a verdict has no such row for it, unless one forfeits them first.
 type JobPay struct {
 	// Share is what this epoch's jobs earned, of Whole. The header's Unallocated includes it.
-	// If the provider's row is not Verified, it also waits as Account.Held does.
+	// Before rules 7, if the provider's row is not Verified, it also waits as Account.Held does.
 	Share uint64 `json:"share"`
 	// Jobs counts those that are held, of this epoch and earlier ones.
 	Jobs uint32 `json:"jobs"`

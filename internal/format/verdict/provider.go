@@ -67,7 +67,7 @@ type ProviderRow struct {
 	BarredUntil  mesh.Epoch `json:"barred_until"`  // last epoch without jobs after a wrong result, or 0 if not barred
 
 	Score        uint32 `json:"score"`         // of Unit; 0 until it is first Verified
-	Share        uint64 `json:"share"`         // of Whole; 0 unless Verified, since the pay is then held
+	Share        uint64 `json:"share"`         // of Whole; before rules 7, 0 unless Verified
 	PassingBytes uint64 `json:"passing_bytes"` // due and not lost; 0 unless Passing or Disputed
 	Jobs         uint32 `json:"jobs"`          // recorded in this epoch's input set
 

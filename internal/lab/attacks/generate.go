@@ -240,9 +240,24 @@ func (t *trial) write(seat int) []tally.Report {
 			return cmp.Or(cmp.Compare(a.Result.Passes, b.Result.Passes), cmp.Compare(a.Result.End, b.Result.End))
 		})
 		results := batch.Results{Runs: t.layout.Total(), Usual: batch.Passed, Groups: batch.NewGroupList(groups...)}
-		reports[slot] = tally.Report{Slot: mesh.Slot(slot), Results: &results}
+		reports[slot] = tally.Report{Slot: mesh.Slot(slot), Results: &results, Later: func() (batch.Results, bool) { return t.later(seat, slot), true }}
 	}
 	return reports
+}
+
+// later returns what a seat says of a slot's planned challenges. Scoring reads that only for the runs that have ended.
+func (t *trial) later(seat, slot int) batch.Results {
+	var failed []int
+	for run, m := range t.masks[seat] {
+		if m>>slot&1 != 0 {
+			failed = append(failed, run)
+		}
+	}
+	results := batch.Results{Runs: t.layout.Total(), Usual: batch.Passed}
+	if len(failed) > 0 {
+		results.Groups = batch.NewGroupList(batch.Group{Result: batch.Result{End: mesh.NoAnswer}, Runs: batch.NewStretches(failed)})
+	}
+	return results
 }
 
 // plannedRate returns the share of its honest planned challenges that a

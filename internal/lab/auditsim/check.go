@@ -1,6 +1,9 @@
 package auditsim
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -49,15 +52,16 @@ func (w *world) witness(r audit.Read, made read, outcome mesh.Outcome) {
 type evidence struct {
 	challenges, failures int
 	reporters            set
-	thorough             set  // those that made as many challenges as were planned
-	mixed                bool // some of them followed another plan than most
+	thorough             set      // those that made as many challenges as were planned
+	served               []uint32 // each reporter's share of right answers to its planned challenges, of verdict.Unit
+	mixed                bool     // some of them followed another plan than most
 }
 
 // gather reads the honest batches, and checks that each challenge in them may count.
 func (w *world) gather(f *final, roster mesh.Roster, batches []*batch.Batch) (found [providerCount]evidence) {
 	for _, seat := range roster {
 		a, series := w.auditors[seat.ID], batch.Series{}
-		var asked [providerCount]int
+		var asked, planned, right [providerCount]int
 		ended := map[[2]int]bool{}
 		for _, b := range batches {
 			if b.Author != a.id || w.liars.has(a.id) {
@@ -68,10 +72,17 @@ func (w *world) gather(f *final, roster mesh.Roster, batches []*batch.Batch) (fo
 				w.fail("planning: %w", err)
 				return found
 			}
+			later := laterResults(b, plan.Runs())
 			for run, result := range series.Read(b, 0, plan.Runs()) {
 				p := plan.Provider(run)
 				w.checkCounted(a, b, run, result)
+				w.checkCounted(a, b, run, later[run])
 				e, nth := &found[p], [2]int{int(p), run - plan.First(p)}
+				forPay := result
+				if ended[nth] || result.Challenges() == 0 {
+					forPay = later[run]
+				}
+				planned[p], right[p] = planned[p]+min(forPay.Challenges(), 1), right[p]+min(int(forPay.Passes), 1)
 				if e.mixed = e.mixed || b.Catalog != f.Plan; ended[nth] || result.Challenges() == 0 {
 					continue
 				}
@@ -82,12 +93,22 @@ func (w *world) gather(f *final, roster mesh.Roster, batches []*batch.Batch) (fo
 			}
 		}
 		for p := range found {
+			if planned[p] > 0 {
+				found[p].served = append(found[p].served, uint32(verdict.Unit*right[p]/planned[p]))
+			}
 			if asked[p] >= w.schedule.Slots*int(f.rows[p].Runs) {
 				found[p].thorough |= one(a.id)
 			}
 		}
 	}
 	return found
+}
+
+func laterResults(b *batch.Batch, runs int) []batch.Result {
+	if later, present := b.Later(); present {
+		return later.Range(0, runs)
+	}
+	return make([]batch.Result, runs)
 }
 
 // checkCounted checks the link rule, which holds for passes as for failures.
@@ -140,8 +161,31 @@ func (w *world) checkStanding(f *final, row *verdict.ProviderRow, e evidence, n 
 		w.fail("promise 4: verdict %d does not fail provider %d, which failed %d of %d honest challenges", f.Epoch, row.ID, e.failures, e.challenges)
 	case e.reporters == 0 && last != nil && (!row.Unverified || row.Standing != last[row.ID].Standing && !w.lapses(row, &last[row.ID])):
 		w.fail("promise 6: in verdict %d liars alone decide on provider %d", f.Epoch, row.ID)
-	case row.Share > 0 && (row.Unverified || row.Standing.Failed() || e.reporters.size()+faulty <= n/2):
+	case row.Share > 0 && (row.ProvenFailed() || int(row.Reporters) <= faulty || e.reporters.size()+faulty <= n/2):
 		w.fail("pay: verdict %d pays provider %d, on which %d honest auditors reported", f.Epoch, row.ID, e.reporters.size())
+	case !row.Verified():
+		w.checkServed(f, row, e, n)
+	}
+}
+
+// checkServed bounds the pay of a row that is not verified by what the honest auditors really met, if more than f of them count.
+// It may get no more than the best of them saw it serve, and no less than the worst.
+func (w *world) checkServed(f *final, row *verdict.ProviderRow, e evidence, n int) {
+	earned, errEarned := verdict.FindEarned(f.Table, row.ID)
+	coverage, errCoverage := verdict.FindCoverage(f.Table)
+	if err := errors.Join(errEarned, errCoverage); err != nil {
+		w.fail("scoring: %w", err)
+		return
+	}
+	counted := e.reporters
+	for _, id := range coverage.CutOff {
+		counted &^= one(id)
+	}
+	if row.Share > 0 && earned.Served == 0 {
+		w.fail("pay: verdict %d pays provider %d, which served nothing", f.Epoch, row.ID)
+	}
+	if counted.size() > (n-1)/3 && int(row.Reporters) > n/2 && !e.mixed && row.PassingBytes > 0 && (earned.Served < slices.Min(e.served) || earned.Served > slices.Max(e.served)) {
+		w.fail("pay: verdict %d says that provider %d served %d, and honest auditors saw %v", f.Epoch, row.ID, earned.Served, e.served)
 	}
 }
 

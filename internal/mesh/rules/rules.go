@@ -40,8 +40,12 @@ type Challenges struct {
 	CountsUndrawnRuns bool
 	// ReadsSecondFailures means that a run which met silence after a break goes on, and that its next failure accuses.
 	ReadsSecondFailures bool
+	// AsksAfterFailures means that a run goes on after it has met silence, and that batches report what it then met.
+	AsksAfterFailures bool
 	// SparesSmallSides disputes the failure of a provider that may have been on the small side of a split.
 	SparesSmallSides bool
+	// DisputesByCutOffReads disputes a failure that the auditors which were not cut off do not bear out by themselves.
+	DisputesByCutOffReads bool
 }
 
 // Copies are the differences in how single copies are lost and restored.
@@ -104,6 +108,8 @@ type Pay struct {
 	PaysDrawnBytes bool
 	// ForgetsOutages drops the score that failures left as soon as a row no longer shows them, verified or not.
 	ForgetsOutages bool
+	// PaysForSeenSlots makes pay for storage final in its verdict. Otherwise that of an unverified or disputed row is held.
+	PaysForSeenSlots bool
 }
 
 // table has the rows in order. Each starts as a copy of the one before, and its function says what differs.
@@ -164,6 +170,9 @@ var table = build(
 		r.DrawsByCountersignature = true
 
 		// Pay:
+		r.AsksAfterFailures = true
+		r.DisputesByCutOffReads = true
+		r.PaysForSeenSlots = true
 	},
 )
 

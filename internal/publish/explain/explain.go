@@ -38,7 +38,10 @@ type Explanation struct {
 	Exact     bool                  `json:"exact"`
 	WrongJobs []verdict.WrongJobRow `json:"wrong_jobs,omitempty"`
 	JobPay    *verdict.JobPay       `json:"job_pay,omitempty"`
-	Copy      *Copy                 `json:"copy,omitempty"`
+	// Seen and Earned say how its share came about. They are nil before rules 7.
+	Seen   *verdict.Seen   `json:"seen,omitempty"`
+	Earned *verdict.Earned `json:"earned,omitempty"`
+	Copy   *Copy           `json:"copy,omitempty"`
 }
 
 // Slot is what all auditors saw in one slot.
@@ -93,7 +96,7 @@ func New(e Epoch, answers []*proof.Answer) *Explanation {
 		case q.Kind == proof.WrongJobs && q.Provider == x.Provider.ID:
 			x.WrongJobs = a.WrongJobs
 		case a.Account != nil && q.Provider == x.Provider.ID:
-			x.JobPay = a.Account.JobPay
+			x.JobPay, x.Seen, x.Earned = a.Account.JobPay, a.Account.Seen, a.Account.Earned
 		case q.Kind == proof.Item:
 			x.Copy = newCopy(q.Item, a.Item, x.Provider.ID)
 		}

@@ -22,9 +22,7 @@ func (x *Explanation) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "%s (provider %d) %s in epoch %d, %s to %s.\n", p.Name, p.ID, outcome(p), x.Epoch, stamp(x.Start), stamp(x.End))
 	x.writeReason(w)
 	fmt.Fprintf(w, "Its score is %.1f%%, and its share of the reward %.4g%%.\n", percent(uint64(p.Score), verdict.Unit), percent(p.Share, verdict.Whole))
-	if !p.Verified() && p.Share == 0 && p.PassingBytes > 0 {
-		fmt.Fprintln(w, "Its pay for this epoch is held. It gets it if the next verdict that verifies it is a pass.")
-	}
+	x.writePay(w)
 	if p.Challenges > 0 {
 		x.writeLines(w)
 		x.writeSlots(w)
@@ -110,7 +108,7 @@ func (x *Explanation) writeLines(w io.Writer) {
 }
 
 func (x *Explanation) writeSlots(w io.Writer) {
-	fmt.Fprint(w, "\nBy slot (a run stops asking at its first failure):\n  SLOT\tFROM\tAUDITORS\tPASSED\tNO ANSWER\tBAD DATA\n")
+	fmt.Fprint(w, "\nBy slot (a run counts up to its first failure):\n  SLOT\tFROM\tAUDITORS\tPASSED\tNO ANSWER\tBAD DATA\n")
 	for i, s := range x.Slots {
 		fmt.Fprintf(w, "  %d\t%s\t%d\t%d\t%d\t%d\n", i, clock(s.Start), s.Auditors, s.Passes, s.Silences, s.BadData)
 	}

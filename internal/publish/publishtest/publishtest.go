@@ -16,7 +16,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
-	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -151,7 +150,12 @@ func (m *Mesh) audit(e Epoch) *inputs.Set {
 func (a *auditing) report(h batch.Header, ended []bool, series *batch.Series) {
 	key, meshID := secret(h.Author), a.Last.Mesh
 	seed := batch.Seed(key, meshID, h.Epoch, h.Slot)
-	body := batch.Body{Results: batch.Compress(a.results(h, seed, ended))}
+	results, later := a.results(h, seed, ended)
+	body := batch.Body{Results: batch.Compress(results)}
+	if a.plan.Catalog.Charter().Rules().AsksAfterFailures {
+		h.Version = a.plan.Version()
+		body.SetLater(batch.Compress(later))
+	}
 	passed := body.Results.PassedRuns()
 	tickets := make([]int, passed/challenge.Odds(passed)) // as many as honest work gives
 	for i := range tickets {
@@ -167,9 +171,6 @@ func (a *auditing) report(h batch.Header, ended []bool, series *batch.Series) {
 	if a.Edit != nil {
 		a.Edit(&h, &body)
 	}
-	if needsFields(&body) {
-		h.Version = batch.V5
-	}
 	if !a.NoReceipts {
 		body.Results = series.Shorten(h.Catalog, body.Results)
 		series.Next(h.Catalog, &body.Results)
@@ -181,31 +182,36 @@ func (a *auditing) report(h batch.Header, ended []bool, series *batch.Series) {
 	}
 }
 
-// needsFields reports whether only a batch with tagged fields can carry a body's jobs.
-func needsFields(body *batch.Body) bool {
-	return slices.ContainsFunc(body.Jobs.Records(), func(rec job.Record) bool { return rec.Tagged }) ||
-		slices.ContainsFunc(body.Claims, func(c batch.Claim) bool { return c.Job != nil && c.Job.Tagged })
+// results returns a slot's results, and apart from them those of the runs that had failed before. It adds the slot's failures to ended.
+func (a *auditing) results(h batch.Header, seed challenge.Seed, ended []bool) (results, later []batch.Result) {
+	results, later = make([]batch.Result, len(ended)), make([]batch.Result, len(ended))
+	if a.Results != nil {
+		results = a.Results(h.Author, h.Slot, len(ended))
+	}
+	for run := range min(len(results), len(ended)) {
+		switch {
+		case a.Results != nil && ended[run]:
+			later[run] = results[run]
+		case a.Results != nil:
+		case !ended[run]:
+			results[run] = a.ask(h, seed, run)
+		case a.plan.Catalog.Charter().Rules().AsksAfterFailures:
+			later[run] = a.ask(h, seed, run)
+		}
+		ended[run] = ended[run] || results[run].End.Failed()
+	}
+	return results, later
 }
 
-func (a *auditing) results(h batch.Header, seed challenge.Seed, ended []bool) []batch.Result {
-	if a.Results != nil {
-		return a.Results(h.Author, h.Slot, len(ended))
+// ask returns what a run's planned challenge meets.
+func (a *auditing) ask(h batch.Header, seed challenge.Seed, run int) batch.Result {
+	if a.Outcome == nil {
+		return batch.Passed
 	}
-	results := make([]batch.Result, len(ended))
-	for run := range results {
-		outcome := mesh.Pass
-		if ended[run] {
-			outcome = mesh.NotAsked
-		} else if a.Outcome != nil {
-			target, err := a.plan.Draw(a.plan.Provider(run), challenge.Cast(seed, run, 0))
-			a.check(err)
-			outcome = a.Outcome(h.Author, h.Slot, target)
-		}
-		if outcome == mesh.Pass {
-			results[run] = batch.Passed
-		} else {
-			results[run].End, ended[run] = outcome, ended[run] || outcome.Failed()
-		}
+	target, err := a.plan.Draw(a.plan.Provider(run), challenge.Cast(seed, run, 0))
+	a.check(err)
+	if outcome := a.Outcome(h.Author, h.Slot, target); outcome != mesh.Pass {
+		return batch.Result{End: outcome}
 	}
-	return results
+	return batch.Passed
 }

@@ -55,7 +55,7 @@ func (e *Epoch) Record(hearing *tally.Hearing, plan *challenge.Plan, release fun
 }
 
 func reportOf(b *batch.Batch) tally.Report {
-	return tally.Report{Batch: b.ID(), Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Undrawn: b.Undrawn()}
+	return tally.Report{Batch: b.ID(), Slot: b.Slot, Catalog: b.Catalog, Results: &b.Results, Undrawn: b.Undrawn(), Later: b.Later}
 }
 
 // awayAfter returns, by seat, who begins the epoch after prev away.

@@ -3,6 +3,7 @@ package epoch
 import (
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // Finding is what the catalog and the rechecks say about one provider.
@@ -29,6 +30,19 @@ type Rows struct {
 	JobPays   verdict.JobPays // likewise, beside Held
 	JobShares []uint64        // by provider ID: the part of its Share or Held that is for jobs
 	Coverage  verdict.Coverage
+
+	// From rules 7 on, these are set and Held is all zeros.
+	Seen   *verdict.Seen
+	Earned verdict.Earnings
+}
+
+// NoteDeduction enters in Earned, under the rules that have it, an amount that was taken out of a provider's pay for storage.
+func (r *Rows) NoteDeduction(p mesh.ProviderID, amount uint64) {
+	if r.Earned != nil {
+		earned := r.Earned[p]
+		earned.Deducted += amount
+		r.Earned[p] = earned
+	}
 }
 
 // AuditorRows returns a row for each seat, with its last trust and what is

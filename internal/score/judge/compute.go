@@ -125,6 +125,9 @@ func (e *scoring) writeSections() (err error) {
 	sections[verdict.Auditors] = verdict.AuditorSection(rows.Auditors)
 	sections[verdict.HeldSection] = verdict.NumberSection(rows.Held)
 	sections[verdict.JobPaySection] = rows.JobPays.Section()
+	if rows.Seen != nil {
+		sections[verdict.SeenSection], sections[verdict.EarnedSection] = rows.Seen.Section(), rows.Earned.Section()
+	}
 	rows.Coverage.AddTo(sections)
 
 	var errTotals, errPassed error

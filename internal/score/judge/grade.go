@@ -39,9 +39,15 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 		conduct.Add(row, lastBand, all.Marks(), all.Accusers())
 	}
 	cutOff := reach.dispute(r.Challenges)
+	if r.DisputesByCutOffReads {
+		disputeByCutOffReads(s, rows.Providers, findings, cutOff)
+	}
 	for p := range rows.Providers {
-		showStanding(&rows.Providers[p], &findings[p], held[p], mesh.Faulty(s.Seats))
-		if conclude(&rows.Providers[p], findings[p]); hadFailed[p] {
+		if !r.PaysForSeenSlots {
+			showStanding(&rows.Providers[p], &findings[p], held[p], mesh.Faulty(s.Seats))
+		}
+		conclude(&rows.Providers[p], findings[p])
+		if hadFailed[p] {
 			forgetOutage(&rows.Providers[p], mesh.Faulty(s.Seats))
 		}
 	}
@@ -50,7 +56,11 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 
 	conduct.Update(rows.Auditors, rows.Coverage.Thin())
 	r.moveScores(s, rows, carriesScore, surpluses)
-	reward(rows, findings, jobPercent)
+	if r.PaysForSeenSlots {
+		payForSeen(s, rows, findings, cutOff, jobPercent)
+	} else {
+		payOrHold(rows, findings, jobPercent)
+	}
 	retireLeavers(rows.Providers, findings)
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
 )
 
-// reward sets every provider's share. A claim is in proportion to bytes or jobs
+// payOrHold sets every provider's share under rules 5 and 6. A claim is in proportion to bytes or jobs
 // and rounds down, so a provider gains nothing by splitting into many. A part that
 // nobody qualifies for stays unallocated, so that pay for storage does not depend
 // on there being jobs.
@@ -15,30 +15,18 @@ import (
 // A provider that is unverified or disputed claims as if it
 // had passed, and its share is held. So no other share depends on how that ends.
 // So it is with jobs whose pay is held: they claim in the epoch that counts them.
-func reward(rows *epoch.Rows, findings []epoch.Finding, jobPercent uint64) {
+func payOrHold(rows *epoch.Rows, findings []epoch.Finding, jobPercent uint64) {
 	providers := rows.Providers
 	storage, jobs := make([]uint64, len(providers)), make([]uint64, len(providers))
 	for i := range providers {
 		p := &providers[i]
-		score := uint64(p.Score)
-		if !p.Verified() && !hasScore(p) {
-			score = unit
-		}
-		storage[i] = arith.MulDiv(p.PassingBytes, score, unit)
-		if (p.Standing.Passes() || p.Disputed) && p.BarredUntil == 0 {
-			jobs[i] = uint64(p.Jobs) * score
-		}
+		storage[i], jobs[i] = arith.MulDiv(p.PassingBytes, presumedScore(p), unit), jobClaim(p)
 	}
 	forJobs := verdict.Whole / 100 * jobPercent
 	storage, jobs = arith.Apportion(verdict.Whole-forJobs, storage), arith.Apportion(forJobs, jobs)
 	rows.StorageShare, rows.JobShare, rows.Held = 0, 0, make([]uint64, len(providers))
-	rows.JobPays = verdict.JobPays{}
+	rows.JobPays = withholdJobPay(jobs, findings)
 	for i := range providers {
-		if findings[i].JobPay != nil {
-			pay := *findings[i].JobPay
-			pay.Share, jobs[i] = jobs[i], 0
-			rows.JobPays[mesh.ProviderID(i)] = pay
-		}
 		if p := &providers[i]; !p.Verified() {
 			p.Share, rows.Held[i] = 0, storage[i]+jobs[i]
 			rows.Coverage.Held += rows.Held[i]
@@ -49,4 +37,33 @@ func reward(rows *epoch.Rows, findings []epoch.Finding, jobPercent uint64) {
 	}
 	rows.JobShares = jobs
 	rows.Unallocated = verdict.Whole - rows.StorageShare - rows.JobShare
+}
+
+// presumedScore returns a row's score, or a whole one if no epoch has been able to give it any.
+func presumedScore(p *verdict.ProviderRow) uint64 {
+	if !p.Verified() && !hasScore(p) {
+		return unit
+	}
+	return uint64(p.Score)
+}
+
+// jobClaim returns a row's claim on the budget for jobs.
+func jobClaim(p *verdict.ProviderRow) uint64 {
+	if !p.Standing.Passes() && !p.Disputed || p.BarredUntil != 0 {
+		return 0
+	}
+	return uint64(p.Jobs) * presumedScore(p)
+}
+
+// withholdJobPay takes out of the shares for jobs those that wait for a re-run, and returns them.
+func withholdJobPay(jobs []uint64, findings []epoch.Finding) verdict.JobPays {
+	held := verdict.JobPays{}
+	for i := range jobs {
+		if findings[i].JobPay != nil {
+			pay := *findings[i].JobPay
+			pay.Share, jobs[i] = jobs[i], 0
+			held[mesh.ProviderID(i)] = pay
+		}
+	}
+	return held
 }

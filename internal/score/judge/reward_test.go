@@ -19,7 +19,7 @@ func TestSharesSumToExactlyOne(t *testing.T) {
 			providers[i].Jobs = r.Uint32N(3)
 		}
 		rows := &epoch.Rows{Providers: providers}
-		reward(rows, make([]epoch.Finding, len(rows.Providers)), r.Uint64N(101))
+		payOrHold(rows, make([]epoch.Finding, len(rows.Providers)), r.Uint64N(101))
 		storage, jobs := rows.StorageShare, rows.JobShare
 		sum := verdict.Whole - storage - jobs
 		if storage+jobs > verdict.Whole {
@@ -46,7 +46,7 @@ func TestSplittingGainsNothing(t *testing.T) {
 		providers[i] = verdict.ProviderRow{Standing: verdict.Passing, Score: 987_654, PassingBytes: 1_234_567, Jobs: 3}
 	}
 	providers[0].PassingBytes, providers[0].Jobs = pieces*1_234_567, pieces*3
-	reward(&epoch.Rows{Providers: providers}, make([]epoch.Finding, len(providers)), 20)
+	payOrHold(&epoch.Rows{Providers: providers}, make([]epoch.Finding, len(providers)), 20)
 	if whole := providers[0].Share; whole < verdict.Whole/2-pieces {
 		t.Errorf("one provider gets %d, and its equal in %d pieces gets the rest", whole, pieces)
 	}

@@ -5,7 +5,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score/epoch"
 )
 
-// This file has what rules 6 do for a provider that leaves or comes back.
+// This file has what rules 6 and later do for a provider that leaves or comes back. Only rules 6 need heldPay and showStanding.
 
 // resume readies the last verdict's row for judging.
 func resume(row *verdict.ProviderRow, found epoch.Finding) {
@@ -59,7 +59,7 @@ func showStanding(row *verdict.ProviderRow, found *epoch.Finding, held heldPay, 
 }
 
 // retireLeavers marks as retired the providers that were judged and paid only because they were still audited.
-// One whose pay is held keeps the flag that says so, since readers look for held pay only then.
+// An unverified pass keeps its flag, which tells readers that its pay did not go by its score.
 func retireLeavers(rows []verdict.ProviderRow, findings []epoch.Finding) {
 	for p := range rows {
 		if row := &rows[p]; findings[p].Leaving {

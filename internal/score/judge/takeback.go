@@ -69,6 +69,7 @@ func takeBack(rows *epoch.Rows, now mesh.Epoch, before []docket.JobShares, state
 				taken := min(s.Share, row.Share) // all of which is for storage
 				s.Share, row.Share = s.Share-taken, row.Share-taken
 				rows.StorageShare, rows.Unallocated = rows.StorageShare-taken, rows.Unallocated+taken
+				rows.NoteDeduction(s.Provider, taken)
 				if !convicted {
 					held.Share += taken
 					rows.JobPays[s.Provider] = held

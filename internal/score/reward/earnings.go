@@ -20,6 +20,8 @@ type Earnings struct {
 	Paid map[string]uint64 `json:"paid"`
 	// Held is what no verdict has settled yet.
 	Held uint64 `json:"held"`
+	// Spread is the part of Paid that comes from the storage budget of the range's unseen slots.
+	Spread uint64 `json:"spread"`
 }
 
 // A Book is a Ledger for one provider, which needs only its own entries.
@@ -38,18 +40,19 @@ func NewBook(p mesh.ProviderID, from, to mesh.Epoch) *Book {
 // Enter takes the entry of each epoch in turn: those of the range, and then later ones while the book is Waiting.
 // It calls planUnknown, for that verdict's PlanUnknown, only if a retired provider's held pay depends on it.
 func (b *Book) Enter(e *proof.Entry, charter *mesh.Charter, planUnknown func() (bool, error)) (err error) {
-	if e.Provider == nil {
-		return nil
+	own := &Epoch{Unallocated: verdict.Whole, Seen: e.Seen, JobPay: verdict.JobPays{}}
+	if e.Provider != nil {
+		own.Rows, own.Held, own.Earned = []verdict.ProviderRow{*e.Provider}, []uint64{e.Held}, verdict.Earnings{0: e.Earned}
+		own.Unallocated -= e.Provider.Share
 	}
-	rows, jobs := []verdict.ProviderRow{*e.Provider}, verdict.JobPays{}
-	if e.JobPay != nil {
-		jobs[0] = *e.JobPay
+	if e.Provider != nil && e.JobPay != nil {
+		own.JobPay[0] = *e.JobPay
 	}
-	b.ledger.settleJobs(jobs)
+	b.ledger.settleJobs(own.JobPay)
 	if e.Header.Epoch <= b.earnings.To {
-		b.ledger.count(rows, []uint64{e.Held}, jobs, verdict.Whole-e.Provider.Share)
+		b.ledger.count(own)
 	}
-	b.ledger.settleAccounts(charter, rows, func() (unknown bool) {
+	b.ledger.settleAccounts(charter, own.Rows, func() (unknown bool) {
 		unknown, err = planUnknown()
 		return unknown
 	})
@@ -62,7 +65,8 @@ func (b *Book) Waiting() bool { return b.ledger.Waiting() }
 // Earnings returns the sums so far.
 func (b *Book) Earnings() *Earnings {
 	e := b.earnings
-	e.Paid, e.Held = b.ledger.paid(), b.ledger.unsettled()
+	e.Paid, e.Spread = b.ledger.paid()
+	e.Held = b.ledger.unsettled()
 	return &e
 }
 
@@ -74,17 +78,21 @@ type Slip struct {
 	Budget   Amount          `json:"budget"`
 	Payments []Payment       `json:"payments"` // by payee
 	Held     Amount          `json:"held"`
+	Spread   Amount          `json:"spread"` // part of the payments
 }
 
 // SlipOf rounds each part down. Ledger.Split may add one unit, since it also hands out the remainders.
 func SlipOf(e *Earnings, budget Amount) *Slip {
-	part := func(share uint64) Amount {
-		whole := uint64(e.To-e.From+1) * verdict.Whole
-		return Amount{arith.MulDiv(budget.units, min(share, whole), whole), budget.decimals}
-	}
-	s := &Slip{Provider: e.Provider, From: e.From, To: e.To, Budget: budget, Payments: []Payment{}, Held: part(e.Held)}
+	part := func(share uint64) Amount { return partOf(budget, share, e.From, e.To) }
+	s := &Slip{Provider: e.Provider, From: e.From, To: e.To, Budget: budget, Payments: []Payment{}, Held: part(e.Held), Spread: part(e.Spread)}
 	for _, payee := range slices.Sorted(maps.Keys(e.Paid)) {
 		s.Payments = append(s.Payments, Payment{payee, part(e.Paid[payee])})
 	}
 	return s
+}
+
+// partOf returns what a share is worth of the budget for a range of epochs, rounded down.
+func partOf(budget Amount, share uint64, from, to mesh.Epoch) Amount {
+	whole := uint64(to-from+1) * verdict.Whole
+	return Amount{arith.MulDiv(budget.units, min(share, whole), whole), budget.decimals}
 }

@@ -51,8 +51,8 @@ func booksAddUp(t *testing.T, charter *mesh.Charter) {
 				}
 			}
 			if epoch > to {
-				ledger.Settle(charter, rows, jobs)
-			} else if err := ledger.Add(epoch, charter, rows, held, jobs, unallocated); err != nil {
+				ledger.Settle(&Epoch{Charter: charter, Rows: rows, JobPay: jobs})
+			} else if err := ledger.Add(&Epoch{Number: epoch, Charter: charter, Rows: rows, Held: held, JobPay: jobs, Unallocated: unallocated}); err != nil {
 				t.Fatal(err)
 			}
 			sum := Earnings{Paid: map[string]uint64{}}
@@ -65,8 +65,9 @@ func booksAddUp(t *testing.T, charter *mesh.Charter) {
 					sum.Paid[payee] += share
 				}
 			}
-			if !maps.Equal(sum.Paid, ledger.paid()) || sum.Held != ledger.unsettled() {
-				t.Fatalf("seed %d, epoch %d: the books have %+v, and the ledger %v and %d", seed, epoch, sum, ledger.paid(), ledger.unsettled())
+			paid, _ := ledger.paid()
+			if !maps.Equal(sum.Paid, paid) || sum.Held != ledger.unsettled() {
+				t.Fatalf("seed %d, epoch %d: the books have %+v, and the ledger %v and %d", seed, epoch, sum, paid, ledger.unsettled())
 			}
 		}
 	}

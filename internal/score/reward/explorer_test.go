@@ -60,7 +60,7 @@ func TestTheExplorersExamplesOfPayAreTheLedgers(t *testing.T) {
 		var epochs []earning
 		for epoch := range mesh.Epoch(5) {
 			row, held, jobs := randomEpoch(r)
-			if err := ledger.Add(1+epoch, auditors, []verdict.ProviderRow{row}, []uint64{held}, jobs, verdict.Whole-row.Share); err != nil {
+			if err := ledger.Add(&Epoch{Number: 1 + epoch, Charter: auditors, Rows: []verdict.ProviderRow{row}, Held: []uint64{held}, JobPay: jobs, Unallocated: verdict.Whole - row.Share}); err != nil {
 				t.Fatal(err)
 			}
 			e := earning{row.Standing.String(), row.Unverified, row.Disputed, row.Runs, row.Share, held, nil}
@@ -69,7 +69,8 @@ func TestTheExplorersExamplesOfPayAreTheLedgers(t *testing.T) {
 			}
 			epochs = append(epochs, e)
 		}
-		line, err := json.Marshal(map[string]any{"paid": ledger.paid()["p"], "epochs": epochs})
+		paid, _ := ledger.paid()
+		line, err := json.Marshal(map[string]any{"paid": paid["p"], "epochs": epochs})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -45,7 +45,7 @@ func TestHeldJobPayNeedsItsOwnEpochsPassAndAHoldThatEndsWell(t *testing.T) {
 	} {
 		var ledger Ledger
 		for i, s := range c.steps {
-			if err := ledger.Add(mesh.Epoch(i+1), auditors, []verdict.ProviderRow{s.row}, nil, s.pay, verdict.Whole); err != nil {
+			if err := ledger.Add(&Epoch{Number: mesh.Epoch(i + 1), Charter: auditors, Rows: []verdict.ProviderRow{s.row}, JobPay: s.pay, Unallocated: verdict.Whole}); err != nil {
 				t.Fatal(err)
 			}
 		}

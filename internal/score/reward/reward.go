@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -33,11 +32,13 @@ type Ledger struct {
 	unallocated uint64
 	held        map[mesh.ProviderID]*account // part of unallocated
 	jobs        map[mesh.ProviderID]*jobHold // likewise
+	spread      spread
 }
 
 type credit struct {
-	payee string
-	share uint64
+	payee   string
+	share   uint64
+	storage uint64 // what it earned for storage from rules 7 on, which the spread goes by
 }
 
 // A debt is whom a held share is for.
@@ -46,92 +47,93 @@ type debt struct {
 	jobs  *jobHold // that must be freed as well, or nil
 }
 
-// account is what is held for one provider.
-type account struct {
-	// Shares by payee: from the epochs up to the last in which more than f auditors
-	// reported on it, and from those since.
-	heard, unheard map[debt]uint64
-	good           bool // those last reports spoke for it
-	spared         bool // a row of silence has been passed over
-}
-
-// Add counts the next verdict, which the caller has verified. A provider's
-// share goes to the payee that it had in that epoch. The shares that the verdict
-// holds, by provider ID and for jobs, are part of unallocated until a later verdict settles them.
-func (l *Ledger) Add(epoch mesh.Epoch, charter *mesh.Charter, rows []verdict.ProviderRow, held []uint64, jobs verdict.JobPays, unallocated uint64) error {
-	if l.last != 0 && epoch != l.last+1 {
-		return fmt.Errorf("%w: the verdict of epoch %d does not follow that of epoch %d", ErrGap, epoch, l.last)
+// Add counts the next verdict, which the caller has verified. A provider's share goes to the payee that it had in that epoch.
+func (l *Ledger) Add(e *Epoch) error {
+	if l.last != 0 && e.Number != l.last+1 {
+		return fmt.Errorf("%w: the verdict of epoch %d does not follow that of epoch %d", ErrGap, e.Number, l.last)
 	}
-	if l.last != 0 && epoch-l.first >= MaxEpochs {
+	if l.last != 0 && e.Number-l.first >= MaxEpochs {
 		return fmt.Errorf("a range has at most %d epochs", MaxEpochs)
 	}
-	total := min(unallocated, verdict.Whole+1)
-	for i := range rows {
-		total += min(rows[i].Share, verdict.Whole+1)
-	}
-	var waiting uint64
-	for _, share := range held {
-		waiting += min(share, verdict.Whole+1)
-	}
-	for id, pay := range jobs {
-		if waiting += min(pay.Share, verdict.Whole+1); int(id) >= len(rows) {
-			return fmt.Errorf("epoch %d holds job pay for provider %d, which has no row", epoch, id)
-		}
-	}
-	if total != verdict.Whole || waiting > unallocated || len(held) > len(rows) {
-		return fmt.Errorf("the shares of epoch %d do not sum to one whole", epoch)
+	if err := e.check(); err != nil {
+		return err
 	}
 	if l.last == 0 {
-		l.begin(epoch)
+		l.begin(e.Number)
 	}
-	l.last = epoch
-	l.settleJobs(jobs)
-	l.count(rows, held, jobs, unallocated)
-	l.settleAccounts(charter, rows, planUnknownIn(charter, rows))
+	l.last = e.Number
+	l.settleJobs(e.JobPay)
+	l.count(e)
+	l.settleAccounts(e.Charter, e.Rows, planUnknownIn(e.Charter, e.Rows))
 	return nil
 }
 
 func (l *Ledger) begin(epoch mesh.Epoch) {
 	l.first, l.shares, l.held, l.jobs = epoch, map[string]uint64{}, map[mesh.ProviderID]*account{}, map[mesh.ProviderID]*jobHold{}
+	l.spread.storage = map[string]uint64{}
 }
 
 // count enters the shares of one epoch.
-func (l *Ledger) count(rows []verdict.ProviderRow, held []uint64, jobs verdict.JobPays, unallocated uint64) {
-	for i, share := range held {
-		if share > 0 {
-			l.hold(mesh.ProviderID(i), debt{payee: payee(&rows[i])}, share)
-		}
-	}
-	for id, pay := range jobs {
-		if pay.Share > 0 {
-			l.hold(id, debt{payee(&rows[id]), l.jobHoldOf(id)}, pay.Share) // a verified row passes it on at once
-		}
-	}
-	l.direct = append(l.direct, make([]credit, max(0, len(rows)-len(l.direct)))...)
-	for i := range rows {
+func (l *Ledger) count(e *Epoch) {
+	l.countHeld(e)
+	l.direct = append(l.direct, make([]credit, max(0, len(e.Rows)-len(l.direct)))...)
+	for i := range e.Rows {
 		c := &l.direct[i]
-		if to := payee(&rows[i]); to != c.payee {
-			c.addTo(l.shares)
+		if to := payee(&e.Rows[i]); to != c.payee {
+			c.addTo(l.shares, l.spread.storage)
 			*c = credit{payee: to}
 		}
-		c.share += rows[i].Share
+		c.share += e.Rows[i].Share
+		if e.Seen != nil {
+			c.storage += e.storageShare(i)
+		}
 	}
-	l.unallocated += unallocated
+	l.unallocated += e.Unallocated
+	if e.Seen != nil {
+		l.spread.budget += e.Seen.Budget
+		l.spread.unseen += e.Seen.Unseen
+	}
 }
 
-func (c credit) addTo(shares map[string]uint64) {
-	if c.share > 0 {
+// countHeld enters the shares of an epoch that wait for later verdicts.
+func (l *Ledger) countHeld(e *Epoch) {
+	for i, share := range e.Held {
+		if share > 0 {
+			l.hold(mesh.ProviderID(i), debt{payee: payee(&e.Rows[i])}, share)
+		}
+	}
+	for id, pay := range e.JobPay {
+		if pay.Share == 0 {
+			continue
+		}
+		if d := (debt{payee(&e.Rows[id]), l.jobHoldOf(id)}); e.Seen != nil {
+			d.jobs.shares[d] += pay.Share
+		} else {
+			l.hold(id, d, pay.Share) // A verified row passes it on at once.
+		}
+	}
+}
+
+func (c credit) addTo(shares, storage map[string]uint64) {
+	if c.share > 0 || c.storage > 0 {
 		shares[c.payee] += c.share
+		storage[c.payee] += c.storage
 	}
 }
 
-// paid returns the settled shares by payee.
-func (l *Ledger) paid() map[string]uint64 {
-	shares := maps.Clone(l.shares)
+// paid returns the settled shares by payee, and how much of them in all was spread from unseen slots.
+func (l *Ledger) paid() (shares map[string]uint64, spread uint64) {
+	shares, storage := maps.Clone(l.shares), maps.Clone(l.spread.storage)
 	for _, c := range l.direct {
-		c.addTo(shares)
+		c.addTo(shares, storage)
 	}
-	return shares
+	for payee, earned := range storage {
+		bonus := l.spread.bonus(earned)
+		shares[payee] += bonus
+		spread += bonus
+	}
+	maps.DeleteFunc(shares, func(_ string, share uint64) bool { return share == 0 })
+	return shares, spread
 }
 
 // unsettled adds up the shares that are still held.
@@ -145,75 +147,16 @@ func (l *Ledger) unsettled() (held uint64) {
 	return held
 }
 
-func (l *Ledger) hold(id mesh.ProviderID, d debt, share uint64) {
-	if l.held[id] == nil {
-		l.held[id] = &account{heard: map[debt]uint64{}, unheard: map[debt]uint64{}}
-	}
-	l.held[id].unheard[d] += share
-}
-
 func payee(row *verdict.ProviderRow) string { return cmp.Or(row.Payee, row.Name) }
 
 // Waiting reports whether any share is still held. The caller should then go on
 // through the verdicts after the range, in order, and give each to Settle.
 func (l *Ledger) Waiting() bool { return len(l.held)+len(l.jobs) > 0 }
 
-// Settle takes the rows of a verdict, its epoch's charter, and the job pay that it holds.
-func (l *Ledger) Settle(charter *mesh.Charter, rows []verdict.ProviderRow, jobs verdict.JobPays) {
-	l.settleJobs(jobs)
-	l.settleAccounts(charter, rows, planUnknownIn(charter, rows))
-}
-
-// PlanUnknown reports whether a verdict's rows have too few reports to show that auditors follow its plan.
-func PlanUnknown(charter *mesh.Charter, rows []verdict.ProviderRow) bool {
-	return slices.ContainsFunc(rows, func(row verdict.ProviderRow) bool { return row.Runs > 0 }) &&
-		!slices.ContainsFunc(rows, func(row verdict.ProviderRow) bool { return int(row.Reporters) > charter.Roster.Faulty() })
-}
-
-func planUnknownIn(charter *mesh.Charter, rows []verdict.ProviderRow) func() bool {
-	return sync.OnceValue(func() bool { return PlanUnknown(charter, rows) })
-}
-
-// settleAccounts settles what waits for a provider to be verified. A verified
-// row settles all that is held for its provider: that is paid if it passes, and
-// otherwise stays unallocated for good.
-//
-// A provider that is retired or emptied gets no such row, so the last reports on it
-// decide. They say nothing of the epochs after them, in which it may have been dead.
-// Those wait for an emptied one's return, and are not paid to one that is retired. But under
-// the revised rules they wait for as long as auditors that missed the retirement may report on it.
-// It may return later than they do, so one row of mere silence is passed over, as a dispute does for others.
-func (l *Ledger) settleAccounts(charter *mesh.Charter, rows []verdict.ProviderRow, planUnknown func() bool) {
-	auditors := len(charter.Roster)
-	for id, a := range l.held {
-		if int(id) >= len(rows) {
-			continue
-		}
-		row := &rows[id]
-		retired := row.Standing == verdict.Retired
-		verified := row.Verified() && !retired
-		heard, forIt := score.Speaks(row, auditors)
-		if heard && !forIt && retired && charter.Rules().HoldsLeaversPay && !a.spared && row.BadData == 0 && 2*row.Silences > row.Challenges {
-			a.good, a.spared = false, true
-			continue
-		}
-		if heard || verified {
-			for d, share := range a.unheard {
-				a.heard[d] += share
-			}
-			clear(a.unheard)
-			a.good = verified && row.Standing.Passes() || !verified && forIt
-		}
-		if verified || retired || row.Runs == 0 {
-			if a.good {
-				l.pay(a.heard)
-			}
-			clear(a.heard)
-			if len(a.unheard) == 0 || retired && (!charter.Rules().HoldsLeaversPay || row.Runs == 0 && !planUnknown()) {
-				delete(l.held, id)
-			}
-		}
-	}
+// Settle takes a verdict after the range. It reads only the rows, the charter and the job pay that is held.
+func (l *Ledger) Settle(e *Epoch) {
+	l.settleJobs(e.JobPay)
+	l.settleAccounts(e.Charter, e.Rows, planUnknownIn(e.Charter, e.Rows))
 }
 
 // pay pays shares that no longer wait for a verified row, or leaves them with their hold on jobs.
@@ -243,12 +186,14 @@ type Payout struct {
 	To       mesh.Epoch `json:"to"`
 	Budget   Amount     `json:"budget"`
 	Payments []Payment  `json:"payments"` // by payee
-	// Unallocated is what nobody earned, such as the part for jobs in an epoch
-	// that had none.
+	// Unallocated is what nobody earned, such as the part of a provider that failed,
+	// or the part for jobs in an epoch that had none.
 	Unallocated Amount `json:"unallocated"`
 	// Held is the part of Unallocated that no verdict has settled yet. Once one
 	// has, the same range pays it to those of the providers that passed.
 	Held Amount `json:"held"`
+	// Spread is the part of the payments that comes from the storage budget of slots that were not seen.
+	Spread Amount `json:"spread"`
 }
 
 // Payment is one payee's part.
@@ -263,13 +208,14 @@ func (l *Ledger) Split(budget Amount) (*Payout, error) {
 	if l.last == 0 {
 		return nil, errors.New("the range has no epochs")
 	}
-	shares := l.paid()
+	shares, spread := l.paid()
+	unallocated := l.unallocated - spread
 	payees := slices.Sorted(maps.Keys(shares))
 	claims := make([]uint64, len(payees), len(payees)+1)
 	for i, payee := range payees {
 		claims[i] = shares[payee]
 	}
-	parts := score.Apportion(budget.units, append(claims, l.unallocated))
+	parts := score.Apportion(budget.units, append(claims, unallocated))
 
 	out := &Payout{From: l.first, To: l.last, Budget: budget, Payments: make([]Payment, len(payees))}
 	for i, payee := range payees {
@@ -277,7 +223,8 @@ func (l *Ledger) Split(budget Amount) (*Payout, error) {
 	}
 	held := l.unsettled()
 	out.Unallocated = Amount{parts[len(payees)], budget.decimals}
-	out.Held = Amount{score.Apportion(out.Unallocated.units, []uint64{held, l.unallocated - held})[0], budget.decimals}
+	out.Held = Amount{score.Apportion(out.Unallocated.units, []uint64{held, unallocated - held})[0], budget.decimals}
+	out.Spread = partOf(budget, spread, l.first, l.last)
 	return out, nil
 }
 
@@ -302,6 +249,9 @@ func ParseAmount(text string) (Amount, error) {
 	}
 	return Amount{units, len(m[2])}, nil
 }
+
+// IsZero reports whether the amount is nothing.
+func (a Amount) IsZero() bool { return a.units == 0 }
 
 // String returns the amount with all its decimals.
 func (a Amount) String() string {

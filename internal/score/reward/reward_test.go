@@ -18,7 +18,7 @@ func add(t *testing.T, ledger *Ledger, epoch mesh.Epoch, rows []verdict.Provider
 	for _, row := range rows {
 		unallocated -= row.Share
 	}
-	if err := ledger.Add(epoch, auditors, rows, nil, nil, unallocated); err != nil {
+	if err := ledger.Add(&Epoch{Number: epoch, Charter: auditors, Rows: rows, Unallocated: unallocated}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -93,27 +93,27 @@ func heldPayIsSettled(t *testing.T, auditors *mesh.Charter) {
 	}
 	// The range is two epochs. The first provider changes its payee in the second.
 	err := errors.Join(
-		ledger.Add(1, auditors, named("abcde", unverified, disputed, unverified, unverified, unverified), []uint64{tenth, tenth, tenth, tenth, tenth}, nil, verdict.Whole),
-		ledger.Add(2, auditors, named("zbcde", disputed, passing, unverified, unverified, unverified), []uint64{tenth, 0, tenth, tenth, tenth}, nil, verdict.Whole))
+		ledger.Add(&Epoch{Number: 1, Charter: auditors, Rows: named("abcde", unverified, disputed, unverified, unverified, unverified), Held: []uint64{tenth, tenth, tenth, tenth, tenth}, Unallocated: verdict.Whole}),
+		ledger.Add(&Epoch{Number: 2, Charter: auditors, Rows: named("zbcde", disputed, passing, unverified, unverified, unverified), Held: []uint64{tenth, 0, tenth, tenth, tenth}, Unallocated: verdict.Whole}))
 	if err != nil {
 		t.Fatal(err)
 	}
 	expect("[{b 1}] 19 8", true)
-	ledger.Settle(auditors, named("zbcde", passing, failed, failed, emptied, disputed), nil)
+	ledger.Settle(&Epoch{Charter: auditors, Rows: named("zbcde", passing, failed, failed, emptied, disputed)})
 	expect("[{a 1} {b 1} {z 1}] 17 4", true)
-	ledger.Settle(auditors, named("zbcde", passing, passing, passing, passing, passing), nil)
+	ledger.Settle(&Epoch{Charter: auditors, Rows: named("zbcde", passing, passing, passing, passing, passing)})
 	expect("[{a 1} {b 1} {d 2} {e 2} {z 1}] 13 0", false)
-	if ledger.Add(3, auditors, []verdict.ProviderRow{{Share: verdict.Whole}}, []uint64{1}, nil, 0) == nil {
+	if ledger.Add(&Epoch{Number: 3, Charter: auditors, Rows: []verdict.ProviderRow{{Share: verdict.Whole}}, Held: []uint64{1}, Unallocated: 0}) == nil {
 		t.Error("more was held than is unallocated")
 	}
 }
 
-// auditors has the default rules.
-var auditors = charterOf(mesh.DefaultParams().Rules)
+// auditors has the last rules that hold pay for storage.
+var auditors = charterOf(6)
 
 func underBothRules(t *testing.T, test func(*testing.T, *mesh.Charter)) {
 	t.Run("rules 3", func(t *testing.T) { test(t, charterOf(3)) })
-	t.Run("default rules", func(t *testing.T) { test(t, auditors) })
+	t.Run("rules 6", func(t *testing.T) { test(t, auditors) })
 }
 
 func charterOf(rules uint64) *mesh.Charter {
@@ -167,12 +167,12 @@ func lastReportsSettle(t *testing.T, auditors *mesh.Charter) {
 	} {
 		var ledger Ledger
 		for i, row := range c.held {
-			if err := ledger.Add(mesh.Epoch(i+1), auditors, rows{row}, []uint64{verdict.Whole}, nil, verdict.Whole); err != nil {
+			if err := ledger.Add(&Epoch{Number: mesh.Epoch(i + 1), Charter: auditors, Rows: rows{row}, Held: []uint64{verdict.Whole}, Unallocated: verdict.Whole}); err != nil {
 				t.Fatal(err)
 			}
 		}
 		for _, row := range c.later {
-			ledger.Settle(auditors, rows{row}, nil)
+			ledger.Settle(&Epoch{Charter: auditors, Rows: rows{row}})
 		}
 		payout, _ := ledger.Split(Amount{units: 2})
 		if paid := 2 - payout.Unallocated.units; paid != c.paid || payout.Held.units != c.waits || ledger.Waiting() != (c.waits > 0) {
@@ -188,11 +188,11 @@ func TestARangeWithAGapIsRefused(t *testing.T) {
 	}
 	add(t, &ledger, 5, nil)
 	for _, epoch := range []mesh.Epoch{4, 5, 7} {
-		if err := ledger.Add(epoch, auditors, nil, nil, nil, verdict.Whole); !errors.Is(err, ErrGap) {
+		if err := ledger.Add(&Epoch{Number: epoch, Charter: auditors, Unallocated: verdict.Whole}); !errors.Is(err, ErrGap) {
 			t.Errorf("epoch %d after 5: %v", epoch, err)
 		}
 	}
-	if err := ledger.Add(6, auditors, []verdict.ProviderRow{{Share: 1}}, nil, nil, verdict.Whole); err == nil {
+	if err := ledger.Add(&Epoch{Number: 6, Charter: auditors, Rows: []verdict.ProviderRow{{Share: 1}}, Unallocated: verdict.Whole}); err == nil {
 		t.Error("shares above one whole were accepted")
 	}
 }
@@ -240,11 +240,11 @@ func TestPromise6HeldPayWaitsForReportsOnAProviderRetiredInASplit(t *testing.T) 
 		"past payouts stay put":  {3, []rows{{retired(1, 7, 0), seen}}, 0},
 	} {
 		var ledger Ledger
-		if err := ledger.Add(1, charterOf(c.rules), rows{unseen, unseen}, []uint64{verdict.Whole}, nil, verdict.Whole); err != nil {
+		if err := ledger.Add(&Epoch{Number: 1, Charter: charterOf(c.rules), Rows: rows{unseen, unseen}, Held: []uint64{verdict.Whole}, Unallocated: verdict.Whole}); err != nil {
 			t.Fatal(err)
 		}
 		for _, later := range append([]rows{{retired(1, 0, 0), unseen}, {retired(0, 0, 0), unseen}}, c.after...) {
-			ledger.Settle(charterOf(c.rules), later, nil)
+			ledger.Settle(&Epoch{Charter: charterOf(c.rules), Rows: later})
 		}
 		if payout, _ := ledger.Split(Amount{units: 1}); 1-payout.Unallocated.units != c.paid || ledger.Waiting() {
 			t.Errorf("%s: the payout is %+v, and waiting is %v", name, payout, ledger.Waiting())
@@ -256,7 +256,7 @@ func TestPromise6ALeaverThatIsOnlyDisputedIsPaid(t *testing.T) {
 	for _, passingBytes := range []uint64{0, 1} { // undisputed, and disputed
 		row := verdict.ProviderRow{Name: "p", Runs: 1, Standing: verdict.Retired, Reporters: 7, Accusers: 4, HarshChallenges: 14, HarshFailures: 4, PassingBytes: passingBytes, Disputed: passingBytes > 0}
 		var ledger Ledger
-		if err := ledger.Add(1, auditors, []verdict.ProviderRow{row}, []uint64{verdict.Whole}, nil, verdict.Whole); err != nil {
+		if err := ledger.Add(&Epoch{Number: 1, Charter: auditors, Rows: []verdict.ProviderRow{row}, Held: []uint64{verdict.Whole}, Unallocated: verdict.Whole}); err != nil {
 			t.Fatal(err)
 		}
 		budget, _ := ParseAmount("10")

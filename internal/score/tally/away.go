@@ -24,12 +24,16 @@ type absence struct {
 	mostSilences int // in any two reports in a row
 }
 
-// broke reports whether t's breaks were its auditor's own. A provider that has lost
-// every copy is not asked either, so runs that were never asked prove nothing,
-// unless they are most.
+// broke reports whether t's breaks were its auditor's own.
 func (s *Hearing) broke(t *testimony) bool {
+	return t.skipped || t.next < s.Slots || t.breakSlots != 0 && s.leftOwnGaps(t)
+}
+
+// leftOwnGaps reports whether the runs that t's batches left unasked show trouble of its auditor's. A provider
+// that has lost every copy is not asked either, so runs that were never asked prove nothing, unless they are most.
+func (s *Hearing) leftOwnGaps(t *testimony) bool {
 	never, runs := s.neverAsked(t), s.Layout.Total()
-	return t.skipped || t.next < s.Slots || t.breakSlots != 0 && (missedLine*(t.mostUnasked-never) > runs || 2*never > runs)
+	return missedLine*(t.mostUnasked-never) > runs || 2*never > runs
 }
 
 // neverAsked counts the runs that t's auditor asked in no slot.

@@ -40,6 +40,15 @@ func (p *plane) set(tiles int, w batch.Word) {
 	(*p)[w.Index] |= w.Bits
 }
 
+// put turns the bits of w on or off, in a plane that is not nil.
+func (p plane) put(w batch.Word, on bool) {
+	if on {
+		p[w.Index] |= w.Bits
+	} else {
+		p[w.Index] &^= w.Bits
+	}
+}
+
 // A counter has a number for each run: plane k holds bit k of them all. One
 // addition serves 64 runs, and there are only as many planes as the largest needs.
 type counter []plane
@@ -90,6 +99,14 @@ func (c counter) nonzero(tile int) (runs uint64) {
 func (c counter) sum(tile int, runs uint64) (total int) {
 	for k, p := range c {
 		total += bits.OnesCount64(p[tile]&runs) << k
+	}
+	return total
+}
+
+// sumOver adds up the numbers of the runs from first up to end.
+func (c counter) sumOver(first, end int) (total int) {
+	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
+		total += c.sum(tile, runsBelow(tile, end)&^runsBelow(tile, first))
 	}
 	return total
 }

@@ -49,5 +49,5 @@ func (d *Draft) Record(s *Hearing, seat int, reports []Report) {
 	for i := len(a.read); i < len(reports); i++ {
 		d.Add(seat, &reports[i])
 	}
-	s.enter(seat, &a.testimony)
+	s.enter(seat, reports, &a.testimony)
 }

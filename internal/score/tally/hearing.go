@@ -42,6 +42,8 @@ type Report struct {
 	Catalog uint64 // the version that its batch names
 	Results *batch.Results
 	Undrawn int // runs that had nothing to ask for
+	// Later, if not nil, gives the results of the runs that had failed before, as batch.Body.Later does.
+	Later func() (batch.Results, bool)
 	// Layout is the plan that Results follows, or nil for the hearing's own. It is the
 	// same for all reports with the same Catalog.
 	Layout Layout
@@ -78,6 +80,7 @@ type Hearing struct {
 	unusual   plane    // the runs that, for any seat, did not always have the usual result
 
 	// By seat.
+	reports     [][]Report
 	testimonies []*testimony
 	work        []uint64
 }
@@ -88,6 +91,7 @@ func NewHearing(setup Setup) *Hearing {
 		recorder:  newRecorder(setup),
 		maxPasses: min(setup.Slots+setup.Extra, batch.MaxPasses), columns: make([]column, setup.Layout.Total()),
 		testimonies: slices.Repeat([]*testimony{{}}, setup.Seats), work: make([]uint64, setup.Seats),
+		reports: make([][]Report, setup.Seats),
 	}
 	s.attendance, s.unusual = newAttendance(setup.Layout, s.tiles), make(plane, s.tiles)
 	return s
@@ -109,21 +113,22 @@ func (s *Hearing) MayExcuse(p mesh.ProviderID) {
 
 // Record enters all of one seat's reports, which are for rising slots. It is
 // called at most once a seat. Nothing after a run's first failure counts, nor
-// do runs that the hearing's layout lacks.
+// do runs that the hearing's layout lacks. The hearing keeps the reports, for Answers.
 func (s *Hearing) Record(seat int, reports []Report) {
 	s.series.Reset()
 	t := new(s.blank(seat))
 	for i := range reports {
 		s.add(t, &reports[i])
 	}
-	s.enter(seat, t)
+	s.enter(seat, reports, t)
 }
 
 // enter is Record for reports that are added up already. It does not change t.
-func (s *Hearing) enter(seat int, t *testimony) {
+func (s *Hearing) enter(seat int, reports []Report, t *testimony) {
 	if t.reports == 0 {
 		return
 	}
+	s.reports[seat] = reports
 	s.markUnusual(t)
 	for tile, runs := range t.badData {
 		for ; runs != 0; runs &= runs - 1 {

@@ -77,8 +77,11 @@ func (f *plannedFailures) listOf(block int) []lateFailure {
 // ScanPlanned returns a scanner of all seats that sees the epoch as it was planned. It
 // leaves out the extra challenges of contests, and takes every planned challenge that
 // was not reported for a pass. Use it with Harshest.
-func (s *Hearing) ScanPlanned() *Scanner {
-	c := s.Scan(nil)
+func (s *Hearing) ScanPlanned() *Scanner { return s.ScanPlannedOf(nil) }
+
+// ScanPlannedOf is ScanPlanned for the seats that keep accepts.
+func (s *Hearing) ScanPlannedOf(keep func(seat int) bool) *Scanner {
+	c := s.Scan(keep)
 	c.planned = true
 	for cell := range c.cellMarks {
 		c.cellMarks[cell] = Tally{Challenges: int64(s.Slots)}.Mark()

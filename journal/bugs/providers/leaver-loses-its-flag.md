@@ -14,3 +14,5 @@ It gets all 400 if no read fails, if it was never unproven, or if it leaves late
 **Tried.** With the flag kept, the provider gets 400, and the other tests of leavers still pass. But that changes the roots of verdicts under rules 6, so it was undone. It belongs in the next rules.
 
 **Tests.** `TestKnownBugAnUnprovenLeaverLosesHeldPayByAPassThatAllAccuse`, and `TestAFailedLeaverThatGoesUnheardHasNoPayHeldAndGetsNone` for the harmless case.
+
+**Later.** [Rules 7](../../decisions/pay-for-what-was-seen.md) hold no pay for storage, so a leaver has none to lose: `TestALeaverThatAllAccuseInItsLastEpochKeepsWhatItEarned`.

@@ -42,3 +42,5 @@ The history checker shared the product's rule, and so saw nothing. Its rule `dea
 **Cost.** A sound provider that stays cut off into the last two slots of an epoch loses that epoch's pay, if the break ended three slots before. The reads replace the patrol's, so the load is the same. [What is left](../../limits/splits-and-the-dead.md) cannot be told from a late return.
 
 **Tests.** `TestAProviderThatDiesAfterABreakIsNotPaid`, `TestRepeatedBreaksDoNotKeepADeadProviderDisputed`, `TestOnlyAProviderThatHasNotAnsweredSinceTheBreakCanBeLate`, `FuzzStandingMatchesBruteForce`.
+
+**Later.** [Rules 7](../../decisions/pay-for-what-was-seen.md) pay a disputed row only for what it served, which ends the three cases that were left here: `TestAnOutageBesideTheAuditorsTroubleIsNotPaid`.

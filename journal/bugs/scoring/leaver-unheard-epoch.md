@@ -22,3 +22,5 @@ so the outage was disputed as a late return. They now report the second failure.
 **Still open.** If the row that every reporter accuses is the last in which the leaver is heard, no verified row follows, and its held pay is lost:
 `TestKnownBugALeaverAccusedByAllInItsLastEpochLosesHeldPay`. No fix was built. A disputed row of that kind may be a dead provider's, so it must not simply be paid.
 A new ledger could pay the unverified pass, but the last release's would then disagree. Auditing the leaver for longer would settle both, and needs it to keep its copies.
+
+**Later.** [Rules 7](../../decisions/pay-for-what-was-seen.md) hold no pay for storage, so a leaver has none to lose: `TestALeaverThatAllAccuseInItsLastEpochKeepsWhatItEarned`.

@@ -15,7 +15,8 @@ for (const [device, viewport] of Object.entries({ desktop: DESKTOP, phone: PHONE
   test(`earnings are those of rewards, on a ${device}`, async (t) => {
     const page = await visitor(t, { viewport });
     await page.goto(`${PAGE}#/providers/0`);
-    await sees(page, "is held until a later verdict settles it");
+    await sees(page, setting("WORDS"));
+    await sees(page, "For an amount of money");
     assert.deepEqual(
       await card(page, "Earnings").getByRole("cell").allInnerTexts(),
       EARNED.flatMap(({ from, to, paid, held }) => [

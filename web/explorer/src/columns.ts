@@ -13,6 +13,8 @@ export interface Columns {
   standings: Standing[];
   /** What qualifies a standing, if anything. */
   doubts: (Doubt | undefined)[];
+  /** Whether the verdict holds the pay of those, as before rules 7. */
+  holdsPay: boolean;
   values: Record<SortKey, Float64Array>;
 }
 
@@ -23,7 +25,7 @@ export interface Selection {
   descending: boolean;
 }
 
-export function toColumns(rows: ProviderRow[]): Columns {
+export function toColumns(rows: ProviderRow[], holdsPay = false): Columns {
   const column = (value: (row: ProviderRow) => number) => Float64Array.from(rows, value);
   const collator = new Intl.Collator("en", { numeric: true });
   const nameRank = new Float64Array(rows.length);
@@ -32,6 +34,7 @@ export function toColumns(rows: ProviderRow[]): Columns {
     names: rows.map((row) => row.name),
     standings: rows.map((row) => row.standing),
     doubts: rows.map((row) => (row.disputed ? "disputed" : row.unverified && row.runs > 0 ? "unverified" : undefined)),
+    holdsPay,
     values: {
       id: column((row) => row.id),
       name: nameRank,

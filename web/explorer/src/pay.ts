@@ -1,12 +1,14 @@
 // What became of a provider's pay in a run of verdicts. `auditmesh rewards` is the authority, and
 // testdata/pay.json holds both to the same sums.
 
-import type { JobPay, ProviderRow } from "../../verifier/src/rows.js";
+import type { Earned, JobPay, ProviderRow, Seen } from "../../verifier/src/rows.js";
 
 export type Earning = Pick<ProviderRow, "standing" | "unverified" | "disputed" | "runs" | "share"> & {
-  /** The share that waits for a verdict that verifies the provider. */
+  /** Before rules 7, the share that waits for a verdict that verifies the provider. */
   held: number;
   jobPay?: JobPay | undefined;
+  seen?: Seen | undefined;
+  earned?: Earned | undefined;
 };
 
 export interface Point {
@@ -18,6 +20,9 @@ export interface Point {
 export type Fate = "paid" | "held" | "refused" | "unknown";
 
 export type Pay = Record<Fate, number>;
+
+/** `storage` is what it earned for storage, which unseen slots are spread by. */
+export type EpochPay = Pay & { epoch: number; storage: number };
 
 /** A held share is settled by the first verified row. For a provider with nothing to audit, the whole table decides. */
 function fateOfShare(from: Earning[]): Fate {
@@ -38,14 +43,21 @@ function fateOfHold(later: Earning[]): Fate {
 const WORST_FIRST: Fate[] = ["refused", "unknown", "held", "paid"];
 
 /** Splits each epoch's share by what the later verdicts in `history`, which is oldest first, made of it. */
-export function settle(history: Point[]): (Pay & { epoch: number })[] {
-  return history.map(({ epoch, value: { share, held, jobPay } }, i) => {
+export function settle(history: Point[]): EpochPay[] {
+  return history.map(({ epoch, value: { share, held, jobPay, earned } }, i) => {
     const from = history.slice(i).filter((point, steps) => point.epoch === epoch + steps);
     const rows = from.map(({ value }) => value);
     // A verdict that the server lacks may have settled what is open here.
     const known = (fate: Fate) => (fate === "held" && i + from.length < history.length ? "unknown" : fate);
-    const [ofShare, ofHold] = [known(fateOfShare(rows)), known(fateOfHold(rows.slice(1)))];
-    const pay = { epoch, paid: share, held: 0, refused: 0, unknown: 0 };
+    const [ofShare, ofHold] = [earned ? "paid" : known(fateOfShare(rows)), known(fateOfHold(rows.slice(1)))];
+    const pay = {
+      epoch,
+      storage: earned ? share - earned.jobShare + earned.deducted : 0,
+      paid: share,
+      held: 0,
+      refused: 0,
+      unknown: 0,
+    };
     pay[ofShare] += held;
     pay[WORST_FIRST.find((fate) => fate === ofShare || fate === ofHold) ?? "paid"] += jobPay?.share ?? 0;
     return pay;
@@ -75,8 +87,19 @@ export function periodsOf(first: number, latest: number): Range[] {
   return ranges;
 }
 
-export function sumOver({ from, to }: Range, pays: (Pay & { epoch: number })[]): Period {
-  const within = pays.filter(({ epoch }) => epoch >= from && epoch <= to);
-  const sum = (fate: Fate) => total(within, fate);
-  return { from, to, paid: sum("paid"), held: sum("held"), refused: sum("refused"), unknown: sum("unknown") };
+/** Adds up a range, and spreads the storage budget of its unseen slots by what was earned for storage in the others. */
+export function sumOver({ from, to }: Range, pays: EpochPay[], seen: (Seen & { epoch: number })[]): Period {
+  const within = ({ epoch }: { epoch: number }) => epoch >= from && epoch <= to;
+  const sum = <K extends string>(all: (Record<K, number> & { epoch: number })[], key: K) =>
+    all.filter(within).reduce((sum, each) => sum + each[key], 0);
+  const budget = BigInt(sum(seen, "budget"));
+  const spread = budget > 0 ? Number((BigInt(sum(pays, "storage")) * BigInt(sum(seen, "unseen"))) / budget) : 0;
+  return {
+    from,
+    to,
+    paid: sum(pays, "paid") + spread,
+    held: sum(pays, "held"),
+    refused: sum(pays, "refused"),
+    unknown: sum(pays, "unknown"),
+  };
 }

@@ -44,30 +44,36 @@ function lastVerdict<T>(load: (verdict: Verdict) => Promise<T>) {
 
 const totalsOf = perVerdict((verdict) => verdict.totals());
 const auditorsOf = perVerdict((verdict) => verdict.auditors());
-const columnsOf = lastVerdict(async (verdict) => toColumns(await verdict.providers()));
+const columnsOf = lastVerdict(async (verdict) =>
+  toColumns(
+    await verdict.providers(),
+    verdict.header.sections.some(({ name }) => name === "held"),
+  ),
+);
 const findingsOf = lastVerdict((verdict) => verdict.findings());
 const sampleOf = lastVerdict((verdict) => verdict.sample(SAMPLE));
 const reportsOf = lastVerdict((verdict) => verdict.reports());
 
-/** A provider's row, with the pay that the verdict holds for it. */
+/** A provider's row, with how its pay came about and what the verdict holds of it. */
 async function earningOf(verdict: Verdict, id: number) {
   const row = await verdict.provider(id);
   if (!row) return undefined;
-  const mayHold =
+  const hasAccount =
     row.unverified ||
     row.disputed ||
-    verdict.header.sections.some(({ name, count }) => name === "job pay" && count > 0);
-  const account = mayHold ? (await verdict.ask({ kind: "account", id })).account : undefined;
-  return { ...row, held: account?.held ?? 0, jobPay: account?.jobPay };
+    verdict.header.sections.some(({ name, count }) => (name === "job pay" || name === "seen") && count > 0);
+  const account = hasAccount ? (await verdict.ask({ kind: "account", id })).account : undefined;
+  return { ...row, held: account?.held ?? 0, jobPay: account?.jobPay, seen: account?.seen, earned: account?.earned };
 }
 
 /** A provider's pay in a verdict and those back to `from`, oldest first, and the first epoch that the server has. */
 async function payBackTo(verdict: Verdict, id: number, from: number) {
   const entries = await verdict.pay(id, from);
-  const history = entries.flatMap(({ header: { epoch }, provider, held, jobPay }) =>
-    provider ? [{ epoch, value: { ...provider, held, jobPay } }] : [],
+  const history = entries.flatMap(({ header: { epoch }, provider, ...pay }) =>
+    provider ? [{ epoch, value: { ...provider, ...pay } }] : [],
   );
-  return { history: history.reverse(), first: verdict.epoch - entries.length + 1 };
+  const seen = entries.flatMap(({ header: { epoch }, seen }) => (seen ? [{ epoch, ...seen }] : []));
+  return { history: history.reverse(), seen, first: verdict.epoch - entries.length + 1 };
 }
 
 export type Service = Awaited<ReturnType<typeof openService>>;
@@ -180,11 +186,13 @@ export async function openService(server: string, onBytes: (count: number) => vo
     async earnings(root: string, id: number) {
       const verdict = under(root);
       const ranges = periodsOf(genesis.schedule.firstEpoch, verdict.epoch);
-      const { history, first } = await payBackTo(verdict, id, ranges[0]?.from ?? verdict.epoch);
+      const { history, seen, first } = await payBackTo(verdict, id, ranges[0]?.from ?? verdict.epoch);
       const last = total(settle(history), "held") > 0 && (await newest);
       if (last) history.push(...(await payBackTo(last, id, verdict.epoch + 1)).history);
       const pays = settle(history);
-      return ranges.filter(({ from }) => from >= first).map((range) => sumOver(range, pays));
+      const periods = ranges.filter(({ from }) => from >= first).map((range) => sumOver(range, pays, seen));
+      // Each range spreads its own unseen slots, so the periods need not add up to the whole.
+      return { periods, whole: sumOver({ from: periods[0]?.from ?? first, to: verdict.epoch }, pays, seen) };
     },
     async copies(root: string, suspended: { epoch: number; providers: number[] } | undefined) {
       const verdict = under(root);

@@ -50,8 +50,8 @@ export interface Answer {
   report?: Report;
   totals?: rows.Totals;
   coverage?: rows.Coverage;
-  /** The share that waits for a later verdict, and the provider's copies. Rules 1 and 2 give neither. */
-  account?: { held: number; copies: number; jobPay?: rows.JobPay };
+  /** How the provider's share came about, or what of it waits, and its copies. Rules 1 and 2 give no account. */
+  account?: { held: number; copies: number; jobPay?: rows.JobPay; seen?: rows.Seen; earned?: rows.Earned };
 }
 
 export type Question =
@@ -126,8 +126,16 @@ export async function answerFrom(facts: Facts, header: Header, q: Question): Pro
       const [held] = await facts.query("held", { key: encode.be32(q.id) });
       const [copies] = await facts.query("copies", { key: encode.be32(q.id) });
       const [jobPay] = await facts.query("job pay", { key: encode.be32(q.id) });
-      const account = { held: rows.decodeNumber(held), copies: rows.decodeNumber(copies) };
-      return { account: jobPay ? { ...account, jobPay: rows.decodeJobPay(jobPay) } : account };
+      const [seen] = await facts.query("seen", { key: utf8("seen") });
+      const [earned] = await facts.query("earned", { key: encode.be32(q.id) });
+      return {
+        account: {
+          held: rows.decodeNumber(held),
+          copies: rows.decodeNumber(copies),
+          ...(jobPay && { jobPay: rows.decodeJobPay(jobPay) }),
+          ...(seen && { seen: rows.decodeSeen(seen), earned: rows.decodeEarned(earned) }),
+        },
+      };
     }
     case "provider":
       return { provider: await provider(facts, q.id) };

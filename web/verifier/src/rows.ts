@@ -230,5 +230,37 @@ export interface JobPay {
 export const decodeJobPay = (row: Row): JobPay =>
   versioned(row, (r) => ({ share: r.uint(WHOLE), jobs: r.uint32(), forfeits: r.bool() }));
 
+/** How much of its epoch a verdict pays storage for, from rules 7 on. */
+export interface Seen {
+  /** A bit for each slot in which over three-fifths of the auditors had no break. */
+  slots: number;
+  /** The part of WHOLE that is for storage in those slots. */
+  budget: number;
+  /** The part for the other slots, which a range of epochs spreads over the storage that was seen. */
+  unseen: number;
+}
+
+export const decodeSeen = (row: Row): Seen =>
+  versioned(row, (r) => {
+    const [slots, budget] = [r.uint(0xffff), r.uint(WHOLE)];
+    return { slots, budget, unseen: r.uint(WHOLE - budget) };
+  });
+
+/** How a provider's share came about, from rules 7 on. */
+export interface Earned {
+  /** What an unverified or disputed provider served of its challenges, of UNIT. */
+  served: number;
+  /** The part of its share that is for jobs. */
+  jobShare: number;
+  /** Earlier pay for jobs that was taken back out of its pay for storage. */
+  deducted: number;
+}
+
+/** The section "earned" has no row where all numbers are 0. */
+export const decodeEarned = (row?: Row): Earned =>
+  row
+    ? versioned(row, (r) => ({ served: r.uint(UNIT), jobShare: r.uint(WHOLE), deducted: r.uint(WHOLE) }))
+    : { served: 0, jobShare: 0, deducted: 0 };
+
 /** A row of the sections "held", "copies" and "postponed", which have none for 0. */
 export const decodeNumber = (row?: Row): number => (row ? versioned(row, (r) => r.uint()) : 0);

@@ -4,7 +4,7 @@ import { check, Refused } from "./errors.js";
 import { type Header, MAX_HEAD, readHeader } from "./head.js";
 import { openExcerpt } from "./proof.js";
 import * as rows from "./rows.js";
-import { concat, decode, encode, type Hex } from "./wire.js";
+import { concat, decode, encode, type Hex, utf8 } from "./wire.js";
 
 export const MAX_STATEMENT_EPOCHS = 128;
 /** It holds both before and after compression. */
@@ -17,6 +17,9 @@ export interface PayEntry {
   provider?: rows.ProviderRow;
   held: number;
   jobPay?: rows.JobPay;
+  /** These two are missing before rules 7. */
+  seen?: rows.Seen;
+  earned?: rows.Earned;
 }
 
 async function gunzip(data: Uint8Array): Promise<Uint8Array> {
@@ -43,7 +46,14 @@ export async function verifyStatement(data: Uint8Array, id: number, epochs: numb
     const [[row], [jobPay]] = [await query("providers", own), await query("job pay", own)];
     const provider = row && rows.decodeProvider(row);
     const [held] = provider && (provider.unverified || provider.disputed) ? await query("held", own) : [];
-    entries.push({ header, provider, held: rows.decodeNumber(held), jobPay: jobPay && rows.decodeJobPay(jobPay) });
+    const [[seen], [earned]] = [await query("seen", { key: utf8("seen") }), await query("earned", own)];
+    entries.push({
+      header,
+      provider,
+      held: rows.decodeNumber(held),
+      jobPay: jobPay && rows.decodeJobPay(jobPay),
+      ...(seen && { seen: rows.decodeSeen(seen), earned: rows.decodeEarned(earned) }),
+    });
   }
   return entries;
 }

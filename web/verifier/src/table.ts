@@ -19,6 +19,8 @@ export type SectionName =
   | "totals"
   | "coverage"
   | "held"
+  | "seen"
+  | "earned"
   | "job pay"
   | "copies"
   | "postponed";

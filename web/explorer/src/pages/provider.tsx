@@ -70,6 +70,10 @@ function Summary({ row, view: { epoch, auditors } }: { row: ProviderRow & Earnin
         </Stat>
         <Stat label="Reward" value={percent(row.share + row.held, WHOLE)} tone={row.held > 0 ? "warn" : "plain"}>
           {row.held > 0 && "held until it is verified, "}
+          {row.earned && row.earned.served > 0 && `by the ${percent(row.earned.served, UNIT)} that it served, `}
+          {row.seen &&
+            row.seen.unseen > 0 &&
+            `in the ${percent(row.seen.budget, row.seen.budget + row.seen.unseen)} of the epoch that was seen, `}
           for {bytes(row.passingBytes)} and {plural(row.jobs, "job")}
         </Stat>
         <Stat label="Challenges" value={count(row.challenges)}>

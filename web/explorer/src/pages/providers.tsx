@@ -87,7 +87,7 @@ function List({ columns }: { columns: Columns }) {
 }
 
 function Cells({
-  columns: { names, standings, doubts, values },
+  columns: { names, standings, doubts, holdsPay, values },
   id,
   news,
 }: {
@@ -111,6 +111,6 @@ function Cells({
     percent(value("failures"), 1),
     count(value("lost")),
     bytes(value("bytes")),
-    doubts[id] && value("share") === 0 && value("bytes") > 0 ? "held" : percent(value("share"), WHOLE),
+    holdsPay && doubts[id] && value("share") === 0 && value("bytes") > 0 ? "held" : percent(value("share"), WHOLE),
   ].map((cell) => <span role="cell">{cell}</span>);
 }

@@ -16,9 +16,9 @@ export function EarningsCard({ root, id }: { root: string; id: number }) {
   return (
     <Card title="Earnings" note="its part of all rewards">
       <Checked outcome={useCall("earnings", root, id)}>
-        {(periods) =>
+        {({ periods, whole }) =>
           periods.length > 0 ? (
-            <Earnings id={id} periods={periods} />
+            <Earnings id={id} periods={periods} whole={whole} />
           ) : (
             <p>This server gives no statements of pay. Auditors do, and static mirrors do not.</p>
           )
@@ -28,9 +28,9 @@ export function EarningsCard({ root, id }: { root: string; id: number }) {
   );
 }
 
-function Earnings({ id, periods }: { id: number; periods: Period[] }) {
-  const [from, to] = [periods.at(0)?.from ?? 0, periods.at(-1)?.to ?? 0];
-  const share = (fate: Fate) => percent(total(periods, fate), (to - from + 1) * WHOLE);
+function Earnings({ id, periods, whole }: { id: number; periods: Period[]; whole: Period }) {
+  const { from, to } = whole;
+  const share = (fate: Fate) => percent(whole[fate], wholeOf(whole));
   const fates: Fate[] = total(periods, "unknown") > 0 ? ["paid", "held", "unknown"] : ["paid", "held"];
   const best = Math.max(...periods.map((period) => period.paid / wholeOf(period))) || 1;
   return (

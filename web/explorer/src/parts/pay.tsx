@@ -23,6 +23,8 @@ export function PayHistory({ history }: { history: Point[] }) {
       <p>
         Over {plural(pays.length, "epoch")} it is paid <b>{percent(total(pays, "paid"), WHOLE * pays.length)}</b> of all
         rewards.
+        {history.some(({ value }) => value.seen?.unseen) &&
+          " That leaves out its part of the slots that too few auditors saw, which its earnings by period include."}
         {wasHeld.length > 0 &&
           ` Pay for these epochs was held until a later verdict. As of epoch ${pays.at(-1)?.epoch ?? 0}:`}
       </p>
