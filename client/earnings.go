@@ -33,9 +33,13 @@ func (c *Client) Earnings(ctx context.Context, id ProviderID, from, to Epoch) (*
 	if _, err := c.At(ctx, to); err != nil {
 		return nil, err
 	}
+	payees, err := c.Payees(ctx)
+	if err != nil {
+		return nil, err
+	}
 	book := reward.NewBook(id, from, to)
 	for next := from; next <= to; next += proof.MaxStatementEpochs {
-		if err := c.enter(ctx, book, id, next, min(next+proof.MaxStatementEpochs-1, to)); err != nil {
+		if err := c.enter(ctx, book, payees, id, next, min(next+proof.MaxStatementEpochs-1, to)); err != nil {
 			return nil, err
 		}
 	}
@@ -47,7 +51,7 @@ func (c *Client) Earnings(ctx context.Context, id ProviderID, from, to Epoch) (*
 		return nil, err
 	}
 	for next := to + 1; next <= latest.Epoch && book.Waiting(); next += settlingEpochs {
-		if err := c.enter(ctx, book, id, next, min(next+settlingEpochs-1, latest.Epoch)); err != nil {
+		if err := c.enter(ctx, book, payees, id, next, min(next+settlingEpochs-1, latest.Epoch)); err != nil {
 			return nil, err
 		}
 	}
@@ -55,7 +59,7 @@ func (c *Client) Earnings(ctx context.Context, id ProviderID, from, to Epoch) (*
 }
 
 // enter gives a book the entries of one statement.
-func (c *Client) enter(ctx context.Context, book *reward.Book, id ProviderID, from, to Epoch) error {
+func (c *Client) enter(ctx context.Context, book *reward.Book, payees *Payees, id ProviderID, from, to Epoch) error {
 	last, err := c.At(ctx, to)
 	if err != nil {
 		return err
@@ -67,6 +71,11 @@ func (c *Client) enter(ctx context.Context, book *reward.Book, id ProviderID, fr
 	charter, hash := last.charter, last.head.Terms.Charter
 	for i := range entries {
 		h := &entries[i].Header
+		if row := entries[i].Provider; row != nil {
+			if row.Payee, err = payees.of(ctx, h.Epoch, h.After.Catalog.Seq, id, row.Payee); err != nil {
+				return err
+			}
+		}
 		// A charter can be as large as the whole statement, and matters only to pay that is held.
 		if h.Terms.Charter != hash && (book.Waiting() || entries[i].Held > 0 || entries[i].JobPay != nil) {
 			hash = h.Terms.Charter

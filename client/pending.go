@@ -40,7 +40,7 @@ func (v *Verdict) laterChanges(ctx context.Context) (*remote.Pending, error) {
 	if err != nil {
 		return nil, err
 	}
-	return remote.PendingAfterRef(v.head.After.Catalog, newest.Archive), nil
+	return remote.PendingAfterRef(v.head.After.Catalog, newest), nil
 }
 
 // readPending reads the changes that the auditors of the epoch after v's have taken.

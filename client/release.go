@@ -141,7 +141,7 @@ func (r *Release) readChain(ctx context.Context, v *Verdict) error {
 	if err != nil {
 		return err
 	}
-	r.pending = remote.PendingAfterRef(v.head.After.Catalog, newest.Archive)
+	r.pending = remote.PendingAfterRef(v.head.After.Catalog, newest)
 	signers := map[keys.SignKey]bool{newest.Archive: true, r.client.genesis.Charter.Archive: true}
 	for ref := r.client.genesis.Catalog; ref.Seq > 0; {
 		h, err := r.client.pool.ChangeHeader(ctx, ref)

@@ -18,7 +18,22 @@ groups:
         expr: increase(auditmesh_archive_catch_ups_total[1h]) > 0 and min_over_time(auditmesh_archive_standby[1h]) == 0
         labels: {severity: warning}
         annotations:
-          summary: Another folder signed with the archive's key while this service was in charge. If it is not yours, the key is stolen.
+          summary: Another folder signed while this service was in charge. `auditmesh archive changes` says with which key. If it is not yours, that key is stolen.
+      - alert: ItemsDropped
+        expr: increase(auditmesh_archive_dropped_items_total[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Items were dropped. `auditmesh archive changes` says by which key. If that was not you, run `auditmesh archive undo` within a week.
+      - alert: ArchiveShrank
+        expr: sum by (job, instance) (auditmesh_archive_items) < 0.99 * max_over_time(sum by (job, instance) (auditmesh_archive_items)[1d:5m]) - 10
+        labels: {severity: critical}
+        annotations:
+          summary: The archive has lost over 1% of its items within a day. If you did not drop them, run `auditmesh archive undo` within a week.
+      - alert: PayeesChanged
+        expr: increase(auditmesh_archive_new_payees_total[1d]) > 20
+        labels: {severity: critical}
+        annotations:
+          summary: Many providers have new payees. If they did not ask for that, a key is stolen; run `auditmesh archive undo` before you pay.
       - alert: ItemsWithNoCopy
         expr: auditmesh_archive_items{good_copies="0"} > 0
         labels: {severity: critical}

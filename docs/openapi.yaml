@@ -297,6 +297,28 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Busy"}
+  /v1/revocations:
+    post:
+      tags: [intake]
+      summary: Revoke working keys of the archive
+      description: Each revocation is signed by the root key; see keys.md. The auditor passes them on to its peers.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              items:
+                type: object
+                required: [key, signature]
+                properties:
+                  key: {type: string}
+                  signature: {type: string}
+      responses:
+        "204": {description: They are stored.}
+        "403": {description: One is not signed by the root key.}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Busy"}
   /v1/word:
     post:
       tags: [intake]

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,7 @@ type site struct {
 	*testing.T
 	dir, program string
 	subnet       string
+	phrase       string // the recovery phrase
 	hosts        map[string]string
 	running      map[string]*exec.Cmd
 	items        []client.ItemID
@@ -68,7 +70,7 @@ func newSiteOf(t *testing.T, of shape, foundFlags ...string) *site {
 	for i := range of.providers {
 		records = append(records, s.providerKeys(fmt.Sprint("p", i)))
 	}
-	s.run(append([]string{"archive", "init"}, records...)...)
+	s.phrase = regexp.MustCompile(`auditmesh_root\S+`).FindString(s.run(append([]string{"archive", "init"}, records...)...))
 	for i := range of.providers {
 		s.startProvider(fmt.Sprint("p", i))
 	}

@@ -7,12 +7,15 @@ import (
 
 // The required fields that this checker knows, by number. Those of a charter from 1 on are its parameters.
 var (
-	knownInCharter = []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 	knownInBatch   = []int{undrawnField, missingPartsField}
+	knownInCharter = []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, archiveKeysField}
 )
 
 // firstTaggedRules is the version of the rules from which formats have tagged fields.
 const firstTaggedRules = 7
+
+// archiveKeysField has a charter's root and working keys. Only the roster signs what this checker reads.
+const archiveKeysField = 45
 
 // undrawnField has a batch's number of runs that had nothing to ask for.
 const undrawnField = 1

@@ -4,7 +4,7 @@
 //
 // All its state is one folder:
 //
-//	archive.key     the secret that signs changes (it may be kept elsewhere)
+//	archive.key     a working key, which signs changes (it may be kept elsewhere)
 //	catalog/        the chain of changes
 //	genesis.json    once the mesh is founded
 //	names/          a cache of the items that say which path held which item
@@ -69,6 +69,11 @@ type Archive struct {
 	// Guard may forbid a change, given the roster that it leaves. By default it
 	// forbids none. A caller that can reach the auditors sets it to call Vet.
 	Guard func(mesh.Roster) error
+	// Phrase is asked for the recovery phrase when the root key is needed, and this machine does not
+	// keep it. By default it returns ErrNeedsRoot.
+	Phrase func() (keys.Phrase, error)
+	// NewPhrase is the recovery phrase that Init has made, to be shown to the user.
+	NewPhrase keys.Phrase
 	// Skew is how far the auditors' clocks seemed ahead of Now at the last survey.
 	Skew atomic.Int64
 	// Unanswered is when Vet last waited in vain for a quorum.
@@ -80,6 +85,7 @@ type Archive struct {
 
 	Dir, KeyPath string
 	Secret       *keys.Secret
+	root         *keys.Secret // once it has been needed
 	lock         *flock.Flock
 }
 
@@ -108,6 +114,7 @@ func OpenEmpty(dir, keyPath string) (*Archive, error) {
 	a := &Archive{Dir: dir, KeyPath: keyPath, Now: time.Now, Progress: func(_, _ uint64) {}}
 	a.Wait, a.Guard = func() bool { return false }, func(mesh.Roster) error { return nil }
 	a.Expect, a.Warn = func(_, _ uint64) {}, func(string) {}
+	a.Phrase = func() (keys.Phrase, error) { return keys.Phrase{}, ErrNeedsRoot }
 	return a, a.Reload()
 }
 
@@ -160,21 +167,6 @@ func (a *Archive) HoldNewest() error {
 
 // Path returns the path of one of the archive's files.
 func (a *Archive) Path(name string) string { return filepath.Join(a.Dir, name) }
-
-// Sign commits the next change. Old versions are of no use to the archive.
-//
-// A commit that fails may be on disk all the same. The folder is then given up, so
-// that the next change reads it afresh.
-func (a *Archive) Sign(d catalog.Draft) error {
-	v, err := a.Store.Commit(a.Secret, d)
-	if errors.Is(err, ErrNoChange) {
-		return err
-	} else if err != nil {
-		return errors.Join(err, a.Close())
-	}
-	a.Version, a.Signed = v, true
-	return a.Store.Prune(v.Ref().Seq)
-}
 
 // Epoch returns the mesh's epoch, by the auditors' clocks once they have been asked, or 0 before the first.
 func (a *Archive) Epoch() mesh.Epoch {

@@ -10,8 +10,6 @@ import (
 // makeRoom raises batch_providers if a draft adds providers beyond it, since results that do not fit
 // in a batch count as not asked. It edits the draft, which starts from charter and follows so many
 // providers, and any scheduled parameters, which would otherwise take the room away again.
-//
-// It adds a quarter to spare: every client must follow each new charter, but liars can fill all room.
 func makeRoom(d *catalog.Draft, charter *mesh.Charter, listed int, scheduled ...*Scheduled) {
 	var providers uint64
 	for _, p := range d.Providers {
@@ -23,7 +21,7 @@ func makeRoom(d *catalog.Draft, charter *mesh.Charter, listed int, scheduled ...
 		if params.BatchProviders >= providers {
 			return false
 		}
-		params.BatchProviders = providers + providers/4
+		params.BatchProviders = mesh.RoomFor(providers)
 		return true
 	}
 	if next := *cmp.Or(d.Charter, charter); raise(&next.Params) {

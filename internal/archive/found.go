@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,7 +16,7 @@ import (
 
 // Init starts an archive in dir, whose first change admits the given parties:
 // at least four auditors, and any providers and clients. It makes a key at
-// keyPath (see Open) if there is none.
+// keyPath (see Open) if there is none, and a root key, whose phrase it leaves in NewPhrase.
 func Init(dir, keyPath string, records ...Record) (*Archive, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -40,9 +39,7 @@ func (a *Archive) init(records []Record) error {
 	if err := m.put(records, false); err != nil {
 		return err
 	}
-	_, err := os.Stat(a.KeyPath)
-	newKey := errors.Is(err, fs.ErrNotExist)
-	if newKey {
+	if _, err := os.Stat(a.KeyPath); errors.Is(err, fs.ErrNotExist) {
 		if err := keys.Generate().SaveWrapped(a.KeyPath); err != nil {
 			return err
 		}
@@ -50,22 +47,13 @@ func (a *Archive) init(records []Record) error {
 	if err := a.Begin(); err != nil {
 		return err
 	}
-	m.charter.Archive = a.Secret.Public().Sign
-	first := catalog.Draft{Charter: m.charter, Providers: slices.Collect(maps.Values(m.edited))}
-	makeRoom(&first, m.charter, 0)
-	if newKey {
-		return a.Sign(first)
-	}
-	// A manifest knows its chain by the first change. An earlier archive may have had the same
-	// key and records, so a random item makes that change unique, and the second drops it.
-	// If a crash leaves the item, its size makes it a sealed note, which is never placed.
-	nonce := catalog.Item{Size: catalog.MaxItemSize}
-	_, _ = rand.Read(nonce.ID[:]) // it never fails
-	first.Items = catalog.Sorted(nonce)
-	if err := a.Sign(first); err != nil {
+	var err error
+	if a.NewPhrase, err = MakeRoot(m.charter, a.Secret, nil); err != nil {
 		return err
 	}
-	return a.Sign(catalog.Draft{Drop: []mesh.ItemID{nonce.ID}})
+	first := catalog.Draft{Charter: m.charter, Providers: slices.Collect(maps.Values(m.edited))}
+	makeRoom(&first, m.charter, 0)
+	return a.Sign(first)
 }
 
 // SetGenesis makes the folder that of a mesh, and keeps any earlier genesis beside it.

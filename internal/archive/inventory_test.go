@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,10 +10,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/founding"
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 // keepOneCopy is the ID of the setting that the archive wants one copy of each item.
@@ -23,12 +24,13 @@ func TestAnInventoryTouchesNoEntryThatIsNotAFile(t *testing.T) {
 	f := archivetest.NewFixture(t, 1)
 	f.Write("a", []byte("a"))
 	f.Reimport()
-	check(t, f.RotateKey(meshtest.Key("next")))
+	note := sealed.RandomKey().Note(sealed.RandomKey(), 1) // as an earlier release left when it rotated the key
+	check(t, errors.Join(f.Begin(), f.Commit(catalog.Draft{Items: catalog.Sorted(note)})))
 	secondHead := must(archive.FindMarkers(f.Version))[0].Head
 	secondHead[31]++
 	for name, it := range map[string]catalog.Item{
 		"a setting":                {ID: keepOneCopy, Size: 1},
-		"a rotation's note":        must(archive.FindKeyNotes(f.Version))[0],
+		"a rotation's note":        note,
 		"an ID that a marker fits": {ID: secondHead, Size: 677},
 	} {
 		before := f.Store.Head()

@@ -3,12 +3,10 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/gofrs/flock"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
@@ -109,20 +107,3 @@ func (a *Archive) Resume() error {
 
 // Ready returns the reason, if any, why a change could not be signed after long work.
 func (a *Archive) Ready() error { return errors.Join(a.Begin(), a.Close()) }
-
-func (a *Archive) LoadKey() error {
-	current := func() bool { return a.Version == nil || a.Secret.Public().Sign == a.Version.Charter().Archive }
-	if a.Secret != nil && current() {
-		return nil
-	}
-	secret, err := keys.Load(a.KeyPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; put the archive's key there, or give --archive-secret", err)
-	} else if err != nil {
-		return err
-	}
-	if a.Secret = secret; !current() {
-		return fmt.Errorf("%s is not the archive's current key, whose public half is %x", a.KeyPath, a.Version.Charter().Archive)
-	}
-	return nil
-}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -20,12 +19,11 @@ type members struct {
 	providers   []catalog.Provider
 	providerIDs map[string]mesh.ProviderID
 	edited      map[mesh.ProviderID]catalog.Provider
-	nextKey     *keys.Secret // the archive's, if it is rotated
 }
 
 func newMembers(charter mesh.Charter, nextAuditor mesh.AuditorID, providers []catalog.Provider) *members {
 	charter.Roster, charter.Clients = slices.Clone(charter.Roster), slices.Clone(charter.Clients)
-	m := &members{&charter, nextAuditor, providers, map[string]mesh.ProviderID{}, map[mesh.ProviderID]catalog.Provider{}, nil}
+	m := &members{&charter, nextAuditor, providers, map[string]mesh.ProviderID{}, map[mesh.ProviderID]catalog.Provider{}}
 	for _, p := range providers {
 		m.providerIDs[p.Name] = p.ID
 	}
@@ -61,15 +59,7 @@ func (a *Archive) editMembers(edit func(*members) error) error {
 			return err
 		}
 	}
-	if m.nextKey != nil {
-		if d.Items, err = a.keyNote(m.nextKey); err != nil {
-			return err
-		}
-		if err := settings.Rekey(&d, a.Version, a.Secret, m.nextKey); err != nil {
-			return err
-		}
-	}
-	return a.commitBefore(o.Scheduled, o, d, cmp.Or(m.nextKey, a.Secret))
+	return a.commitBefore(o.Scheduled, o, d)
 }
 
 func (m *members) seat(name string) int {
@@ -264,13 +254,4 @@ func SetParams(p *mesh.Params, values map[string]uint64) error {
 		}
 	}
 	return nil
-}
-
-// RotateKey hands the right to sign later changes to next. It takes the secret
-// itself, since a key that nobody holds would end the chain for good.
-func (a *Archive) RotateKey(next *keys.Secret) error {
-	return a.editMembers(func(m *members) error {
-		m.charter.Archive, m.nextKey = next.Public().Sign, next
-		return nil
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -15,6 +16,12 @@ import (
 
 // Owed returns what the changes after the newest must still do.
 func (a *Archive) Owed() (settings.Owed, error) {
+	owed, err := a.recordedOwed()
+	owed.Params = slices.DeleteFunc(owed.Params, func(step Scheduled) bool { return !a.isPlanned(step) })
+	return owed, err
+}
+
+func (a *Archive) recordedOwed() (settings.Owed, error) {
 	if a.Version == nil {
 		return settings.Owed{}, nil
 	}
@@ -27,7 +34,7 @@ func (a *Archive) Owed() (settings.Owed, error) {
 
 // SignOwing is Sign for a change that leaves something owed, or that does something which was.
 func (a *Archive) SignOwing(d catalog.Draft, owed settings.Owed) error {
-	old, err := a.Owed()
+	old, err := a.recordedOwed()
 	if err != nil {
 		return err
 	}

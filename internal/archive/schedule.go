@@ -8,7 +8,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // Scheduled is parameters that are signed, and wait for their epoch.
@@ -79,7 +78,7 @@ func (a *Archive) Commit(d catalog.Draft) error {
 	if err != nil {
 		return err
 	}
-	return a.commitBefore(o.Scheduled, o, d, a.Secret)
+	return a.commitBefore(o.Scheduled, o, d)
 }
 
 // commitStream is commit for the items that list adds, by rising ID. If it fails,
@@ -107,18 +106,22 @@ func streaming(d catalog.Draft, list func(add func(catalog.Item) error) error) c
 	return d
 }
 
-// commitBefore signs d, after which next is the archive's key, and then the
-// parameters in later, if any.
-func (a *Archive) commitBefore(later *Scheduled, o Outlook, d catalog.Draft, next *keys.Secret) error {
+// commitBefore signs d, and then the parameters in later, if any.
+func (a *Archive) commitBefore(later *Scheduled, o Outlook, d catalog.Draft) error {
 	if d.NotBefore = max(d.NotBefore, o.NotBefore); o.Scheduled != nil {
 		d.Charter = cmp.Or(d.Charter, o.Charter)
 	}
 	makeRoom(&d, o.Charter, len(a.Version.Providers()), later)
 	owed := settings.Owed{Params: Steps(cmp.Or(d.Charter, o.Charter).Params, later)}
-	if err := a.SignOwing(d, owed); err != nil {
+	if o.Scheduled != nil || len(owed.Params) > 0 || a.needsRoot(d) {
+		d.Charter = WithPlan(cmp.Or(d.Charter, o.Charter), owed.Params)
+	}
+	if err := a.SignOwing(d, owed); err != nil || owed.IsZero() {
 		return err
 	}
-	a.Secret = next
+	if err := a.LoadKey(); err != nil { // the change may have replaced the one that signed it
+		return err
+	}
 	return a.Settle()
 }
 
@@ -135,7 +138,7 @@ func Steps(before mesh.Params, planned ...*Scheduled) (steps []Scheduled) {
 // schedule signs a change for each step.
 func (a *Archive) schedule(steps ...Scheduled) error {
 	for i, s := range steps {
-		charter := *a.Version.Charter()
+		charter := *WithPlan(a.Version.Charter(), steps[i:])
 		charter.Params = s.Params
 		if err := a.SignOwing(catalog.Draft{NotBefore: s.From, Charter: &charter}, settings.Owed{Params: steps[i+1:]}); err != nil {
 			return fmt.Errorf("scheduling parameters for epoch %d: %w", s.From, err)
@@ -171,7 +174,7 @@ func (a *Archive) SetParams(values map[string]uint64, from mesh.Epoch) error {
 	case err != nil:
 		return err
 	case now.Params != o.Charter.Params, o.Scheduled != nil && *o.Scheduled != *later:
-		return a.commitBefore(later, o, catalog.Draft{Charter: &now}, a.Secret)
+		return a.commitBefore(later, o, catalog.Draft{Charter: &now})
 	case o.Scheduled == nil && later.Params != now.Params:
 		return a.schedule(*later)
 	}

@@ -2,9 +2,7 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
@@ -12,7 +10,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // A Marker is the entry of the catalog that names the head of a snapshot.
@@ -76,15 +73,4 @@ func notAFileError(id mesh.ItemID) error {
 func (m Marker) mistakenFor(id mesh.ItemID) bool {
 	_, prefix := sealed.ReadMarker(m.ID)
 	return id != m.Head && bytes.HasPrefix(id[:], prefix)
-}
-
-// keyNote returns what a change of key must list for the next key to read the
-// names that are in the catalog, or nil if none are.
-func (a *Archive) keyNote(next *keys.Secret) (iter.Seq[catalog.Item], error) {
-	heads, errHeads := FindHeads(a.Version)
-	markers, errMarkers := FindMarkers(a.Version)
-	if err := cmp.Or(errHeads, errMarkers); err != nil || len(heads)+len(markers) == 0 {
-		return nil, err
-	}
-	return catalog.Sorted(sealed.KeyOf(next).Note(sealed.KeyOf(a.Secret), a.Version.Ref().Seq+1)), nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
@@ -22,9 +21,9 @@ func (a *Archive) checkUpgraded() error {
 	return errors.Join(refusal, a.Close())
 }
 
-// CommitUpgrade is Commit for the change that gives the charter newer rules, after which next is the archive's key.
+// CommitUpgrade is Commit for the change that gives the charter newer rules.
 // Parameters that were scheduled stay so, under those rules.
-func (a *Archive) CommitUpgrade(d catalog.Draft, next *keys.Secret) error {
+func (a *Archive) CommitUpgrade(d catalog.Draft) error {
 	o, err := a.Outlook()
 	if err != nil {
 		return err
@@ -33,5 +32,8 @@ func (a *Archive) CommitUpgrade(d catalog.Draft, next *keys.Secret) error {
 	if o.Scheduled != nil {
 		later = &Scheduled{From: o.Scheduled.From, Params: o.Scheduled.Params.Upgraded()}
 	}
-	return a.commitBefore(later, o, d, next)
+	if err := a.commitBefore(later, o, d); err != nil {
+		return err
+	}
+	return a.LoadKey() // the change has replaced the one that signed it
 }

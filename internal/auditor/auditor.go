@@ -120,6 +120,7 @@ type node struct {
 
 	catalog    *catalog.Store
 	pending    handover.Pending
+	spending   spending
 	probed     probedAuditors
 	notices    atomic.Pointer[notices]
 	moves      moves
@@ -127,6 +128,9 @@ type node struct {
 	download   *semaphore.Weighted // one at a time: a catalog can be a gigabyte
 	prunedTo   uint64              // only keepCatalog touches these two
 	pooled     mesh.Roster
+
+	revoked        revocations
+	revocationsDue chan struct{}
 
 	network *peer.Network
 	pool    *remote.Pool
@@ -176,7 +180,7 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 	}
 	return &node{
 		cfg: cfg, seams: seams, log: cfg.Log, mesh: cfg.Genesis.ID(), schedule: cfg.Genesis.Schedule, began: time.Now(),
-		gaps: make(chan struct{}, 1), catalogDue: make(chan struct{}, 1), replayed: make(chan struct{}),
+		gaps: make(chan struct{}, 1), catalogDue: make(chan struct{}, 1), revocationsDue: make(chan struct{}, 1), replayed: make(chan struct{}),
 		own:         make(chan *batch.Batch, maxUnsavedBatches),
 		receipts:    make(chan *exchange.Receipt, maxUnwrittenReceipts),
 		modules:     jobfiles.Modules{Dir: filepath.Join(cfg.DataDir, ModulesDir)},
@@ -213,6 +217,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	n.loadProofs(base)
+	n.loadRevocations()
 	if err := n.openNetwork(ctx); err != nil {
 		return err
 	}
@@ -244,6 +249,7 @@ func (n *node) run(ctx context.Context) error {
 	for _, task := range []func(context.Context){
 		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepRetention, n.keepShrinking,
 		n.keepReceipts, n.expireJobInputs, n.probeAuditors, n.keepBulletins, n.keepSavingBulletins, n.keepHearingAlarms, n.keepSteady,
+		n.spreadRevocations,
 	} {
 		start(task)
 	}

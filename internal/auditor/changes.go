@@ -116,7 +116,11 @@ func (n *node) oldestCatalogNeeded(ctx context.Context, latest *verdict.Head) ui
 
 func (n *node) importChange(r io.Reader) error {
 	before := n.catalog.Head()
-	ref, err := n.catalog.Import(r)
+	admitted, err := n.admitChange(r)
+	if err != nil {
+		return err
+	}
+	ref, err := n.catalog.Import(admitted)
 	if err == nil && ref.Seq > before.Seq {
 		n.log.Info("imported a change", "seq", ref.Seq, "root", ref.Root.Short())
 		wait.Signal(n.catalogDue)

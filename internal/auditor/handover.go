@@ -41,6 +41,7 @@ type probedAuditors = atomic.Pointer[handover.Sightings]
 
 func (n *node) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64) mesh.CatalogRef {
 	seen := sync.OnceValue(n.sightings)
+	limit = min(limit, n.pending.LastBefore(adopted.Seq, n.revoked.has))
 	return n.pending.Adoptable(adopted, effective, late, limit, func(old, next *mesh.Charter) bool { return seen().HoldUp(old, next) == nil })
 }
 

@@ -11,12 +11,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
+	"github.com/auditmesh/auditmesh/internal/auditor/handover"
 	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/revocation"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -33,6 +35,7 @@ func (n *node) intakeRoutes(mux *http.ServeMux) {
 	changes, modules := semaphore.NewWeighted(maxChangeUploads), semaphore.NewWeighted(maxModuleUploads)
 	mux.HandleFunc("POST /"+layout.Changes, func(w http.ResponseWriter, r *http.Request) { n.takeChange(w, r, changes) })
 	mux.HandleFunc("POST /"+vouch.Path, n.takeWord)
+	mux.HandleFunc("POST /"+revocation.Path, n.takeRevocations)
 	mux.Handle("POST "+job.Path, n.whenReady(http.HandlerFunc(n.takeRecord)))
 	mux.Handle("POST "+job.RepeatPath, n.whenReady(http.HandlerFunc(n.takeRepeat)))
 	mux.HandleFunc("POST /"+batch.AdmissionsPath, n.takeAdmission)
@@ -71,6 +74,8 @@ func (n *node) takeChange(w http.ResponseWriter, r *http.Request, uploads *semap
 		w.WriteHeader(http.StatusNoContent)
 	case errors.Is(err, catalog.ErrRefused):
 		answer(w, http.StatusUnprocessableEntity, err.Error())
+	case errors.Is(err, errRevoked), errors.Is(err, handover.ErrOverLimit):
+		answer(w, http.StatusForbidden, err.Error())
 	case errors.Is(err, catalog.ErrGap), errors.Is(err, catalog.ErrConflict):
 		answer(w, http.StatusConflict, err.Error())
 	case body.err != nil:

@@ -19,14 +19,22 @@ import (
 // changes are rivals of it. With auditors down, no change might otherwise ever have a quorum. If the
 // seals favour none, it goes by what the other auditors hold.
 //
+// After any verdict it first sets aside the changes of revoked keys.
+//
 // It takes its turn among the computations, since they read changes by number. The next one
 // ends it, and takes back from the rivals' folder whatever the mesh adopts after all.
 func (s *session) startJoining(base *held, favoured mesh.CatalogRef) {
 	adopted := base.table.After.Catalog.Seq
-	if s.catalog.Head().Seq <= adopted || base.table.Next.Catalog.Seq != adopted {
+	stuck := base.table.Next.Catalog.Seq == adopted
+	if s.catalog.Head().Seq <= adopted || !stuck && len(s.revoked.list()) == 0 {
 		return
 	}
 	s.takeTurn(func(ctx context.Context) {
+		if voided, err := s.voidRevoked(adopted); err != nil {
+			s.log.Warn("cannot set aside the changes of a revoked key", "error", err)
+		} else if voided || !stuck {
+			return
+		}
 		if favoured.Seq == 0 {
 			favoured = s.findRival(ctx, base.next.Roster, adopted)
 		}
@@ -50,6 +58,10 @@ func (n *node) findRival(ctx context.Context, roster mesh.Roster, adopted uint64
 		if err != nil {
 			return handover.Tally{} // keepCatalog reports it
 		}
+		charter, _, err := n.catalog.Charter(seq - 1)
+		if err != nil {
+			return handover.Tally{}
+		}
 		tally := handover.Tally{Ours: ours.Ref().Root, Holders: map[mesh.Hash]int{ours.Ref().Root: own}}
 		var mu sync.Mutex
 		var asking sync.WaitGroup
@@ -62,7 +74,7 @@ func (n *node) findRival(ctx context.Context, roster mesh.Roster, adopted uint64
 				if err == nil || errors.Is(err, fs.ErrNotExist) {
 					answered = append(answered, a)
 				}
-				if err == nil && theirs.Seq == seq && theirs.Prev == ours.Prev && theirs.Signer == ours.Signer {
+				if err == nil && theirs.Seq == seq && theirs.Prev == ours.Prev && charter.MaySign(theirs.Signer) && !n.revoked.has(theirs.Signer) {
 					tally.Holders[theirs.Ref().Root]++
 				}
 			})

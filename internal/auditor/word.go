@@ -3,8 +3,10 @@ package auditor
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
@@ -25,11 +27,11 @@ func (n *node) takeWord(w http.ResponseWriter, r *http.Request) {
 		answer(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	if key, err := n.archiveKey(); err != nil || n.snapshot.Load() == nil {
+	if charter, err := n.newestCharter(); err != nil || n.snapshot.Load() == nil {
 		busy(w, "this auditor cannot read its folder yet")
 		return
-	} else if !offered.SignedBy(key, n.mesh) {
-		answer(w, http.StatusForbidden, "the word is not signed by the archive's newest key that this auditor knows")
+	} else if !n.mayGive(offered.Word, charter) {
+		answer(w, http.StatusForbidden, "the word is not signed by the archive's newest key that this auditor knows, or needs the root key, as for a marked folder")
 		return
 	}
 	select {
@@ -44,17 +46,13 @@ func (n *node) takeWord(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
-// archiveKey returns the key that may sign the next change, and never one from before the genesis.
-func (n *node) archiveKey() (keys.SignKey, error) {
-	seq := n.catalog.Head().Seq
-	if seq <= n.cfg.Genesis.Catalog.Seq {
-		return n.cfg.Genesis.Charter.Archive, nil
+// mayGive reports whether a word is signed by a key that may give it. Only the root vouches for a marked folder.
+func (n *node) mayGive(word vouch.Word, charter *mesh.Charter) bool {
+	signers := []keys.SignKey{charter.Root()}
+	if !word.Marked {
+		signers = charter.KeysThat(mesh.MayVouch)
 	}
-	charter, _, err := n.catalog.Charter(seq)
-	if err != nil {
-		return keys.SignKey{}, err
-	}
-	return charter.Archive, nil
+	return slices.ContainsFunc(signers, func(key keys.SignKey) bool { return !n.revoked.has(key) && word.SignedBy(key, n.mesh) })
 }
 
 func (s *session) hearWord(offered offeredWord) {

@@ -54,7 +54,7 @@ type Client struct {
 
 // Charter says who audits, under which parameters, and for whom.
 type Charter struct {
-	Archive keys.SignKey `json:"archive"` // signs the next change
+	Archive keys.SignKey `json:"archive"` // the main working key; see Authority
 	Roster  Roster       `json:"roster"`
 	Params  Params       `json:"params"`
 	Clients []Client     `json:"clients"`
@@ -62,9 +62,12 @@ type Charter struct {
 	Fields wire.Fields `json:"fields,omitzero"`
 }
 
-// Authorizes reports whether key may submit jobs and upload.
+// Authorizes reports whether key may upload to daemons and give them orders. Of those keys, only the
+// Archive key and the clients may submit jobs.
 func (c *Charter) Authorizes(key keys.SignKey) bool {
-	return key == c.Archive || slices.ContainsFunc(c.Clients, func(cl Client) bool { return cl.Key == key })
+	working, _ := c.WorkingKey(key)
+	return key == c.Archive || working.Rights&(MayStore|MayInspect) != 0 ||
+		slices.ContainsFunc(c.Clients, func(cl Client) bool { return cl.Key == key })
 }
 
 // Hash identifies the charter. It encodes the whole charter, so keep the result.
@@ -151,6 +154,9 @@ func (c *Charter) Check(s Schedule, test bool) error {
 		return fmt.Errorf("a charter has tagged fields only from rules %d on", FirstTaggedRules)
 	}
 	if err := charterFields.Check(c.Fields); err != nil {
+		return err
+	}
+	if err := c.checkAuthority(); err != nil {
 		return err
 	}
 	owner := map[any]string{}

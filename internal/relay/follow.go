@@ -145,7 +145,7 @@ func (f *follower) readVerdict(ctx context.Context) error {
 		}
 	}
 	f.head = head
-	f.restart(charter, remote.PendingAfterRef(head.Terms.Catalog, charter.Archive), providers)
+	f.restart(charter, remote.PendingAfterRef(head.Terms.Catalog, charter), providers)
 	f.setRoster(next.Roster)
 	return nil
 }

@@ -28,6 +28,11 @@ tests:
       - {series: 'auditmesh_archive_items_unplaced{instance="healthy"}', values: 2x130}
       - {series: 'auditmesh_archive_items_to_repair{instance="only unplaced"}', values: 2x130}
       - {series: 'auditmesh_archive_items_unplaced{instance="only unplaced"}', values: 2x130}
+      - {series: 'auditmesh_archive_dropped_items_total{instance="healthy"}', values: 0x130}
+      - {series: 'auditmesh_archive_dropped_items_total{instance="ItemsDropped"}', values: 0x120 8x10}
+      - {series: 'auditmesh_archive_items{instance="ArchiveShrank", good_copies="4"}', values: 5000x120 4900x10}
+      - {series: 'auditmesh_archive_new_payees_total{instance="healthy"}', values: 0x120 3x10}
+      - {series: 'auditmesh_archive_new_payees_total{instance="PayeesChanged"}', values: 0x120 50x10}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 125m
@@ -39,6 +44,9 @@ tests:
           - {labels: '{alertname="ProviderFailing", instance="ProviderFailing"}', value: 1}
           - {labels: '{alertname="RepairIncomplete", instance="RepairIncomplete"}', value: 1}
           - {labels: '{alertname="ArchiveUnwatched", instance="ArchiveUnwatched"}', value: 1}
+          - {labels: '{alertname="ItemsDropped", instance="ItemsDropped"}', value: 1}
+          - {labels: '{alertname="ArchiveShrank", instance="ArchiveShrank"}', value: 1}
+          - {labels: '{alertname="PayeesChanged", instance="PayeesChanged"}', value: 1}
           - {labels: '{alertname="RepairStuck", instance="RepairStuck"}', value: 1}
           - {labels: '{alertname="AnotherFolderSigns", instance="AnotherFolderSigns"}', value: 1}
   - interval: 1m

@@ -37,8 +37,8 @@ const (
 // Config sets up a Server.
 type Config struct {
 	Genesis *mesh.Genesis
-	// ArchiveKey returns the archive's newest key that a verdict has announced.
-	ArchiveKey func() keys.SignKey
+	// Charter returns the newest that a verdict has announced, which says whose polls and invitations are the archive's.
+	Charter func() *mesh.Charter
 	// Guarded dials daemons back. It must have the address guard.
 	Guarded *http.Client
 	// Proxies are the reverse proxies whose X-Forwarded-For is believed.
@@ -165,7 +165,7 @@ func (s *Server) admit(key keys.SignKey, pass []byte) (newcomer bool, err error)
 		return false, err
 	case d.Closed[p.Invitation] != "":
 		return false, &Rejection{http.StatusForbidden, d.Closed[p.Invitation]}
-	case !p.IssuedBy(s.config.ArchiveKey()) && !slices.Contains(d.Invitations, p.Invitation): // an earlier key may have issued it
+	case !slices.ContainsFunc(s.config.Charter().KeysThat(mesh.MayEnroll), p.IssuedBy) && !slices.Contains(d.Invitations, p.Invitation): // an earlier key may have issued it
 		return false, &Rejection{http.StatusForbidden, "the archive did not issue this invitation"}
 	}
 	return true, nil
@@ -239,7 +239,7 @@ func (s *Server) poll(r *http.Request, from netip.Addr) (any, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case signed.Key != s.config.ArchiveKey():
+	case !s.config.Charter().Allows(signed.Key, mesh.MayEnroll):
 		return nil, &Rejection{http.StatusForbidden, "no verdict has named this key as the archive's yet"}
 	case time.Since(poll.Time).Abs() > pollSkew:
 		return nil, &Rejection{http.StatusForbidden, "the clocks of the service and the reception are over five minutes apart"}

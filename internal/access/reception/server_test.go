@@ -54,7 +54,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T, d Directory) rig {
-	r := rig{NewServer(Config{Genesis: genesis, ArchiveKey: func() keys.SignKey { return archive.Public().Sign }, Guarded: &http.Client{Transport: inMemory{Handler: ProveKey(ann)}}}), t}
+	r := rig{NewServer(Config{Genesis: genesis, Charter: func() *mesh.Charter { return &mesh.Charter{Archive: archive.Public().Sign} }, Guarded: &http.Client{Transport: inMemory{Handler: ProveKey(ann)}}}), t}
 	d.Providers = append(d.Providers, ann.Public().Sign)
 	r.takeDirectory(Poll{Directory: &d})
 	return r

@@ -10,7 +10,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // arbitrationTime bounds the check of rival histories against the archive's signatures.
@@ -44,18 +43,17 @@ var errUnappointed = errors.New("the archive has not signed that change")
 // checkAppointed checks that the archive has signed each charter that an answer's handovers lead to.
 func (p *Pool) checkAppointed(ctx context.Context, f *Found) error {
 	for i, handover := range f.Handovers {
-		key, next := f.Charters[i].Archive, handover.Next
+		charter, next := f.Charters[i], handover.Next
 		first := next.Catalog.Seq
-		if f.Charters[i+1].Archive != key { // any change since the last verdict may have brought the new key
+		// Any change since the last verdict may have brought a new key, and a working key may sign the last.
+		if _, divided := charter.Authority(); divided || f.Charters[i+1].Root() != charter.Root() {
 			first = min(handover.Terms.Catalog.Seq+1, first)
 		}
 		for seq := first; seq <= next.Catalog.Seq; seq++ {
-			signer := key
+			before := charter
 			var err error
-			key, err = Race(ctx, p, Small, func(ctx context.Context, s Server) (keys.SignKey, error) {
-				return s.keyAfter(ctx, seq, func(h *catalog.Header) bool {
-					return h.Seq == seq && h.Signer == signer && (seq < next.Catalog.Seq || h.Charter == next.Charter)
-				})
+			charter, err = Race(ctx, p, Small, func(ctx context.Context, s Server) (*mesh.Charter, error) {
+				return s.charterAfter(ctx, seq, before, func(h *catalog.Header) bool { return seq < next.Catalog.Seq || h.Charter == next.Charter })
 			})
 			if err != nil {
 				return err
@@ -65,29 +63,31 @@ func (p *Pool) checkAppointed(ctx context.Context, f *Found) error {
 	return nil
 }
 
-// keyAfter reads the start of a change whose header must fit, and returns the archive's key from then on.
-func (s Server) keyAfter(ctx context.Context, seq uint64, fits func(*catalog.Header) bool) (none keys.SignKey, _ error) {
+// charterAfter reads the start of a change whose header must fit, and returns the charter that says who signs from then on.
+func (s Server) charterAfter(ctx context.Context, seq uint64, before *mesh.Charter, fits func(*catalog.Header) bool) (*mesh.Charter, error) {
 	body, err := s.Stream(ctx, layout.Change(seq))
 	if err != nil {
-		return none, err
+		return nil, err
 	}
 	defer body.Close()
 	h, err := catalog.ReadHeader(body)
+	if err != nil {
+		return nil, err
+	}
+	byRoot := h.Signer == before.Root()
 	switch {
-	case err != nil:
-		return none, err
-	case !fits(h):
-		return none, errUnappointed
-	case h.CharterBytes == 0:
-		return h.Signer, nil
+	case h.Seq != seq || !before.MaySign(h.Signer) || !fits(h):
+		return nil, errUnappointed
+	case h.CharterBytes == 0 && (byRoot || h.Charter == before.Hash()):
+		return before, nil
 	}
 	data, err := io.ReadAll(io.LimitReader(body, int64(min(h.CharterBytes, verdict.MaxCharterBytes))))
 	if err != nil {
-		return none, err
+		return nil, err
 	}
 	charter, err := mesh.DecodeCharter(data)
-	if err != nil || charter.Hash() != h.Charter {
-		return none, errUnappointed
+	if err != nil || charter.Hash() != h.Charter || !byRoot && !charter.EqualButForParams(before) {
+		return nil, errUnappointed
 	}
-	return charter.Archive, nil
+	return charter, nil
 }

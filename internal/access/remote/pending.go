@@ -10,7 +10,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // Pending follows the archive's chain beyond a version, through changes that
@@ -25,8 +24,8 @@ type Pending struct {
 	AwaitedRecords map[catalog.RecordKey][]byte
 
 	seq uint64
-	// tips has the root of each change seq that was met, and the key that may sign the next.
-	tips map[mesh.Hash]keys.SignKey
+	// tips has the root of each change seq that was met, and the charter that says who may sign the next.
+	tips map[mesh.Hash]*mesh.Charter
 
 	// founding has the changes that are known to lead to the genesis. oldest is the one before those, which is yet to be read from pool.
 	founding map[mesh.CatalogRef]bool
@@ -58,16 +57,16 @@ func (p *Pending) follows(h *catalog.Header) bool {
 	} else if h.Seq <= uint64(len(p.founding)) {
 		return p.founding[h.Ref()]
 	}
-	signer, found := p.tips[h.Prev]
-	return found && h.Signer == signer
+	charter := p.tips[h.Prev]
+	return charter != nil && charter.MaySign(h.Signer)
 }
 
 // PendingAfter starts from a trusted version.
-func PendingAfter(v *catalog.Version) *Pending { return PendingAfterRef(v.Ref(), v.Charter().Archive) }
+func PendingAfter(v *catalog.Version) *Pending { return PendingAfterRef(v.Ref(), v.Charter()) }
 
-// PendingAfterRef is PendingAfter for a caller that has no catalog. It takes the archive's key in that version.
-func PendingAfterRef(ref mesh.CatalogRef, archive keys.SignKey) *Pending {
-	return &Pending{seq: ref.Seq, tips: map[mesh.Hash]keys.SignKey{ref.Root: archive}}
+// PendingAfterRef is PendingAfter for a caller that has no catalog. It takes the charter of that version.
+func PendingAfterRef(ref mesh.CatalogRef, charter *mesh.Charter) *Pending {
+	return &Pending{seq: ref.Seq, tips: map[mesh.Hash]*mesh.Charter{ref.Root: charter}}
 }
 
 // Read calls edited with each item that a change since the last call lists or
@@ -83,7 +82,7 @@ func (p *Pending) Read(ctx context.Context, auditors []Server, edited func(mesh.
 		if err != nil || len(next) == 0 {
 			return err
 		}
-		tips := map[mesh.Hash]keys.SignKey{}
+		tips := map[mesh.Hash]*mesh.Charter{}
 		for h, holders := range next {
 			if tips[h.Ref().Root], err = p.readChange(ctx, &h, holders, edited); err != nil {
 				return err
@@ -135,8 +134,8 @@ func (s Server) changeHeader(ctx context.Context, seq uint64) (*catalog.Header, 
 	return catalog.ReadHeader(body)
 }
 
-// readChange reads a change from the first holder that serves it whole, and returns the archive's key after it.
-func (p *Pending) readChange(ctx context.Context, h *catalog.Header, holders []Server, edited func(mesh.ItemID)) (keys.SignKey, error) {
+// readChange reads a change from the first holder that serves it whole, and returns the charter after it.
+func (p *Pending) readChange(ctx context.Context, h *catalog.Header, holders []Server, edited func(mesh.ItemID)) (*mesh.Charter, error) {
 	failures := new(Unserved)
 	for _, s := range holders {
 		charter, err := p.changeEdits(ctx, s, h, edited)
@@ -144,12 +143,12 @@ func (p *Pending) readChange(ctx context.Context, h *catalog.Header, holders []S
 		case err != nil:
 			failures.add(s, err)
 		case charter != nil:
-			return charter.Archive, nil
+			return charter, nil
 		default:
-			return h.Signer, nil
+			return p.tips[h.Prev], nil
 		}
 	}
-	return keys.SignKey{}, fmt.Errorf("change %d: %w", h.Seq, failures)
+	return nil, fmt.Errorf("change %d: %w", h.Seq, failures)
 }
 
 func (p *Pending) changeEdits(ctx context.Context, s Server, h *catalog.Header, edited func(mesh.ItemID)) (*mesh.Charter, error) {

@@ -105,7 +105,7 @@ func (c courier) Identify(ctx context.Context) error {
 // Follows reports whether h is the archive's own next change after last, whose
 // charter is given. No auditor can make one up.
 func Follows(h *catalog.Header, last mesh.CatalogRef, charter *mesh.Charter) bool {
-	return h.Seq == last.Seq+1 && h.Prev == last.Root && h.Signer == charter.Archive
+	return h.Seq == last.Seq+1 && h.Prev == last.Root && charter.MaySign(h.Signer)
 }
 
 // newestHeld returns the last change that the auditor has.

@@ -79,9 +79,7 @@ func newSurvey(ctx context.Context, a *archive.Archive, roster mesh.Roster) (*su
 	if err != nil {
 		return nil, err
 	}
-	s := &survey{rosters: rosters, targets: slices.Concat(rosters...)}
-	slices.SortStableFunc(s.targets, func(x, y mesh.Auditor) int { return strings.Compare(x.URL, y.URL) })
-	s.targets = slices.CompactFunc(s.targets, func(x, y mesh.Auditor) bool { return x.URL == y.URL })
+	s := surveyOf(rosters)
 	var clocks clockPoll
 	s.ask(ctx, func() time.Duration { return stragglerWait }, func(ctx context.Context, url string) error {
 		c := NewCourier(a, url)
@@ -103,6 +101,14 @@ func newSurvey(ctx context.Context, a *archive.Archive, roster mesh.Roster) (*su
 		return newSurvey(ctx, a, a.Version.Charter().Roster)
 	}
 	return nil, staleBy(stale)
+}
+
+// surveyOf returns a survey of the auditors of some rosters, which has asked nobody yet.
+func surveyOf(rosters []mesh.Roster) *survey {
+	s := &survey{rosters: rosters, targets: slices.Concat(rosters...)}
+	slices.SortStableFunc(s.targets, func(x, y mesh.Auditor) int { return strings.Compare(x.URL, y.URL) })
+	s.targets = slices.CompactFunc(s.targets, func(x, y mesh.Auditor) bool { return x.URL == y.URL })
+	return s
 }
 
 // ask calls all targets at once, and records how each call ends. Those that are left

@@ -215,19 +215,30 @@ func (r *round) give(ctx context.Context, urls []string) error {
 	if len(urls) == 0 {
 		return nil
 	}
-	if err := r.archive.LoadKey(); err != nil {
-		return err
-	}
 	if r.refusal != nil {
 		if err := r.refusal(ctx); err != nil {
 			return err
 		}
 	}
-	words := map[string]vouch.Word{}
-	for _, url := range urls {
-		words[url] = vouch.Sign(r.archive.Secret, r.archive.Genesis.ID(), r.Answers[url], r.archive.Now())
+	words, err := signFor(r.archive, r.Poll, urls)
+	if err != nil {
+		return err
 	}
 	return r.send(ctx, words)
+}
+
+// signFor signs the word for the auditors at some URLs.
+func signFor(a *archive.Archive, poll vouch.Poll, urls []string) (map[string]vouch.Word, error) {
+	marked := slices.ContainsFunc(urls, func(url string) bool { return poll.Answers[url].Marked })
+	signer, err := a.SignerOfWord(marked)
+	if err != nil {
+		return nil, err
+	}
+	words := map[string]vouch.Word{}
+	for _, url := range urls {
+		words[url] = vouch.Sign(signer, a.Genesis.ID(), poll.Answers[url], a.Now())
+	}
+	return words, nil
 }
 
 // send posts words by URL, all at once.

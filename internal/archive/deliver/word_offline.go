@@ -37,15 +37,12 @@ func SignWords(a *archive.Archive, final mesh.Epoch) (int, error) {
 	if err := cmp.Or(err, checkLast(final, max(poll.Proved, known.epoch())), checkLast(final, poll.Proved)); err != nil {
 		return 0, err
 	}
-	if err := a.LoadKey(); err != nil {
+	words, err := signFor(a, poll, poll.Recipients())
+	if err != nil {
 		return 0, err
 	}
 	if err := spendFoundingWord(a); err != nil {
 		return 0, err
-	}
-	words := map[string]vouch.Word{}
-	for _, url := range poll.Recipients() {
-		words[url] = vouch.Sign(a.Secret, a.Genesis.ID(), poll.Answers[url], a.Now())
 	}
 	return len(words), a.WriteNote(wordsFile, words)
 }

@@ -70,11 +70,17 @@ func (m *waitingMesh) serve(i int, w http.ResponseWriter, r *http.Request) {
 		remote.AddLater(w.Header(), m.later[i])
 		_, _ = w.Write(m.head(seat.Final).Encode())
 	case r.URL.Path == "/"+vouch.Path && json.NewDecoder(r.Body).Decode(&word) == nil &&
-		word.SignedBy(m.Genesis.Charter.Archive, m.Genesis.ID()) && word.Nonce == seat.Nonce && word.Final == seat.Final && word.Marked == seat.Marked:
+		m.isSigned(word) && word.Nonce == seat.Nonce && word.Final == seat.Final && word.Marked == seat.Marked:
 		*seat = vouch.Request{Final: seat.Final, Vouches: true}
 	default:
 		w.WriteHeader(http.StatusNotFound)
 	}
+}
+
+// isSigned reports whether the root has signed a word, or the main key one that is for no marked folder.
+func (m *waitingMesh) isSigned(word vouch.Word) bool {
+	charter, id := m.Genesis.Charter, m.Genesis.ID()
+	return word.SignedBy(charter.Root(), id) || !word.Marked && word.SignedBy(charter.Archive, id)
 }
 
 // head returns one that the founders have certified.

@@ -47,7 +47,7 @@ func editRegister(a *archive.Archive, change func(*Register) error) error {
 	if err := a.Begin(); err != nil {
 		return err
 	}
-	r, err := Open(a.Version, a.Secret)
+	r, err := OpenRegister(a)
 	if err == nil {
 		r.publicNames = a.RefusesPrivateNames()
 		err = change(r)
@@ -179,4 +179,13 @@ func ListInvitations(v *catalog.Version, now time.Time) ([]Issued, error) {
 		list = append(list, line)
 	}
 	return list, cmp.Or(errIssued, errMembers)
+}
+
+// OpenRegister is Open for the newest version of an archive whose key is loaded.
+func OpenRegister(a *archive.Archive) (*Register, error) {
+	secret, err := a.NetworksKey()
+	if err != nil {
+		return nil, err
+	}
+	return Open(a.Version, secret)
 }

@@ -84,7 +84,7 @@ func (o *office) want(outcome request.Outcome, reason string, q Asked) {
 	}
 }
 
-func (o *office) entries() []entry { return must(Open(o.Version, o.Secret)).entries }
+func (o *office) entries() []entry { return must(OpenRegister(o.Archive)).entries }
 
 func TestAJoinIsRefusedWithItsReason(t *testing.T) {
 	t.Parallel()
@@ -178,7 +178,7 @@ func TestNoSequenceOfRequestsPassesALimitAndNoReplayChangesAnything(t *testing.T
 				}
 			}
 			// This register knows only the catalog, as that of a second service would.
-			second := must(Open(o.Version, o.Secret))
+			second := must(OpenRegister(o.Archive))
 			for _, q := range answered {
 				if second.Decide(q, Moment{Now: o.now, Judged: o.now}, Approvals{}); len(second.before) > 0 {
 					t.Fatalf("seed %d: a replay of %v was taken", seed, q.Change)
@@ -268,7 +268,7 @@ func TestOneThatLeavesIsRetiredOnlyOnceItHoldsNothingAndMayComeBack(t *testing.T
 func TestANetworkIsNotPublicAndOutlastsARotationOfTheKey(t *testing.T) {
 	t.Parallel()
 	o := newOffice(t, nil)
-	inv, old := o.invite(2), o.Secret
+	inv, old := o.invite(2), must(o.NetworksKey())
 	o.want(request.Done, "", o.joining("ann", inv))
 	path, _ := o.Store.ChangeFile(o.Version.Ref().Seq)
 	if change := must(os.ReadFile(path)); bytes.Contains(change, mesh.Network(home).Addr().AsSlice()) || bytes.Contains(change, []byte("203.0.113")) {
@@ -287,7 +287,7 @@ func TestANetworkIsNotPublicAndOutlastsARotationOfTheKey(t *testing.T) {
 func BenchmarkOneRequestAmong40000(b *testing.B) {
 	o := newOffice(b, nil)
 	o.want(request.Done, "", o.joining("ann", o.invite(1)))
-	r := must(Open(o.Version, o.Secret))
+	r := must(OpenRegister(o.Archive))
 	for id := mesh.ProviderID(1); id < 40_000; id++ {
 		e := r.entries[0]
 		e.ID, e.Name, e.URL, e.Key = id, fmt.Sprint("p", id), fmt.Sprintf("http://p%d.example.org", id), keys.SignKey{1, byte(id), byte(id >> 8)}

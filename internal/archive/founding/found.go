@@ -114,6 +114,7 @@ func draftGenesis(a *archive.Archive, f Founding) (*mesh.Genesis, *archive.Sched
 	if err := cmp.Or(f.adjust(&later.Params, s), later.Params.Check(s, f.Test)); err != nil {
 		return nil, nil, fmt.Errorf("the parameters scheduled for epoch %d: %w", o.Scheduled.From, err)
 	}
+	g.Charter = archive.WithPlan(g.Charter, archive.Steps(charter.Params, later))
 	return g, later, nil
 }
 

@@ -283,7 +283,11 @@ func (e *Edit) sign(ctx context.Context, command string) (listed uint64, err err
 	var own uint64
 	if !e.isEmpty() {
 		e.next.draft, e.next.base = false, mesh.ItemID{}
-		if err := e.save(command, sealed.KeyOf(a.Secret)); err != nil {
+		keys, err := a.NamesKeys()
+		if err != nil {
+			return 0, err
+		}
+		if err := e.save(command, keys[0]); err != nil {
 			return 0, err
 		}
 	} else if len(e.drop) == 0 {

@@ -18,7 +18,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -242,27 +241,13 @@ func (f *fetching) head(ctx context.Context, id mesh.ItemID) (*head, error) {
 // withKeys calls open with the archive's key, and then with each retired key that the
 // catalog's notes lead back to, for as long as it returns ErrNotOurs.
 func (f *fetching) withKeys(open func(sealed.Key) error) error {
-	a := f.archive
-	if a.Secret == nil {
-		if err := a.LoadKey(); err != nil {
-			a.Secret = nil
-			return err
-		}
+	all, err := f.archive.NamesKeys()
+	if err != nil {
+		return err
 	}
-	all := []sealed.Key{sealed.KeyOf(a.Secret)}
-	notes := sync.OnceValues(func() ([]catalog.Item, error) { return archive.FindKeyNotes(a.Version) })
-	for i := 0; i < len(all); i++ {
-		if err := open(all[i]); !errors.Is(err, sealed.ErrNotOurs) {
+	for _, key := range all {
+		if err := open(key); !errors.Is(err, sealed.ErrNotOurs) {
 			return err
-		}
-		found, err := notes()
-		if err != nil {
-			return err
-		}
-		for _, note := range found {
-			if before, ok := all[i].OpenNote(note); ok && !slices.Contains(all, before) {
-				all = append(all, before)
-			}
 		}
 	}
 	return sealed.ErrNotOurs

@@ -62,7 +62,7 @@ func Retire(a *archive.Archive, wanted int, copies func(catalog.Item) int) error
 			enough = max(enough, min(Holders(a, id), wanted))
 		}
 		covered := fewest(s.signed.items()) >= enough
-		if covered {
+		if covered && a.May(mesh.MayDrop) {
 			replaced, err := s.needless(s.signed, s.signed.replaces)
 			if err != nil {
 				return err

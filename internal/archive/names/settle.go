@@ -3,12 +3,12 @@ package names
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -57,8 +57,12 @@ func (e *Edit) followRotation() error {
 	a := e.archive
 	if signed := e.from.signed; signed.number > 0 {
 		item, err := os.ReadFile(cachePath(a, signed.item.ID))
-		if _, notOurs := sealed.KeyOf(a.Secret).OpenSnapshot(item); err != nil || notOurs == nil {
+		keys, errKeys := a.NamesKeys()
+		if err := errors.Join(err, errKeys); err != nil {
 			return err
+		}
+		if _, notOurs := keys[0].OpenSnapshot(item); notOurs == nil {
+			return nil
 		}
 		e.changed = true
 	} else if e.isEmpty() {

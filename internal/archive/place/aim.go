@@ -80,7 +80,11 @@ func (c *copier) step(a aim, h *health.Health, it catalog.Item, proved proofs) (
 		j = h.Judge(a.policy)
 		c.judge.Store(j)
 	}
-	return a.step(j, &c.own, it, proved)
+	copies, step := a.step(j, &c.own, it, proved)
+	if c.onlyAdds {
+		step.Release, step.Prove = nil, 0
+	}
+	return copies, step
 }
 
 // owes reports whether a command would fall short if it left an item with these copies.

@@ -70,6 +70,7 @@ func (r *Copied) countSpread(s plan.Spread) {
 type copier struct {
 	transfer.Copying
 	archive  *archive.Archive
+	onlyAdds bool                          // the archive's key may release no copy
 	began    uint64                        // the newest change when the command began
 	health   atomic.Pointer[health.Health] // by the newest verdict that was asked for
 	judge    atomic.Pointer[health.Judge]  // a cache; see step
@@ -246,6 +247,7 @@ func (c *copier) readNewest() (err error) {
 		return err
 	}
 	c.uploader.Secret = a.Secret
+	c.onlyAdds = a.Secret != nil && !a.May(mesh.MayRelease)
 	c.newest.startAt(a)
 	c.reader, err = transfer.NewReader(a, c.Fetcher, nil)
 	return err

@@ -33,6 +33,7 @@ func removeUnlistedNotes(a *archive.Archive, notes transfer.CopyNotes) {
 func WithOwnKnowledge(a *archive.Archive, h *health.Health) *health.Health {
 	all := *h
 	all.Damaged, all.SharedAddresses = transfer.DamageNotes.List(a), sharedAddresses(a.Version, readAliases(a))
+	addUnproved(a, all.Damaged)
 	return &all
 }
 

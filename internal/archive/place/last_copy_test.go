@@ -231,7 +231,7 @@ func TestALeaverStaysUntilTheCopiesOfItsEarlierNameHaveMoved(t *testing.T) {
 	f, id := withOneCopy(t)
 	takeAddress(f, 1)
 	putRecords(f, func(e settings.Edits) { e.PutMember(1, settings.Member{Leaving: true}) })
-	retired := func() []string { return must(must(enroll.Open(f.Version, f.Secret)).RetireLeavers()) }
+	retired := func() []string { return must(must(enroll.OpenRegister(f.Archive)).RetireLeavers()) }
 	if names := retired(); len(names) > 0 {
 		t.Errorf("%v is retired while its store has the only copy", names)
 	}

@@ -56,7 +56,7 @@ func readMembers(a *archive.Archive) (m members, err error) {
 		}
 	}
 	if m.returns, err = settings.Returns(a.Version); err == nil && a.LoadKey() == nil {
-		m.networks, err = settings.Networks(a.Version, a.Secret)
+		m.networks, err = a.Networks()
 	}
 	return m, err
 }

@@ -74,7 +74,7 @@ func TestARelayedProviderIsInTheNetworkOfItsRequests(t *testing.T) {
 	}
 	putRecords(f, func(e settings.Edits) {
 		e.PutMember(1, settings.Member{})
-		e.PutNetwork(1, netip.MustParsePrefix("203.0.113.0/24"), f.Secret)
+		e.PutNetwork(1, netip.MustParsePrefix("203.0.113.0/24"), must(f.NetworksKey()))
 	})
 	c := newCopier(f.Archive, f.How)
 	check(t, c.refresh(t.Context()))

@@ -253,7 +253,7 @@ func (c *copier) readWhole(ctx context.Context, t task, holder mesh.ProviderID) 
 		err = c.challenge(ctx, t.item, holder)
 	}
 	if err == nil {
-		transfer.DamageNotes.Remove(c.archive, placed)
+		c.noteWhole(placed)
 		return nil
 	}
 	if ctx.Err() == nil {

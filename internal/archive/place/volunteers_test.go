@@ -128,7 +128,7 @@ func (w *town) round() *Copied {
 	w.log = append(w.log, "verdict")
 	got := repair(w.Fixture, archivetest.NewHealth(w.failed...))
 	w.ask(nil)
-	idle := must(must(enroll.Open(w.Version, w.Secret)).Idle(w.now))
+	idle := must(must(enroll.OpenRegister(w.Archive)).Idle(w.now))
 	must(enroll.RetireVanished(w.Archive, slices.DeleteFunc(idle, func(p catalog.Provider) bool { return w.failed[p.ID] == 0 })))
 	return got
 }

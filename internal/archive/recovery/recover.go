@@ -102,7 +102,7 @@ func checkSuccessor(ctx context.Context, a *archive.Archive, g *mesh.Genesis, se
 	if !succeeds(g, a.Genesis) {
 		return other
 	}
-	if hadKey(a, g.Charter.Archive) && !hasRivalOf(a, g) {
+	if hadKey(a, g.Charter.Root()) && !hasRivalOf(a, g) {
 		return nil
 	}
 	urls := slices.Clone(servers)
@@ -130,7 +130,7 @@ func checkSuccessor(ctx context.Context, a *archive.Archive, g *mesh.Genesis, se
 
 // hadKey reports whether the folder's mesh was founded under a key, or has it now. Names are not unique.
 func hadKey(a *archive.Archive, key keys.SignKey) bool {
-	return key == a.Genesis.Charter.Archive || a.Version != nil && key == a.Version.Charter().Archive
+	return key == a.Genesis.Charter.Root() || a.Version != nil && key == a.Version.Charter().Root()
 }
 
 // succeeds reports whether g could have been founded anew in place of old.
@@ -202,14 +202,14 @@ func fetchAdopted(ctx context.Context, a *archive.Archive, pool *remote.Pool) (m
 	return adopted, pool.CatalogTo(ctx, a.Store, catalog.Goal{Ref: adopted, Keep: adopted.Seq, Displace: true}, progress)
 }
 
-// fetchPending fetches the changes after the adopted one. It reports whether a quorum of auditors said that those are all.
-func fetchPending(ctx context.Context, a *archive.Archive, adopted mesh.CatalogRef) (confirmed bool, err error) {
+// fetchPending fetches the changes after the adopted one, up to any of a void key. It reports whether a quorum of auditors said that those are all.
+func fetchPending(ctx context.Context, a *archive.Archive, adopted mesh.CatalogRef, void ...keys.SignKey) (confirmed bool, err error) {
 	for last := adopted; ; {
 		charter, _, err := a.Store.Charter(last.Seq)
 		if err != nil {
 			return false, err
 		}
-		next, holders, quorum := PollNext(ctx, a, last, charter)
+		next, holders, quorum := PollNext(ctx, a, last, withoutKeys(charter, void))
 		if len(holders) == 0 || !quorum && errors.Is(a.Store.Expect(next), catalog.ErrConflict) {
 			return quorum, ctx.Err()
 		}
@@ -291,7 +291,7 @@ func recoverNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetche
 	if err := cmp.Or(errHeads, errOurs); err != nil || len(heads) == 0 && !ours {
 		return err
 	}
-	if !ours && a.Secret.Public().Sign != a.Version.Charter().Archive {
+	if !ours && !a.HasCurrentKey() {
 		return names.WrongKeyError(a)
 	} else if !ours {
 		a.Warn(fmt.Sprintf("item %s looks like names that this archive did not store: it is a file, or they are from before starting again", heads[0].ID))

@@ -22,23 +22,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
-func TestPlaceFailsWhileARetiredKeyReadsTheNames(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFounded(t)
-	f.ImportFiles(1)
-	must(place.PlaceWithNames(t.Context(), f.Archive, len(f.Hosts), f.How))
-	check(t, f.RotateKey(meshtest.Key("second")))
-	for _, h := range f.Hosts {
-		h.Authority.Update(f.Version.Charter())
-	}
-	for _, down := range []bool{true, false} {
-		f.SetDown(down, 0)
-		if got := must(place.PlaceWithNames(t.Context(), f.Archive, 1, f.How)); strings.Contains(got.NamesFailed, "a retired key still reads") != down {
-			t.Errorf("with a provider down: %v, %+v", down, got)
-		}
-	}
-}
-
 func TestTheKeyAndTheGenesisGiveBackEveryNameAcrossRotations(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFounded(t)
@@ -167,7 +150,7 @@ func TestABackupFollowsAMeshThatWasFoundedAnewUnderALaterKey(t *testing.T) {
 	backup := archivetest.BackUp(t, f.Archive)
 	check(t, backup.Close())
 	for _, founder := range []*archivetest.Fixture{stranger, f} {
-		check(t, founder.RotateKey(meshtest.Key("second")))
+		check(t, errors.Join(founder.ReplaceRoot(keys.NewPhrase()), founder.RotateKey(meshtest.Key("second"))))
 		g := must(founding.Found(founder.Archive, founding.Founding{Name: "m", Anew: true}))
 		archivetest.Geneses.Store(t, g)
 		_, err := recovery.Adopt(t.Context(), backup.Dir, "", g)

@@ -200,7 +200,7 @@ func (s *Service) work(ctx context.Context, a *archive.Archive, r place.Round, r
 	}
 	if r.Upkeep {
 		_, unretired := s.apply(a, nil)
-		err = errors.Join(err, unretired, s.retireVanished(ctx, a))
+		err = errors.Join(err, unretired, s.retireVanished(ctx, a), place.RecordProofs(a))
 	}
 	return errors.Join(err, s.submit(ctx, a)) // which also sends what a crash or an outage left unsent
 }

@@ -25,6 +25,8 @@ type metrics struct {
 	toRepair, unplaced, lost, toMove, standby prometheus.Gauge
 	copies, bytes, uploaded, catchUps         prometheus.Counter
 
+	dropped, payees prometheus.Counter
+
 	requests        *prometheus.CounterVec
 	requestsFailing prometheus.Gauge
 }
@@ -51,6 +53,9 @@ func newMetrics(schedule mesh.Schedule) *metrics {
 		bytes:    counter("repaired_bytes_total", "The bytes of those copies."),
 		uploaded: counter("uploaded_bytes_total", "Those of the bytes that the archive sent itself."),
 		catchUps: counter("catch_ups_total", "How often it found changes that another folder had signed."),
+
+		dropped: counter("dropped_items_total", "Items that changes have dropped, whichever folder signed them."),
+		payees:  counter("new_payees_total", "How often a listed provider got another payee."),
 
 		requests:        add.NewCounterVec(prometheus.CounterOpts(gauge("requests_total", "Answers to the requests of providers.")), []string{"outcome"}),
 		requestsFailing: add.NewGauge(gauge("requests_failing", "1 if the service could not fetch or answer the requests of providers at its last try.")),

@@ -271,7 +271,7 @@ func (s *Service) retireVanished(ctx context.Context, a *archive.Archive) error 
 	if err := a.Ready(); err != nil {
 		return err
 	}
-	register, err := enroll.Open(a.Version, a.Secret)
+	register, err := enroll.OpenRegister(a)
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,8 @@ func (s *Service) noteVerdict(e mesh.Epoch) error {
 	if a.Genesis.Schedule == s.schedule { // or else the mesh has been founded anew
 		err = deliver.NoteVerdict(a, e)
 	}
-	return errors.Join(err, a.Close())
+	_, kept := deliver.ForgetRootOnceStarted(a) // the service may have given the founding word
+	return errors.Join(err, kept, a.Close())
 }
 
 // vouch gives the word, dated by now, if the mesh waits for it, that is safe, and the providers confirm the time.

@@ -23,6 +23,7 @@ type watcher struct {
 	catalog mesh.CatalogRef
 	epoch   mesh.Epoch
 	policy  health.Policy
+	lookout lookout
 }
 
 // watch keeps the census until ctx ends, and wakes the lanes after each look.
@@ -47,6 +48,9 @@ func (s *Service) watch(ctx context.Context, lanes []*lane) {
 func (w *watcher) look(ctx context.Context) error {
 	a, err := w.Open()
 	if err != nil {
+		return err
+	}
+	if err := w.lookOut(ctx, &w.lookout, a); err != nil {
 		return err
 	}
 	h, err := w.Verdicts.Latest(a)

@@ -23,6 +23,9 @@ const (
 	// DamageNotes has the copies that the archive's own read found missing or wrong, with the offset.
 	// Without a note such a copy counts as good until a verdict marks it.
 	DamageNotes CopyNotes = "damaged"
+	// ProofNotes has the doubted copies that the archive has read whole, with the number of its newest change before that.
+	// Without a note such a copy is read again.
+	ProofNotes CopyNotes = "proved"
 	// FetchNotes has the copies that a target has fetched in part, with the time of the note in Unix seconds.
 	// Without a note the next task may choose another target, which starts from nothing.
 	FetchNotes CopyNotes = "fetching"

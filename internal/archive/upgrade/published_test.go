@@ -19,7 +19,7 @@ func TestTheSwitchKeepsThePublishedHeadAndWaitsUntilThatIsTheNewest(t *testing.T
 
 	unchecked := slices.Clone(steps)
 	unchecked[slices.IndexFunc(steps, func(s step) bool { return s.name == publishedStep.name })].check = nil
-	must((&run{Archive: m.Archive, Options: Options{Fetcher: m.How.Fetcher}}).through(t.Context(), unchecked))
+	must((&run{Archive: m.Archive, Options: m.withDefaults(Options{})}).through(t.Context(), unchecked))
 	if got := must(publication.Seen(m.Version)); got != head || !m.Version.Charter().Tagged() {
 		t.Errorf("under rules %d, readers are pointed at %s", m.Version.Charter().Params.Rules, got)
 	}

@@ -7,6 +7,7 @@ var steps = []step{
 	auditorsStep,
 
 	settingsStep,
+	keysStep,
 
 	publishedStep,
 

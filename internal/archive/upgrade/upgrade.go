@@ -6,7 +6,6 @@
 package upgrade
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +26,8 @@ type Options struct {
 	Fetcher *fetch.Fetcher
 	// Say hears what is being done, a sentence at a time. It may be nil.
 	Say func(text string)
+	// ShowPhrase gives the operator the new recovery phrase. Nothing is signed if it fails.
+	ShowPhrase func(keys.Phrase) error
 
 	// RemoveAuditors and RemoveRelays name those that stay away. The switch takes them out.
 	RemoveAuditors, RemoveRelays []string
@@ -61,8 +62,6 @@ type step struct {
 type run struct {
 	Archive *archive.Archive
 	Options Options
-	// NextKey is the archive's key after the switch. It is nil unless a step changes the charter's.
-	NextKey *keys.Secret
 
 	http    *http.Client
 	listed  []catalog.Item
@@ -177,5 +176,5 @@ func (r *run) switchCharter(ctx context.Context, steps []step) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return a.CommitUpgrade(d, cmp.Or(r.NextKey, a.Secret))
+	return a.CommitUpgrade(d)
 }

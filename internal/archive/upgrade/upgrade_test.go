@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
@@ -89,9 +90,20 @@ func (m *oldMesh) knows(seat int, version uint64) {
 	m.keepers[seat].Status.Store(&deliver.SeatStatus{Genesis: m.Genesis.ID(), NewestRules: version, Adopted: m.Genesis.Catalog.Seq})
 }
 
-func (m *oldMesh) upgrade(options Options) error {
+func (m *oldMesh) withDefaults(options Options) Options {
 	options.Fetcher = m.How.Fetcher
-	_, err := Run(m.T.Context(), m.Archive, options)
+	options.ShowPhrase = func(phrase keys.Phrase) error {
+		m.NewPhrase = phrase
+		return nil
+	}
+	return options
+}
+
+func (m *oldMesh) upgrade(options Options) error {
+	_, err := Run(m.T.Context(), m.Archive, m.withDefaults(options))
+	for _, h := range m.Hosts { // as when the switch has taken force
+		h.Authority.Update(m.Version.Charter())
+	}
 	return err
 }
 
@@ -116,7 +128,7 @@ func (m *oldMesh) wantUpgraded(err error) {
 func (m *oldMesh) allSettings() []any {
 	v := m.Version
 	return []any{
-		must(settings.Read(v)), must(settings.ReadPolicy(v)), must(settings.Members(v)), must(settings.Networks(v, m.Secret)),
+		must(settings.Read(v)), must(settings.ReadPolicy(v)), must(settings.Members(v)), must(m.Networks()),
 		must(settings.Invitations(v)), must(settings.Inventories(v)), must(settings.Returns(v)),
 		must(settings.TrialRatesFrom(v, settings.SetByArchive)), must(settings.TrialRatesFrom(v, settings.AskedByProvider)),
 	}
@@ -274,7 +286,7 @@ func TestAnUpgradeThatStopsAfterAnyStepIsRunAgain(t *testing.T) {
 			m := newOldMesh(t)
 			before := m.allSettings()
 			stopped = false
-			_, err := (&run{Archive: m.Archive, Options: Options{Fetcher: m.How.Fetcher}}).through(t.Context(), stoppingAt(call, &stopped))
+			_, err := (&run{Archive: m.Archive, Options: m.withDefaults(Options{})}).through(t.Context(), stoppingAt(call, &stopped))
 			if (err != nil) != stopped {
 				t.Fatal(err)
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // Pending lists the imported changes that a seal could name, so that
@@ -27,6 +28,7 @@ type Change struct {
 	Charter     *mesh.Charter
 	charterHash mesh.Hash
 	NotBefore   mesh.Epoch
+	Signer      keys.SignKey
 	// KnownFrom is the epoch that was upcoming when this auditor listed the change.
 	KnownFrom mesh.Epoch
 	// unsupported means that this build lacks the change's scoring rules.
@@ -59,6 +61,7 @@ func (p *Pending) Refresh(store *catalog.Store, adopted mesh.Terms, charter *mes
 			last.charterHash, last.unsupported = header.Charter, !supports(last.Charter.Params.Rules)
 		}
 		last.Ref, last.NotBefore, last.KnownFrom = header.Ref(), header.NotBefore, upcoming
+		last.Signer = header.Signer
 		changes = append(changes, last)
 	}
 	p.Set(adopted.Catalog, charter, changes)
@@ -109,6 +112,22 @@ func (p *Pending) Adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late 
 		}
 	}
 	return newest
+}
+
+// LastBefore returns the number of the change before the first, after the adopted one, that a revoked key has signed.
+// If there is none it returns the newest number, so that a change which is listed meanwhile is not taken for checked.
+func (p *Pending) LastBefore(adopted uint64, revoked func(keys.SignKey) bool) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.changes {
+		if c.Ref.Seq > adopted && revoked(c.Signer) {
+			return c.Ref.Seq - 1
+		}
+	}
+	if len(p.changes) == 0 {
+		return adopted
+	}
+	return p.changes[len(p.changes)-1].Ref.Seq
 }
 
 // passingsOver is how many verdicts may leave out a change that is due before that is a problem.

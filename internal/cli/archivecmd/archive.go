@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -50,7 +51,8 @@ it, and it takes force two epochs later.`,
 		title    string
 		commands []*cobra.Command
 	}{
-		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.vouchCommand(), f.showCommand(), f.paramsCommand(), f.rotateKeyCommand(), f.recoverCommand(), f.upgradeCommand()}},
+		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.vouchCommand(), f.showCommand(), f.paramsCommand(), f.recoverCommand(), f.upgradeCommand()}},
+		{"Keys:", []*cobra.Command{f.keysCommand(), f.rotateKeyCommand(), f.changesCommand(), f.undoCommand()}},
 		{"Members:", []*cobra.Command{f.addCommand(), f.updateCommand(), f.removeCommand(), f.editProviderCommand(), f.retireCommand()}},
 		{"Providers that join by themselves:", []*cobra.Command{f.policyCommand(), f.inviteCommand(), f.invitationsCommand(), f.revokeCommand(), f.requestsCommand(), f.approveCommand()}},
 		{"Items:", []*cobra.Command{
@@ -70,8 +72,8 @@ it, and it takes force two epochs later.`,
 
 // archiveFlags are shared by the commands that work on an archive's folder.
 type archiveFlags struct {
-	dir, key string
-	noSubmit bool
+	dir, key, phraseFile string
+	noSubmit             bool
 }
 
 func AddFolderFlag(flags *pflag.FlagSet, dir *string) {
@@ -86,6 +88,7 @@ func OpenFolder(cmd *cobra.Command, dir string) (*archive.Archive, error) {
 func (f *archiveFlags) add(flags *pflag.FlagSet) {
 	AddFolderFlag(flags, &f.dir)
 	flags.StringVar(&f.key, "archive-secret", "", "the archive's key `file` (default: archive.key in its folder)")
+	flags.StringVar(&f.phraseFile, "phrase-file", "", "`file` with the recovery phrase, or - for standard input, if the root key is needed (default: ask at the terminal)")
 	flags.BoolVar(&f.noSubmit, "no-submit", false, "sign the change, and leave sending it to 'archive submit'")
 }
 
@@ -102,6 +105,7 @@ func (f *archiveFlags) connect(cmd *cobra.Command, a *archive.Archive) *archive.
 	progress := display.NewWorkProgress(cmd)
 	a.Progress, a.Expect = progress.Report, progress.Expect
 	a.Warn = func(text string) { cmd.PrintErrf("warning: %s\n", display.Printable(text)) }
+	a.Phrase = sync.OnceValues(func() (keys.Phrase, error) { return f.askPhrase(cmd) })
 	var waiting sync.Once
 	a.Wait = func() bool {
 		waiting.Do(func() { cmd.PrintErrf("waiting for another command that is changing %s\n", f.dir) })
@@ -207,7 +211,7 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 			fmt.Fprintf(w, "Scheduled for epoch %d: %s.\n", s.From, s.Params.Differences(outlook.Charter.Params))
 		}
 	})
-	return errors.Join(err, undelivered, out.shortfall)
+	return errors.Join(err, undelivered, out.shortfall, retireRoot(cmd, a))
 }
 
 func submitChanges(cmd *cobra.Command, a *archive.Archive) (*deliver.Delivery, error) {

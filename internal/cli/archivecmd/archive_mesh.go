@@ -51,10 +51,10 @@ func (f *archiveFlags) initCommand() *cobra.Command {
 			out.text = func(w io.Writer) {
 				list(w)
 				fmt.Fprintf(w, "The archive's public key is %x.\n", a.Version.Charter().Archive)
-				fmt.Fprintf(w, "Its secret key is %s, and whoever has it controls the mesh.\n", a.KeyPath)
-				fmt.Fprintf(w, "That file is encrypted under %s. Back up both, in different places, and do not import them.\n", wrapping)
+				fmt.Fprintf(w, "Its working key is %s, which is encrypted under %s.\n", a.KeyPath, wrapping)
+				_ = printPhrase(w, a.NewPhrase) // Show reports a failed write
 			}
-			out.details = map[string]any{"records": out.details, "archive_key": a.Version.Charter().Archive}
+			out.details = map[string]any{"records": out.details, "archive_key": a.Version.Charter().Archive, "recovery_phrase": a.NewPhrase.Text()}
 			return f.report(cmd, a, true, out)
 		},
 	}
@@ -79,7 +79,7 @@ submit' gives them the catalog.`,
 	cmd.Flags().StringVar(&founding.Name, "name", "", "the mesh's `name`")
 	cmd.Flags().StringVar(&start, "start", "0s", "when the first epoch begins: an RFC 3339 `time`, or a wait such as 10m")
 	cmd.Flags().DurationVar(&founding.Epoch, "epoch", time.Hour, "length of an epoch")
-	cmd.Flags().DurationVar(&founding.Grace, "grace", 0, "time from an epoch's end to its cutoff (default: 6s, or a fifth of a short epoch)")
+	cmd.Flags().DurationVar(&founding.Grace, "grace", 0, "time from an epoch's end to its cutoff (default: 10s, or a fifth of a short epoch)")
 	cmd.Flags().IntVar(&founding.Slots, "slots", mesh.StandardSlots, "slots in an epoch")
 	option.WordListVar(cmd.Flags(), &params, "param", "set a parameter, as `name=value`")
 	cmd.Flags().BoolVar(&founding.Test, "test", false, "found a test mesh, which may have short epochs and times to answer")
@@ -187,29 +187,4 @@ Only 'archive upgrade' changes the version of the rules.`,
 	}
 	cmd.ValidArgsFunction = cobra.FixedCompletions(starts, cobra.ShellCompDirectiveNoSpace|cobra.ShellCompDirectiveNoFileComp)
 	return cmd
-}
-
-func (f *archiveFlags) rotateKeyCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "rotate-key NEW-KEY-FILE",
-		Short: "Hand the right to sign changes to a new key",
-		Long:  "From then on only the new key signs: name it with --archive-secret, or put it in place of archive.key.",
-		Example: `  auditmesh keys archive --name films --out next
-  auditmesh archive rotate-key next.key && mv next.key archive/archive.key`,
-		Args: cobra.ExactArgs(1),
-		RunE: f.changing(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			next, err := keys.Load(args[0])
-			if err == nil {
-				err = a.RotateKey(next)
-			}
-			if err != nil || a.Genesis == nil {
-				return outcome{}, err
-			}
-			from := a.Genesis.Schedule.Cutoff(a.Earliest()).UTC()
-			return outcome{details: map[string]time.Time{"uploads_from": from}, text: func(w io.Writer) {
-				fmt.Fprintf(w, "Providers take uploads under the new key by the verdict of epoch %d, at about %s. Until then place, move and repair must wait.\n",
-					a.Earliest(), from.Format(time.RFC3339))
-			}}, nil
-		}),
-	}
 }

@@ -60,6 +60,8 @@ do not, or if most were restored or emptied, once you know that there is no late
 verdict: ask the operators, and look at mirrors and clients. A wrong word gives an
 epoch two roots.
 
+For folders that were restored or emptied it needs the recovery phrase.
+
 It refuses if this folder has seen a later verdict, if an auditor or a --server
 proves one, or if a --server shows none. For a mesh with no verdict, N is one less
 than its first epoch. With --no-submit it only signs the requests that
@@ -121,7 +123,7 @@ func (f *archiveFlags) submit(cmd *cobra.Command, patience time.Duration, vouch 
 		if printDelivery(w, a, result.Delivery); result.Word != nil {
 			fmt.Fprintf(w, "%d auditors have the archive's word to go on from epoch %d.\n", result.Word.Given, result.Word.Epoch+1)
 		}
-	}), err, recovery.ReportSetAside(a))
+	}), err, recovery.ReportSetAside(a), retireRoot(cmd, a))
 }
 
 func (f *archiveFlags) signWords(cmd *cobra.Command, final mesh.Epoch) error {

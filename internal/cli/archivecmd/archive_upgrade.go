@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 func (f *archiveFlags) upgradeCommand() *cobra.Command {
@@ -24,6 +25,10 @@ command refuses, and says who is missing, until every auditor and suggested
 relay runs this release, and upgraded daemons have room for repair. One change
 then converts the catalog and switches the charter. That cannot be undone.
 
+It makes the archive's root key, and shows the recovery phrase, which you must
+write down. A new working key takes the place of archive.key, and providers take
+its uploads two epochs later. The old key can sign nothing more.
+
 Afterwards older daemons go on serving, but get no copies or jobs, and older
 clients and gateways see no new verdict. Stop the earlier release's service
 first. If this command is interrupted, run it again.`,
@@ -34,6 +39,7 @@ first. If this command is interrupted, run it again.`,
 				return outcome{}, err
 			}
 			options.Say = func(text string) { cmd.PrintErrln(display.Printable(text)) }
+			options.ShowPhrase = func(phrase keys.Phrase) error { return printPhrase(cmd.ErrOrStderr(), phrase) }
 			if options.Anew { // the old mesh will take no change
 				f.noSubmit, a.Guard = true, func(mesh.Roster) error { return nil }
 			}

@@ -15,7 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/port"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -50,7 +50,7 @@ It has no key, and stores nothing. Give its URL to 'archive policy --reception'.
 			defer flush()
 			log.Info("taking requests", "address", listener.Addr().String(), "mesh", c.Genesis().Name)
 			return reception.NewServer(reception.Config{
-				Genesis: c.Genesis(), ArchiveKey: followArchiveKey(cmd.Context(), c), Proxies: believed,
+				Genesis: c.Genesis(), Charter: followCharter(cmd.Context(), c), Proxies: believed,
 				Guarded: fetch.New(fetch.Config{Allow: c.Allowed(), OnlyIPv4: true}).HTTPClient(),
 			}).Serve(cmd.Context(), listener)
 		},
@@ -60,16 +60,16 @@ It has no key, and stores nothing. Give its URL to 'archive policy --reception'.
 	return f.Add(cmd)
 }
 
-// followArchiveKey follows the verdicts until ctx ends. The function that it returns gives the archive's newest key.
-func followArchiveKey(ctx context.Context, c *client.Client) func() keys.SignKey {
-	var newest atomic.Pointer[keys.SignKey]
-	newest.Store(&c.Genesis().Charter.Archive)
+// followCharter follows the verdicts until ctx ends. The function that it returns gives the newest charter.
+func followCharter(ctx context.Context, c *client.Client) func() *mesh.Charter {
+	var newest atomic.Pointer[mesh.Charter]
+	newest.Store(c.Genesis().Charter)
 	go func() {
 		for ok := true; ok; ok = wait.For(ctx, c.Genesis().Schedule.SlotLength()) {
 			if v, err := c.Poll(ctx); err == nil {
-				newest.Store(new(connect.ArchiveKeyBy(ctx, v)))
+				newest.Store(connect.NewestCharter(ctx, v))
 			}
 		}
 	}()
-	return func() keys.SignKey { return *newest.Load() }
+	return func() *mesh.Charter { return newest.Load() }
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/port"
 )
 
@@ -71,6 +72,7 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 			a, err := f.archive.open(cmd)
 			if err == nil {
 				a.Progress, a.Warn = func(_, _ uint64) {}, func(text string) { log.Warn(text) }
+				a.Phrase = func() (keys.Phrase, error) { return keys.Phrase{}, archive.ErrNeedsRoot }
 			}
 			return a, err
 		},

@@ -176,7 +176,7 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client, last *client
 	table := new(client.Table)
 	for epoch := client.Epoch(f.to) + 1; epoch <= latest.Epoch && ledger.Waiting(); epoch++ {
 		f.Options.Progress(fmt.Sprintf("epoch %d, to settle the pay that is held", epoch))
-		charter, err := readTable(ctx, c, epoch, table)
+		charter, err := readTable(ctx, c, epoch, table, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -200,6 +200,10 @@ func tablesAhead(providers int) int {
 
 // eachTable calls use for each epoch of a range, in order, until the first error.
 func eachTable(ctx context.Context, c *client.Client, from, to client.Epoch, ahead int, use func(*mesh.Charter, *client.Table) error) error {
+	payees, err := c.Payees(ctx)
+	if err != nil {
+		return err
+	}
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(ahead)
 	spare := make(chan *client.Table, ahead)
@@ -215,7 +219,7 @@ func eachTable(ctx context.Context, c *client.Client, from, to client.Epoch, ahe
 		fetches.Go(func() error {
 			table := <-spare
 			defer func() { spare <- table }()
-			charter, err := readTable(ctx, c, epoch, table)
+			charter, err := readTable(ctx, c, epoch, table, payees)
 			select {
 			case <-turn:
 			case <-ctx.Done():
@@ -237,7 +241,8 @@ func eachTable(ctx context.Context, c *client.Client, from, to client.Epoch, ahe
 }
 
 // readTable overwrites a table with that of an epoch, and returns the epoch's charter.
-func readTable(ctx context.Context, c *client.Client, epoch client.Epoch, table *client.Table) (*mesh.Charter, error) {
+// Unless payees is nil, it replaces those that a stolen key had named.
+func readTable(ctx context.Context, c *client.Client, epoch client.Epoch, table *client.Table, payees *client.Payees) (*mesh.Charter, error) {
 	v, err := c.At(ctx, epoch)
 	if err == nil {
 		err = v.ReadTable(ctx, table)
@@ -245,7 +250,10 @@ func readTable(ctx context.Context, c *client.Client, epoch client.Epoch, table 
 	if err != nil {
 		return nil, gapAt(epoch, err)
 	}
-	return v.Charter(), nil
+	if payees != nil {
+		err = payees.Correct(ctx, v, table)
+	}
+	return v.Charter(), err
 }
 
 func gapAt(epoch client.Epoch, cause error) error {

@@ -15,7 +15,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // Flags are shared by the commands that read a mesh.
@@ -124,10 +123,10 @@ func AsAnswer(err error) error {
 	return err
 }
 
-// ArchiveKeyBy returns the archive's newest key that a verdict announces.
-func ArchiveKeyBy(ctx context.Context, v *client.Verdict) keys.SignKey {
+// NewestCharter returns the newest charter that a verdict announces, which has the archive's keys.
+func NewestCharter(ctx context.Context, v *client.Verdict) *mesh.Charter {
 	if charters, err := v.Charters(ctx); err == nil {
-		return charters.After.Archive
+		return charters.After
 	}
-	return v.Charter().Archive
+	return v.Charter()
 }

@@ -86,7 +86,7 @@ func newClientKeysCommand() *cobra.Command {
 
 func newArchiveKeysCommand() *cobra.Command {
 	return newRoleKeysCommand(&archive.Record{Role: archive.RoleArchive},
-		"Make an archive key to keep outside the archive's folder, or to rotate to",
+		"Make a working key of the archive, to add or to rotate to",
 		"  auditmesh keys archive --name films --out /media/usb/films-2")
 }
 

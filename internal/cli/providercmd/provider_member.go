@@ -88,7 +88,7 @@ func applyMemberSettings(cmd *cobra.Command, folder *member.Folder) error {
 
 // prepareMember makes the agent. Unless the user has fixed the address, it also has the daemon search for ways to be reached.
 func (f *providerServeFlags) prepareMember(cmd *cobra.Command) {
-	f.agent = &member.Agent{Sender: member.Sender{Folder: f.member, HTTP: receptionHTTP(), ArchiveKey: f.newestArchiveKey}, Log: f.config.Log}
+	f.agent = &member.Agent{Sender: member.Sender{Folder: f.member, HTTP: receptionHTTP(), Charter: f.newestCharter}, Log: f.config.Log}
 	f.config.Offered = func() uint64 {
 		state, _ := f.member.State() // the agent reports a folder that fails
 		return state.Capacity
@@ -137,11 +137,11 @@ func (f *providerServeFlags) serveAsMember(cmd *cobra.Command, server *provider.
 	return context.Cause(ctx)
 }
 
-func (f *providerServeFlags) newestArchiveKey(ctx context.Context) keys.SignKey {
+func (f *providerServeFlags) newestCharter(ctx context.Context) *mesh.Charter {
 	if v := f.verdicts.newest.Load(); v != nil {
-		return connect.ArchiveKeyBy(ctx, v.Verdict)
+		return connect.NewestCharter(ctx, v.Verdict)
 	}
-	return f.member.Genesis.Charter.Archive
+	return f.member.Genesis.Charter
 }
 
 // followAddress tells the agent of each new address. It ends a join that finds none.

@@ -20,7 +20,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/option"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -52,7 +51,7 @@ func (f *memberFlags) command(cmd *cobra.Command, work func(cmd *cobra.Command, 
 		if f.client, err = f.mesh.Open(cmd); err != nil {
 			return err
 		}
-		f.sender = &member.Sender{Folder: folder, HTTP: receptionHTTP(), ArchiveKey: f.archiveKey}
+		f.sender = &member.Sender{Folder: folder, HTTP: receptionHTTP(), Charter: f.newestCharter}
 		return work(cmd, args)
 	}
 	return cmd
@@ -64,11 +63,11 @@ func (f *memberFlags) requestCommand(cmd *cobra.Command, work func(cmd *cobra.Co
 	return f.command(cmd, work)
 }
 
-func (f *memberFlags) archiveKey(ctx context.Context) keys.SignKey {
+func (f *memberFlags) newestCharter(ctx context.Context) *mesh.Charter {
 	if v, err := f.client.Latest(ctx); err == nil {
-		return connect.ArchiveKeyBy(ctx, v)
+		return connect.NewestCharter(ctx, v)
 	}
-	return f.sender.Genesis.Charter.Archive
+	return f.sender.Genesis.Charter
 }
 
 // ask records some requests, sends them, and prints what became of them. It returns nil only if all were granted.

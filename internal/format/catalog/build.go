@@ -27,6 +27,7 @@ const (
 type build struct {
 	transition
 	prev    *Version
+	signer  signer
 	tempDir string
 	whole   bool
 	number  int // of the new packs in their generation
@@ -39,7 +40,7 @@ type build struct {
 // build writes the packs for the staged change. It fills in the hashes of the
 // resulting state in h.
 func (st *staging) build(prev *Version, h *Header) error {
-	b := &build{prev: prev, tempDir: filepath.Dir(st.tree.Name())}
+	b := &build{prev: prev, signer: signerOf(h, prev), tempDir: filepath.Dir(st.tree.Name())}
 	b.transition = transition{h, prev.charter, prev.index.NextAuditor, prev.Providers(), prev.Totals()}
 	b.moves.released = map[mesh.ProviderID]bool{}
 	defer b.moves.close()
@@ -78,6 +79,9 @@ func (b *build) writeTrees(st *staging) (*pack.Writer, error) {
 		return nil, err
 	}
 	if err := b.setProviders(providers); err != nil {
+		return nil, err
+	}
+	if err := b.signer.checkMembers(b.prev, &b.transition, providers); err != nil {
 		return nil, err
 	}
 	b.chooseLayout(edits)
@@ -132,6 +136,9 @@ func (b *build) observe(edit trie.Record, replaced []byte) error {
 		}
 	}
 	if err := b.setItem(id, old, next); err != nil {
+		return err
+	}
+	if err := b.signer.checkItem(old, next); err != nil {
 		return err
 	}
 	b.moves.note(old, next)

@@ -103,8 +103,8 @@ func (h *Header) follows(prev *Version) error {
 	switch {
 	case h.Seq != prev.ref.Seq+1:
 		return fmt.Errorf("%w: this is change %d, and the next one needed is %d", ErrGap, h.Seq, prev.ref.Seq+1)
-	case h.Seq > 1 && h.Signer != prev.charter.Archive:
-		return refuse("it is signed by %x, but the archive's key is %x", h.Signer, prev.charter.Archive)
+	case h.Seq > 1 && !prev.charter.MaySign(h.Signer):
+		return refuse("it is signed by %x, but the archive's key is %x, and it has no other such key", h.Signer, prev.charter.Archive)
 	case h.Prev != prev.ref.Root:
 		return fmt.Errorf("%w: change %d does not follow the change %d held here", ErrConflict, h.Seq, prev.ref.Seq)
 	}

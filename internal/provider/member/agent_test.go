@@ -96,7 +96,7 @@ func TestTheArchiveEndsWithTheLastWishesWhateverTheReceptionDoes(t *testing.T) {
 			ask := func(r Request) { must(folder.Update(func(s *State) { s.Reception = "http://reception"; s.Ask(r) })) }
 			runDaemon := func(span time.Duration) {
 				agent := &Agent{Log: slog.New(slog.DiscardHandler), Watch: func(State) {}}
-				agent.Sender = Sender{must(Open(store)), &http.Client{Transport: archive}, func(context.Context) keys.SignKey { return archiveKey.Public().Sign }}
+				agent.Sender = Sender{must(Open(store)), &http.Client{Transport: archive}, func(context.Context) *mesh.Charter { return genesis.Charter }}
 				ctx, cancel := context.WithTimeout(t.Context(), span+time.Millisecond)
 				defer cancel()
 				agent.FoundAt(url)
@@ -160,9 +160,9 @@ func TestOnlyTheArchiveCanSuggestRelays(t *testing.T) {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { must(0, json.NewEncoder(w).Encode(info)) }))
 		t.Cleanup(server.Close)
 		ctx, giveUp := context.WithCancel(t.Context())
-		sender := Sender{must(Create(t.TempDir(), genesis, nil)), server.Client(), func(context.Context) keys.SignKey {
+		sender := Sender{must(Create(t.TempDir(), genesis, nil)), server.Client(), func(context.Context) *mesh.Charter {
 			giveUp()
-			return archiveKey.Public().Sign
+			return genesis.Charter
 		}}
 		must(sender.Update(func(s *State) { s.Reception = server.URL }))
 		if got, err := sender.Relays(ctx); len(got) != want || (err == nil) != (want > 0) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/format/request"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -17,8 +17,8 @@ import (
 type Sender struct {
 	*Folder
 	HTTP *http.Client
-	// ArchiveKey returns the archive's newest key that a verdict has announced.
-	ArchiveKey func(context.Context) keys.SignKey
+	// Charter returns the newest that a verdict has announced, which says whose answers are the archive's.
+	Charter func(context.Context) *mesh.Charter
 }
 
 func (s *Sender) reception(state State) reception.Client {
@@ -45,7 +45,7 @@ func (s *Sender) Relays(ctx context.Context) ([]string, error) {
 	if unsigned != nil {
 		return nil, nil //nolint:nilerr // the reception has answered, and has no list
 	}
-	for info.Relays.Key != s.ArchiveKey(ctx) {
+	for !s.Charter(ctx).Allows(info.Relays.Key, mesh.MayEnroll) {
 		if !wait.For(ctx, lookEvery) {
 			return nil, fmt.Errorf("the reception's list is signed by a key that is not known to be the archive's: %w", ctx.Err())
 		}
@@ -122,7 +122,7 @@ func (s *Sender) exchange(ctx context.Context, to reception.Client, r request.Re
 		return request.Answer{}, err
 	}
 	answer, err := reply.Open(meshID)
-	if err != nil || answer.Request != signed.ID(meshID) || reply.Key != s.ArchiveKey(ctx) {
+	if err != nil || answer.Request != signed.ID(meshID) || !s.Charter(ctx).Allows(reply.Key, mesh.MayEnroll) {
 		return request.Answer{}, errors.New("the answer is not signed with the archive's key, as the latest verdict gives it")
 	}
 	return answer, nil

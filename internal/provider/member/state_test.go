@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/request"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
@@ -33,7 +33,7 @@ func TestARestoredRequestIsGrantedUnlessALaterOneWas(t *testing.T) {
 				folder := must(Create(t.TempDir(), genesis, nil))
 				synctest.Test(t, func(t *testing.T) {
 					archive := &faultyArchive{meshID: genesis.ID()}
-					sender := Sender{folder, &http.Client{Transport: archive}, func(context.Context) keys.SignKey { return archiveKey.Public().Sign }}
+					sender := Sender{folder, &http.Client{Transport: archive}, func(context.Context) *mesh.Charter { return genesis.Charter }}
 					ask := func(topic Topic, capacity uint64) {
 						must(folder.Update(func(s *State) {
 							s.Reception = "http://reception"

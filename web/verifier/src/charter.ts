@@ -15,7 +15,9 @@ const PARAMS = [
 
 /** From these rules on a charter is of version 2, and its parameters are its fields from number 1 on. */
 const FIRST_TAGGED_RULES = 7;
-const KNOWN_FIELDS = PARAMS.map((_, i) => i + 1);
+/** The field with the archive's root and working keys. Verdicts are signed by the roster, so a verifier only hashes it. */
+const ARCHIVE_KEYS_FIELD = 45;
+const KNOWN_FIELDS = [...PARAMS.map((_, i) => i + 1), ARCHIVE_KEYS_FIELD];
 
 /** The version of a charter's format, and of a genesis that has it. */
 export const versionUnder = (rules: number): number => (rules >= FIRST_TAGGED_RULES ? 2 : 1);

@@ -1,0 +1,19 @@
+package settings
+
+import "slices"
+
+// These functions group the kinds of record by who needs to write them.
+
+// IsPolicy reports whether records of a kind say which providers may join, which only a person decides.
+func IsPolicy(kind uint8) bool {
+	return slices.Contains([]uint8{invitationKind.Number(), policyKind.Number(), relayKind.Number()}, kind)
+}
+
+// IsAboutProviders reports whether records of a kind say what providers have asked for, are to give up, or have yet to prove.
+func IsAboutProviders(kind uint8) bool {
+	return slices.Contains([]uint8{memberKind.Number(), networkKind.Number(), returnKind.Number(), moveKind.Number(), unprovedKind.Number(),
+		trialRateKinds[SetByArchive].Number(), trialRateKinds[AskedByProvider].Number()}, kind)
+}
+
+// IsSchedule reports whether records of a kind are the scheduled parameters, which any key may have to sign again.
+func IsSchedule(kind uint8) bool { return kind == owedParamsKind.Number() }

@@ -1,0 +1,245 @@
+// Package undo is what the root key does about stolen working keys: it revokes them, and undoes what they signed.
+//
+// An undo only adds back. Honest work that was signed with the same keys cannot be told from the thief's,
+// and taking away a copy that it made could lose an item. So those copies stay, and count once they are proved.
+package undo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// longestPause is the most time between two looks at the mesh.
+const longestPause = 10 * time.Second
+
+// A Request says which keys are stolen, and what to do about it.
+type Request struct {
+	// Names are those of the stolen keys. With none, all working keys are.
+	Names []string
+	// After is the last change that is known to be the archive's own. If it is 0, the keys are only revoked.
+	After uint64
+	// Servers are auditors or mirrors to ask before those that the genesis lists.
+	Servers []string
+	// Say hears what the work waits for.
+	Say func(text string)
+}
+
+// Result says what was done.
+type Result struct {
+	// Revoked has the names of the keys.
+	Revoked []string `json:"revoked"`
+	// NewKey is the file of the archive's new main key, if the old one was revoked.
+	NewKey string `json:"new_key,omitempty"`
+	// Restored is nil unless this run has signed an undo.
+	Restored *Restored `json:"restored,omitempty"`
+}
+
+// A run is one execution of Run.
+type run struct {
+	Request
+	Result
+	archive  *archive.Archive
+	theft    Theft
+	caughtUp bool
+	main     *keys.Secret // the new main key, once it is made
+}
+
+// Run revokes stolen keys, undoes what they signed, and returns once a verdict has adopted that. It needs only
+// the root key. If it is interrupted it can be run again.
+func Run(ctx context.Context, a *archive.Archive, request Request) (Result, error) {
+	if a.Genesis == nil {
+		return Result{}, errors.New("the mesh is not founded yet, so no key can have done harm; make a new archive")
+	}
+	if _, divided := a.Version.Charter().Authority(); !divided {
+		return Result{}, fmt.Errorf("this archive has no root key; %w", archive.ErrNeedsUpgrade)
+	}
+	r := &run{Request: request, archive: a}
+	a.Guard = func(mesh.Roster) error { return nil } // auditors may hold the thief's changes, which are void
+	if err := r.findKeys(); err != nil {
+		return r.Result, err
+	}
+	if _, err := a.Root(); err != nil {
+		return r.Result, err
+	}
+	err := r.prevail(ctx)
+	return r.Result, err
+}
+
+// findKeys looks the stolen keys up. A name stands for the key that had it at change After, or else for the first that had it since.
+func (r *run) findKeys() error {
+	a := r.archive
+	if r.After != 0 && r.After < a.Genesis.Catalog.Seq {
+		return fmt.Errorf("cannot undo after change %d, since the mesh was founded at change %d", r.After, a.Genesis.Catalog.Seq)
+	}
+	named := map[string]keys.SignKey{}
+	for seq := a.Store.Head().Seq; ; {
+		charter, since, err := a.Store.Charter(seq)
+		if err != nil {
+			return err
+		}
+		authority, divided := charter.Authority()
+		if !divided {
+			return fmt.Errorf("cannot undo after change %d, since the archive has had a root key only from change %d on", r.After, seq+1)
+		}
+		for _, key := range authority.Working {
+			named[key.Name] = key.Key
+		}
+		if r.After == 0 || since <= r.After {
+			break
+		}
+		seq = since - 1
+	}
+	r.Revoked = slices.Compact(slices.Sorted(slices.Values(r.Names)))
+	if len(r.Names) == 0 {
+		r.Revoked = slices.Sorted(maps.Keys(named))
+	}
+	r.theft = Theft{After: r.After, Root: a.Version.Charter().Root()}
+	for _, name := range r.Revoked {
+		key, found := named[name]
+		if !found {
+			return fmt.Errorf("the archive has no working key named %q; 'auditmesh archive keys' lists them", name)
+		}
+		r.theft.Keys = append(r.theft.Keys, key)
+	}
+	return nil
+}
+
+// prevail signs and sends the root's change until a verdict adopts it. It can lose only to the changes
+// of keys that are not stolen, and to those that were about to be adopted when the revocation came.
+func (r *run) prevail(ctx context.Context) error {
+	a, said := r.archive, ""
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(a.Genesis.Schedule.SlotLength(), longestPause) {
+		obstacle, err := r.try(ctx)
+		if obstacle == "" || err != nil {
+			return err
+		}
+		if obstacle != said {
+			said = obstacle
+			r.Say(obstacle)
+		}
+	}
+	return ctx.Err()
+}
+
+// try does one round of prevail, and returns what it must wait for, if anything.
+func (r *run) try(ctx context.Context) (obstacle string, err error) {
+	a := r.archive
+	if err := deliver.Revoke(ctx, a, r.theft.Keys); err != nil {
+		return fmt.Sprintf("waiting, since %v", err), nil
+	}
+	adopted, err := recovery.CatchUpWithout(ctx, a, r.Servers, r.theft.Keys)
+	if err != nil {
+		return fmt.Sprintf("waiting, since %v", err), nil
+	}
+	if !r.caughtUp { // the folder may have lacked the newest keys
+		r.caughtUp = true
+		if err := r.findKeys(); err != nil {
+			return "", err
+		}
+		return r.try(ctx)
+	}
+	charter, _, err := a.Store.Charter(adopted.Seq)
+	if err != nil || r.isDone(charter) {
+		return "", err
+	}
+	if !r.isDone(a.Version.Charter()) {
+		if err := r.sign(ctx); err != nil {
+			return "", err
+		}
+	}
+	if d, err := deliver.Submit(ctx, a); err != nil || !d.Enough {
+		return "the keys are revoked; waiting for the auditors to take the root's change, as they do after the next verdict", nil
+	}
+	return "the keys are revoked; waiting for a verdict to adopt the root's change", nil
+}
+
+// isDone reports whether a charter is from after the root's change.
+func (r *run) isDone(charter *mesh.Charter) bool {
+	authority, _ := charter.Authority()
+	same := func(u mesh.Undo) bool { return u.After == r.After && slices.Equal(u.Keys, r.theft.Keys) }
+	return !slices.ContainsFunc(r.theft.Keys, charter.MaySign) && (r.After == 0 || slices.ContainsFunc(authority.Undone, same))
+}
+
+// sign signs the root's change on the folder's newest. It does nothing that the catalog says is owed, since a thief may have written that.
+func (r *run) sign(ctx context.Context) error {
+	a := r.archive
+	defer a.Close()
+	if err := a.Exclude(); err != nil {
+		return err
+	}
+	if err := a.ActAsRoot(); err != nil {
+		return err
+	}
+	defer func() { a.Secret = nil }()
+	if err := r.replaceMain(); err != nil {
+		return err
+	}
+	fix := new(repair)
+	if r.After != 0 {
+		var err error
+		if fix, err = r.prepare(ctx); err != nil {
+			return err
+		}
+		r.Restored = &fix.Restored
+	}
+	err := a.EditKeys(&fix.Draft, func(e *archive.KeyEdit) error {
+		if slices.Contains(r.theft.Keys, a.Version.Charter().Archive) {
+			e.ReplaceMain(r.main)
+		}
+		e.Remove(r.theft.Keys...)
+		if r.After != 0 {
+			e.Undone = append(e.Undone, mesh.Undo{After: r.After, Change: a.Store.Head().Seq + 1, Keys: r.theft.Keys, Listed: fix.Listed})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return a.Commit(fix.Draft)
+}
+
+// replaceMain makes a new main key if the present one is stolen, and saves it before any change names it.
+func (r *run) replaceMain() error {
+	a := r.archive
+	if r.main != nil || !slices.Contains(r.theft.Keys, a.Version.Charter().Archive) {
+		return nil
+	}
+	r.main, r.NewKey = keys.Generate(), a.KeyPath
+	return a.ReplaceKeyFile(r.main, r.theft.Keys...)
+}
+
+// prepare works out the repair. No one change can correct an item's size, and none can be drawn up while a thief's
+// garbage stands for the records that every change reads. In those cases prepare first signs a change that clears
+// the way. That one is never due, so a verdict adopts it only together with the repair.
+func (r *run) prepare(ctx context.Context) (*repair, error) {
+	a := r.archive
+	if head := a.Store.Head().Seq; r.After > head {
+		return nil, fmt.Errorf("the keys are revoked, but there is no change %d to go back to; the newest is %d", r.After, head)
+	}
+	past, err := trace(ctx, a.Store, r.theft)
+	if err != nil {
+		return nil, err
+	}
+	fix, err := past.repair(a.Version, a.Earliest())
+	if err != nil {
+		return nil, err
+	}
+	_, errOwed := a.Owed()
+	_, errNetworks := a.Networks()
+	if len(fix.misListed) == 0 && errOwed == nil && errNetworks == nil {
+		return fix, nil
+	}
+	return fix, a.Sign(catalog.Draft{NotBefore: catalog.Eventually, Drop: fix.misListed, Records: fix.Draft.Records})
+}

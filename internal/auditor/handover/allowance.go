@@ -1,0 +1,60 @@
+package handover
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// ErrOverLimit means that a change would take its working key past a daily limit.
+var ErrOverLimit = errors.New("over its daily limit")
+
+// Spending adds up what each key has signed in a stretch of the chain. It reads each change
+// once, however often it is asked. The zero value is ready, and it is for one goroutine.
+type Spending struct {
+	changes []spent // rising, with no gap
+}
+
+type spent struct {
+	ref     mesh.CatalogRef
+	signer  keys.SignKey
+	amounts catalog.Amounts
+}
+
+// Since returns the amounts of the changes that a key has signed in a store, after change seq.
+func (s *Spending) Since(store *catalog.Store, seq uint64, key keys.SignKey) (sum catalog.Amounts, err error) {
+	if n := len(s.changes); n > 0 && (s.changes[0].ref.Seq > seq+1 || store.Expect(s.changes[n-1].ref) != nil) {
+		s.changes = nil
+	}
+	for len(s.changes) > 0 && s.changes[0].ref.Seq <= seq {
+		s.changes = s.changes[1:]
+	}
+	for next := seq + uint64(len(s.changes)) + 1; next <= store.Head().Seq; next++ {
+		h, amounts, err := store.Amounts(next)
+		if err != nil {
+			return sum, err
+		}
+		s.changes = append(s.changes, spent{h.Ref(), h.Signer, amounts})
+	}
+	for _, c := range s.changes {
+		if c.signer == key {
+			sum = sum.Plus(c.amounts)
+		}
+	}
+	return sum, nil
+}
+
+// CheckLimits returns ErrOverLimit if the amounts of a key's day are more than it may sign.
+func CheckLimits(key mesh.WorkingKey, day catalog.Amounts) error {
+	const remedy = "wait, or have the root raise the limit with 'auditmesh archive keys limit'"
+	switch {
+	case day.Bytes > key.DailyBytes:
+		return fmt.Errorf("working key %q would be %w of %d bytes of changes; %s", key.Name, ErrOverLimit, key.DailyBytes, remedy)
+	case day.Providers > key.DailyProviders:
+		return fmt.Errorf("working key %q would be %w of %d providers added or edited; %s", key.Name, ErrOverLimit, key.DailyProviders, remedy)
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package archivecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/undo"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/cli/option"
+)
+
+func (f *archiveFlags) undoCommand() *cobra.Command {
+	var request undo.Request
+	cmd := f.theftCommand(&request, &cobra.Command{
+		Use:   "undo --after N (KEY-NAME... | --all-keys)",
+		Short: "Revoke stolen working keys, and undo what they signed after change N",
+		Long: `Run it within a week of the theft, since providers then delete released copies.
+'archive changes' helps to find N, your own last change. If in doubt, go further back.
+
+One change by the root adds back the items, copies, payees and settings that the
+keys took away or overwrote, also those that you did with them. It takes nothing
+away: copies that the keys listed stay, and count once the archive has read them
+whole. What other keys did stays as it is. If the main key is among them, a new
+one takes its place in archive.key.
+
+It needs only the recovery phrase, and returns once a verdict has adopted the
+change, which can take two epochs. If it is interrupted, run it again.`,
+		Example: "  auditmesh archive undo --after 4711 --all-keys\n  auditmesh archive undo --after 4711 lab",
+	})
+	cmd.Flags().Uint64Var(&request.After, "after", 0, "`number` of the last change that is known to be yours")
+	_ = cmd.MarkFlagRequired("after")
+	cobra.CheckErr(cmd.Flags().SetAnnotation("after", option.NoSetting, nil))
+	return cmd
+}
+
+func (f *archiveFlags) revokeKeyCommand() *cobra.Command {
+	return f.theftCommand(new(undo.Request), &cobra.Command{
+		Use:   "revoke (KEY-NAME... | --all-keys)",
+		Short: "Take working keys away at once",
+		Long: `Auditors refuse the keys from then on, and void their changes that no verdict has
+adopted. Adopted ones stay; 'archive undo' revokes keys and undoes those too. If the
+main key is among them, a new one takes its place in archive.key.
+
+It returns once a verdict has adopted the change, which can take two epochs.`,
+		Example: "  auditmesh archive keys revoke lab",
+	})
+}
+
+// theftCommand completes a command that runs a request about stolen keys.
+func (f *archiveFlags) theftCommand(request *undo.Request, cmd *cobra.Command) *cobra.Command {
+	all := cmd.Flags().Bool("all-keys", false, "take every working key for stolen")
+	cobra.CheckErr(cmd.Flags().SetAnnotation("all-keys", option.NoSetting, nil))
+	option.WordListVar(cmd.Flags(), &request.Servers, "server", "`URL` of an auditor or mirror, if the founding auditors have all left")
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		switch {
+		case *all == (len(names) > 0):
+			return exit.UsageError(errors.New("name the stolen keys, or give --all-keys"))
+		case cmd.Flags().Changed("after") && request.After == 0:
+			return exit.UsageError(errors.New("--after must be the change at which the mesh was founded, or a later one"))
+		case f.noSubmit:
+			return exit.UsageError(errors.New("this command must reach the auditors, so it takes no --no-submit"))
+		}
+		a, err := f.open(cmd)
+		if err != nil {
+			return err
+		}
+		request.Names, request.Say = names, func(text string) { cmd.PrintErrln(display.Printable(text)) }
+		result, err := undo.Run(cmd.Context(), a, *request)
+		if errors.Is(err, context.Canceled) {
+			return errInterrupted
+		} else if err != nil {
+			return err
+		}
+		return display.Show(cmd, result, func(w io.Writer) { printUndone(w, a, result) })
+	}
+	return cmd
+}
+
+func printUndone(w io.Writer, a *archive.Archive, result undo.Result) {
+	fmt.Fprintf(w, "Revoked: %s.\n", strings.Join(result.Revoked, ", "))
+	if r := result.Restored; r != nil {
+		fmt.Fprintf(w, "Undid %d changes: %d items, %d copies, %d providers and %d records are back.\n", r.Changes, r.Items, r.Copies, r.Providers, r.Records)
+		if r.Unproved > 0 {
+			fmt.Fprintf(w, "%d copies that those keys listed count once repair has read them whole.\n", r.Unproved)
+		}
+		printFirst(w, archive.Listing[string]{Count: len(r.Listed), First: providerNames(a, r)}, func(name string) string {
+			return fmt.Sprintf("Those keys listed provider %q. Retire it if it is the thief's.", name)
+		})
+	}
+	if result.NewKey != "" {
+		fmt.Fprintf(w, "The archive's new main key is %s.\n", result.NewKey)
+		uploadsFrom(a).text(w)
+	}
+}
+
+func providerNames(a *archive.Archive, r *undo.Restored) (names []string) {
+	for _, id := range r.Listed {
+		names = append(names, a.Version.Providers()[id].Name)
+	}
+	return names
+}
+
+func (f *archiveFlags) changesCommand() *cobra.Command {
+	var after uint64
+	cmd := &cobra.Command{
+		Use:     "changes",
+		Short:   "List the folder's changes, with the key that signed each and what it edits",
+		Long:    "Run 'archive recover' first, to fetch what other folders have signed.",
+		Example: "  auditmesh archive changes\n  auditmesh archive changes --after 4700",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			a, err := f.open(cmd)
+			if err != nil {
+				return err
+			}
+			if head := a.Store.Head().Seq; !cmd.Flags().Changed("after") {
+				after = head - min(head, changesShown)
+			}
+			each := func(visit func(archive.Summary) error) error { return a.EachSummary(cmd.Context(), after, visit) }
+			return display.ShowEach(cmd, each, archive.Summary.String)
+		},
+	}
+	cmd.Flags().Uint64Var(&after, "after", 0, fmt.Sprintf("list those after this `number` (default: the last %d)", changesShown))
+	return cmd
+}
+
+const changesShown = 50

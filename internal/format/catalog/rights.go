@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// ErrNoRight is wrapped, beside ErrRefused, when a working key signs what only another key may.
+var ErrNoRight = errors.New("it has no right to")
+
+// A signer checks a change's edits against the rights of the key that signed it.
+type signer struct {
+	// working is nil for the root, and for the signer of the first change.
+	working *mesh.WorkingKey
+}
+
+func signerOf(h *Header, prev *Version) signer {
+	if prev.charter != nil {
+		if key, found := prev.charter.WorkingKey(h.Signer); found {
+			return signer{&key}
+		}
+	}
+	return signer{}
+}
+
+func (s signer) refusal(act string) error {
+	return refuse("working key %q signed it, and %w %s", s.working.Name, ErrNoRight, act)
+}
+
+// checkMembers checks the charter and the providers' part of a change, which t has taken.
+func (s signer) checkMembers(prev *Version, t *transition, part []byte) error {
+	if s.working == nil {
+		return nil
+	}
+	if t.charter != prev.charter && !prev.charter.AllowsWorkingKeyToSet(t.charter, len(t.providers)) {
+		return s.refusal("change the charter")
+	}
+	for r, rest, ok := trie.CutRecord(part); ok; r, rest, ok = trie.CutRecord(rest) {
+		if isRecord(r.Key) {
+			if kind := recordKeyOf(r.Key).Kind; !s.working.Kinds.Has(kind) {
+				return s.refusal("edit " + kindName(kind))
+			}
+		} else if !s.working.Rights.Has(mesh.MayEnroll) && !s.inspects(prev, r) {
+			return s.refusal("add or edit providers")
+		}
+	}
+	return nil
+}
+
+// inspects reports whether the signer may inspect, and a provider's new record differs only in its tagged fields.
+func (s signer) inspects(prev *Version, r trie.Record) bool {
+	p, err := decodeProvider(r.Key, r.Value)
+	if err != nil || int(p.ID) >= len(prev.Providers()) {
+		return false
+	}
+	old := prev.Providers()[p.ID]
+	old.Fields = p.Fields
+	return old == p && s.working.Rights.Has(mesh.MayInspect)
+}
+
+// checkItem checks the replacement of old by next. Either is nil if the item is not listed.
+func (s signer) checkItem(old, next *Item) error {
+	if s.working == nil {
+		return nil
+	}
+	rights := s.working.Rights
+	if next == nil {
+		if !rights.Has(mesh.MayDrop) {
+			return s.refusal("drop items")
+		}
+		return nil
+	}
+	if !rights.Has(mesh.MayStore) {
+		return s.refusal("list items or copies")
+	}
+	released := func(h Holder) bool { _, kept := next.Holder(h.Provider); return !kept }
+	if old != nil && !rights.Has(mesh.MayRelease) && slices.ContainsFunc(old.Holders, released) {
+		return s.refusal("release copies")
+	}
+	return nil
+}
+
+func kindName(kind uint8) string {
+	if name, declared := kindNames.Load(kind); declared {
+		return fmt.Sprintf("records of %s", name)
+	}
+	return fmt.Sprintf("records of kind %d", kind)
+}
