@@ -76,7 +76,7 @@ func TestHashingCorrectsASizeAndNoCrashCostsTheHolders(t *testing.T) {
 	for failing := range uint64(6) { // the drop, the listing or the snapshot, the schedule after each of those two, or none
 		t.Run(fmt.Sprint(failing), func(t *testing.T) {
 			f := archivetest.NewFixture(t, 1)
-			check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "stock", URL: "http://p.invalid", Kind: catalog.Stock}))
+			check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "stock", URL: "http://127.0.0.1:1", Kind: catalog.Stock}))
 			must(founding.Found(f.Archive, founding.Founding{Name: "m"}))
 			id := f.Write("a", []byte("seven b"))
 			must(f.ImportInventory(t.Context(), strings.NewReader(id.String()+",8,stock\n"), archive.Inventory{Copying: true}))
