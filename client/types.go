@@ -61,6 +61,8 @@ type (
 	JobPay = verdict.JobPay
 	// JobPays is that of every such provider, by ID.
 	JobPays = verdict.JobPays
+	// FormerPayee is a provider's earlier payee, with its pay for the jobs that ran in its time.
+	FormerPayee = verdict.FormerPayee
 	// Report is what one auditor reported for one slot.
 	Report = proof.Report
 	// RunResult is one run's observations in a Report.

@@ -182,6 +182,8 @@ type Table struct {
 	Passed []uint64 `json:"passed"`
 	// JobPay is a further part of it: the pay for jobs that waits until an input is served.
 	JobPay JobPays `json:"job_pay,omitempty"`
+	// FormerPayees get the parts of providers' shares, or of their JobPay, that are for jobs from before a change of payee.
+	FormerPayees []FormerPayee `json:"former_payees,omitempty"`
 	// Postponed has the due epochs that are later than the catalog lists them.
 	Postponed Postponed `json:"postponed,omitempty"`
 	// LargeLosses has the providers all of whose copies are suspect, with the epoch since when.
@@ -232,6 +234,9 @@ func (v *Verdict) ReadTable(ctx context.Context, t *Table) error {
 		return err
 	}
 	if t.JobPay, err = whole.JobPays(); err != nil {
+		return err
+	}
+	if t.FormerPayees, err = whole.FormerPayees(); err != nil {
 		return err
 	}
 	t.Auditors, err = whole.AuditorRows()

@@ -188,7 +188,7 @@ func (f *rewardsFlags) count(ctx context.Context, c *client.Client, last *client
 func epochOf(charter *mesh.Charter, t *client.Table) *reward.Epoch {
 	return &reward.Epoch{
 		Number: t.Epoch, Charter: charter, Rows: t.Providers, Unallocated: t.Unallocated,
-		Held: t.Held, JobPay: t.JobPay, Seen: t.Seen, Earned: t.Earned,
+		Held: t.Held, JobPay: t.JobPay, Seen: t.Seen, Earned: t.Earned, FormerPayees: t.FormerPayees,
 	}
 }
 

@@ -24,12 +24,13 @@ const (
 
 // An Entry is what one verdict says about a provider's pay.
 type Entry struct {
-	Header   verdict.Header
-	Provider *verdict.ProviderRow // nil if it had not joined
-	Held     uint64
-	JobPay   *verdict.JobPay
-	Seen     *verdict.Seen // nil before rules 7
-	Earned   verdict.Earned
+	Header       verdict.Header
+	Provider     *verdict.ProviderRow // nil if it had not joined
+	Held         uint64
+	JobPay       *verdict.JobPay
+	Seen         *verdict.Seen // nil before rules 7
+	Earned       verdict.Earned
+	FormerPayees verdict.FormerPayees
 }
 
 // BuildEntry returns a table's part of a provider's statement.
@@ -38,7 +39,7 @@ func BuildEntry(table *verdict.File, p mesh.ProviderID) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	queries := []verdict.Query{verdict.ProviderQuery(p), verdict.JobPayQuery(p), verdict.SeenQuery(), verdict.EarnedQuery(p)}
+	queries := []verdict.Query{verdict.ProviderQuery(p), verdict.JobPayQuery(p), verdict.SeenQuery(), verdict.EarnedQuery(p), verdict.FormerPayeesQuery(p)}
 	if mayHoldPay(row) {
 		queries = append(queries, verdict.HeldQuery(p))
 	}
@@ -113,6 +114,9 @@ func (e *Entry) verify(header, excerpt []byte, p mesh.ProviderID, root mesh.Hash
 		return err
 	}
 	if e.Earned, err = verdict.FindEarned(table, p); err != nil {
+		return err
+	}
+	if e.FormerPayees, err = verdict.FindFormerPayees(table, p); err != nil {
 		return err
 	}
 	if e.JobPay, err = verdict.FindJobPay(table, p); err == nil && mayHoldPay(e.Provider) {

@@ -90,6 +90,8 @@ type Jobs struct {
 	EndsFormerClients bool
 	// ListsCountedJobs means that a verdict lists each provider's counted jobs, and that providers repeat the records that it lacks.
 	ListsCountedJobs bool
+	// PaysFormerPayees pays a job to the payee of the epoch in which it ran. Otherwise that of the epoch that counts it is paid.
+	PaysFormerPayees bool
 	// ProvidersServeModules treats a module that neither the auditors nor the job's provider serve as a withheld input.
 	ProvidersServeModules bool
 	// ListsMissingParts means that batches say in a field of their own which held inputs and modules are gone.
@@ -165,6 +167,7 @@ var table = build(
 		// Jobs:
 		r.EndsFormerClients = true
 		r.ListsCountedJobs = true
+		r.PaysFormerPayees = true
 		r.ProvidersServeModules = true
 		r.ListsMissingParts = true
 		r.DrawsByCountersignature = true

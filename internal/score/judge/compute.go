@@ -46,6 +46,9 @@ func stages(r rules.Row) []func(*scoring) error {
 	if r.ListsCountedJobs {
 		list = append(list, (*scoring).listCountedJobs)
 	}
+	if r.PaysFormerPayees {
+		list = append(list, (*scoring).payFormerPayees)
+	}
 	if r.TakesBackJobPay {
 		list = append(list, (*scoring).takeBackJobPay)
 	}

@@ -2,6 +2,8 @@ package judge
 
 import (
 	"fmt"
+	"iter"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -107,13 +109,7 @@ func TestLiarsThatKeepBatchesBackDoNotMakeWrongResultsPayWhenCountersignaturesDr
 	for run := range runs {
 		seeds, _ := epochOf(run, 0, 0)
 		records, best := signedJobs(run, jobs), 0
-		for sent := range 1 << drawLiars { // they try every set of their batches
-			shown := slices.Clone(seeds[drawLiars:])
-			for liar := range drawLiars {
-				if sent>>liar&1 != 0 {
-					shown = append(shown, seeds[liar])
-				}
-			}
+		for shown := range setsOfBatches(seeds) {
 			best = max(best, slices.Min(drawSigned(shown, 0, records)))
 		}
 		for wrong := range freed {
@@ -125,6 +121,54 @@ func TestLiarsThatKeepBatchesBackDoNotMakeWrongResultsPayWhenCountersignaturesDr
 	for wrong, times := range freed {
 		if t.Logf("with %d of %d results wrong, pay is freed in %d of %d runs", wrong, jobs, times, runs); times*jobs > runs*(jobs-wrong) {
 			t.Fail()
+		}
+	}
+}
+
+// A verdict is a whole epoch late, so liars know the seeds of its draw before its input set is agreed.
+// They try every set of their batches, and leave out each wrong record that is drawn, if all its three auditors lie.
+func TestLiarsThatKnowTheSeedsOfALateVerdictDoNotMakeWrongResultsPayWhenCountersignaturesDraw(t *testing.T) {
+	const jobs, runs = 10, 1000
+	for _, wrong := range []int{1, 5, 9} {
+		paid, r := 0, rand.New(rand.NewPCG(1, 1))
+		for run := range runs {
+			seeds, _ := epochOf(run, 0, 0)
+			records, theirs, best := signedJobs(run, jobs), make([]bool, jobs), 0
+			for i := range theirs {
+				theirs[i] = slices.Max(r.Perm(drawSeats)[:3]) < drawLiars
+			}
+			for shown := range setsOfBatches(seeds) {
+				left := slices.Clone(records)
+				first := slices.Min(drawSigned(shown, 0, left))
+				for n := left[first].Nonce[0]; int(n) < wrong && theirs[n]; n = left[first].Nonce[0] {
+					left = slices.Delete(left, first, first+1)
+					first = slices.Min(drawSigned(shown, 0, left))
+				}
+				if int(left[first].Nonce[0]) >= wrong {
+					best = max(best, len(left))
+				}
+			}
+			paid += best
+		}
+		if t.Logf("with %d of %d results wrong, %d jobs are paid in %d runs", wrong, jobs, paid, runs); paid > runs*(jobs-wrong) {
+			t.Fail()
+		}
+	}
+}
+
+// setsOfBatches yields the honest seeds with each set of the liars'.
+func setsOfBatches(seeds []challenge.Seed) iter.Seq[[]challenge.Seed] {
+	return func(yield func([]challenge.Seed) bool) {
+		for sent := range 1 << drawLiars {
+			shown := slices.Clone(seeds[drawLiars:])
+			for liar := range drawLiars {
+				if sent>>liar&1 != 0 {
+					shown = append(shown, seeds[liar])
+				}
+			}
+			if !yield(shown) {
+				return
+			}
 		}
 	}
 }

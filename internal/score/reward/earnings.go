@@ -40,13 +40,20 @@ func NewBook(p mesh.ProviderID, from, to mesh.Epoch) *Book {
 // Enter takes the entry of each epoch in turn: those of the range, and then later ones while the book is Waiting.
 // It calls planUnknown, for that verdict's PlanUnknown, only if a retired provider's held pay depends on it.
 func (b *Book) Enter(e *proof.Entry, charter *mesh.Charter, planUnknown func() (bool, error)) (err error) {
-	own := &Epoch{Unallocated: verdict.Whole, Seen: e.Seen, JobPay: verdict.JobPays{}}
+	own := &Epoch{Number: e.Header.Epoch, Unallocated: verdict.Whole, Seen: e.Seen, JobPay: verdict.JobPays{}}
 	if e.Provider != nil {
 		own.Rows, own.Held, own.Earned = []verdict.ProviderRow{*e.Provider}, []uint64{e.Held}, verdict.Earnings{0: e.Earned}
 		own.Unallocated -= e.Provider.Share
 	}
 	if e.Provider != nil && e.JobPay != nil {
 		own.JobPay[0] = *e.JobPay
+	}
+	for _, former := range e.FormerPayees {
+		former.Provider = 0
+		own.FormerPayees = append(own.FormerPayees, former)
+	}
+	if err := own.checkFormerPayees(); err != nil {
+		return err
 	}
 	b.ledger.settleJobs(own.JobPay)
 	if e.Header.Epoch <= b.earnings.To {

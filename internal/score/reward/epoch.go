@@ -20,8 +20,9 @@ type Epoch struct {
 	JobPay verdict.JobPays
 
 	// These are nil before rules 7.
-	Seen   *verdict.Seen
-	Earned verdict.Earnings
+	Seen         *verdict.Seen
+	Earned       verdict.Earnings
+	FormerPayees verdict.FormerPayees
 }
 
 // EpochOf reads a whole verdict, whose epoch has the given charter.
@@ -32,7 +33,9 @@ func EpochOf(t *verdict.Table, charter *mesh.Charter) (*Epoch, error) {
 	seen, errSeen := verdict.FindSeen(t)
 	earned, errEarned := t.Earnings()
 	e := &Epoch{Number: t.Epoch, Charter: charter, Rows: rows, Unallocated: t.Unallocated, Held: held, JobPay: jobPay, Seen: seen, Earned: earned}
-	return e, errors.Join(errRows, errHeld, errJobPay, errSeen, errEarned)
+	var errFormer error
+	e.FormerPayees, errFormer = t.FormerPayees()
+	return e, errors.Join(errRows, errHeld, errJobPay, errSeen, errEarned, errFormer)
 }
 
 // storageShare returns what a provider earned for storage, from rules 7 on.
@@ -63,5 +66,5 @@ func (e *Epoch) check() error {
 	if total != verdict.Whole || waiting > e.Unallocated || len(e.Held) > len(e.Rows) || overBudget {
 		return fmt.Errorf("the shares of epoch %d do not sum to one whole", e.Number)
 	}
-	return nil
+	return e.checkFormerPayees()
 }

@@ -88,6 +88,7 @@ func (l *Ledger) count(e *Epoch) {
 			c.storage += e.storageShare(i)
 		}
 	}
+	l.payFormerPayees(e)
 	l.unallocated += e.Unallocated
 	if e.Seen != nil {
 		l.spread.budget += e.Seen.Budget
