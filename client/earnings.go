@@ -76,6 +76,9 @@ func (c *Client) enter(ctx context.Context, book *reward.Book, payees *Payees, i
 				return err
 			}
 		}
+		if err := payees.correctFormer(ctx, entries[i].FormerPayees); err != nil {
+			return err
+		}
 		// A charter can be as large as the whole statement, and matters only to pay that is held.
 		if h.Terms.Charter != hash && (book.Waiting() || entries[i].Held > 0 || entries[i].JobPay != nil) {
 			hash = h.Terms.Charter

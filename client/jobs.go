@@ -144,7 +144,7 @@ func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*
 	}
 	// Providers go by the running epoch, and auditors by the one in which the record is due.
 	for _, epoch := range [...]Epoch{c.epochIn(0), c.dueEpoch(charters)} {
-		if !charters.For(epoch).Authorizes(key.Public().Sign) {
+		if !job.MaySubmit(charters.For(epoch), key.Public().Sign) {
 			return nil, fmt.Errorf("%w: the archive has not authorized this key to submit jobs, as of epoch %d", ErrJobRefused, epoch)
 		}
 	}

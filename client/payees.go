@@ -44,7 +44,28 @@ func (p *Payees) Correct(ctx context.Context, v *Verdict, table *Table) (err err
 		row := &table.Providers[i]
 		row.Payee, err = p.of(ctx, v.Epoch, v.CatalogVersion(), row.ID, row.Payee)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return p.correctFormer(ctx, table.FormerPayees)
+}
+
+// correctFormer does the same for the payees of late jobs, each by the last verdict that named it.
+func (p *Payees) correctFormer(ctx context.Context, payees []FormerPayee) error {
+	for i := range payees {
+		former := &payees[i]
+		if former.Share == 0 || len(p.undone) == 0 || former.Until < p.client.genesis.Schedule.First {
+			continue
+		}
+		v, err := p.client.At(ctx, former.Until)
+		if err != nil {
+			return err
+		}
+		if former.Payee, err = p.of(ctx, v.Epoch, v.CatalogVersion(), former.Provider, former.Payee); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // of returns whom to pay for a provider, given its payee in the verdict of an epoch that adopts a change.

@@ -159,6 +159,9 @@ func (s *Server) admitJob(header string) (asked job.Job, params mesh.Params, err
 	if err != nil {
 		return asked, params, err
 	}
+	if !job.MaySubmit(authority.charter.Load().For(req.Epoch), req.Key) {
+		return asked, params, fault.Refuse(http.StatusForbidden, "the archive has not authorized key %x to submit jobs", req.Key)
+	}
 	if own := s.config.Secret.Public().Sign; !req.Verify(authority.meshID, own) {
 		return asked, params, fault.Refuse(http.StatusForbidden, "the job is not signed for this mesh and this provider, whose key is %x", own)
 	}

@@ -102,3 +102,13 @@ func TestAnOustedJobStopsReadingItsModule(t *testing.T) {
 		t.Errorf("the ousted job got status %d", status)
 	}
 }
+
+func TestAWorkingKeyThatMayUploadGetsNoJobRun(t *testing.T) {
+	d := start(t, nil)
+	item, charter := d.add([]byte("a")), *d.Genesis.Charter
+	charter.Clients = nil
+	charter.SetAuthority(mesh.Authority{Working: []mesh.WorkingKey{{Name: "service", Key: client.Public().Sign, Rights: mesh.MayStore}}})
+	d.config.Authority.Update(&charter)
+	check(t, d.send(client, item.ID, 1, strings.NewReader("a")))
+	wantError(t, d.countWords(item), "to submit jobs")
+}

@@ -12,6 +12,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
@@ -54,11 +56,7 @@ func payAfterATheft(t *testing.T, late int, counted, held bool) map[string]int {
 	for _, to := range payout.Payments {
 		pay[to.Payee] = must(strconv.Atoi(to.Amount.String()))
 	}
-	server := httptest.NewServer(m.Handler())
-	defer server.Close()
-	c := must(client.New(m.Genesis, client.Options{StateDir: t.TempDir(), Servers: []string{server.URL}, OnlyServers: true}))
-	defer c.Close()
-	for payee, share := range must(c.Earnings(t.Context(), 0, 1, m.Last.Epoch)).Paid {
+	for payee, share := range must(m.openClient().Earnings(t.Context(), 0, 1, m.Last.Epoch)).Paid {
 		if got := int(share * 1000 / verdict.Whole); got != pay[payee] {
 			t.Errorf("the statement pays %s %d, and the ledger %d", payee, got, pay[payee])
 		}
@@ -77,4 +75,39 @@ func TestAJobThatIsCountedLatePaysThePayeeOfItsOwnEpoch(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAThiefGetsNothingForAJobThatIsCountedAfterItsChangesAreUndone(t *testing.T) {
+	m := newJobTwins(t)
+	owner, before := m.Version.Providers()[0], m.Version.Ref().Seq
+	stolen := owner
+	stolen.Payee = "thief"
+	m.Change(t, catalog.Draft{Providers: []catalog.Provider{stolen}})
+	m.close(publishtest.Epoch{}, false)
+	late, charter := m.last, *m.Version.Charter()
+	must(0, late.Countersign(m.Archive, m.Genesis.ID(), m.Last.Epoch+1))
+	charter.SetAuthority(mesh.Authority{
+		Root: meshtest.Key("root").Public().Sign, Working: []mesh.WorkingKey{{Name: "main", Key: charter.Archive}},
+		Undone: []mesh.Undo{{After: before, Change: before + 2}},
+	})
+	m.Change(t, catalog.Draft{Charter: &charter, Providers: []catalog.Provider{owner}})
+	m.close(publishtest.Epoch{Edit: func(_ *batch.Header, body *batch.Body) { body.Jobs = batch.NewJobList(late) }}, false)
+
+	c := m.openClient()
+	v := must(c.Latest(t.Context()))
+	table := must(v.Table(t.Context()))
+	must(0, must(c.Payees(t.Context())).Correct(t.Context(), v, table))
+	paid := must(c.Earnings(t.Context(), 0, 1, v.Epoch)).Paid
+	if last := table.FormerPayees[len(table.FormerPayees)-1]; last.Share == 0 || last.Payee != owner.Name || len(paid) != 1 {
+		t.Errorf("the table pays %+v, and the statement %v", table.FormerPayees, paid)
+	}
+}
+
+// openClient returns a client of the mesh, as it is published.
+func (m *jobTwins) openClient() *client.Client {
+	server := httptest.NewServer(m.Handler())
+	m.t.Cleanup(server.Close)
+	c := must(client.New(m.Genesis, client.Options{StateDir: m.t.TempDir(), Servers: []string{server.URL}, OnlyServers: true}))
+	m.t.Cleanup(c.Close)
+	return c
 }

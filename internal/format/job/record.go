@@ -101,6 +101,12 @@ func (rec Record) ClientClaim(meshID mesh.Hash, clients Clients) (keys.Check, bo
 // Clients holds the keys that may submit jobs.
 type Clients map[ClientTag]keys.SignKey
 
+// MaySubmit reports whether a key is among a charter's clients, or is its archive's main key. The
+// archive's other working keys may upload, but no verdict would count their jobs.
+func MaySubmit(charter *mesh.Charter, key keys.SignKey) bool {
+	return key == charter.Archive || slices.ContainsFunc(charter.Clients, func(c mesh.Client) bool { return c.Key == key })
+}
+
 // ClientsOf indexes a charter's clients and its archive. If keys share a tag,
 // the archive's wins, and then the one listed first.
 func ClientsOf(charter *mesh.Charter) Clients {
