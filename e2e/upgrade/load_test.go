@@ -4,7 +4,6 @@ package upgrade
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -24,7 +23,7 @@ func (s *site) underLoad(work func()) {
 		files, round := s.files(), 0
 		for ; round < mostRounds && !done.Load(); round++ {
 			f := files[round%len(files)]
-			if err := request(f, must(os.ReadFile(strings.Replace(f.Path, s.recordedIn, s.dir, 1)))); err != nil {
+			if err := request(f, s.original(f)); err != nil {
 				s.Errorf("%s of %s: %v", what, f.Path, err)
 			}
 			time.Sleep(100 * time.Millisecond)

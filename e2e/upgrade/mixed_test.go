@@ -73,6 +73,7 @@ func TestOperatorsUpgradeOneByOneAndSomeNever(t *testing.T) {
 	m := &mixedMesh{site: s, old: s.released(), stops: map[string]func(){}}
 	m.runsOnTheLastRelease()
 	m.refusesUntilAllAreReady()
+	m.old.run("get", m.files()[0].ID, "-o", "-", "--state", "old-state")
 	m.underLoad(func() {
 		m.run("archive", "upgrade", "--remove-auditor", "a4", "--accept-little-room")
 		m.until("a verdict is under the newest rules", func() bool { return m.rules() == rules.Newest })
@@ -184,8 +185,10 @@ func (m *mixedMesh) leavesOldProgramsHarmless() {
 		m.Errorf("the old daemon ran %d jobs, or had the items %v and has %v", row.Jobs, held, m.stored("p2"))
 	}
 	f := m.files()[0]
-	if code, got, stderr := m.old.try("get", f.ID, "-o", "-", "--state", "old-state"); code == 0 && len(got) != f.Size || stderr == "" {
-		m.Errorf("an old client exited with %d after %d of %d bytes, and said %q", code, len(got), f.Size, stderr)
+	code, got, warning := m.old.try("get", f.ID, "-o", "-", "--state", "old-state")
+	m.Logf("an old client said %q", warning)
+	if code != 0 || got != string(m.original(f)) || !strings.Contains(warning, "warning") {
+		m.Errorf("an old client exited with %d after %d of %d bytes", code, len(got), f.Size)
 	}
 	if code, _, _ := m.old.try("archive", "params", "cheat_epochs=26"); code == 0 {
 		m.Error("the old program signed a change after the switch")

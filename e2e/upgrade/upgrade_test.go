@@ -231,6 +231,11 @@ func (s *site) files() (files []file) {
 	return files
 }
 
+// original returns the bytes of a file that the release imported.
+func (s *site) original(f file) []byte {
+	return must(os.ReadFile(strings.Replace(f.Path, s.recordedIn, s.dir, 1)))
+}
+
 // keepsWhatWasStored reads the auditors' and the providers' folders through the running mesh.
 func (s *site) keepsWhatWasStored(last verdict) {
 	for i := range auditors {
@@ -242,7 +247,7 @@ func (s *site) keepsWhatWasStored(last verdict) {
 	}
 	for _, f := range s.files() {
 		s.run("get", f.ID, "-o", "got")
-		if string(must(os.ReadFile(s.path("got")))) != string(must(os.ReadFile(strings.Replace(f.Path, s.recordedIn, s.dir, 1)))) {
+		if string(must(os.ReadFile(s.path("got")))) != string(s.original(f)) {
 			s.Errorf("%s came back changed", f.Path)
 		}
 		s.check(os.Remove(s.path("got")))

@@ -6,16 +6,19 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 )
 
-func TestADaemonOfAnEarlierReleaseGetsNoCopies(t *testing.T) {
+func TestDaemonsOfAnEarlierReleaseGetNoCopies(t *testing.T) {
 	t.Parallel()
-	f := archivetest.NewFixture(t, 3)
-	f.Hosts[0].Old.Store(true)
-	ids := f.ImportFiles(6)
+	const old = 12
+	f := archivetest.NewFixture(t, old+2)
+	for _, host := range f.Hosts[:old] {
+		host.Old.Store(true)
+	}
+	ids := f.ImportFiles(3)
 	must(Place(t.Context(), f.Archive, 2, f.How))
 	f.WantCopies(2, ids...)
 	for _, id := range ids {
-		if _, holds := f.Item(id).Holder(0); holds {
-			t.Errorf("it got item %s", id)
+		if first := f.Item(id).Holders[0].Provider; first < old {
+			t.Errorf("provider %d got item %s", first, id)
 		}
 	}
 }
