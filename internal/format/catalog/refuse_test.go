@@ -252,6 +252,7 @@ func FuzzChangeBody(f *testing.F) {
 	h, body := must(m.Store.Header(1)), changeBytes(m.Store, 1)[catalog.HeaderSize:]
 	f.Add(body[:h.CharterBytes], body[h.CharterBytes:][:h.ProviderBytes], body[h.CharterBytes+h.ProviderBytes:])
 	f.Add([]byte{}, []byte{}, append(bytes.Repeat([]byte{7}, 32), 4, 9, 1, 2, 3))
+	f.Add([]byte{}, append(bytes.Repeat([]byte{250}, 32), 2, 9, 1), []byte{}) // a typed record
 	f.Fuzz(func(t *testing.T, charter, providers, items []byte) {
 		if err := m.Store.ApplyBody(charter, providers, items); err != nil && !errors.Is(err, catalog.ErrRefused) {
 			t.Errorf("neither applied nor refused: %v", err)
