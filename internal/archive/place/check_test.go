@@ -1,6 +1,7 @@
 package place
 
 import (
+	"io"
 	"net/http"
 	"os"
 	"sync"
@@ -68,15 +69,21 @@ func TestASilentHolderDoesNotCostAReleaseATimeoutForEachItem(t *testing.T) {
 	}
 }
 
-func TestADaemonThatWouldWriteItsCopyAnewIsNotAskedToVerifyIt(t *testing.T) {
+// Some of those would write the copy anew, and so double the room that a file takes which was hashed where it lies.
+func TestADaemonOfAnEarlierReleaseDoesNotVerifyItsCopyAndHoldsNoReleaseBack(t *testing.T) {
 	t.Parallel()
 	f, _ := withSpareCopy(t, nil)
 	for _, name := range []string{"p1", "p2"} {
-		answerOrders(f, name, func(o assign.Order) assign.Status {
-			if o.Verb == assign.Fetch {
-				t.Errorf("%s is assigned the item that it holds", name)
+		front(f, name, func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path != assign.Path {
+				return false
 			}
-			return assign.Status{State: assign.Done}
+			if must(io.ReadAll(r.Body))[0] == 1 {
+				t.Errorf("%s got an order of a version that it takes", name)
+			}
+			w.Header().Set(assign.Header, "1")
+			http.Error(w, "format version is 2, and this build reads version 1", http.StatusBadRequest)
+			return true
 		})
 	}
 	check(t, tryRelease(f, "p0", nil, audited(f)))

@@ -206,18 +206,10 @@ func (c *copier) askToCheck(ctx context.Context, t task, holder mesh.ProviderID)
 	return err
 }
 
-// awaitCheck gives the order only to a daemon that verifies in place. One of an earlier release would
-// write the item anew, and so double the room that a file takes which was hashed where it lies.
+// awaitCheck gives the order, and waits until the daemon has read its copy.
 func (c *copier) awaitCheck(ctx context.Context, o *order, holder mesh.ProviderID) error {
 	if c.own.isSilent(holder) {
 		return errSilent
-	}
-	asking, cancel := context.WithTimeout(ctx, c.stall())
-	status, err := o.client.Status(asking, o.target, o.assignment.Item)
-	if cancel(); err != nil {
-		return err
-	} else if !status.VerifiesInPlace {
-		return errCannotCheck
 	}
 	return awaitFetch(ctx, o.assignment.Size, c.stall(), o.ask, func(uint64, float64) bool { return false })
 }
