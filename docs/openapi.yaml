@@ -144,6 +144,14 @@ paths:
         "206": {$ref: "#/components/responses/Part"}
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/Missing"}
+  /v1/expired:
+    get:
+      tags: [files]
+      operationId: getExpiredHeaders
+      summary: The headers of the verdicts that were dropped for their age, one in base64 on each line.
+      responses:
+        "200": {description: The list. It only grows.}
+        "404": {$ref: "#/components/responses/Missing"}
   /v1/changes/{seq}:
     get:
       tags: [files]

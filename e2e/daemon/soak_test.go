@@ -22,6 +22,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/e2e/stage"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
 )
 
 // site is a folder in which commands run.
@@ -152,6 +153,11 @@ func TestFiveHundredEpochsLeaveMemoryAndDiskFlat(t *testing.T) {
 		}
 		sample["files"], sample["disk bytes"] = diskUse(filepath.Join(s.dir, "a0"))
 		epoch := metric(text, "auditmesh_final_epoch")
+		// The list of expired headers is meant to grow, by a line an epoch.
+		_, expired := diskUse(filepath.Join(s.dir, "a0", "public", layout.Expired))
+		if sample["disk bytes"] -= expired; expired > 2000*epoch {
+			t.Fatalf("in epoch %.0f the expired headers take %.0f bytes", epoch, expired)
+		}
 		if window := map[int]map[string][]float64{1: early, 4: late}[int(epoch)/100]; window != nil {
 			for name, value := range sample {
 				window[name] = append(window[name], value)

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -104,6 +106,21 @@ func (m *mender) pass(ctx context.Context) {
 	if oldest := m.shelf.OldestCatalog(); oldest > 0 {
 		m.attempt(layout.Trees, func() error { return m.catalog.Rebuild(ctx, oldest) })
 	}
+	m.attempt(layout.Expired, func() error { return m.fetchExpired(ctx) })
+}
+
+// fetchExpired gets the headers from before this auditor's time, so that they outlast those who had them.
+func (m *mender) fetchExpired(ctx context.Context) error {
+	return m.shelf.FetchExpired(m.pastPool.Origin().Epoch+1, func(e mesh.Epoch, root mesh.Hash) ([]*verdict.Header, error) {
+		if err := m.usePastPool(); err != nil {
+			return nil, err
+		}
+		chain, err := m.pastPool.Chain(ctx, e, root)
+		if remote.Absent(err) {
+			err = fs.ErrNotExist
+		}
+		return chain, err
+	})
 }
 
 // noteProgress says whether history has been fetched, as far as any server has it. An auditor

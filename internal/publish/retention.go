@@ -65,9 +65,14 @@ func (d *Dir) prune() (failure error) {
 			return false
 		}
 		hadTable := d.HasTable(e) // a head that hands over the charter stays, and is met again
+		head, unread := d.Head(e)
 		err := d.drop(e)
 		if err == nil && hadTable {
 			d.deleted.Add(1)
+		}
+		// This comes last, since dropping must free a full disk. Other servers have the header if it fails.
+		if err == nil && unread == nil && (hadTable || !head.HandsOver()) {
+			_ = d.keepExpired(&head.Header)
 		}
 		if err != nil && failure == nil {
 			failure = fmt.Errorf("dropping verdict %d: %w", e, err)

@@ -1,9 +1,12 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -138,17 +141,48 @@ func (p *Pool) rootBefore(ctx context.Context, trusted *verdict.Header, e mesh.E
 			root = prev.(mesh.Hash)
 			continue
 		}
-		want := root
-		head, err := Race(ctx, p, Small, func(ctx context.Context, s Server) (*verdict.Head, error) {
-			offered, err := s.offer(ctx, layout.Head(at), p.Origin(), patience)
-			if err != nil {
-				return nil, err
-			}
-			return offered.Head, checkRoot(&offered.Head.Header, want)
-		})
+		chain, err := p.Chain(ctx, at, root)
 		if err != nil {
 			return mesh.Hash{}, fmt.Errorf("verdict %d: %w", at, err)
 		}
-		root = head.Prev
+		for _, h := range chain {
+			p.roots.Store(h.Epoch-1, h.Prev)
+		}
+		root = chain[0].Prev
 	}
 }
+
+// Chain returns the header of an epoch whose root is known, and any before it that come with it, newest first.
+// They come from a server's list of expired headers if no server has the verdict any more.
+func (p *Pool) Chain(ctx context.Context, e mesh.Epoch, root mesh.Hash) ([]*verdict.Header, error) {
+	head, unserved := Race(ctx, p, Small, func(ctx context.Context, s Server) (*verdict.Head, error) {
+		offered, err := s.offer(ctx, layout.Head(e), p.Origin(), patience)
+		if err != nil {
+			return nil, err
+		}
+		return offered.Head, checkRoot(&offered.Head.Header, root)
+	})
+	if unserved == nil {
+		return []*verdict.Header{&head.Header}, nil
+	}
+	chain, err := Race(ctx, p, Large, func(ctx context.Context, s Server) ([]*verdict.Header, error) {
+		list, err := s.Stream(ctx, layout.Expired)
+		if err != nil {
+			return nil, err
+		}
+		defer list.Close()
+		epochs := int64(max(p.Due(), e)-p.Origin().Epoch) + 1
+		chain, err := verdict.ChainIn(io.LimitReader(list, epochs*expiredBytes), root)
+		if len(chain) == 0 {
+			return nil, cmp.Or(err, fs.ErrNotExist)
+		}
+		return chain, nil
+	})
+	if err != nil && !Absent(unserved) { // a server that failed may have the verdict
+		return nil, unserved
+	}
+	return chain, err
+}
+
+// expiredBytes is how much of a list of expired headers is read for each epoch of the mesh's age. A line has about 1.3 kB.
+const expiredBytes = 4 << 10

@@ -22,6 +22,9 @@ const (
 	Holdings = "v1/holdings"
 )
 
+// Expired lists the headers of the verdicts that were dropped for their age. It only grows.
+const Expired = "v1/expired"
+
 // AuditorsMark is an empty file in the folder that an auditor publishes in. A mirror refuses such a folder.
 const AuditorsMark = ".auditor"
 

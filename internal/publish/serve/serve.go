@@ -38,6 +38,7 @@ func Routes(mux *http.ServeMux, dir *publish.Dir, store *catalog.Store) {
 		seen.Path:                             seen.Serve,
 		layout.Bulletin:                       d.serveBulletin,
 		layout.Suspensions:                    d.serveSuspensions,
+		layout.Expired:                        d.serveExpired,
 		layout.Charters + "/{hash}":           d.serveCharter,
 		layout.Epochs + "/{epoch}/{file}":     func(w http.ResponseWriter, r *http.Request) { d.serveEpoch(w, r, store) },
 		layout.Changes + "/{seq}":             d.serveCatalog(store.ChangeFile),
@@ -118,6 +119,10 @@ func (d folder) await(r *http.Request, after mesh.Epoch) *publish.Announcement {
 func (d folder) serveGenesis(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	serveFile(w, r, d.Path(layout.Genesis), "no-cache") // a mesh founded anew may reuse the address
+}
+
+func (d folder) serveExpired(w http.ResponseWriter, r *http.Request) {
+	serveFile(w, r, d.Path(layout.Expired), "no-cache")
 }
 
 func (d folder) serveCharter(w http.ResponseWriter, r *http.Request) {

@@ -6,11 +6,16 @@
 
 **Cause.** [Only the chain of roots](../../limits/retired-keys.md) can prove such a verdict, and servers deleted every head but the handovers. Those alone tie nothing before them.
 
-**Not fixed. Two attempts failed.**
+**Two attempts failed.**
 
 - Leaving each head in its epoch's folder failed two tests of retention, and each start and scrub would read all heads.
 - Moving each head to `v1/expired/`, where the Go client looked for it, proved the old verdict (`74a74dec`). But an auditor's disk then grew by a file an epoch for ever, and `TestFiveHundredEpochsLeaveMemoryAndDiskFlat` failed: 244 files became 553. It was undone, since the old bug only refuses a verdict and accepts no false one.
 
-A mirror that keeps every verdict avoids the bug.
+**Fix.** A server appends each header that it drops to one file, `v1/expired`, as a line of base64. A header proves itself by its hash, so the file needs no index, order or signature, and a torn line spoils no other.
+A client that finds a head missing everywhere reads one server's file. A new auditor fetches the chain once, so it outlasts the founders. A mirror keeps only what it has dropped.
 
-**Test.** `TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders`.
+**Cost.** About 1 kB an epoch, for good. The soak test now bounds that file at 2 kB an epoch, and compares the rest of the disk as before. A client reads the whole file to cross a gap.
+
+**Left.** Headers that earlier releases deleted are gone (`TestLimitARosterThatHasGrownDoesNotVouchForItsFounders`). An auditor that was down for longer than `--keep` does not fill that gap in its own file.
+
+**Tests.** `TestAFoundersVerdictIsTiedThroughVerdictsThatHaveExpired`, which is restored, and `TestANewFolderFetchesTheExpiredHeadersOnce`.

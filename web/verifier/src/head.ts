@@ -2,8 +2,9 @@
 
 import { type Charter, quorum } from "./charter.js";
 import { type KeyRing, sum } from "./crypto.js";
-import { check } from "./errors.js";
+import { check, Refused } from "./errors.js";
 import type { CatalogRef, Genesis } from "./genesis.js";
+import { base64 } from "./json.js";
 import { type Commitment, readCommitment } from "./merkle.js";
 import { checkRising, compare, concat, decode, encode, fromHex, type Hex, type Reader, utf8, VERSION } from "./wire.js";
 
@@ -82,6 +83,20 @@ export function decodeHead(encoded: Uint8Array): Head {
       certificate: { epoch: r.uint(), root: r.hex(), signers: r.bytes(), signature: r.hex(48) },
     };
   });
+}
+
+/** Returns the headers in a server's list of expired ones, by their roots. It passes over damaged lines. */
+export function decodeExpired(list: Uint8Array): Map<Hex, Header> {
+  const headers = new Map<Hex, Header>();
+  for (const line of new TextDecoder().decode(list).split("\n")) {
+    try {
+      const header = decode(base64(line), readHeader);
+      headers.set(header.root, header);
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+    }
+  }
+  return headers;
 }
 
 /** The header that stands before the first epoch. */

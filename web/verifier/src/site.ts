@@ -9,6 +9,8 @@ import { MAX_STATEMENT_BYTES } from "./statement.js";
 import { concat, type Hex } from "./wire.js";
 
 const MAX_SMALL_FILE = 32 << 20;
+/** The expired headers of over twenty years of hourly verdicts. */
+const MAX_EXPIRED = 256 << 20;
 /** Short reads are rounded out to blocks, since neighbours tend to be wanted next. */
 const BLOCK = 8192;
 const MAX_BLOCKS = 1024;
@@ -65,6 +67,10 @@ export class Site implements PathSource {
 
   head(epoch: number): Promise<Uint8Array> {
     return this.get(`v1/epochs/${epoch}/head`, MAX_HEAD);
+  }
+
+  expired(): Promise<Uint8Array> {
+    return this.get("v1/expired", MAX_EXPIRED);
   }
 
   charter(hash: Hex): Promise<Uint8Array> {

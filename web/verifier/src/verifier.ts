@@ -6,7 +6,7 @@ import { verifyPossession } from "./crypto.js";
 import { check, isMissing } from "./errors.js";
 import { Follower } from "./follow.js";
 import type { Genesis } from "./genesis.js";
-import { decodeHead, type Head, type Header, origin, signingSeats } from "./head.js";
+import { decodeExpired, decodeHead, type Head, type Header, origin, signingSeats } from "./head.js";
 import { type Memory, volatileMemory } from "./memory.js";
 import type { Site } from "./site.js";
 import { Verdict } from "./verdict.js";
@@ -157,9 +157,20 @@ export class Verifier {
       known = earlier.header;
     }
     this.roots.set(known.epoch, known.root).set(known.epoch - 1, known.prev);
+    let expired: Map<Hex, Header> | undefined;
     for (let at = known.epoch - 1; !this.roots.has(epoch); at--) {
       if (this.roots.has(at - 1)) continue;
-      const { header } = decodeHead(await this.site.head(at));
+      const header =
+        expired?.get(this.roots.get(at) ?? "") ??
+        (await this.site.head(at).then(
+          (head) => decodeHead(head).header,
+          async (missing: unknown) => {
+            if (isMissing(missing)) expired ??= decodeExpired(await this.site.expired());
+            const found = expired?.get(this.roots.get(at) ?? "");
+            if (!found) throw missing;
+            return found;
+          },
+        ));
       check(header.root === this.roots.get(at), notBuiltOn(at));
       this.roots.set(at - 1, header.prev);
     }

@@ -107,6 +107,19 @@ test("only a replaced roster needs the verdicts in between", async () => {
   assert.equal((await (await following(history(charterOf(1n, 2n, 13n, 14n), 0)))(1, gap)).epoch, 1);
 });
 
+test("the list of expired headers bridges a gap, and a forged one does not", async () => {
+  const at = await following(replaced);
+  const gapIn = (heads: Record<string, Uint8Array>) => {
+    const certificateBytes = 84;
+    const header = (heads["v1/epochs/2/head"] ?? assert.fail()).subarray(0, -certificateBytes);
+    const line = btoa(String.fromCharCode(...header));
+    const list = new TextEncoder().encode(`\n${line.slice(0, 41)}\n${line}`);
+    return { "v1/epochs/1/head": heads["v1/epochs/1/head"], "v1/epochs/2/head": undefined, "v1/expired": list };
+  };
+  assert.equal((await at(1, gapIn(replaced))).epoch, 1);
+  await assert.rejects(at(1, gapIn(history(founders, 1))), Unavailable);
+});
+
 test("a change of charter in a gap hides no earlier verdict", async () => {
   const at = await following(history(charterOf(11n, 12n, 13n, 14n), 0, charterOf(11n, 12n, 13n, 15n)));
   assert.equal((await at(2, { "v1/epochs/6/head": undefined })).epoch, 2);
