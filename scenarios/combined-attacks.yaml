@@ -5,6 +5,7 @@ providers: 8000
 items: 100000
 epochs: 3
 epoch: 60s
+grace: 6s
 warmup: 15s
 patience: 45s
 outcomes_generated: true

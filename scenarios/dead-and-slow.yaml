@@ -9,6 +9,7 @@ providers: 40000
 items: 1200000
 epochs: 2
 epoch: 90s
+grace: 6s
 slots: 3
 params: {min_runs: 4, placements_per_run: 200}
 provider_groups: {dead: 4000, slow: 4000}

@@ -5,6 +5,7 @@ providers: 40000
 items: 12000000
 epochs: 3
 epoch: 60s
+grace: 6s
 warmup: 45s
 outcomes_generated: true
 clients: {count: 2000, processes: 2, lookups_per_second: 500, reads_per_second: 50, jobs_per_epoch: 21000}

@@ -7,6 +7,7 @@ auditors: 300
 providers: 40000
 items: 12000000
 epoch: 5m
+grace: 6s
 epochs: 5
 skip_first_epoch: true
 warmup: 60s

@@ -6,6 +6,7 @@ providers: 40000
 items: 12000000
 epochs: 9
 epoch: 60s
+grace: 6s
 warmup: 45s
 patience: 45s
 outcomes_generated: true

@@ -4,6 +4,7 @@ auditors: 300
 providers: 40000
 items: 12000000
 epoch: 1h
+grace: 6s
 epochs: 1
 skip_first_epoch: true
 end: start 2 + 15m

@@ -5,6 +5,7 @@ providers: 40000
 items: 12000000
 epochs: 2
 epoch: 5m
+grace: 6s
 warmup: 45s
 patience: 20s
 farms: 1

@@ -4,6 +4,7 @@ auditors: 100
 providers: 4000
 items: 120000
 epoch: 1h
+grace: 6s
 epochs: 1
 skip_first_epoch: true
 end: start 2 + 5m

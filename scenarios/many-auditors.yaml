@@ -5,6 +5,7 @@ providers: 100
 items: 30000
 epochs: 3
 epoch: 2m
+grace: 6s
 warmup: 45s
 patience: 60s
 farms: 8

@@ -6,6 +6,7 @@ items: 1200000
 large_percent: 3
 epochs: 3
 epoch: 60s
+grace: 6s
 warmup: 10s
 farms: 8
 params: {min_runs: 4, placements_per_run: 180}

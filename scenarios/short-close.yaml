@@ -5,6 +5,7 @@ providers: 40000
 items: 12000000
 epochs: 2
 epoch: 60s
+grace: 6s
 warmup: 30s
 patience: 40s
 outcomes_generated: true

@@ -4,6 +4,7 @@ providers: 4000
 items: 1200000
 epochs: 4
 epoch: 60s
+grace: 6s
 warmup: 15s
 patience: 30s
 farms: 4

@@ -6,6 +6,7 @@ items: 12000000
 large_percent: 0.05
 epochs: 21
 epoch: 60s
+grace: 6s
 warmup: 45s
 patience: 30s
 farms: 1
