@@ -16,7 +16,7 @@ import (
 const (
 	// maxDamaged bounds the damaged copies that are remembered.
 	maxDamaged = 1 << 16
-	// maxMissed bounds the missing ones. Anyone can ask for an item that was never here.
+	// maxMissed bounds the others that reads have failed on. Anyone can ask for an item that was never here.
 	maxMissed = 1 << 10
 	// damageNote, in Config.Notes, holds the damaged copies. Only a read that meets
 	// the damage can find it again, so one that was forgotten would pass for repaired.
@@ -30,15 +30,15 @@ type suspects struct {
 	missed  map[mesh.ItemID]struct{}      // since the last call to Suspects
 	// unplaced has the damaged copies that the last list of placements lacked. Suspects leaves them out.
 	unplaced map[mesh.ItemID]bool
-	// unserved has the ranges that could not be served, with no proof of a loss.
-	unserved map[mesh.ItemID]content.Range
+	// unreadable has the ranges that the store failed to read.
+	unreadable map[mesh.ItemID]content.Range
 
 	saving sync.Mutex
 	saved  map[mesh.ItemID]content.Range // what damageNote holds
 }
 
 func newSuspects() *suspects {
-	return &suspects{damaged: map[mesh.ItemID]content.Range{}, missed: map[mesh.ItemID]struct{}{}, unserved: map[mesh.ItemID]content.Range{}}
+	return &suspects{damaged: map[mesh.ItemID]content.Range{}, missed: map[mesh.ItemID]struct{}{}, unreadable: map[mesh.ItemID]content.Range{}}
 }
 
 // note takes the error from reading r of an item.
@@ -48,7 +48,7 @@ func (s *suspects) note(id mesh.ItemID, r content.Range, err error) {
 	if errors.Is(err, content.ErrMismatch) && len(s.damaged) < maxDamaged {
 		s.damaged[id] = r
 		delete(s.unplaced, id)
-	} else if fault.IsMissing(err) && len(s.missed) < maxMissed {
+	} else if err != nil && len(s.missed) < maxMissed {
 		s.missed[id] = struct{}{}
 	}
 }
@@ -70,7 +70,7 @@ func (s *suspects) clear(id mesh.ItemID) {
 // is kept for as long as the file is, since the archive may yet list the copy.
 func (s *Server) forgetUnplaced(ctx context.Context, placed func(mesh.ItemID) bool) {
 	s.suspects.mu.Lock()
-	maps.DeleteFunc(s.suspects.unserved, func(id mesh.ItemID, _ content.Range) bool { return !placed(id) })
+	maps.DeleteFunc(s.suspects.unreadable, func(id mesh.ItemID, _ content.Range) bool { return !placed(id) })
 	unplaced := slices.DeleteFunc(slices.Collect(maps.Keys(s.suspects.damaged)), placed)
 	s.suspects.unplaced = map[mesh.ItemID]bool{}
 	for _, id := range unplaced {
@@ -87,7 +87,7 @@ func (s *Server) forgetUnplaced(ctx context.Context, placed func(mesh.ItemID) bo
 	}
 }
 
-// recallDamage starts from the damage that the last run saved. Lost checks each again.
+// recallDamage starts from the damage that the last run saved. CheckCopies checks each again.
 func (s *Server) recallDamage() {
 	if err := s.readNote(damageNote, &s.suspects.saved); err != nil {
 		s.config.Log.Warn("cannot recall which copies are damaged; 'provider check --full' finds them", "error", err)
@@ -114,8 +114,8 @@ func (s *Server) saveDamage() {
 }
 
 // Suspects returns the items that reads have found damaged, and those that
-// they have found missing since the last call. Some may never have been placed
-// here. Lost decides about each.
+// they have failed on since the last call. Some may never have been placed
+// here. CheckCopy decides about each.
 func (s *Server) Suspects() []mesh.ItemID {
 	s.suspects.mu.Lock()
 	defer s.suspects.mu.Unlock()

@@ -108,13 +108,14 @@ func (s *Server) writeProbe(ctx context.Context) error {
 // checkReads returns an error while some range that a read failed on still cannot be served.
 // A disk takes seconds over a bad sector, so a slow failure is not tried again at once.
 func (s *Server) checkReads(ctx context.Context) error {
-	r, ranges := &s.readiness, s.suspects.unservedRanges()
+	r, ranges := &s.readiness, s.suspects.unreadableRanges()
 	if len(ranges) > 0 && time.Now().Before(r.rereadAt) {
 		return r.unread
 	}
 	for id, failed := range ranges {
 		began := time.Now()
-		if _, r.unread = s.retryUnserved(context.WithoutCancel(ctx), id, failed); r.unread == nil {
+		r.unread = s.retryUnreadable(context.WithoutCancel(ctx), id, failed)
+		if r.unread == nil {
 			continue
 		}
 		if took := time.Since(began); took > time.Second {

@@ -41,8 +41,6 @@ type ownStore struct {
 	awaitedSince atomic.Pointer[time.Time]
 	marking      rate.Sometimes
 	changing     sync.Mutex // held while the identity or its note is written
-	// newlyAccepted is set from `accept-loss` until the admitter has withheld the copies that it covers.
-	newlyAccepted atomic.Bool
 }
 
 // predates reports whether the daemon's store had items before another was begun.
@@ -148,9 +146,7 @@ func (s *Server) adopt(ctx context.Context, found storage.Identity) error {
 	}
 	if found.Accepted {
 		found.Accepted = false
-		if err := s.config.Store.Mark(ctx, found, true); err == nil {
-			s.own.newlyAccepted.Store(true)
-		} else if s.logRate.Allow() {
+		if err := s.config.Store.Mark(ctx, found, true); err != nil && s.logRate.Allow() {
 			s.config.Log.Warn("cannot write the store's identity", "error", err)
 		}
 	}

@@ -45,5 +45,5 @@ func (s *Server) saveNotes() {
 	s.saveTraffic()
 	s.saveJobInputs()
 	s.saveDamage()
-	s.saveWithheld()
+	s.saveUnproved()
 }

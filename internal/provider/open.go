@@ -44,7 +44,7 @@ func (s *Server) openToServe(ctx context.Context, id mesh.ItemID, r content.Rang
 
 // trueSize returns the size of a damaged copy's item, by the catalog or else by its tree file.
 func (s *Server) trueSize(ctx context.Context, id mesh.ItemID) (size uint64, known bool) {
-	if size, known = s.withheld.size(id); known {
+	if size, known = s.unproved.size(id); known {
 		return size, true
 	}
 	size, err := storage.OrGiveUp(ctx, func() (uint64, error) {

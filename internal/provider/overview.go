@@ -18,6 +18,8 @@ type Overview struct {
 	DownloadRate, ReceiveRate   uint64
 	// Received counts the bytes of new copies since the daemon started.
 	Received uint64
+	// Unserved counts the copies that it should serve and does not.
+	Unserved Unserved
 	// Scrub is nil if the daemon does not scrub.
 	Scrub *scrub.Progress
 }
@@ -26,7 +28,7 @@ type Overview struct {
 func (s *Server) Overview(ctx context.Context) Overview {
 	o := Overview{
 		NotReady: s.health(ctx), Downloads: s.traffic.used(time.Now()), MonthlyDownloads: s.config.MonthlyDownloads,
-		DownloadRate: s.config.DownloadRate, ReceiveRate: s.config.ReceiveRate,
+		DownloadRate: s.config.DownloadRate, ReceiveRate: s.config.ReceiveRate, Unserved: s.stated.Load().Unserved,
 	}
 	if s.scrubber != nil {
 		o.Scrub = new(s.scrubber.Progress())

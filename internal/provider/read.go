@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/pace"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	_ "github.com/auditmesh/auditmesh/internal/format/content/simd" // for faster proofs
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -29,13 +31,25 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return fault.WithStatus(http.StatusBadRequest, err)
 	}
-	if s.isProbe(id) {
-		w.WriteHeader(http.StatusNoContent)
-		return nil
+	if r.Header.Get(batch.SubjectHeader) != "" { // an earlier release on a forgotten machine has made it
+		return fault.Refuse(http.StatusConflict, "this daemon has made no such admission")
 	}
-	if err := s.stated.disown(r); err != nil {
-		return err
+	err = s.writeSlice(w, r, id, want)
+	if status, _, _ := fault.Explain(err); storage.GivesWay(want) && slices.Contains(lacking, status) {
+		w.Header().Set(content.MissingHeader, id.String())
+		if s.publicKey != "" {
+			w.Header().Set(content.KeyHeader, s.publicKey)
+		}
 	}
+	return err
+}
+
+// lacking has the statuses that say that a copy is absent, damaged or short. With content.MissingHeader auditors would
+// take them for proof of a loss, which a daemon does not have: the copy may be on a disk that is away. So only the reads
+// that cannot be challenges get that header.
+var lacking = []int{http.StatusNotFound, http.StatusGone, http.StatusRequestedRangeNotSatisfiable}
+
+func (s *Server) writeSlice(w http.ResponseWriter, r *http.Request, id mesh.ItemID, want content.Range) error {
 	if err := s.refuseWithheld(r.Context(), id, want); err != nil {
 		return err
 	}
@@ -73,8 +87,9 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if err = item.WriteCheckedSlice(buffer, id, want); err != nil {
 		release() // its tree file may be built again, and exFAT on Windows cannot replace an open file
 	}
-	// Filler for a wrong node is sent too, so that the reader has what came before it and sees why the answer stops.
-	if err = s.noteTrouble(r.Context(), id, want, err); err == nil || errors.As(err, new(content.Damage)) {
+	// A long read also gets filler for a wrong node, so that the reader has what came before it and sees why the answer stops.
+	err = s.noteTrouble(r.Context(), id, want, err)
+	if err == nil || storage.GivesWay(want) && errors.As(err, new(content.Damage)) {
 		err = errors.Join(err, buffer.Flush())
 	}
 	buffer.Reset(nil)

@@ -10,7 +10,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
-	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
@@ -77,12 +76,12 @@ func (s *Server) rebuildTree(ctx context.Context, id mesh.ItemID) (size uint64, 
 }
 
 // errRebuilding means that a rebuild has no result yet.
-var errRebuilding = fmt.Errorf("%w, and is being built again", errNoTree)
+var errRebuilding = fmt.Errorf("%w, and %w", errNoTree, errUndecided)
 
-// serveSpare takes the error from looking at a copy. If that is lost or its disk is absent, and hashing has found the same
+// serveSpare takes the error from looking at a copy. If that is absent or damaged, and hashing has found the same
 // bytes in another file, it serves the item from that one and returns nil. The copy is unavailable while that is read.
 func (s *Server) serveSpare(ctx context.Context, id mesh.ItemID, trouble error) error {
-	if !fault.IsLoss(trouble) && !errors.As(trouble, new(folderstore.AbsentDiskError)) {
+	if !fault.IsLoss(trouble) {
 		return trouble
 	}
 	spares, err := s.config.Store.Spares(ctx, id)
@@ -93,7 +92,7 @@ func (s *Server) serveSpare(ctx context.Context, id mesh.ItemID, trouble error) 
 		if err := s.rebuildFrom(ctx, rebuildKey{id, spare.Name}, spare); err == nil {
 			return nil
 		} else if errors.Is(err, errRebuilding) {
-			return fault.Unavailable("reading %s, which may take the place of the file that had item %v", spare.Name, id)
+			return fmt.Errorf("%w: it is reading %s, which may take the place of the file that had item %v", errUndecided, spare.Name, id)
 		}
 	}
 	return trouble

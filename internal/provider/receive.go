@@ -144,7 +144,8 @@ func (s *Server) confirmWhole(ctx context.Context, id mesh.ItemID) error {
 		return err
 	}
 	s.suspects.clear(id)
-	s.withheld.foundWhole(id)
+	s.suspects.clearUnreadable(id)
+	s.unproved.foundWhole(id)
 	return nil
 }
 

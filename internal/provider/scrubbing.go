@@ -17,7 +17,7 @@ import (
 )
 
 // This file joins package scrub to the daemon. What a scrub finds takes the
-// same way as what a client's read finds: noteTrouble proves it, and OwnUp admits it.
+// same way as what a client's read finds: noteTrouble notes it, and CheckCopies tells the auditors.
 
 // scrubNote, in Config.Notes, holds the scrub.State.
 const scrubNote = "scrub.json"
@@ -35,7 +35,7 @@ func (s *Server) newScrubber() *scrub.Scrubber {
 		func() float64 { return scrubber.Progress().Share })
 	s.metrics.gauge("scrub_behind_seconds", "How far the scrub is behind its schedule.",
 		func() float64 { return max(time.Since(scrubber.Progress().Due).Seconds(), 0) })
-	s.metrics.gauge("scrub_damaged_copies", "Copies that this pass of the scrub has proved lost.",
+	s.metrics.gauge("scrub_damaged_copies", "Copies that this pass of the scrub has found damaged.",
 		func() float64 { return float64(scrubber.Progress().Damaged) })
 	s.metrics.gauge("scrub_unread_copies", "Copies that the scrub could not read.",
 		func() float64 { return float64(scrubber.Progress().Unread) })
@@ -72,8 +72,8 @@ func (c scrubbedStore) Verify(ctx context.Context, id mesh.ItemID, offset uint64
 	defer cancel()
 	size, err := storage.OrGiveUp(ctx, func() (uint64, error) { return c.server.verifyStep(ctx, id, offset) })
 	switch {
-	case fault.IsMissing(err) || errors.Is(err, folderstore.ErrAbsentFromPool):
-		return 0, false, nil // it may have been pruned; OwnUp knows whether it should be here
+	case fault.IsMissing(err):
+		return 0, false, nil // it may have been pruned; CheckCopies knows whether it should be here
 	case fault.IsLoss(err):
 		return 0, false, fmt.Errorf("%w: %w", scrub.ErrLost, err)
 	case err != nil:

@@ -1,5 +1,5 @@
-// Package provider is the daemon: it serves items from a store, takes uploads, runs jobs, and admits the
-// copies that it has lost.
+// Package provider is the daemon: it serves items from a store, takes uploads, runs jobs, and tells the
+// auditors which copies it does not serve.
 package provider
 
 import (
@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/statement"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
@@ -107,10 +107,9 @@ type Server struct {
 	jobInputs jobInputs
 	keptJobs  *KeptJobs // nil if it keeps nothing of its jobs
 	suspects  *suspects
-	withheld  withheld
-	stated    statements
+	unproved  unproved
+	stated    atomic.Pointer[stated]
 	rebuilds  *rebuilds
-	probe     atomic.Pointer[probe]
 	checking  singleflight.Group // of health
 	readiness readiness
 	own       ownStore
@@ -147,11 +146,16 @@ func NewServer(config Config) *Server {
 	s.recallJobInputs()
 	s.recallRequests()
 	s.recallDamage()
-	s.recallWithheld()
+	s.recallUnproved()
+	s.stated.Store(new(stated))
+	s.metrics.gauge("unserved_copies", "Copies that the daemon should serve and does not.", func() float64 { return float64(s.stated.Load().Total()) })
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
 	s.route("job", "POST "+job.Path, s.runJob)
 	s.keepJobs()
+	if config.Secret != nil && config.Authority != nil {
+		s.route("statement", "GET /"+statement.Path, s.giveStatement)
+	}
 	if config.ScrubEvery > 0 {
 		s.scrubber = s.newScrubber()
 	}
@@ -246,12 +250,6 @@ func (s *Server) route(kind, pattern string, handle func(http.ResponseWriter, *h
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallLimit))
 		if errors.Is(err, content.ErrNoStore) {
 			w.Header().Set(content.NoStoreHeader, "1")
-		}
-		if slices.Contains([]int{http.StatusNotFound, http.StatusGone, http.StatusRequestedRangeNotSatisfiable}, status) {
-			w.Header().Set(content.MissingHeader, r.PathValue("id"))
-			if s.publicKey != "" {
-				w.Header().Set(content.KeyHeader, s.publicKey)
-			}
 		}
 		http.Error(w, message, status)
 	})

@@ -199,8 +199,8 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	server := provider.NewServer(f.config)
 	defer server.Close()
 	if f.verdicts != nil {
-		go server.OwnUp(ctx, f.verdicts, f.verdicts.client.Genesis().Schedule, log)
 		go f.repeatRecords(ctx, server)
+		go server.CheckCopies(ctx, f.verdicts, f.verdicts.client.Genesis().Schedule, log)
 		stop, err := f.startCare(cmd, server)
 		if err != nil {
 			return err

@@ -19,15 +19,18 @@ func newProviderAcceptLossCommand() *cobra.Command {
 	var store providerStoreFlags
 	cmd := &cobra.Command{
 		Use:   "accept-loss [FOLDER...]",
-		Short: "Tell the daemon that a missing disk is gone for good",
+		Short: "Tell the daemon that its store's disk is gone for good",
 		Long: `The daemon cannot tell a disk that is lost from one that is not mounted. While its
-store is not the one that it served before, or a hashed folder is absent, or a
-copy is absent from a pool of disks, it is not ready and calls no such item missing.
+store is not the one that it served before, it is not ready, fails its challenges
+and takes no uploads.
 
-Run this once the disk is really gone. The store then counts as the real one, and
-loses its links into the absent folder. If several are absent, name each FOLDER
-that is gone, or one above it: the others are left as they are. The daemon can
-keep running, and reports those copies lost. No data is deleted.`,
+Run this once the disk is really gone. The store then counts as the real one. The
+daemon can keep running, and tells the auditors which copies it does not serve.
+No data is deleted.
+
+If you linked folders of the store to other disks, the links that lead nowhere
+are removed. If several disks are absent, name each FOLDER that is gone, or one
+above it. A disk that has only hashed files needs no such step.`,
 		Example: `  auditmesh provider accept-loss --dir /srv/items
   auditmesh provider accept-loss /mnt/dead --dir /srv/items
   auditmesh provider accept-loss --bucket https://s3.example.org/items`,
@@ -37,7 +40,7 @@ keep running, and reports those copies lost. No data is deleted.`,
 				return err
 			}
 			return display.Show(cmd, map[string]int{"links_removed": links}, func(w io.Writer) {
-				fmt.Fprintf(w, "Removed %d links that led nowhere. What %s lacks now counts as lost.\n", links, cmp.Or(store.dir, store.bucket.URL))
+				fmt.Fprintf(w, "Removed %d links that led nowhere. The archive will replace the copies that %s lacks.\n", links, cmp.Or(store.dir, store.bucket.URL))
 			})
 		},
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider"
@@ -35,7 +34,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	}
 	f.config.Users = append(f.config.Users, meshUsers(c.Genesis())...)
 	f.config.Fetch.Allow = c.Allowed()
-	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret, reader: fetch.New(fetch.Config{Allow: c.Allowed()})}
+	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret}
 	own, notedKey := ownRow{key: f.config.Secret.Public().Sign}, c.Genesis().Charter.Archive
 	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charters, provider.Standing, error) {
 		v, err := c.Poll(ctx)

@@ -79,11 +79,3 @@ func TestHashingEndsOnlyOnceItsLinksAreSynced(t *testing.T) {
 		t.Error("a power cut could take the link")
 	}
 }
-
-func TestTheFolderNotesOfEarlierReleasesStillProveALoss(t *testing.T) {
-	d, data := start(t, nil), randomBytes(1, 3000)
-	path := d.hashBeside(data)
-	stamp, err := folderstore.FolderStamp(filepath.Dir(path))
-	check(t, errors.Join(err, os.WriteFile(d.folder.SourcePath(content.ID(data)), []byte("first "+stamp), 0o644), os.Remove(path)))
-	d.expect("deleted", data, mesh.BadData, "lost", true)
-}

@@ -116,24 +116,6 @@ func (d *disks) follow(ctx context.Context, path string, r content.Range, links 
 	return d.follow(ctx, filepath.Clean(target), r, links)
 }
 
-// isMountPoint reports whether an absolute path leads to one, as of the last refresh.
-func (d *disks) isMountPoint(ctx context.Context, path string) bool {
-	links := maxLinks
-	p, err := d.follow(ctx, filepath.Clean(path), content.Range{}, &links)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	_, mounted := d.mounts[p.path]
-	return mounted && err == nil
-}
-
-// isInsideMount reports whether a path with no links is known to be no mount point, as of the last refresh.
-func (d *disks) isInsideMount(path string) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	_, mounted := d.mounts[path]
-	return len(d.mounts) > 0 && !mounted
-}
-
 // do runs a short call that may wait for the disk that path leads to.
 func (d *disks) do(ctx context.Context, path string, call func() error) error {
 	on, err := d.holding(ctx, path)

@@ -16,7 +16,6 @@ const SmallAtOnce = smallAtOnce
 var (
 	Check, WantError = check, wantError
 	MountPoints      = mountPoints
-	FolderStamp      = folderStamp
 	SomeNames        = someNames
 )
 
@@ -29,8 +28,6 @@ func SyncFoldersWith(t *testing.T, sync func(dir string) error) {
 func (f *Folder) UseMounts(list func() (mounts, error)) { f.disks = newDisks(list) }
 
 func (f *Folder) MustWait() bool { return f.mustWait.Load() }
-
-func (f *Folder) SourcePath(id mesh.ItemID) string { return f.sourcePath(id) }
 
 func (f *Folder) KeepsPageOver(id mesh.ItemID, chunk uint64) bool {
 	return f.trees.pages.get(pageOver(id, chunk)) != nil

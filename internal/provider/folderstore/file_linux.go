@@ -1,10 +1,6 @@
 package folderstore
 
 import (
-	"cmp"
-	"fmt"
-	"io/fs"
-
 	"golang.org/x/sys/unix"
 )
 
@@ -34,22 +30,4 @@ func (f file) readAhead() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_NORMAL) }
 
 func (f file) uncache(offset, length int64) {
 	_ = unix.Fadvise(f.fd, offset, length, unix.FADV_DONTNEED)
-}
-
-// folderStamp tells a folder from any other that may come to have its path.
-func folderStamp(dir string) (string, error) {
-	var stat unix.Statx_t
-	var system unix.Statfs_t
-	dir += "/"
-	if err := cmp.Or(unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &stat), unix.Statfs(dir, &system)); err != nil {
-		return "", &fs.PathError{Op: "stat", Path: dir, Err: err}
-	}
-	return stampOf(system.Fsid, stat.Ino, stat.Btime), nil
-}
-
-func stampOf(system unix.Fsid, inode uint64, born unix.StatxTimestamp) string {
-	if system == (unix.Fsid{}) && born.Sec == 0 { // as with FUSE, where every disk's root has inode 1
-		return noStamp
-	}
-	return fmt.Sprintf("%x.%x-%d-%d.%d", uint32(system.Val[0]), uint32(system.Val[1]), inode, born.Sec, born.Nsec)
 }

@@ -2,7 +2,6 @@ package folderstore
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -68,16 +67,6 @@ func (f file) close() {
 func (file) readAhead() {} // it was never turned off
 
 func (file) uncache(_, _ int64) {} // the system has no such call
-
-// folderStamp tells a folder from any other that may come to have its path, as when another disk gets its drive letter.
-// NTFS gives a new folder a new index, even if it reuses the record of a deleted one.
-func folderStamp(dir string) (string, error) {
-	info, err := osfile.Describe(dir)
-	if err != nil {
-		return "", err
-	}
-	return fmt.Sprintf("%x-%x.%x", info.VolumeSerialNumber, info.FileIndexHigh, info.FileIndexLow), nil
-}
 
 // systemMounts lists the drive letters, which touches no disk.
 func systemMounts() (mounts, error) {

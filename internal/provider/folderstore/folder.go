@@ -1,5 +1,5 @@
-// Package folderstore is the store in a local folder. It queues reads for each disk, and tells a lost file
-// from one on a disk that is not mounted.
+// Package folderstore is the store in a local folder. It queues reads for each disk, and writes
+// nothing into a folder that may be a bare mount point.
 package folderstore
 
 import (
@@ -21,7 +21,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/aside"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
-	"github.com/auditmesh/auditmesh/internal/provider/volume"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
@@ -34,14 +33,10 @@ type Folder struct {
 	root  string
 	disks *disks
 	trees trees
-	// WholeVolume is volume.Whole. Tests replace it, since they cannot mount a share.
-	WholeVolume func(dir string) (bool, error)
 	// SyncFile is durable.SyncFile. Tests replace it, since they cannot cut the power.
 	SyncFile func(path string) error
 	// expected is the ID of the store that belongs in the folder, if that is known. See CheckOwn.
 	expected atomic.Pointer[string]
-	// away is an item whose disk was absent, if one has been met.
-	away atomic.Pointer[mesh.ItemID]
 	// fromMemory counts the reads under way that go through no lane. See mostFromMemory.
 	fromMemory atomic.Int32
 	// mustWait is set once the system has shown that it cannot read without waiting.
@@ -59,7 +54,7 @@ func (f *Folder) hasMember() bool {
 	return err == nil
 }
 
-// sourcesDir notes, for each link, what its folder was when it was hashed.
+// sourcesDir has notes that earlier releases wrote. Hashing leaves it out.
 const sourcesDir = "v1/sources"
 
 // Open opens the store in dir, creating it if need be.
@@ -75,7 +70,7 @@ func OpenExpecting(dir string, id *string) (*Folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), WholeVolume: volume.Whole, SyncFile: durable.SyncFile}
+	f := &Folder{root: root, disks: newDisks(systemMounts), trees: newTrees(), SyncFile: durable.SyncFile}
 	if f.expected.Store(id); id != nil && f.CheckOwn() != nil {
 		return f, nil
 	}

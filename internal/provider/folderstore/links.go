@@ -25,16 +25,14 @@ import (
 // fails to verify and the original has just done so.
 func (f *Folder) Link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
 	path := f.path(content.ItemPath(id))
-	if err := f.checkMounted(ctx, filepath.Dir(path)); err != nil {
-		return err
-	} else if err := makeFolder(filepath.Dir(path)); err != nil {
+	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
 	err := symlink.Make(o.Name, path)
 	if earlier := linkTarget(path); errors.Is(err, fs.ErrExist) {
 		switch {
 		case earlier == o.Name:
-			return f.noteSource(id, o.Name)
+			return nil
 		case earlier != "":
 			err = f.alone(func() error { return f.noteOriginal(id, earlier) })
 		case f.verify(ctx, id, path) == nil:
@@ -46,10 +44,7 @@ func (f *Folder) Link(ctx context.Context, id mesh.ItemID, o storage.Original) e
 			err = symlink.Replace(o.Name, path)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return f.noteSource(id, o.Name)
+	return err
 }
 
 func describePath(path string) (storage.Original, error) {
@@ -67,19 +62,20 @@ func (f *Folder) verify(ctx context.Context, id mesh.ItemID, path string) error 
 
 // Spares returns none for an item whose link has been removed, since the operator may have meant to withdraw it.
 func (f *Folder) Spares(ctx context.Context, id mesh.ItemID) (spares []storage.Original, err error) {
-	var files []hashedFile
+	var files storage.Names
 	path := f.path(content.ItemPath(id))
 	err = f.disks.do(ctx, filepath.Dir(path), func() (err error) {
 		if _, err := os.Lstat(path); err != nil {
 			return fault.IgnoreMissing(err)
 		}
 		files, err = f.originals(id)
-		files = slices.DeleteFunc(files, named(linkTarget(path)))
+		linked := linkTarget(path)
+		files = slices.DeleteFunc(files, func(name string) bool { return name == linked })
 		return err
 	})
 	for _, file := range files {
-		_ = f.disks.do(ctx, file.name, func() error { // one that is out of reach is no help now
-			spare, err := describePath(file.name)
+		_ = f.disks.do(ctx, file, func() error { // one that is out of reach is no help now
+			spare, err := describePath(file)
 			if err == nil {
 				spares = append(spares, spare)
 			}

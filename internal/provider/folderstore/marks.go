@@ -23,7 +23,6 @@ const (
 	// basisMark is the upload.Basis of the copy's last upload.
 	basisMark mark = "state/bases"
 	// originalMark is the storage.Names of hashed files that could be linked in the copy's place.
-	// Each path follows its folder's stamp and a space, unless an earlier release wrote it.
 	originalMark mark = "state/originals"
 )
 

@@ -70,17 +70,17 @@ func (f prunedFolder) Verify(id mesh.ItemID, path string) error {
 // hashing found one while the store had a copy, and it is still intact.
 func (f prunedFolder) LinkOriginal(id mesh.ItemID) error {
 	files, err := f.originals(id)
-	i := slices.IndexFunc(files, func(file hashedFile) bool { return f.Verify(id, file.name) == nil })
+	i := slices.IndexFunc(files, func(name string) bool { return f.Verify(id, name) == nil })
 	if i < 0 {
 		return err
 	}
-	name, path := files[i].name, f.path(content.ItemPath(id))
+	name, path := files[i], f.path(content.ItemPath(id))
 	if err := symlink.Make(name, path); errors.Is(err, fs.ErrExist) {
 		return nil // it has been uploaded or linked again
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(f.noteSource(id, name), durable.SyncDir(filepath.Dir(path)))
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 // alone runs change while no copy is being installed, set aside or put back, and only if the folder passes CheckOwn.

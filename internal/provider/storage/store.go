@@ -47,11 +47,11 @@ type Store interface {
 	Open(ctx context.Context, id mesh.ItemID, r content.Range) (item content.Item, release func(), err error)
 	// OpenAs is Open for an item of a known size, whatever length its file has now.
 	OpenAs(ctx context.Context, id mesh.ItemID, size uint64, r content.Range) (item content.Item, release func(), err error)
-	// OpenProven is a dearer open, whose size, bytes and absence are known to be those of
-	// the stored copy, provided that the store is the right one.
+	// OpenProven is a dearer open, which makes sure that the store itself has answered,
+	// and not a proxy in front of it.
 	OpenProven(ctx context.Context, id mesh.ItemID, r content.Range) (item content.Item, release func(), err error)
 	// Describe returns the file or object that has an item's bytes, whatever the state of its tree
-	// file. It finds one missing as OpenProven does, but does not prove a hashed folder.
+	// file. It finds one missing as OpenProven does.
 	Describe(ctx context.Context, id mesh.ItemID) (Original, error)
 	// Scratch returns a local folder for files that are about to be installed.
 	Scratch() string

@@ -1,7 +1,6 @@
 package provider
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,34 +13,20 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
-// Right bytes prove themselves, so a read that succeeds asks nothing of the store. One that
-// finds a copy missing, damaged or short is believed only if a second look finds the same,
-// after the store and the copy's disk or bucket have proved themselves.
+// Right bytes prove themselves, so a read that succeeds asks nothing of the store. One that finds a copy
+// absent, damaged or short is believed only if a second look finds the same, after the store has proved itself.
 // Only the copy's own bytes count: a tree file that is missing or wrong is built again.
 
-// lookAgain is the second look.
+// lookAgain is the second look. It builds a wrong tree file again.
 func (s *Server) lookAgain(ctx context.Context, id mesh.ItemID, r content.Range) (size uint64, err error) {
-	if size, err = s.lookInOwnStore(ctx, id, r); fault.IsMissing(err) {
-		err = cmp.Or(s.proveAbsence(ctx, id), err)
-	}
-	return size, err
-}
-
-// lookInOwnStore is look in a store that has just proved itself. It builds a wrong tree file again.
-func (s *Server) lookInOwnStore(ctx context.Context, id mesh.ItemID, r content.Range) (size uint64, err error) {
 	if err := s.identify(ctx); err != nil {
-		doubt := fault.Unavailable("cannot tell whether item %v is lost: %v", id, err)
+		doubt := fault.Unavailable("cannot tell whether item %v is here: %v", id, err)
 		if errors.Is(err, content.ErrNoStore) && !s.mayBeMounting() {
 			doubt = fault.NoStore(doubt)
 		}
 		return 0, doubt
 	}
 	size, err = storage.Look(ctx, s.config.Store.OpenProven, id, r)
-	if errors.As(err, new(folderstore.AbsentDiskError)) { // that proves no loss, but right bytes in the folder still get their tree file
-		if _, unproved := storage.Look(ctx, s.config.Store.Open, id, r); mayBeItsTree(unproved) {
-			_, _ = s.rebuildTree(ctx, id)
-		}
-	}
 	if !mayBeItsTree(err) {
 		return size, err
 	}
@@ -62,12 +47,13 @@ func mayBeItsTree(err error) bool {
 }
 
 // noteTrouble takes the error, if any, from reading r of an item, and returns what may be
-// said of it. It remembers a loss that it can confirm, and a range that it could not serve.
+// said of it. It remembers which copies to check, and where.
 func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Range, err error) error {
 	if errors.As(err, new(fault.UnreadableError)) {
-		s.suspects.noteUnserved(id, r)
+		s.suspects.noteUnreadable(id, r)
 	}
 	if !fault.IsLoss(err) {
+		s.suspects.note(id, r, err)
 		return err
 	}
 	damage, located := errors.AsType[content.Damage](err)
@@ -82,16 +68,13 @@ func (s *Server) noteTrouble(ctx context.Context, id mesh.ItemID, r content.Rang
 	if again = s.serveSpare(ctx, id, again); again == nil {
 		return fault.Unavailable("item %v is there at a second look, after: %v", id, err)
 	} else if !fault.IsLoss(again) {
-		if located {
-			s.suspects.noteUnserved(id, r)
-		}
 		return again
 	}
 	s.suspects.note(id, r, err)
 	return err
 }
 
-// confirmSize takes a read past a copy's end. It returns an error unless a copy is known to have that size, or to be lost.
+// confirmSize takes a read past a copy's end. It returns an error unless a copy is known to have that size, or to fail.
 func (s *Server) confirmSize(ctx context.Context, id mesh.ItemID, size uint64) error {
 	again, err := s.lookAgain(ctx, id, content.Range{})
 	if err == nil && again != size {
@@ -103,22 +86,27 @@ func (s *Server) confirmSize(ctx context.Context, id mesh.ItemID, size uint64) e
 	return nil
 }
 
-// Lost reports whether the copy of an item is gone, has the wrong length, or
-// is still wrong where a read found it so. It reads no other bytes. An error
-// means that there is no telling, as when a disk is hung or not mounted.
-// It returns in time even then, and at once when the disk is known to be hung.
-func (s *Server) Lost(ctx context.Context, id mesh.ItemID, size uint64) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallLimit)
-	defer cancel()
-	_, err := storage.OrGiveUp(ctx, func() (any, error) { return nil, s.checkCopy(ctx, id, size) })
-	if fault.IsLoss(err) {
-		return true, nil
+// CheckCopy returns an error if the copy of an item is absent, has the wrong length, or still fails where
+// a read found it so. It reads no other bytes. It returns in time even if a disk hangs, and at once if that is known.
+func (s *Server) CheckCopy(ctx context.Context, id mesh.ItemID, size uint64) error {
+	look := func() error {
+		ctx, cancel := context.WithTimeout(ctx, stallLimit)
+		defer cancel()
+		_, err := storage.OrGiveUp(ctx, func() (any, error) { return nil, s.lookAtCopy(ctx, id, size) })
+		return err
 	}
-	return false, err
+	err := look()
+	if err != nil && !fault.IsLoss(err) && !errors.Is(err, errUndecided) { // the others have had a second look
+		err = look()
+	}
+	if r, failed := s.suspects.unreadableRange(id); failed && err == nil {
+		return s.retryUnreadable(ctx, id, r)
+	}
+	return err
 }
 
-// checkCopy makes the checks of Lost. The error for a lost copy satisfies IsLoss.
-func (s *Server) checkCopy(ctx context.Context, id mesh.ItemID, size uint64) error {
+// lookAtCopy checks a copy's length, and any range in which a read has found wrong bytes.
+func (s *Server) lookAtCopy(ctx context.Context, id mesh.ItemID, size uint64) error {
 	if err := s.hungUnder(ctx, id); err != nil {
 		return err
 	}

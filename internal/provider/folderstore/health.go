@@ -3,11 +3,9 @@ package folderstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -20,13 +18,8 @@ import (
 // sampledFolders is how many of the store's 256 fans a health check looks into.
 const sampledFolders = 16
 
+// OpenProven is Open, since nothing can answer in a folder's place.
 func (f *Folder) OpenProven(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
-	if err := f.provePlace(ctx, id); err != nil {
-		if errors.As(err, new(AbsentDiskError)) {
-			f.away.Store(&id)
-		}
-		return content.Item{}, nil, err
-	}
 	return f.Open(ctx, id, r)
 }
 
@@ -56,7 +49,7 @@ func (f *Folder) Health(ctx context.Context) error {
 	if err = cmp.Or(f.disks.hung(), err); err != nil {
 		return err
 	}
-	_, err = storage.OrGiveUp(ctx, func() (any, error) { return nil, f.checkLinks(ctx) })
+	_, err = storage.OrGiveUp(ctx, func() (any, error) { return nil, f.checkSamples(ctx) })
 	return err
 }
 
@@ -77,19 +70,12 @@ func (f *Folder) visit(ctx context.Context, path string, call func() error) erro
 	return err
 }
 
-// checkLinks looks at the item whose disk was last found absent, and at a few others.
-func (f *Folder) checkLinks(ctx context.Context) error {
-	if away := f.away.Load(); away != nil {
-		if err := f.checkReach(ctx, *away); err != nil {
-			return err
-		}
-		f.away.CompareAndSwap(away, nil)
-	}
+// checkSamples returns an error if the daemon may not read the store's files, judging by a few.
+func (f *Folder) checkSamples(ctx context.Context) error {
 	var fans []string
 	if err := f.disks.do(ctx, f.path(storage.ItemsDir), func() (err error) { fans, err = f.fans(storage.ItemsDir); return err }); err != nil {
 		return err
 	}
-	f.noteMounts(ctx, fans)
 	rand.Shuffle(len(fans), func(i, j int) { fans[i], fans[j] = fans[j], fans[i] })
 	for _, fan := range fans[:min(len(fans), sampledFolders)] {
 		if err := f.checkSample(ctx, fan); err != nil {
@@ -101,60 +87,25 @@ func (f *Folder) checkLinks(ctx context.Context) error {
 
 func (f *Folder) checkSample(ctx context.Context, fan string) error {
 	var ids []mesh.ItemID
-	err := f.checkLink(ctx, fan)
-	if err == nil {
-		err = f.disks.do(ctx, fan, func() error {
-			ids, _ = itemsIn(fan, 1) // a read will show any trouble with one fan
-			return nil
-		})
-	}
+	err := f.disks.do(ctx, fan, func() error {
+		if leadsNowhere(fan) { // it takes no uploads
+			return fault.Unavailable("the store links into %s, which is missing: %s", linkTarget(fan), storage.AcceptHint)
+		}
+		ids, _ = itemsIn(fan, 1) // a read will show any trouble with one fan
+		return nil
+	})
 	if err != nil || len(ids) == 0 {
 		return err
 	}
 	path := f.path(content.ItemPath(ids[0]))
-	if err = f.checkLink(ctx, path); err == nil {
-		return f.disks.do(ctx, path, func() error { return checkOpens(path) })
-	} else if !errors.As(err, new(AbsentDiskError)) {
-		return err
-	}
-	if err = f.provePlace(ctx, ids[0]); errors.As(err, new(AbsentDiskError)) {
-		f.away.Store(&ids[0])
-	}
-	return err
+	return f.disks.do(ctx, path, func() error { return checkOpens(path) })
 }
 
-// checkOpens returns an error if the daemon may not read a file. That it is lost is no error here.
+// checkOpens returns an error if the daemon may not read a file. That it is absent is no error here.
 func checkOpens(path string) error {
 	opened, _, err := openFile(path, false)
 	if opened.close(); fault.IsLoss(err) {
 		return nil
 	}
 	return err
-}
-
-// A pool such as mergerfs shows several disks as one folder, and works on while one is not mounted.
-// The store's identity proves only the disk that it lies on. A share can hide such a pool. So unless the
-// file system is known to be whole, an absent copy is unavailable until it is back or the operator runs `accept-loss`.
-
-// ErrAbsentFromPool is the error for such a copy.
-var ErrAbsentFromPool = fault.Unavailable("the copy is absent from a pool or a share, which may lack one of its disks: %s", storage.AcceptHint)
-
-// ProveAbsence returns nil if a copy that was found missing cannot be on an absent disk of a pool.
-func (f *Folder) ProveAbsence(ctx context.Context, id mesh.ItemID) error {
-	path := f.path(content.ItemPath(id))
-	return f.disks.do(ctx, filepath.Dir(path), func() error {
-		if _, err := os.Lstat(path); err == nil {
-			return nil // a link, which proveSource has judged
-		}
-		whole, err := f.WholeVolume(filepath.Dir(path))
-		if isGone(err) {
-			whole, err = f.WholeVolume(f.path(storage.ItemsDir))
-		}
-		if err != nil {
-			return fault.Unavailable("cannot tell whether item %v was in a pool: %v", id, err)
-		} else if !whole {
-			return ErrAbsentFromPool
-		}
-		return nil
-	})
 }

@@ -1,0 +1,69 @@
+package batch
+
+import (
+	"iter"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// WindowCopies is how many of a provider's copies one StatementPart spans. It keeps each under 700 bytes.
+const WindowCopies = 4096
+
+// StatementPart is one part of a daemon's statement that it does not serve some copies now. It names
+// them by their places among all of the provider's copies in a version of the catalog, which are
+// ordered by due epoch and then by item.
+type StatementPart struct {
+	Provider mesh.ProviderID
+	Catalog  uint64
+	Window   uint32 // the part spans the places from Window × WindowCopies on
+	Copies   Set    // counted from the start of the window; never empty
+}
+
+// NewStatementParts returns the parts that name some places, which must rise strictly.
+func NewStatementParts(p mesh.ProviderID, catalog uint64, places []uint64) (parts []StatementPart) {
+	for len(places) > 0 {
+		window := places[0] / WindowCopies
+		var copies []int
+		for ; len(places) > 0 && places[0]/WindowCopies == window; places = places[1:] {
+			copies = append(copies, int(places[0]%WindowCopies))
+		}
+		parts = append(parts, StatementPart{p, catalog, uint32(window), NewSet(copies)})
+	}
+	return parts
+}
+
+// Places yields the places of the copies in rising order. The provider may have fewer copies.
+func (u StatementPart) Places() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for place := range u.Copies.All() {
+			if !yield(uint64(u.Window)*WindowCopies + uint64(place)) {
+				return
+			}
+		}
+	}
+}
+
+// Key returns the part's encoding. Two auditors agree on a part only if they have the same bytes.
+func (u StatementPart) Key() string {
+	var w wire.Writer
+	u.Write(&w)
+	return string(w.Buf)
+}
+
+// Write appends the part to w.
+func (u StatementPart) Write(w *wire.Writer) {
+	w.Uint(uint64(u.Provider))
+	w.Uint(u.Catalog)
+	w.Uint(uint64(u.Window))
+	u.Copies.Write(w)
+}
+
+// ReadStatementPart is the inverse of StatementPart.Write.
+func ReadStatementPart(r *wire.Reader) StatementPart {
+	u := StatementPart{mesh.ProviderID(r.Uint32()), r.Uint(), r.Uint32(), ReadSet(r, WindowCopies)}
+	if u.Copies.Len() == 0 {
+		r.Failf("it names no copy")
+	}
+	return u
+}
