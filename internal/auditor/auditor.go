@@ -151,6 +151,7 @@ type node struct {
 	vouchers   docket.Vouchers
 	tips       exam.Tips
 	admissions admissionTests
+	fetches    statementFetches
 	modules    jobfiles.Modules
 	jobInputs  *cache.Cache
 

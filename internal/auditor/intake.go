@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/revocation"
+	"github.com/auditmesh/auditmesh/internal/format/statement"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -39,6 +40,7 @@ func (n *node) intakeRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+job.Path, n.whenReady(http.HandlerFunc(n.takeRecord)))
 	mux.Handle("POST "+job.RepeatPath, n.whenReady(http.HandlerFunc(n.takeRepeat)))
 	mux.HandleFunc("POST /"+batch.AdmissionsPath, n.takeAdmission)
+	mux.HandleFunc("POST /"+statement.Path, n.takeNotice)
 	mux.HandleFunc("POST /"+batch.DamagePath, n.takeDamage)
 	mux.Handle("GET "+cache.Path+"/", n.jobInputs)
 	mux.HandleFunc("PUT "+job.ModulePath+"{hash}", func(w http.ResponseWriter, r *http.Request) {

@@ -60,6 +60,9 @@ func (n *node) checkAdmission(a *batch.Admission, latest *held) error {
 	if batch.VersionUnder(version.Charter()) < batch.V2 {
 		return errors.New("this mesh's rules take no admissions; the archive can raise them")
 	}
+	if version.Charter().Rules().TakesStatements {
+		return errors.New("this mesh takes a daemon's statement in place of admissions; upgrade the daemon")
+	}
 	if !n.vouchers.Signed(n.mesh, version, a) {
 		return fmt.Errorf("provider %d has not signed the admission", a.Provider)
 	}

@@ -3,34 +3,14 @@ package health
 import (
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-const (
-	// proofDeals is how often a copy must have been dealt to an auditor, on average, for a release to rely on it.
-	proofDeals = 10
-	// proofDraws is the same under rules 6, which draw at random and so miss a copy more often.
-	proofDraws = 15
-	// lookBacks is how many earlier verdicts passed epochs are counted from. Each is twice as old as
-	// the last, so that a provider that is off at night gets its epochs together too.
-	lookBacks = 4
-)
-
-// AuditEpochs returns for how many epochs a holder must pass, while it is audited for a copy, for that copy to count.
-// It is 18 with the default parameters, and 12 under rules 5.
-func AuditEpochs(p *mesh.Params, slots int) uint64 {
-	// A provider gets at least MinRuns runs for so many copies, and a run draws one by copies in every second slot.
-	copies := max(p.PlacementsPerRun, challenge.PlacementsPerMinRuns)
-	readInTwoEpochs := p.MinRuns * uint64(slots)
-	reads := uint64(proofDraws)
-	if !p.Row().ProvesByRandomDraws {
-		reads = proofDeals
-	}
-	return max(proofDeals, (2*reads*copies+readInTwoEpochs-1)/readInTwoEpochs)
-}
+// lookBacks is how many earlier verdicts passed epochs are counted from. Each is twice as old as
+// the last, so that a provider that is off at night gets its epochs together too.
+const lookBacks = 4
 
 // LookBack returns the epochs for the Audits of verdict now, newest first.
 func LookBack(now, first mesh.Epoch, needed uint64) (epochs []mesh.Epoch) {
@@ -57,7 +37,7 @@ type AuditStart struct {
 
 // Audited returns, for some items, the holders whose copies have been audited enough. Such a copy has been
 // listed and due ever since one of h.Audits, its holder has passed the needed epochs since then,
-// and the verdict has nothing against it. An epoch that did not verify the holder does not count.
+// and the verdict has nothing against it, not even the record of an absence. An epoch that did not verify the holder does not count.
 func (h *Health) Audited(store *catalog.Store, items []catalog.Item) (map[mesh.ItemID][]mesh.ProviderID, error) {
 	proved := map[mesh.ItemID][]mesh.ProviderID{}
 	for _, start := range h.Audits {
@@ -78,7 +58,7 @@ func (h *Health) Audited(store *catalog.Store, items []catalog.Item) (map[mesh.I
 
 func (h *Health) auditedSince(start AuditStart, id mesh.ItemID, holder catalog.Holder) bool {
 	p, placed := holder.Provider, Placed{id, holder.Provider}
-	if int(p) >= len(start.Passed) || h.Lost[placed] || h.Claimed[placed] || h.Unavailable[placed] != 0 {
+	if int(p) >= len(start.Passed) || h.Lost[placed] || h.Claimed[placed] || h.Unavailable[placed] != 0 || h.MissedEpochs[placed] != 0 {
 		return false
 	}
 	return start.Postponed.Due(holder.Due) <= start.Epoch && uint64(h.Passed(p)) >= start.Passed[p]+start.Needed

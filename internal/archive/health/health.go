@@ -97,6 +97,9 @@ type Health struct {
 	Postponed    verdict.Postponed
 	// Unavailable has the copies that are not served and may be intact, with the first verdict that said so.
 	Unavailable map[Placed]mesh.Epoch
+	// MissedEpochs has the copies that are or lately were unavailable, with the sum of their absences.
+	// It forgets a copy once that has been audited anew.
+	MissedEpochs map[Placed]uint32
 	// Claimed has the copies that an auditor claims to be lost, and that no recheck has decided.
 	Claimed map[Placed]bool
 	// Suspect has the providers that are losing copies faster than auditors can mark them, with the
@@ -141,6 +144,14 @@ func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []ver
 		}
 	}
 	return h
+}
+
+// SetAbsences takes the verdict's record of absences.
+func (h *Health) SetAbsences(absences verdict.Absences) {
+	h.MissedEpochs = make(map[Placed]uint32, len(absences))
+	for _, a := range absences {
+		h.MissedEpochs[Placed{a.Item, a.Provider}] = a.Epochs
+	}
 }
 
 // newcomer is the row of a provider that was added after the verdict.

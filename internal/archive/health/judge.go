@@ -57,6 +57,7 @@ func (h *Health) Judge(policy Policy) *Judge {
 type finding struct {
 	lost, claimed, damaged bool
 	unavailableSince       mesh.Epoch
+	missedEpochs           uint32 // counts only while the copy is unavailable
 }
 
 func (h *Health) eachFinding(visit func(Placed)) {
@@ -104,7 +105,7 @@ func (j *Judge) Copy(id *mesh.ItemID, holder catalog.Holder) plan.Copy {
 	c := s.plain
 	if s.findings || holder.Due != 0 {
 		h, placed := j.Health, Placed{*id, holder.Provider}
-		c = j.judge(holder.Provider, finding{h.Lost[placed], h.Claimed[placed], h.Damaged[placed], h.Unavailable[placed]}, h.Finished(holder))
+		c = j.judge(holder.Provider, finding{h.Lost[placed], h.Claimed[placed], h.Damaged[placed], h.Unavailable[placed], h.MissedEpochs[placed]}, h.Finished(holder))
 	}
 	c.Provider = holder.Provider
 	return c
@@ -142,7 +143,8 @@ func (j *Judge) judge(p mesh.ProviderID, f finding, finished bool) plan.Copy {
 	return plan.Copy{State: plan.Unverified}
 }
 
-// unserved returns for how many epochs in a row a copy is known not to have been served.
+// unserved returns for how many epochs a copy is known not to have been served: in a row, or
+// for an unavailable one, in all since it was last audited in full.
 // What may be the auditors' own fault does not count: a failure that is disputed or
 // unverified, and an unavailable copy whose holder a thin verdict missed.
 func (h *Health) unserved(p mesh.ProviderID, f finding) (epochs uint32) {
@@ -150,8 +152,8 @@ func (h *Health) unserved(p mesh.ProviderID, f finding) (epochs uint32) {
 	if row.ProvenFailed() && !row.Unverified {
 		epochs = row.FailedEpochs
 	}
-	if missed := h.Thin && row.Unverified; !missed {
-		epochs = max(epochs, h.epochsSince(f.unavailableSince))
+	if missed := h.Thin && row.Unverified; !missed && f.unavailableSince != 0 {
+		epochs = max(epochs, h.epochsSince(f.unavailableSince), f.missedEpochs)
 	}
 	return epochs
 }

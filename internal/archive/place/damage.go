@@ -2,6 +2,7 @@ package place
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/assign"
@@ -52,7 +53,7 @@ func (c *copier) readRange(ctx context.Context, t task, holder mesh.ProviderID, 
 func (c *copier) challenge(ctx context.Context, it catalog.Item, holder mesh.ProviderID) error {
 	p := c.provider(holder)
 	_, outcome, err := c.Fetcher.Challenge(ctx, fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, it.ID, it.Size, it.Size-1, 1)
-	if outcome != mesh.BadData {
+	if outcome != mesh.BadData && !errors.Is(err, fetch.ErrUnnamedMissing) {
 		c.noteIfSilent(ctx, holder, err)
 		return nil
 	}

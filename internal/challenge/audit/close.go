@@ -56,6 +56,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	left := func() int {
 		return max(0, batch.Limit(s.Charter)-batch.HeaderBytes-len(body.EncodeAs(max(batch.V2, s.plan.Version())))-countBytes)
 	}
+	body.SetStatements(d.statementsFor(s, (left()-batch.VoteBytes(s.Charter))/2))
 	body.Jobs = d.recordsFor(s, left()-batch.VoteBytes(s.Charter))
 	body.Admissions = d.exams.Admissions(d.slotOf(s.term, s.Origin), left()-batch.VoteBytes(s.Charter)/2)
 	room := left()

@@ -369,7 +369,12 @@ func (d *Desk) planOf(t *term, b *batch.Batch) *challenge.Plan {
 }
 
 // Acknowledged takes the header of an own batch for which there is a receipt.
-func (d *Desk) Acknowledged(h *batch.Header) { d.receipted[h.Origin()] = h.ID(d.mesh) }
+func (d *Desk) Acknowledged(h *batch.Header) {
+	d.receipted[h.Origin()] = h.ID(d.mesh)
+	if b := d.signed[h.Origin()]; b != nil && b.ID() == d.receipted[h.Origin()] {
+		d.statementsReceipted(b)
+	}
+}
 
 // shorten leaves out the runs that ended in batches with a receipt. Only those
 // are sure to be in the input set.

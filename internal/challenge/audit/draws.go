@@ -14,7 +14,7 @@ import (
 // redrawBytes bounds what a redraw takes in a batch, on average.
 const redrawBytes = 6
 
-// draws is how a slot's challenges pass over the copies that are released or lost.
+// draws is how a slot's challenges pass over the copies that are released, lost or skipped.
 type draws struct {
 	desk    *Desk
 	drawing *challenge.Drawing
@@ -36,7 +36,7 @@ func (d *Desk) newDraws(t *term, slot mesh.Slot, seed challenge.Seed) draws {
 	drawing, newest := t.plan.NewDrawing(seed, d.newest).Dealt(t.self, turns), d.newest
 	return draws{desk: d, drawing: drawing, turns: turns, redraws: map[[2]int]int{}, laterRedraws: map[int]int{}, gone: func(t batch.Target) bool {
 		// A verdict in the middle of the slot may release more than the drawing knows of.
-		return d.agenda.Lost(t) || d.postponed(t) || d.newest != newest && d.released(t) && d.keepsAny(t.Provider)
+		return d.agenda.Gone(t) || d.postponed(t) || d.newest != newest && d.released(t) && d.keepsAny(t.Provider)
 	}}
 }
 

@@ -100,6 +100,9 @@ func (a *Account) RoomToAdmit(params *mesh.Params) int {
 // are that epoch's, the plan is the one that b names, and vouchers may be nil.
 func (a *Account) Admitted(meshID mesh.Hash, params *mesh.Params, plan *challenge.Plan, b *batch.Batch, vouchers *Vouchers) iter.Seq[batch.Admission] {
 	return func(yield func(batch.Admission) bool) {
+		if params.Row().TakesStatements {
+			return
+		}
 		a.admitted = a.RoomToAdmit(params)
 		for admission := range b.Admissions.All() {
 			if params.Row().ConfirmsAdmissions && admission.Catalog == batch.Confirmation {

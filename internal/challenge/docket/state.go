@@ -20,9 +20,11 @@ type State struct {
 	Catalog    uint64                 // the version that the rows were last checked against
 	Placements []verdict.PlacementRow // in key order
 	Trials     []verdict.PlacementRow // withdrawn losses, which pass and are not yet paid for; likewise
-	WrongJobs  []verdict.WrongJobRow  // in key order
-	Filings    []Filing               // with open claims, oldest first
-	Jobs       []uint8                // by provider: its jobs on record, up to NewcomerJobs
+	Skipped    []verdict.PlacementRow // unavailable by their daemons' statements, and not marked by votes; likewise
+	Absences   verdict.Absences
+	WrongJobs  []verdict.WrongJobRow // in key order
+	Filings    []Filing              // with open claims, oldest first
+	Jobs       []uint8               // by provider: its jobs on record, up to NewcomerJobs
 	Postponed  verdict.Postponed
 	Paid       Paid
 	Holds      []Hold                     // by provider, then job
@@ -111,13 +113,14 @@ func (s *State) JobsOnRecord(p mesh.ProviderID) int {
 // Sections returns the state as sections of a verdict.
 func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	var placements, unavailable, trials, wrongJobs, cases, paid, holds merkle.Builder
-	placements.Grow(len(s.Placements), usualPlacementBytes*len(s.Placements))
+	findings := s.findings()
+	placements.Grow(len(findings), usualPlacementBytes*len(findings))
 	var value []byte
-	for i := range s.Placements {
-		value = s.Placements[i].Append(value[:0])
-		placements.Add(s.Placements[i].Key(), value)
-		if s.Placements[i].Unavailable {
-			unavailable.Add(s.Placements[i].Key(), nil)
+	for i := range findings {
+		value = findings[i].Append(value[:0])
+		placements.Add(findings[i].Key(), value)
+		if findings[i].Unavailable {
+			unavailable.Add(findings[i].Key(), nil)
 		}
 	}
 	for i := range s.Trials {
@@ -150,7 +153,7 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	}
 	return map[verdict.SectionName]*merkle.Map{
 		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(), verdict.PaidSection: paid.Map(),
-		verdict.PostponedSection: s.Postponed.Section(), verdict.TrialsSection: trials.Map(),
+		verdict.PostponedSection: s.Postponed.Section(), verdict.TrialsSection: trials.Map(), verdict.AbsencesSection: s.Absences.Section(),
 		verdict.JobHolds: holds.Map(), verdict.UnavailableSection: unavailable.Map(), verdict.JobTermsSection: s.section(),
 	}
 }
@@ -158,8 +161,8 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 // Load returns the state that a verdict carries.
 func Load(t *verdict.Table) (*State, error) {
 	s := &State{PaidApart: t.Section(verdict.PaidSection).Len() > 0}
-	var err error
-	if s.Placements, err = verdict.FindFindings(t, nil); err != nil {
+	err := s.loadFindings(t)
+	if err != nil {
 		return nil, fmt.Errorf("verdict %d, its findings: %w", t.Epoch, err)
 	}
 	if s.Postponed, err = verdict.FindPostponed(t, verdict.AllPostponed); err != nil {
@@ -221,7 +224,7 @@ func (s *State) addCase(key, value []byte) error {
 	return r.Close()
 }
 
-// Unpaid returns the rows of the copies that earn nothing: those lost or unavailable, and those on trial.
+// Unpaid returns the rows of the copies that earn nothing: those lost, unavailable or skipped, and those on trial.
 func (s *State) Unpaid() []verdict.PlacementRow {
-	return slices.DeleteFunc(slices.Concat(s.Placements, s.Trials), func(row verdict.PlacementRow) bool { return !row.Fails() })
+	return slices.DeleteFunc(slices.Concat(s.Placements, s.Trials, s.Skipped), func(row verdict.PlacementRow) bool { return !row.Fails() })
 }

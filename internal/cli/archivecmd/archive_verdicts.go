@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/service"
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -174,6 +175,7 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 		return nil, err
 	}
 	h := health.NewHealth(table.Epoch, table.Providers, table.Findings, table.Postponed)
+	h.SetAbsences(table.Absences)
 	h.EpochLength, h.PassedEpochs = schedule.EpochLength(), table.Passed
 	h.Suspect, h.ArchiveKey = table.LargeLosses, v.Charter().Archive
 	h.Sleeps = service.Sleeps(w.archive)
@@ -193,7 +195,7 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 // audits reads the earlier verdicts that passed epochs are counted from. One that cannot be read only delays releases.
 func (w *verdictWatch) audits(v *client.Verdict) health.Audits {
 	ctx, schedule := w.cmd.Context(), w.archive.Genesis.Schedule
-	needed := health.AuditEpochs(&v.Charter().Params, schedule.Slots)
+	needed := challenge.AuditEpochs(&v.Charter().Params, schedule.Slots)
 	var audits health.Audits
 	for _, epoch := range health.LookBack(v.Epoch, schedule.First, needed) {
 		old, err := w.client.At(ctx, epoch)
@@ -205,7 +207,7 @@ func (w *verdictWatch) audits(v *client.Verdict) health.Audits {
 		if errPassed != nil || errPostponed != nil {
 			break
 		}
-		needed = max(needed, health.AuditEpochs(&old.Charter().Params, schedule.Slots))
+		needed = max(needed, challenge.AuditEpochs(&old.Charter().Params, schedule.Slots))
 		audits = append(audits, health.AuditStart{Epoch: epoch, Change: old.AuditedVersion(), Passed: passed, Postponed: postponed, Needed: needed})
 	}
 	return audits

@@ -67,3 +67,31 @@ func ReadStatementPart(r *wire.Reader) StatementPart {
 	}
 	return u
 }
+
+// maxStatementParts bounds those of one batch, as its size does already.
+const maxStatementParts = MaxBytes / 8
+
+var statementsField = wire.Required(bodyFields, 25, "statements",
+	func(parts []StatementPart, w *wire.Writer) { wire.WriteList(w, parts, StatementPart.Write) },
+	func(r *wire.Reader) []StatementPart {
+		parts := wire.ReadList(r, maxStatementParts, ReadStatementPart)
+		if len(parts) == 0 {
+			r.Failf("the list of statements is empty")
+		}
+		return parts
+	})
+
+// SetStatements says that the author has got these parts from their providers' listed addresses, in the batch's epoch.
+// They carry no signature: a part counts only if more than f auditors say so, and one of those has checked it.
+func (b *Body) SetStatements(parts []StatementPart) {
+	statementsField.Clear(&b.Fields)
+	if len(parts) > 0 {
+		statementsField.Set(&b.Fields, parts)
+	}
+}
+
+// Statements decodes those parts.
+func (b *Body) Statements() []StatementPart {
+	parts, _ := statementsField.Get(b.Fields)
+	return parts
+}

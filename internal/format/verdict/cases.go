@@ -18,8 +18,9 @@ const caseVersion = 1
 type PlacementRow struct {
 	batch.Target      // the range that was not served
 	Lost         bool `json:"lost"`
-	// Unavailable is confirmed as Lost is, but the copy met only silence. If neither
-	// is set the copy is suspect: claimed lost, and not yet decided.
+	// Unavailable is confirmed as Lost is, but the copy met only silence, or with no Confirmers
+	// its daemon has said that it does not serve it. If neither is set the copy is suspect:
+	// claimed lost, and not yet decided.
 	Unavailable bool       `json:"unavailable,omitzero"`
 	Since       mesh.Epoch `json:"since"` // when it was confirmed, or first claimed
 	Confirmers  uint32     `json:"confirmers"`
@@ -27,6 +28,9 @@ type PlacementRow struct {
 
 // Fails reports whether the copy is neither to be read nor paid for.
 func (p *PlacementRow) Fails() bool { return p.Lost || p.Unavailable }
+
+// Skipped reports whether the copy is unavailable only by its daemon's own statement.
+func (p *PlacementRow) Skipped() bool { return p.Unavailable && p.Confirmers == 0 }
 
 // Key returns the row's key in Placements.
 func (p *PlacementRow) Key() []byte { return PlacementKey(p.Item, p.Provider) }

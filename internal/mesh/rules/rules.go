@@ -62,6 +62,9 @@ type Copies struct {
 	NeedsWholeReads bool
 	// ConfirmsAdmissions counts an admission only if the provider's address confirmed it to more than f auditors.
 	ConfirmsAdmissions bool
+	// TakesStatements means that a daemon says only which copies it does not serve now, and that verdicts keep a record
+	// of absences. Admissions and withdrawals then count for nothing.
+	TakesStatements bool
 }
 
 // Jobs are the differences in how jobs are recorded, re-run and paid.
@@ -163,6 +166,8 @@ var table = build(
 		r.NewestBatch = 5
 
 		// Copies:
+		r.TakesStatements = true
+		r.TakesWithdrawals = false
 
 		// Jobs:
 		r.EndsFormerClients = true

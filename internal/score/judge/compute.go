@@ -39,10 +39,11 @@ func stages(r rules.Row) []func(*scoring) error {
 		(*scoring).choosePlan,
 		(*scoring).openDocket,
 		(*scoring).settleClaims,
-		(*scoring).countResults,
-		(*scoring).fillRows,
-		(*scoring).grade,
 	}
+	if r.TakesStatements {
+		list = append(list, (*scoring).listSkipped)
+	}
+	list = append(list, (*scoring).countResults, (*scoring).fillRows, (*scoring).grade)
 	if r.ListsCountedJobs {
 		list = append(list, (*scoring).listCountedJobs)
 	}

@@ -41,7 +41,7 @@ func (e *scoring) stopJobs(rows *epoch.Rows, state *docket.State) (withholding m
 				return nil, err
 			}
 			_, listed := item.Holder(p)
-			withholding[p] = listed && state.Loss(p, item.ID) == nil
+			withholding[p] = listed && !state.Fails(p, item.ID)
 		}
 	}
 	return withholding, nil

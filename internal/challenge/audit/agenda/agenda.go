@@ -83,6 +83,7 @@ type Agenda struct {
 	lapses           lapses
 	admissions       map[mesh.Epoch]*admissions
 	losses
+	skips
 }
 
 // New returns the empty agenda of an auditor in a mesh. Vouchers may be nil.
@@ -93,7 +94,7 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 		slanderers: map[mesh.AuditorID]mesh.Epoch{}, alarmists: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
 		backlog: map[mesh.ProviderID]int{}, pending: map[mesh.ProviderID]int{}, screenings: map[mesh.ProviderID]*screening{},
 		repaired: map[mesh.ProviderID]mesh.Epoch{}, claimed: map[subject]*entry{}, handed: newHanded(), lapses: newLapses(), losses: newLosses(),
-		admissions: map[mesh.Epoch]*admissions{},
+		admissions: map[mesh.Epoch]*admissions{}, skips: newSkips(),
 	}
 }
 
@@ -105,7 +106,7 @@ func (a *Agenda) UseRules(params *mesh.Params) {
 // State returns the state of the latest verdict learnt.
 func (a *Agenda) State() *docket.State { return a.state }
 
-// Hear takes the claims, votes and admissions of a batch, once. The auditor's
+// Hear takes the claims, votes, admissions and statements of a batch, once. The auditor's
 // own batches are included.
 func (a *Agenda) Hear(plan *challenge.Plan, roster mesh.Roster, b *batch.Batch) {
 	seat, seated := roster.Seat(b.Author)
@@ -124,6 +125,7 @@ func (a *Agenda) Hear(plan *challenge.Plan, roster mesh.Roster, b *batch.Batch) 
 	if b.Admissions.Size() > 0 {
 		a.hearAdmissions(plan, roster, b)
 	}
+	a.hearStatements(roster, b)
 	for v := range b.Votes.All() {
 		if e := a.filed[v.Origin]; e != nil {
 			a.count(e, b, v, seat, len(roster))
@@ -197,6 +199,7 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 		a.insert(e)
 	}
 	a.learnLosses(before, owed, late)
+	a.renewSkips(max(a.running, epoch+1))
 	a.reopenLapsed()
 	a.recount(epoch + 1)
 }
@@ -204,6 +207,9 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 // BeginSlot renews the budgets, and forgets what is too old to be decided.
 func (a *Agenda) BeginSlot(epoch mesh.Epoch) {
 	a.tick++
+	if epoch != a.running {
+		a.renewSkips(epoch)
+	}
 	a.handed, a.excused = newHanded(), a.honestMistakes(epoch)
 	if epoch > docket.Lifetime {
 		a.dropThrough(epoch - docket.Lifetime)

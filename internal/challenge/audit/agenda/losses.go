@@ -80,11 +80,11 @@ type remainder struct {
 	losses, left int
 }
 
-// Remaining returns how many of p's copies in a plan are not known to be lost: 0, 1,
+// Remaining returns how many of p's copies in a plan are not gone: 0, 1,
 // or 2 for any more. Losses says little of that, as it counts those of other catalog
 // versions too. A copy that cannot be looked up counts as remaining.
 func (a *Agenda) Remaining(plan *challenge.Plan, p mesh.ProviderID) int {
-	placements, losses := plan.Holdings(p).Placements, a.Losses(p)
+	placements, losses := plan.Holdings(p).Placements, a.Losses(p)+a.skippedAt[p]
 	if losses == 0 || placements >= uint64(losses)+several {
 		return int(min(placements, several))
 	}
@@ -93,7 +93,7 @@ func (a *Agenda) Remaining(plan *challenge.Plan, p mesh.ProviderID) int {
 		return known.left
 	}
 	for k := uint64(0); k < placements && r.left < several; k++ {
-		if held, err := plan.Catalog.Nth(p, plan.Epoch, k); err != nil || !a.Lost(batch.Target{Provider: p, Item: held.Item}) {
+		if held, err := plan.Catalog.Nth(p, plan.Epoch, k); err != nil || !a.Gone(batch.Target{Provider: p, Item: held.Item}) {
 			r.left++
 		}
 	}

@@ -125,8 +125,8 @@ func (x *Examiner) occasion(s Slot) agenda.Occasion {
 	}
 }
 
-// gone reports whether a copy is released or known to be lost.
-func (x *Examiner) gone(t batch.Target) bool { return x.Agenda.Lost(t) || x.Released(t) }
+// gone reports whether a copy is released, skipped or known to be lost.
+func (x *Examiner) gone(t batch.Target) bool { return x.Agenda.Gone(t) || x.Released(t) }
 
 func (x *Examiner) auditors() int { return len(x.now.Charter.Roster) }
 

@@ -26,6 +26,7 @@ type Tips struct {
 	admissions []batch.Admission
 	shares     map[mesh.Epoch]*share
 	damaged    reportTree
+	stated     map[mesh.ProviderID]fetched
 }
 
 // Damaged takes someone's word that a range was not served right. It came by way

@@ -1,0 +1,102 @@
+package docket
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// CountStatements returns the parts that more than f auditors have carried, so that an honest one has
+// each from its provider's listed address. The batches are those of one epoch, in the order of their authors.
+func CountStatements(roster mesh.Roster, batches []*batch.Batch) (counted []batch.StatementPart) {
+	type carriers struct {
+		last  mesh.AuditorID
+		count int
+	}
+	byPart := map[string]carriers{}
+	for _, b := range batches {
+		if _, seated := roster.Seat(b.Author); !seated {
+			continue
+		}
+		for _, part := range b.Statements() {
+			key := part.Key()
+			before := byPart[key]
+			if before.count > 0 && before.last == b.Author {
+				continue
+			}
+			byPart[key] = carriers{b.Author, before.count + 1}
+			if before.count == roster.Faulty() {
+				counted = append(counted, part)
+			}
+		}
+	}
+	return counted
+}
+
+// StatedCopies returns the first chunk of each copy that a part names, given the version of the catalog that it names.
+// It leaves out places that the provider does not have, and fails only on a damaged catalog.
+func StatedCopies(version challenge.Catalog, part batch.StatementPart) ([]batch.Target, error) {
+	if int(part.Provider) >= len(version.Providers()) {
+		return nil, nil
+	}
+	held, err := version.Holdings(part.Provider, catalog.Eventually)
+	if err != nil {
+		return nil, err
+	}
+	var picks []catalog.Pick
+	for place := range part.Places() {
+		if place < held.Placements {
+			picks = append(picks, catalog.Pick{Provider: part.Provider, At: place})
+		}
+	}
+	var copies []batch.Target
+	for some := range slices.Chunk(picks, catalog.PicksAtOnce) {
+		if err := version.Pick(catalog.Eventually, some); err != nil {
+			return nil, err
+		}
+		for _, pick := range some {
+			copies = append(copies, batch.Target{Provider: part.Provider, Item: pick.Item, Size: pick.Size}.Around(0, 1))
+		}
+	}
+	return copies, nil
+}
+
+// Fails reports whether a copy is lost, unavailable or skipped.
+func (s *State) Fails(p mesh.ProviderID, item mesh.ItemID) bool {
+	return s.Loss(p, item) != nil || s.Skip(p, item) != nil
+}
+
+// Skip returns the row of a copy that is unavailable only by its daemon's statement, or nil.
+func (s *State) Skip(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow {
+	return findFailing(s.Skipped, p, item)
+}
+
+// findings returns the rows of verdict.Placements. A skipped copy's row takes the place of its suspicion.
+func (s *State) findings() []verdict.PlacementRow {
+	if len(s.Skipped) == 0 {
+		return s.Placements
+	}
+	rows := slices.Concat(s.Skipped, s.Placements)
+	compare := func(a, b verdict.PlacementRow) int { return ComparePlacements(&a.Target, &b.Target) }
+	slices.SortStableFunc(rows, compare)
+	return slices.CompactFunc(rows, func(a, b verdict.PlacementRow) bool { return compare(a, b) == 0 })
+}
+
+// loadFindings is the inverse of findings, and also reads the absences.
+func (s *State) loadFindings(t *verdict.Table) error {
+	rows, errRows := verdict.FindFindings(t, nil)
+	s.Placements = slices.DeleteFunc(rows, func(row verdict.PlacementRow) bool {
+		if row.Skipped() {
+			s.Skipped = append(s.Skipped, row)
+		}
+		return row.Skipped()
+	})
+	absences, errAbsences := verdict.FindAbsences(t)
+	s.Absences = absences
+	return cmp.Or(errRows, errAbsences)
+}

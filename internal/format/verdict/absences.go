@@ -1,0 +1,66 @@
+package verdict
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// AbsencesSection has a verdict's Absences by PlacementKey, from rules 7 on.
+const AbsencesSection SectionName = "absences"
+
+// An Absence is the record of a copy that is unavailable, or lately was. It stays until the copy has been audited
+// anew for as long as a new one must be. So a copy that comes and goes uses up the archive's patience all the same.
+type Absence struct {
+	Item     mesh.ItemID     `json:"item"`
+	Provider mesh.ProviderID `json:"provider"`
+	// Epochs counts the verdicts that have listed the copy as unavailable.
+	Epochs uint32 `json:"epochs"`
+	// Stated is the last epoch in which its daemon said that it does not serve it, or 0.
+	Stated mesh.Epoch `json:"stated"`
+	// Passed is the count of its provider's passed epochs from which the new audits are counted.
+	Passed uint64 `json:"passed"`
+}
+
+// Skips reports whether a statement that counts in one epoch lets auditors skip its copies in another. That holds for
+// the next epoch too, or they would ask for the copies at the start of each, until its own statement is carried.
+func Skips(stated, epoch mesh.Epoch) bool { return stated != 0 && epoch <= stated+1 }
+
+// Absences are in the order of their keys.
+type Absences []Absence
+
+// Section returns the section AbsencesSection.
+func (absences Absences) Section() *merkle.Map {
+	var b merkle.Builder
+	for _, a := range absences {
+		var w wire.Writer
+		for _, v := range [...]uint64{rowVersion, uint64(a.Epochs), uint64(a.Stated), a.Passed} {
+			w.Uint(v)
+		}
+		b.Add(PlacementKey(a.Item, a.Provider), w.Buf)
+	}
+	return b.Map()
+}
+
+// FindAbsences returns all of a verdict's.
+func FindAbsences(r Reader) (absences Absences, _ error) {
+	rows, err := r.Find(Prefix(AbsencesSection, nil))
+	for _, row := range rows {
+		var a Absence
+		if len(row.Key) != len(a.Item)+4 {
+			return nil, fmt.Errorf("%w absence: its key has %d bytes", wire.ErrMalformed, len(row.Key))
+		}
+		a.Item, a.Provider = mesh.ItemID(row.Key), mesh.ProviderID(binary.BigEndian.Uint32(row.Key[len(a.Item):]))
+		value := wire.NewReader("absence", row.Value)
+		value.Version(rowVersion)
+		a.Epochs, a.Stated, a.Passed = value.Uint32(), mesh.Epoch(value.Uint()), value.Uint()
+		if err := value.Close(); err != nil {
+			return nil, err
+		}
+		absences = append(absences, a)
+	}
+	return absences, err
+}
