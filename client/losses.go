@@ -37,11 +37,11 @@ func (v *Verdict) ReportDamage(ctx context.Context, provider ProviderID, item It
 	return v.client.post(ctx, roster, damageWitnesses, batch.DamagePath, batch.EncodeDamage(provider, item, offset))
 }
 
-// Admit is a provider's own word that it has lost copies, which the verdict of
+// Admit is for rules 3 to 6; see NotifyUnserved. It is a provider's own word that it has lost copies, which the verdict of
 // the running epoch then lists. They must all be due from it.
 // Each 128 go to one auditor, which may drop them: if the verdict lacks some, call
-// it again. The provider's listed address must confirm them, and a daemon that owns up by itself
-// confirms only its own. Latest is the newest verdict, or nil before the first.
+// it again. The provider's listed address must confirm them, which only a daemon
+// of an earlier release does. Latest is the newest verdict, or nil before the first.
 func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
 	seq := c.genesis.Catalog.Seq
 	if latest != nil {
@@ -51,7 +51,7 @@ func (c *Client) Admit(ctx context.Context, latest *Verdict, key *Key, provider 
 }
 
 // Withdraw is a provider's word that it has read lost copies whole, and has them again. It is
-// handed over as an admission is, and needs rules 4 or later. No copy is paid for until auditors
+// handed over as an admission is, and needs rules 4 to 6. No copy is paid for until auditors
 // have read from it. One whose loss they confirmed does not pass until then either.
 func (c *Client) Withdraw(ctx context.Context, latest *Verdict, key *Key, provider ProviderID, items []ItemID) error {
 	if !latest.Charter().Rules().TakesWithdrawals {

@@ -47,8 +47,10 @@ type (
 	Holder = proof.Holder
 	// CopyStatus says whether to read a copy, and if not, why.
 	CopyStatus = proof.CopyStatus
-	// Finding is a copy that is lost or suspect, with the range in question.
+	// Finding is a copy that is lost, unavailable or suspect, with the range in question.
 	Finding = verdict.PlacementRow
+	// Absence is the record of a copy that is unavailable, or lately was.
+	Absence = verdict.Absence
 	// WrongJob is a job's result that auditors confirmed wrong.
 	WrongJob = verdict.WrongJobRow
 	// Totals sums up a verdict's providers, copies and rewards.

@@ -188,6 +188,8 @@ type Table struct {
 	Postponed Postponed `json:"postponed,omitempty"`
 	// LargeLosses has the providers all of whose copies are suspect, with the epoch since when.
 	LargeLosses map[ProviderID]Epoch `json:"large_losses,omitempty"`
+	// Absences has the copies that are unavailable or lately were, with the sum of their absences.
+	Absences []Absence `json:"absences,omitempty"`
 }
 
 // Table downloads and checks all rows of the verdict, about 200 bytes a provider.
@@ -213,7 +215,7 @@ func (v *Verdict) ReadTable(ctx context.Context, t *Table) error {
 	}
 	*t = Table{
 		Summary: v.Summary, Providers: t.Providers, Unallocated: whole.Unallocated, Postponed: state.Postponed,
-		Findings: append([]Finding{}, state.Placements...), WrongJobs: append([]WrongJob{}, state.WrongJobs...),
+		Findings: append([]Finding{}, state.Findings()...), Absences: state.Absences, WrongJobs: append([]WrongJob{}, state.WrongJobs...),
 	}
 	if t.Providers, err = whole.ProviderRowsOver(t.Providers); err != nil {
 		return err

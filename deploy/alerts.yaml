@@ -141,6 +141,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The latest verdict fails this provider. `auditmesh explain NAME` says why.
+      - alert: ProviderUnservedCopies
+        expr: auditmesh_provider_unserved_copies > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Copies on this provider are absent or damaged, and earn nothing. Check that all of its disks are mounted.
       - alert: ProviderLostCopies
         expr: auditmesh_provider_lost_copies > 0
         labels: {severity: warning}

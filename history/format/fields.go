@@ -7,7 +7,7 @@ import (
 
 // The required fields that this checker knows, by number. Those of a charter from 1 on are its parameters.
 var (
-	knownInBatch   = []int{undrawnField, missingPartsField}
+	knownInBatch   = []int{undrawnField, statementsField, missingPartsField}
 	knownInCharter = []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, archiveKeysField}
 )
 
@@ -22,6 +22,9 @@ const undrawnField = 1
 
 // missingPartsField lists the inputs and modules of held jobs that are gone. No check depends on it.
 const missingPartsField = 30
+
+// statementsField has the parts of daemons' statements that a batch carries.
+const statementsField = 25
 
 // fields has the values of a list of tagged fields, by tag.
 type fields map[int][]byte

@@ -68,9 +68,9 @@ func TestAnAssignmentRepairsALostCopyFromOneWithOtherDamage(t *testing.T) {
 	holder, target, data := start(t, nil), start(t, takingAssignments), randomBytes(1, 500_000)
 	holder.overwrite(content.ItemPath(holder.add(data).ID), 400_000)
 	target.overwrite(content.ItemPath(target.add(data).ID), 100_000)
-	target.withheld.foundLost(content.ID(data), 500_000)
+	target.unproved.add(content.ID(data), 500_000, true)
 	got := target.assign(assignmentOf(data, holder.source))
-	if got.State != assign.Done || !got.Sources[0].Damaged || got.Sources[0].Bytes > 320_000 || target.serves(data) != mesh.Pass || !target.withheld.isWhole(content.ID(data)) {
+	if got.State != assign.Done || !got.Sources[0].Damaged || got.Sources[0].Bytes > 320_000 || target.serves(data) != mesh.Pass || target.unproved.has(content.ID(data)) {
 		t.Errorf("%+v", got)
 	}
 }

@@ -40,12 +40,6 @@ func TestAHashedCopyIsLostOnlyWithItsLastDuplicate(t *testing.T) {
 				check(t, harm(paths[harmed]))
 				d.survives(name, data)
 				check(t, os.Remove(paths[1-harmed]))
-				if name == "its disk unplugged" {
-					if d.settle(data); d.lost(data) != "unknown" {
-						t.Errorf("before the loss of the folder is accepted, the copy is %s", d.lost(data))
-					}
-					d.acceptLoss()
-				}
 				if d.settle(data); d.lost(data) != "lost" {
 					t.Errorf("%s, and then the other deleted: the copy is %s", name, d.lost(data))
 				}
@@ -80,22 +74,15 @@ func TestARemovedLinkIsNotBroughtBack(t *testing.T) {
 }
 
 // A stock server has no daemon to do that.
-func TestHashingAgainOrAcceptingALossLinksTheDuplicateThatIsLeft(t *testing.T) {
-	for _, accept := range []bool{false, true} {
-		d, data := start(t, nil), randomBytes(1, 200)
-		d.hashBeside(data)
-		duplicate := d.hashBeside(data)
-		if dir := filepath.Dir(duplicate); accept {
-			check(t, os.RemoveAll(dir))
-			d.acceptLoss()
-		} else {
-			check(t, os.Remove(duplicate))
-			d.hash(dir, hashing.Totals{Files: 1, Items: 1, Bytes: 100})
-		}
-		linked, _ := symlink.Read(d.inStore(content.ItemPath(content.ID(data))))
-		if got, err := os.ReadFile(linked); !bytes.Equal(got, data) {
-			t.Errorf("accepting %v: the link leads to %q: %v", accept, linked, err)
-		}
+func TestHashingAgainLinksTheDuplicateThatIsLeft(t *testing.T) {
+	d, data := start(t, nil), randomBytes(1, 200)
+	d.hashBeside(data)
+	duplicate := d.hashBeside(data)
+	check(t, os.Remove(duplicate))
+	d.hash(filepath.Dir(duplicate), hashing.Totals{Files: 1, Items: 1, Bytes: 100})
+	linked, _ := symlink.Read(d.inStore(content.ItemPath(content.ID(data))))
+	if got, err := os.ReadFile(linked); !bytes.Equal(got, data) {
+		t.Errorf("the link leads to %q: %v", linked, err)
 	}
 }
 
@@ -118,9 +105,7 @@ func TestLosingADuplicateThatStoodInForAnUnmountedDiskLosesNothing(t *testing.T)
 	check(t, os.Rename(disk, disk+"~"))
 	d.survives("unmounted", data)
 	check(t, os.Remove(duplicate))
-	if d.settle(data); d.lost(data) != "unknown" {
-		t.Errorf("with the duplicate deleted, the copy is %s", d.lost(data))
-	}
+	d.settle(data)
 	check(t, os.Rename(disk+"~", disk))
 	d.survives("mounted again", data)
 	check(t, os.Remove(original))

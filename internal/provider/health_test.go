@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,19 +17,20 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
-	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
-// lost puts what Lost says of data into a word.
+// lost puts what CheckCopy says of data into a word. "lost" is absent or damaged in a store that has proved itself.
 func (d *daemon) lost(data []byte) string {
-	lost, err := d.Lost(d.t.Context(), content.ID(data), uint64(len(data)))
-	if err != nil {
-		return "unknown"
+	switch err := d.CheckCopy(d.t.Context(), content.ID(data), uint64(len(data))); {
+	case err == nil:
+		return "intact"
+	case fault.IsLoss(err):
+		return "lost"
 	}
-	return map[bool]string{true: "lost", false: "intact"}[lost]
+	return "unknown"
 }
 
 func (d *daemon) admin(path string) *httptest.ResponseRecorder {
@@ -46,7 +46,7 @@ func (d *daemon) expect(when string, data []byte, read mesh.Outcome, lost string
 	got := d.serves(data)
 	d.admin("/readyz") // it may share a check that began earlier
 	readiness := d.admin("/readyz")
-	if got != read || (chunk == mesh.BadData) != (read == mesh.BadData) || d.lost(data) != lost || (readiness.Code == http.StatusOK) != ready {
+	if got != read || chunk == mesh.BadData || d.lost(data) != lost || (readiness.Code == http.StatusOK) != ready {
 		d.t.Errorf("%s: a read gives %v, a chunk %v, the copy is %s, and /readyz says %q", when, got, err, d.lost(data), readiness.Body)
 	}
 }
@@ -78,32 +78,6 @@ func TestAStoreOnAnUnmountedDiskIsNotReadyAndHasLostNothing(t *testing.T) {
 		check(t, err)
 		d.expect(name+", and the loss is accepted", data, mesh.BadData, "lost", knowsCharter)
 	}
-}
-
-func TestLinksIntoAnUnmountedDiskAreNotLosses(t *testing.T) {
-	d, disk := start(t, nil), filepath.Join(t.TempDir(), "disk")
-	deleted, away, uploaded := randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 100)
-	writeFiles(t, disk, map[string][]byte{"films/deleted": deleted, "films/away": away})
-	d.hash(disk, hashing.Totals{Files: 2, Items: 2, Bytes: 100_000, BytesHashed: 100_000})
-	d.add(uploaded)
-	check(t, os.Remove(filepath.Join(disk, "films/deleted")))
-	d.expect("a file is deleted", deleted, mesh.BadData, "lost", true)
-
-	unmount := func() { check(t, errors.Join(os.Rename(disk, disk+".device"), os.Mkdir(disk, 0o755))) }
-	unmount()
-	if d.admin("/readyz").Code == http.StatusOK {
-		t.Error("the daemon is ready until a read meets the missing disk")
-	}
-	d.expect("the disk is unmounted", away, mesh.NoAnswer, "unknown", false)
-	d.expect("another disk is unmounted", uploaded, mesh.Pass, "intact", false)
-	check(t, errors.Join(os.Remove(disk), os.Rename(disk+".device", disk)))
-	d.expect("the disk is back", away, mesh.Pass, "intact", true)
-	unmount()
-	if links, err := d.folder.AcceptLoss(t.Context()); links != 2 || err != nil {
-		t.Errorf("removed %d links: %v", links, err)
-	}
-	d.expect("the loss is accepted", away, mesh.BadData, "lost", true)
-	d.expect("another loss is accepted", uploaded, mesh.Pass, "intact", true)
 }
 
 func TestEveryKindOfReadReportsTheDamageThatItMeets(t *testing.T) {
@@ -164,8 +138,8 @@ func TestTheDaemonsOwnRoundsGetPastACallThatHangs(t *testing.T) {
 		back := make(chan struct{})
 		defer close(back)
 		server := NewServer(Config{Store: storage.Lent(func(mesh.ItemID) (content.Item, error) { <-back; return content.Item{}, context.Canceled })})
-		if lost, err := server.Lost(t.Context(), mesh.ItemID{}, 1); lost || !errors.Is(err, fault.ErrUnavailable) {
-			t.Errorf("lost is %v: %v", lost, err)
+		if err := server.CheckCopy(t.Context(), mesh.ItemID{}, 1); !errors.Is(err, fault.ErrUnavailable) {
+			t.Errorf("got %v", err)
 		}
 	})
 }

@@ -54,7 +54,7 @@ func (d *daemon) acceptLoss(gone ...string) int {
 
 // asEarlierRelease takes from a store what the releases without identities did not write.
 func (d *daemon) asEarlierRelease() {
-	for _, name := range []string{storage.ItemsDir + "/" + storage.IdentityFile, storage.TreesDir + "/" + storage.IdentityFile, sourceNotes} {
+	for _, name := range []string{storage.ItemsDir + "/" + storage.IdentityFile, storage.TreesDir + "/" + storage.IdentityFile} {
 		check(d.t, os.RemoveAll(d.inStore(name)))
 	}
 }
@@ -192,82 +192,6 @@ func TestWithoutNotesTheSendersCatalogShowsThatAnEmptyStoreIsNotNew(t *testing.T
 	check(t, d.identifyForUpload(t.Context(), true))
 }
 
-func TestAHashedDiskMustProveItself(t *testing.T) {
-	for _, upgraded := range []bool{false, true} {
-		d, disk := start(t, nil), filepath.Join(t.TempDir(), "disk")
-		a, b, c := randomBytes(1, 50_000), randomBytes(2, 50_000), randomBytes(3, 50_000)
-		writeFiles(t, disk, map[string][]byte{"a": a, "b": b, "c": c, "empty": {}})
-		config := d.hashConfig(disk)
-		config.ProgressFile = filepath.Join(t.TempDir(), "progress")
-		hash := func() {
-			_, err := hashing.Run(t.Context(), config)
-			check(t, err)
-		}
-		if hash(); upgraded {
-			check(t, os.RemoveAll(d.inStore(sourceNotes)))
-		}
-		for name, files := range map[string]map[string][]byte{
-			"a stray file":                     {"NOT_MOUNTED": []byte("stray"), "empty": {}},
-			"another disk with the same names": {"a": randomBytes(4, 60_000), "c": randomBytes(6, 50_000), "b": randomBytes(5, 100)},
-		} {
-			mount := unmount(t, disk)
-			writeFiles(t, disk, files)
-			for _, when := range []string{name, name + ", hashed"} {
-				d.expect(when, a, mesh.NoAnswer, "unknown", false)
-				d.expect(when, b, mesh.NoAnswer, "unknown", false)
-				if d.serves(c) != mesh.NoAnswer || d.lost(c) == "lost" {
-					t.Errorf("%s: a copy is taken for damaged", when)
-				}
-				hash()
-			}
-			mount()
-			d.acceptLoss() // of what was hashed meanwhile
-			d.expect("the disk is back", a, mesh.Pass, "intact", true)
-		}
-
-		unmount(t, disk)
-		writeFiles(t, disk, map[string][]byte{"b": b, "c": c})
-		d.expect("a copy of the disk lacks a file", a, mesh.NoAnswer, "unknown", false)
-		hash()
-		d.acceptLoss()
-		d.expect("that is accepted", a, mesh.BadData, "lost", true)
-		d.expect("that is accepted", b, mesh.Pass, "intact", true)
-		check(t, errors.Join(os.Remove(disk+"/b"), os.WriteFile(disk+"/c", a, 0o644)))
-		d.expect("no file is left as it was", b, mesh.BadData, "lost", true)
-		if d.serves(c) != mesh.BadData || d.lost(c) != "lost" {
-			t.Error("an edited file is not a loss")
-		}
-	}
-}
-
-func TestSwappedDisksAreNotProvedByAFileThatBothHave(t *testing.T) {
-	for _, kind := range []string{"ext4", "fuse.mergerfs"} { // the second has no stamps
-		d, root, notice := start(t, nil), t.TempDir(), randomBytes(9, 100)
-		d.mountedAs(kind)
-		films := [][]byte{randomBytes(1, 50_000), randomBytes(2, 50_000)}
-		for i, disk := range []string{root + "/one", root + "/two"} {
-			writeFiles(t, disk, map[string][]byte{"README": notice, filepath.Base(disk): films[i]})
-		}
-		d.hash(root, hashing.Totals{Files: 4, Items: 3, Bytes: 100_100, BytesHashed: 100_200})
-		swap(t, root+"/one", root+"/two")
-		for _, film := range films {
-			d.expect("the disks are swapped", film, mesh.NoAnswer, "unknown", false)
-		}
-	}
-}
-
-func TestDisksWithNoStampsThatEachMoveUpAPlaceAdmitNothing(t *testing.T) {
-	d, root, notice := start(t, nil), t.TempDir(), randomBytes(9, 100)
-	d.mountedAs("fuse.mergerfs")
-	places := []string{root + "/1", root + "/2", root + "/3"}
-	for i, place := range places {
-		writeFiles(t, place, map[string][]byte{"README": notice, "part-0": randomBytes(1, 50_000+i)})
-	}
-	d.hash(root, hashing.Totals{Files: 6, Items: 4, Bytes: 150_103, BytesHashed: 150_303})
-	check(t, errors.Join(os.RemoveAll(places[0]), os.Rename(places[1], places[0]), os.Rename(places[2], places[1]), os.Mkdir(places[2], 0o755)))
-	d.expect("its disk is absent", randomBytes(1, 50_000), mesh.NoAnswer, "unknown", false)
-}
-
 func TestAStoreThatIsBegunWhereTheMeshExpectsCopiesIsNotTheOne(t *testing.T) {
 	d, films, uploaded := start(t, nil), t.TempDir(), randomBytes(1, 100)
 	d.config.Authority.standing.Store(&Standing{Epoch: 1, Row: &verdict.ProviderRow{Runs: 1}})
@@ -293,22 +217,27 @@ func TestADaemonWithoutNotesTakesItsStoreWhenTheDiskComesLate(t *testing.T) {
 }
 
 func TestAcceptingOneDisksLossLeavesAnotherAlone(t *testing.T) {
-	d, root, dead, away := start(t, nil), t.TempDir(), randomBytes(1, 100), randomBytes(2, 100)
-	writeFiles(t, root, map[string][]byte{"one/films/a": dead, "two/films/a": away})
-	d.hash(root, hashing.Totals{Files: 2, Items: 2, Bytes: 200, BytesHashed: 200})
+	d, root := start(t, nil), t.TempDir()
+	dead, away, hashed := randomBytes(1, 100), randomBytes(2, 100), randomBytes(3, 100)
+	for disk, data := range map[string][]byte{"one": dead, "two": away} {
+		fan, moved := filepath.Dir(d.inStore(content.ItemPath(d.add(data).ID))), filepath.Join(root, disk, "fan")
+		check(t, errors.Join(os.Mkdir(filepath.Dir(moved), 0o755), os.Rename(fan, moved), os.Symlink(moved, fan)))
+	}
+	plugIn := unplugFolderOf(t, d.hashBeside(hashed))
 	unmount(t, root+"/one")
 	mount := unmount(t, root+"/two")
+	wantError(t, d.folder.Health(t.Context()), "accept-loss")
 	_, err := d.folder.AcceptLoss(t.Context())
 	wantError(t, err, "several folders are absent")
-	_, err = d.folder.AcceptLoss(t.Context(), root+"/three")
-	wantError(t, err, "no absent folder")
-	if links := d.acceptLoss(root + "/one"); links != 1 {
-		t.Errorf("removed %d links", links)
+	if other, links := d.acceptLoss(root+"/three"), d.acceptLoss(root+"/one"); other != 0 || links != 1 {
+		t.Errorf("removed %d links for another folder, and %d for the dead disk", other, links)
 	}
-	d.expect("the other disk is away", away, mesh.NoAnswer, "unknown", false)
 	mount()
-	d.expect("the dead disk", dead, mesh.BadData, "lost", true)
+	d.acceptLoss()
+	plugIn()
 	d.expect("the other disk", away, mesh.Pass, "intact", true)
+	d.expect("a hashed disk", hashed, mesh.Pass, "intact", true)
+	d.add(dead)
 }
 
 func TestFoldersThatRootMakesAreTheStoreOwners(t *testing.T) {

@@ -9,12 +9,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/hashing"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
-
-// A store notes the stamp of each link's folder in sourceNotes, or unstamped if the folder has none.
-const sourceNotes, unstamped = "v1/sources", "none"
-
-func (d *daemon) sourceNote(id mesh.ItemID) string { return d.inStore(content.Path("sources", id)) }
 
 func TestHashingMendsADamagedUploadOfTheSameBytes(t *testing.T) {
 	data := randomBytes(1, 3000)
@@ -54,29 +50,12 @@ func TestAStoreOfAnEarlierReleaseNeedsNoTreesForSmallItems(t *testing.T) {
 	}
 }
 
-func TestAFolderWithoutAStampProvesNoLossUntilThatIsAccepted(t *testing.T) {
-	for _, note := range []string{"", unstamped, unstamped + " " + unstamped} {
-		d, disk := start(t, nil), t.TempDir()
-		edited, deleted, sound := randomBytes(1, 3000), randomBytes(2, 50_000), randomBytes(3, 50_000)
-		writeFiles(t, disk, map[string][]byte{"edited": edited, "deleted": deleted, "sound": sound})
-		_, err := hashing.Run(t.Context(), d.hashConfig(disk))
-		for _, hashed := range [][]byte{edited, deleted, sound} {
-			check(t, errors.Join(err, os.WriteFile(d.sourceNote(content.ID(hashed)), []byte(note), 0o644)))
-		}
-		check(t, os.Rename(disk+"/deleted", disk+"/away"))
-		d.expect("a file is away", deleted, mesh.NoAnswer, "unknown", false)
-		check(t, os.Rename(disk+"/away", disk+"/deleted"))
-		d.expect("it is back", deleted, mesh.Pass, "intact", true)
-
-		check(t, errors.Join(os.Remove(disk+"/deleted"), os.WriteFile(disk+"/edited", randomBytes(4, 3000), 0o644)))
-		if d.serves(edited) != mesh.NoAnswer || d.lost(edited) == "lost" {
-			t.Errorf("with the note %q, other bytes count as a loss", note)
-		}
-		if links := d.acceptLoss(); links != 2 {
-			t.Errorf("accepting the loss removed %d links, want 2", links)
-		}
-		d.expect("accepted", deleted, mesh.BadData, "lost", true)
-		d.expect("accepted", edited, mesh.BadData, "lost", true)
-		d.expect("accepted", sound, mesh.Pass, "intact", true)
+func TestTheDuplicatesThatEachEarlierReleaseNotedStillTakeOver(t *testing.T) {
+	for _, before := range []string{"", " ", "none ", "fd01.0-12-1700000000.5 "} {
+		d, data := start(t, nil), randomBytes(1, 3000)
+		spare, linked := d.hashBeside(data), d.hashBeside(data)
+		note := storage.Names{before + spare}.String()
+		check(t, errors.Join(os.WriteFile(d.inStore(content.Path("state/originals", content.ID(data))), []byte(note), 0o644), os.Remove(linked)))
+		d.survives("after "+before, data)
 	}
 }

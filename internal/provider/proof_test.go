@@ -9,15 +9,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -60,23 +59,19 @@ const (
 	filesPerDisk = 2
 )
 
-func startVolunteer(t *testing.T, seed uint64, stamps bool) *volunteer {
+func startVolunteer(t *testing.T, seed uint64) *volunteer {
 	v := &volunteer{owning: startOwning(t), random: rand.New(rand.NewPCG(seed, 0)), root: t.TempDir(), places: []int{0, 1, 2}}
 	for disk := range v.places {
 		files := map[string][]byte{"README": randomBytes(90, 100), "LICENSE": randomBytes(byte(91+min(disk, 1)), 100)}
 		for part := range filesPerDisk {
 			data := randomBytes(byte(len(v.data)), 3000+47_000*part)
-			files[fmt.Sprint("part-", part)], v.data = data, append(v.data, data)
-			v.placed = append(v.placed, catalog.Placement{Item: content.ID(data), Size: uint64(len(data))})
+			files[fmt.Sprint("part-", part)] = data
+			v.list(data)
 		}
 		writeFiles(t, v.place(disk), files)
 	}
 	_, err := hashing.Run(t.Context(), v.hashConfig(v.root))
 	check(t, err)
-	for i := uploaded; i < len(v.data) && !stamps; i++ {
-		check(t, os.WriteFile(v.sourceNote(v.id(i)), []byte(unstamped), 0o644))
-	}
-	v.Duty.Catalog, v.Duty.Copies = 2, uint64(len(v.data))
 	return v
 }
 
@@ -164,39 +159,38 @@ func (v *volunteer) disturb() string {
 	return fmt.Sprint("mount ", v.places)
 }
 
-func TestOnlyACopyWhoseBytesAreGoneIsCalledLost(t *testing.T) {
+// challengeAnywhere returns the worst that a challenge of a copy meets, at its start or where a bad backup differs.
+func (d *daemon) challengeAnywhere(data []byte) mesh.Outcome {
+	worst := mesh.Pass
+	for _, offset := range []int{0, len(data) * 2 / 3} {
+		if _, got, _ := fetcher.Challenge(d.t.Context(), d.source, content.ID(data), uint64(len(data)), uint64(offset), 1); got != mesh.Pass && worst != mesh.BadData {
+			worst = got
+		}
+	}
+	return worst
+}
+
+func TestTheStatementHasJustTheCopiesThatAreNotServedAndNoneIsCalledLost(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			stamps := seed%3 > 0
-			v, listed := startVolunteer(t, seed, stamps), map[mesh.ItemID]bool{}
-			unmended := map[int]bool{} // listed as lost, and never intact since
+			v := startVolunteer(t, seed)
 			var history []string
 			epoch := func() {
-				var marked []mesh.ItemID
-				for i := range v.data {
-					if unmended[i] = unmended[i] && !v.intact(i); unmended[i] && v.passesChallenge(v.data[i]) {
-						t.Fatalf("copy %d could be restored, after %q", i, history)
+				for i, data := range v.data {
+					if v.challengeAnywhere(data) == mesh.BadData {
+						t.Fatalf("a challenge would get copy %d marked lost, after %q", i, history)
 					}
-					if v.settle(v.data[i]); v.intact(i) && v.serves(v.data[i]) == mesh.BadData {
-						t.Fatalf("a read calls the intact copy %d lost, after %q", i, history)
-					}
-					if listed[v.id(i)] {
-						marked = append(marked, v.id(i))
-					}
+					v.settle(data)
 				}
-				v.nextEpoch(marked...)
-				clear(v.admitter.retryAt)
-				v.admitted, v.withdrawn = nil, nil
-				for range 3 {
-					check(t, v.admitter.step(t.Context()))
-				}
-				for i := range v.data {
-					admitted, withdrawn := slices.Contains(v.admitted, v.id(i)), slices.Contains(v.withdrawn, v.id(i))
-					if admitted && v.intact(i) || withdrawn && !v.intact(i) {
-						t.Fatalf("copy %d: admitted %t and withdrawn %t, after %q", i, admitted, withdrawn, history)
+				v.nextEpoch()
+				stated := v.stated()
+				for i, data := range v.data {
+					disk := (i - uploaded) / filesPerDisk
+					served := v.intact(i) && (i < uploaded || v.places[disk] == disk)
+					if slices.Contains(stated, v.id(i)) == served || v.passesChallenge(data) != served {
+						t.Fatalf("copy %d: in place and intact is %t, and the statement or a challenge says otherwise, after %q", i, served, history)
 					}
-					listed[v.id(i)], unmended[i] = (listed[v.id(i)] || admitted) && !withdrawn, unmended[i] || admitted
 				}
 			}
 			for range 20 {
@@ -205,13 +199,6 @@ func TestOnlyACopyWhoseBytesAreGoneIsCalledLost(t *testing.T) {
 			}
 			v.mount([]int{0, 1, 2})
 			epoch()
-			epoch()
-			for i, data := range v.data {
-				provable := stamps || i < uploaded
-				if v.intact(i) && (listed[v.id(i)] || !v.passesChallenge(data)) || !v.intact(i) && provable && !listed[v.id(i)] {
-					t.Errorf("copy %d: intact %t and listed as lost %t, after %q", i, v.intact(i), listed[v.id(i)], history)
-				}
-			}
 		})
 	}
 }
@@ -241,62 +228,92 @@ func TestATreeFileThatIsGoneOrWrongIsBuiltAgain(t *testing.T) {
 	d.expect("in a bucket", data, mesh.Pass, "intact", true)
 }
 
-func TestALostCopyIsWithheldUntilItHasBeenReadWhole(t *testing.T) {
+func TestADamagedCopyIsWithheldUntilItHasBeenReadWhole(t *testing.T) {
 	o := startOwning(t)
 	o.remove(0)
 	o.serves(o.data[0])
-	o.expectAdmitted("once it is deleted", o.id(0))
+	o.expectStated("once it is deleted", o.id(0))
 	path, backup := o.inStore(content.ItemPath(o.id(0))), slices.Clone(o.data[0])
 	backup[40_000]++
+	o.crash()
 	check(t, os.WriteFile(path, backup, 0o644))
 	for _, when := range []string{"back from a bad backup", "after a restart"} {
-		if o.passesChallenge(o.data[0]) {
+		if o.expectStated(when, o.id(0)); o.passesChallenge(o.data[0]) {
 			t.Errorf("%s, it could be restored", when)
 		}
 		o.crash()
 	}
-	o.nextEpoch(o.id(0))
-	o.expectAdmitted("once it has been read", o.id(0))
-	if sound, _ := fetcher.Read(t.Context(), io.Discard, o.source, o.id(0), 50_000, 0, 50_000); sound != 2*content.GroupSize || len(o.withdrawn) > 0 {
-		t.Errorf("a download saves %d bytes of it, and %d copies are withdrawn", sound, len(o.withdrawn))
+	if sound, _ := fetcher.Read(t.Context(), io.Discard, o.source, o.id(0), 50_000, 0, 50_000); sound != 2*content.GroupSize {
+		t.Errorf("a download saves %d bytes of it", sound)
 	}
 	check(t, os.WriteFile(path, o.data[0], 0o644))
 	if o.passesChallenge(o.data[0]) {
 		t.Error("it is served before it has been read")
 	}
-	if o.expectAdmitted("once it is mended"); !o.passesChallenge(o.data[0]) || !slices.Equal(o.withdrawn, []mesh.ItemID{o.id(0)}) {
-		t.Errorf("it is still withheld, or %v is withdrawn", o.withdrawn)
+	if o.expectStated("once it is mended"); !o.passesChallenge(o.data[0]) {
+		t.Error("it is still withheld")
 	}
 }
 
-func TestADaemonAdmitsNothingWhileAnotherServerAnswersAtItsAddress(t *testing.T) {
-	moved := start(t, nil)
-	moved.add([]byte("the new machine's"))
-	tunnel := httptest.NewServer(http.NotFoundHandler())
-	defer tunnel.Close()
-	for address, mayBeOurs := range map[string]bool{moved.source.URL: false, tunnel.URL: true} {
-		for _, confirmed := range []bool{false, true} {
-			o := startOwning(t)
-			o.address, o.confirmed = address, confirmed
-			o.remove(0)
-			o.nextEpoch(o.id(1))
-			err := errors.Join(o.admitter.step(t.Context()), o.admitter.step(t.Context()))
-			if _, reported := o.reported[o.id(0)]; err == nil || len(o.admitted) > 0 || reported != mayBeOurs || (len(o.withdrawn) > 0) != (mayBeOurs && confirmed) {
-				t.Errorf("admitted %v, withdrew %v and reported %v: %v", o.admitted, o.withdrawn, o.reported, err)
-			}
+func TestACopyThatWasOnlyAbsentIsServedAsSoonAsItIsBack(t *testing.T) {
+	o, data := startOwning(t), randomBytes(9, 50_000)
+	plugIn := unplugFolderOf(t, o.hashBeside(data))
+	id := o.list(data)
+	o.nextEpoch()
+	o.expectStated("while its disk is unplugged", id)
+	if plugIn(); !o.passesChallenge(data) {
+		t.Error("it waits to be read whole")
+	}
+}
+
+// An earlier release had to tell each of these from a loss, and guessed wrong or never admitted it.
+func TestEveryKindOfAbsenceIsStatedAndNoneIsCalledLost(t *testing.T) {
+	fanOf := func(o *owning, data []byte) string {
+		return filepath.Dir(o.inStore(content.ItemPath(content.ID(data))))
+	}
+	for name, takeAway := range map[string]func(*owning, []byte){
+		"a duplicate's folder is moved, and the linked file deleted": func(o *owning, data []byte) {
+			spare, linked := o.hashBeside(data), o.hashBeside(data)
+			check(t, errors.Join(os.Rename(filepath.Dir(spare), filepath.Join(t.TempDir(), "moved")), os.Remove(linked)))
+		},
+		"the old disk is taken out after a move, and the new file deleted": func(o *owning, data []byte) {
+			old, moved := o.hashBeside(data), o.hashBeside(data)
+			unplugFolderOf(t, old)
+			check(t, os.Remove(moved))
+		},
+		"an older clone of a fan's disk is mounted": func(o *owning, data []byte) {
+			o.add(data)
+			clone := filepath.Join(t.TempDir(), "clone")
+			check(t, os.CopyFS(clone, os.DirFS(fanOf(o, data))))
+			check(t, os.Remove(filepath.Join(clone, content.ID(data).String())))
+			swap(t, clone, fanOf(o, data))
+		},
+		"a pool lacks one of its disks": func(o *owning, data []byte) {
+			check(t, os.Rename(o.inStore(content.ItemPath(o.add(data).ID)), filepath.Join(t.TempDir(), "unmounted")))
+		},
+		"another disk has a file of the same name": func(o *owning, data []byte) {
+			check(t, os.WriteFile(o.hashBeside(data), randomBytes(10, len(data)), 0o644))
+		},
+	} {
+		o, data := startOwning(t), randomBytes(9, 50_000)
+		takeAway(o, data)
+		id := o.list(data)
+		if got := o.challengeAnywhere(data); got != mesh.NoAnswer {
+			t.Errorf("%s: a challenge gives %v", name, got)
 		}
+		o.settle(data)
+		o.nextEpoch()
+		o.expectStated(name, id)
 	}
 }
 
-func TestADaemonThatCannotReachItsOwnAddressAdmitsAndWithdraws(t *testing.T) {
-	router := httptest.NewServer(nil)
-	router.Close()
+// Under rules 6, a forgotten daemon of an earlier release may admit copies of which some are absent here too.
+func TestADaemonConfirmsNoAdmission(t *testing.T) {
 	o := startOwning(t)
-	o.address = router.URL
 	o.remove(0)
-	o.nextEpoch(o.id(1))
-	if o.expectAdmitted("without hairpinning", o.id(0)); !slices.Equal(o.withdrawn, []mesh.ItemID{o.id(1)}) {
-		t.Errorf("withdrew %v", o.withdrawn)
+	testing := fetcher.Testing(&batch.Admission{Items: []mesh.ItemID{o.id(0), o.id(1)}})
+	if _, _, err := testing.Challenge(t.Context(), o.source, o.id(0), 50_000, 0, 1); !errors.Is(err, fetch.ErrDisowned) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -313,7 +330,7 @@ func (b badBlock) ReadAt(p []byte, offset int64) (int, error) {
 	return b.ReaderAt.ReadAt(p, offset)
 }
 
-func TestAnUnreadableBlockIsReportedAndNeverAdmitted(t *testing.T) {
+func TestACopyWithAnUnreadableBlockIsStatedAndWithheld(t *testing.T) {
 	const size, bad = 1 << 20, 700_000
 	data := randomBytes(1, size)
 	id, item := content.InMemory(data)
@@ -326,14 +343,13 @@ func TestAnUnreadableBlockIsReportedAndNeverAdmitted(t *testing.T) {
 			return item, nil
 		})
 	})
-	listed := &fakeVerdicts{Duty: Duty{Epoch: 1, Catalog: 1}, placed: []catalog.Placement{{Item: id, Size: size}}, reported: map[mesh.ItemID]uint64{}, address: d.source.URL}
-	a := d.newAdmitter(listed, mesh.NewSchedule(time.Now().Add(-90*time.Minute), time.Hour), d.config.Log)
+	o := d.follow(&fakeVerdicts{Duty: Duty{Epoch: 1}})
+	o.list(data)
 	if got := d.serves(data); got != mesh.NoAnswer {
 		t.Errorf("a download gives %v", got)
 	}
-	check(t, a.step(t.Context()))
-	if at := listed.reported[id]; len(listed.admitted) > 0 || at != bad-bad%content.GroupSize {
-		t.Errorf("admitted %v, and reported byte %d", listed.admitted, at)
+	if o.expectStated("after the download", id); d.passesChallenge(data) {
+		t.Error("a sample of it passes")
 	}
 }
 
@@ -344,11 +360,12 @@ func TestADaemonsAnswersSayWhoseTheyAreAndAreNotCached(t *testing.T) {
 	small := d.add(randomBytes(2, 5000)).ID
 	d.overwrite(content.ItemPath(small), 4990)
 	for target, want := range map[string]string{
-		string(content.AppendRead(nil, small, content.Range{Offset: 5000, Length: 1})):     small.String(),
-		string(content.AppendRead(nil, small, content.Range{Length: 5000})):                small.String(), // filler would tell the file's length
-		string(content.AppendRead(nil, missing, content.Range{Length: 1})):                 missing.String(),
-		string(content.AppendRead(nil, damaged, content.Range{Offset: 50_000, Length: 1})): damaged.String(),
-		string(content.AppendRead(nil, damaged, content.Range{Length: 5000})):              "", // 200, with filler
+		string(content.AppendRead(nil, small, content.Range{Offset: 5000, Length: 5000})):     small.String(),
+		string(content.AppendRead(nil, small, content.Range{Length: 5000})):                   small.String(), // filler would tell the file's length
+		string(content.AppendRead(nil, missing, content.Range{Length: 5000})):                 missing.String(),
+		string(content.AppendRead(nil, missing, content.Range{Length: 4096})):                 "", // it may be a challenge
+		string(content.AppendRead(nil, damaged, content.Range{Offset: 50_000, Length: 5000})): damaged.String(),
+		string(content.AppendRead(nil, damaged, content.Range{Length: 5000})):                 "", // 200, with filler
 	} {
 		answer, err := http.Get(d.source.URL + target) //nolint:noctx // the server is the test's
 		check(t, err)
@@ -363,7 +380,7 @@ func TestAnotherProvidersDaemonCannotCallACopyMissing(t *testing.T) {
 	d := start(t, nil)
 	d.add([]byte("its own"))
 	for provider, want := range map[*keys.Secret]mesh.Outcome{own: mesh.BadData, stranger: mesh.NoAnswer} {
-		if _, got, err := fetcher.Challenge(t.Context(), fetch.Source{URL: d.source.URL, Key: provider.Public().Sign}, mesh.ItemID{1}, 1, 0, 1); got != want {
+		if _, got, err := fetcher.Challenge(t.Context(), fetch.Source{URL: d.source.URL, Key: provider.Public().Sign}, mesh.ItemID{1}, 5000, 0, 5000); got != want {
 			t.Errorf("got %v (%v), want %v", got, err, want)
 		}
 	}

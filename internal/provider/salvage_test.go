@@ -2,6 +2,7 @@ package provider
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/access/assign"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // holdingInstead returns daemons, on a folder and on a bucket, whose copy of data has come to have other bytes.
@@ -37,7 +38,7 @@ func TestEverySoundGroupOfALostCopyCanBeDownloaded(t *testing.T) {
 			d.settle(data)
 			for _, withheld := range []bool{false, true} {
 				if withheld {
-					d.withheld.foundLost(content.ID(data), size)
+					d.unproved.add(content.ID(data), size, true)
 				}
 				for at := 0; at < size; at += content.GroupSize {
 					var got bytes.Buffer
@@ -47,7 +48,7 @@ func TestEverySoundGroupOfALostCopyCanBeDownloaded(t *testing.T) {
 					if bytes.HasPrefix(got.Bytes(), want) != sound {
 						t.Errorf("%s, in %v, withheld %v: byte %d is sound: %v, and a read gives %v", name, d.config.Store, withheld, at, sound, err)
 					}
-					if outcome, _ := d.challenge(data, uint64(at)/content.ChunkSize); withheld && outcome != mesh.BadData {
+					if outcome, err := d.challenge(data, uint64(at)/content.ChunkSize); withheld && !errors.Is(err, fetch.ErrUnnamedDamage) {
 						t.Errorf("%s, in %v: a challenge at byte %d gives %v", name, d.config.Store, at, outcome)
 					}
 				}

@@ -99,10 +99,13 @@ func (d *daemon) add(data []byte) selfcheck.Listed {
 	return selfcheck.Listed{ID: content.ID(data), Size: uint64(len(data))}
 }
 
-// serves reads data back whole, and returns the outcome.
+// serves reads data back whole, and returns the outcome. It is BadData whenever the daemon says absent or damaged.
 func (d *daemon) serves(data []byte) mesh.Outcome {
 	size := uint64(len(data))
 	_, err := fetcher.Read(d.t.Context(), io.Discard, d.source, content.ID(data), size, 0, size)
+	if errors.Is(err, fetch.ErrUnnamedMissing) {
+		return mesh.BadData
+	}
 	return fetch.OutcomeOf(err)
 }
 

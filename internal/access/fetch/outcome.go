@@ -17,9 +17,11 @@ var (
 	// errDenied is a refusal that may mean "missing": a 403, which a bucket that cannot be listed
 	// gives for what it lacks, or a 404 from a daemon's address without content.MissingHeader.
 	errDenied = errors.New("which proves no loss")
-	// ErrUnnamedMissing is a daemon's text for a missing or damaged copy, without the header that names
-	// the item and the provider. It is NoAnswer, since the address may lead to another provider's daemon.
-	ErrUnnamedMissing = fmt.Errorf("a daemon says that it lacks the item, without the header %s, %w", content.MissingHeader, errDenied)
+	// ErrUnnamedMissing is a daemon's text for an absent or damaged copy, without the header that names the item
+	// and the provider. A daemon answers challenges so. It is NoAnswer, since the copy may be on a disk that is away.
+	ErrUnnamedMissing = fmt.Errorf("the daemon does not serve the item, %w", errDenied)
+	// ErrUnnamedDamage is ErrUnnamedMissing for a copy that is there, and damaged.
+	ErrUnnamedDamage = fmt.Errorf("the copy is damaged: %w", ErrUnnamedMissing)
 	// ErrForbidden means that the guard refused the provider's address. It is
 	// NoAnswer: otherwise a provider could dodge audits by where its name points.
 	ErrForbidden = errors.New("address is loopback, private or link-local, and not allowed; --allow admits its network")

@@ -54,7 +54,11 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 	if err != nil {
 		return err
 	}
-	if s.damaged = resp.StatusCode == http.StatusGone; s.unnamedMissing(resp) {
+	s.damaged = resp.StatusCode == http.StatusGone
+	if s.unnamedMissing(resp) {
+		if s.damaged {
+			return ErrUnnamedDamage
+		}
 		return fmt.Errorf("status %d: %w", resp.StatusCode, ErrUnnamedMissing)
 	}
 	if resp.StatusCode == http.StatusConflict && s.fetcher.testing {

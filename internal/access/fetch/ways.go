@@ -161,6 +161,9 @@ func (ps paths) cause() error {
 	if slices.ContainsFunc(all, hasOutcome(mesh.BadData)) {
 		return ErrUnnamedMissing // it can confirm only what the provider has signed
 	}
+	if i := slices.IndexFunc(all, is(ErrUnnamedMissing)); i >= 0 {
+		return all[i]
+	}
 	cause := errUnanswered
 	if slices.ContainsFunc(all, timedOut) {
 		cause = os.ErrDeadlineExceeded

@@ -3,6 +3,7 @@ package health
 import (
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -12,11 +13,11 @@ func TestAMeshThatAuditsLessNeedsMoreEpochsToProveACopy(t *testing.T) {
 	for _, c := range []struct{ minRuns, perRun, slots, want uint64 }{
 		{300, 1800, 10, 12}, {30, 1800, 10, 120}, {300, 18000, 10, 120}, {300, 100, 10, 12}, {300, 1800, 2, 60}, {3000, 1800, 10, 10},
 	} {
-		if got := AuditEpochs(&mesh.Params{MinRuns: c.minRuns, PlacementsPerRun: c.perRun}, int(c.slots)); got != c.want {
+		if got := challenge.AuditEpochs(&mesh.Params{MinRuns: c.minRuns, PlacementsPerRun: c.perRun}, int(c.slots)); got != c.want {
 			t.Errorf("%+v: %d epochs", c, got)
 		}
 	}
-	if got := AuditEpochs(new(mesh.DefaultParams()), mesh.StandardSlots); got != 18 {
+	if got := challenge.AuditEpochs(new(mesh.DefaultParams()), mesh.StandardSlots); got != 18 {
 		t.Errorf("with random draws it takes %d epochs", got)
 	}
 }

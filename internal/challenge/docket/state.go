@@ -113,7 +113,7 @@ func (s *State) JobsOnRecord(p mesh.ProviderID) int {
 // Sections returns the state as sections of a verdict.
 func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	var placements, unavailable, trials, wrongJobs, cases, paid, holds merkle.Builder
-	findings := s.findings()
+	findings := s.Findings()
 	placements.Grow(len(findings), usualPlacementBytes*len(findings))
 	var value []byte
 	for i := range findings {

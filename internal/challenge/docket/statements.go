@@ -76,8 +76,8 @@ func (s *State) Skip(p mesh.ProviderID, item mesh.ItemID) *verdict.PlacementRow 
 	return findFailing(s.Skipped, p, item)
 }
 
-// findings returns the rows of verdict.Placements. A skipped copy's row takes the place of its suspicion.
-func (s *State) findings() []verdict.PlacementRow {
+// Findings returns the rows of verdict.Placements. A skipped copy's row takes the place of its suspicion.
+func (s *State) Findings() []verdict.PlacementRow {
 	if len(s.Skipped) == 0 {
 		return s.Placements
 	}
@@ -87,7 +87,7 @@ func (s *State) findings() []verdict.PlacementRow {
 	return slices.CompactFunc(rows, func(a, b verdict.PlacementRow) bool { return compare(a, b) == 0 })
 }
 
-// loadFindings is the inverse of findings, and also reads the absences.
+// loadFindings is the inverse of Findings, and also reads the absences.
 func (s *State) loadFindings(t *verdict.Table) error {
 	rows, errRows := verdict.FindFindings(t, nil)
 	s.Placements = slices.DeleteFunc(rows, func(row verdict.PlacementRow) bool {

@@ -172,7 +172,11 @@ func printFindings(w io.Writer, t *client.Table, rows []client.Finding) {
 		} else if f.Unavailable {
 			status = client.CopyUnavailable
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\n", f.Item, t.Providers[f.Provider].Name, status, f.Since, f.Confirmers)
+		confirmers := fmt.Sprint(f.Confirmers)
+		if f.Skipped() {
+			confirmers = "its daemon"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", f.Item, t.Providers[f.Provider].Name, status, f.Since, confirmers)
 	}
 }
 

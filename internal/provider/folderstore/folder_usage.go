@@ -48,9 +48,11 @@ func (f *Folder) regularSize(ctx context.Context, dir, path string) (size uint64
 
 func (f *Folder) Fan(ctx context.Context, first byte) (ids []mesh.ItemID, err error) {
 	dir := filepath.Dir(f.path(content.ItemPath(mesh.ItemID{first})))
-	if err := f.checkLink(ctx, dir); err != nil {
-		return nil, err
-	}
-	err = f.disks.do(ctx, dir, func() (err error) { ids, err = itemsIn(dir, -1); return err })
+	err = f.disks.do(ctx, dir, func() (err error) {
+		if err = checkLeads(dir); err == nil {
+			ids, err = itemsIn(dir, -1)
+		}
+		return err
+	})
 	return ids, err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 )
@@ -100,7 +101,7 @@ func (d *daemon) expect(when string, data []byte, read mesh.Outcome, lost string
 	got := d.serves(data)
 	_ = d.ready() // it may share a check that began earlier
 	unready := d.ready()
-	if got != read || (chunk == mesh.BadData) != (read == mesh.BadData) || d.lost(data) != lost || (unready == nil) != ready {
+	if got != read || chunk == mesh.BadData || d.lost(data) != lost || (unready == nil) != ready {
 		d.t.Errorf("%s: a read gives %v, a chunk %v, the copy is %s, and /readyz says %v", when, got, err, d.lost(data), unready)
 	}
 }
@@ -118,13 +119,15 @@ func (d *daemon) challenge(data []byte, chunk uint64) (mesh.Outcome, error) {
 	return outcome, err
 }
 
-// lost puts what Lost says of data into a word.
+// lost puts what CheckCopy says of data into a word.
 func (d *daemon) lost(data []byte) string {
-	lost, err := d.Lost(d.t.Context(), content.ID(data), uint64(len(data)))
-	if err != nil {
-		return "unknown"
+	switch err := d.CheckCopy(d.t.Context(), content.ID(data), uint64(len(data))); {
+	case err == nil:
+		return "intact"
+	case fault.IsLoss(err):
+		return "lost"
 	}
-	return map[bool]string{true: "lost", false: "intact"}[lost]
+	return "unknown"
 }
 
 // inStore returns the path of a file in the daemon's folder.

@@ -88,17 +88,22 @@ func (f *Folder) checkSamples(ctx context.Context) error {
 func (f *Folder) checkSample(ctx context.Context, fan string) error {
 	var ids []mesh.ItemID
 	err := f.disks.do(ctx, fan, func() error {
-		if leadsNowhere(fan) { // it takes no uploads
-			return fault.Unavailable("the store links into %s, which is missing: %s", linkTarget(fan), storage.AcceptHint)
-		}
 		ids, _ = itemsIn(fan, 1) // a read will show any trouble with one fan
-		return nil
+		return checkLeads(fan)
 	})
 	if err != nil || len(ids) == 0 {
 		return err
 	}
 	path := f.path(content.ItemPath(ids[0]))
 	return f.disks.do(ctx, path, func() error { return checkOpens(path) })
+}
+
+// checkLeads returns an error if a fan is a link that leads nowhere, and so takes no uploads.
+func checkLeads(fan string) error {
+	if leadsNowhere(fan) {
+		return fault.Unavailable("the store links into %s, which is missing: %s", linkTarget(fan), storage.AcceptHint)
+	}
+	return nil
 }
 
 // checkOpens returns an error if the daemon may not read a file. That it is absent is no error here.

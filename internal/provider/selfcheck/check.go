@@ -138,7 +138,9 @@ func (c *checker) item(ctx context.Context, item Listed) error {
 	switch {
 	case outcome == mesh.NotAsked || errors.Is(err, fetch.ErrForbidden):
 		return err
-	case errors.Is(err, fetch.ErrMissing):
+	case errors.Is(err, fetch.ErrUnnamedDamage):
+		problem = "damaged"
+	case errors.Is(err, fetch.ErrMissing) || errors.Is(err, fetch.ErrUnnamedMissing):
 		problem = "missing"
 	case outcome == mesh.BadData:
 		problem = "damaged"
@@ -154,7 +156,7 @@ func (c *checker) item(ctx context.Context, item Listed) error {
 	if problem != "" {
 		c.report.Findings = append(c.report.Findings, Finding{item, problem, err.Error(), offset})
 	}
-	if outcome != mesh.NoAnswer {
+	if problem != "no answer" {
 		c.silent = 0
 	} else if c.silent++; c.silent >= GiveUpAfter {
 		return errGaveUp

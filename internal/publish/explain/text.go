@@ -191,7 +191,7 @@ func (x *Explanation) nameOf(id mesh.AuditorID) string {
 	return fmt.Sprint("auditor ", id)
 }
 
-const wayBack = "If it is put back, it passes again once it has been read whole: by the provider's daemon, or else by the archive's `repair`."
+const wayBack = "If it is put back, it passes again once the archive's `repair` has read it whole."
 
 func describe(h *proof.Holder) string {
 	switch f := h.Finding; h.Status {
@@ -202,6 +202,10 @@ func describe(h *proof.Holder) string {
 		return fmt.Sprintf("is LOST here: in epoch %d, %d auditors confirmed that bytes %d to %d are not served. %s",
 			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1, wayBack)
 	case proof.Unavailable:
+		if f.Skipped() {
+			return fmt.Sprintf("is UNAVAILABLE here: since epoch %d the provider's daemon says that it does not serve it, so it is neither challenged nor paid for. "+
+				"It may be intact, and passes again in the second epoch after the last in which the daemon says so.", f.Since)
+		}
 		return fmt.Sprintf("is UNAVAILABLE here: in epoch %d, %d auditors got no answer for bytes %d to %d. It may be intact, and passes again once they read it back.",
 			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1)
 	case proof.Suspect:
