@@ -60,7 +60,7 @@ func (d *demo) secondVerdict() error {
 		thin = v.Thin
 		failed = slices.ContainsFunc(item.Holders, func(h client.Holder) bool { return h.Provider.Name == s.Emptied && h.Provider.Standing.Failed() })
 		s.LossFound = slices.ContainsFunc(item.Holders, func(h client.Holder) bool {
-			return h.Provider.Name == s.Corrupted && (h.Status == client.CopyLost || h.Status == client.CopyProviderFailed)
+			return h.Provider.Name == s.Corrupted && slices.Contains([]client.CopyStatus{client.CopyLost, client.CopyUnavailable, client.CopyProviderFailed}, h.Status)
 		})
 	}
 	err := d.showAt([]string{"verdict"}, []string{"show", "providers"}, []string{"show", "item", s.Item.String()}, []string{"show", "auditors"})

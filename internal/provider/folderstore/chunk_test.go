@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -26,7 +27,7 @@ func TestCachedChunksAreProvedFromMemory(t *testing.T) {
 	for name, asked := range map[string]mesh.ItemID{"past the end": id, "of an absent item": {1}} {
 		_, _, ok := d.proveFromMemory(nil, asked, 3072)
 		_, outcome, err := fetcher.Challenge(t.Context(), d.source, asked, 4<<20, 3<<20, 1)
-		if ok || outcome != mesh.BadData {
+		if ok || outcome != mesh.NoAnswer || !fetch.Denied(err) {
 			t.Errorf("a chunk %s: proved from memory: %v; a challenge gives %v, %v", name, ok, outcome, err)
 		}
 	}
