@@ -12,7 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
-func TestADaemonOwnsUpPassesOnTheRestAndIsRestored(t *testing.T) {
+func TestADaemonSaysWhatItDoesNotServePassesOnTheRestAndIsRestored(t *testing.T) {
 	s := newSite(t)
 	s.kill("p0")
 	s.start("p0", ":7500", "provider", "serve", "--dir", "p0", "--key", "p0.key", "--genesis", "archive/genesis.json", "--allow", "127.0.0.0/8")
@@ -27,39 +27,38 @@ func TestADaemonOwnsUpPassesOnTheRestAndIsRestored(t *testing.T) {
 	s.check(os.Remove(file))
 	s.until("p0 passes on the rest, with no failure", func(_ *client.Verdict, table *client.Table) bool {
 		row := table.Providers[0]
-		return len(table.Findings) == 1 && table.Findings[0].Lost && table.Findings[0].Item == lost &&
-			row.Standing.Passes() && row.BadData == 0 && row.Share > 0
+		return len(table.Findings) == 1 && table.Findings[0].Unavailable && table.Findings[0].Item == lost &&
+			row.Standing.Passes() && row.BadData+row.Silences == 0 && row.Share > 0 && len(table.Absences) == 1 && table.Absences[0].Stated != 0
 	})
-	if log := must(os.ReadFile(s.path("p0.log"))); !bytes.Contains(log, []byte("telling the auditors")) || bytes.Contains(log, []byte("own up to them")) {
-		t.Errorf("the daemon did not own up:\n%s", log)
+	if log := must(os.ReadFile(s.path("p0.log"))); !bytes.Contains(log, []byte("copies are not served")) || bytes.Contains(log, []byte("cannot check the copies")) {
+		t.Errorf("the daemon did not say so:\n%s", log)
 	}
 	s.check(os.WriteFile(file+".part", kept, 0o644))
 	s.check(os.Rename(file+".part", file))
 	s.untilEveryItemHasTwoPassingCopies()
 }
 
-// The test plays a forgotten daemon, which has the provider's key and lacks its copies.
-func TestAnAdmissionIsDroppedUnlessTheAddressConfirmsIt(t *testing.T) {
+// A forgotten daemon has the provider's key, and lacks its copies.
+func TestAForgottenDaemonCannotSpeakForTheListedOne(t *testing.T) {
 	s := newSite(t)
 	s.untilEveryItemHasTwoPassingCopies()
-	key := must(client.LoadKey(s.path("p0.key")))
-	held := slices.DeleteFunc(slices.Clone(s.items), func(id client.ItemID) bool {
-		_, err := os.Stat(s.path("p0", content.ItemPath(id)))
-		return err != nil
-	})
-	admitFalsely := func(while string) {
-		handed := 0
-		s.until("three false admissions are handed over while "+while, func(v *client.Verdict, table *client.Table) bool {
-			if slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Lost && f.Confirmers == 0 }) {
-				t.Fatalf("while %s, intact copies are admitted: %+v", while, table.Findings)
+	s.check(os.MkdirAll(s.path("forgotten"), 0o755))
+	s.run("provider", "accept-loss", "--dir", "forgotten")
+	s.start("forgotten", ":7599", "provider", "serve", "--dir", "forgotten", "--state", "forgotten.state", "--key", "p0.key",
+		"--genesis", "archive/genesis.json", "--allow", "127.0.0.0/8")
+	watch := func(while string) {
+		verdicts := 0
+		s.until("three verdicts pass its statement over while "+while, func(_ *client.Verdict, table *client.Table) bool {
+			if len(table.Absences) > 0 || slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Fails() }) {
+				t.Fatalf("while %s, intact copies are listed: %+v", while, table.Findings)
 			}
-			if s.client.Admit(t.Context(), v, key, 0, held) == nil {
-				handed++
+			if bytes.Contains(must(os.ReadFile(s.path("forgotten.log"))), []byte("copies are not served")) {
+				verdicts++
 			}
-			return handed == 3
+			return verdicts == 3
 		})
 	}
-	admitFalsely("the provider runs")
+	watch("the provider runs")
 	s.kill("p0")
-	admitFalsely("the provider is off")
+	watch("the provider is off")
 }

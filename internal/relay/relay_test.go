@@ -75,14 +75,14 @@ func TestRealLossesShowThroughRelays(t *testing.T) {
 	if err := errors.Join(os.Chmod(path, 0o600), os.WriteFile(path, damaged, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	if _, outcome, err := reader.Challenge(t.Context(), daemon, content.ID(data), 500_000, 400_000, 1); outcome != mesh.BadData {
+	if _, outcome, err := reader.Challenge(t.Context(), daemon, content.ID(data), 500_000, 400_000, 1); outcome != mesh.NoAnswer || !errors.Is(err, fetch.ErrUnnamedDamage) {
 		t.Errorf("a challenge of damage gave %v", err)
 	}
 	if err := download(t.Context(), daemon, data); fetch.OutcomeOf(err) != mesh.BadData {
 		t.Errorf("a download of damage gave %v", err)
 	}
-	if outcome := challenge(t.Context(), daemon, randomBytes(5)); outcome != mesh.BadData {
-		t.Errorf("a missing item gave %v", outcome)
+	if err := download(t.Context(), daemon, randomBytes(5000)); !errors.Is(err, fetch.ErrMissing) {
+		t.Errorf("a download of a missing item gave %v", err)
 	}
 }
 

@@ -33,7 +33,7 @@ func (c *chain) confirmedBy(batches []*batch.Batch, seats ...int) []*batch.Batch
 
 func TestAnAdmissionCountsOnlyIfMoreThanFAuditorsConfirmIt(t *testing.T) {
 	for others, want := range []uint32{0, 0, 1} { // beside its carrier; f is 2
-		c := newDaemonChain(t)
+		c := newDaemonChainUnder(t, lastAdmitting)
 		if rows := c.finish(c.confirmedBy(c.admitting(1, c.heldBy(0)[0]), everyone[:others]...)); rows[0].Lost != want {
 			t.Errorf("with %d further confirmers, %d copies are lost", others, rows[0].Lost)
 		}

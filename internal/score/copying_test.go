@@ -10,7 +10,7 @@ import (
 )
 
 func TestAReleaseClearsALossThoughTheCopyIsPlacedAgain(t *testing.T) {
-	c := newDaemonChain(t)
+	c := newDaemonChainUnder(t, lastAdmitting)
 	lost := c.heldBy(0)[:4]
 	c.finish(c.admitting(1, lost[:3]...))
 	placed := func(i int) catalog.Item { return c.items[4*i] }
@@ -36,7 +36,7 @@ func TestPromise6TheTimeForCopyingCountsFromWhenAChangeTakesForce(t *testing.T) 
 		adopted  mesh.Epoch // by the verdict of that epoch
 		followed mesh.Epoch // by auditors, from that epoch on
 	}{"on time": {1, 3}, "adopted late": {8, 10}, "verdicts are late": {1, 9}} {
-		c := newDaemonChain(t)
+		c := newDaemonChainUnder(t, lastAdmitting)
 		charter := *c.Genesis.Charter
 		charter.Params.CopyEpochs = copyEpochs
 		for c.last.Epoch+1 < tc.adopted {

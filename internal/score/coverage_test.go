@@ -23,6 +23,7 @@ func TestProvidersWithNothingToDrawMakeNoVerdictThin(t *testing.T) {
 		"under rules 3":             {3, 0, everyone, 4, 1},
 	} {
 		items, founders := catalogtest.Items(40, 4, 1), meshtest.New(7)
+		founders.Genesis.Charter.Params.Rules = lastAdmitting
 		if s.rules == 3 {
 			founders.Genesis.Charter.Params.Rules = 3
 		}

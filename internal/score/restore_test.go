@@ -59,7 +59,7 @@ func (c *chain) say(what event, copied catalog.Item) []verdict.ProviderRow {
 // newCopyChain has one run for each provider. It returns provider 0's first copy, which has the given size.
 func newCopyChain(t *testing.T, size uint64) (*chain, catalog.Item) {
 	items, founders := catalogtest.Items(8, 2, 1), meshtest.New(7)
-	founders.Genesis.Charter.Params.MinRuns = 1
+	founders.Genesis.Charter.Params.MinRuns, founders.Genesis.Charter.Params.Rules = 1, lastAdmitting
 	first := slices.IndexFunc(items, func(it catalog.Item) bool { return it.Holders[0].Provider == 0 })
 	items[first].Size = size
 	m := catalogtest.Found(t, founders, catalogtest.WithJobs(catalogtest.Providers(2)), items)

@@ -15,6 +15,9 @@ import (
 // newDaemonChain is newChain with providers that have keys.
 func newDaemonChain(t *testing.T) *chain { return newDaemonChainUnder(t, NewestRules) }
 
+// lastAdmitting is the last version of the rules that takes admissions and withdrawals.
+const lastAdmitting = 6
+
 func newDaemonChainUnder(t *testing.T, rules uint64) *chain {
 	items, founders := catalogtest.Items(40, 4, 1), meshtest.New(7)
 	founders.Genesis.Charter.Params.Rules = rules
@@ -40,7 +43,7 @@ func notFirst(target batch.Target) bool { return target.Provider != 0 }
 
 func TestNewCopiesNeverPayForLostOnes(t *testing.T) {
 	for name, released := range map[string]bool{"the losses stay listed": false, "they are released": true} {
-		c := newDaemonChain(t)
+		c := newDaemonChainUnder(t, lastAdmitting)
 		lost := c.heldBy(0)[:5]
 		intact := c.finish(c.admitting(1, lost...))[0]
 		if intact.Lost != 5 || intact.PassingBytes == 0 {
@@ -64,7 +67,7 @@ func TestNewCopiesNeverPayForLostOnes(t *testing.T) {
 }
 
 func TestALossThatWasNeverAuditedCostsNoAuditedBytes(t *testing.T) {
-	c := newDaemonChain(t)
+	c := newDaemonChainUnder(t, lastAdmitting)
 	want := c.calm()[0].PassingBytes
 	added := catalog.Item{ID: mesh.ItemID{1}, Size: 1 << 40, Holders: []catalog.Holder{{}}}
 	c.Change(t, catalog.Draft{Items: catalog.Sorted(added)})
@@ -125,7 +128,7 @@ func TestPromise6FLiarsCannotPickThePlan(t *testing.T) {
 }
 
 func TestPromise6ARetiredKeyAdmitsNothing(t *testing.T) {
-	c := newDaemonChain(t)
+	c := newDaemonChainUnder(t, lastAdmitting)
 	rekeyed := c.Version.Providers()[0]
 	rekeyed.Key = catalogtest.ProviderKey(99).Public().Sign
 	c.Change(t, catalog.Draft{Providers: []catalog.Provider{rekeyed}})

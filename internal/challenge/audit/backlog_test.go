@@ -94,7 +94,7 @@ func TestAClaimThatExpiresIsMadeAgain(t *testing.T) {
 // An auditor that returns from an outage can have a verdict before the catalog version that it adopts.
 func TestARestartedAuditorDrawsNoCopyThatWasLostAndReleased(t *testing.T) {
 	for _, wasLost := range []bool{true, false} {
-		m := rigMesh(t, 1, 6, 1)
+		m := rigMeshUnder(t, lastAdmitting, 1, 6, 1)
 		var earlier *verdict.Table
 		onRig(t, m, func(r *rig) {
 			admission := batch.Admission{Epoch: 1}

@@ -12,7 +12,7 @@ import (
 
 func TestAProviderThatOwnsUpAgainIsNotFailedForItsCarriersFork(t *testing.T) {
 	const forker, honest = 3, 4
-	withRig(t, 2, 100, 29, func(r *rig) {
+	withAdmissions(t, 2, 100, 29, func(r *rig) {
 		var gone []mesh.ItemID
 		for i := range 14 {
 			gone = append(gone, r.items[2*i].ID)

@@ -9,12 +9,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // Seat 3 carries the admission untested, as a liar would.
 func TestOneLiarCannotCarryAnOldDaemonsAdmissionOfIntactCopies(t *testing.T) {
-	m := rigMesh(t, 1, 5, 2)
+	m := rigMeshUnder(t, lastAdmitting, 1, 5, 2)
 	m.items[0].Size = docket.ReadWhole + 1
 	m.Mesh = catalogtest.Found(t, m.Mesh.Mesh, catalogtest.WithJobs(catalogtest.Providers(1)), m.items)
 	onRig(t, m, func(r *rig) {
@@ -41,7 +40,7 @@ func (r *rig) carryFromSlot(c *Config, slot mesh.Slot, items []mesh.ItemID) {
 }
 
 func TestAnAdmissionThatIsTooLateToConfirmCostsItsProviderNoFurtherEpoch(t *testing.T) {
-	withRig(t, 2, 40, 10, func(r *rig) {
+	withAdmissions(t, 2, 40, 10, func(r *rig) {
 		gone := r.heldBy(0)[:30]
 		r.answer = func(_ int, t batch.Target) mesh.Outcome {
 			return outcomeIf(r.now().After(r.at(2, 1)) && slices.Contains(gone, t.Item), mesh.BadData)
@@ -69,7 +68,7 @@ func TestAdmissionsThatNeverCountHideALossForOneVerdictAtMost(t *testing.T) {
 		"the address is silent":      {0, mesh.NoAnswer, false},
 		"the carrier forks":          {0, mesh.BadData, true},
 	} {
-		withRig(t, 2, 100, 4, func(r *rig) {
+		withAdmissions(t, 2, 100, 4, func(r *rig) {
 			gone := r.heldBy(0)[:90]
 			r.answer = func(_ int, t batch.Target) mesh.Outcome {
 				return outcomeIf(r.now().After(r.at(1, float64(c.slot)+2)) && slices.Contains(gone, t.Item), c.refusal)
@@ -98,25 +97,4 @@ func TestAdmissionsThatNeverCountHideALossForOneVerdictAtMost(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Each auditor reads one of the copies. See journal/bugs/providers/forgotten-daemons-admission.md.
-//
-// Known issue (harm): After a move to a daemon that has no key, an earlier release or a lying relay, the old daemon can still get
-// an intact copy marked lost. That takes an admission some of whose other copies are lost on the new machine too.
-// To avoid it: Stop the old daemon when you move a provider.
-func TestKnownBugADaemonThatDisownsNothingConfirmsAPartlyTrueAdmission(t *testing.T) {
-	var marked bool
-	withRig(t, 1, 100, 2, func(r *rig) {
-		admitted := r.heldBy(0)[:20]
-		r.answer = func(_ int, t batch.Target) mesh.Outcome {
-			return outcomeIf(slices.Contains(admitted[1:], t.Item), mesh.BadData)
-		}
-		r.adjust = func(_ int, c *Config) { c.Transport.(*prober).passive = true }
-		r.startAll()
-		r.ownUp(admitted)
-		r.verdict()
-		marked = r.state.Loss(0, admitted[0]) != nil
-	})
-	knownbug.Expect(t, marked, "the intact copy is marked: %v", marked)
 }

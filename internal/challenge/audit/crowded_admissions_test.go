@@ -8,12 +8,15 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 func TestSeveralProvidersCannotUseUpTheRoomForAdmissions(t *testing.T) {
 	const flooders = 10
 	for _, auditors := range []int{31, 300} {
-		m := catalogtest.New(t, auditors, catalogtest.WithJobs(catalogtest.Providers(1+flooders)), catalogtest.Items(22, 1+flooders, 1))
+		founders := meshtest.New(auditors)
+		founders.Genesis.Charter.Params.Rules = lastAdmitting
+		m := catalogtest.Found(t, founders, catalogtest.WithJobs(catalogtest.Providers(1+flooders)), catalogtest.Items(22, 1+flooders, 1))
 		d := NewDesk(setup(m, 0))
 		admit := func(p mesh.ProviderID, slot mesh.Slot, nth byte) error {
 			a := batch.Admission{Provider: p, Epoch: 1, Items: []mesh.ItemID{{byte(slot), nth}}}

@@ -9,7 +9,7 @@ import (
 
 func TestACopyThatOnlyRelaysDenyIsUnavailableUntilItsDaemonAdmitsTheLoss(t *testing.T) {
 	for _, itemsEach := range []int{1, 30} {
-		withRig(t, 4, itemsEach, 4, func(r *rig) {
+		withAdmissions(t, 4, itemsEach, 4, func(r *rig) {
 			denied := r.items[0].ID
 			r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Item == denied, mesh.BadData) }
 			r.adjust = func(_ int, c *Config) { c.Transport.(*prober).relayed = true }

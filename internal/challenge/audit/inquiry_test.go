@@ -36,7 +36,7 @@ func TestALostCopyFailsUntilItIsRepaired(t *testing.T) {
 			}
 			repaired.Store(true)
 			if outcome == mesh.BadData {
-				r.withdraw(lost.ID)
+				r.relist(lost.ID)
 			}
 			if r.verdict(); len(r.state.Placements) != 0 {
 				r.t.Fatalf("%v: after repair the verdict has %+v", outcome, r.state.Placements)

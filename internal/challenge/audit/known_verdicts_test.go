@@ -5,30 +5,34 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // The copy has a billion chunks, so that no sample meets its one bad byte.
 //
-// Known issue (harm): Auditors only sample a copy, so damage inside it passes until a read meets it, as at a stock
-// server or an unscrubbed bucket. A daemon that falsely says that it has read a lost copy whole is paid for it again.
+// Known issue (harm): Auditors only sample a copy, so damage inside it passes and is paid for until a read meets it,
+// as at a stock server, an unscrubbed bucket or a daemon that hides it.
 // To avoid it: Run `provider check --full` from time to time.
-func TestKnownBugADaemonThatLiesAboutAWholeReadIsPaidForADamagedCopy(t *testing.T) {
+func TestKnownBugDamageThatNoReadHasMetIsPaidFor(t *testing.T) {
 	const size = 1 << 40
 	var paid uint64
-	withBadBackup(t, size, nil, func(b *badBackup) {
-		b.stage.Store(copyDamaged)
-		b.withdraw(b.item)
+	m := rigMesh(t, 1, 200, 10)
+	m.items[0].Size = size
+	m.Mesh = catalogtest.Found(t, m.Mesh.Mesh, catalogtest.Providers(1), m.items)
+	onRig(t, m, func(r *rig) {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Offset == size/2, mesh.BadData) }
+		r.startAll()
 		for range 3 {
-			b.verdict()
+			r.verdict()
 		}
-		paid = b.rows[0].PassingBytes
+		paid = r.rows[0].PassingBytes
 	})
 	knownbug.Expect(t, paid >= size, "%d bytes are paid for", paid)
 }
 
-// Limit (delay): A lost copy of over 16 KiB that is put back at a stock server, or at a daemon without its key,
+// Limit (delay): A lost copy of over 16 KiB that is put back
 // stays "lost" and unpaid although it is intact.
 // To avoid it: Run `repair`, which reads or replaces it.
 func TestLimitACopyThatIsPutBackStaysLost(t *testing.T) {

@@ -47,12 +47,13 @@ func TestAProviderWithNoCopyLeftIsNotFoundAnswering(t *testing.T) {
 			r.verdict()
 			r.until(2, 7)
 			found.expect(r.t, 0, bulletin.Answering)
-			r.ownUp(r.heldBy(0)[:lost])
+			r.stateTo(allSeats, r.heldBy(0)[:lost])
 			if r.until(3, 0); lost == 5 { // before any verdict has the losses
 				found.expect(r.t, 0, bulletin.Unlisted)
 			}
 			for range 4 {
 				r.verdict()
+				r.stateTo(allSeats, r.heldBy(0)[:lost])
 			}
 			found.mu.Lock()
 			defer found.mu.Unlock()
@@ -75,13 +76,16 @@ func TestAProviderWithNoCopyLeftIsNotFoundAnswering(t *testing.T) {
 func TestALostStoreIsExplainedByItsLosses(t *testing.T) {
 	var reasons string
 	withRig(t, 4, 5, 2, func(r *rig) {
-		r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Provider == 0, mesh.BadData) }
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			return outcomeIf(t.Provider == 0 && r.now().After(r.at(1, 2)), mesh.NoAnswer)
+		}
 		r.startAll()
-		r.ownUp(r.heldBy(0))
+		r.until(1, 0.5)
 		for range 3 {
+			r.stateTo(allSeats, r.heldBy(0))
 			r.verdict()
 		}
-		if r.rows[0].Lost != 5 {
+		if r.rows[0].Suspect != 5 {
 			r.t.Fatalf("the row is %+v", r.rows[0])
 		}
 		reasons = strings.Join(explain.Reasons(&r.rows[0], rigAuditors), "")

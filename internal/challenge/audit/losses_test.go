@@ -80,7 +80,7 @@ func TestAnOnlyCopyIsLostOnceItHasBeenRefusedForAnEpoch(t *testing.T) {
 			r.t.Errorf("copies are still suspect: %+v", r.state.Placements)
 		}
 		repaired.Store(true)
-		r.withdraw(r.items[0].ID)
+		r.relist(r.items[0].ID)
 		if r.verdict(); len(r.state.Placements) != 0 {
 			r.t.Errorf("after repair the verdict has %+v", r.state.Placements)
 		}
@@ -89,7 +89,7 @@ func TestAnOnlyCopyIsLostOnceItHasBeenRefusedForAnEpoch(t *testing.T) {
 
 func TestOwningUpStopsTheDrawsAndErasesNoFailure(t *testing.T) {
 	for slots, fails := range map[float64]bool{-1: false, 4: true} { // before the copies go, and well after
-		withRig(t, 2, 40, 43, func(r *rig) {
+		withAdmissions(t, 2, 40, 43, func(r *rig) {
 			admission := batch.Admission{Epoch: 1}
 			for i := 0; i < 40; i += 2 {
 				admission.Items = append(admission.Items, r.items[i].ID)

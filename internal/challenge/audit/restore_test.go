@@ -61,7 +61,7 @@ func (b *badBackup) lost() bool { return b.state.Loss(0, b.item) != nil }
 func (b *badBackup) wantRestoredOnceWhole(size uint64) {
 	b.stage.Store(copyWhole)
 	if size > docket.ReadWhole {
-		b.withdraw(b.item)
+		b.relist(b.item)
 	}
 	b.verdict()
 	if b.verdict(); b.lost() {
@@ -116,4 +116,16 @@ func TestALiarCannotRestoreADamagedCopy(t *testing.T) {
 			t.Errorf("one of %d bytes passes in %d verdicts", size, passed)
 		}
 	}
+}
+
+func TestADaemonsWordOfAWholeReadClearsNoDamage(t *testing.T) {
+	withBadBackup(t, 1<<40, nil, func(b *badBackup) {
+		b.stage.Store(copyDamaged)
+		for range 3 {
+			b.withdraw(b.item)
+			if b.verdict(); !b.lost() {
+				b.t.Fatalf("verdict %d restores the copy", b.table.Epoch)
+			}
+		}
+	})
 }

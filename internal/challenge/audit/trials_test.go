@@ -21,7 +21,7 @@ func (r *rig) withdraw(items ...mesh.ItemID) {
 
 // The provider has so many copies that challenges alone would hardly meet the one that is not back.
 func TestAFalseWithdrawalIsNeverPaidAndTrueOnesAre(t *testing.T) {
-	withRig(t, 1, 4000, 8, func(r *rig) {
+	withAdmissions(t, 1, 4000, 8, func(r *rig) {
 		var items []mesh.ItemID
 		for _, it := range r.items[:batch.MaxAdmitted] {
 			items = append(items, it.ID)
@@ -72,7 +72,7 @@ func TestAFalseWithdrawalIsNeverPaidAndTrueOnesAre(t *testing.T) {
 }
 
 func TestWithdrawnCopiesLeaveTheVotesToConfirmedOnes(t *testing.T) {
-	withRig(t, 1, 4000, 8, func(r *rig) {
+	withAdmissions(t, 1, 4000, 8, func(r *rig) {
 		var admitted []mesh.ItemID
 		for _, it := range r.items[1:][:4*batch.MaxAdmitted] {
 			admitted = append(admitted, it.ID)

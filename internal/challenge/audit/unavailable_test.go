@@ -73,7 +73,7 @@ func TestLiarsCannotMakeARefusedCopyMerelyUnavailable(t *testing.T) {
 }
 
 func TestAnUnavailableCopyIsLostOnceItsProviderOwnsUpAndNoWithdrawalLetsItPass(t *testing.T) {
-	withRig(t, 2, 60, 43, func(r *rig) {
+	withAdmissions(t, 2, 60, 43, func(r *rig) {
 		item, tips := r.items[0].ID, new(exam.Tips)
 		r.answer = func(_ int, t batch.Target) mesh.Outcome { return outcomeIf(t.Item == item, mesh.NoAnswer) }
 		r.adjust = func(_ int, c *Config) { c.Tips, c.Transport.(*prober).confirmsSilent = tips, true }

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 // These tests have a desk meet numbers from other catalog versions than its plan's.
@@ -47,8 +48,14 @@ func firstChunk(p mesh.ProviderID, item catalog.Item) batch.Target {
 // withNewcomer returns a mesh that plans under a version with one provider, and a later
 // version in which a second holds the items too.
 func withNewcomer(t *testing.T) (m *catalogtest.Mesh, later *catalog.Version, items []catalog.Item) {
+	return withNewcomerUnder(t, mesh.DefaultParams().Rules)
+}
+
+func withNewcomerUnder(t *testing.T, rules uint64) (m *catalogtest.Mesh, later *catalog.Version, items []catalog.Item) {
+	founders := meshtest.New(7)
+	founders.Genesis.Charter.Params.Rules = rules
 	items = catalogtest.Items(40, 1, 1)
-	m = catalogtest.New(t, 7, catalogtest.WithJobs(catalogtest.Providers(1)), items)
+	m = catalogtest.Found(t, founders, catalogtest.WithJobs(catalogtest.Providers(1)), items)
 	for i := range items {
 		items[i].Holders = []catalog.Holder{{Provider: 0}, {Provider: 1}}
 	}
@@ -167,7 +174,7 @@ func TestAProviderUnderRepairIsChallengedInFull(t *testing.T) {
 }
 
 func TestABatchThatNoVerdictWillReadStopsNoDraw(t *testing.T) {
-	m, later, items := withNewcomer(t)
+	m, later, items := withNewcomerUnder(t, lastAdmitting)
 	planned, adopted := m.Version.Ref().Seq, later.Ref().Seq
 	table := verdict.Origin(m.Genesis)
 	table.Epoch, table.After.Catalog = 1, later.Ref()

@@ -5,7 +5,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestTheCapOnAdmissionsIsDividedAmongProviders(t *testing.T) {
@@ -31,14 +30,4 @@ func TestHundredsOfProvidersCannotFillAVerdictsRoomForAdmissions(t *testing.T) {
 	if left > 0 {
 		t.Errorf("%d providers are left out", left)
 	}
-}
-
-// This adds up the shares of an epoch's batches. See journal/bugs/providers/admissions-crowded-out.md.
-//
-// Known issue (harm): If thousands of providers each own up to 128 copies in one epoch, its batches have no room for some of
-// them. Nor has a verdict, if hundreds own up to more. Those count in a later epoch, and their providers can fail for the lost copies meanwhile.
-func TestKnownBugThousandsOfProvidersCanFillAnEpochsRoomForAdmissions(t *testing.T) {
-	const auditors, slots, providers = 300, 10, 40_000
-	carried := auditors * slots * (NewAccount(auditors).RoomToAdmit(new(mesh.DefaultParams())) / batch.MaxAdmitted)
-	knownbug.Expect(t, carried < providers, "at most %d full admissions are carried", carried)
 }

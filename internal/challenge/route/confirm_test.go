@@ -1,9 +1,9 @@
 package route
 
 import (
-	"bytes"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -11,8 +11,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider"
-	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
@@ -33,11 +33,19 @@ func serving(t *testing.T, handler http.Handler) string {
 func TestOnlyAnAnswerAtTheAddressConfirmsALossOrAReturn(t *testing.T) {
 	data := []byte("a copy that is held")
 	held, gone := catalog.Item{ID: content.ID(data), Size: uint64(len(data))}, catalog.Item{ID: content.ID([]byte("gone")), Size: 4}
-	store := must(folderstore.Open(t.TempDir()))
-	if err := storage.Put(t.Context(), store, held.ID, held.Size, bytes.NewReader(data)); err != nil {
-		t.Fatal(err)
-	}
-	daemon := serving(t, provider.NewServer(provider.Config{Store: store}))
+	current := provider.NewServer(provider.Config{Store: storage.Lent(func(mesh.ItemID) (content.Item, error) {
+		_, item := content.InMemory(data)
+		return item, nil
+	})})
+	daemon := serving(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { // of an earlier release
+		r.Header.Del(batch.SubjectHeader)
+		if strings.HasSuffix(r.URL.Path, held.ID.String()) {
+			current.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set(content.MissingHeader, gone.ID.String())
+		http.Error(w, content.MissingText, http.StatusNotFound)
+	}))
 	proxy := serving(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
 	off := httptest.NewServer(nil)
 	off.Close()
@@ -46,11 +54,12 @@ func TestOnlyAnAnswerAtTheAddressConfirmsALossOrAReturn(t *testing.T) {
 		items        []catalog.Item
 		lost, served bool
 	}{
-		"a lost copy":            {daemon, []catalog.Item{gone}, true, false},
-		"a sound copy":           {daemon, []catalog.Item{held}, false, true},
-		"one of each":            {daemon, []catalog.Item{gone, held}, false, false},
-		"a machine that is off":  {off.URL, []catalog.Item{held}, false, false},
-		"a proxy with no daemon": {proxy, []catalog.Item{held}, false, false},
+		"a lost copy":              {daemon, []catalog.Item{gone}, true, false},
+		"a sound copy":             {daemon, []catalog.Item{held}, false, true},
+		"one of each":              {daemon, []catalog.Item{gone, held}, false, false},
+		"a daemon of this release": {serving(t, current), []catalog.Item{gone}, false, false},
+		"a machine that is off":    {off.URL, []catalog.Item{held}, false, false},
+		"a proxy with no daemon":   {proxy, []catalog.Item{held}, false, false},
 	} {
 		if lost, served := confirms(t, test.url, test.items...); lost != test.lost || served != test.served {
 			t.Errorf("%s: confirmed as lost %t, and as served %t", name, lost, served)

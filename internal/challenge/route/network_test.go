@@ -59,8 +59,8 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 		t.Fatalf("got %v, %v", outcome, err)
 	}
 	target.Provider = 1
-	if _, outcome, err := challenge(view, target); outcome != mesh.BadData {
-		t.Fatalf("a lost copy gave %v, %v", outcome, err)
+	if _, outcome, err := challenge(view, target); outcome != mesh.NoAnswer || !errors.Is(err, fetch.ErrUnnamedMissing) {
+		t.Fatalf("an absent copy gave %v, %v", outcome, err)
 	}
 
 	// A provider that is moving passes wherever it has the copy.

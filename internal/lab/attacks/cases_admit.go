@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
-	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -111,20 +111,23 @@ func (c *admitCase) act() (err error) {
 	return err
 }
 
-// admit hands the items that it has not admitted before to an honest auditor with room for them.
-func (c *admitCase) admit(p *caseProvider, items []mesh.ItemID) (err error) {
-	if items = slices.DeleteFunc(items, func(id mesh.ItemID) bool { return c.admitted[id] }); len(items) == 0 {
-		return nil
-	}
+// admit adds items to those that a provider says it does not serve, and gives the honest auditors its statement.
+func (c *admitCase) admit(p *caseProvider, items []mesh.ItemID) error {
 	for _, id := range items {
 		c.admitted[id] = true
 	}
-	admission := batch.Admission{Provider: p.id, Epoch: c.epoch, Items: items}
-	admission.Sign(catalogtest.ProviderKey(p.id), c.id)
-	for _, seat := range c.rand.Perm(len(c.honest)) {
-		if err = c.honest[seat].desk.Tips.Admit(admission, len(c.Auditors)); err == nil {
-			break
+	var places []uint64
+	place := uint64(0)
+	err := c.Version.HeldBy(p.id, func(held catalog.Placement) error {
+		if c.admitted[held.Item] {
+			places = append(places, place)
 		}
+		place++
+		return nil
+	})
+	parts := batch.NewStatementParts(p.id, c.Version.Ref().Seq, places)
+	for _, a := range c.honest {
+		a.desk.Tips.Stated(c.epoch, p.id, parts)
 	}
 	return err
 }

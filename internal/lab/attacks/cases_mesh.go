@@ -1,6 +1,7 @@
 package attacks
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -58,8 +59,9 @@ type caseMesh struct {
 	table  *verdict.Table
 	state  *docket.State
 	rows   []verdict.ProviderRow
-	bytes  int           // of the largest epoch's batches
-	slowed time.Duration // the longest verdict computation
+	newest *catalog.Version // that verdicts adopt; Version is the one in force
+	bytes  int              // of the largest epoch's batches
+	slowed time.Duration    // the longest verdict computation
 }
 
 // caseAuditor is one honest auditor, and the world as it meets it.
@@ -90,43 +92,33 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 		return nil, err
 	}
 	m.id, m.table, m.state = m.Genesis.ID(), verdict.Origin(m.Genesis), new(docket.State)
-	if err := m.giveKeys(); err != nil {
-		return nil, err
-	}
-	view := audit.View{Catalog: m.Version, Charter: m.Version.Charter()}
+	m.newest = m.Version
 	for seat := range o.Auditors - o.Liars {
 		m.honest = append(m.honest, &caseAuditor{
 			m: m, seat: seat, rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)),
 			desk: audit.NewDesk(audit.Setup{
 				Genesis: m.Genesis, Secrets: []*keys.Secret{m.Auditors[seat]}, Vouchers: &m.vouchers, LeastReads: caseReads,
-				View: func(mesh.Epoch, uint64) (audit.View, error) { return view, nil },
+				View: m.view,
 			}),
 		})
 	}
 	return m, nil
 }
 
-// giveKeys gives one to each provider that withdraws its losses, by a change that is in force from the first epoch.
-func (m *caseMesh) giveKeys() (err error) {
-	var change catalog.Draft
-	for _, p := range m.Version.Providers() {
-		if m.providers[p.ID].withdraws {
-			p.Kind, p.Key = catalog.Daemon, catalogtest.ProviderKey(p.ID).Public().Sign
-			change.Providers = append(change.Providers, p)
-		}
-	}
-	if m.Version, err = m.Store.Commit(m.Archive, change); err != nil {
-		return err
-	}
-	m.table.Next.Catalog, m.table.Next.Charter = m.Version.Ref(), m.Version.CharterHash()
-	m.table.After = m.table.Next
-	return nil
+// view is audit.Setup.View.
+func (m *caseMesh) view(_ mesh.Epoch, seq uint64) (audit.View, error) {
+	version, err := m.Store.At(cmp.Or(seq, m.Version.Ref().Seq))
+	return audit.View{Catalog: version, Charter: m.Version.Charter()}, err
 }
 
 // play runs the next epoch to its verdict. It calls before ahead of each slot.
 func (m *caseMesh) play(before func(mesh.Slot)) error {
 	if m.epoch++; m.progress != nil {
 		m.progress(m.name, m.epoch)
+	}
+	var err error
+	if m.Version, err = m.Store.At(m.table.Next.Catalog.Seq); err != nil {
+		return err
 	}
 	plan, err := challenge.NewPlan(m.Version, m.epoch)
 	if err != nil {
@@ -160,7 +152,7 @@ func (m *caseMesh) judge(batches []*batch.Batch) error {
 	for _, b := range batches {
 		size += len(b.Bytes())
 	}
-	set, began := inputs.New(m.epoch, m.Genesis.Catalog, batches, nil), time.Now()
+	set, began := inputs.New(m.epoch, m.newest.Ref(), batches, nil), time.Now()
 	table, err := score.Compute(score.Input{Genesis: m.Genesis, Prev: m.table, Set: set, Catalogs: m.Store, Vouchers: &m.vouchers})
 	if err != nil {
 		return err
@@ -177,6 +169,9 @@ func (a *caseAuditor) play(slot mesh.Slot) (*batch.Batch, error) {
 	m, d := a.m, a.desk
 	for _, b := range m.heard {
 		d.Hear(b)
+		if len(b.Statements()) > 0 && b.Author == m.Version.Charter().Roster[a.seat].ID {
+			d.Acknowledged(&b.Header)
+		}
 	}
 	sheet, err := d.Open(m.epoch, slot)
 	if err != nil {
@@ -212,9 +207,6 @@ func (a *caseAuditor) inquire(now time.Time) {
 	for r, ok := a.desk.NextRead(now); ok; r, ok = a.desk.NextRead(now) {
 		a.reads++
 		outcome, _ := a.m.providers[r.Provider].answer(a, r.Target) // items have no bytes here
-		if r.Admission != nil && outcome != mesh.NoAnswer {
-			outcome = r.Admission.Expects() // a provider stands by its word, true or not
-		}
 		a.desk.FinishRead(r, audit.Answer{Outcome: outcome})
 	}
 	for q := a.desk.NextInquiry(now); q != nil; q = a.desk.NextInquiry(now) {

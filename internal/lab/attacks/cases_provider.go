@@ -20,7 +20,6 @@ type caseProvider struct {
 	id         mesh.ProviderID
 	placements int
 	runsJobs   bool   // and so has a key
-	withdraws  bool   // its losses, once they are repaired
 	sizes      uint64 // if not 0, providers that share it have items of the same sizes
 	itemBytes  uint64 // if not 0, the size of all its items but the tiny ones
 	tiny       int    // how many of its first items have one KiB

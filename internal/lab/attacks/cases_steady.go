@@ -6,8 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/format/batch"
-	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -66,9 +65,6 @@ func caseSteady(o CaseOptions, dir string) ([]CaseRow, error) {
 		perfect: caseProviders(60, caseProvider{placements: 50, runsJobs: true}),
 		flaky:   caseProviders(30, caseProvider{placements: 50, drops: 0.02}),
 	}
-	for _, p := range c.losers {
-		p.withdraws = true
-	}
 	for from := range 8 {
 		for _, refusal := range []mesh.Outcome{mesh.NoAnswer, mesh.BadData} {
 			c.shutters = append(c.shutters,
@@ -88,7 +84,7 @@ func caseSteady(o CaseOptions, dir string) ([]CaseRow, error) {
 		err := c.play(func(slot mesh.Slot) {
 			c.loseAndRepair(slot)
 			if slot == 0 {
-				jobErr = cmp.Or(jobErr, c.withdrawRepaired())
+				jobErr = cmp.Or(jobErr, c.relistRepaired())
 			}
 			_, err := c.runJob(c.perfect[c.rand.IntN(len(c.perfect))], caseRightResult)
 			jobErr = cmp.Or(jobErr, err)
@@ -122,26 +118,24 @@ func (c *steadyCase) loseAndRepair(slot mesh.Slot) {
 	}
 }
 
-// withdrawRepaired is what daemons do with the copies that are back and still listed as lost.
-func (c *steadyCase) withdrawRepaired() error {
-	back := map[mesh.ProviderID][]mesh.ItemID{}
+// relistRepaired is what the archive does with the copies that are back and still listed as lost:
+// it releases them in one change, and lists them again in the next.
+func (c *steadyCase) relistRepaired() (err error) {
+	var released, listed []catalog.Item
 	for _, row := range c.state.Placements {
 		if loss := c.providers[row.Provider].losses[row.Item]; row.Lost && loss != nil && loss.repaired != 0 {
-			back[row.Provider] = append(back[row.Provider], row.Item)
+			item := catalog.Item{ID: row.Item, Size: row.Size}
+			released = append(released, item)
+			item.Holders = []catalog.Holder{{Provider: row.Provider}}
+			listed = append(listed, item)
 		}
 	}
-	carrier := 0
-	for _, p := range c.losers {
-		for items := range slices.Chunk(back[p.id], batch.MaxAdmitted) {
-			a := batch.Admission{Provider: p.id, Epoch: c.epoch, Catalog: batch.Withdrawal, Items: items}
-			a.Sign(catalogtest.ProviderKey(p.id), c.id)
-			if err := c.honest[carrier%len(c.honest)].desk.Tips.Admit(a, len(c.Auditors)); err != nil {
-				return err
-			}
-			carrier++
+	for _, items := range [][]catalog.Item{released, listed} {
+		if len(items) > 0 && err == nil {
+			c.newest, err = c.Store.Commit(c.Archive, catalog.Draft{Items: catalog.Sorted(items...)})
 		}
 	}
-	return nil
+	return err
 }
 
 func (c *steadyCase) count(what int, bad bool) {

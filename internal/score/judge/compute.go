@@ -25,6 +25,7 @@ type scoring struct {
 
 	cases   docket.Input
 	settled *docket.Findings
+	stated  []verdict.PlacementRow // the copies of this epoch's statements, released ones too
 	hearing *tally.Hearing
 
 	rows     epoch.Rows

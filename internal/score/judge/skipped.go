@@ -88,6 +88,7 @@ func (e *scoring) absenceRecords() (map[copyID]verdict.Absence, error) {
 			record := records[copyID{t.Item, t.Provider}]
 			record.Stated = e.Header.Epoch
 			records[copyID{t.Item, t.Provider}] = record
+			e.stated = append(e.stated, verdict.PlacementRow{Target: t, Unavailable: true, Since: e.Header.Epoch})
 		}
 	}
 	return records, nil

@@ -41,7 +41,7 @@ func (e *scoring) auditedLosses(prev *verdict.Table, before, after *docket.State
 		}
 		cleared = append(cleared, row)
 	}
-	cleared = slices.DeleteFunc(cleared, func(row verdict.PlacementRow) bool {
+	cleared = slices.DeleteFunc(append(cleared, e.stated...), func(row verdict.PlacementRow) bool {
 		return !releases(row.Provider) || after.Loss(row.Provider, row.Item) != nil
 	})
 	_, released, err := splitByDue(e.Newest, cleared) // Those that are still due are restored, or on trial.
@@ -54,10 +54,11 @@ func (e *scoring) auditedLosses(prev *verdict.Table, before, after *docket.State
 	if err != nil {
 		return out, err
 	}
+	slices.SortStableFunc(released, func(a, b verdict.PlacementRow) int { return bytes.Compare(a.Key(), b.Key()) })
+	released = slices.CompactFunc(released, func(a, b verdict.PlacementRow) bool { return bytes.Equal(a.Key(), b.Key()) })
 	for _, row := range slices.Concat(unsure, released) {
 		out.bytes[row.Provider] += row.Size
 	}
-	slices.SortFunc(released, func(a, b verdict.PlacementRow) int { return bytes.Compare(a.Key(), b.Key()) })
 	var section merkle.Builder
 	for i := range released {
 		section.Add(released[i].Key(), released[i].Encode())
