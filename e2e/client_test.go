@@ -130,12 +130,12 @@ func (u *user) showEntries() {
 	m := u.mesh
 	u.run(0, m.Root.String(), "verdict --epoch %d", m.Epoch)
 	u.run(0, m.Emptied+` +failed`, "show providers --failing --epoch %d", m.Epoch)
-	u.run(0, m.Item.String()+` +`+m.Corrupted+` +lost`, "show findings --epoch %d", m.Epoch)
+	u.run(0, m.Item.String()+` +`+m.Corrupted+` +unavailable`, "show findings --epoch %d", m.Epoch)
 	for _, c := range []struct {
 		code        int
 		entry, want string
 	}{
-		{0, "provider " + m.Emptied, `standing +failed`}, {0, "provider id:0", `provider-1 \(0\)`}, {0, "item " + m.Item.String(), m.Corrupted + ` +lost`},
+		{0, "provider " + m.Emptied, `standing +failed`}, {0, "provider id:0", `provider-1 \(0\)`}, {0, "item " + m.Item.String(), m.Corrupted + ` +unavailable`},
 		{0, "totals", `providers passing +7`}, {0, "auditor " + m.Killed, `absent`}, {0, "observation 0 0 " + m.Emptied, `signed batch`},
 		{3, "provider nobody", "Proved absent"}, {3, "provider 8", "Proved absent"}, {3, "item " + client.ItemID{}.String(), "Proved absent"},
 	} {
@@ -151,9 +151,9 @@ func (u *user) showEntries() {
 func (u *user) explain() {
 	m := u.mesh
 	u.run(0, `(?s)FAILED in epoch.* 0 got no answer, [1-9]\d* got bad data.*The line is 10%.*X`, "explain %s --epoch %d", m.Emptied, m.Epoch)
-	u.run(0, `(?s)is LOST here.*last checked at .*bad data`, "explain %s %s --epoch %d --evidence why.json", m.Corrupted, m.Item, m.Epoch)
-	u.run(0, `(?s)The evidence holds.*By slot.*is LOST here`, "check why.json")
-	u.run(0, `(?s)LAST READ.* lost .*bad data`, "show checks %s --epoch %d", m.Item, m.Epoch)
+	u.run(0, `(?s)is UNAVAILABLE here.*last checked at .*no answer`, "explain %s %s --epoch %d --evidence why.json", m.Corrupted, m.Item, m.Epoch)
+	u.run(0, `(?s)The evidence holds.*By slot.*is UNAVAILABLE here`, "check why.json")
+	u.run(0, `(?s)LAST READ.* unavailable .*no answer`, "show checks %s --epoch %d", m.Item, m.Epoch)
 	u.run(3, "not in the verdict", "explain nobody")
 }
 
@@ -320,7 +320,7 @@ func (u *user) useMirror() {
 	u.stopMesh()
 	fresh.run(0, "The roots match", "verify %s", only)
 	fresh.run(0, "recomputed +"+m.Root.String(), "verify --epoch %d %s", m.Epoch, only)
-	fresh.run(0, m.Corrupted+` +lost`, "show item %s %s", m.Item, only)
+	fresh.run(0, m.Corrupted+` +unavailable`, "show item %s %s", m.Item, only)
 	fresh.run(0, "last checked at", "explain %s %s %s", m.Corrupted, m.Item, only)
 	fresh.run(0, "signed batch", "show observation 0 0 0 %s", only)
 }

@@ -37,18 +37,18 @@ func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {
 	}
 	s.check(os.WriteFile(s.path(holder, content.ItemPath(victim)), damaged, 0o644))
 	s.until("the loss is confirmed", func(_ *client.Verdict, table *client.Table) bool {
-		return slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Lost && f.Item == victim })
+		return slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Unavailable && f.Item == victim })
 	})
-	if code, list, _ := s.try("repair", "list", "--patience", "1000"); code != 3 || !strings.Contains(list, holder+" lost it") || strings.Count(list, "\n") != 2 {
+	if code, list, _ := s.try("repair", "list", "--patience", "1"); code != 3 || !strings.Contains(list, holder) || strings.Count(list, "\n") != 2 {
 		t.Fatalf("the repair list exited with %d:\n%s", code, list)
 	}
 	before := s.run("archive", "export")
-	s.run("repair", "--dry-run")
-	s.run("repair", "--max-bytes", fmt.Sprint(smallestItem(before)-1))
+	s.run("repair", "--patience", "1", "--dry-run")
+	s.run("repair", "--patience", "1", "--max-bytes", fmt.Sprint(smallestItem(before)-1))
 	if s.run("archive", "export") != before {
 		t.Fatal("a dry run, or a cap smaller than any item, changed the catalog")
 	}
-	s.run("repair", "--patience", "1000")
+	s.run("repair", "--patience", "1")
 	s.untilEveryItemHasTwoPassingCopies()
 
 	s.kill("p3")
@@ -114,8 +114,8 @@ func TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider(t *testing.T) {
 	s.run("archive", "assign", "p0", "files/new")
 	unblamed := func(table *client.Table) {
 		for _, p := range table.Providers {
-			if p.BadData > 0 || len(table.Findings) > 0 {
-				t.Fatalf("epoch %d: %s is blamed for %d reads; findings: %v", table.Epoch, p.Name, p.BadData, table.Findings)
+			if p.BadData+p.Silences > 0 || len(table.Findings) > 0 {
+				t.Fatalf("epoch %d: %s is blamed for %d reads; findings: %v", table.Epoch, p.Name, p.BadData+p.Silences, table.Findings)
 			}
 		}
 	}
@@ -134,8 +134,8 @@ func TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider(t *testing.T) {
 	})
 	s.untilEveryItemHasTwoPassingCopies()
 	s.run("archive", "done", "p0", "--all")
-	s.until("the copy that was never made is lost", func(_ *client.Verdict, table *client.Table) bool {
-		return len(table.Findings) == 1 && table.Findings[0].Lost && table.Findings[0].Item == added
+	s.until("the copy that was never made is unavailable", func(_ *client.Verdict, table *client.Table) bool {
+		return len(table.Findings) == 1 && table.Findings[0].Unavailable && table.Findings[0].Item == added
 	})
 }
 

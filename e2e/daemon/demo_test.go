@@ -91,7 +91,7 @@ func TestTheDemoShowsTheDamageAndLeavesNothing(t *testing.T) {
 		t.Errorf("only %d processes run", n)
 	}
 	got := s.finish(0)
-	s.mustTell(got.Corrupted+` +lost`, got.Emptied+` +failed`, got.Killed+` .* absent`,
+	s.mustTell(got.Corrupted+` +unavailable`, got.Emptied+` +failed`, got.Killed+` .* absent`,
 		`Wrote \d+ verified bytes`, `It lists the files at http://`, `(?m)^\d+ \d+ \d+$`, `recomputed +`+got.Root.String())
 }
 

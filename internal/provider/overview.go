@@ -45,9 +45,14 @@ type Space struct {
 	Used uint64
 	// Capacity is 0 if only the archive knows it.
 	Capacity uint64
-	// Free is what the local disk has left.
-	Free uint64
+	// Free is what the local disk has left, and MinFree what new copies must leave of that.
+	Free, MinFree uint64
+	// Refused is the size of the last copy that was offered, if the disk had no room for it.
+	Refused uint64
 }
+
+// DiskFull reports whether the disk has no room for a copy, or still none for the one that it last refused.
+func (s Space) DiskFull() bool { return s.Free < s.MinFree+max(s.Refused, 1) }
 
 // Space measures the store, unless it has been measured lately.
 func (s *Server) Space(ctx context.Context) (Space, error) {
@@ -62,9 +67,9 @@ func (s *Server) Space(ctx context.Context) (Space, error) {
 		}
 	}
 	free, err := durable.FreeBytes(s.config.Store.Scratch())
-	space := Space{Capacity: s.capacityFor(0), Free: free}
+	space := Space{Capacity: s.capacityFor(0), Free: free, MinFree: s.config.MinFree}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	space.Used = u.used
+	space.Used, space.Refused = u.used, u.refused
 	return space, err
 }

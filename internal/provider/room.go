@@ -34,6 +34,7 @@ type uploads struct {
 
 	used      uint64 // by the store; uploads that ended during the count may be in it twice
 	added     uint64 // by all uploads so far
+	refused   uint64 // the need of the last upload, if the disk had no room for it
 	countedAt time.Time
 	recountAt time.Time // the earliest, for an upload that does not fit
 }
@@ -92,6 +93,7 @@ func (s *Server) reserve(ctx context.Context, in incoming) (*room, error) {
 	case !in.fetched && u.running == upload.MaxAtOnce:
 		return nil, fault.Refuse(http.StatusServiceUnavailable, "%d uploads are already running", upload.MaxAtOnce)
 	case free < s.config.MinFree || free-s.config.MinFree < u.promised+r.need:
+		u.refused = r.need
 		return nil, fault.Refuse(http.StatusInsufficientStorage, "no room for %d more bytes", r.need)
 	case capacity > 0 && !u.fits(r, capacity):
 		return nil, fault.Refuse(http.StatusInsufficientStorage, "no room for %d more bytes: the provider offers %d, and holds %d", r.growth, capacity, u.used+u.growth+r.drafts)
@@ -99,6 +101,7 @@ func (s *Server) reserve(ctx context.Context, in incoming) (*room, error) {
 	if !r.fetched {
 		u.running++
 	}
+	u.refused = 0
 	u.promised += r.need
 	u.growth += r.growth
 	return r, nil

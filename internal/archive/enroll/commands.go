@@ -8,8 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/invitation"
@@ -95,8 +96,10 @@ func checkPolicy(p settings.Policy) error {
 	switch {
 	case p.PerPayee == 0 || p.PerNetwork == 0:
 		return errors.New("the limits for a payee and a network must be at least 1")
-	case p.LongestAbsence < 0 || p.LongestAbsence > health.DefaultGiveUp:
-		return fmt.Errorf("an absence can last at most %d days, after which a provider's copies are released", health.DefaultGiveUp/day)
+	case p.GiveUp <= 0:
+		return errors.New("the time after which an absent copy is given up must be above 0")
+	case p.LongestAbsence < 0 || p.LongestAbsence > p.GiveUp:
+		return fmt.Errorf("an absence can last at most %v, after which a provider's copies are given up; change --longest-absence or --give-up", model.Duration(p.GiveUp))
 	case len(p.Relays) > maxRelays:
 		return fmt.Errorf("the archive can suggest at most %d relays", maxRelays)
 	}

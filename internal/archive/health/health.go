@@ -20,8 +20,6 @@ const (
 	DefaultPatience = 3
 	// DefaultLongPatience takes its place for a copy whose item has plan.MinPresent others.
 	DefaultLongPatience = 72
-	// DefaultGiveUp is how long a copy must go unserved before it is released.
-	DefaultGiveUp = 21 * 24 * time.Hour
 	// Probation is how long a provider must have passed to be established.
 	Probation = 7 * 24 * time.Hour
 )
@@ -38,8 +36,6 @@ type Policy struct {
 	Patience uint32
 	// LongPatience replaces DefaultLongPatience, whatever Patience is.
 	LongPatience uint32
-	// GiveUp replaces DefaultGiveUp.
-	GiveUp time.Duration
 }
 
 // Exceptions has the wanted numbers of copies of some items.

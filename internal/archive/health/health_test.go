@@ -52,3 +52,34 @@ func TestTheStateOfACopy(t *testing.T) {
 		}
 	}
 }
+
+func TestTheArchivesPolicySaysAfterWhichEpochACopyIsGivenUp(t *testing.T) {
+	for failed, want := range map[uint32]plan.State{47: plan.Absent, 48: plan.Abandoned} {
+		h := NewHealth(600, []verdict.ProviderRow{{Standing: verdict.FailedRate, FailedEpochs: failed}}, nil, nil)
+		h.Away.GiveUp = 48 * time.Hour
+		if got := h.Judge(Policy{}).Copy(new(mesh.ItemID), catalog.Holder{}).State; got != want {
+			t.Errorf("after %d epochs the copy is %v", failed, got)
+		}
+	}
+}
+
+// A provider hides a copy for two epochs at a time, so that it is never unavailable for three in a row.
+func TestAbsencesAddUpToARepairAndKeepACopyFromCountingForARelease(t *testing.T) {
+	passing := []verdict.ProviderRow{{Standing: verdict.Passing, Score: verdict.Unit}}
+	hidden := []verdict.PlacementRow{{Unavailable: true, Since: 600}}
+	for _, c := range []struct {
+		findings []verdict.PlacementRow
+		missed   uint32
+		want     plan.State
+	}{{hidden, 1, plan.Failing}, {hidden, 3, plan.Absent}, {hidden, 504, plan.Abandoned}, {nil, 4, plan.Good}} {
+		h := NewHealth(600, passing, c.findings, nil)
+		h.SetAbsences(verdict.Absences{{Epochs: c.missed}})
+		h.PassedEpochs = []uint64{600}
+		if got := h.Judge(Policy{}).Copy(new(mesh.ItemID), catalog.Holder{}).State; got != c.want {
+			t.Errorf("after %d missed epochs the copy is %v, want %v", c.missed, got, c.want)
+		}
+		if h.auditedSince(AuditStart{Epoch: 500, Passed: []uint64{500}, Needed: 18}, mesh.ItemID{}, catalog.Holder{}) {
+			t.Errorf("after %d missed epochs the copy counts as audited", c.missed)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -33,7 +34,7 @@ type standing struct {
 func (h *Health) Judge(policy Policy) *Judge {
 	j := &Judge{Health: h, Policy: policy, patience: cmp.Or(policy.Patience, DefaultPatience)}
 	j.longPatience = cmp.Or(policy.LongPatience, policy.Patience, DefaultLongPatience)
-	j.giveUp = max(h.Epochs(cmp.Or(policy.GiveUp, DefaultGiveUp)), j.patience)
+	j.giveUp = max(h.Epochs(cmp.Or(h.Away.GiveUp, settings.DefaultGiveUp)), j.patience)
 	known := len(h.Providers)
 	h.eachFinding(func(c Placed) { known = max(known, int(c.Provider)+1) })
 	for p := range h.News {
@@ -96,6 +97,7 @@ func (j *Judge) AppendCopies(copies []plan.Copy, it catalog.Item) []plan.Copy {
 		}
 		copies = append(copies, c)
 	}
+	plan.MakeRoom(copies[first:])
 	return copies
 }
 

@@ -11,11 +11,19 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Only p0 has the item, and all other holders that can be listed have lost it.
 func TestRepairMakesRoomInAFullListOfHoldersOnlyIfTheLastCopyIsWhole(t *testing.T) {
 	t.Parallel()
+	t.Run("lost", func(t *testing.T) { repairFullList(t, func(h *health.Health, c health.Placed) { h.Lost[c] = true }) })
+	t.Run("absent", func(t *testing.T) {
+		repairFullList(t, func(h *health.Health, c health.Placed) { h.Epoch, h.Unavailable[c] = 100, 90 })
+	})
+}
+
+// repairFullList has only p0 serve two items, and marks the copies of all other holders that can be listed.
+func repairFullList(t *testing.T, mark func(*health.Health, health.Placed)) {
 	f := archivetest.NewFixture(t, catalog.MaxHolders+1)
 	ids, h := f.ImportFiles(2), archivetest.NewHealth(make([]uint32, catalog.MaxHolders+1)...)
+	h.Unavailable = map[health.Placed]mesh.Epoch{}
 	first := f.How
 	first.Targets = func(p mesh.ProviderID) bool { return p == 0 }
 	must(Place(t.Context(), f.Archive, 1, first))
@@ -23,7 +31,8 @@ func TestRepairMakesRoomInAFullListOfHoldersOnlyIfTheLastCopyIsWhole(t *testing.
 	for _, id := range ids {
 		it := f.Item(id)
 		for p := mesh.ProviderID(1); p < catalog.MaxHolders; p++ {
-			it.Holders, h.Lost[health.Placed{Item: id, Provider: p}] = append(slices.Clip(it.Holders), catalog.Holder{Provider: p}), true
+			it.Holders = append(slices.Clip(it.Holders), catalog.Holder{Provider: p})
+			mark(h, health.Placed{Item: id, Provider: p})
 		}
 		items = append(items, it)
 	}

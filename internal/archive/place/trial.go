@@ -36,7 +36,7 @@ func (c *copier) offerTrials(ctx context.Context, g goal, due func(mesh.Provider
 }
 
 // fillNewcomers gives extra copies to the providers below an ID that hold less than their quota. One
-// that has never held any gets trialCopies. No item gets more than one, and each saves a later repair.
+// that has never held any gets trialCopies. Items with no such copy yet go first, since there each saves a later repair.
 func (c *copier) fillNewcomers(ctx context.Context, g goal, below mesh.ProviderID) error {
 	if err := c.welcome(ctx, g); err != nil || below == 0 {
 		return err
@@ -62,13 +62,27 @@ func (c *copier) fillNewcomers(ctx context.Context, g goal, below mesh.ProviderI
 		return offers[p].NoMending || offers[p].Draining || enough(p, catalog.Holdings{})
 	})
 	to := slices.DeleteFunc(append(filling, c.pool.unused...), func(p mesh.ProviderID) bool { return p >= below })
-	return c.giveExtras(ctx, g, extras{to, c.hasNoSurplus, enough})
+	if err := c.giveExtras(ctx, g, extras{to, c.hasNoSurplus, enough}); err != nil {
+		return err
+	}
+	return c.giveAnyFirstCopies(ctx, g, slices.DeleteFunc(slices.Clone(c.pool.unused), func(p mesh.ProviderID) bool { return p >= below }))
 }
 
 // welcome gives the providers that have just joined by invitation their first copies. No move is meant for them, so they need not wait.
 func (c *copier) welcome(ctx context.Context, g goal) error {
 	uninvited := func(p mesh.ProviderID) bool { return !c.members.invited[p] }
-	return c.giveExtras(ctx, g, extras{slices.DeleteFunc(slices.Clone(c.pool.unused), uninvited), c.hasNoSurplus, enoughForTrial})
+	invited := slices.DeleteFunc(slices.Clone(c.pool.unused), uninvited)
+	if err := c.giveExtras(ctx, g, extras{invited, c.hasNoSurplus, enoughForTrial}); err != nil {
+		return err
+	}
+	return c.giveAnyFirstCopies(ctx, g, invited)
+}
+
+// giveAnyFirstCopies is for those of some newcomers that still hold nothing, as happens in a small archive once every
+// item has an extra copy. They get further ones, or they could never be audited or paid.
+func (c *copier) giveAnyFirstCopies(ctx context.Context, g goal, newcomers []mesh.ProviderID) error {
+	hasRoom := func(_ mesh.ProviderID, it catalog.Item) bool { return len(it.Holders) < plan.MaxCopies }
+	return c.giveExtras(ctx, g, extras{newcomers, hasRoom, enoughForTrial})
 }
 
 func (c *copier) hasNoSurplus(_ mesh.ProviderID, it catalog.Item) bool {

@@ -116,6 +116,21 @@ func TestANewcomerIsFilledAsItPassesUpToItsQuota(t *testing.T) {
 	}
 }
 
+func TestEachNewcomerToASmallArchiveGetsCopies(t *testing.T) {
+	t.Parallel()
+	const files, providers = 5, 4
+	f := archivetest.NewFixture(t, providers)
+	ids := f.ImportFiles(files)
+	must(Place(t.Context(), f.Archive, 1, only(f.How, 0)))
+	for newcomer := mesh.ProviderID(1); newcomer < providers; newcomer++ {
+		h := archivetest.NewHealth(make([]uint32, newcomer)...)
+		must(RepairSome(t.Context(), f.Archive, Round{Items: ids, Upkeep: true, FillBelow: newcomer + 1}, by(f, h)))
+		if got := held(f, newcomer); got != files {
+			t.Errorf("newcomer %d holds %d copies", newcomer, got)
+		}
+	}
+}
+
 func TestPlaceFindsEveryShortItemFromItsCheckpointAndReadsFarLess(t *testing.T) {
 	defer func(was uint64) { smallCatalog = was }(smallCatalog)
 	smallCatalog = 0

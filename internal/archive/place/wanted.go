@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -235,8 +236,8 @@ func PolicyToJudge(a *archive.Archive, asked health.Policy) (health.Policy, erro
 }
 
 func checkCopies(copies int) error {
-	if copies < 1 || copies > catalog.MaxHolders {
-		return fmt.Errorf("an item can have 1 to %d copies, not %d", catalog.MaxHolders, copies)
+	if copies < 1 || copies > plan.MaxCopies {
+		return fmt.Errorf("an item can have 1 to %d copies, not %d", plan.MaxCopies, copies)
 	}
 	return nil
 }

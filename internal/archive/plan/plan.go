@@ -40,7 +40,7 @@ const (
 	// Absent means that the copy has not been served for longer than a reboot takes. It is replaced.
 	// It also stays listed, and counts again if it returns.
 	Absent
-	// Abandoned means that the copy has not been served for weeks. It is released once replaced.
+	// Abandoned means that the copy has not been served for weeks, or is absent from a full list. It is released once replaced.
 	Abandoned
 	// Lost means that the copy is proved missing or damaged. It is released once replaced,
 	// and not before, because its sound parts may be the last.
@@ -71,6 +71,9 @@ const (
 	// MinPresent copies should not be Absent. Further ones are waited for while they are Awaited.
 	MinPresent = 3
 )
+
+// MaxCopies is the most that an item may want. The rest of its list of holders is room for replacements.
+const MaxCopies = catalog.MaxHolders / 2
 
 // A Copy is one listed copy of an item.
 type Copy struct {
@@ -175,7 +178,7 @@ func Item(copies []Copy, wanted int) Step {
 	}
 	if step.Add > 0 && len(copies) == catalog.MaxHolders && len(unwanted) > 0 && !leaving {
 		// No replacement can be listed first. So the worst copy makes room, by the test of an explicit release.
-		worst := slices.MaxFunc(copies, func(a, b Copy) int { return cmp.Compare(a.State, b.State) })
+		worst := slices.MaxFunc(copies, compareOutlook)
 		unwanted, wanted = []mesh.ProviderID{worst.Provider}, 1
 	}
 	step.Add, step.Cover = min(step.Add, catalog.MaxHolders-len(copies)), max(wanted, 1)
@@ -187,6 +190,22 @@ func Item(copies []Copy, wanted int) Step {
 		step.Prove = max(step.Cover-counted, 1)
 	}
 	return step
+}
+
+// MakeRoom abandons the absent copy that is least likely to return, if an item's list of holders is full and
+// has no worse one. Otherwise no replacement could be listed until one had been absent for weeks.
+func MakeRoom(copies []Copy) {
+	if len(copies) < catalog.MaxHolders {
+		return
+	}
+	if worst := slices.MaxFunc(copies, compareOutlook); worst.State == Absent {
+		copies[slices.Index(copies, worst)] = Copy{Provider: worst.Provider, State: Abandoned}
+	}
+}
+
+// compareOutlook orders copies by state, and absent ones by how unlikely they are to return.
+func compareOutlook(a, b Copy) int {
+	return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(count(b.Announced), count(a.Announced)), cmp.Compare(count(b.Awaited), count(a.Awaited)))
 }
 
 // canWait reports whether an item has enough good copies to wait out an announced absence.

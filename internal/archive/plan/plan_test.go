@@ -8,7 +8,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // copiesOf reads one copy from each word: a state's name, after "-" if it is leaving or "+" if it is proved.
@@ -173,15 +172,15 @@ func TestAFullListGivesUpOnlyItsWorstCopyAndOnlyForOneThatIsWhole(t *testing.T) 
 	}
 }
 
-// A new copy waits for room in the list, and an absent copy stays listed. See journal/bugs/archive/full-list-of-holders.md.
-//
-// Known issue (harm): An item that lists 64 holders gets no new copy in place of absent ones, until one of those has been absent for weeks.
-// To avoid it: Ask for at most 32 copies.
-func TestKnownBugAnItemWithAFullListOfAbsentHoldersIsNotRepaired(t *testing.T) {
-	copies := fullList("+good", "absent")
-	if step := Item(copies[:len(copies)-1], 2); step.Add != 1 {
-		t.Fatalf("with room for a holder, the step is %+v", step)
+func TestAFullListAbandonsTheAbsentCopyThatIsLeastLikelyToReturn(t *testing.T) {
+	copies := fullList("+good failing", "absent")
+	for i := range copies[2:] {
+		copies[2+i].Awaited = i != 5
 	}
-	step := Item(copies, 2)
-	knownbug.Expect(t, step.Add+step.Prove+len(step.Release) == 0, "the step is %+v", step)
+	short := slices.Clone(copies[1:])
+	MakeRoom(short)
+	MakeRoom(copies)
+	if got := Item(copies, 3); !slices.Equal(got.Release, []mesh.ProviderID{7}) || slices.ContainsFunc(short, Copy.Unwanted) {
+		t.Errorf("the step is %+v", got)
+	}
 }

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -100,6 +101,8 @@ type Policy struct {
 	PerNetwork uint32 `json:"per_network"`
 	// LongestAbsence bounds what a provider may announce.
 	LongestAbsence time.Duration `json:"longest_absence_ns"`
+	// GiveUp is how long a copy must go unserved before it is released.
+	GiveUp time.Duration `json:"give_up_ns"`
 	// ApproveJoins and ApprovePayees make those requests wait for a person.
 	ApproveJoins  bool `json:"approve_joins"`
 	ApprovePayees bool `json:"approve_payees"`
@@ -107,7 +110,7 @@ type Policy struct {
 
 // DefaultPolicy returns the policy of an archive that has set none.
 func DefaultPolicy() Policy {
-	return Policy{PerPayee: 16, PerNetwork: 16, LongestAbsence: 14 * 24 * time.Hour}
+	return Policy{PerPayee: 16, PerNetwork: 16, LongestAbsence: 14 * 24 * time.Hour, GiveUp: DefaultGiveUp}
 }
 
 // The policy's one record has all but its relays.
@@ -130,9 +133,10 @@ func ReadPolicy(v *catalog.Version) (Policy, error) {
 	if !found {
 		return DefaultPolicy(), err
 	}
-	relays, err := readAll[uint32](v, relayKind)
+	relays, errRelays := readAll[uint32](v, relayKind)
 	p.Relays = byNumber(relays)
-	return p, err
+	p.GiveUp, err = readGiveUp(v)
+	return p, cmp.Or(errRelays, err)
 }
 
 // FindReception returns the policy's Reception to a reader that has only proofs of the catalog.
@@ -144,5 +148,8 @@ func FindReception(from Finder) (string, error) {
 // ReplacePolicy writes p in place of old.
 func (e Edits) ReplacePolicy(old, p Policy) {
 	policyKind.put(e, 0, p)
+	if p.GiveUp != old.GiveUp {
+		giveUpKind.put(e, 0, p.GiveUp)
+	}
 	relayKind.replaceList(e, len(old.Relays), p.Relays)
 }

@@ -72,8 +72,8 @@ func TestReadsAndRerunsAgainstRealProviders(t *testing.T) {
 		t.Fatalf("a copy that may have gone to an address that is not open yet gave %v, %v", outcome, err)
 	}
 	moving.Listings = func(mesh.ProviderID) []catalog.Provider { return []catalog.Provider{providers[1], providers[1]} }
-	if _, outcome, err := challenge(moving, target); outcome != mesh.BadData {
-		t.Fatalf("a copy that is lost at both addresses gave %v, %v", outcome, err)
+	if _, outcome, err := challenge(moving, target); outcome != mesh.NoAnswer || !fetch.Denied(err) {
+		t.Fatalf("a copy that is absent at both addresses gave %v, %v", outcome, err)
 	}
 	moving.Listings = func(mesh.ProviderID) []catalog.Provider { return []catalog.Provider{{URL: closed.URL}, providers[0]} }
 	if _, outcome, err := challenge(moving, target); outcome != mesh.Pass {

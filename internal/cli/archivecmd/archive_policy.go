@@ -35,6 +35,7 @@ func (f *archiveFlags) policyCommand() *cobra.Command {
 	flags.Uint32Var(&next.PerPayee, "per-payee", next.PerPayee, "most providers with one payee")
 	flags.Uint32Var(&next.PerNetwork, "per-network", next.PerNetwork, "most providers in one /24 network")
 	flags.Var((*model.Duration)(&next.LongestAbsence), "longest-absence", "longest absence that a provider may announce")
+	flags.Var((*model.Duration)(&next.GiveUp), "give-up", "how long a copy may go unserved before it is released, once others cover it")
 	flags.BoolVar(&next.ApproveJoins, "approve-joins", false, "make each newcomer wait for 'archive approve'")
 	flags.BoolVar(&next.ApprovePayees, "approve-payees", false, "make each change of payee wait for 'archive approve'")
 	setters := map[string]func(*settings.Policy){
@@ -43,6 +44,7 @@ func (f *archiveFlags) policyCommand() *cobra.Command {
 		"per-payee":       func(p *settings.Policy) { p.PerPayee = next.PerPayee },
 		"per-network":     func(p *settings.Policy) { p.PerNetwork = next.PerNetwork },
 		"longest-absence": func(p *settings.Policy) { p.LongestAbsence = next.LongestAbsence },
+		"give-up":         func(p *settings.Policy) { p.GiveUp = next.GiveUp },
 		"approve-joins":   func(p *settings.Policy) { p.ApproveJoins = next.ApproveJoins },
 		"approve-payees":  func(p *settings.Policy) { p.ApprovePayees = next.ApprovePayees },
 	}
@@ -87,6 +89,7 @@ func (f *archiveFlags) showPolicy(cmd *cobra.Command) error {
 func printPolicy(w io.Writer, p settings.Policy) {
 	fmt.Fprintf(w, "reception\t%s\nrelays\t%s\n", cmp.Or(p.Reception, "none"), cmp.Or(strings.Join(p.Relays, ","), "none"))
 	fmt.Fprintf(w, "per-payee\t%d\nper-network\t%d\nlongest-absence\t%s\n", p.PerPayee, p.PerNetwork, model.Duration(p.LongestAbsence))
+	fmt.Fprintf(w, "give-up\t%s\n", model.Duration(p.GiveUp))
 	fmt.Fprintf(w, "approve-joins\t%t\napprove-payees\t%t\n", p.ApproveJoins, p.ApprovePayees)
 }
 

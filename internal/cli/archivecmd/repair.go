@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -83,8 +84,8 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 }
 
 func (f *repairFlags) check(cmd *cobra.Command, _ []string) error {
-	if f.policy.Patience == 0 && cmd.Flags().Changed("patience") || f.policy.Copies < 0 || f.policy.Copies > catalog.MaxHolders/2 {
-		return fmt.Errorf("--patience must be 1 or more, and --copies at most %d", catalog.MaxHolders/2)
+	if f.policy.Patience == 0 && cmd.Flags().Changed("patience") || f.policy.Copies < 0 || f.policy.Copies > plan.MaxCopies {
+		return fmt.Errorf("--patience must be 1 or more, and --copies at most %d", plan.MaxCopies)
 	}
 	return nil
 }

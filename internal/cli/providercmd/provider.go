@@ -96,6 +96,7 @@ type providerServeFlags struct {
 	logLevel        slog.LevelVar
 	store           providerStoreFlags
 	listen, admin   string
+	port            int // that listen has led to
 	key, archiveKey string
 	mesh            connect.Flags
 	reach           reachFlags
@@ -180,6 +181,7 @@ func (f *providerServeFlags) serve(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
+	f.port = public.Addr().(*net.TCPAddr).Port
 	if f.member != nil {
 		f.prepareMember(cmd)
 	}

@@ -45,7 +45,7 @@ func (f *providerServeFlags) listenForPage() (net.Listener, error) {
 
 // servePage serves until ctx ends.
 func (f *providerServeFlags) servePage(ctx context.Context, l net.Listener, server *provider.Server, keeper *prune.Keeper) {
-	config := page.Config{Daemon: shownDaemon{server, f}, Genesis: f.verdicts.client.Genesis(), Keeper: keeper}
+	config := page.Config{Daemon: shownDaemon{server, f}, Genesis: f.verdicts.client.Genesis(), Keeper: keeper, Port: f.port}
 	web := &http.Server{Handler: page.New(ctx, config), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
 	if err := httpd.Serve(ctx, web, l, 0); err != nil {
 		f.config.Log.Warn("this provider's page has stopped", "error", err)
@@ -91,11 +91,17 @@ func (d shownDaemon) Standing(ctx context.Context) (page.Standing, error) {
 	if err == nil {
 		left, _ = hasLeftForGood(ctx, d.verdicts.client, v.Verdict, v.row, state, d.store.dir) // status gives the reason
 	}
-	if left {
+	stage := page.InService
+	switch {
+	case left:
 		advice, _ := farewell(ctx, d.verdicts.client.Genesis(), v.Verdict, v.row, d.store.dir)
-		reasons = []string{advice}
+		stage, reasons = page.Left, []string{advice}
+	case state.Leaving() && hasLeft(ctx, d.verdicts.client, v.Verdict, v.row):
+		stage = page.MayStop
+	case state.Leaving():
+		stage = page.Leaving
 	}
-	return page.Standing{Epoch: v.Epoch, Late: v.Overdue(), Row: *v.row, Reasons: reasons}, nil
+	return page.Standing{Epoch: v.Epoch, Late: v.Overdue(), Row: *v.row, Stage: stage, Reasons: reasons}, nil
 }
 
 func (d shownDaemon) Suspension(ctx context.Context) (client.Reason, error) {

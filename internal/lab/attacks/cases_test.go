@@ -59,8 +59,6 @@ func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *te
 		case -1: // the shares that are confirmed in 8 epochs, which are for 300 auditors
 		case steadyFewHit, steadyManyHit: // The next tests ask for none. These limits keep the known issues from growing.
 			wantAtMostPercent(t, row, 4)
-		case steadyManyRepaired:
-			wantAtMostPercent(t, row, 3)
 		default:
 			if !strings.HasPrefix(row.Measured, "0 of ") {
 				t.Errorf("missed: %s", row.Name)
@@ -87,24 +85,6 @@ func TestLimitSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 	}
 	if len(late) > 0 {
 		t.Skipf("%q", late)
-	}
-	t.Error("the limit is gone: make this an ordinary test")
-}
-
-// This test is expected to fail, and is skipped when it does. A vote on restoring a copy of
-// over 16 KiB takes two reads. See journal/limits/votes-under-the-cap.md.
-//
-// Limit (delay): At a small provider, 1 to 2% of many copies that are put back together stay out of
-// use for over two epochs, if auditors had confirmed their loss and new losses take the same reads.
-func TestLimitManyRepairsAreLateUnderTheTightestCap(t *testing.T) {
-	rows, err := tightestCap()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, row := range rows {
-		if row.Name == steadyNames[steadyManyRepaired] && !strings.HasPrefix(row.Measured, "0 of ") {
-			t.Skipf("%s repairs are late", row.Measured)
-		}
 	}
 	t.Error("the limit is gone: make this an ordinary test")
 }

@@ -23,9 +23,9 @@ type result[T any] struct {
 // A figure is something that the page shows, and that may be slow to get.
 // One fetch runs at a time, and outlasts the visit that began it.
 type figure[T any] struct {
-	ctx   context.Context
-	life  time.Duration
-	fetch func(context.Context) (T, error)
+	ctx            context.Context
+	life, shownFor time.Duration
+	fetch          func(context.Context) (T, error)
 
 	mu        sync.Mutex
 	result    result[T]
@@ -35,7 +35,7 @@ type figure[T any] struct {
 }
 
 func newFigure[T any](ctx context.Context, life time.Duration, fetch func(context.Context) (T, error)) *figure[T] {
-	return &figure[T]{ctx: ctx, life: life, fetch: fetch}
+	return &figure[T]{ctx: ctx, life: life, shownFor: shownFor, fetch: fetch}
 }
 
 // refresh begins a fetch if the result is older than its life. The channel is closed once it is fresh.
@@ -62,7 +62,7 @@ func (f *figure[T]) run() {
 func (f *figure[T]) last() result[T] {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Since(f.fetchedAt) > shownFor {
+	if time.Since(f.fetchedAt) > f.shownFor {
 		return result[T]{}
 	}
 	return f.result

@@ -27,7 +27,7 @@ const (
 	// patience is how long a visit waits for figures. The page reloads itself until it has them all.
 	patience = 2 * time.Second
 	// reachLife is how long a test of the address is shown. The archive's reception limits such tests.
-	reachLife = time.Minute
+	reachLife = 10 * time.Second
 	// policy allows no script, and no other site may frame the page.
 	policy = "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
 )
@@ -35,12 +35,24 @@ const (
 // ErrUntested marks an error of Daemon.Reach that says nothing about the address.
 var ErrUntested = errors.New("the address was not tested")
 
+// A Stage says how far a provider is with leaving.
+type Stage int
+
+// The stages, in order.
+const (
+	InService Stage = iota
+	Leaving         // its daemon must keep running
+	MayStop         // it is not challenged any more, and must keep its store
+	Left
+)
+
 // Standing is what the latest verdict says of the provider.
 type Standing struct {
 	Epoch client.Epoch
 	// Late means that a newer verdict should have come.
-	Late bool
-	Row  client.Provider
+	Late  bool
+	Row   client.Provider
+	Stage Stage
 	// Reasons are whole sentences.
 	Reasons []string
 }
@@ -63,6 +75,8 @@ type Daemon interface {
 type Config struct {
 	Daemon  Daemon
 	Genesis *client.Genesis
+	// Port is the TCP port on which the daemon serves.
+	Port int
 	// Keeper is nil if the daemon does not prune.
 	Keeper *prune.Keeper
 }
@@ -95,6 +109,7 @@ func New(ctx context.Context, config Config) http.Handler {
 		reach:      newFigure(ctx, reachLife, func(ctx context.Context) (struct{}, error) { return struct{}{}, d.Reach(ctx) }),
 		earnings:   newFigure(ctx, life, (&history{daemon: d, first: config.Genesis.Schedule.First}).update),
 	}
+	p.reach.shownFor = reachLife // an address that has died is slow to test, and must not look well meanwhile
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{$}", p.show)
 	routes.HandleFunc("GET /style.css", func(w http.ResponseWriter, r *http.Request) {

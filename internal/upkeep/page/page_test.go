@@ -1,6 +1,7 @@
 package page
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"html/template"
@@ -29,19 +30,29 @@ type fake struct {
 	trouble               error
 	delay                 time.Duration
 	statements            atomic.Int32
+	unserved              provider.Unserved
+	space                 provider.Space
+	standing              *Standing
+	unreached             error
 }
 
 func (f *fake) Overview(context.Context) provider.Overview {
-	return provider.Overview{NotReady: f.trouble}
+	return provider.Overview{NotReady: f.trouble, Unserved: f.unserved}
 }
 
-func (f *fake) Space(context.Context) (provider.Space, error) { return provider.Space{}, f.trouble }
+func (f *fake) Space(context.Context) (provider.Space, error) { return f.space, f.trouble }
 
 func (f *fake) Suspension(context.Context) (client.Reason, error) { return client.Down, f.trouble }
 
-func (f *fake) Reach(context.Context) error { time.Sleep(f.delay); return f.trouble }
+func (f *fake) Reach(context.Context) error {
+	time.Sleep(f.delay)
+	return cmp.Or(f.unreached, f.trouble)
+}
 
 func (f *fake) Standing(context.Context) (Standing, error) {
+	if f.standing != nil {
+		return *f.standing, nil
+	}
 	return Standing{Epoch: f.latest, Row: client.Provider{Name: markup, URL: markup, Payee: markup, Standing: verdict.FailedRate}}, nil
 }
 
@@ -62,7 +73,7 @@ func (f *fake) Earnings(_ context.Context, _ client.ProviderID, from, to client.
 }
 
 func open(t *testing.T, f *fake) func(address string, wanted ...string) string {
-	handler := New(t.Context(), Config{Daemon: f, Genesis: meshtest.New(4).Genesis})
+	handler := New(t.Context(), Config{Daemon: f, Genesis: meshtest.New(4).Genesis, Port: 7512})
 	return func(address string, wanted ...string) string {
 		t.Helper()
 		answer := httptest.NewRecorder()
@@ -134,5 +145,55 @@ func TestThePagesCommandNamesTheProviderAsOneWord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		visit := open(t, &fake{latest: 124, settled: 124})
 		visit("http://localhost/?budget=1000.00", "--provider "+template.HTMLEscapeString("'"+markup+"'")+" --from")
+	})
+}
+
+func TestEachTroubleHasItsCauseAndTheNextStep(t *testing.T) {
+	const gib = 1 << 30
+	roomy := provider.Space{Free: 9 * gib, MinFree: gib}
+	as := func(stage Stage, row client.Provider) *Standing { return &Standing{Epoch: 5, Stage: stage, Row: row} }
+	passing, retired := client.Provider{Standing: client.Passing}, client.Provider{Standing: client.Retired}
+	silent := client.Provider{Standing: verdict.FailedRate, Challenges: 9, Silences: 9}
+	for name, c := range map[string]struct {
+		daemon *fake
+		says   []string
+	}{
+		"all is well":           {&fake{space: roomy}, nil},
+		"a full disk":           {&fake{space: provider.Space{Free: gib, MinFree: gib}}, []string{"too full to take copies", "lower --min-free"}},
+		"no room for the last":  {&fake{space: provider.Space{Free: 2 * gib, MinFree: gib, Refused: 3 * gib}}, []string{"too full to take copies"}},
+		"room for it again":     {&fake{space: provider.Space{Free: 5 * gib, MinFree: gib, Refused: 3 * gib}}, nil},
+		"a used offer":          {&fake{space: provider.Space{Free: 9 * gib, Used: gib, Capacity: gib}}, []string{"offer is used up", "set --capacity"}},
+		"a lost port":           {&fake{space: roomy, unreached: errors.New("refused")}, []string{"Cannot be reached", "refused", "TCP port 7512"}},
+		"a lost port, untested": {&fake{space: roomy, unreached: ErrUntested, standing: as(InService, silent)}, []string{"Cannot be reached", "in epoch 5", "TCP port 7512"}},
+		"absent copies":         {&fake{space: roomy, unserved: provider.Unserved{Absent: 3}}, []string{"3 copies are absent", "Mount the disk"}},
+		"a damaged copy":        {&fake{space: roomy, unserved: provider.Unserved{Damaged: 1}}, []string{"1 copy is damaged", "from a backup"}},
+		"lost copies":           {&fake{space: roomy, standing: as(InService, client.Provider{Lost: 3})}, []string{"3 copies are marked lost"}},
+		"copies are moving":     {&fake{standing: as(Leaving, passing)}, []string{"Leaving", "Keep the daemon running"}},
+		"just retired":          {&fake{standing: as(Leaving, retired)}, []string{"Leaving", "Keep the daemon running"}},
+		"no longer challenged":  {&fake{standing: as(MayStop, retired), unreached: errors.New("refused")}, []string{"may switch the daemon off", "Keep its folder"}},
+	} {
+		c.daemon.latest = 1
+		html := open(t, c.daemon)("http://localhost/", c.says...)
+		if got := strings.Count(html, "What to do:"); got != min(len(c.says), 1) {
+			t.Errorf("%s: the page has %d troubles", name, got)
+		}
+		if name == "just retired" && strings.Contains(html, ">retired<") {
+			t.Error("the standing of a daemon that must keep running is given as retired")
+		}
+	}
+}
+
+func TestAnAddressThatHasDiedIsNotShownAsReached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fake{latest: 1}
+		visit := open(t, f)
+		visit("http://localhost/", "Can be reached")
+		f.delay, f.unreached = 5*time.Second, errors.New("no answer")
+		time.Sleep(11 * time.Second)
+		if strings.Contains(visit("http://localhost/"), "Can be reached") {
+			t.Error("it can be reached while it is being tested")
+		}
+		time.Sleep(4 * time.Second)
+		visit("http://localhost/", "Cannot be reached")
 	})
 }

@@ -39,6 +39,7 @@ var formats = template.FuncMap{
 	"hundred":  func(share float64) int { return int(100 * share) },
 	"daysAgo":  func(t time.Time) int { return int(max(time.Since(t), 0) / (24 * time.Hour)) },
 	"untested": func(err error) bool { return errors.Is(err, ErrUntested) },
+	"leaving":  func(s Standing) bool { return s.Stage == Leaving && s.Row.Standing == client.Retired },
 	"word":     shellWord,
 }
 
