@@ -36,8 +36,9 @@ func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {
 		t.Fatal("the damage would change nothing")
 	}
 	s.check(os.WriteFile(s.path(holder, content.ItemPath(victim)), damaged, 0o644))
-	s.until("the loss is confirmed", func(_ *client.Verdict, table *client.Table) bool {
-		return slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Unavailable && f.Item == victim })
+	s.until("the copy is unavailable, and its holder passes on the rest", func(_ *client.Verdict, table *client.Table) bool {
+		return slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Unavailable && f.Item == victim }) &&
+			!slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.FailedEpochs > 0 })
 	})
 	if code, list, _ := s.try("repair", "list", "--patience", "1"); code != 3 || !strings.Contains(list, holder) || strings.Count(list, "\n") != 2 {
 		t.Fatalf("the repair list exited with %d:\n%s", code, list)

@@ -49,7 +49,7 @@ func (h *History) excused(v *verdict, provider int) bool {
 		return false
 	}
 	h.read(v)
-	return v.inputs.Readings[provider].BadData > 0 && v.inputs.Readings[provider].Accusers > v.F()
+	return (v.inputs.Readings[provider].BadData > 0 || v.TakesStatements()) && v.inputs.Readings[provider].Accusers > v.F()
 }
 
 // rowsFollowInputs works out each provider's counts and standing afresh.

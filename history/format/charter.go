@@ -58,6 +58,9 @@ func (c *Charter) Fifth() bool { return c.Params["rules"] >= 5 }
 // Sixth reports whether they are of version 6 or later.
 func (c *Charter) Sixth() bool { return c.Params["rules"] >= 6 }
 
+// TakesStatements reports whether daemons say which copies they do not serve, and give no answer for those.
+func (c *Charter) TakesStatements() bool { return c.Params["rules"] >= firstTaggedRules }
+
 // version returns that of the charter's format.
 func (c *Charter) version() int {
 	if c.Params["rules"] >= firstTaggedRules {

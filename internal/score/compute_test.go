@@ -76,7 +76,11 @@ func shorten(s *batch.Series, seq uint64, results []batch.Result) batch.Results 
 
 // audit returns the given seats' batches under a catalog version, from providers
 // that serve what served says.
-func (c *chain) audit(seq uint64, served func(batch.Target) bool, seats ...int) (batches []*batch.Batch) {
+func (c *chain) audit(seq uint64, served func(batch.Target) bool, seats ...int) []*batch.Batch {
+	return c.auditEnding(mesh.BadData, seq, served, seats...)
+}
+
+func (c *chain) auditEnding(failure mesh.Outcome, seq uint64, served func(batch.Target) bool, seats ...int) (batches []*batch.Batch) {
 	plan := c.plan(seq)
 	for _, seat := range seats {
 		ended, series := make([]bool, plan.Runs()), new(batch.Series)
@@ -88,7 +92,7 @@ func (c *chain) audit(seq uint64, served func(batch.Target) bool, seats ...int) 
 				case served(must(plan.Draw(plan.Provider(run), challenge.Cast(seed, run, 0)))):
 					results[run] = batch.Passed
 				default:
-					ended[run], results[run].End = true, mesh.BadData
+					ended[run], results[run].End = true, failure
 				}
 			}
 			batches = append(batches, c.sign(seat, slot, seq, shorten(series, seq, results)))

@@ -121,3 +121,13 @@ func TestProvidersWhoseCopiesAreAllSkippedMakeNoVerdictThin(t *testing.T) {
 		t.Errorf("the coverage is %+v", got)
 	}
 }
+
+func TestADaemonMayDeleteItsReleasedCopiesThoughItThenGivesNoAnswer(t *testing.T) {
+	c := newChain(t)
+	c.calm()
+	c.Change(t, catalog.Draft{Drop: c.heldBy(0)})
+	c.finish(c.audit(1, always, everyone...))
+	if row := c.finish(c.auditEnding(mesh.NoAnswer, 1, notFirst, everyone...))[0]; row.Standing != verdict.Unproven || row.Silences != 0 {
+		t.Errorf("it has the row %+v", row)
+	}
+}
