@@ -158,14 +158,6 @@ func (d *daemon) hash(under string, want hashing.Totals) {
 	}
 }
 
-// hashBeside hashes data and one other file in a new folder, and returns the path of data.
-func (d *daemon) hashBeside(data []byte) string {
-	dir, size := d.t.TempDir(), uint64(len(data))+100
-	writeFiles(d.t, dir, map[string][]byte{"file": data, "other": randomBytes(99, 100)})
-	d.hash(dir, hashing.Totals{Files: 2, Items: 2, Bytes: size, BytesHashed: size})
-	return filepath.Join(dir, "file")
-}
-
 func (d *daemon) proveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proof []byte, size uint64, ok bool) {
 	proof, size, err := d.folder.ProveFromMemory(dst, id, chunk)
 	return proof, size, err == nil
