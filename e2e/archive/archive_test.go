@@ -134,6 +134,7 @@ func TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider(t *testing.T) {
 		return table.Epoch >= listed.Epoch+3
 	})
 	s.untilEveryItemHasTwoPassingCopies()
+	s.restartWithGenesis("p0") // votes mark no copy of a provider that serves nothing
 	s.run("archive", "done", "p0", "--all")
 	s.until("the copy that was never made is unavailable", func(_ *client.Verdict, table *client.Table) bool {
 		return len(table.Findings) == 1 && table.Findings[0].Unavailable && table.Findings[0].Item == added

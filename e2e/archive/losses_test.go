@@ -12,10 +12,15 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
+// restartWithGenesis lets a daemon follow the mesh, and so make statements.
+func (s *site) restartWithGenesis(name string) {
+	s.kill(name)
+	s.start(name, ":7500", "provider", "serve", "--dir", name, "--key", name+".key", "--genesis", "archive/genesis.json", "--allow", "127.0.0.0/8")
+}
+
 func TestADaemonSaysWhatItDoesNotServePassesOnTheRestAndIsRestored(t *testing.T) {
 	s := newSite(t)
-	s.kill("p0")
-	s.start("p0", ":7500", "provider", "serve", "--dir", "p0", "--key", "p0.key", "--genesis", "archive/genesis.json", "--allow", "127.0.0.0/8")
+	s.restartWithGenesis("p0")
 	s.untilEveryItemHasTwoPassingCopies()
 	var file string
 	lost := s.items[slices.IndexFunc(s.items, func(id client.ItemID) bool {
