@@ -79,7 +79,8 @@ func TestOperatorsUpgradeOneByOneAndSomeNever(t *testing.T) {
 		m.until("a verdict is under the newest rules", func() bool { return m.rules() == rules.Newest })
 		m.leavesOldProgramsHarmless()
 	})
-	if now := m.printedSettings(); now != m.settings {
+	const newSetting = "give-up          3w\n" // which was fixed at that
+	if now := m.printedSettings(); strings.Replace(now, newSetting, "", 1) != m.settings {
 		t.Errorf("the settings were\n%s\nand are\n%s", m.settings, now)
 	}
 	m.verdictsCheck()

@@ -12,7 +12,9 @@ import (
 // failure is disputed is known only once every provider is judged: see reach.
 func judge(row *verdict.ProviderRow, found epoch.Finding, n, attended int) {
 	f := mesh.Faulty(n)
-	left := found.Emptied && (row.BadData > 0 || found.Mute) && int(row.Accusers) > f && failureOf(row, found.ShutOut).Failed()
+	// Silence beside the auditors' own trouble may be an outage, which still earns what was served.
+	mute := found.Mute && attended >= mesh.LinkSize(n) && int(row.Accusers)+f >= int(row.Reporters)
+	left := found.Emptied && (row.BadData > 0 || mute) && int(row.Accusers) > f && failureOf(row, found.ShutOut).Failed()
 	if left {
 		// Its copies were drawn only so that it could earn by them until the release is in
 		// force. It has deleted them, as it may, so neither passes nor failures count.
