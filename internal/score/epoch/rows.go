@@ -11,7 +11,6 @@ type Finding struct {
 	Retired     bool
 	Leaving     bool            // from rules 6 on, in place of Retired while it is still audited
 	Emptied     bool            // all that was due from it is released
-	Mute        bool            // a copy that it lacks may give no answer, and not bad data
 	ShutOut     bool            // more than f auditors were shut out
 	Undrawn     bool            // every copy that is due from it is lost or unavailable
 	IntactBytes uint64          // due, and not confirmed lost

@@ -19,6 +19,7 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	all, asPlanned := s.Scan(nil), s.ScanPlanned()
 	carriesScore, surpluses := make([]bool, len(rows.Providers)), make([]tally.Surplus, len(rows.Providers))
 	hadFailed, held := make([]bool, len(rows.Providers)), make([]heldPay, len(rows.Providers))
+	emptied := map[int]verdict.ProviderRow{} // with their last standing
 	for p := range rows.Providers {
 		row, id := &rows.Providers[p], mesh.ProviderID(p)
 		lastBand := r.Trust.Band(row)
@@ -29,6 +30,9 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 			hadFailed[p] = row.FailedEpochs > 0
 		}
 		lapses.add(row)
+		if r.TakesStatements && findings[p].Emptied {
+			emptied[p] = *row
+		}
 		judge(row, findings[p], s.Seats, s.Attended(id))
 		// A failure has cost its epoch's pay. One that passes again starts anew, as a newcomer does.
 		carriesScore[p] = hasScore(row) && (row.FailedEpochs == 0 || !row.Standing.Passes())
@@ -41,6 +45,9 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	cutOff := reach.dispute(r.Challenges)
 	if r.DisputesByCutOffReads {
 		disputeByCutOffReads(s, rows.Providers, findings, cutOff)
+	}
+	for p, last := range emptied {
+		excuseSilence(&rows.Providers[p], &last, findings[p], s.Seats)
 	}
 	for p := range rows.Providers {
 		if !r.PaysForSeenSlots {

@@ -51,7 +51,7 @@ func (e *scoring) providerRows(settled *docket.Findings, auditedLost []uint64) (
 		leaving := e.rules.PaysLeavers && p.Retired && e.usual.RunsOf(p.ID) > 0
 		findings[i] = epoch.Finding{
 			Retired: p.Retired && !leaving, Leaving: leaving, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, JobPay: found.JobPay,
-			Mute: e.rules.TakesStatements, Undrawn: due.Placements > 0 && uint64(found.Lost)+uint64(found.Unavailable) >= due.Placements,
+			Undrawn: due.Placements > 0 && uint64(found.Lost)+uint64(found.Unavailable) >= due.Placements,
 		}
 	}
 	return rows, findings, nil

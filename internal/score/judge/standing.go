@@ -11,15 +11,17 @@ import (
 // many of the n auditors asked it through nearly all of the epoch. Whether a
 // failure is disputed is known only once every provider is judged: see reach.
 func judge(row *verdict.ProviderRow, found epoch.Finding, n, attended int) {
-	f := mesh.Faulty(n)
-	// Silence beside the auditors' own trouble may be an outage, which still earns what was served.
-	mute := found.Mute && attended >= mesh.LinkSize(n) && int(row.Accusers)+f >= int(row.Reporters)
-	left := found.Emptied && (row.BadData > 0 || mute) && int(row.Accusers) > f && failureOf(row, found.ShutOut).Failed()
+	left := found.Emptied && row.BadData > 0 && int(row.Accusers) > mesh.Faulty(n) && failureOf(row, found.ShutOut).Failed()
 	if left {
 		// Its copies were drawn only so that it could earn by them until the release is in
 		// force. It has deleted them, as it may, so neither passes nor failures count.
 		forgetReads(row)
 	}
+	judgeAs(row, found, left, n, attended)
+}
+
+func judgeAs(row *verdict.ProviderRow, found epoch.Finding, left bool, n, attended int) {
+	f := mesh.Faulty(n)
 	switch {
 	case found.Retired:
 		row.Standing, row.Disputed, row.Unverified = verdict.Retired, false, false
@@ -36,6 +38,16 @@ func judge(row *verdict.ProviderRow, found epoch.Finding, n, attended int) {
 	default:
 		row.Standing, row.Disputed = failureOf(row, found.ShutOut && int(row.Accusers) > f), false
 		row.Unverified = row.Standing.Passes() && attended < mesh.LinkSize(n)
+	}
+}
+
+// excuseSilence does for a daemon what judge does for a server that says that its released copies are gone.
+// It waits for the disputes, since silence may also be an outage that still earns what was served.
+func excuseSilence(row, last *verdict.ProviderRow, found epoch.Finding, n int) {
+	if row.Verified() && row.ProvenFailed() {
+		row.Standing, row.Disputed = last.Standing, last.Disputed
+		forgetReads(row)
+		judgeAs(row, found, true, n, 0)
 	}
 }
 
