@@ -60,7 +60,7 @@ func (v *Verdict) Released(ctx context.Context, id ProviderID, stored []ItemID) 
 
 // Release finds those of a provider's stored items that the mesh no longer needs
 // from it. The catalog does not place them on it, in the verdict's epoch or the
-// next two. Each has a passing copy elsewhere or has been dropped. No change that
+// next two, nor has it for UndoTime, unless the mesh is a test. Each has a passing copy elsewhere or has been dropped. No change that
 // the auditors hold beyond the verdict's concerns it. No held job has it
 // as its input, since only a re-run on that input frees the job's pay.
 //
@@ -68,6 +68,10 @@ func (v *Verdict) Released(ctx context.Context, id ProviderID, stored []ItemID) 
 // It downloads proofs for the stored items, and keeps nothing. If the catalog does not list one,
 // it also reads back through the archive's changes until it finds the drop. ReleaseCopies can avoid that.
 func (v *Verdict) Release(ctx context.Context, id ProviderID, stored []ItemID) (*Release, error) {
+	stored, err := v.UnplacedFor(ctx, id, stored, KeepIn(v.client.genesis, 0))
+	if err != nil {
+		return nil, err
+	}
 	copies := make([]StoredCopy, len(stored))
 	for i, item := range stored {
 		copies[i].Item = item
@@ -93,7 +97,8 @@ func itemsOf(copies []StoredCopy) []ItemID {
 }
 
 // ReleaseCopies is Release that reads at most searchBytes of the archive's earlier changes.
-// A copy whose drop it does not find is not released.
+// A copy whose drop it does not find is not released. It is for a caller that knows already that
+// the copies have been unplaced for UndoTime, by UnplacedFor or by its own count of verdicts.
 func (v *Verdict) ReleaseCopies(ctx context.Context, id ProviderID, copies []StoredCopy, searchBytes uint64) (*Release, error) {
 	if v.Unconfirmed != nil || v.Late() {
 		return nil, fmt.Errorf("verdict %d may not be the latest, so it cannot say what is released", v.Epoch)

@@ -285,6 +285,8 @@ func (r *round) outcome(refusal error) error {
 	case errors.Is(refusal, vouch.ErrUnsure):
 		return fmt.Errorf("%w, and %w; if you know that verdict %d is the mesh's last, run 'auditmesh archive vouch --epoch %[3]d'",
 			ErrMeshWaits, refusal, r.Proved)
+	case errors.Is(refusal, archive.ErrNeedsRoot):
+		return errors.Join(r.noteRequests(), refusal)
 	case refusal != nil:
 		return fmt.Errorf("%w: %w", ErrMeshWaits, refusal)
 	case len(r.Failed) > 0:

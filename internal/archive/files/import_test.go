@@ -103,6 +103,7 @@ func TestAFileThatIsWrittenToWhileItIsReadIsNotListed(t *testing.T) {
 // A record says that its file was searched, but not for which formats. See journal/bugs/keys/key-in-lz4-and-7z.md.
 //
 // Known issue (harm): `import` does not report a secret key in an unchanged `.7z` or `.lz4` file that an earlier release imported, and may have published.
+// An archive's key loses all power in `archive upgrade`, but still opens the names from before. The key of a provider, auditor or client stays valid.
 // To avoid it: `touch` such files, and import them again.
 func TestKnownBugAKeyThatAnEarlierSearchMissedIsNotReported(t *testing.T) {
 	t.Parallel()

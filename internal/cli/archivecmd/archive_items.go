@@ -150,7 +150,7 @@ func (f *archiveFlags) releaseCommand() *cobra.Command {
 	cmd := takeProviderAndItems(&cobra.Command{
 		Use:   "release PROVIDER ITEM...|--all",
 		Short: "Free a provider of copies, without replacing them",
-		Long: `The provider may delete them once the change has taken force. Each item must keep a
+		Long: `The provider may delete them a week after a verdict adopts the change. Each item must keep a
 copy at a provider that the latest verdict has verified. That copy is first read whole,
 unless two have long been audited and their daemons can verify them.
 ` + itemsHelp,

@@ -197,11 +197,23 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	}
 	n.checked, n.beganOverdue = v, n.checked == nil && v.Overdue()
 	n.followReception(ctx, v.Verdict)
+	n.followUndo(ctx, v.Verdict, state)
 	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL {
 		n.watchOtherAddress(ctx, v)
 	}
 	if n.retired = n.retired && state.Leaving() && v.row == nil && !state.MayReturnAfter(v.CatalogVersion()); v.row == nil && !n.retired {
 		n.watchRetirement(ctx, v.Verdict, state)
+	}
+}
+
+// followUndo has the requests repeated that the archive may have taken back, when it has undone a theft.
+func (n *memberNews) followUndo(ctx context.Context, v *client.Verdict, state member.State) {
+	authority, _ := connect.NewestCharter(ctx, v).Authority()
+	if len(authority.Undone) == 0 {
+		return
+	}
+	if change := authority.Undone[len(authority.Undone)-1].Change; change > max(state.LastUndo, state.JoinedIn) {
+		_, _ = n.member.Update(func(s *member.State) { s.UndoneIn(change, time.Now()) }) // the next verdict tries again
 	}
 }
 

@@ -1,6 +1,7 @@
 package providercmd
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -100,10 +101,10 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
-	f.keep = prune.KeepIn(c.Genesis(), f.keep)
+	f.keep = client.KeepIn(c.Genesis(), f.keep)
 	copies, err := oldCopies(store, time.Now().Add(-f.keep))
 	if err == nil {
-		copies, err = prune.UnplacedFor(cmd.Context(), c, v, row.ID, copies, f.keep)
+		copies, err = longUnplaced(cmd.Context(), v, row.ID, copies, f.keep)
 	}
 	if err != nil {
 		return err
@@ -125,7 +126,7 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	})
 }
 
-// oldCopies returns the store's own copies that were last written before a time.
+// oldCopies returns the store's own copies that were last written before a time, by rising ID.
 func oldCopies(store *folderstore.Folder, before time.Time) (copies []prune.Copy, _ error) {
 	files, err := store.Files()
 	for _, id := range slices.SortedFunc(maps.Keys(files), catalog.CompareIDs) {
@@ -134,6 +135,19 @@ func oldCopies(store *folderstore.Folder, before time.Time) (copies []prune.Copy
 		}
 	}
 	return copies, err
+}
+
+// longUnplaced returns those of some sorted copies that no verdict has placed on the provider for a time.
+func longUnplaced(ctx context.Context, v *client.Verdict, p client.ProviderID, copies []prune.Copy, keep time.Duration) ([]prune.Copy, error) {
+	ids := make([]client.ItemID, len(copies))
+	for i, stored := range copies {
+		ids[i] = stored.Item
+	}
+	ids, err := v.UnplacedFor(ctx, p, ids, keep)
+	return slices.DeleteFunc(copies, func(stored prune.Copy) bool {
+		_, unplaced := slices.BinarySearchFunc(ids, stored.Item, catalog.CompareIDs)
+		return !unplaced
+	}), err
 }
 
 // openStore opens the folder, if the key is this provider's.

@@ -14,7 +14,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
-	"github.com/auditmesh/auditmesh/internal/upkeep/prune"
 )
 
 const maySwitchOff = "This provider is retired, and no copy depends on it. You may switch it off, and delete its store."
@@ -102,7 +101,7 @@ func hasLeftForGood(ctx context.Context, c *client.Client, v *client.Verdict, ro
 		return false, nil
 	}
 	// A stolen key may have retired it, and the archive then has a week to take that back.
-	if final, err := prune.PastUndoing(ctx, c, v, row.ID); !final {
+	if final, err := v.RetiredForGood(ctx, row.ID); !final {
 		return false, err
 	}
 	// The folder need not know of a return, and copies can come before any verdict shows it.

@@ -88,8 +88,9 @@ func TestRegularDataThatLooksLikeGitObjectsIsNotRefused(t *testing.T) {
 
 // The file is a key with a seed of zeros, as `7z a -m0=ppmd` packs it.
 //
-// Known issue (harm): `import` and `place` publish a secret key under compression that they do not know, such as a `.7z` file with a filter such as delta or a method other than LZMA or LZMA2, lz4's legacy format, or zstd with a dictionary.
-// So they do in the last block of a compressed file that was cut short, or if a Git pack has the key only as its difference from a file with no key.
+// Known issue (harm): `import` publishes a secret under compression that it does not know, such as PPMd in zip or `.7z`, a `.7z` filter such as delta, lz4's legacy format, or zstd with a dictionary.
+// So it does past the first 256 KiB of a compressed file that is no container, such as a disk image, in the last block of one that was cut short, or if a Git pack has the key only as its difference from a file with no key.
+// That exposes the key of a provider, auditor or client, or a recovery phrase that was saved in a file. An archive's working key is exposed only together with its wrapping secret, and the root can undo what it signs.
 // To avoid it: Keep keys, and backups of them, out of the folders that you import.
 func TestKnownBugAKeyUnderOtherCompressionIsNotFound(t *testing.T) {
 	err := hash(must(hex.DecodeString("377abcaf271c0004336ffb6f19000000000000003e00000000000000d6931e6a007aa7233e791b5eed805565d162f441190751f0f5a424c4000104060001091900070b010001230304010506000001000c5300080a018f0aaaa90000050119060000000000001105006b000000150601002080a4810000")))

@@ -48,7 +48,8 @@ func TestA7zFileThatIsCutShortIsRefusedOnlyIfItNeedsALargerWindow(t *testing.T) 
 
 // The files have a note and then a key with a seed of zeros. See journal/bugs/keys/key-in-lz4-and-7z.md.
 //
-// Known issue (harm): `import` and `place` publish a secret key that a `.7z` file has after a stored or LZMA stream, as when it was added later, or in a volume after the first.
+// Known issue (harm): `import` publishes a secret that a `.7z` file has after a stored or LZMA stream, as when it was added later, or in a volume after the first.
+// That exposes the key of a provider, auditor or client, or a recovery phrase that was saved in a file. An archive's working key is exposed only together with its wrapping secret, and the root can undo what it signs.
 // To avoid it: Keep keys, and backups of them, out of the folders that you import.
 func TestKnownBugAKeyInALaterStreamOfA7zFileIsNotFound(t *testing.T) {
 	missed := 0

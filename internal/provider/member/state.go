@@ -42,6 +42,8 @@ type State struct {
 	URLIn uint64 `json:"url_in,omitempty"`
 	// AnsweredIn is a change that shows the effect of every request that may have listed the provider again, even if its answer was lost.
 	AnsweredIn uint64 `json:"answered_in,omitempty"`
+	// LastUndo is the newest change that has undone a theft, and after which the daemon has repeated its requests.
+	LastUndo uint64 `json:"last_undo,omitempty"`
 	// Capacity is the last that the archive granted.
 	Capacity uint64 `json:"capacity,omitempty"`
 	// Network is where the reception last saw this machine.
@@ -198,7 +200,7 @@ func (s *State) inMesh(id mesh.Hash, began time.Time) {
 		s.URLIn = 0
 	}
 	if s.Mesh != id {
-		s.Mesh, s.AnsweredIn = id, 0
+		s.Mesh, s.AnsweredIn, s.LastUndo = id, 0, 0
 	}
 }
 
@@ -218,6 +220,22 @@ func (s *State) RetiredIn(change uint64, now time.Time) {
 	case last != nil && last.Outcome == request.Refused && now.Sub(time.UnixMilli(int64(last.Number))) < 24*time.Hour:
 	default:
 		s.Ask(Request{Topic: Address, Change: request.Change{URL: new(s.URL)}, Fixed: s.Fixed})
+	}
+}
+
+// undoReach bounds how long before an undo the requests were granted that it takes back. It is twice the week that the archive has.
+const undoReach = 14 * 24 * time.Hour
+
+// UndoneIn repeats the requests that were granted lately, when a change has undone what a stolen key signed. That key may have granted them.
+func (s *State) UndoneIn(change uint64, now time.Time) {
+	if change <= max(s.LastUndo, s.JoinedIn) {
+		return
+	}
+	s.LastUndo = change
+	for _, r := range slices.Clone(s.Requests) {
+		if r.Topic != Join && r.Outcome == request.Done && r.Number >= millis(now.Add(-undoReach)) {
+			s.Ask(Request{Topic: r.Topic, Change: r.Change, Fixed: r.Fixed})
+		}
 	}
 }
 

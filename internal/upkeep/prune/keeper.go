@@ -36,7 +36,7 @@ type KeeperConfig struct {
 	Config
 	// Key is the daemon's.
 	Key keys.SignKey
-	// Keep is how long a copy must have been unplaced and unchanged. KeepIn may lengthen it.
+	// Keep is how long a copy must have been unplaced and unchanged. client.KeepIn may lengthen it.
 	Keep time.Duration
 	// Identify returns nil if the store is the daemon's own, and not another disk in its place.
 	Identify func(context.Context) error
@@ -75,8 +75,8 @@ type Keeper struct {
 
 // NewKeeper returns a Keeper that goes on with the saved counts.
 func NewKeeper(config KeeperConfig) *Keeper {
-	config.Keep = KeepIn(config.Client.Genesis(), config.Keep)
-	k := &Keeper{KeeperConfig: config, keep: epochsIn(config.Client.Genesis(), config.Keep)}
+	config.Keep = client.KeepIn(config.Client.Genesis(), config.Keep)
+	k := &Keeper{KeeperConfig: config, keep: client.EpochsIn(config.Client.Genesis(), config.Keep)}
 	if err := k.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		k.Log.Warn("cannot recall since when copies are released, so their keep time begins again", "error", err)
 	}

@@ -22,7 +22,7 @@ import (
 
 // DefaultKeep is how long a copy is safe from pruning after it was released, and after it was
 // written. An upload comes before the change that lists it, which an offline key may delay.
-const DefaultKeep = UndoTime
+const DefaultKeep = client.UndoTime
 
 // Config is what pruning works with.
 type Config struct {

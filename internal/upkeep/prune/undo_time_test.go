@@ -23,7 +23,7 @@ func TestACopyCountsAsReleasedOnlyOnceNoVerdictOfTheKeepTimePlacesIt(t *testing.
 	c := w.keeper.Client
 	w.keeper = nil
 	isFree := func() bool {
-		free, err := UnplacedFor(t.Context(), c, must(c.Latest(t.Context())), 0, []Copy{{Item: id(1)}}, keepEpochs*time.Hour)
+		free, err := must(c.Latest(t.Context())).UnplacedFor(t.Context(), 0, []client.ItemID{id(1)}, keepEpochs*time.Hour)
 		return len(must(free, err)) == 1
 	}
 	waitOut := func(when string) {
@@ -45,14 +45,14 @@ func TestACopyCountsAsReleasedOnlyOnceNoVerdictOfTheKeepTimePlacesIt(t *testing.
 }
 
 func TestOnlyATestMeshKeepsAReleasedCopyForLessThanAWeek(t *testing.T) {
-	for asked, want := range map[time.Duration]time.Duration{0: UndoTime, time.Hour: UndoTime, 2 * UndoTime: 2 * UndoTime} {
-		if got, inTest := KeepIn(&client.Genesis{}, asked), KeepIn(&client.Genesis{Test: true}, asked); got != want || inTest != asked {
+	for asked, want := range map[time.Duration]time.Duration{0: client.UndoTime, time.Hour: client.UndoTime, 2 * client.UndoTime: 2 * client.UndoTime} {
+		if got, inTest := client.KeepIn(&client.Genesis{}, asked), client.KeepIn(&client.Genesis{Test: true}, asked); got != want || inTest != asked {
 			t.Errorf("asked for %v: got %v, and %v in a test mesh", asked, got, inTest)
 		}
 	}
 	w := released(t)
 	w.inEarnest()
-	if w.keeper.Keep != UndoTime || w.keeper.keep != 7*24 {
+	if w.keeper.Keep != client.UndoTime || w.keeper.keep != 7*24 {
 		t.Errorf("a daemon keeps copies for %v and %d verdicts", w.keeper.Keep, w.keeper.keep)
 	}
 }
@@ -72,12 +72,28 @@ func TestARetiredProviderMustKeepItsStoreForAWeek(t *testing.T) {
 		v := must(c.Latest(t.Context()))
 		c.Genesis().Test = false
 		defer func() { c.Genesis().Test = true }()
-		return must(PastUndoing(t.Context(), c, v, 0))
+		return must(v.RetiredForGood(t.Context(), 0))
 	}
 	if mayDelete(7 * 24) {
 		t.Error("it may delete its store within the week")
 	}
 	if !mayDelete(3) {
 		t.Error("it must keep its store after the week")
+	}
+}
+
+func TestAProgramIsNotToldThatACopyIsReleasedWithinTheWeek(t *testing.T) {
+	w := released(t)
+	c := w.keeper.Client
+	w.keeper = nil
+	w.epochs(2 * keepEpochs)
+	v := must(c.Latest(t.Context()))
+	if len(must(v.Released(t.Context(), 0, []client.ItemID{id(1)}))) != 1 {
+		t.Fatal("a test mesh does not release it")
+	}
+	c.Genesis().Test = false
+	defer func() { c.Genesis().Test = true }()
+	if len(must(v.Released(t.Context(), 0, []client.ItemID{id(1)}))) != 0 {
+		t.Error("a mesh that is no test releases it")
 	}
 }

@@ -1,12 +1,10 @@
-package prune
+package client
 
 import (
 	"context"
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/auditmesh/auditmesh/client"
 )
 
 // UndoTime is how long the archive's root key has to undo a release that a stolen working key signed.
@@ -15,15 +13,15 @@ const UndoTime = 7 * 24 * time.Hour
 
 // KeepIn returns the time to keep released copies in a mesh, given the time that was asked for.
 // Only a test mesh may go below UndoTime.
-func KeepIn(g *client.Genesis, asked time.Duration) time.Duration {
+func KeepIn(g *Genesis, asked time.Duration) time.Duration {
 	if g.Test {
 		return asked
 	}
 	return max(asked, UndoTime)
 }
 
-// epochsIn returns how many epochs cover a time.
-func epochsIn(g *client.Genesis, span time.Duration) uint64 {
+// EpochsIn returns how many epochs cover a time.
+func EpochsIn(g *Genesis, span time.Duration) uint64 {
 	epoch := g.Schedule.EpochLength()
 	epochs := uint64(span / epoch)
 	if span%epoch > 0 {
@@ -35,9 +33,10 @@ func epochsIn(g *client.Genesis, span time.Duration) uint64 {
 // holdsThroughout reports whether a test is true of v, and of the verdicts before it that cover a span.
 // Thin verdicts cover nothing, since auditors with wrong clocks can sign many in no time.
 // It is false in a mesh that is younger than the span, and true if the span is zero.
-func holdsThroughout(ctx context.Context, c *client.Client, v *client.Verdict, span time.Duration, test func(*client.Verdict) (bool, error)) (bool, error) {
+func (v *Verdict) holdsThroughout(ctx context.Context, span time.Duration, test func(*Verdict) (bool, error)) (bool, error) {
+	c := v.client
 	schedule := c.Genesis().Schedule
-	left := epochsIn(c.Genesis(), span)
+	left := EpochsIn(c.Genesis(), span)
 	if left == 0 {
 		return true, nil
 	} else if uint64(v.Epoch-schedule.First) < left {
@@ -63,36 +62,32 @@ func holdsThroughout(ctx context.Context, c *client.Client, v *client.Verdict, s
 	}
 }
 
-// UnplacedFor returns those of some copies that no verdict has placed on a provider for a time up to v.
-func UnplacedFor(ctx context.Context, c *client.Client, v *client.Verdict, p client.ProviderID, copies []Copy, span time.Duration) ([]Copy, error) {
-	copies = slices.Clone(copies)
+// UnplacedFor returns those of some items that no verdict has placed on a provider, for a time up to v.
+func (v *Verdict) UnplacedFor(ctx context.Context, p ProviderID, ids []ItemID, span time.Duration) ([]ItemID, error) {
+	ids = slices.Clone(ids)
 	var checked uint64 // the version of the catalog
-	some, err := holdsThroughout(ctx, c, v, span, func(v *client.Verdict) (bool, error) {
+	some, err := v.holdsThroughout(ctx, span, func(v *Verdict) (bool, error) {
 		if v.CatalogVersion() == checked || int(p) >= v.ProviderCount {
 			return true, nil
 		}
 		checked = v.CatalogVersion()
-		ids := make([]client.ItemID, len(copies))
-		for i, stored := range copies {
-			ids[i] = stored.Item
-		}
 		placed, err := v.Placed(ctx, p, ids)
-		copies = slices.DeleteFunc(copies, func(c Copy) bool { return placed[c.Item] })
-		return len(copies) > 0, err
+		ids = slices.DeleteFunc(ids, func(id ItemID) bool { return placed[id] })
+		return len(ids) > 0, err
 	})
 	if !some {
 		return nil, err
 	}
-	return copies, nil
+	return ids, nil
 }
 
-// PastUndoing reports whether a provider has been retired for so long that the archive will not take its copies back.
-func PastUndoing(ctx context.Context, c *client.Client, v *client.Verdict, p client.ProviderID) (bool, error) {
-	return holdsThroughout(ctx, c, v, KeepIn(c.Genesis(), 0), func(v *client.Verdict) (bool, error) {
+// RetiredForGood reports whether a provider has been retired for so long that no undo will give it its copies back.
+func (v *Verdict) RetiredForGood(ctx context.Context, p ProviderID) (bool, error) {
+	return v.holdsThroughout(ctx, KeepIn(v.client.genesis, 0), func(v *Verdict) (bool, error) {
 		if int(p) >= v.ProviderCount {
 			return true, nil // it had yet to join, and held nothing
 		}
 		row, err := v.Provider(ctx, p)
-		return err == nil && row.Standing == client.Retired, err
+		return err == nil && row.Standing == Retired, err
 	})
 }
