@@ -23,12 +23,17 @@ groups:
         expr: increase(auditmesh_archive_dropped_items_total[1d]) > 0
         labels: {severity: warning}
         annotations:
-          summary: Items were dropped. `auditmesh archive changes` says by which key. If that was not you, run `auditmesh archive undo` within a week.
+          summary: Items were dropped, as `publish` does with a few that it replaces. `auditmesh archive changes` says by which key. If that was not you, run `auditmesh archive undo` within a week.
       - alert: ArchiveShrank
         expr: sum by (job, instance) (auditmesh_archive_items) < 0.99 * max_over_time(sum by (job, instance) (auditmesh_archive_items)[1d:5m]) - 10
         labels: {severity: critical}
         annotations:
           summary: The archive has lost over 1% of its items within a day. If you did not drop them, run `auditmesh archive undo` within a week.
+      - alert: FewerCopiesWanted
+        expr: auditmesh_archive_wanted_copies < max_over_time(auditmesh_archive_wanted_copies[1d])
+        labels: {severity: critical}
+        annotations:
+          summary: The archive wants fewer copies than it did, so repair releases the rest. If that was not you, run `auditmesh archive undo` within a week.
       - alert: PayeesChanged
         expr: increase(auditmesh_archive_new_payees_total[1d]) > 20
         labels: {severity: critical}

@@ -83,6 +83,7 @@ func TestEachWorkingKeyDoesItsOwnWorkAndNoOther(t *testing.T) {
 	s.run(as("depositor", "archive", "publish", "files")...)
 	s.items = append(s.items, content.ID(deposit))
 	s.refused("no right to drop", as("depositor", "archive", "drop", "--recursive", "files")...)
+	s.refused("no right to edit records of wanted copies", as("depositor", "archive", "place", "--copies", "1", "--fewer")...)
 	s.refused("no right to add or edit providers", as("depositor", "archive", "edit-provider", "p0", "--payee", "another")...)
 	s.refused("needs the archive's root key", as("depositor", "archive", "params", "rerun_percent=20")...)
 

@@ -42,7 +42,9 @@ var grants = map[Duty]mesh.WorkingKey{
 		DailyBytes: 2 << 30, DailyProviders: 10_000,
 	},
 	Depositor: {
-		Rights: mesh.MayStore, Kinds: mesh.KindsWhere(func(kind uint8) bool { return !settings.IsPolicy(kind) && !settings.IsAboutProviders(kind) }),
+		Rights: mesh.MayStore, Kinds: mesh.KindsWhere(func(kind uint8) bool {
+			return !settings.IsPolicy(kind) && !settings.IsAboutProviders(kind) && !settings.IsNumberOfCopies(kind)
+		}),
 		DailyBytes: 1 << 30,
 	},
 	Inspector: {

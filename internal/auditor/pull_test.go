@@ -51,7 +51,7 @@ func TestAnAuditorFetchesMissedChangesAtOnceWhateverOnePeerDoes(t *testing.T) {
 				t.Fatal(err)
 			}
 			peers := remote.Options{Only: true, Servers: []string{"http://a", "http://b", "http://c"}, HTTP: &http.Client{Transport: peersWithChanges{m.Store, c}}}
-			n := &node{log: slog.New(slog.DiscardHandler), schedule: m.Genesis.Schedule, catalog: store, pool: remote.New(m.Genesis, peers)}
+			n := &node{cfg: Config{Genesis: m.Genesis}, log: slog.New(slog.DiscardHandler), schedule: m.Genesis.Schedule, catalog: store, pool: remote.New(m.Genesis, peers)}
 			n.latest.Store(&held{table: new(verdict.Table)}) // which has adopted nothing
 			var pulling sync.WaitGroup
 			defer pulling.Wait()

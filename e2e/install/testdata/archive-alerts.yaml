@@ -33,6 +33,8 @@ tests:
       - {series: 'auditmesh_archive_items{instance="ArchiveShrank", good_copies="4"}', values: 5000x120 4900x10}
       - {series: 'auditmesh_archive_new_payees_total{instance="healthy"}', values: 0x120 3x10}
       - {series: 'auditmesh_archive_new_payees_total{instance="PayeesChanged"}', values: 0x120 50x10}
+      - {series: 'auditmesh_archive_wanted_copies{instance="healthy"}', values: 3x120 4x10}
+      - {series: 'auditmesh_archive_wanted_copies{instance="FewerCopiesWanted"}', values: 4x120 1x10}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 125m
@@ -47,6 +49,7 @@ tests:
           - {labels: '{alertname="ItemsDropped", instance="ItemsDropped"}', value: 1}
           - {labels: '{alertname="ArchiveShrank", instance="ArchiveShrank"}', value: 1}
           - {labels: '{alertname="PayeesChanged", instance="PayeesChanged"}', value: 1}
+          - {labels: '{alertname="FewerCopiesWanted", instance="FewerCopiesWanted"}', value: 1}
           - {labels: '{alertname="RepairStuck", instance="RepairStuck"}', value: 1}
           - {labels: '{alertname="AnotherFolderSigns", instance="AnotherFolderSigns"}', value: 1}
   - interval: 1m

@@ -203,6 +203,9 @@ func AdoptPolicy(a *archive.Archive, asked health.Policy, dryRun bool) (health.P
 	adopt := func(s *settings.Settings) error {
 		w, err := WantedCopies(a, asked.Copies)
 		policy.Copies = w.Copies
+		if !dryRun && !a.May(mesh.MayRelease) && s.Copies == w.Copies { // a depositor leaves the service's settings alone
+			return err
+		}
 		s.Copies, s.Inferred, s.Patience = w.Copies, w.Inferred, longerThanDefault(policy.Patience)
 		return err
 	}

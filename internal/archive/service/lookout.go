@@ -5,11 +5,12 @@ import (
 	"context"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A lookout counts what a thief would do: drops, and new payees. Somebody must notice those within a week.
+// A lookout counts what a thief would do: drops, new payees, and fewer copies. Somebody must notice those within a week.
 type lookout struct {
 	// seen is the newest change that it has counted, and providers are those of that version.
 	seen      mesh.CatalogRef
@@ -21,6 +22,11 @@ func (s *Service) lookOut(ctx context.Context, l *lookout, a *archive.Archive) e
 	if l.seen == a.Version.Ref() {
 		return nil
 	}
+	wanted, err := settings.Read(a.Version)
+	if err != nil {
+		return err
+	}
+	s.metrics.wanted.Set(float64(wanted.Copies))
 	if l.seen.Seq > 0 {
 		shared, err := a.Store.LastShared(l.seen) // another chain may have displaced it
 		if err != nil {
@@ -38,7 +44,7 @@ func (s *Service) lookOut(ctx context.Context, l *lookout, a *archive.Archive) e
 func (s *Service) noteDrops(change archive.Summary) error {
 	if change.Dropped > 0 {
 		s.metrics.dropped.Add(float64(change.Dropped))
-		s.Log.Warn("a change drops items; if it is not yours, run 'auditmesh archive undo' within a week",
+		s.Log.Warn("a change drops items, as 'archive drop' and 'archive publish' do; if it is not yours, run 'auditmesh archive undo' within a week",
 			"change", change.Change, "key", change.Signer, "items", change.Dropped)
 	}
 	return nil

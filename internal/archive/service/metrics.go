@@ -26,6 +26,7 @@ type metrics struct {
 	copies, bytes, uploaded, catchUps         prometheus.Counter
 
 	dropped, payees prometheus.Counter
+	wanted          prometheus.Gauge
 
 	requests        *prometheus.CounterVec
 	requestsFailing prometheus.Gauge
@@ -54,6 +55,7 @@ func newMetrics(schedule mesh.Schedule) *metrics {
 		uploaded: counter("uploaded_bytes_total", "Those of the bytes that the archive sent itself."),
 		catchUps: counter("catch_ups_total", "How often it found changes that another folder had signed."),
 
+		wanted:  add.NewGauge(gauge("wanted_copies", "The number of copies that the archive wants of each item, or 0 if it has not said.")),
 		dropped: counter("dropped_items_total", "Items that changes have dropped, whichever folder signed them."),
 		payees:  counter("new_payees_total", "How often a listed provider got another payee."),
 

@@ -129,7 +129,7 @@ func uploadsFrom(a *archive.Archive) outcome {
 	epoch := a.Earliest()
 	from := a.Genesis.Schedule.Cutoff(epoch).UTC()
 	return outcome{details: map[string]time.Time{"uploads_from": from}, text: func(w io.Writer) {
-		fmt.Fprintf(w, "Providers take uploads under the new key by the verdict of epoch %d, at about %s. Until then place, move and repair must wait.\n",
+		fmt.Fprintf(w, "Providers take uploads under the new key by the verdict of epoch %d, at about %s. Until then it can make no copies.\n",
 			epoch, from.Format(time.RFC3339))
 	}}
 }

@@ -44,7 +44,7 @@ first. If this command is interrupted, run it again.`,
 				f.noSubmit, a.Guard = true, func(mesh.Roster) error { return nil }
 			}
 			result, err := upgrade.Run(cmd.Context(), a, options)
-			return outcome{details: result, text: func(w io.Writer) { printUpgrade(w, result, options.Check) }}, err
+			return outcome{details: result, text: func(w io.Writer) { printUpgrade(w, a, result, options.Check) }}, err
 		}),
 	}
 	reach.Add(cmd)
@@ -57,7 +57,7 @@ first. If this command is interrupted, run it again.`,
 	return cmd
 }
 
-func printUpgrade(w io.Writer, result upgrade.Result, dryRun bool) {
+func printUpgrade(w io.Writer, a *archive.Archive, result upgrade.Result, dryRun bool) {
 	switch {
 	case result.From >= result.To:
 		fmt.Fprintf(w, "The archive is on rules %d already.\n", result.From)
@@ -65,5 +65,6 @@ func printUpgrade(w io.Writer, result upgrade.Result, dryRun bool) {
 		fmt.Fprintf(w, "The mesh is ready to go from rules %d to rules %d.\n", result.From, result.To)
 	default:
 		fmt.Fprintf(w, "The archive has gone from rules %d to rules %d.\n", result.From, result.To)
+		uploadsFrom(a).text(w)
 	}
 }

@@ -93,6 +93,9 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	if err := option.CheckKeep(cmd, c.Genesis()); err != nil {
 		return err
 	}
+	if client.KeepIn(c.Genesis(), f.keep) != f.keep {
+		return exit.UsageError(errors.New("--keep must be at least 7d, which is the archive's time to undo what a stolen key has released"))
+	}
 	row, err := v.ProviderNamed(cmd.Context(), name)
 	if err != nil {
 		return err
@@ -101,7 +104,6 @@ func (f *providerPruneFlags) prune(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
-	f.keep = client.KeepIn(c.Genesis(), f.keep)
 	copies, err := oldCopies(store, time.Now().Add(-f.keep))
 	if err == nil {
 		copies, err = longUnplaced(cmd.Context(), v, row.ID, copies, f.keep)

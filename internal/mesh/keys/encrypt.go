@@ -21,7 +21,7 @@ func Encrypt(text []byte, to ...SignKey) ([]byte, error) {
 	for i, key := range to {
 		public, err := ssh.NewPublicKey(ed25519.PublicKey(key[:]))
 		if err == nil {
-			recipients[i], err = agessh.NewEd25519Recipient(public)
+			recipients[i], err = agessh.NewEd25519Recipient(public) //nolint:staticcheck // deprecated for not being post-quantum, which no key of the mesh is
 		}
 		if err != nil {
 			return nil, fmt.Errorf("encrypting to key %x: %w", key, err)

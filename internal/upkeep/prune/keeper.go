@@ -75,7 +75,10 @@ type Keeper struct {
 
 // NewKeeper returns a Keeper that goes on with the saved counts.
 func NewKeeper(config KeeperConfig) *Keeper {
-	config.Keep = client.KeepIn(config.Client.Genesis(), config.Keep)
+	if least := client.KeepIn(config.Client.Genesis(), config.Keep); least != config.Keep {
+		config.Log.Warn("released copies are kept for 7 days, though --keep is shorter, so that the archive can undo a theft")
+		config.Keep = least
+	}
 	k := &Keeper{KeeperConfig: config, keep: client.EpochsIn(config.Client.Genesis(), config.Keep)}
 	if err := k.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		k.Log.Warn("cannot recall since when copies are released, so their keep time begins again", "error", err)
