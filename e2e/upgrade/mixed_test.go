@@ -30,7 +30,7 @@ func (s *site) released() *site {
 	s.tool(source, "go", "build", "-trimpath", "-overlay", overlay(), "-o", s.path("released"), "./cmd/auditmesh")
 	s.rewind()
 	old := *s
-	old.program, old.mayComplain = s.path("released"), true
+	old.program, old.isReleased = s.path("released"), true
 	return &old
 }
 

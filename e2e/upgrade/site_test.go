@@ -37,7 +37,7 @@ type site struct {
 	dir, program string
 	recordedIn   string // the folder that the released program ran in
 	stamped      bool   // the release left stamps in the auditors' folders
-	mayComplain  bool   // its daemons may log errors, as those that cannot read the charter do
+	isReleased   bool   // its program cannot read a tagged charter, and may log that as an error
 	behind       int64  // seconds by which the program's clock is set back
 }
 
@@ -181,7 +181,7 @@ func (s *site) start(args ...string) (stop func()) {
 			if s.stamped && strings.Contains(line, "this folder is a copy") {
 				continue
 			}
-			if strings.Contains(line, `"ERROR"`) && !s.mayComplain || strings.Contains(line, "lost state") || args[0] == "auditor" && strings.Contains(line, "damaged") {
+			if strings.Contains(line, `"ERROR"`) && !(s.isReleased && strings.Contains(line, "format version is 2")) || strings.Contains(line, "lost state") || args[0] == "auditor" && strings.Contains(line, "damaged") {
 				s.Errorf("%v logged %s", args, line)
 			}
 		}

@@ -63,7 +63,9 @@ func FuzzRecords(f *testing.F) {
 		_, _ = Inventories(v)
 		items, _ := NamesItems(v)
 		_, _ = ReadInline(v, items[0].ID)
-		_, _ = Read(v)
+		if _, err := Read(v); err != nil && !tagged { // only a tagged catalog has been given bad records of its kinds
+			t.Error(err)
+		}
 		members, _ := Members(v)
 		invitations, _ := Invitations(v)
 		policy, policyErr := ReadPolicy(v)
