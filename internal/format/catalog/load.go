@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
@@ -138,6 +139,9 @@ func (s *Store) readCharter(seq uint64, want mesh.Hash) (*mesh.Charter, error) {
 		return nil, err
 	}
 	charter, err := mesh.DecodeCharter(data)
+	if errors.Is(err, wire.ErrTooNew) && mesh.Sum("charter", data) == want { // a later release stored it, and it is intact
+		return nil, err
+	}
 	if err != nil || charter.Hash() != want {
 		return nil, fmt.Errorf("%w: %s does not hold the charter", ErrDamaged, f.Name())
 	}

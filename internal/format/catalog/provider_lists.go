@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"errors"
 	"maps"
 	"weak"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/trie"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 // A providerList is most of the time and memory that a version costs: 100 bytes a provider, beside its strings.
@@ -33,7 +35,9 @@ func (s *Store) providersOf(v *Version) (*providerList, error) {
 		if id := len(list.all); id < len(similar) {
 			p = similar[id]
 		}
-		if err := p.decode(r.Key, r.Value); err != nil {
+		if err := p.decode(r.Key, r.Value); errors.Is(err, wire.ErrTooNew) { // a later release stored it, and its checksum holds
+			return nil, err
+		} else if err != nil {
 			return nil, damaged(err)
 		}
 		list.all = append(list.all, p)

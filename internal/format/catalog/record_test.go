@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -173,4 +174,16 @@ func FuzzVerifyRecord(f *testing.F) {
 			t.Errorf("proved %x", value)
 		}
 	})
+}
+
+// Damage would send its operator to 'archive recover', which cannot help.
+func TestACharterThatALaterReleaseStoredIsNotTakenForDamage(t *testing.T) {
+	m := meshUnder(t, 7, 0)
+	later, h := *m.Version.Charter(), *must(m.Store.Header(1))
+	wire.Required(wire.NewSchema("charter"), 1000, "later", wire.WriteUint[uint64], wire.ReadNonzero).Set(&later.Fields, 5)
+	h.Charter, h.CharterBytes = later.Hash(), uint64(len(later.Encode()))
+	must(0, os.WriteFile(must(m.Store.ChangeFile(1)), catalog.Resign(h, later.Encode(), m.Archive), 0o644))
+	if _, _, err := m.Store.Charter(1); !errors.Is(err, wire.ErrTooNew) || errors.Is(err, catalog.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
 }
