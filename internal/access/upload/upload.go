@@ -30,8 +30,6 @@ const (
 	HoldsHeader = "Auditmesh-Holds"
 	// permitVersion 2 has the layout of version 1, and only a daemon that can read a tagged charter takes it.
 	permitVersion = 2
-	// oldRefusal is what the daemon of every earlier release says to it, with status 401.
-	oldRefusal = "format version is 2, and this build reads version 1"
 	// permitLife is how long after it is signed that an upload may begin. It
 	// only keeps old uploads from being replayed, so it allows for bad clocks.
 	permitLife = time.Hour
@@ -142,7 +140,7 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusNoContent {
 		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 300))
-		if bytes.Contains(reason, []byte(oldRefusal)) {
+		if bytes.Contains(reason, []byte(wire.RefusalOfVersion2)) {
 			return ErrOldDaemon
 		}
 		err := fmt.Errorf("provider refused item %v (status %d): %q", id, resp.StatusCode, bytes.TrimSpace(reason))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 const (
@@ -112,6 +113,8 @@ func refusal(resp *http.Response, j Job) error {
 		kind = ErrTryAgain
 	case status == http.StatusConflict && bytes.HasPrefix(text, []byte(TakenBefore)):
 		kind = ErrTryAgain // The request was repeated on another way, since the first one broke.
+	case bytes.Contains(text, []byte(wire.RefusalOfVersion2)):
+		return errors.New("its daemon is of an earlier release, and runs no jobs until its operator upgrades it")
 	case status == http.StatusBadRequest && j.Features != 0:
 		kind = errors.New("provider refused the job, and may be too old to give it a file")
 	}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -74,4 +76,14 @@ func FuzzTaggedRecord(f *testing.F) {
 			t.Errorf("%x encodes as %x", data, rec.Encode())
 		}
 	})
+}
+
+func TestADaemonThatCannotReadATaggedJobIsCalledOld(t *testing.T) {
+	rec := withFields(t)
+	old := wire.NewReader("job request", rec.Encode())
+	old.Version(plainVersion)
+	err := refusal(&http.Response{StatusCode: http.StatusUnauthorized, Body: io.NopCloser(strings.NewReader(old.Err().Error()))}, rec.Job)
+	if !strings.Contains(err.Error(), "earlier release") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -97,6 +97,10 @@ func (r *Reader) Close() error {
 	return r.err
 }
 
+// RefusalOfVersion2 is in the error that Version(1) gives for version 2. So every release
+// before tagged fields has these words in its answer to a newer request.
+const RefusalOfVersion2 = "format version is 2, and this build reads version 1"
+
 // Version reads a format version and fails unless it is want.
 func (r *Reader) Version(want uint64) {
 	if got := r.Uint(); got != want {
