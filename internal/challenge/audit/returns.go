@@ -18,8 +18,11 @@ const returnSlots = 2
 // cut it off for longer. So a run that meets such silence is awaited: it goes on, and reports a
 // second failure once a late return no longer explains it. See docs/scoring.md.
 type returns struct {
-	next     uint64                   // the slot after the last that was closed, counted from the mesh's first
-	calm     int                      // slots with a pass since the break
+	next uint64 // the slot after the last that was closed, counted from the mesh's first
+	calm int    // slots with a pass since the break
+	// away is set from a break until a slot reports a pass, which is how scoring sees it. The passes of awaited
+	// runs add to calm but are not reported, so it can outlast an epoch in which every run has failed.
+	away     bool
 	answered map[mesh.ProviderID]bool // since the break
 	troubled bool                     // the break may have cut providers off, as a mere restart or stall does not
 	last     *verdict.Table           // the latest verdict, or nil
@@ -62,7 +65,7 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 		switch state, p := s.runs.state[run], s.plan.Provider(run); {
 		case result.Passes > 0:
 			passed = true
-		case state == clean && result.End == mesh.NoAnswer && w.calm == 0:
+		case state == clean && result.End == mesh.NoAnswer && (w.calm == 0 || w.away):
 			toAwait = append(toAwait, run)
 		case state == awaited && (!result.End.Failed() || !w.overdue(s, p, slotsLeft) || !s.runs.late[p].failAgain(run)):
 			results[run] = batch.Result{}
@@ -77,8 +80,10 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 			results[run] = batch.Result{}
 		}
 	}
+	w.away = broke || w.away && !slices.ContainsFunc(results, func(r batch.Result) bool { return r.Passes > 0 })
 	return results, func() {
-		if s.runs.await(toAwait, w.troubled); passed && !broke {
+		s.runs.await(toAwait, w.troubled)
+		if passed && !broke {
 			w.calm++
 			s.runs.noteCalm()
 		}
@@ -121,7 +126,7 @@ func (w *returns) noteBreak(s *Sheet, results []batch.Result, schedule mesh.Sche
 			}
 		}
 		w.troubled = w.troubled && w.calm == 0 || w.next == 0 && w.startsAway(s)
-		w.calm, w.answered = 0, map[mesh.ProviderID]bool{}
+		w.calm, w.away, w.answered = 0, true, map[mesh.ProviderID]bool{}
 	}
 	if w.next = slot + 1; w.calm == 0 {
 		w.troubled = w.troubled || s.lostNetwork || !broke && mostAreSilent(s, results)

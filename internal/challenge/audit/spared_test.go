@@ -64,6 +64,9 @@ func payForAnOutage(t *testing.T, itemsEach int, inFirst, inSecond func(*rig)) (
 			pay.verdict()
 			seen += float64(must(verdict.FindSeen(r.table)).Count()) / float64(r.schedule.Slots)
 		}
+		if seen < 2.8 {
+			r.t.Errorf("only %.1f of the three epochs are seen", seen)
+		}
 		epochs = seen * pay.perByte(1) / pay.perByte(2)
 	})
 	return epochs
@@ -268,4 +271,24 @@ func TestLimitARestartInTheFirstSlotOfASplitForgetsIt(t *testing.T) {
 		t.Fatal("the provider is failed after restarts in the next slot too")
 	}
 	knownbug.Expect(t, failedAfter(1.85), "the provider is failed")
+}
+
+// Every run of epoch 2 meets silence after the split, so none reports a pass, and the verdict has the auditors begin epoch 3 away.
+func TestAnEpochWithNoReportedPassSparesNoProviderThatIsDeadInTheNext(t *testing.T) {
+	withRig(t, 4, 5, 5, func(r *rig) {
+		r.answer = func(_ int, t batch.Target) mesh.Outcome {
+			late := r.now().After(r.at(2, 0.2)) && r.now().Before(r.at(2, 3))
+			return outcomeIf(late || t.Provider == 0 && r.now().After(r.at(2, 9.5)), mesh.NoAnswer)
+		}
+		r.startAll()
+		r.splitIn2(0.2, 0.8)
+		r.rowIn2()
+		if away := r.table.Section(verdict.AwaySection).Len(); away != rigAuditors {
+			r.t.Fatalf("%d auditors begin epoch 3 away", away)
+		}
+		r.verdict()
+		if !r.rows[0].ProvenFailed() {
+			r.t.Errorf("the dead provider has the row %+v", r.rows[0])
+		}
+	})
 }
