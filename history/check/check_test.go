@@ -43,7 +43,7 @@ func broken(h *History) (names []string) {
 }
 
 func TestTrueRecordPasses(t *testing.T) {
-	for _, dir := range []string{firstRules, newRules} {
+	for _, dir := range []string{firstRules, newRules, seenRules} {
 		if names := broken(decode(t, load(t, dir))); names != nil {
 			t.Errorf("%v broke in %s", names, dir)
 		}
@@ -90,7 +90,7 @@ type doctoring struct {
 	doctor     func(*History)
 }
 
-var doctorings = map[string][]doctoring{firstRules: ofAnyRules, newRules: slices.Concat(ofNewRules, ofBulletins)}
+var doctorings = map[string][]doctoring{firstRules: ofAnyRules, newRules: slices.Concat(ofNewRules, ofBulletins), seenRules: ofSeenRules}
 
 var ofAnyRules = []doctoring{
 	{"one-root", "a second certified root", func(h *History) {
