@@ -80,6 +80,7 @@
 - [Telling the providers' silence from the auditor's deafness](own-trouble.md): An auditor that may be deaf reports "not asked", and blames nobody. *Superseded by [link](link.md).*
 - [Pass or fail: contests, rule 2 and rewards](pass-or-fail.md): How contests, rule 2 and rewards fit around the 10% line. *Partly superseded by [rules-3](rules-3.md) and [load](load.md).*
 - [No affordable sample protects a paused daemon](paused-tracker.md)
+- [Pay for what was seen](pay-for-what-was-seen.md)
 - [One TLS connection a pair, with two lanes](peer-transport.md): Each pair of auditors has one TLS connection, with two lanes.
 - [When the peers come back before the providers](peers-before-providers.md): Widespread silence on the return from a break is only disputed.
 - [Twelve epochs of audits prove a copy](proof-by-audits.md)
@@ -88,6 +89,7 @@
 - [The daemon's page, and earnings and good copies in the explorer](provider-page.md)
 - [One store layout for folders, buckets and stock servers](provider-store.md): One store layout serves folders, buckets and stock servers.
 - [Providers join, move and leave by signed requests](providers-ask-for-themselves.md)
+- [A provider sees to its own pay for jobs](providers-repeat-records.md)
 - [Pruning a provider's store](pruning.md): A provider deletes a copy only once it is released, and after reading the item from another holder.
 - [A published path names one content for good](published-paths.md)
 - [A quick check, and a shorter CI](quick-tests.md)
@@ -103,6 +105,7 @@
 - [False reports of damage](reports-of-damage.md): Senders' networks share the reads, so a flood cannot starve a true report.
 - [What an auditor or the archive may believe of its own disk and clock](restarts-and-clocks.md)
 - [Calling the roll](roll-call.md): Unusual silence stands only if a quorum answers a call. Hearing peers is not enough. *Superseded by [link](link.md).*
+- [A root key stays offline, and working keys can destroy nothing](root-and-working-keys.md): The root is a recovery phrase. Auditors hold working keys to rights and daily limits, a revocation needs no place in the chain, and one command undoes a theft.
 - [Changes that could stop the mesh](roster-and-rivals.md): A roster waits until a quorum of it is ready, and of two rival changes the adopted one wins.
 - [Timers against the slowest attacks on agreement](round-timers.md)
 - [Rules 3: judging only on more than liars could say](rules-3.md): Judgement needs more than liars could say, and pay waits for evidence.
@@ -127,6 +130,8 @@
 - [Spread values first, then vote without fetching](spread-then-vote.md): Values are spread and fixed first, so that no round waits for a fetch. *Continued in [divided-rounds](divided-rounds.md).*
 - [What the archive checks before it signs and sends](stale-folders.md): The archive signs freely, but sends only if a quorum answers and is on its chain.
 - [Bounding what strangers make an auditor hold](strangers.md): Connections take places by their size, and handshakes take turns by source.
+- [One table of rules, and a scorer in stages](table-of-rules.md)
+- [Tagged fields, typed records and one upgrade command](tagged-formats.md)
 - [Which catalog an epoch runs under](terms.md): Auditors run ahead of late verdicts, so scoring reads the last three catalog versions, and a late mesh adopts one change at a time.
 - [One service runs the archive](the-archives-service.md)
 - [Tree files hold every sixth level, not a Bao outboard](tree-files.md)
@@ -135,6 +140,7 @@
 - [Three rules that traded one wrong answer for another](two-worlds-attempts.md)
 - [The daemon prunes by itself, from proofs](unattended-pruning.md)
 - [When no two seals are alike: follow the lead](unlike-seals.md): When all seals differ, auditors propose the best-echoed ones and follow the leading value. *Following the lead is superseded by [spread-then-vote](spread-then-vote.md).*
+- [Nobody uses a verdict that it has not recorded](unrecorded-verdicts.md)
 - [How a client picks among servers that it cannot trust](untrusted-servers.md): A client asks servers until one has the epoch that its clock calls for.
 - [Retiring providers that vanish, and moving the reception](vanished-providers.md)
 - [A sixth less work for a bad day's verdict](verdict-cost.md)

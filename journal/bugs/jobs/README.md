@@ -23,6 +23,7 @@
 - [A held job that is too slow for auditors is never freed](held-job-too-slow.md)
 - [A hold never ended after a move, or once its verdicts were gone](hold-needs-old-versions.md)
 - [Holding job pay hurt honest providers, and starved other re-runs](holds-harm-the-honest.md)
+- [A job waited five minutes at a hung holder, and chose it again](hung-holder.md)
 - [Auditors that caught up deleted their own intact input set](inputs-lost.md)
 - [A cheat was never convicted on a module that was too large to interpret](interpreter-too-large.md)
 - [`export` omitted held job pay, and `job batch` did not warn of a late verdict](job-commands-omit.md)
@@ -48,6 +49,7 @@
 - [A module could read a raw NaN, and get an honest provider convicted](nan-leak.md)
 - [One lying auditor could swallow a job's record](one-liar-swallows-record.md)
 - [An outage of the auditors ran out an honest provider's hold](outage-runs-out-hold.md)
+- [Every job got the same random bytes](random-bytes-are-zeros.md)
 - [The fetchers of a held input could starve each other for good](readers-starve-a-held-input.md)
 - [Job records that only cut-off auditors hold are never paid](record-cut-off.md)
 - [Records that were accepted for a later epoch go unpaid after a change of charter](records-accepted-ahead.md)
@@ -57,3 +59,4 @@
 - [Steady jobs on a slow sole holder swamp its line with re-runs](steady-jobs-swamp-a-holder.md)
 - [Log files that were written under a clock far ahead stayed until that time](voided-records-stay.md)
 - [A provider that withheld its inputs kept its jobs, and a cheat its first pay](withholder-keeps-jobs-and-pay.md)
+- [A batch reported success for a convicted provider's results](wrong-results-stand.md)

@@ -2,6 +2,7 @@
 
 <!-- Written by `go test ./journal -update`. -->
 
+- [Liars could delay the flag for a large loss by crowding its votes](crowded-large-loss.md)
 - [A provider that died just after a break was paid in full](dead-paid-after-break.md)
 - [A dead provider was only disputed while most runs were unasked](dead-spared.md)
 - [`explain` and the explorer gave a false reason for a dispute](disputed-false-reason.md)
