@@ -25,5 +25,16 @@ func CheckPublicNames(providers ...catalog.Provider) error {
 	return errors.Join(refusals...)
 }
 
+// CheckPublicRelays refuses relays, given as host:port, that have private names. No provider could list them.
+func CheckPublicRelays(relays []string) error {
+	var refusals []error
+	for _, relay := range relays {
+		if fetch.HasPrivateName("http://" + relay) {
+			refusals = append(refusals, fmt.Errorf("relay %s has a private name, which auditors cannot judge; give its IP address, or a name in the public DNS", relay))
+		}
+	}
+	return errors.Join(refusals...)
+}
+
 // RefusesPrivateNames reports whether the mesh is founded, and is no test mesh.
 func (a *Archive) RefusesPrivateNames() bool { return a.Genesis != nil && !a.Genesis.Test }

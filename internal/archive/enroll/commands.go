@@ -87,6 +87,9 @@ func SetPolicy(a *archive.Archive, change func(*settings.Policy)) error {
 		}
 		p := old
 		change(&p)
+		if err := archive.CheckPublicRelays(p.Relays); err != nil && a.RefusesPrivateNames() {
+			return err
+		}
 		edits.ReplacePolicy(old, p)
 		return checkPolicy(p)
 	})
@@ -126,6 +129,8 @@ func Invite(a *archive.Archive, terms settings.Invitation) (inv *invitation.Invi
 			return errors.New("an invitation names the mesh, so run 'archive found' first")
 		case policy.Reception == "":
 			return errors.New("an invitation says where to ask, so run 'archive policy --reception URL' first")
+		case len(policy.Relays) == 0 && !a.Genesis.Test:
+			a.Warn("the policy suggests no relay, so only providers that give --url can join; suggest some with 'archive policy --relays'")
 		}
 		inv = invitation.Issue(a.Secret, a.Genesis.ID(), policy.Reception, terms.Expires)
 		number, terms.Key = uint32(len(issued)+1), inv.Key()

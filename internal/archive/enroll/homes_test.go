@@ -2,6 +2,7 @@ package enroll
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
@@ -69,4 +70,22 @@ func TestARequestWithAPrivateNameIsRefused(t *testing.T) {
 		o.want(request.Refused, "private name", o.request("ann", request.Change{URL: &url}))
 	}
 	o.want(request.Done, "", o.request("ann", request.Change{URL: new("http://10.1.2.3:7500")}))
+}
+
+func TestThePolicySuggestsNoRelayThatNoProviderCouldList(t *testing.T) {
+	t.Parallel()
+	o, warnings := newOffice(t, nil), 0
+	o.Warn = func(string) { warnings++ }
+	suggest := func(relay string) error {
+		return SetPolicy(o.Archive, func(p *settings.Policy) { p.Relays = []string{relay} })
+	}
+	if err := suggest("relay.lan:7700"); err == nil || !strings.Contains(err.Error(), "private name") {
+		t.Errorf("got %v", err)
+	}
+	o.invite(1)
+	must(0, suggest("10.0.0.9:7700"))
+	o.invite(1)
+	if warnings != 1 {
+		t.Errorf("one invitation had no relay, and %d warned", warnings)
+	}
 }

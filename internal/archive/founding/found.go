@@ -49,7 +49,11 @@ func Found(a *archive.Archive, f Founding) (*mesh.Genesis, error) {
 	if err != nil {
 		return nil, fmt.Errorf("genesis refused: %w", err)
 	}
-	if err := archive.CheckPublicNames(a.Version.Providers()...); err != nil && !f.Test {
+	policy, err := settings.ReadPolicy(a.Version)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(archive.CheckPublicNames(a.Version.Providers()...), archive.CheckPublicRelays(policy.Relays)); err != nil && !f.Test {
 		return nil, fmt.Errorf("genesis refused: %w", err)
 	}
 	if err := a.CheckChanges(context.Background(), nil); err != nil {

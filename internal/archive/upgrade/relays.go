@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
@@ -37,6 +38,9 @@ func checkRelays(ctx context.Context, r *run) error {
 		if !slices.Contains(policy.Relays, host) {
 			return fmt.Errorf("the policy suggests no relay %q", host)
 		}
+	}
+	if err := archive.CheckPublicRelays(r.stayingRelays(policy)); err != nil && r.Archive.RefusesPrivateNames() {
+		return fmt.Errorf("%w\nname it with --remove-relay, and suggest it again after the upgrade", err)
 	}
 	if !r.asksMesh() {
 		return nil

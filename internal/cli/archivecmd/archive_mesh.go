@@ -113,7 +113,7 @@ func (f *archiveFlags) found(cmd *cobra.Command, how founding.Founding, stale bo
 		keepSchedule(cmd.Flags(), &how, a.Genesis.Schedule)
 	}
 	g, err := founding.Found(a, how)
-	if err != nil && !how.Test && (how.Epoch < time.Minute || how.Anew && a.Genesis != nil && a.Genesis.Test) {
+	if err != nil && !how.Test && (how.Epoch > 0 && how.Epoch < time.Minute || how.Anew && a.Genesis != nil && a.Genesis.Test) {
 		return fmt.Errorf("%w; a trial with short times needs --test", err)
 	} else if err != nil {
 		return err
