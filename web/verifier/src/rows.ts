@@ -262,5 +262,15 @@ export const decodeEarned = (row?: Row): Earned =>
     ? versioned(row, (r) => ({ served: r.uint(UNIT), jobShare: r.uint(WHOLE), deducted: r.uint(WHOLE) }))
     : { served: 0, jobShare: 0, deducted: 0 };
 
+/** An earlier payee of a provider, from rules 7 on. */
+export interface FormerPayee {
+  payee: string;
+  /** What the verdict pays it for jobs that ran in its time. That is a part of the held job pay, or else of the row's share. */
+  share: number;
+}
+
+export const decodeFormerPayee = (row: Row): FormerPayee =>
+  versioned(row, (r) => ({ payee: r.text(MAX_URL), share: r.uint(WHOLE) }));
+
 /** A row of the sections "held", "copies" and "postponed", which have none for 0. */
 export const decodeNumber = (row?: Row): number => (row ? versioned(row, (r) => r.uint()) : 0);

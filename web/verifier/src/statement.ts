@@ -20,6 +20,8 @@ export interface PayEntry {
   /** These two are missing before rules 7. */
   seen?: rows.Seen;
   earned?: rows.Earned;
+  /** Missing unless its payee has changed in the last 34 epochs. */
+  formerPayees?: rows.FormerPayee[];
 }
 
 async function gunzip(data: Uint8Array): Promise<Uint8Array> {
@@ -47,12 +49,14 @@ export async function verifyStatement(data: Uint8Array, id: number, epochs: numb
     const provider = row && rows.decodeProvider(row);
     const [held] = provider && (provider.unverified || provider.disputed) ? await query("held", own) : [];
     const [[seen], [earned]] = [await query("seen", { key: utf8("seen") }), await query("earned", own)];
+    const formerPayees = (await query("former payees", { ...own, prefix: true })).map(rows.decodeFormerPayee);
     entries.push({
       header,
       provider,
       held: rows.decodeNumber(held),
       jobPay: jobPay && rows.decodeJobPay(jobPay),
       ...(seen && { seen: rows.decodeSeen(seen), earned: rows.decodeEarned(earned) }),
+      ...(formerPayees.length > 0 && { formerPayees }),
     });
   }
   return entries;

@@ -22,6 +22,7 @@ export type SectionName =
   | "seen"
   | "earned"
   | "job pay"
+  | "former payees"
   | "copies"
   | "postponed";
 

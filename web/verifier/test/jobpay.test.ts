@@ -3,6 +3,7 @@ import { test } from "node:test";
 import type { Header } from "../src/head.js";
 import type { Row } from "../src/merkle.js";
 import { answerFrom, type Facts } from "../src/question.js";
+import { decodeFormerPayee } from "../src/rows.js";
 import { bytes } from "./vectors.js";
 
 test("an account has the job pay that is held", async () => {
@@ -18,4 +19,10 @@ test("an account has the job pay that is held", async () => {
     id: 0,
   });
   assert.deepEqual(account, { held: 0, copies: 0, jobPay: { share: 5, jobs: 28, forfeits: true } });
+});
+
+test("a former payee has its part of the share", () => {
+  const row = { key: bytes("000000000000000000000002"), value: bytes("0102616205") } as Row;
+  assert.deepEqual(decodeFormerPayee(row), { payee: "ab", share: 5 });
+  assert.throws(() => decodeFormerPayee({ ...row, value: bytes("01026162") }));
 });
