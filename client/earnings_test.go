@@ -28,7 +28,7 @@ func TestAnUnseenEpochIsSpreadOverThePayeesOfTheSeenOnes(t *testing.T) {
 	w.pass(1)
 	for _, s := range []*host{w.auditors[0], newHost(t, http.FileServer(http.Dir(w.Root)))} {
 		got := must(w.open(client.Options{OnlyServers: true}, s).Earnings(t.Context(), 1, 1, 3))
-		if want := share + share/2; got.Paid["provider-1"] != want || got.Paid["another"] != want || got.Spread != share/2*2 || got.Held != 0 {
+		if want := share + share/2; got.Paid["provider-1"] != want || got.Paid["another"] != want || got.Spread != share/2*2 || got.Basis.Spread() != share || got.Held != 0 {
 			t.Errorf("got %+v, want %d for each payee", got, want)
 		}
 	}

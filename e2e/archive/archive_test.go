@@ -165,9 +165,9 @@ func TestARepairGoesAheadOfScheduledParameters(t *testing.T) {
 			t.Fatalf("epoch %d has the wrong parameters, and the change was for epoch %d", table.Epoch, from)
 		}
 		if slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.Unverified && p.PassingBytes > 0 }) {
-			return false // its pay is held
+			return false // It may earn less than its slice.
 		}
-		if paidInFull := table.Unallocated == 0; paidInFull != (table.Epoch >= from) {
+		if paidInFull := table.Unallocated == table.Seen.Unseen; paidInFull != (table.Epoch >= from) {
 			t.Fatalf("epoch %d leaves %d unallocated, and the change was for epoch %d", table.Epoch, table.Unallocated, from)
 		}
 		return table.Epoch >= from

@@ -22,6 +22,8 @@ type Earnings struct {
 	Held uint64 `json:"held"`
 	// Spread is the part of Paid that comes from the storage budget of the range's unseen slots.
 	Spread uint64 `json:"spread"`
+	// Basis is what Spread goes by, for a caller that joins several ranges.
+	Basis Basis `json:"basis"`
 }
 
 // A Book is a Ledger for one provider, which needs only its own entries.
@@ -58,12 +60,23 @@ func (b *Book) Enter(e *proof.Entry, charter *mesh.Charter, planUnknown func() (
 	b.ledger.settleJobs(own.JobPay)
 	if e.Header.Epoch <= b.earnings.To {
 		b.ledger.count(own)
+		b.earnings.Basis = b.earnings.Basis.Plus(basisOf(e))
 	}
 	b.ledger.settleAccounts(charter, own.Rows, func() (unknown bool) {
 		unknown, err = planUnknown()
 		return unknown
 	})
 	return err
+}
+
+func basisOf(e *proof.Entry) (b Basis) {
+	if e.Seen != nil {
+		b.Budget, b.Unseen = e.Seen.Budget, e.Seen.Unseen
+	}
+	if e.Seen != nil && e.Provider != nil {
+		b.Storage = e.Earned.Storage(e.Provider.Share)
+	}
+	return b
 }
 
 // Waiting reports whether any share is still held.

@@ -14,9 +14,24 @@ type spread struct {
 func (l *Ledger) SawNothing() bool { return l.spread.budget == 0 && l.spread.unseen > 0 }
 
 // bonus returns what is spread to a payee that earned so much for storage.
-func (s *spread) bonus(storage uint64) uint64 {
-	if s.budget == 0 {
+func (s *spread) bonus(storage uint64) uint64 { return Basis{storage, s.budget, s.unseen}.Spread() }
+
+// A Basis is what one provider's part of the unseen slots goes by. Unlike that part, it adds up over ranges.
+type Basis struct {
+	Storage uint64 `json:"storage"` // what the provider earned for storage
+	Budget  uint64 `json:"budget"`  // for storage in the slots that were seen
+	Unseen  uint64 `json:"unseen"`  // for storage in the others
+}
+
+// Plus returns the basis of two ranges together.
+func (b Basis) Plus(other Basis) Basis {
+	return Basis{b.Storage + other.Storage, b.Budget + other.Budget, b.Unseen + other.Unseen}
+}
+
+// Spread returns the provider's part of Unseen.
+func (b Basis) Spread() uint64 {
+	if b.Budget == 0 {
 		return 0
 	}
-	return arith.MulDiv(storage, s.unseen, s.budget)
+	return arith.MulDiv(min(b.Storage, b.Budget), b.Unseen, b.Budget)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
 // The explorer divides earnings in the same way.
@@ -18,6 +19,9 @@ const (
 type period struct {
 	From, To   client.Epoch
 	Paid, Held uint64
+	// spread is the part of Paid that is for unseen slots, and basis what that went by.
+	spread uint64
+	basis  reward.Basis
 	// countedAt is the verdict that was the latest then.
 	countedAt client.Epoch
 }
@@ -70,6 +74,7 @@ func (h *history) update(ctx context.Context) ([]period, error) {
 		for _, share := range earned.Paid {
 			p.Paid += share
 		}
+		p.spread, p.basis = earned.Spread, earned.Basis
 		p.Held, p.countedAt = earned.Held, standing.Epoch
 		all[i], h.known[p.From] = p, p
 	}

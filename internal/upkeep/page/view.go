@@ -64,13 +64,15 @@ func (v view) Start(p period) string {
 	return v.Genesis.Schedule.Start(p.From).Local().Format("Jan 2, 15:04")
 }
 
-// Total adds up the periods.
+// Total adds up the periods. It spreads their unseen slots over them all, as `auditmesh rewards` does for that range.
 func (v view) Total() period {
 	all := v.Earnings.Value
 	total := period{From: all[len(all)-1].From, To: all[0].To}
 	for _, p := range all {
-		total.Paid, total.Held = total.Paid+p.Paid, total.Held+p.Held
+		total.Paid, total.Held = total.Paid+p.Paid-p.spread, total.Held+p.Held
+		total.basis = total.basis.Plus(p.basis)
 	}
+	total.Paid += total.basis.Spread()
 	return total
 }
 
