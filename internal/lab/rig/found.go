@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
+	"github.com/auditmesh/auditmesh/internal/system/userconfig"
 )
 
 const (
@@ -100,13 +101,16 @@ func (s *Setup) save() (err error) {
 func (s *Setup) auditmesh(commands ...[]string) error {
 	for _, args := range commands {
 		cmd := exec.Command(s.product, args...)
-		cmd.Dir = s.dir
+		cmd.Dir, cmd.Env = s.dir, append(os.Environ(), s.configEnv())
 		if output, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("auditmesh %v: %w: %s", args, err, output)
 		}
 	}
 	return nil
 }
+
+// configEnv keeps the archive's secrets in the setup folder, which every machine has, and out of the user's own.
+func (s *Setup) configEnv() string { return userconfig.Variable + "=" + s.path("config") }
 
 func auditorName(seat int) string { return fmt.Sprintf("a%03d", seat) }
 func providerName(id int) string  { return fmt.Sprintf("p%03d", id) }

@@ -21,7 +21,6 @@ import (
 	"github.com/auditmesh/auditmesh/history/watch"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
-	"github.com/auditmesh/auditmesh/internal/system/userconfig"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -79,7 +78,7 @@ func (m *Machine) done() error { return os.WriteFile(DoneFile(m.Logs, m.Index), 
 // Env returns the environment of the machine's auditmesh processes.
 func (m *Machine) Env() []string {
 	allow := strings.Join(strings.Fields(strings.Trim(fmt.Sprint(m.Hosts.Allow), "[]")), ",")
-	return append(os.Environ(), "XDG_STATE_HOME="+m.Data, userconfig.Variable+"="+m.path("config"), "AUDITMESH_GENESIS="+m.path(genesisFile), "AUDITMESH_ALLOW="+allow)
+	return append(os.Environ(), "XDG_STATE_HOME="+m.Data, m.configEnv(), "AUDITMESH_GENESIS="+m.path(genesisFile), "AUDITMESH_ALLOW="+allow)
 }
 
 func (m *Machine) command(ctx context.Context, args ...string) *exec.Cmd {
