@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -28,6 +29,9 @@ func newKeyedSite(t *testing.T) *site {
 	s := newSiteOf(t, shape{providers: 5, copies: 2, files: 8, size: 50_000})
 	s.check(must(archive.Open(s.path("archive"), "")).ForgetRoot())
 	s.check(os.WriteFile(s.path("phrase"), []byte(s.phrase+"\n"), 0o600))
+	s.run("archive", "keys", "check-phrase", "--phrase-file", "phrase")
+	s.check(os.WriteFile(s.path("other phrase"), []byte(keys.NewPhrase().Text()), 0o600))
+	s.refused("another archive", "archive", "keys", "check-phrase", "--phrase-file", "other phrase")
 	for i := range 5 {
 		name := fmt.Sprint("p", i)
 		s.kill(name)

@@ -19,6 +19,9 @@ import (
 // ErrNeedsRoot means that only the root key may do something, and that it is not at hand.
 var ErrNeedsRoot = errors.New("this needs the archive's root key; run the command at a terminal, or give the recovery phrase with --phrase-file")
 
+// ErrOtherPhrase means that a phrase is well formed, and does not give the root key.
+var ErrOtherPhrase = errors.New("that is the recovery phrase of another archive, or one that this archive has replaced or never took")
+
 // keptRootPath returns the file in which a root key is kept.
 func keptRootPath(root keys.SignKey) (string, error) {
 	dir, err := userconfig.Dir()
@@ -69,7 +72,7 @@ func (a *Archive) Root() (*keys.Secret, error) {
 		return nil, err
 	}
 	if root.Public().Sign != want {
-		return nil, errors.New("that is the recovery phrase of another archive, or one that this archive has replaced")
+		return nil, ErrOtherPhrase
 	}
 	a.root = root
 	return root, nil

@@ -43,7 +43,7 @@ var grants = map[Duty]mesh.WorkingKey{
 	},
 	Depositor: {
 		Rights: mesh.MayStore, Kinds: mesh.KindsWhere(func(kind uint8) bool {
-			return !settings.IsPolicy(kind) && !settings.IsAboutProviders(kind) && !settings.IsNumberOfCopies(kind)
+			return !settings.IsPolicy(kind) && !settings.IsAboutProviders(kind) && !settings.SaysWhatToKeep(kind)
 		}),
 		DailyBytes: 1 << 30,
 	},

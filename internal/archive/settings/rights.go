@@ -15,8 +15,11 @@ func IsAboutProviders(kind uint8) bool {
 		trialRateKinds[SetByArchive].Number(), trialRateKinds[AskedByProvider].Number()}, kind)
 }
 
-// IsNumberOfCopies reports whether the record of a kind says how many copies to keep. Whoever lowers that has the service release the rest.
-func IsNumberOfCopies(kind uint8) bool { return kind == wantedKind.Number() }
+// SaysWhatToKeep reports whether the record of a kind says how many copies to keep, or how long to wait for
+// an absent one. Whoever lowers either has the service release copies.
+func SaysWhatToKeep(kind uint8) bool {
+	return kind == wantedKind.Number() || kind == giveUpKind.Number()
+}
 
 // IsSchedule reports whether records of a kind are the scheduled parameters, which any key may have to sign again.
 func IsSchedule(kind uint8) bool { return kind == owedParamsKind.Number() }

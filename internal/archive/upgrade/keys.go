@@ -21,8 +21,8 @@ var keysStep = step{name: "the keys", convert: func(_ context.Context, r *run, d
 		return err
 	}
 	// Both come before the change is signed, so that no crash can leave the mesh with keys that nobody has.
-	if err := r.Options.ShowPhrase(phrase); err != nil {
+	if err := a.ReplaceKeyFile(next); err != nil {
 		return err
 	}
-	return a.ReplaceKeyFile(next)
+	return r.Options.ShowPhrase(phrase)
 }}

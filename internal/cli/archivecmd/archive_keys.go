@@ -27,7 +27,7 @@ whatever one does, for a week. Each command here but the list needs the root.`,
 		Args:    cobra.NoArgs,
 		RunE:    f.listKeys,
 	}
-	cmd.AddCommand(f.addKeyCommand(), f.limitKeyCommand(), f.revokeKeyCommand(), f.newPhraseCommand())
+	cmd.AddCommand(f.addKeyCommand(), f.limitKeyCommand(), f.revokeKeyCommand(), f.checkPhraseCommand(), f.newPhraseCommand())
 	return cmd
 }
 
@@ -168,6 +168,34 @@ not this one. Set it aside first, with 'archive recover --back-to'.`,
 	return cmd
 }
 
+func (f *archiveFlags) checkPhraseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "check-phrase",
+		Short:   "Check that the recovery phrase was written down right",
+		Long:    "It asks for the phrase, and exits with 0 if that is the archive's root key. It signs nothing.",
+		Example: "  auditmesh archive keys check-phrase",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			a, err := f.open(cmd)
+			if err != nil {
+				return err
+			}
+			if err := checkCurrent(cmd, a, true); err != nil { // another folder may have made another root
+				return err
+			}
+			phrase, err := a.Phrase()
+			if err != nil {
+				return err
+			}
+			root := a.Version.Charter().Root()
+			if phrase.Root().Public().Sign != root {
+				return exit.NegativeError(archive.ErrOtherPhrase)
+			}
+			return display.Show(cmd, map[string]keys.SignKey{"root": root}, func(w io.Writer) { fmt.Fprintln(w, "That is the archive's recovery phrase.") })
+		},
+	}
+}
+
 func (f *archiveFlags) newPhraseCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "new-phrase",
@@ -183,7 +211,7 @@ func (f *archiveFlags) newPhraseCommand() *cobra.Command {
 			if err := printPhrase(cmd.ErrOrStderr(), phrase); err != nil { // first, so that no crash leaves a root that nobody has
 				return outcome{}, err
 			}
-			return outcome{}, a.ReplaceRoot(phrase)
+			return outcome{}, voidingPhrase(a, a.ReplaceRoot(phrase))
 		}),
 	}
 }

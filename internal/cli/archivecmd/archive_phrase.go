@@ -61,9 +61,18 @@ Write down the archive's recovery phrase, and keep it off every computer:
 
 It is the root key. Only it can change the auditors, replace a lost key or undo
 a theft. It is not shown again, and nothing can replace it once it is lost.
+Check your copy with 'auditmesh archive keys check-phrase'.
 
 `, phrase.Text())
 	return err
+}
+
+// voidingPhrase adds to the failure of a command that has shown a new phrase whether that phrase counts.
+func voidingPhrase(a *archive.Archive, failure error) error {
+	if failure == nil || a.Signed {
+		return failure
+	}
+	return fmt.Errorf("%w; the phrase above is void, so destroy any copy of it", failure)
 }
 
 // retireRoot deletes the root key from this machine once founding no longer needs it, and says so.

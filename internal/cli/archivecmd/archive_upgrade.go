@@ -39,11 +39,18 @@ first. If this command is interrupted, run it again.`,
 				return outcome{}, err
 			}
 			options.Say = func(text string) { cmd.PrintErrln(display.Printable(text)) }
-			options.ShowPhrase = func(phrase keys.Phrase) error { return printPhrase(cmd.ErrOrStderr(), phrase) }
+			shown := false
+			options.ShowPhrase = func(phrase keys.Phrase) error {
+				shown, a.Signed = true, false // only the switch makes the phrase count
+				return printPhrase(cmd.ErrOrStderr(), phrase)
+			}
 			if options.Anew { // the old mesh will take no change
 				f.noSubmit, a.Guard = true, func(mesh.Roster) error { return nil }
 			}
 			result, err := upgrade.Run(cmd.Context(), a, options)
+			if shown {
+				err = voidingPhrase(a, err)
+			}
 			return outcome{details: result, text: func(w io.Writer) { printUpgrade(w, a, result, options.Check) }}, err
 		}),
 	}
