@@ -53,8 +53,8 @@ func (r *robbed) beginTheft() { r.after = r.Store.Head().Seq }
 // undo signs the root's change, as Run does once the auditors have the revocation.
 func (r *robbed) undo() *Restored {
 	must(0, r.Close())
-	theft := Theft{After: r.after, Keys: []keys.SignKey{r.thief.Public().Sign}, Root: r.Version.Charter().Root()}
-	undoing := &run{Request: Request{After: r.after}, archive: r.Archive, theft: theft}
+	undoing := &run{Request: Request{After: r.after, Names: []string{"archive"}}, archive: r.Archive}
+	must(0, undoing.findKeys())
 	must(0, undoing.sign(r.T.Context()))
 	must(0, r.LoadKey())
 	return undoing.Restored
@@ -242,4 +242,38 @@ func TestACopyThatTheThiefListedCountsOnlyOnceItIsReadWhole(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestANameStandsForEveryKeyThatHasHadItSinceTheTheftBegan(t *testing.T) {
+	rotate := func(r *robbed) {
+		next := keys.Generate()
+		must(0, r.ReplaceKeyFile(next))
+		must(0, r.ChangeKeys(func(e *archive.KeyEdit) error { e.ReplaceMain(next); return nil }))
+		must(0, r.LoadKey())
+	}
+	steal := func(r *robbed) keys.SignKey {
+		p := r.Version.Providers()[0]
+		p.Payee = "thief"
+		r.by(r.Secret, catalog.Draft{Providers: []catalog.Provider{p}})
+		return r.Secret.Public().Sign
+	}
+	for name, theft := range map[string]func(*robbed) keys.SignKey{
+		"the key that the same undo has made": func(r *robbed) keys.SignKey { steal(r); r.undo(); return steal(r) },
+		"a key between two rotations":         func(r *robbed) keys.SignKey { rotate(r); defer rotate(r); return steal(r) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRobbed(t, 0)
+			r.by(r.honest, catalog.Draft{Providers: catalogtest.Providers(1)})
+			r.beginTheft()
+			want, stolen := r.Version.Providers()[0].Payee, theft(r)
+			present := r.Version.Charter().Archive
+			r.undo()
+			if got := r.Version.Providers()[0].Payee; got != want {
+				t.Errorf("the payee is %q", got)
+			}
+			if charter := r.Version.Charter(); charter.MaySign(stolen) || charter.MaySign(present) {
+				t.Error("a key of that name may still sign")
+			}
+		})
+	}
 }

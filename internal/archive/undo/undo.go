@@ -5,6 +5,7 @@
 package undo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ const longestPause = 10 * time.Second
 // A Request says which keys are stolen, and what to do about it.
 type Request struct {
 	// Names are those of the stolen keys. With none, all working keys are.
+	// A name stands for every key that has had it since change After.
 	Names []string
 	// After is the last change that is known to be the archive's own. If it is 0, the keys are only revoked.
 	After uint64
@@ -57,13 +59,16 @@ type run struct {
 }
 
 // Run revokes stolen keys, undoes what they signed, and returns once a verdict has adopted that. It needs only
-// the root key. If it is interrupted it can be run again.
+// the root key. If it is interrupted it can be run again, and then replaces the main key once more.
 func Run(ctx context.Context, a *archive.Archive, request Request) (Result, error) {
 	if a.Genesis == nil {
 		return Result{}, errors.New("the mesh is not founded yet, so no key can have done harm; make a new archive")
 	}
 	if _, divided := a.Version.Charter().Authority(); !divided {
 		return Result{}, fmt.Errorf("this archive has no root key; %w", archive.ErrNeedsUpgrade)
+	}
+	if request.After != 0 && request.After < a.Genesis.Catalog.Seq {
+		return Result{}, fmt.Errorf("cannot undo after change %d, since the mesh was founded at change %d", request.After, a.Genesis.Catalog.Seq)
 	}
 	r := &run{Request: request, archive: a}
 	a.Guard = func(mesh.Roster) error { return nil } // auditors may hold the thief's changes, which are void
@@ -77,29 +82,12 @@ func Run(ctx context.Context, a *archive.Archive, request Request) (Result, erro
 	return r.Result, err
 }
 
-// findKeys looks the stolen keys up. A name stands for the key that had it at change After, or else for the first that had it since.
+// findKeys looks the stolen keys up.
 func (r *run) findKeys() error {
 	a := r.archive
-	if r.After != 0 && r.After < a.Genesis.Catalog.Seq {
-		return fmt.Errorf("cannot undo after change %d, since the mesh was founded at change %d", r.After, a.Genesis.Catalog.Seq)
-	}
-	named := map[string]keys.SignKey{}
-	for seq := a.Store.Head().Seq; ; {
-		charter, since, err := a.Store.Charter(seq)
-		if err != nil {
-			return err
-		}
-		authority, divided := charter.Authority()
-		if !divided {
-			return fmt.Errorf("cannot undo after change %d, since the archive has had a root key only from change %d on", r.After, seq+1)
-		}
-		for _, key := range authority.Working {
-			named[key.Name] = key.Key
-		}
-		if r.After == 0 || since <= r.After {
-			break
-		}
-		seq = since - 1
+	named, err := keysSince(a.Store, cmp.Or(r.After, a.Store.Head().Seq))
+	if err != nil {
+		return err
 	}
 	r.Revoked = slices.Compact(slices.Sorted(slices.Values(r.Names)))
 	if len(r.Names) == 0 {
@@ -107,13 +95,46 @@ func (r *run) findKeys() error {
 	}
 	r.theft = Theft{After: r.After, Root: a.Version.Charter().Root()}
 	for _, name := range r.Revoked {
-		key, found := named[name]
-		if !found {
+		if len(named[name]) == 0 {
 			return fmt.Errorf("the archive has no working key named %q; 'auditmesh archive keys' lists them", name)
 		}
-		r.theft.Keys = append(r.theft.Keys, key)
+		for _, key := range named[name] {
+			if !slices.Contains(r.theft.Keys, key) {
+				r.theft.Keys = append(r.theft.Keys, key)
+			}
+		}
+	}
+	if n := len(r.theft.Keys); n > mesh.MaxWorkingKeys {
+		return fmt.Errorf("those names have had %d keys since change %d, and one undo takes %d; name fewer at a time", n, r.After, mesh.MaxWorkingKeys)
 	}
 	return nil
+}
+
+// keysSince returns, for each name, all working keys that have had it from a change on.
+//
+// That includes a main key which an earlier run of the same undo has made. A thief who still has the machine
+// may have taken it too, and nothing tells that case from a run that was interrupted.
+func keysSince(store *catalog.Store, change uint64) (map[string][]keys.SignKey, error) {
+	named := map[string][]keys.SignKey{}
+	for seq := store.Head().Seq; ; {
+		charter, since, err := store.Charter(seq)
+		if err != nil {
+			return nil, err
+		}
+		authority, divided := charter.Authority()
+		if !divided {
+			return nil, fmt.Errorf("cannot undo after change %d, since the archive has had a root key only from change %d on", change, seq+1)
+		}
+		for _, key := range authority.Working {
+			if !slices.Contains(named[key.Name], key.Key) {
+				named[key.Name] = append(named[key.Name], key.Key)
+			}
+		}
+		if since <= change {
+			return named, nil
+		}
+		seq = since - 1
+	}
 }
 
 // prevail signs and sends the root's change until a verdict adopts it. It can lose only to the changes

@@ -28,7 +28,8 @@ One change by the root adds back the items, copies, payees and settings that the
 keys took away or overwrote, also those that you did with them. It takes nothing
 away: copies that the keys listed stay, and count once the archive has read them
 whole. What other keys did stays as it is. If the main key is among them, a new
-one takes its place in archive.key.
+one takes its place in archive.key. A name stands for every key that has had it
+since change N, so each run replaces the main key anew.
 
 It needs only the recovery phrase, and returns once a verdict has adopted the
 change, which can take two epochs. If it is interrupted, run it again.`,
