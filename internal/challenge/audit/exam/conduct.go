@@ -1,6 +1,7 @@
 package exam
 
 import (
+	"math"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
@@ -33,8 +34,8 @@ type conduct struct {
 type trouble struct {
 	failures []failure // oldest first
 	// cured counts the failures on copies that were served when asked for again, and
-	// halves with each epoch. Passes do not age it, since they may come by another path.
-	cured     int
+	// halves with each epoch. Only the passes of witnesses age it, since others may come by another path.
+	cured     float64
 	witnesses witnesses
 	// proved says that a test has lately shown one of its copies to be lost.
 	proved bool
@@ -135,7 +136,7 @@ func (c *conduct) beside(t batch.Target, known *agenda.Agenda) (others sample, l
 	if losing = r.cured == 0 && (r.proved || known.Losses(t.Provider) > 0) && others.failed <= others.served*mostLostShare; losing {
 		others.failed *= chanceShare
 	}
-	others.failed = max(others.failed, float64(r.cured))
+	others.failed = max(others.failed, r.cured)
 	return others, losing
 }
 
@@ -158,7 +159,8 @@ func (c *conduct) age() {
 	for p, r := range c.trouble {
 		r.failures = slices.DeleteFunc(r.failures, func(f failure) bool { return c.passes[p]-f.after >= recentPasses })
 		r.witnesses.served /= 2
-		if r.cured, r.proved = r.cured/2, false; r.cured == 0 && len(r.failures) == 0 {
+		r.cured, r.proved = math.Floor(r.cured/2), false
+		if r.cured == 0 && len(r.failures) == 0 {
 			delete(c.trouble, p)
 		}
 	}

@@ -48,8 +48,12 @@ func (x *Examiner) Witness(t batch.Target) {
 // noteWitnessed takes what asking for a witness met.
 func (c *conduct) noteWitnessed(t batch.Target, outcome mesh.Outcome) {
 	switch r := c.troubleOf(t.Provider); {
+	case outcome == mesh.Pass && r.witnesses.served < recentPasses:
+		r.witnesses.served++
 	case outcome == mesh.Pass:
-		r.witnesses.served = min(r.witnesses.served+1, recentPasses)
+		// The failures must fade as the passes do. Or a few in hundreds of reads, as at a provider
+		// with a hole in each copy, would add up to a third, and no test could rule chance out.
+		r.cured *= 1 - 1.0/recentPasses
 	case outcome.Failed():
 		r.witnesses.remove(t.Item)
 		r.cured = min(r.cured+1, maxCured)
@@ -63,7 +67,7 @@ func (c *conduct) witnessed(p mesh.ProviderID) (sample, bool) {
 	if r == nil {
 		return sample{}, false
 	}
-	return sample{float64(r.witnesses.served), float64(r.cured)}, r.witnesses.served >= leastWitnessed
+	return sample{float64(r.witnesses.served), r.cured}, r.witnesses.served >= leastWitnessed
 }
 
 // witness returns a fresh range of a witness, if one suits as a control, and the exam is
