@@ -40,6 +40,7 @@ type pool struct {
 	idle      []mesh.ProviderID // open, and holding nothing
 	inUse     []mesh.ProviderID // open, and holding something
 	onTrial   []mesh.ProviderID // failed, and holding nothing
+	unserving []mesh.ProviderID // failed, and with no copy that auditors ask for
 	emptied   []mesh.ProviderID // lately, by a move or a release
 	unused    []mesh.ProviderID // idle, and too new to have passed, or back from retirement
 
@@ -64,8 +65,12 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 		return err
 	}
 	p, v := c.pool, c.archive.Version
-	p.providers, p.idle, p.inUse, p.onTrial, p.unused, p.emptied = v.Providers(), nil, nil, nil, nil, nil
+	p.providers, p.idle, p.inUse, p.onTrial, p.unserving, p.unused, p.emptied = v.Providers(), nil, nil, nil, nil, nil, nil
 	leaving := leavingProviders(c.archive)
+	unavailable := map[mesh.ProviderID]uint64{}
+	for placed := range h.Unavailable {
+		unavailable[placed.Provider]++
+	}
 	p.holding = make([]bool, len(p.providers))
 	offers := make([]plan.Provider, len(p.providers))
 	for id, host := range p.providers {
@@ -110,6 +115,8 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 			p.inUse = append(p.inUse, host.ID)
 		case held.Placements == 0 && h.Untested(host.ID):
 			p.onTrial = append(p.onTrial, host.ID)
+		case !emptying && h.Untested(host.ID) && unavailable[host.ID]+uint64(h.Row(host.ID).Lost) >= held.Placements:
+			p.unserving = append(p.unserving, host.ID)
 		}
 	}
 	p.offers = offers

@@ -236,6 +236,9 @@ func (c *copier) noteChanged() {
 func (c *copier) addCopies(ctx context.Context, source *source, need int, restored []mesh.ProviderID) (added []mesh.ProviderID, why error) {
 	t := source.task
 	if t.only != nil && need > 0 {
+		if _, listed := t.item.Holder(t.only[0]); listed {
+			return nil, errNoTarget // so it is rewritten
+		}
 		if why = c.copyTo(ctx, source, t.only[0]); why != nil {
 			return nil, why
 		}
@@ -291,13 +294,13 @@ func (c *copier) rewrite(ctx context.Context, source *source, need int, restored
 	return rewritten
 }
 
-// rewritable returns the daemons that may be up, and whose copies of an owed item are gone. That includes
-// one that has lost all its copies: it is asked nothing, so it cannot pass until it has some back.
+// rewritable returns the daemons that may be up, and whose copies of an owed item are gone, or the one that the task names.
+// That includes one that has lost all its copies: it is asked nothing, so it cannot pass until it has some back.
 func (c *copier) rewritable(t task) []mesh.ProviderID {
 	h := c.health.Load()
 	return plan.Holders(t.copies, func(held plan.Copy) bool {
 		p := held.Provider
-		return t.owed && held.State.Gone() && !held.Leaving && (h.Usable(p) || h.Untested(p)) && c.provider(p).Kind == catalog.Daemon
+		return (t.owed || slices.Contains(t.only, p)) && held.State.Gone() && !held.Leaving && (h.Usable(p) || h.Untested(p)) && c.provider(p).Kind == catalog.Daemon
 	})
 }
 

@@ -26,6 +26,9 @@ func (c *copier) offerTrials(ctx context.Context, g goal, due func(mesh.Provider
 	if c.DryRun {
 		return nil
 	}
+	if err := c.refill(ctx, g, due); err != nil {
+		return err
+	}
 	failed := slices.DeleteFunc(slices.Clone(c.pool.onTrial), func(p mesh.ProviderID) bool { return !due(p) })
 	err := c.giveExtras(ctx, g, extras{failed, func(mesh.ProviderID, catalog.Item) bool { return true }, enoughForTrial})
 	if err != nil || c.report.Shared == 0 {
@@ -33,6 +36,39 @@ func (c *copier) offerTrials(ctx context.Context, g goal, due func(mesh.Provider
 	}
 	spreads := func(p mesh.ProviderID, it catalog.Item) bool { return c.pool.wouldSpread(p, archive.HolderIDs(it)) }
 	return c.giveExtras(ctx, g, extras{c.pool.unused, spreads, enoughForTrial})
+}
+
+// refill does the same for a failed provider that serves none of its listed copies, as after it has put in a new disk.
+// Those stay listed for weeks, in case they return, and may take all its room. So it gets a few of them again.
+func (c *copier) refill(ctx context.Context, g goal, due func(mesh.ProviderID) bool) error {
+	waiting := slices.DeleteFunc(slices.Clone(c.pool.unserving), func(p mesh.ProviderID) bool { return !due(p) })
+	waiting = slices.DeleteFunc(c.answering(ctx, waiting), func(p mesh.ProviderID) bool { return !c.tasks.mayFill(p, c) })
+	if len(waiting) == 0 {
+		return nil
+	}
+	var tasks []task
+	given := map[mesh.ProviderID]int{}
+	err := g.each(func(it catalog.Item) error {
+		turn := slices.IndexFunc(it.Holders, func(h catalog.Holder) bool {
+			return given[h.Provider] < trialCopies && slices.Contains(waiting, h.Provider)
+		})
+		if turn < 0 {
+			return nil
+		}
+		p := it.Holders[turn].Provider
+		it.Holders = slices.Clone(it.Holders)
+		t := c.newTask(aim{policy: c.policy, optional: true}, it)
+		if t.copies[turn].State == plan.Absent && !c.tasks.has(t.claim()) && slices.ContainsFunc(t.copies, plan.Copy.CanCover) {
+			t.only, t.step = []mesh.ProviderID{p}, plan.Step{Add: 1}
+			tasks = append(tasks, t)
+			given[p]++
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.round(ctx, tasks)
 }
 
 // fillNewcomers gives extra copies to the providers below an ID that hold less than their quota. One

@@ -2,6 +2,7 @@ package place
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -75,4 +76,27 @@ func TestRepairOverwritesAnUnavailableCopyWhenNobodyElseHasRoom(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 	f.WantCopies(2, id)
+}
+
+func TestAFailedProviderThatServesNoneOfItsCopiesGetsAFewOfThemAgain(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 4)
+	ids := f.ImportFiles(trialCopies + 4)
+	must(Place(t.Context(), f.Archive, 4, f.How))
+	var findings []verdict.PlacementRow
+	for _, id := range ids {
+		check(t, os.Remove(f.CopyPath(1, id)))
+		findings = append(findings, verdict.PlacementRow{Target: batch.Target{Item: id, Provider: 1}, Unavailable: true, Since: 1})
+	}
+	for epoch := range mesh.Epoch(TrialEvery) {
+		h := health.NewHealth(10+epoch, archivetest.NewHealth(0, 1, 0, 0).Providers, findings, nil)
+		h.Providers[1].Unverified = true
+		if got := must(Repair(t.Context(), f.Archive, h, health.Policy{Copies: 3}, f.How)); got.Failed.Count > 0 {
+			t.Errorf("repair reports %+v", got)
+		}
+	}
+	absent := func(id mesh.ItemID) bool { _, err := os.Stat(f.CopyPath(1, id)); return err != nil }
+	if back := len(slices.DeleteFunc(slices.Clone(ids), absent)); back != trialCopies || held(f, 1) != uint64(len(ids)) {
+		t.Errorf("it has %d copies, and %d are listed", back, held(f, 1))
+	}
 }
