@@ -120,6 +120,11 @@ func (s *Server) watchUsers(ctx context.Context, folder *folderstore.Folder) err
 func (s *Server) identify(ctx context.Context) error {
 	known := s.own.id.Load() // before the store is read, since a first upload may be setting both
 	found, err := s.config.Store.Identity(ctx)
+	if known == nil && errors.Is(err, fault.ErrUnavailable) { // claim may have written only the first of a folder's two files
+		s.own.changing.Lock()
+		found, err = s.config.Store.Identity(ctx)
+		s.own.changing.Unlock()
+	}
 	switch {
 	case fault.IsMissing(err) && known != nil:
 		return fault.NoStore(fault.Unavailable("the store has no identity, and had one before: %s", storage.AcceptHint))
