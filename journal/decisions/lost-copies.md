@@ -1,5 +1,7 @@
 # A loss stops the draws, and a provider may own up
 
+> From rules 7 on, [statements](unserved-copies.md) replace admissions and withdrawals.
+
 ## Problem
 
 One lost file failed its provider in every later epoch, because challenges went on hitting it. Losing a quarter of 40,000 copies
