@@ -130,6 +130,7 @@ func (u *user) showEntries() {
 	m := u.mesh
 	u.run(0, m.Root.String(), "verdict --epoch %d", m.Epoch)
 	u.run(0, m.Emptied+` +failed`, "show providers --failing --epoch %d", m.Epoch)
+	u.run(0, m.Corrupted+` `, "show providers --failing --epoch %d", m.Epoch)
 	u.run(0, m.Item.String()+` +`+m.Corrupted+` +unavailable`, "show findings --epoch %d", m.Epoch)
 	for _, c := range []struct {
 		code        int

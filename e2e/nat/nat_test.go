@@ -122,6 +122,15 @@ func TestAProviderBehindAClosedNATTakesPartThroughRelays(t *testing.T) {
 	if internet.read("copy") != string(film) {
 		t.Error("the download differs")
 	}
+
+	internet.shell("rm attic/%s", content.ItemPath(filmID))
+	internet.eventually("the auditors have fetched the daemon's statement through a relay", func() error {
+		out, err := internet.try("show findings")
+		if err != nil || !regexp.MustCompile(filmID.String()+` +attic +unavailable.*its daemon`).MatchString(out) {
+			return fmt.Errorf("%s: %w", out, err)
+		}
+		return nil
+	})
 }
 
 func TestAVolunteerJoinsFromBehindAClosedNATAndReplacesARelay(t *testing.T) {

@@ -126,11 +126,15 @@ func (f *verdictFlags) entryCommand(use, short, example string, args cobra.Posit
 func (f *verdictFlags) providersCommand() *cobra.Command {
 	var failing bool
 	cmd := listCommand(f, "providers", "List every provider's standing, score and reward", func(t *client.Table) []client.Provider {
+		lacking := map[client.ProviderID]bool{}
+		for _, f := range t.Findings {
+			lacking[f.Provider] = lacking[f.Provider] || f.Fails()
+		}
 		return slices.DeleteFunc(t.Providers, func(p client.Provider) bool {
-			return failing && !p.Standing.Failed() && p.Lost == 0 && p.BarredUntil == 0
+			return failing && !p.Standing.Failed() && !lacking[p.ID] && p.BarredUntil == 0
 		})
 	}, printProviders)
-	cmd.Flags().BoolVar(&failing, "failing", false, "only those that failed, lost a copy or are barred from jobs")
+	cmd.Flags().BoolVar(&failing, "failing", false, "only those that failed, have a lost or unavailable copy, or are barred from jobs")
 	return cmd
 }
 

@@ -75,7 +75,9 @@ function Holders({ item: { size, holders } }: { item: Item }) {
               <Badge status={provider.standing} /> <Suspension id={provider.id} />
             </>,
             percent(provider.score, UNIT),
-            finding
+            finding && status === "unavailable" && finding.confirmers === 0
+              ? `its provider says that it does not serve it, since epoch ${finding.since}`
+              : finding
               ? `bytes ${count(finding.offset)} to ${count(finding.offset + finding.length - 1)}, since epoch ${finding.since}, confirmed by ${finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers}`
               : status === "copying"
                 ? `due in epoch ${due}`

@@ -60,7 +60,7 @@ export function Findings({ root, provider }: { root: string; provider?: number }
                   <ProviderLink key={finding.provider} root={root} id={finding.provider} />,
                   bytes(finding.size),
                   finding.since,
-                  finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers,
+                  stateOf(finding) !== "suspect" && finding.confirmers === 0 ? "its provider" : finding.confirmers,
                 ])}
               />
               {matching > first.length && (
