@@ -7,6 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 func TestAReleaseClearsALossThoughTheCopyIsPlacedAgain(t *testing.T) {
@@ -31,12 +32,25 @@ func TestAReleaseClearsALossThoughTheCopyIsPlacedAgain(t *testing.T) {
 }
 
 func TestPromise6TheTimeForCopyingCountsFromWhenAChangeTakesForce(t *testing.T) {
+	countsFromWhenItTakesForce(t, lastAdmitting, func(c *chain, seq uint64, item mesh.ItemID) verdict.ProviderRow {
+		batches := c.admitting(1, item)
+		return c.finish(c.confirmedBy(append(c.audit(seq, always, everyone[:6]...), batches[len(batches)-1]), 1, 2))[0]
+	})
+	countsFromWhenItTakesForce(t, rules.Newest, func(c *chain, seq uint64, item mesh.ItemID) verdict.ProviderRow {
+		row := c.statingUnder(seq, len(everyone), c.statementOf(2, item))
+		row.Lost = row.Suspect // which counts the unavailable copies
+		return row
+	})
+}
+
+// Disown closes an epoch in which auditors plan under a version, and provider 0 says that it lacks an item.
+func countsFromWhenItTakesForce(t *testing.T, under uint64, disown func(c *chain, seq uint64, item mesh.ItemID) verdict.ProviderRow) {
 	const copyEpochs, notBefore = 3, 3
 	for name, tc := range map[string]struct {
 		adopted  mesh.Epoch // by the verdict of that epoch
 		followed mesh.Epoch // by auditors, from that epoch on
 	}{"on time": {1, 3}, "adopted late": {8, 10}, "verdicts are late": {1, 9}} {
-		c := newDaemonChainUnder(t, lastAdmitting)
+		c := newDaemonChainUnder(t, under)
 		charter := *c.Genesis.Charter
 		charter.Params.CopyEpochs = copyEpochs
 		for c.last.Epoch+1 < tc.adopted {
@@ -49,10 +63,9 @@ func TestPromise6TheTimeForCopyingCountsFromWhenAChangeTakesForce(t *testing.T) 
 			if epoch >= tc.followed {
 				seq = 2
 			}
-			batches := c.admitting(1, assigned.ID)
-			row := c.finish(c.confirmedBy(append(c.audit(seq, always, everyone[:6]...), batches[len(batches)-1]), 1, 2))[0]
+			row := disown(c, seq, assigned.ID)
 			if (row.Lost == 1) != (epoch == due) || row.PassingBytes == 0 || row.PassingBytes >= assigned.Size {
-				t.Fatalf("%s: in epoch %d, with the copy due in %d, the row is %+v", name, epoch, due, row)
+				t.Fatalf("rules %d, %s: in epoch %d, with the copy due in %d, the row is %+v", under, name, epoch, due, row)
 			}
 		}
 		if left := c.last.Section(verdict.PostponedSection).Len(); left != 0 {

@@ -25,7 +25,11 @@ func (c *chain) statementOf(seq uint64, items ...mesh.ItemID) []batch.StatementP
 
 // stating closes an epoch in which all is served, and so many seats carry some parts in every slot.
 func (c *chain) stating(carriers int, parts []batch.StatementPart) verdict.ProviderRow {
-	batches := c.audit(c.last.Next.Catalog.Seq, always, everyone...)
+	return c.statingUnder(c.last.Next.Catalog.Seq, carriers, parts)
+}
+
+func (c *chain) statingUnder(seq uint64, carriers int, parts []batch.StatementPart) verdict.ProviderRow {
+	batches := c.audit(seq, always, everyone...)
 	for i, b := range batches {
 		if h, body := b.Header, b.Body; int(b.Author) < carriers {
 			h.Version = batch.V5

@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 // Under any rules, the 7 auditors may make 8 claims each in an epoch.
@@ -93,8 +94,13 @@ func TestAClaimThatExpiresIsMadeAgain(t *testing.T) {
 
 // An auditor that returns from an outage can have a verdict before the catalog version that it adopts.
 func TestARestartedAuditorDrawsNoCopyThatWasLostAndReleased(t *testing.T) {
+	drawsNoReleasedLoss(t, lastAdmitting)
+	drawsNoReleasedLoss(t, rules.Newest)
+}
+
+func drawsNoReleasedLoss(t *testing.T, under uint64) {
 	for _, wasLost := range []bool{true, false} {
-		m := rigMeshUnder(t, lastAdmitting, 1, 6, 1)
+		m := rigMeshUnder(t, under, 1, 6, 1)
 		var earlier *verdict.Table
 		onRig(t, m, func(r *rig) {
 			admission := batch.Admission{Epoch: 1}
@@ -103,8 +109,11 @@ func TestARestartedAuditorDrawsNoCopyThatWasLostAndReleased(t *testing.T) {
 			}
 			admission.Sign(catalogtest.ProviderKey(0), r.Genesis.ID())
 			r.adjust = func(_ int, c *Config) {
-				if c.Tips = new(exam.Tips); wasLost {
+				c.Tips = new(exam.Tips)
+				if wasLost && under == lastAdmitting {
 					_ = c.Tips.Admit(admission, 7)
+				} else if wasLost {
+					c.Tips.Stated(1, 0, r.partsOf(admission.Items))
 				}
 			}
 			r.startAll()
@@ -142,7 +151,7 @@ func TestARestartedAuditorDrawsNoCopyThatWasLostAndReleased(t *testing.T) {
 					ask, _ := sheet.Next(m.Genesis.Schedule.SlotStart(3, slot+1))
 					// Copies that are only being moved are paid for until they have been, so they are still asked for.
 					if _, err := sheet.Target(ask); errors.Is(err, challenge.ErrNothingToAsk) != wasLost {
-						t.Errorf("lost %v, restarted %v, version from slot %d: drawing in slot %d gave %v", wasLost, restarted, arrives, slot, err)
+						t.Errorf("rules %d, lost %v, restarted %v, version from slot %d: drawing in slot %d gave %v", under, wasLost, restarted, arrives, slot, err)
 					}
 					d.Close(sheet)
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 // These tests have a desk meet numbers from other catalog versions than its plan's.
@@ -191,6 +192,27 @@ func TestABatchThatNoVerdictWillReadStopsNoDraw(t *testing.T) {
 		d.Hear(batch.Sign(m.Auditors[6], m.Genesis.ID(), h, batch.Body{Admissions: batch.NewAdmissionList(admission)}))
 		if must(d.Open(tc.epoch, 1)); d.agenda.Lost(firstChunk(0, items[0])) != tc.read {
 			t.Errorf("%+v: the admission was taken the other way", tc)
+		}
+	}
+}
+
+func TestAStatementInBatchesThatNoVerdictWillReadHasNothingSkipped(t *testing.T) {
+	m, later, items := withNewcomerUnder(t, rules.Newest)
+	planned, adopted := m.Version.Ref().Seq, later.Ref().Seq
+	table := verdict.Origin(m.Genesis)
+	table.Epoch, table.After.Catalog = 1, later.Ref()
+	var body batch.Body
+	body.SetStatements(batch.NewStatementParts(0, planned, []uint64{0}))
+	for named, read := range map[uint64]bool{planned: true, adopted: false} {
+		d, copyOf := NewDesk(setup(m, 0)), firstChunk(0, items[0])
+		d.Learn(table, new(docket.State))
+		must(d.Open(2, 1))
+		d.agenda.Receipted(2, body.Statements()[0], []batch.Target{copyOf})
+		for seat := 1; seat < len(m.Auditors); seat++ {
+			d.Hear(batch.Sign(m.Auditors[seat], m.Genesis.ID(), batch.Header{Version: batch.V5, Epoch: 2, Author: mesh.AuditorID(seat), Catalog: named}, body))
+		}
+		if must(d.Open(2, 2)); d.agenda.Skipped(copyOf) != read {
+			t.Errorf("with batches that name version %d, the copy is skipped: %v", named, !read)
 		}
 	}
 }

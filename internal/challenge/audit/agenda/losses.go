@@ -191,10 +191,10 @@ func (a *Agenda) expect(c copyID, epoch mesh.Epoch) {
 	a.expected[c] = expectation{min(cmp.Or(heard.first, epoch), epoch), max(heard.last, epoch)}
 }
 
-// Recall takes the state of a verdict before the latest, for its losses that have been released since.
+// Recall takes the state of a verdict before the latest, for its lost and skipped copies that have been released since.
 func (a *Agenda) Recall(epoch mesh.Epoch, state *docket.State, owed func(batch.Target) bool) {
-	for i := range state.Placements {
-		if row := &state.Placements[i]; row.Fails() && a.state.Loss(row.Provider, row.Item) == nil && !owed(row.Target) {
+	for _, row := range slices.Concat(state.Placements, state.Skipped) {
+		if row.Fails() && a.state.Loss(row.Provider, row.Item) == nil && !owed(row.Target) {
 			if !a.Lost(row.Target) {
 				a.losses.count[row.Provider]++
 			}
