@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 )
@@ -42,26 +41,13 @@ func TestImportAndDropKeepTheStoredNamesAndABackupIsNotTakenForCurrent(t *testin
 	must(os.Stat(s.path("out", "renamed")))
 }
 
-func TestAnEditWhoseNamesReachNoProviderExitsWith3UntilPlaceStoresThem(t *testing.T) {
+func TestAnEditNeedsNoProviderToSurviveTheFolder(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	providers := []string{"p0", "p1", "p2", "p3"}
-	s.kill(providers...)
+	s.kill("p0", "p1", "p2", "p3")
 	s.check(os.Link(s.path("files", "0"), s.path("files", "second-name")))
-	for _, edit := range [][]string{{"archive", "import", "files"}, {"archive", "drop", "files/0"}} {
-		if code, _, stderr := s.try(edit...); code != 3 || !strings.Contains(stderr, "archive place") {
-			t.Errorf("%v exited with %d: %s", edit, code, stderr)
-		}
-	}
-	s.run("archive", "import", "files/1", "--no-submit")
-	for _, name := range providers {
-		s.startProvider(name)
-	}
-	back, _, _ := s.client.Genesis().Schedule.At(time.Now())
-	s.until("no provider is failed for its outage any more", func(v *client.Verdict, table *client.Table) bool {
-		return v.Epoch > back && !slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return !p.Standing.Passes() })
-	})
-	s.run("archive", "place", "--copies", "2")
+	s.run("archive", "import", "files")
+	s.run("archive", "drop", "files/0")
 	s.run("archive", "recover", "--archive", "new", "--genesis", "archive/genesis.json", "--archive-secret", "archive/archive.key")
 	if got, want := s.run("archive", "files", "--archive", "new"), s.run("archive", "files"); got != want || !strings.Contains(got, "second-name") {
 		t.Errorf("the recovered folder has\n%s\nwant\n%s", got, want)

@@ -38,6 +38,7 @@ type site struct {
 	recordedIn   string // the folder that the released program ran in
 	stamped      bool   // the release left stamps in the auditors' folders
 	isReleased   bool   // its program cannot read a tagged charter, and may log that as an error
+	unconfirmed  bool   // its names are converted, and restore must say that they may be wrong
 	behind       int64  // seconds by which the program's clock is set back
 }
 

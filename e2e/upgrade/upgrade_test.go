@@ -64,10 +64,11 @@ func carriesOn(s *site) {
 			s.Errorf("the stored manifest gives %v, want %v", got, s.files())
 		}
 	}
-	names := s.run("archive", "files", "--all", "--json")
+	names, history := s.run("archive", "files", "--all", "--json"), s.history("archive")
 
 	s.underLoad(func() {
 		s.upgradesThoughKilled()
+		s.unconfirmed = !s.stamped // only the last release recorded what each import speaks for
 		s.until("a verdict is under the newest rules", func() bool { return s.rules() == rules.Newest })
 		switched := s.latest()
 		s.until("every auditor reports under them", func() bool { return s.latest() > switched && s.allReport() })
@@ -93,6 +94,7 @@ func carriesOn(s *site) {
 	})
 	s.verdictsCheck()
 	s.keepsItsNames(names)
+	s.keepsItsHistory(history)
 }
 
 // upgradesThoughKilled kills the command later and later, until a run gets to its end.
@@ -178,7 +180,10 @@ func (s *site) recovered(folder string) []file {
 func (s *site) restores(folder string) {
 	s.Helper()
 	target := filepath.Join(s.TempDir(), "restored")
-	s.run("restore", filepath.Join(s.recordedIn, "files"), target, "--archive", folder)
+	code, _, stderr := s.try("restore", filepath.Join(s.recordedIn, "files"), target, "--archive", folder)
+	if unconfirmed := code == 3 && strings.Contains(stderr, "archive confirm"); unconfirmed != s.unconfirmed || code != 0 && !unconfirmed {
+		s.Fatalf("restore exited with %d:\n%s", code, stderr)
+	}
 	s.tool(s.dir, "diff", "-r", "files", target)
 }
 

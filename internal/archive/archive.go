@@ -7,7 +7,8 @@
 //	archive.key     a working key, which signs changes (it may be kept elsewhere)
 //	catalog/        the chain of changes
 //	genesis.json    once the mesh is founded
-//	names/          a cache of the items that say which path held which item
+//	names/          a cache of the names, which say which path held which item, and the drafts of edits to them
+//	imports-seen.json, overtaken.json, adopted.json  what its own imports have found, which did not stand, and which change is final
 //	names-index/    which paths each item has; it is made anew if it is missing
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
 //	damaged/        the copies in which the archive's own reads have met damage
@@ -78,6 +79,12 @@ type Archive struct {
 	Skew atomic.Int64
 	// Unanswered is when Vet last waited in vain for a quorum.
 	Unanswered time.Time
+	// GivesWay means that the caller signs again if another folder's change wins. Delivery then leaves the way to any rival that came first.
+	GivesWay bool
+	// Edit is the command of the last edit of the names that this process has made.
+	Edit string
+	// own has this process's changes; see LostOwn.
+	own []mesh.CatalogRef
 	// Signed reports whether this process has signed a change.
 	Signed bool
 	// Upgrading lets this process sign changes for a mesh that is on older rules.

@@ -29,7 +29,7 @@ func (a *Archive) Inventoried(ids []mesh.ItemID) ([]bool, error) {
 
 // HeldBeforeMarks returns those of some items that the first three releases gave a holder, and that have not been dropped since.
 // An inventory may have listed them: its change was then the same as one of place, or it made none.
-// Those releases wrote the changes before the first that lists a snapshot's marker.
+// Those releases wrote the changes before the first that lists a snapshot's marker, and none of today's format.
 func (a *Archive) HeldBeforeMarks(ids []mesh.ItemID) (map[mesh.ItemID]bool, error) {
 	newest, held := a.Version.Ref().Seq, map[mesh.ItemID]bool{}
 	dropped, err := a.Store.Dropped(newest, ids)
@@ -38,6 +38,11 @@ func (a *Archive) HeldBeforeMarks(ids []mesh.ItemID) (map[mesh.ItemID]bool, erro
 		listed[id] = false
 	}
 	for seq, marked := uint64(1), len(ids) == 0; seq <= newest && !marked && err == nil; seq++ {
+		if charter, _, err := a.Store.Charter(seq); err != nil {
+			return nil, err
+		} else if charter.Tagged() {
+			continue
+		}
 		err = a.Store.EditedBy(seq, func(id mesh.ItemID) {
 			marked = marked || bytes.HasPrefix(id[:], []byte(sealed.MarkerPrefix))
 			if before, sought := listed[id]; sought && seq > dropped[id] {

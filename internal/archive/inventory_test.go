@@ -26,8 +26,8 @@ func TestAnInventoryTouchesNoEntryThatIsNotAFile(t *testing.T) {
 	f.Reimport()
 	note := sealed.RandomKey().Note(sealed.RandomKey(), 1) // as an earlier release left when it rotated the key
 	check(t, errors.Join(f.Begin(), f.Commit(catalog.Draft{Items: catalog.Sorted(note)})))
-	secondHead := must(archive.FindMarkers(f.Version))[0].Head
-	secondHead[31]++
+	oldHead, secondHead := mesh.ItemID{1}, mesh.ItemID{0: 1, 31: 1}
+	check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: oldHead, Size: 677}, sealed.Marker(1, oldHead))}))
 	for name, it := range map[string]catalog.Item{
 		"a setting":                {ID: keepOneCopy, Size: 1},
 		"a rotation's note":        note,

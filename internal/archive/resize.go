@@ -8,16 +8,15 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // ListHashed lists items whose sizes hashing has proved, and counts those that were
-// missing or had another size, such as an inventory may give. The same change drops some others.
+// missing or had another size, such as an inventory may give. The same change makes the drops and records of d.
 // The caller holds the folder.
-func (a *Archive) ListHashed(ctx context.Context, items *inventory.Sorter, drop []mesh.ItemID) (count uint64, err error) {
+func (a *Archive) ListHashed(ctx context.Context, items *inventory.Sorter, d catalog.Draft) (count uint64, err error) {
 	var resized []settings.OwedItem
 	var wrong catalog.Draft // no single change may alter a size
-	err = a.commitStream(catalog.Draft{Drop: drop}, func(add func(catalog.Item) error) error {
+	err = a.commitStream(d, func(add func(catalog.Item) error) error {
 		return items.Items(func(it catalog.Item, _ int) error {
 			old, listed, err := a.Version.Item(it.ID)
 			if err != nil || listed && old.Size == it.Size {

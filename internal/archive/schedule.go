@@ -92,7 +92,7 @@ func streaming(d catalog.Draft, list func(add func(catalog.Item) error) error) c
 	d.Err = func() error { return err }
 	d.Items = func(yield func(catalog.Item) bool) {
 		var ifNone error
-		if len(d.Drop) == 0 {
+		if len(d.Drop)+len(d.Records) == 0 {
 			ifNone = ErrNoChange
 		}
 		err = list(func(it catalog.Item) error {

@@ -117,6 +117,7 @@ func (a *Archive) Sign(d catalog.Draft) error {
 		return errors.Join(err, a.Close())
 	}
 	a.Version, a.Signed = v, true
+	a.noteOwn(v.Ref())
 	return a.Store.Prune(v.Ref().Seq)
 }
 

@@ -6,9 +6,10 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
-	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // withDropSetAside returns a folder whose service has set an unsent drop of films/a aside, since another folder signed first.
@@ -25,21 +26,28 @@ func withDropSetAside(t *testing.T) *archivetest.Fixture {
 	return f
 }
 
-func TestTheNextCommandFailsAfterAChangeWasSetAside(t *testing.T) {
+func TestAnUnsentDropIsTestedAfreshAndSignedAgain(t *testing.T) {
 	f := withDropSetAside(t)
-	inArchive(f, exit.Failure, "another folder signed first", "place")
-	inArchive(f, 0, "Dropped 1 names and 1 items", "drop", f.DataPath("films/a"))
+	inArchive(f, 0, "", "place")
+	if _, unlisted := f.Listed(content.ID([]byte("films/a"))); unlisted == nil {
+		t.Error("the dropped item is still listed")
+	}
+	f.WantNames("books/c films/b")
+	wantStoredAndSent(f)
 	inArchive(withDropSetAside(t), 0, "set aside", "recover")
 }
 
-// Known issue (delay): A change that is signed and not sent, as with `--no-submit`, is set aside if another folder of the archive sends one first.
-// The next command that sends changes fails and says so. Imports are kept, and every other command must be repeated.
-// To avoid it: Stop the services in other folders while a change waits to be sent.
-func TestKnownBugAnUnsentChangeMustBeRepeatedIfAnotherFolderSendsFirst(t *testing.T) {
-	f := withDropSetAside(t)
-	inArchive(f, exit.Failure, "another folder signed first", "place")
-	if _, err := names.Resolve(f.Archive, f.DataPath("films/a")); err == nil {
-		t.Skip("known bug: the dropped name is still there")
+// Limit (delay): A change that is signed and not sent, as with `--no-submit`, is set aside if another folder of the archive sends one first.
+// Imports, drops and copies are signed again by themselves. After any other command, the next one that sends changes fails, and says to repeat it.
+// To avoid it: Stop the services in other folders while such a change waits to be sent.
+func TestLimitAnUnsentChangeOfTheRosterOrTheSettingsMustBeRepeated(t *testing.T) {
+	f := withTwoPublished(t)
+	other := archivetest.BackUp(t, f.Archive)
+	errSigning := errors.Join(archivetest.Touch(f.Archive, 6), archivetest.Touch(other, 7))
+	if _, err := deliver.Submit(t.Context(), other); err != nil || errSigning != nil {
+		t.Fatal(err, errSigning)
 	}
-	t.Fatal("the bug is gone")
+	inArchive(f, exit.Failure, "another folder signed first", "place")
+	inArchive(f, 0, "", "place")
+	knownbug.Expect(t, f.Version.Charter().Params.CheatEpochs == 7, "the parameter is the other folder's")
 }

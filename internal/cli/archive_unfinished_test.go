@@ -44,7 +44,7 @@ func withTwoPublished(t *testing.T) *archivetest.Fixture {
 
 func wantStoredAndSent(f *archivetest.Fixture) {
 	f.T.Helper()
-	if head, _ := f.StoredNames(); names.Holders(f.Archive, head) == 0 || deliver.Unsent(f.T.Context(), f.Archive) {
+	if unstored, err := names.Unstored(f.Archive); unstored || err != nil || deliver.Unsent(f.T.Context(), f.Archive) {
 		f.T.Error("the edit is not finished")
 	}
 }

@@ -113,13 +113,12 @@ func (f *Fixture) Write(name string, data []byte) mesh.ItemID {
 	return content.ID(data)
 }
 
-// ImportFiles imports n different files of 40,000 bytes. It calls UnlistNames, so the catalog gets only those.
+// ImportFiles imports n different files of 40,000 bytes.
 func (f *Fixture) ImportFiles(n int) (ids []mesh.ItemID) {
 	for i := range n {
 		ids = append(ids, f.Write(fmt.Sprint(i), bytes.Repeat([]byte{byte(i)}, 40_000)))
 	}
 	f.Reimport()
-	f.UnlistNames()
 	return ids
 }
 

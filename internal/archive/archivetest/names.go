@@ -4,39 +4,17 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
-
-// UnlistNames takes the items of the names out of the catalog, unless providers hold some, so that a test
-// of copying can count the files' alone. The folder still has the names, and the next edit lists them again.
-func (f *Fixture) UnlistNames() {
-	if must(names.KeepsNames(f.Archive)) {
-		return
-	}
-	check(f.T, f.Begin())
-	var d catalog.Draft
-	for _, it := range must(names.Items(f.Archive)) {
-		d.Drop = append(d.Drop, it.ID)
-	}
-	for _, m := range must(archive.FindMarkers(f.Version)) {
-		d.Drop = append(d.Drop, m.ID)
-	}
-	if len(d.Drop) > 0 {
-		check(f.T, f.Commit(d))
-	}
-}
-
-// UseManifest makes the folder one of an earlier release, which has a manifest in place of its snapshots.
-func (f *Fixture) UseManifest(text []byte) {
-	f.UnlistNames()
-	check(f.T, errors.Join(os.RemoveAll(f.Path(names.CacheDir)), os.WriteFile(f.Path(archive.ManifestFile), text, 0o600)))
-}
 
 // StoreManifest puts a manifest at two providers as earlier releases did, unknown to the folder, and returns its head.
 func (f *Fixture) StoreManifest(texts ...[]byte) mesh.ItemID {
@@ -71,23 +49,6 @@ func (f *Fixture) KeepNames() (putBack func()) {
 	}
 }
 
-// StoredNames returns the items of the only snapshot that the catalog lists.
-func (f *Fixture) StoredNames() (head mesh.ItemID, packs []mesh.ItemID) {
-	f.T.Helper()
-	if markers := must(archive.FindMarkers(f.Version)); len(markers) != 1 {
-		f.T.Fatalf("%d heads are listed", len(markers))
-	}
-	for _, it := range must(names.Items(f.Archive)) {
-		packs = append(packs, it.ID)
-	}
-	return packs[len(packs)-1], packs[:len(packs)-1]
-}
-
-// FileItems counts the items of the catalog, less those of the signed snapshot.
-func (f *Fixture) FileItems() int {
-	return int(f.Totals().Items) - len(must(names.Items(f.Archive)))
-}
-
 // PutNames signs a snapshot in which each file is the only version of its path. Their paths must rise. It lists no item.
 func (f *Fixture) PutNames(files ...names.File) {
 	check(f.T, names.Change(f.T.Context(), f.Archive, func(e *names.Edit) error {
@@ -100,4 +61,66 @@ func (f *Fixture) PutNames(files ...names.File) {
 		_, err := e.Commit(f.T.Context(), "test")
 		return err
 	}))
+}
+
+// UseManifest makes the folder one of an earlier release, which has a manifest in place of its snapshots.
+func (f *Fixture) UseManifest(text []byte) {
+	check(f.T, f.Begin())
+	var d catalog.Draft
+	for kind := uint8(catalog.FirstRecordKind); kind > 0; kind++ {
+		check(f.T, f.Version.Records(kind, nil, func(id catalog.RecordID, _ []byte) error {
+			if names.IsRecord(kind) {
+				d.SetRecord(catalog.RecordKey{Kind: kind, ID: id}, nil)
+			}
+			return nil
+		}))
+	}
+	if len(d.Records) > 0 {
+		check(f.T, f.Commit(d))
+	}
+	check(f.T, errors.Join(f.Close(), os.RemoveAll(f.Path(names.CacheDir)), os.WriteFile(f.Path(archive.ManifestFile), text, 0o600)))
+}
+
+// LargeNames makes every edit too large for a change to carry, and its tree one of many small nodes and packs. The test must not be parallel.
+func LargeNames(t *testing.T) {
+	carried, node, pack := names.MaxCarried, nametree.NodeSize, nametree.PackSize
+	t.Cleanup(func() { names.MaxCarried, nametree.NodeSize, nametree.PackSize = carried, node, pack })
+	names.MaxCarried, nametree.NodeSize, nametree.PackSize = 0, 512, 2048
+}
+
+// StoredPacks returns the packs of the names that the catalog lists for providers to hold.
+func (f *Fixture) StoredPacks() (packs []mesh.ItemID) {
+	for _, it := range must(names.Items(f.Archive)) {
+		packs = append(packs, it.ID)
+	}
+	return packs
+}
+
+// FileItems counts the items of the catalog, less the packs of the names.
+func (f *Fixture) FileItems() int { return int(f.Totals().Items) - len(f.StoredPacks()) }
+
+// Hide takes an item's copies from all providers, until the returned function is called.
+func (f *Fixture) Hide(id mesh.ItemID) (putBack func()) {
+	var hidden []string
+	for p := range f.Hosts {
+		if path := f.CopyPath(mesh.ProviderID(p), id); os.Rename(path, path+".hidden") == nil {
+			hidden = append(hidden, path)
+		}
+	}
+	return func() {
+		for _, path := range hidden {
+			check(f.T, os.Rename(path+".hidden", path))
+		}
+	}
+}
+
+// UnderOldRules signs some changes under the last release's rules, and then returns to today's. The archive must not be founded.
+func (f *Fixture) UnderOldRules(changes ...catalog.Draft) {
+	today, old := f.Version.Charter(), *f.Version.Charter()
+	old.Params.Rules, old.Fields = 6, mesh.Charter{}.Fields
+	check(f.T, f.Begin())
+	for _, d := range slices.Concat([]catalog.Draft{{Charter: &old}}, changes, []catalog.Draft{{Charter: today}}) {
+		check(f.T, f.Sign(d))
+	}
+	check(f.T, f.Close())
 }

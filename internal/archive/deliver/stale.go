@@ -23,8 +23,11 @@ func CheckAdopted(a *archive.Archive, adopted mesh.CatalogRef) error {
 		}
 	}
 	if a.Store.Head().Seq >= adopted.Seq {
-		if ours, err := a.Store.Header(adopted.Seq); err != nil || ours.Ref() == adopted {
+		if ours, err := a.Store.Header(adopted.Seq); err != nil {
 			return err
+		} else if ours.Ref() == adopted {
+			a.NoteAdopted(adopted)
+			return nil
 		}
 	}
 	return staleBy(fmt.Errorf("the mesh has adopted a change that it lacks, number %d", adopted.Seq))

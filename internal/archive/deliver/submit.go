@@ -65,7 +65,11 @@ func Submit(ctx context.Context, a *archive.Archive) (*Delivery, error) {
 			upTo = 0
 		}
 	}
-	if s.deliver(ctx, a, upTo); ctx.Err() != nil {
+	if err := s.offerFirst(ctx, a, upTo); err != nil {
+		return nil, err
+	}
+	s.deliver(ctx, a, upTo)
+	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	d := s.tally(a.Store.Head().Seq)

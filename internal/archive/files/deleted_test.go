@@ -18,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // onDisk describes everything under a folder, by relative path.
@@ -63,8 +64,8 @@ func TestRestoreGivesTheFolderAsItWasLastImportedAndNoItemIsLost(t *testing.T) {
 		anyName := func() string {
 			return filepath.Join([]string{"a", "b", "a.b"}[r.IntN(3)], []string{"", "a", "b"}[r.IntN(3)], []string{"", "", "c"}[r.IntN(3)])
 		}
-		var backup func()                      // puts back an older cache
-		past := map[uint64]map[string]string{} // by snapshot
+		var backup func()                         // puts back an older cache
+		past := map[mesh.Hash]map[string]string{} // by snapshot
 		for round := range 8 {
 			for range 5 { // an edit that the folder does not allow is left out
 				path := f.DataPath(anyName())
@@ -95,7 +96,7 @@ func TestRestoreGivesTheFolderAsItWasLastImportedAndNoItemIsLost(t *testing.T) {
 					must(f.Listed(file.ID))
 				}
 			}
-			past[must(names.SnapshotAt(f.Archive, f.Now())).Number] = onDisk(t, f.Data)
+			past[must(names.SnapshotAt(f.Archive, f.Now())).ID] = onDisk(t, f.Data)
 			if got, want := restored(f, "", false), onDisk(t, f.Data); !maps.Equal(got, want) {
 				t.Fatalf("seed %d, round %d: got %v, want %v", seed, round, got, want)
 			}
@@ -128,7 +129,7 @@ func TestAnOldSnapshotRestoresAllButTheItemsThatWereDroppedSince(t *testing.T) {
 	f.WantNames("set.txt")
 	_, err := names.SnapshotAt(f.Archive, monday.Add(-time.Minute))
 	wantError(t, err, "no snapshot was made by")
-	target, old := t.TempDir(), must(names.SnapshotAt(f.Archive, monday.Add(time.Hour))).Number
+	target, old := t.TempDir(), must(names.SnapshotAt(f.Archive, monday.Add(time.Hour))).ID
 	got := must(files.Restore(t.Context(), f.Archive, f.DataPath("set"), target, files.Restoring{Fetcher: f.How.Fetcher, Snapshot: old}))
 	if got.Files != 1 || got.Failed.Count != 1 || !strings.Contains(got.Failed.First[0].Why, "dropped since") {
 		t.Errorf("%+v", got)

@@ -25,6 +25,10 @@ type Importing struct {
 	AssumeDeleted bool
 	// TrustTimes spares reading a file whose size, times and inode are unchanged, also on a file system that is not a listed local one.
 	TrustTimes bool
+	// BringBack imports also what has been dropped.
+	BringBack bool
+	// Anew goes on without those of the folder's old names that are in a missing pack.
+	Anew bool
 }
 
 // Imported says what ImportFolder found.
@@ -40,6 +44,8 @@ type Imported struct {
 	// Deleted are the paths that the archive has and the folder no longer does. Their
 	// names and items stay, but restore leaves them out.
 	Deleted archive.Listing[string] `json:"deleted"`
+	// Dropped are the files and links that are left out, since a drop has taken them away.
+	Dropped archive.Listing[string] `json:"dropped"`
 	// Skipped are devices, key files and the archive's own files.
 	Skipped archive.Listing[archive.Problem] `json:"skipped"`
 	// Refused are files that hold or may hold a secret key beside other data, and key files
@@ -70,17 +76,17 @@ func Import(ctx context.Context, a *archive.Archive, root string, how Importing)
 	if err != nil {
 		return nil, err
 	}
-	im := &importer{archive: a, began: a.Now().UnixNano(), found: map[int64]bool{}}
-	// Change first lists the files of an interrupted import, which a mistyped path must not cause.
+	im := &importer{archive: a, began: a.Now().UnixNano(), bringBack: how.BringBack, found: map[int64]bool{}}
 	if _, err := os.Stat(root); err != nil {
 		return &im.report, err
 	}
-	return &im.report, names.Change(ctx, a, func(edit *names.Edit) error {
-		unread, err := names.Unread(a)
-		if err != nil {
-			return err
+	if how.Anew {
+		if err := names.CutLost(ctx, a, root); err != nil {
+			return &im.report, err
 		}
-		im.edit, im.before, im.behind = edit, edit.View(), len(unread) > 0
+	}
+	return &im.report, names.Change(ctx, a, func(edit *names.Edit) error {
+		im.edit, im.before = edit, edit.View()
 		files, err := im.startWalk(ctx, root, how)
 		if err != nil {
 			return err
@@ -113,9 +119,8 @@ type importer struct {
 	before  names.View
 	walk    *walk
 	began   int64
-	// behind means that the mesh has names that the folder lacks. What looks
-	// unchanged here may then be news to those.
-	behind bool
+	// bringBack is as in Importing.
+	bringBack bool
 	// found has the times of import of the entries that were found.
 	found map[int64]bool
 	// unread are the files that were found, and whose old versions stay.
@@ -199,16 +204,24 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 			im.unread = append(im.unread, e.found.Path)
 			return err
 		}
-		return im.markDeleted(e.old, slices.DeleteFunc(names.Current(e.old), func(f names.File) bool { return !e.found.Supersedes(f) }), put)
+		return im.leaveOut(e, put)
 	case e.found == nil:
 		return im.markDeleted(e.old, e.gone, put)
 	}
 	f, lists := e.found, false
+	if dropped, err := im.edit.WasDropped(*f, e.old); err != nil {
+		return err
+	} else if dropped && !im.bringBack {
+		im.report.Dropped.Add(f.Path)
+		return im.leaveOut(e, put)
+	} else if dropped {
+		im.edit.BringBack(*f)
+	}
 	if f.AttributesLeft != "" {
 		im.note(&im.report.AttributesLeft, f.Path, f.AttributesLeft)
 	}
 	if f.IsRegular() {
-		if lists, err = im.edit.List(f); err != nil {
+		if lists, err = im.edit.Lacks(f); err != nil {
 			return err
 		}
 	}
@@ -224,12 +237,17 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 		if f.IsRegular() && !f.Linked && !last.Linked { // a device's number may change at a reboot, which is no reason to record every file again
 			last.Device = f.Device
 		}
-		if *f == last && len(superseded) == 1 && !lists && !im.behind && f.Revision > 0 {
+		if *f == last && len(superseded) == 1 && !lists && f.Revision > 0 {
 			return nil
 		}
 	}
 	f.Revision, f.Inherited = im.edit.Revision(), 0
 	return put(f.Path, names.MergeVersions(append(e.old, *f)))
+}
+
+// leaveOut takes a path whose file is not imported on purpose. What had that name before is gone.
+func (im *importer) leaveOut(e *entry, put func(string, []names.File) error) error {
+	return im.markDeleted(e.old, slices.DeleteFunc(names.Current(e.old), func(f names.File) bool { return !e.found.Supersedes(f) }), put)
 }
 
 // pair sends an entry for each path in order, and has new and changed files hashed.
@@ -266,7 +284,7 @@ func (im *importer) pair(ctx context.Context, files lister, entries chan<- *entr
 // recall gives a file its ID without reading it, if one of its versions vouches for it, and reports whether one does.
 func recall(versions []names.File, found *names.File) bool {
 	for i, f := range versions {
-		if (i == 0 || f.IsCurrent()) && f.VouchesFor(*found) {
+		if (i == 0 || !f.Earlier) && f.VouchesFor(*found) {
 			found.ID, found.Searched = f.ID, true
 			return true
 		}

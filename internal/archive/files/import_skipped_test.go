@@ -45,7 +45,7 @@ func TestABackupOfTheArchivesFolderPublishesNothingThatOpensTheNames(t *testing.
 	f.Write("film", []byte("film"))
 	f.Reimport()
 	check(t, os.CopyFS(f.DataPath("backup"), os.DirFS(f.Dir)))
-	head := must(filepath.Glob(f.DataPath("backup/names/*.head")))[0]
+	head := must(filepath.Glob(f.DataPath("backup/names/*.names")))[0]
 	f.Write("backup/renamed", must(os.ReadFile(head)))
 	f.Write("backup/"+names.ConvertedFile, f.Version2(archivetest.FileLine("/private", 1, `"mode":33188`)))
 	if got := f.Reimport(); got.Skipped.Count != 5 || got.Refused.Count != 0 {
@@ -89,7 +89,7 @@ func TestAHeadIsRecognizedHoweverManyPacksItHas(t *testing.T) {
 			f.Write(fmt.Sprint(round, "/", i), fmt.Append(nil, round, i))
 		}
 		importPaths(f, fmt.Sprint(round))
-		head := must(os.ReadFile(must(filepath.Glob(f.Path("names/*.head")))[0]))
+		head := must(os.ReadFile(must(filepath.Glob(f.Path("names/*.names")))[0]))
 		if _, err := intake.Hash(bytes.NewReader(head), uint64(len(head)), nil); !errors.Is(err, intake.ErrSecretKey) {
 			t.Errorf("with %d items of names, the search gives %v", len(must(names.Items(f.Archive))), err)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
@@ -37,8 +38,8 @@ type Restoring struct {
 	Began time.Time
 	// Deleted restores also the files that an import found deleted, and the placed ones that only an interrupted import found.
 	Deleted bool
-	// Snapshot is the number of the snapshot to restore, or 0 for the newest.
-	Snapshot uint64
+	// Snapshot is the ID of the snapshot to restore, or zero for the newest.
+	Snapshot mesh.Hash
 	// Parallel is how many files are fetched at once. The default goes by their size.
 	Parallel int
 }
@@ -57,8 +58,10 @@ type Restored struct {
 	AttributesLeft archive.Listing[archive.Problem] `json:"attributes_left"`
 	// Deleted are the paths that were left out, since an import found them deleted.
 	Deleted archive.Listing[string] `json:"deleted"`
-	// Unfinished are the paths that were left out, since only an interrupted import has found them.
+	// Unfinished are the paths that were left out, since only an interrupted or overtaken import has found them.
 	Unfinished archive.Listing[string] `json:"unfinished"`
+	// Unconfirmed are the restored paths that only an early release has imported; see names.View.Unconfirmed.
+	Unconfirmed archive.Listing[string] `json:"unconfirmed"`
 }
 
 // Restore makes folder appear under target as the last finished import found it, with its permissions,
@@ -85,11 +88,22 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 		return nil, err
 	}
 	r.room = semaphore.NewWeighted(transfer.AtOnce(how.Parallel))
-	if err := names.Read(a, how.Snapshot, func(v names.View) error { return r.restore(ctx, a, v, folder) }); err != nil {
-		return &r.report, err
+	var stopped error
+	err = names.Read(a, how.Snapshot, func(v names.View) error {
+		stopped = r.restore(ctx, a, v, folder)
+		return nil
+	})
+	if errors.Is(err, names.ErrMissingPack) {
+		r.note(ctx, wanted{File: names.File{Path: folder}}, err)
+		err = nil
+		if errors.Is(stopped, errNothingImported) {
+			stopped = nil
+		}
 	}
-	return &r.report, ctx.Err()
+	return &r.report, cmp.Or(err, stopped, ctx.Err())
 }
+
+var errNothingImported = errors.New("nothing was imported")
 
 // errDropped is the failure of a file in an old snapshot whose item the catalog no longer lists.
 var errDropped = errors.New("its item has been dropped since, so providers no longer keep it")
@@ -115,7 +129,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 		})
 	})()
 	r.note(ctx, wanted{File: names.File{Path: folder}}, v.CheckWholeWith(folder, r.Deleted))
-	lacked, doubt := names.LackedBy(folder), names.Doubts()
+	lacked, doubt, unconfirmed := names.LackedBy(folder), names.Doubts(), v.Unconfirmed()
 	err = v.Tree(folder, func(f names.File) error {
 		switch {
 		case !lacked(f):
@@ -130,7 +144,10 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 			return nil
 		}
 		linked.mark(&f)
-		if r.Snapshot != 0 && f.IsRegular() {
+		if unconfirmed(f) {
+			r.report.Unconfirmed.Add(f.Path)
+		}
+		if r.Snapshot != names.Newest && f.IsRegular() {
 			if _, listed, err := a.Version.Item(f.ID); !listed {
 				r.note(ctx, wanted{File: f}, cmp.Or(err, errDropped))
 				return nil
@@ -145,7 +162,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 		defer r.tree.close()
 		r.finish(ctx, a, v)
 	} else if err == nil && r.report.Failed.Count == 0 {
-		err = fmt.Errorf("nothing was imported under %s; 'auditmesh archive files' lists what was", folder)
+		err = fmt.Errorf("%w under %s; 'auditmesh archive files' lists what was", errNothingImported, folder)
 	}
 	return err
 }

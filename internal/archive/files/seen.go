@@ -37,3 +37,10 @@ func (s seen) add(root string, times map[int64]bool) (grown bool) {
 	}
 	return grown
 }
+
+// ImportedElsewhere returns a function that reports whether only another folder of the archive has found a version.
+// In a folder that has imported nothing, such as one that was just recovered, it never does.
+func ImportedElsewhere(a *archive.Archive) func(names.File) bool {
+	s := loadSeen(a)
+	return func(f names.File) bool { return len(s) > 0 && !f.Unfinished && !s.has(f) }
+}

@@ -164,7 +164,7 @@ func (e *Exceptions) differing(other *Exceptions) (ids []mesh.ItemID) {
 			ids = append(ids, id)
 		}
 	}
-	return slices.AppendSeq(ids, maps.Keys(e.Unplaceable))
+	return ids
 }
 
 func (c *Census) scan(v *catalog.Version, j *Judge) error {

@@ -41,8 +41,6 @@ type Policy struct {
 // Exceptions has the wanted numbers of copies of some items.
 type Exceptions struct {
 	Copies map[mesh.ItemID]uint8
-	// Unplaceable has the items that need no first copy, since no provider could take one.
-	Unplaceable map[mesh.ItemID]bool
 	// Unknown means that they could not be read.
 	Unknown bool
 }
@@ -64,7 +62,7 @@ func (p Policy) Wanted(it catalog.Item) int {
 // needsNoCopy reports whether an item is meant to have no holder. Settings, and the note that a
 // rotation of the key leaves, are listed like items and have no bytes to copy.
 func (p Policy) needsNoCopy(it catalog.Item) bool {
-	return len(it.Holders) == 0 && (sealed.IsNote(it) || settings.Is(it) || p.More != nil && p.More.Unplaceable[it.ID])
+	return len(it.Holders) == 0 && (sealed.IsNote(it) || settings.Is(it))
 }
 
 // SharedAddresses gives, for each provider that is listed at the same address as another, all the providers

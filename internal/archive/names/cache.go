@@ -3,7 +3,6 @@ package names
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -22,33 +20,27 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/oserr"
 )
 
-// CacheDir is the archive's copy of the items that hold its names, each named by its ID. A head
-// is there in the clear too, so reading needs no key. No file in it ever changes.
-//
-// Until providers hold an item, this is its only copy. So a file is deleted only
-// once a signed snapshot has all that was in it; see tidy.
+// CacheDir has the archive's copy of the packs, each named by its ID, and of the heads; see head_files.go.
+// It has the only copy of a draft, so a file is deleted only once no head needs it; see tidy.
 const CacheDir = "names"
 
 const (
-	openHeadSuffix = ".head"
-	spareSuffix    = ".spare"
-	damagedSuffix  = ".damaged"
+	spareSuffix   = ".spare"
+	damagedSuffix = ".damaged"
 )
+
+// Cached returns the packs in the cache by their IDs.
+func Cached(a *archive.Archive) (map[mesh.ItemID]string, error) {
+	ids, err := cachedIDs(a, "")
+	paths := map[mesh.ItemID]string{}
+	for _, id := range ids {
+		paths[id] = cachePath(a, id)
+	}
+	return paths, err
+}
 
 func cachePath(a *archive.Archive, id mesh.ItemID) string {
 	return filepath.Join(a.Path(CacheDir), id.String())
-}
-
-// Cached returns the files of the cache by their items.
-func Cached(a *archive.Archive) (map[mesh.ItemID]string, error) {
-	entries, err := os.ReadDir(a.Path(CacheDir))
-	paths := map[mesh.ItemID]string{}
-	for _, entry := range entries {
-		if id, notID := mesh.ParseItemID(entry.Name()); notID == nil {
-			paths[id] = cachePath(a, id)
-		}
-	}
-	return paths, archive.IgnoreAbsent(err)
 }
 
 func isCached(a *archive.Archive, p nametree.Pack) bool {
@@ -63,13 +55,6 @@ func readCached(a *archive.Archive, id mesh.ItemID) ([]byte, error) {
 		err = fmt.Errorf("%w: %s has the wrong hash", nametree.ErrDamaged, cachePath(a, id))
 	}
 	return data, err
-}
-
-// isComplete reports whether the cache has all the items of a head.
-func isComplete(a *archive.Archive, h *head) bool { return allCached(a, h.items()) }
-
-func allCached(a *archive.Archive, items nametree.Packs) bool {
-	return !slices.ContainsFunc(items, func(p nametree.Pack) bool { return !isCached(a, p) })
 }
 
 var errCacheWrite = errors.New("cannot write to the archive's folder")
@@ -115,93 +100,34 @@ func readChecked(path string) ([]byte, error) {
 	return data[n:], nil
 }
 
-func cacheHead(a *archive.Archive, h *head) error {
-	return writeHead(cachePath(a, h.item.ID)+openHeadSuffix, h)
-}
-
-// writeHead stores a head in the clear.
-func writeHead(path string, h *head) error {
-	return writeChecked(path, append(binary.BigEndian.AppendUint64(nil, h.item.Size), h.encode()...))
-}
-
-// readHead is the inverse of writeHead. It returns nil if the file is absent or damaged.
-func readHead(path string, id mesh.ItemID) (*head, error) {
-	data, err := readChecked(path)
-	if len(data) < 8 {
-		return nil, err
+// logReader returns a reader of a log in the cache. A log may have very many packs.
+func logReader(a *archive.Archive, packs nametree.Packs) func(into []byte, offset uint64) error {
+	starts := make([]uint64, len(packs)+1)
+	for i, p := range packs {
+		starts[i+1] = starts[i] + p.Size
 	}
-	h, err := decodeHead(nametree.Pack{ID: id, Size: binary.BigEndian.Uint64(data)}, data[8:])
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Base(path), err)
-	}
-	return h, nil
-}
-
-// cachedHeads returns the sound heads in the cache, the one with the longest history first.
-func cachedHeads(a *archive.Archive) (heads []*head, err error) {
-	entries, err := os.ReadDir(a.Path(CacheDir))
-	if err != nil {
-		return nil, archive.IgnoreAbsent(err)
-	}
-	for _, entry := range entries {
-		name, isHead := strings.CutSuffix(entry.Name(), openHeadSuffix)
-		id, notID := mesh.ParseItemID(name)
-		if !isHead || notID != nil {
-			continue
-		}
-		if h, err := readHead(cachePath(a, id)+openHeadSuffix, id); err != nil {
-			return nil, err
-		} else if h != nil {
-			heads = append(heads, h)
-		}
-	}
-	slices.SortStableFunc(heads, func(x, y *head) int {
-		return cmp.Or(cmp.Compare(y.number, x.number), cmp.Compare(y.revision, x.revision))
-	})
-	return heads, nil
-}
-
-// cachedLog returns a reader of a log in the cache, and what closes it. It opens the packs
-// that are not full at once, since the next edit may replace and delete them.
-func cachedLog(a *archive.Archive, packs nametree.Packs) (read func(into []byte, offset uint64) error, closeLog func()) {
-	open := func(p nametree.Pack) (*os.File, error) {
-		file, err := os.Open(cachePath(a, p.ID))
-		if errors.Is(err, fs.ErrNotExist) {
-			if file, absent := os.Open(cachePath(a, p.ID) + damagedSuffix); absent == nil {
-				return file, nil // most of its nodes may be sound
-			}
-		}
-		return file, err
-	}
-	held := map[mesh.ItemID]*os.File{}
-	for _, p := range packs {
-		if p.Size < nametree.PackSize {
-			held[p.ID], _ = open(p) // a read meets the error again
-		}
-	}
-	read = packs.Reader(func(p nametree.Pack, into []byte, offset uint64) (err error) {
-		file := held[p.ID]
-		if file == nil {
-			if file, err = open(p); err == nil {
-				defer file.Close()
-			}
-		}
-		if err == nil {
-			_, err = file.ReadAt(into, int64(offset))
-		}
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
-			return fmt.Errorf("%w: %s is missing or cut short", nametree.ErrDamaged, cachePath(a, p.ID))
-		}
-		return err
-	})
-	return read, func() {
-		for _, file := range held {
-			file.Close()
-		}
+	return func(into []byte, offset uint64) error {
+		first, _ := slices.BinarySearch(starts[1:], offset+1)
+		return packs[first:].Reader(func(p nametree.Pack, into []byte, offset uint64) error { return readPack(a, p, into, offset) })(into, offset-starts[first])
 	}
 }
 
-// withAdvice says what to do, if an error comes from damage to the cache.
+func readPack(a *archive.Archive, p nametree.Pack, into []byte, offset uint64) error {
+	file, err := os.Open(cachePath(a, p.ID))
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = os.Open(cachePath(a, p.ID) + damagedSuffix) // most of its nodes may be sound
+	}
+	if err == nil {
+		defer file.Close()
+		_, err = file.ReadAt(into, int64(offset))
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: their pack %s is missing or cut short", nametree.ErrDamaged, p.ID)
+	}
+	return err
+}
+
+// withAdvice says what to do, if an error comes from a pack that is missing or damaged.
 func withAdvice(err error) error {
 	if errors.Is(err, nametree.ErrDamaged) && !errors.Is(err, errRecoverAdvice) {
 		return fmt.Errorf("%w; %w", err, errRecoverAdvice)
@@ -209,7 +135,7 @@ func withAdvice(err error) error {
 	return err
 }
 
-var errRecoverAdvice = errors.New("'auditmesh archive recover' fetches them again")
+var errRecoverAdvice = errors.New("'auditmesh archive recover' fetches them again, and if they are lost for good, 'archive import --anew' goes on without them")
 
 // mendCache hashes every item in the cache. Of an item and its spare, a sound one replaces
 // a damaged one. An item with neither is renamed, so that it is fetched again.
@@ -235,39 +161,4 @@ func mendCache(ctx context.Context, a *archive.Archive) error {
 		}
 	}
 	return nil
-}
-
-// tidy deletes the files that no head needs, and the heads that the signed one includes and the catalog
-// no longer lists. The caller holds the names' lock. A failure costs only space, so it is not reported.
-func tidy(a *archive.Archive) {
-	s, err := load(a)
-	if err != nil {
-		return
-	}
-	defer s.close()
-	if s.current != s.signed || len(s.unread) > 0 {
-		return
-	}
-	_ = os.Remove(partialPath(a))
-	needed := map[mesh.ItemID]bool{}
-	for _, h := range s.heads {
-		if included, _ := s.includes(h.key()); included && !s.lists(h) {
-			_ = os.Remove(cachePath(a, h.item.ID) + openHeadSuffix)
-			continue
-		}
-		for _, p := range h.items() {
-			needed[p.ID] = true
-		}
-	}
-	paths, _ := Cached(a)
-	for id, path := range paths {
-		if !needed[id] || Holders(a, id) > 0 {
-			_ = os.Remove(path + spareSuffix)
-		}
-		if needed[id] {
-			path += damagedSuffix // it has been fetched again
-		}
-		_ = os.Remove(path)
-	}
-	durable.RemoveStale(a.Path(CacheDir), ".*", 0) // left by a command that was killed
 }

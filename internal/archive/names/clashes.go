@@ -2,13 +2,12 @@ package names
 
 import (
 	"cmp"
-	slashed "path"
 	"slices"
 	"strings"
 )
 
 // A file or link clashes with whatever there is under its name, as if it
-// were a folder. Imports and replays can both bring that about, and the newer of the
+// were a folder. An import can bring that about, and the newer of the
 // two then stays current. A link does not clash with what was imported through it.
 
 // leaves follows the current entries by rising path, and keeps the files and links
@@ -54,7 +53,7 @@ func (e *Edit) NoteNoLink(path string) error {
 	})
 }
 
-// winnerFirst orders two entries that clash. One that is deleted gives way even to an older one, as joined histories can have.
+// winnerFirst orders two entries that clash. One that is deleted gives way even to an older one, as the joined histories of earlier releases can have.
 func winnerFirst(a, b File) int {
 	return cmp.Or(falseFirst(a.Deleted != 0, b.Deleted != 0), newestFirst(a, b))
 }
@@ -62,17 +61,8 @@ func winnerFirst(a, b File) int {
 // SettleClashes makes an earlier version of the older of any two entries that clash, at, under or above
 // an absolute path. It calls displaced for each. That takes a second pass, but only if some clash.
 func (e *Edit) SettleClashes(path string, displaced func(path string)) error {
-	var above []string
-	for dir := slashed.Dir(path); dir != slashed.Dir(dir); dir = slashed.Dir(dir) {
-		above = slices.Insert(above, 0, dir)
-	}
 	v := e.View()
-	around := func(visit func([]File) error) error {
-		if err := v.each(above, visit); err != nil {
-			return err
-		}
-		return v.PathsUnder(path, visit)
-	}
+	around := func(visit func([]File) error) error { return v.pathsAround(path, visit) }
 	var seen leaves
 	outdone := map[File]bool{} // for each file or link that clashes, whether something under it is newer
 	err := around(eachVersion(func(f File) error {

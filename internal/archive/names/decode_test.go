@@ -10,29 +10,36 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 func FuzzDecoders(f *testing.F) {
 	f.Add(encodeVersions([]File{{Link: "\xff", Modified: -1, Added: true}, {Size: 3, Earlier: true}}))
-	f.Add((&head{replaces: []mesh.ItemID{{1}}, public: publicNames{State: publication.State{Folders: map[string]string{"a": "/\xff"}}}}).encode())
+	var w wire.Writer
+	(&head{replaces: []mesh.ItemID{{1}}, public: publication.State{Folders: map[string]string{"a": "/\xff"}}}).write(&w)
+	f.Add(w.Buf)
 	f.Add([]byte(`{"path":"/a","size":1,"path_bytes":"/w=="}`))
 	f.Add([]byte(`{"manifest_version":3}`))
-	f.Add(Snapshot{Command: "import"}.encode())
+	f.Add(Snapshot{Command: "import", scopes: []scope{{root: "/a"}}, gaps: []gap{{last: "/b"}}}.encode(link{}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if h, err := decodeManifestHead(data); err == nil && (h.Version < 1 || h.Version > manifestVersion) {
 			t.Errorf("a manifest of version %d was accepted", h.Version)
 		}
-		if s, err := decodeSnapshot(historyKey(1, nil), data); err == nil && !bytes.Equal(s.encode(), data) {
+		if s, parent, err := decodeSnapshot(data); err == nil && !bytes.Equal(s.encode(parent), data) {
 			t.Error("a snapshot changed")
 		}
 		if versions, err := decodeVersions("/a", data); err == nil && !bytes.Equal(encodeVersions(versions), data) {
 			t.Error("a record changed")
 		}
-		if h, err := decodeHead(nametree.Pack{}, data); err == nil {
-			if again, err := decodeHead(nametree.Pack{}, h.encode()); err != nil || !reflect.DeepEqual(again, h) {
-				t.Errorf("a head changed: %v", err)
+		r, again := wire.NewReader("head", data), new(wire.Writer)
+		if h := readHead(r); r.Close() == nil {
+			if h.write(again); !reflect.DeepEqual(readHead(wire.NewReader("head", again.Buf)), h) {
+				t.Error("a head changed")
 			}
 		}
+		_, _ = decodeOldHead(nametree.Pack{}, data) // these must only not panic
+		_ = (&oldHistory{keys: map[string]bool{}}).take(string(data), present)
+		readDraft(wire.NewReader("draft", data))
 		if line, err := decodeLine(data); err == nil {
 			if got, err := decodeVersions(line.Path, encodeVersions([]File{line})); err != nil || got[0] != line {
 				t.Errorf("converting %+v gave %+v, %v", line, got, err)

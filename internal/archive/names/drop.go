@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -28,16 +29,15 @@ type Dropped struct {
 	Undecided []mesh.ItemID `json:"undecided,omitempty"`
 	// Doubted are all the items that lost their last known name and stay, since they may have one that is lost.
 	Doubted []mesh.ItemID `json:"doubted,omitempty"`
-	// Gaps counts the stretches of names that were given up with an unreadable head.
-	Gaps int `json:"gaps,omitempty"`
 	NamesKept
 }
 
 // Drop gives up items and files. An ID takes the item out of the catalog, with all its
 // names. A path takes that name away. Its item goes too, unless it may have another name or
 // an inventory may have listed it. Older snapshots keep the names, but not the items.
+// An import brings back neither those bytes nor that file unasked; see Edit.WasDropped.
 //
-// While the mesh has names that the folder lacks, Drop takes only the IDs of their heads, and gives those names up.
+// While a pack of the newest snapshot is missing, an item may have names that cannot be read, so Drop takes only IDs.
 func Drop(ctx context.Context, a *archive.Archive, names ...string) (*Dropped, error) {
 	return dropNames(ctx, a, names, false)
 }
@@ -48,45 +48,35 @@ func DropFolders(ctx context.Context, a *archive.Archive, names ...string) (*Dro
 }
 
 func dropNames(ctx context.Context, a *archive.Archive, names []string, recursive bool) (*Dropped, error) {
-	defer a.Close()
-	d := &drop{recursive: recursive, paths: map[string]bool{}, items: map[mesh.ItemID]*candidate{}}
+	d := newDrop(recursive)
 	return &d.report, Change(ctx, a, func(e *Edit) error {
-		if err := d.apply(ctx, e, names); err != nil {
+		if err := d.apply(e, names); err != nil {
 			return err
 		}
-		e.noteDrop(names)
 		command := "drop " + strings.Join(names[:min(len(names), 1)], "")
 		if len(names) > 1 {
 			command += fmt.Sprintf(" and %d more", len(names)-1)
 		}
-		if partly, err := d.takesBackPart(ctx); err != nil {
-			return err
-		} else if partly {
-			return e.SaveDraft(command)
+		if !d.takesSigned && d.report.Items == 0 && e.from.hasInterruptedImport() {
+			return d.takeBack(ctx, command)
+		}
+		if !a.May(mesh.MayDrop) {
+			return errors.New("this key of the archive may not drop anything")
 		}
 		_, err := e.Commit(ctx, command)
 		return err
 	})
 }
 
-// takesBackPart reports whether the drop takes only unsigned names, and leaves files of an interrupted import.
-// Signing it would list those, though the next drop may be about to take them back too.
-func (d *drop) takesBackPart(ctx context.Context) (bool, error) {
-	if d.takesSigned || d.report.Items > 0 {
-		return false, nil
+// takeBack saves a drop that takes only unsigned names. It signs nothing while files of an interrupted import are left,
+// since that would list them, though the next drop may be about to take them back too.
+func (d *drop) takeBack(ctx context.Context, command string) error {
+	if err := d.save(command); err != nil {
+		return err
 	}
-	if interrupted, err := HasInterruptedImport(d.archive); !interrupted || err != nil {
-		return false, err
-	}
-	left, err := d.relist(ctx, d.from.signed.paths)
-	return left > 0, err
-}
-
-// knowsAllNames fails if the mesh has names that the folder lacks.
-func knowsAllNames(a *archive.Archive) error {
-	unread, err := Unread(a)
-	if len(unread) > 0 {
-		return unreadError(unread[0], errNotFetched)
+	left, err := Settle(ctx, d.archive, true)
+	if left == 0 && err == nil {
+		_, err = Settle(ctx, d.archive, false)
 	}
 	return err
 }
@@ -95,24 +85,19 @@ func knowsAllNames(a *archive.Archive) error {
 type drop struct {
 	*Edit
 	recursive bool
-	paths     map[string]bool
-	items     map[mesh.ItemID]*candidate
-	report    Dropped
+	// again means that the drop was displaced, and is being tested afresh. What has gone meanwhile is then no error.
+	again  bool
+	paths  map[string]bool
+	items  map[mesh.ItemID]*candidate
+	packs  map[mesh.ItemID]nametree.Pack // see holdsNames
+	report Dropped
 	// takesSigned reports that the signed snapshot has a name that goes.
 	takesSigned bool
+	signed      nametree.Tree
 }
 
-// apply makes the drop in e. It signs nothing.
-func (d *drop) apply(ctx context.Context, e *Edit, names []string) error {
-	d.Edit = e
-	unread, err := Unread(e.archive)
-	if err != nil {
-		return err
-	}
-	if len(unread) > 0 {
-		return d.giveUpHeads(ctx, names, unread)
-	}
-	return d.takeAway(names)
+func newDrop(recursive bool) *drop {
+	return &drop{recursive: recursive, paths: map[string]bool{}, items: map[mesh.ItemID]*candidate{}}
 }
 
 // A candidate is an item that a drop names, by its ID or by a path.
@@ -124,91 +109,62 @@ type candidate struct {
 	inInventory bool
 }
 
-func (d *drop) giveUpHeads(ctx context.Context, names []string, unread []mesh.ItemID) error {
-	before, chosen := d.next.paths, map[mesh.ItemID]bool{}
-	for _, name := range names {
-		id, notID := mesh.ParseItemID(name)
-		if notID != nil || !slices.Contains(unread, id) {
-			return errors.Join(d.takeBackUnsigned(names), unreadError(unread[0], errNotFetched))
-		}
-		chosen[id] = true
-	}
-	for _, id := range unread { // the newest first, so that its history stays
-		if !chosen[id] {
-			continue
-		}
-		d.report.Items++
-		i := slices.IndexFunc(d.from.unread, func(m archive.Marker) bool { return m.Head == id })
-		if i < 0 { // it is the head of a stored manifest
-			d.drop = append(d.drop, id)
-			continue
-		}
-		gaps, err := d.giveUp(ctx, d.from.unread[i])
-		if err != nil {
-			return err
-		}
-		d.report.Gaps += gaps
-	}
-	if d.next.paths != before {
-		d.orphans = nil // a salvaged name may be theirs
-	}
-	_, err := d.relist(ctx, nametree.Ref{}) // all names, since the lost snapshots may have dropped their items
-	return err
-}
-
-// takeBackUnsigned does the part of a drop that needs none of the unread names: if it takes only files of an
-// interrupted import, it saves the draft without them. Giving up the unread names would otherwise list them.
-func (d *drop) takeBackUnsigned(names []string) error {
-	if interrupted, err := HasInterruptedImport(d.archive); !interrupted || err != nil {
-		return err
-	}
-	if err := d.takeAway(names); err != nil || d.takesSigned || d.report.Items > 0 {
-		return err
-	}
-	if err := d.SaveDraft("drop " + names[0]); err != nil {
-		return err
-	}
-	d.archive.Warn(fmt.Sprintf("took back %d names of the interrupted import", d.report.Names.Count))
-	return nil
-}
-
-func (d *drop) takeAway(names []string) error {
-	if err := d.choose(names); err != nil {
+// apply makes the drop in e. It signs nothing.
+func (d *drop) apply(e *Edit, names []string) error {
+	d.Edit, d.signed = e, openPaths(e.archive, e.from.signed())
+	byPath, errNote := d.note(names)
+	if err := cmp.Or(errNote, d.choose(names)); err != nil {
 		return err
 	}
 	concerned := slices.Collect(maps.Keys(d.paths))
-	err := pathsOf(d.archive, slices.Collect(maps.Keys(d.items)), func(versions []File) error {
+	unread := pathsOf(d.archive, slices.Collect(maps.Keys(d.items)), func(versions []File) error {
 		if slices.ContainsFunc(versions, func(f File) bool { return d.items[f.ID] != nil }) {
 			concerned = append(concerned, versions[0].Path)
 		}
 		return nil
 	})
-	if err != nil {
-		return err
+	if unread != nil && (byPath || !errors.Is(unread, ErrMissingPack)) {
+		return unread
 	}
 	slices.Sort(concerned)
 	concerned = slices.Compact(concerned)
 	if err := d.View().each(concerned, d.consider); err != nil {
 		return err
 	}
-	if err := d.archive.Begin(); err != nil { // so that no inventory comes between the decision and its change
-		return err
-	}
-	if d.drop, err = d.itemsThatGo(); err != nil {
-		return err
-	}
-	gaps, err := openGaps(d.View().history, 0)
-	if err == nil {
-		err = d.keepDoubted(gaps)
-	}
+	ids, err := d.itemsThatGo()
 	if err != nil {
 		return err
 	}
-	d.report.Items = len(d.drop)
-	if err := d.remove(concerned); err != nil || len(gaps) == 0 || len(d.next.public.Folders) == 0 {
+	hasGaps := len(d.View().gaps()) > 0
+	if hasGaps {
+		ids = d.keepDoubted(ids)
+	}
+	d.next.draft.drop, d.report.Items, d.changed = ids, len(ids), len(ids)+len(d.snapshot.takenDown) > 0
+	if err := d.remove(concerned); err != nil || !hasGaps && unread == nil || len(d.next.public.Folders) == 0 {
 		return err
 	}
-	return d.withdrawLost(names)
+	return d.withdrawLost()
+}
+
+// note records what the drop was given, and reports whether that has a path.
+func (d *drop) note(names []string) (byPath bool, err error) {
+	draft, s := d.next.draft, &d.snapshot
+	draft.kind, draft.recursive, draft.names = kindDrop, d.recursive, nil
+	for _, name := range names {
+		if id, notID := mesh.ParseItemID(name); notID != nil {
+			if name, err = Absolute(name); err != nil {
+				return false, err
+			}
+			byPath = true
+			if len(s.scopes) < maxScopePaths {
+				s.scopes = append(s.scopes, scope{kind: scopeDrop, number: s.Number, root: name})
+			}
+		} else if !d.takenDown[id] {
+			s.takenDown = append(s.takenDown, id)
+		}
+		draft.names = append(draft.names, name)
+	}
+	return byPath, nil
 }
 
 // choose finds the paths and items that the user named.
@@ -221,8 +177,9 @@ func (d *drop) choose(names []string) error {
 			d.paths[f.Path] = true
 			return nil
 		}
-		if d.items[f.ID].byID = true; d.holdsNames(f.ID) || isNote(d.archive, f.ID) {
-			return fmt.Errorf("item %s is part of the archive's names, and goes by itself once it is not needed", f.ID)
+		d.items[f.ID].byID = true
+		if it, _ := d.archive.Listed(f.ID); d.holdsNames(f.ID) || sealed.IsNote(it) {
+			return fmt.Errorf("item %s is part of the archive's names", f.ID)
 		}
 		return nil
 	}
@@ -236,10 +193,17 @@ func (d *drop) choose(names []string) error {
 	return err
 }
 
-// holdsNames reports whether an item belongs to a listed head.
+// holdsNames reports whether an item is a pack of the names. One that the folder lacks may be dropped, so that repair stops asking for it.
+// The snapshots still name it, and a folder that has it lists it again.
 func (d *drop) holdsNames(id mesh.ItemID) bool {
-	_, found := d.named[id]
-	return found
+	if d.packs == nil {
+		d.packs = map[mesh.ItemID]nametree.Pack{}
+		for _, p := range d.from.current.packs() {
+			d.packs[p.ID] = p
+		}
+	}
+	p, found := d.packs[id]
+	return found && isCached(d.archive, p)
 }
 
 // takes reports whether the drop takes a version away.
@@ -276,7 +240,7 @@ func (d *drop) noteIfSigned(f File) error {
 	if d.takesSigned {
 		return nil
 	}
-	signed, err := versionsAt(d.from.paths.At(d.from.signed.paths), f.Path)
+	signed, err := versionsAt(d.signed, f.Path)
 	d.takesSigned = slices.ContainsFunc(signed, f.SameContent)
 	return err
 }
@@ -298,7 +262,7 @@ func (d *drop) itemsThatGo() (ids []mesh.ItemID, err error) {
 		switch c := d.items[id]; {
 		case err != nil:
 			return nil, err
-		case !listed && !c.losesName:
+		case !listed && !c.losesName && !d.again:
 			_, err := a.Listed(id) // which words the error
 			return nil, err
 		case !listed, c.keepsName, d.holdsNames(id):
@@ -329,8 +293,8 @@ func (d *drop) itemsThatGo() (ids []mesh.ItemID, err error) {
 }
 
 // remove takes the versions out of the snapshot, and out of the published names.
-// The first name that an item keeps gets the marks of those that go. If it keeps
-// none and an inventory listed it, a record of the drop keeps that mark.
+// The first name that an item keeps gets the marks of those that go.
+// A file or link that goes by its path leaves a record of the drop.
 func (d *drop) remove(concerned []string) error {
 	var removed []File
 	before := d.View()
@@ -342,13 +306,13 @@ func (d *drop) remove(concerned []string) error {
 				if taken && len(d.next.public.Folders) > 0 {
 					removed = append(removed, f)
 				}
-				switch {
-				case c == nil || !f.IsRegular() || f.Dropped:
-				case !taken:
+				switch concerned := c != nil && f.IsRegular(); {
+				case f.IsFolder() || f.Dropped:
+				case concerned && !taken:
 					f.Inventoried, f.Added = f.Inventoried || c.inventoried, f.Added || c.added
 					c.inventoried, c.added = false, false
-				case f.Inventoried && !c.keepsName && !c.byID:
-					kept = append(kept, File{Path: f.Path, ID: f.ID, Revision: d.Revision(), Inventoried: true, Dropped: true})
+				case taken && (!concerned || !c.byID):
+					kept = append(kept, f.dropped(d.Revision()))
 				}
 				if !taken {
 					kept = append(kept, f)
@@ -357,6 +321,7 @@ func (d *drop) remove(concerned []string) error {
 			if slices.Equal(kept, versions) {
 				return nil
 			}
+			slices.SortStableFunc(kept, readFirst)
 			return put(versions[0].Path, kept)
 		})
 	})
@@ -364,4 +329,12 @@ func (d *drop) remove(concerned []string) error {
 		return err
 	}
 	return d.withdraw(removed)
+}
+
+// dropped returns the record of a version's drop. It keeps the stamp, so that an import need not read the file to leave it out.
+func (f File) dropped(revision uint64) File {
+	return File{
+		Path: f.Path, ID: f.ID, Link: f.Link, Size: f.Size, Stamp: f.Stamp, Searched: f.Searched, Unsettled: f.Unsettled,
+		Revision: revision, Inventoried: f.Inventoried, Dropped: true,
+	}
 }

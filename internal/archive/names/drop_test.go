@@ -27,7 +27,7 @@ func TestAnItemIsListedExactlyWhileItHasANameOrAnInventoryListedIt(t *testing.T)
 			switch op := r.IntN(12); {
 			case op < 4:
 				f.Write(name, []byte(data))
-				must(files.ImportFolder(t.Context(), f.Archive, f.DataPath(name)))
+				must(files.Import(t.Context(), f.Archive, f.DataPath(name), files.Importing{BringBack: true}))
 				named[name] = true
 			case op < 8 && named[name]:
 				must(names.Drop(t.Context(), f.Archive, f.DataPath(name)))

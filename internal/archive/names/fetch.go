@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"sync"
 
@@ -16,100 +15,72 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
-	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
-// ErrUnreadNames means that the mesh has names that the folder lacks.
+// ErrUnreadNames means that the mesh has names of which the folder knows nothing, as when its key does not open them.
 var ErrUnreadNames = errors.New("cannot be read")
 
-func unreadError(head mesh.ItemID, why error) error {
-	return fmt.Errorf("the names in item %s %w: %w; run 'auditmesh archive recover' once their holders are back, or drop that item to give them up", head, ErrUnreadNames, why)
-}
+// ErrMissingPack means that the folder has the whole history, but not all of its log. Only the paths in that pack cannot be read.
+var ErrMissingPack = errors.New("a pack of the names is missing")
 
-var errNotFetched = errors.New("they have not been fetched")
-
-// Unread returns the heads in the catalog that may have names that the folder lacks. It needs neither key nor provider.
-func Unread(a *archive.Archive) (heads []mesh.ItemID, err error) {
-	err = with(a, func(s *state) (err error) {
-		for _, m := range s.unread {
-			heads = append(heads, m.Head)
-		}
-		old, _, err := s.unmergedManifests()
-		heads = append(heads, old...)
-		return err
-	})
-	return heads, err
-}
-
-// CatchUp fetches the names that the catalog lists and the folder lacks, as it does if it was
-// put back from a backup. Only if there are any does it wait for other commands, or need the key.
-// It signs nothing, and returns ErrStale if some are left.
-func CatchUp(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
-	return catchUp(ctx, a, fetcher, func(heads []mesh.ItemID) bool { return notedBeforeVersion3(a, heads) })
-}
-
-// CatchUpToEdit is CatchUp that does not rely on the notes of the second release, since a drop must know of every name.
-func CatchUpToEdit(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
-	return catchUp(ctx, a, fetcher, func([]mesh.ItemID) bool { return false })
-}
-
-func catchUp(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, known func(heads []mesh.ItemID) bool) error {
-	if err := a.HoldNewest(); err != nil {
-		return err
+// loadOpened is load, which opens the catalog's head if the folder has not, and takes the packs that changes carry. It needs no provider.
+func loadOpened(a *archive.Archive) (*state, error) {
+	s, err := load(a)
+	if err == nil && s.isUnread() {
+		s, err = s.open()
 	}
-	if unread, err := Unread(a); len(unread) == 0 || known(unread) {
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range lacked(a, s.signed().packs()) {
+		data, err := readCarried(a, p.ID)
+		if data != nil && err == nil {
+			_, err = cacheItem(a, data)
+		}
 		if err != nil {
-			return err
+			return nil, err
 		}
-		return joinLateManifest(ctx, a)
 	}
-	lock, err := a.LockNames()
-	if err == nil {
-		defer lock.Close()
-		err = fetchToRead(ctx, a, fetcher)
-	}
-	if err == nil || ctx.Err() != nil {
-		return err
-	}
-	return fmt.Errorf("%w: the mesh has names that it may lack: %w", deliver.ErrStale, err)
+	return s, nil
 }
 
-// Recover checks the cache, and fetches all that it lacks. The caller holds the names' lock.
-func Recover(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
-	if err := mendCache(ctx, a); err != nil {
-		return err
+func (s *state) open() (*state, error) {
+	a := s.archive
+	if err := a.HoldNewest(); err != nil {
+		return nil, err
 	}
-	return fetchToRead(ctx, a, fetcher)
-}
-
-// fetchToRead is Fetch, and then joins all the names that the folder has in a draft. Readers also get those of heads that lack a pack.
-func fetchToRead(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
-	unread := Fetch(ctx, a, fetcher)
-	err := joinInDraft(ctx, a)
-	if err == nil && errors.Is(unread, ErrUnreadNames) {
-		err = withEdit(a, func(e *Edit) error { return e.savePartial(ctx) })
+	h, err := openHead(a, s.base)
+	if errors.Is(err, sealed.ErrNotOurs) {
+		return nil, WrongKeyError(a)
+	} else if err != nil {
+		return nil, fmt.Errorf("the names in the catalog %w: %w", ErrUnreadNames, err)
 	}
-	return cmp.Or(ctx.Err(), errors.Join(unread, err))
+	if err := h.save(a); err != nil {
+		return nil, err
+	}
+	return loadAt(a, a.Version)
 }
 
-func joinInDraft(ctx context.Context, a *archive.Archive) error {
-	return withEdit(a, func(e *Edit) error {
-		if err := e.takeInOthers(ctx); err != nil {
-			return err
-		}
-		return e.SaveDraft("recover")
-	})
+func lacked(a *archive.Archive, packs nametree.Packs) nametree.Packs {
+	return slices.DeleteFunc(slices.Clone(packs), func(p nametree.Pack) bool { return isCached(a, p) })
 }
 
-// Fetch brings into the folder the names that the catalog lists and it lacks. If the newest cannot be
-// read, it fetches older ones, and returns ErrUnreadNames. The caller holds the names' lock.
+// Fetch brings into the folder the names that the catalog has and it lacks. It returns ErrUnreadNames or ErrMissingPack
+// if it cannot get them all. It needs the key only for a head that the folder has not opened. The caller holds the names' lock.
 func Fetch(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
-	if err := a.HoldNewest(); err != nil { // another command may have stored names since the folder was read
+	return fetchNames(ctx, a, fetcher, func(f *fetching, old *oldNames) error { return f.old(ctx, old) })
+}
+
+func fetchNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, fetchOld func(*fetching, *oldNames) error) error {
+	if err := a.HoldNewest(); err != nil { // another command may have signed since the folder was read
+		return err
+	}
+	s, err := loadOpened(a)
+	if err != nil {
 		return err
 	}
 	reader, err := transfer.NewReader(a, fetcher, nil)
@@ -117,29 +88,43 @@ func Fetch(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) erro
 		return err
 	}
 	f := &fetching{archive: a, reader: reader}
-	var unread error
-	err = with(a, func(s *state) error {
-		var replaced []mesh.ItemID
-		for _, m := range s.unread {
-			if slices.Contains(replaced, m.Head) {
-				continue
-			}
-			if h, err := f.snapshot(ctx, m.Head, s.cached(m.Head)); err == nil {
-				replaced = append(replaced, h.replaces...)
-			} else if errors.Is(err, errCacheWrite) { // no holder is to blame
-				return err
-			} else if errors.Is(err, sealed.ErrNotOurs) {
-				unread = cmp.Or(unread, WrongKeyError(a))
-			} else {
-				unread = cmp.Or(unread, unreadError(m.Head, fmt.Errorf("they are those of change %d, and %w", m.Seq, err)))
-			}
-		}
-		return ctx.Err()
-	})
-	if err == nil {
-		err = with(a, func(s *state) error { return f.mergeManifests(ctx, s) })
+	if s.old != nil {
+		return fetchOld(f, s.old)
 	}
-	return cmp.Or(err, unread)
+	return f.packs(ctx, slices.DeleteFunc(lacked(a, s.base.packs()), func(p nametree.Pack) bool {
+		_, listed, err := a.Version.Item(p.ID)
+		return !listed && err == nil // it was lost, and the user has dropped it
+	}))
+}
+
+// CatchUp is Fetch for a caller that does not hold the lock. It signs nothing, and returns ErrStale if the folder may lack names.
+// A missing pack is only a warning, since whatever needs it says so.
+func CatchUp(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
+	err := fetchNames(ctx, a, fetcher, func(f *fetching, old *oldNames) error { return f.oldWithLock(ctx, old) })
+	switch {
+	case err == nil || ctx.Err() != nil || errors.Is(err, errCacheWrite):
+		return cmp.Or(ctx.Err(), err)
+	case errors.Is(err, ErrMissingPack) && !errors.Is(err, ErrUnreadNames):
+		a.Warn(err.Error())
+		return nil
+	}
+	return fmt.Errorf("%w: the mesh has names that it may lack: %w", deliver.ErrStale, err)
+}
+
+// Recover checks the cache, fetches all that it lacks, and makes the displaced drafts again. It signs nothing. The caller holds the names' lock.
+func Recover(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
+	if err := cmp.Or(mendCache(ctx, a), mendDrafts(a)); err != nil {
+		return err
+	}
+	missing := Fetch(ctx, a, fetcher)
+	if missing != nil && !errors.Is(missing, ErrMissingPack) {
+		return missing
+	}
+	s, err := load(a)
+	if err == nil {
+		_, err = s.redoDisplaced(ctx, nil)
+	}
+	return cmp.Or(err, missing)
 }
 
 // WrongKeyError says that the key which is loaded does not open the names in the mesh.
@@ -166,36 +151,33 @@ type fetching struct {
 	reader  *transfer.Reader
 }
 
-// item returns the bytes of an item, from the cache or from its holders.
+// item returns the bytes of an item, from the cache or from the mesh.
 func (f *fetching) item(ctx context.Context, id mesh.ItemID) ([]byte, error) {
-	if data, err := os.ReadFile(cachePath(f.archive, id)); err == nil && content.ID(data) == id {
+	if data, err := readCached(f.archive, id); err == nil {
 		return data, nil
 	}
-	if data, err := settings.ReadInline(f.archive.Version, id); data != nil || err != nil {
+	if data, err := readOldInline(f.archive.Version, id); data != nil || err != nil {
 		return data, err
 	}
 	if Holders(f.archive, id) == 0 {
-		return nil, errors.New("they never reached a provider; 'archive place' in the folder that signed them stores them")
+		return nil, errors.New("no provider holds it; 'archive place' in a folder that has it stores it")
 	}
 	return f.reader.Whole(ctx, id)
 }
 
-// snapshot fetches a head, unless it is given, and the items that it needs.
-func (f *fetching) snapshot(ctx context.Context, id mesh.ItemID, h *head) (_ *head, err error) {
-	if h == nil {
-		if h, err = f.head(ctx, id); err != nil {
-			return nil, err
-		}
+// packs fetches some packs. The failure of one stops none of the others.
+func (f *fetching) packs(ctx context.Context, packs nametree.Packs) error {
+	if len(packs) == 0 {
+		return nil
 	}
-	lacked := slices.DeleteFunc(h.items(), func(p nametree.Pack) bool { return isCached(f.archive, p) })
-	f.archive.Expect(uint64(len(lacked)), lacked.Size())
+	f.archive.Expect(uint64(len(packs)), packs.Size())
 	defer f.archive.Expect(0, 0)
-	var workers errgroup.Group // a failure stops none of the others, so that all that can be salvaged is here
+	var workers errgroup.Group
 	var mu sync.Mutex
 	var done nametree.Packs
 	var missing error
 	workers.SetLimit(transfer.LargeAtOnce)
-	for _, p := range lacked {
+	for _, p := range packs {
 		workers.Go(func() error {
 			data, err := f.item(ctx, p.ID)
 			if err == nil {
@@ -206,7 +188,7 @@ func (f *fetching) snapshot(ctx context.Context, id mesh.ItemID, h *head) (_ *he
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				missing = cmp.Or(missing, fmt.Errorf("their part %s is missing: %w", p.ID, err))
+				missing = cmp.Or(missing, fmt.Errorf("%w, so the paths in it cannot be read: item %s: %w", ErrMissingPack, p.ID, err))
 				return nil
 			}
 			done = append(done, p)
@@ -214,41 +196,6 @@ func (f *fetching) snapshot(ctx context.Context, id mesh.ItemID, h *head) (_ *he
 			return nil
 		})
 	}
-	err = workers.Wait()
-	return h, cmp.Or(err, missing)
-}
-
-func (f *fetching) head(ctx context.Context, id mesh.ItemID) (*head, error) {
-	data, err := f.item(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	var plain []byte
-	if err := f.withKeys(func(key sealed.Key) (err error) { plain, err = key.OpenSnapshot(data); return err }); err != nil {
-		return nil, err
-	}
-	item, err := cacheItem(f.archive, data)
-	if err != nil {
-		return nil, err
-	}
-	h, err := decodeHead(item, plain)
-	if err != nil {
-		return nil, err
-	}
-	return h, cacheHead(f.archive, h)
-}
-
-// withKeys calls open with the archive's key, and then with each retired key that the
-// catalog's notes lead back to, for as long as it returns ErrNotOurs.
-func (f *fetching) withKeys(open func(sealed.Key) error) error {
-	all, err := f.archive.NamesKeys()
-	if err != nil {
-		return err
-	}
-	for _, key := range all {
-		if err := open(key); !errors.Is(err, sealed.ErrNotOurs) {
-			return err
-		}
-	}
-	return sealed.ErrNotOurs
+	err := workers.Wait()
+	return cmp.Or(ctx.Err(), err, missing)
 }

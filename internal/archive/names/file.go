@@ -7,7 +7,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -53,9 +52,9 @@ type File struct {
 	// folder to import was named through one.
 	Through int `json:"through,omitempty"`
 	// Revision is that of the last import or drop that changed the line, or 0 if that
-	// was before version 3; see revisionsPerChange.
+	// was before version 3 of the manifest.
 	Revision uint64 `json:"revision,omitempty"`
-	// Inherited is the revision that the line had before the archive started again, or on a rival chain.
+	// Inherited is the revision that the line had before an earlier release started again, or on a rival chain.
 	// It orders the lines to which that has given the same Revision.
 	Inherited uint64 `json:"inherited,omitempty"`
 	// Inventoried marks a name whose item an inventory of an earlier release has listed since; see Archive.Inventoried.
@@ -65,15 +64,14 @@ type File struct {
 	// Deleted is the time of the first import that found the path gone, in nanoseconds since
 	// 1970. The version stays current, but restore leaves it out.
 	Deleted int64 `json:"deleted,omitempty"`
-	// Unfinished marks a version that only an interrupted import has read. It is
+	// Unfinished marks a version that only an interrupted or overtaken import has read. It is
 	// current beside the version of the last finished import, and takes the place of none.
 	Unfinished bool `json:"unfinished,omitempty"`
-	// Disputed marks a version of a path on which two folders of the archive disagree; see overlap.
+	// Disputed marks a version of a path on which two folders disagreed, when an earlier release joined their histories.
 	Disputed bool `json:"disputed,omitempty"`
 	// Earlier marks a version that a later import found replaced.
 	Earlier bool `json:"earlier,omitempty"`
-	// Dropped marks the record of a drop. A manifest has those so that no older copy of it
-	// brings the version back. A snapshot makes one only to keep Inventoried.
+	// Dropped marks the record of a drop. An import does not bring that version back unasked.
 	Dropped bool `json:"dropped,omitempty"`
 	// Last marks the record of a drop that took the path's current version.
 	Last bool `json:"last,omitempty"`
@@ -224,35 +222,4 @@ func MergeVersions(versions []File) (merged []File) {
 	}
 	slices.SortStableFunc(merged, readFirst)
 	return merged
-}
-
-// revisionsPerChange is the room for revisions between two changes of the catalog. Revisions rise
-// with the catalog, so they order the edits of two folders, and no clock has a part in that.
-const revisionsPerChange = 1_000_000
-
-func leastRevision(a *archive.Archive) uint64 { return a.Version.Ref().Seq * revisionsPerChange }
-
-// chainOf returns the root of the archive's first change. It is zero if that
-// cannot be read, which must not keep the names from being read.
-func chainOf(a *archive.Archive) (root mesh.Hash) {
-	if first, err := a.Store.Header(1); err == nil {
-		root = first.Ref().Root
-	}
-	return root
-}
-
-// isOtherChain reports whether names were written under another chain, as those are that an archive brings when it starts again.
-func isOtherChain(a *archive.Archive, chain mesh.Hash) bool {
-	ours, unknown := chainOf(a), mesh.Hash{}
-	return chain != ours && chain != unknown && ours != unknown
-}
-
-// inherit renumbers a version from another chain to come before this chain's first change.
-// It keeps the order of the edits, and gives the same for every copy of a version.
-func (f *File) inherit() {
-	f.Inventoried, f.Added = false, false // they speak of the other chain
-	if f.Revision > 0 {
-		f.Inherited = cmp.Or(f.Inherited, f.Revision)
-		f.Revision = min(1+f.Revision/revisionsPerChange, revisionsPerChange-1)
-	}
 }

@@ -4,127 +4,157 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// A head describes one snapshot: where its trees are, and which items hold them.
-// The mesh has it encrypted, and the cache also in the clear.
+// A head is a history, and what else the names have as of its newest snapshot. Every edit makes a snapshot,
+// so that snapshot's ID also names the head. The zero head has no names.
 type head struct {
-	// item is the encrypted head. It is not part of the encoding.
-	item nametree.Pack
+	snapshots []Snapshot // oldest first
 
-	// chain is the root of the first change of the chain that the revisions go by.
+	// chain is the root of the first change of the catalog that the head was made for.
 	chain mesh.Hash
-	// number and stamp name the snapshot; see historyKey.
-	number uint64
-	stamp  [16]byte
-	// revision is no less than that of any File in the snapshot.
+	// revision is no less than that of any File.
 	revision uint64
-
-	// packs hold the log, which has three trees: the paths, the history of snapshots,
-	// and the paths as they were when a manifest was first converted.
-	packs                     nametree.Packs
-	paths, history, converted nametree.Ref
-	// top is a copy of the root node of paths, and fallbacks has for each pack the last earlier root in it.
-	// They limit what a lost pack costs; see salvage.
-	top       []byte
-	fallbacks []nametree.Ref
-	// replaces are items of older heads. They are dropped once this one's have as many copies.
+	// top is a copy of the root node of the paths, so that a lost pack does not block them all.
+	top []byte
+	// copies has the wanted numbers of copies by folder.
+	copies map[string]int
+	public publication.State
+	// replaces are items that no snapshot needs. They are dropped once providers hold those that it does.
 	replaces []mesh.ItemID
 
-	copies folderCopies
-	public publicNames
-
-	// draft marks a head that is only in the cache, and that continues the listed head base.
-	// Commands read it in place of that one, and the next edit signs it.
-	draft bool
-	base  mesh.ItemID
+	// draft is nil unless this folder made the newest snapshot, and no verdict is known to have adopted it.
+	draft *draft
 }
 
-// items returns all the items that the snapshot needs.
-func (h *head) items() nametree.Packs {
-	if h.item.Size == 0 {
-		return nil
+// maxTop is the largest root that a head has a copy of.
+const maxTop = 64 << 10
+
+func (h *head) isEmpty() bool { return len(h.snapshots) == 0 }
+
+// newest returns the last snapshot, or the zero one.
+func (h *head) newest() Snapshot { return h.before(0) }
+
+// before returns the snapshot that is so many steps before the newest, or the zero one.
+func (h *head) before(steps int) Snapshot {
+	if steps >= len(h.snapshots) {
+		return Snapshot{}
 	}
-	return slices.Concat(h.packs, h.public.Items(), nametree.Packs{h.item})
+	return h.snapshots[len(h.snapshots)-1-steps]
 }
 
-func (h *head) needs(id mesh.ItemID) bool {
-	return slices.ContainsFunc(h.items(), func(p nametree.Pack) bool { return p.ID == id })
+// extends reports whether the history of h begins with all that of another head.
+func (h *head) extends(other *head) bool {
+	n := len(other.snapshots)
+	return n == 0 || n <= len(h.snapshots) && h.snapshots[n-1].ID == other.newest().ID
 }
 
-func (h *head) encode() []byte {
-	w := new(wire.Writer)
+// includes reports whether the history has the edit that made a snapshot, perhaps made again.
+func (h *head) includes(s Snapshot) bool {
+	for _, ours := range slices.Backward(h.snapshots) {
+		if ours.stamp == s.stamp {
+			return true
+		}
+	}
+	return false
+}
+
+// log returns the packs of the private names, in order.
+func (h *head) log() (packs nametree.Packs) {
+	for _, s := range h.snapshots {
+		packs = append(packs, s.packs...)
+	}
+	return packs
+}
+
+// packs returns all that the head needs: its log, and the items of the published names.
+func (h *head) packs() nametree.Packs { return append(h.log(), h.public.Items()...) }
+
+// write appends all of the head but its snapshots and its draft.
+func (h *head) write(w *wire.Writer) {
 	w.Fixed(h.chain[:])
-	w.Uint(h.number)
-	w.Fixed(h.stamp[:])
 	w.Uint(h.revision)
-	h.packs.Encode(w)
-	for _, root := range []nametree.Ref{h.paths, h.history, h.converted} {
-		root.Encode(w)
-	}
 	w.Bytes(h.top)
-	w.Count(len(h.fallbacks))
-	for _, root := range h.fallbacks {
-		root.Encode(w)
-	}
-	w.Count(len(h.replaces))
-	for _, id := range h.replaces {
-		w.Fixed(id[:])
-	}
-	w.Uint(h.copies.revision)
-	encodeMap(w, h.copies.byFolder, w.Count)
-	w.Uint(h.public.revision)
-	encodeMap(w, h.public.Folders, func(folder string) { w.Bytes([]byte(folder)) })
-	h.public.Packs.Encode(w)
-	h.public.Root.Encode(w)
-	w.Bool(h.draft)
-	w.Fixed(h.base[:])
-	return w.Buf
+	writeMap(w, h.copies, w.Count)
+	writePublic(w, h.public)
+	writeIDs(w, h.replaces)
 }
 
-func decodeHead(item nametree.Pack, plain []byte) (*head, error) {
-	h, r := &head{item: item}, wire.NewReader("head of a snapshot", plain)
+func readHead(r *wire.Reader) *head {
+	h := new(head)
 	r.Fixed(h.chain[:])
-	h.number = r.Uint()
-	r.Fixed(h.stamp[:])
-	h.revision = r.Uint()
-	h.packs = nametree.DecodePacks(r)
-	h.paths, h.history, h.converted = nametree.DecodeRef(r), nametree.DecodeRef(r), nametree.DecodeRef(r)
-	h.top = r.Bytes(len(plain))
-	for range r.Count(len(plain)) {
-		h.fallbacks = append(h.fallbacks, nametree.DecodeRef(r))
-	}
-	h.replaces = make([]mesh.ItemID, r.Count(len(plain)))
-	for i := range h.replaces {
-		r.Fixed(h.replaces[i][:])
-	}
-	h.copies.revision = r.Uint()
-	h.copies.byFolder = decodeMap(r, func() int { return int(r.UintUpTo(catalog.MaxHolders)) })
-	h.public.revision = r.Uint()
-	h.public.Folders = decodeMap(r, func() string { return string(r.Bytes(len(plain))) })
-	h.public.Packs, h.public.Root = nametree.DecodePacks(r), nametree.DecodeRef(r)
-	h.draft = r.Bool()
-	r.Fixed(h.base[:])
-	return h, r.Close()
+	h.revision, h.top = r.Uint(), r.Bytes(maxTop)
+	h.copies, h.public, h.replaces = readCopies(r), readPublic(r), readIDs(r)
+	return h
 }
 
-func encodeMap[V any](w *wire.Writer, m map[string]V, encode func(V)) {
-	w.Count(len(m))
-	for _, key := range slices.Sorted(maps.Keys(m)) {
-		w.Bytes([]byte(key))
-		encode(m[key])
+func readCopies(r *wire.Reader) map[string]int {
+	return readMap(r, func() int { return int(r.UintUpTo(catalog.MaxHolders)) })
+}
+
+func writePublic(w *wire.Writer, public publication.State) {
+	writeMap(w, public.Folders, func(folder string) { writeText(w, folder) })
+	public.Packs.Encode(w)
+	public.Root.Encode(w)
+}
+
+func readPublic(r *wire.Reader) (public publication.State) {
+	public.Folders = readMap(r, func() string { return readText(r) })
+	public.Packs, public.Root = nametree.DecodePacks(r), nametree.DecodeRef(r)
+	return public
+}
+
+func writeText(w *wire.Writer, text string) { w.Bytes([]byte(text)) }
+func readText(r *wire.Reader) string        { return string(r.Bytes(r.Left())) }
+
+func writeList[T any](w *wire.Writer, list []T, write func(T)) {
+	w.Count(len(list))
+	for _, entry := range list {
+		write(entry)
 	}
 }
 
-func decodeMap[V any](r *wire.Reader, decode func() V) map[string]V {
+func readList[T any](r *wire.Reader, read func() T) (list []T) {
+	for n := r.Count(r.Left()); n > 0 && r.Err() == nil; n-- {
+		list = append(list, read())
+	}
+	return list
+}
+
+func writeTexts(w *wire.Writer, texts []string) {
+	writeList(w, texts, func(text string) { writeText(w, text) })
+}
+
+func readTexts(r *wire.Reader) []string { return readList(r, func() string { return readText(r) }) }
+
+func writeIDs(w *wire.Writer, ids []mesh.ItemID) {
+	writeList(w, ids, func(id mesh.ItemID) { w.Fixed(id[:]) })
+}
+
+func readIDs(r *wire.Reader) []mesh.ItemID {
+	return readList(r, func() (id mesh.ItemID) {
+		r.Fixed(id[:])
+		return id
+	})
+}
+
+func writeMap[V any](w *wire.Writer, m map[string]V, write func(V)) {
+	writeList(w, slices.Sorted(maps.Keys(m)), func(key string) {
+		writeText(w, key)
+		write(m[key])
+	})
+}
+
+func readMap[V any](r *wire.Reader, read func() V) map[string]V {
 	m := map[string]V{}
-	for range r.Count(r.Left()) {
-		key := string(r.Bytes(r.Left()))
-		m[key] = decode()
+	for n := r.Count(r.Left()); n > 0 && r.Err() == nil; n-- {
+		key := readText(r)
+		m[key] = read()
 	}
 	return m
 }

@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 )
 
@@ -45,4 +47,12 @@ func overlay(t *testing.T, to, from string) {
 	for _, entry := range must(os.ReadDir(from)) {
 		check(t, os.WriteFile(filepath.Join(to, entry.Name()), must(os.ReadFile(filepath.Join(from, entry.Name()))), 0o600))
 	}
+}
+
+func snapshots(a *archive.Archive) (all []names.Snapshot) {
+	must(0, names.Snapshots(a, func(s names.Snapshot) error {
+		all = append(all, s)
+		return nil
+	}))
+	return all
 }

@@ -69,7 +69,7 @@ func withIndex(a *archive.Archive, use func(View, *index) error) error {
 	lock := flock.New(filepath.Join(x.dir, indexLockFile))
 	defer lock.Close()
 	locked := ownsFolder(a) && os.MkdirAll(x.dir, 0o700) == nil && lock.Lock() == nil
-	return Read(a, 0, func(v View) error {
+	return Read(a, Newest, func(v View) error {
 		if !locked || v.old != nil || x.catchUp(v.paths) != nil {
 			return use(v, nil)
 		}
@@ -125,6 +125,7 @@ func (x *index) removeUnlisted() {
 
 func (x *index) addChanges(paths nametree.Tree) error {
 	var keys []string
+	paths.Damaged = nil
 	err := diffVersions(paths.At(x.Root), paths, func(path string, was, is []File) (err error) {
 		for _, f := range is {
 			if f.IsRegular() && !slices.ContainsFunc(was, f.SameContent) {

@@ -2,7 +2,6 @@ package names
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 )
@@ -10,27 +9,19 @@ import (
 // Interrupted ends the command of the draft that an interrupted import leaves.
 const Interrupted = " (interrupted)"
 
-// SaveInterrupted is SaveDraft for an import that did not finish. Of all that the edit has changed it keeps
+// SaveInterrupted keeps as a draft an import that did not finish. Of all that the edit has changed it keeps
 // only the versions that were read, as Unfinished. So the last finished import stays whole, and the next resumes.
 func (e *Edit) SaveInterrupted(root string, began int64) error {
-	walked := e.paths()
-	e.next.paths = e.from.current.paths
-	before := e.paths()
+	walked, before := e.paths(), e.paths().At(e.from.paths.Root)
+	e.snapshot.paths, e.next.draft.kind, e.next.draft.names = before.Root, kindInterrupted, []string{root}
 	err := e.Update(func(put func(string, []File) error) error {
-		return diffVersions(before, walked, func(path string, was, is []File) error {
+		return diffVersions(before, walked, func(_ string, was, is []File) error {
 			i := slices.IndexFunc(is, func(f File) bool { return f.Revision == e.Revision() })
 			if i < 0 {
 				return nil
 			}
-			read := is[i]
-			known := func(f File) bool {
-				return f.Deleted == 0 && f.SameContent(read) && (!f.IsRegular() || f.VouchesFor(read))
-			}
-			if slices.ContainsFunc(finished(was), known) {
-				return nil
-			}
-			read.Unfinished, read.Imported = true, began
-			return put(path, MergeVersions(append(was, read)))
+			is[i].Imported = began
+			return putUnfinished(was, is[i], put)
 		})
 	})
 	if err == nil {
@@ -39,28 +30,32 @@ func (e *Edit) SaveInterrupted(root string, began int64) error {
 	if err != nil {
 		return err
 	}
-	return e.SaveDraft("import " + root + Interrupted)
+	return e.save("import " + root + Interrupted)
 }
 
-// HasInterruptedImport reports whether Settle would list the files of an import that was interrupted.
+// putUnfinished puts a version that was read beside those of its path, unless a finished one says as much.
+func putUnfinished(versions []File, read File, put func(string, []File) error) error {
+	known := func(f File) bool {
+		return f.IsCurrent() && !f.Unfinished && f.Deleted == 0 && f.SameContent(read) && (!f.IsRegular() || f.VouchesFor(read))
+	}
+	if slices.ContainsFunc(versions, known) {
+		return nil
+	}
+	read.Unfinished = true
+	return put(read.Path, MergeVersions(append(versions, read)))
+}
+
+// HasInterruptedImport reports whether Settle would list the files of an import that was interrupted, and that no later edit has gone on from.
 func HasInterruptedImport(a *archive.Archive) (found bool, err error) {
 	err = with(a, func(s *state) error {
-		for _, h := range s.heads {
-			if !h.draft {
-				continue
-			}
-			log, closeLog := openPaths(a, h)
-			err := eachSnapshot(log.At(h.history), h.key(), func(draft Snapshot) error {
-				signed, err := s.paths.At(s.signed.history).Get(draft.key)
-				found = found || signed == nil && strings.HasSuffix(draft.Command, Interrupted)
-				return err
-			})
-			closeLog()
-			if err != nil {
-				return err
-			}
-		}
+		found = s.hasInterruptedImport()
 		return nil
 	})
 	return found, err
+}
+
+func (s *state) hasInterruptedImport() bool {
+	return slices.ContainsFunc(slices.Concat(s.unsigned, s.displaced()), func(h *head) bool {
+		return h.draft.kind == kindInterrupted && h.draft.seenIn.Seq == 0
+	})
 }

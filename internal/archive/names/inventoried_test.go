@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -30,9 +31,8 @@ func TestAnInventoryKeepsItsItemWhateverBecomesOfTheNames(t *testing.T) {
 			if _, err := f.ImportInventory(ctx, strings.NewReader(row), archive.Inventory{}); !errors.Is(err, archive.ErrNoChange) {
 				check(t, err)
 			}
-			if backup(); names.CatchUp(ctx, f.Archive, f.How.Fetcher) != nil {
-				giveUp(f)
-			}
+			backup()
+			check(t, names.CatchUp(ctx, f.Archive, f.How.Fetcher))
 			if got := must(names.Drop(ctx, f.Archive, f.DataPath("a"))); got.Inventoried.Count != 1 || names.Holders(f.Archive, id) < 2 {
 				t.Errorf("with the names lost %s the inventory of %s, the drop gave %+v", lost, holder, got)
 			}
@@ -41,10 +41,14 @@ func TestAnInventoryKeepsItsItemWhateverBecomesOfTheNames(t *testing.T) {
 }
 
 // importedByTheThirdRelease returns an archive with the file "0", as that release left it after import. Its chain has no head of names.
-func importedByTheThirdRelease(t *testing.T) (*archivetest.Fixture, catalog.Item) {
+func importedByTheThirdRelease(t *testing.T, holders ...catalog.Holder) (*archivetest.Fixture, catalog.Item) {
 	f := archivetest.NewFixture(t, 2)
 	it := catalog.Item{ID: f.Write("0", []byte("0")), Size: 1}
-	check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(it)}))
+	changes := []catalog.Draft{{Items: catalog.Sorted(it)}}
+	if it.Holders = holders; len(holders) > 0 {
+		changes = append(changes, catalog.Draft{Items: catalog.Sorted(it)})
+	}
+	f.UnderOldRules(changes...)
 	f.UseManifest(fmt.Appendf(nil, `{"manifest_version":3}`+"\n"+`{"path":%q,"id":"%s","size":1,"revision":5}`+"\n", f.DataPath("0"), it.ID))
 	return f, it
 }
@@ -53,9 +57,8 @@ func importedByTheThirdRelease(t *testing.T) (*archivetest.Fixture, catalog.Item
 func TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed(t *testing.T) {
 	t.Parallel()
 	for _, importsAgain := range []bool{false, true} {
-		f, it := importedByTheThirdRelease(t)
-		it.Holders = []catalog.Holder{{Provider: 0}}
-		if check(t, f.Commit(catalog.Draft{Items: catalog.Sorted(it)})); importsAgain {
+		f, it := importedByTheThirdRelease(t, catalog.Holder{Provider: 0})
+		if importsAgain {
 			f.Reimport()
 		}
 		got := must(names.Drop(t.Context(), f.Archive, f.DataPath("0")))
@@ -65,6 +68,7 @@ func TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed(t *testing.T) {
 		if got := must(names.Drop(t.Context(), f.Archive, it.ID.String())); got.Items != 1 {
 			t.Fatalf("dropping the ID gave %+v", got)
 		}
+		must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{BringBack: true}))
 		placeTwoCopies(f)
 		if got := must(names.Drop(t.Context(), f.Archive, f.DataPath("0"))); got.Items != 1 {
 			t.Errorf("after a new import, dropping the path gave %+v", got)

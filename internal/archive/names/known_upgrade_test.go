@@ -34,23 +34,3 @@ func TestLimitAFolderThatVersion2ImportedByItselfKeepsItsOldFilesOnceItIsALink(t
 	got := folderThatBecomesALink(t, false, "cur")
 	knownbug.Expect(t, got != "/cur", "the tree is %q", got)
 }
-
-// See journal/bugs/names/given-up-head-leaves-no-doubt.md.
-//
-// Limit (earlier): If an earlier release gave up lost names, `restore` gives old or too few files and exits with 0.
-// To avoid it: Import those folders again.
-func TestLimitNamesThatAnEarlierReleaseGaveUpLeaveNoDoubt(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFixture(t, 2)
-	f.Write("first", []byte("first"))
-	placeTwoCopies(f)
-	older := f.KeepNames()
-	f.Write("second", []byte("second"))
-	placeTwoCopies(f)
-	head, _ := f.StoredNames()
-	older()
-	check(t, names.GiveUpWithoutGap(t.Context(), f.Archive, head))
-	f.WantNames("first")
-	err := names.Read(f.Archive, 0, func(v names.View) error { return v.CheckWhole(f.Data) })
-	knownbug.Expect(t, err == nil, "the check of a folder that lacks a name gives %v", err)
-}

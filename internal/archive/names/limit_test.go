@@ -1,11 +1,9 @@
 package names_test
 
 import (
-	"os"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
-	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
@@ -18,10 +16,9 @@ func TestLimitARetiredKeyReadsTheNamesThatWereStoredUnderIt(t *testing.T) {
 	f := archivetest.NewFounded(t)
 	f.ImportFiles(1)
 	placeTwoCopies(f)
-	head, _ := f.StoredNames()
-	retired, next, path := sealed.KeyOf(f.Secret), meshtest.Key("next"), f.CopyPath(f.Item(head).Holders[0].Provider, head)
-	check(t, f.RotateKey(next))
-	if _, err := retired.OpenSnapshot(must(os.ReadFile(path))); err != nil {
+	retired := f.Secret
+	check(t, f.RotateKey(meshtest.Key("next")))
+	if _, err := f.RecoverWith(retired); err != nil {
 		t.Error("the retired key does not open the names that were stored under it:", err)
 	}
 	t.Skip("the retired key opens them")

@@ -111,7 +111,7 @@ func TestAnImportIntoAnOldCacheComesAfterWhatTheMeshHas(t *testing.T) {
 	check(t, os.RemoveAll(f.DataPath("d")))
 	f.Write("d", nil)
 	placeTwoCopies(f)
-	wantTree(f, "", "/ /a /d /kept /twin")
+	wantTree(f, "", "/ /a /d /kept")
 	if must(names.Resolve(f.Archive, f.DataPath("a")))[0] != last {
 		t.Error("the last import was undone")
 	}
@@ -129,7 +129,7 @@ func TestACacheThatWasCutShortDoesNotReplaceTheMeshsNames(t *testing.T) {
 	}
 }
 
-func TestNothingIsDroppedWhileTheMeshHasNamesThatTheFolderLacks(t *testing.T) {
+func TestADropKnowsOfTheNamesThatTheFolderLacksEvenWithNoProvider(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 2)
 	id := f.Write("a", []byte("same"))
@@ -139,23 +139,9 @@ func TestNothingIsDroppedWhileTheMeshHasNamesThatTheFolderLacks(t *testing.T) {
 	placeTwoCopies(f)
 	backup()
 	f.SetDown(true, 0, 1)
-	if err := names.CatchUp(t.Context(), f.Archive, f.How.Fetcher); !errors.Is(err, deliver.ErrStale) {
-		t.Errorf("catching up with no provider: %v", err)
-	}
-	if _, err := names.Drop(t.Context(), f.Archive, f.DataPath("a")); !errors.Is(err, names.ErrUnreadNames) {
-		t.Errorf("dropping: %v", err)
-	}
-	f.SetDown(false, 0, 1)
-	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
 	must(names.Drop(t.Context(), f.Archive, f.DataPath("a")))
 	f.WantNames("b")
 	f.WantCopies(2, id)
-
-	// Names that reached no provider can be given up.
-	backup()
-	wantError(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher), "never reached a provider")
-	must(names.Drop(t.Context(), f.Archive, must(names.Unread(f.Archive))[0].String()))
-	must(names.Drop(t.Context(), f.Archive, f.DataPath("a")))
 }
 
 func TestAFolderAndALinkOfOneNameGiveTheNewestTree(t *testing.T) {
@@ -222,7 +208,7 @@ func TestAFileIsHashedAgainUntilItHasSettled(t *testing.T) {
 	if !hashedAgain(30 * time.Second) {
 		t.Error("a stamp was trusted that was taken while pages could be dirty")
 	}
-	if hashedAgain(time.Hour) != archivetest.Entries(f.Archive)[1].Unsettled { // which a file in memory always is
+	if hashedAgain(time.Hour) != inMemory(t, f.Data) {
 		t.Error("a settled file was read again, or one in memory was not")
 	}
 }
@@ -289,7 +275,7 @@ func TestManifestsOfVersion2MergeAndOpenWhole(t *testing.T) {
 	check(t, os.Chtimes(f.Path(archive.ManifestFile), time.Time{}, info.ModTime()))
 	must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
 	f.WantNames("clock")
-	if heads := must(archive.FindHeads(f.Version)); len(heads) != 1 || heads[0].ID == head || f.FileItems() != 1 {
+	if heads := must(archive.FindHeads(f.Version)); len(heads) != 0 || f.FileItems() != 1 {
 		t.Errorf("the catalog has the heads %v, and %d other items", heads, f.FileItems())
 	}
 }

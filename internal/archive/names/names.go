@@ -68,7 +68,7 @@ func (v View) lookUpFolders(names []string, visit func(File) error) error {
 
 // Resolve turns item IDs, and paths of imported files, into distinct IDs.
 func Resolve(a *archive.Archive, names ...string) (ids []mesh.ItemID, err error) {
-	err = Read(a, 0, func(v View) (err error) { ids, err = v.Resolve(names...); return err })
+	err = Read(a, Newest, func(v View) (err error) { ids, err = v.Resolve(names...); return err })
 	return ids, err
 }
 

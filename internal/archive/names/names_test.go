@@ -22,7 +22,6 @@ func TestDroppingAPathKeepsTheOtherPathsToItsBytes(t *testing.T) {
 	f.Write("c", []byte("same"))
 	f.Write("e", []byte("other"))
 	f.Reimport()
-	f.UnlistNames()
 	must(place.Place(t.Context(), f.Archive, 1, f.How))
 	if got := must(names.Drop(t.Context(), f.Archive, f.DataPath("a"))); got.Items != 0 || got.Kept.Count != 2 {
 		t.Errorf("%+v", got)

@@ -12,17 +12,81 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
+// oldWithLock is old for a caller that does not hold the names' lock. It waits for that only if there is something to fetch.
+func (f *fetching) oldWithLock(ctx context.Context, o *oldNames) error {
+	a := f.archive
+	unread, err := o.unread()
+	if err != nil || (len(unread) == 0 || notedBeforeVersion3(a, unread)) && (o.signed == nil || len(lacked(a, o.signed.items())) == 0) {
+		return err
+	}
+	lock, err := a.LockNames()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return f.old(ctx, o)
+}
+
+// old fetches the heads and manifests of earlier releases, and the packs of the newest head.
+func (f *fetching) old(ctx context.Context, o *oldNames) error {
+	a := f.archive
+	var unread error
+	for _, m := range o.markers {
+		if o.signed.accountsFor(m.Head) {
+			continue
+		}
+		switch err := f.oldHead(ctx, m.Head); {
+		case errors.Is(err, errCacheWrite): // no holder is to blame
+			return err
+		case errors.Is(err, sealed.ErrNotOurs):
+			unread = cmp.Or(unread, WrongKeyError(a))
+		case err != nil:
+			unread = cmp.Or(unread, unreadError(m.Head, fmt.Errorf("they are those of change %d, and %w", m.Seq, err)))
+		default:
+			if o, err = loadOld(a, a.Version); err != nil {
+				return err
+			}
+		}
+	}
+	var missing error
+	if o.signed != nil {
+		missing = f.packs(ctx, lacked(a, o.signed.items()))
+	}
+	if err := f.mergeManifests(ctx, o); err != nil {
+		return cmp.Or(unread, err)
+	}
+	if left := o.checkRead(); left != nil {
+		return cmp.Or(unread, left)
+	}
+	return missing
+}
+
+func (f *fetching) oldHead(ctx context.Context, id mesh.ItemID) error {
+	data, err := f.item(ctx, id)
+	if err != nil {
+		return err
+	}
+	return withKeys(f.archive, func(key sealed.Key) error {
+		plain, err := key.OpenSnapshot(data)
+		if err != nil {
+			return err
+		}
+		return saveOldHead(f.archive, nametree.Pack{ID: id, Size: uint64(len(data))}, plain)
+	})
+}
+
 // unmergedManifests returns the items that may be heads of stored manifests, and whose names the folder lacks.
-func (s *state) unmergedManifests() (heads []mesh.ItemID, notes *stored, err error) {
-	a := s.archive
+func (o *oldNames) unmergedManifests() (heads []mesh.ItemID, notes *stored, err error) {
+	a := o.archive
 	found, err := archive.FindHeads(a.Version)
 	for _, it := range found {
-		marked := slices.ContainsFunc(s.markers, func(m archive.Marker) bool { return m.Head == it.ID })
-		if !marked && !s.accountsFor(it.ID) && s.cached(it.ID) == nil && !s.current.needs(it.ID) {
+		isCached := slices.ContainsFunc(o.heads, func(h *oldHead) bool { return h.item.ID == it.ID })
+		if !o.isMarked(it.ID) && !o.signed.accountsFor(it.ID) && !isCached {
 			heads = append(heads, it.ID)
 		}
 	}
@@ -41,9 +105,9 @@ func (s *state) unmergedManifests() (heads []mesh.ItemID, notes *stored, err err
 }
 
 // mergeManifests takes into the local manifest each one in the mesh whose names the folder lacks, and notes that it has.
-func (f *fetching) mergeManifests(ctx context.Context, s *state) error {
+func (f *fetching) mergeManifests(ctx context.Context, o *oldNames) error {
 	a := f.archive
-	heads, notes, err := s.unmergedManifests()
+	heads, notes, err := o.unmergedManifests()
 	if err != nil || len(heads) == 0 {
 		return err
 	}
@@ -100,7 +164,7 @@ func (f *fetching) mergeHead(ctx context.Context, id mesh.ItemID, s *stored) (id
 		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", errHeadUnread, err))
 	}
 	var parts []sealed.Part
-	if err := f.withKeys(func(key sealed.Key) (err error) { parts, err = key.OpenHead(item); return err }); err != nil {
+	if err := withKeys(a, func(key sealed.Key) (err error) { parts, err = key.OpenHead(item); return err }); err != nil {
 		return nil, err
 	}
 	text, err := durable.Nameless(a.Dir)

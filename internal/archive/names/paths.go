@@ -1,7 +1,6 @@
 package names
 
 import (
-	"cmp"
 	"errors"
 	"os"
 	slashed "path"
@@ -67,14 +66,6 @@ func LastLink(path string) string {
 		}
 	}
 	return ""
-}
-
-// commonFolder returns the longest path that both a folder and a path are Within. An empty folder stands for none.
-func commonFolder(folder, path string) string {
-	for folder = cmp.Or(folder, slashed.Clean(path)); !Within(path, folder) && folder != slashed.Dir(folder); {
-		folder = slashed.Dir(folder)
-	}
-	return folder
 }
 
 // Within reports whether path is folder, or lies under it.

@@ -11,17 +11,9 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
-
-// publicNames is the part of a head that describes the published names. They are a tree in
-// a log of their own, which has nothing of any other name.
-type publicNames struct {
-	revision uint64 // of the last edit to it
-	publication.State
-}
 
 // Published says what Publish or Unpublish did.
 type Published struct {
@@ -37,9 +29,6 @@ func Publish(ctx context.Context, a *archive.Archive, request publication.Reques
 	}
 	got = new(Published)
 	return got, Change(ctx, a, func(e *Edit) error {
-		if err := knowsAllNames(a); err != nil {
-			return err
-		}
 		next, report, err := e.next.public.Publish(publicStore{a}, e.publicFolder(ctx, request.Folder), request)
 		if err != nil {
 			return err
@@ -72,9 +61,6 @@ func (e *Edit) publicFolder(ctx context.Context, folder string) publication.Fold
 func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published, error) {
 	got := &Published{Report: publication.Report{Name: name}}
 	return got, Change(ctx, a, func(e *Edit) error {
-		if err := knowsAllNames(a); err != nil {
-			return err
-		}
 		next, withdrawn, err := e.next.public.Unpublish(publicStore{a}, name)
 		if errors.Is(err, publication.ErrNotPublished) {
 			if repeats, err := e.repeatsUnpublish(name); repeats || err != nil {
@@ -96,26 +82,8 @@ func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published
 // setPublic gives the edit its published names.
 func (e *Edit) setPublic(next publication.State) {
 	if now := e.next.public; next.Root != now.Root || !maps.Equal(next.Folders, now.Folders) {
-		e.next.public, e.changed = publicNames{e.Revision(), next}, true
+		e.next.public, e.changed = next, true
 	}
-}
-
-// publishNothing is for an edit that lacks the newest published names.
-// Lost has the public names of those, if their private head can be read.
-func (e *Edit) publishNothing(lost map[string]string) error {
-	known := e.next.public.State
-	readable := allCached(e.archive, known.Packs)
-	known.Folders = map[string]string{}
-	maps.Copy(known.Folders, e.next.public.Folders)
-	maps.Copy(known.Folders, lost)
-	next, err := known.AfterLoss(publicStore{e.archive}, readable)
-	if err != nil {
-		return err
-	}
-	e.next.public, e.changed = publicNames{e.Revision(), next}, true
-	e.archive.Warn("the newest published names are lost, so nothing is published now; run 'archive publish' for each folder that should be, " +
-		"and give a new name with --as to any folder that was first published after the names that are left")
-	return nil
 }
 
 // withdraw takes dropped versions out of the published names. A public path goes if its imported path was
@@ -133,6 +101,7 @@ func (d *drop) withdraw(dropped []File) error {
 		return slices.ContainsFunc(dropped, func(f File) bool { return Within(f.Path, folder) })
 	}
 	left := d.View().paths
+	left.Damaged = func(*nametree.NodeError) {} // a path that has gone may have been next to a lost node
 	next, err := d.next.public.Withdraw(publicStore{d.archive}, concerns, func(imported string, id mesh.ItemID) (bool, error) {
 		if named[imported] || !ids[id] {
 			return named[imported], nil
@@ -146,11 +115,6 @@ func (d *drop) withdraw(dropped []File) error {
 	return err
 }
 
-// pointAt returns the change that points the catalog at some published names. It may be empty.
-func (s *state) pointAt(public publicNames) (catalog.Draft, error) {
-	return publication.PointAt(s.archive.Version, public.Head())
-}
-
 // publicStore keeps the items of the published names in the cache.
 type publicStore struct{ archive *archive.Archive }
 
@@ -160,26 +124,19 @@ func (s publicStore) SaveItem(data []byte) error {
 }
 
 func (s publicStore) OpenLog(packs nametree.Packs) (publication.Log, error) {
-	read, closePacks := cachedLog(s.archive, packs)
-	end, err := newTail(s.archive, packs, read)
+	end, err := newTail(s.archive, packs, logReader(s.archive, packs))
 	if err != nil {
-		closePacks()
 		return nil, err
 	}
-	return publicLog{s.archive, end, closePacks}, nil
+	return publicLog{s.archive, end}, nil
 }
 
 type publicLog struct {
-	archive    *archive.Archive
-	tail       *tail
-	closePacks func()
+	archive *archive.Archive
+	tail    *tail
 }
 
 func (l publicLog) Read(into []byte, offset uint64) error { return l.tail.read(into, offset) }
 func (l publicLog) Append(node []byte) (uint64, error)    { return l.tail.append(node) }
-func (l publicLog) Save() (nametree.Packs, error)         { return l.tail.save(l.archive) }
-
-func (l publicLog) Close() {
-	l.tail.file.Close()
-	l.closePacks()
-}
+func (l publicLog) Save() (nametree.Packs, error)         { return l.tail.join(l.archive) }
+func (l publicLog) Close()                                { l.tail.file.Close() }

@@ -55,7 +55,7 @@ func TestPlaceUndoesNoDropThatTheManifestLacksButListsALaterImport(t *testing.T)
 	check(t, f.Commit(catalog.Draft{Drop: []mesh.ItemID{id}}))
 	f.UseManifest(fmt.Appendf(nil, `{"manifest_version":3}`+"\n"+`{"path":%q,"id":"%s","size":40000,"revision":1000000}`, f.DataPath("0"), id))
 	var warning string
-	f.Warn = func(text string) { warning = text }
+	f.Warn = func(text string) { warning += text }
 	must(place.PlaceWithNames(t.Context(), f.Archive, 1, f.How))
 	wantError(t, errors.New(warning), "import it again to keep it")
 	_, err := f.Listed(id)

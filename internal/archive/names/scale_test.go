@@ -3,6 +3,7 @@ package names_test
 import (
 	"flag"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -71,8 +72,8 @@ func TestAnEditOfOneNameCostsLittleInALargeArchive(t *testing.T) {
 		t.Logf("%-24s %.3f s", what, time.Since(began).Seconds())
 	}
 	logSize := func() (size uint64) {
-		for _, it := range must(names.Items(f.Archive)) {
-			size += it.Size
+		for _, path := range must(names.Cached(f.Archive)) {
+			size += uint64(must(os.Stat(path)).Size())
 		}
 		return size
 	}
@@ -107,7 +108,7 @@ func TestAnEditOfOneNameCostsLittleInALargeArchive(t *testing.T) {
 			must(place.UpdateNames(ctx, f.Archive, f.How))
 		})
 	}
-	_, packs := f.StoredNames()
+	packs := f.StoredPacks()
 	each := (logSize() - before) / (2 * rounds)
 	t.Logf("%d bytes in %d packs, and %d more for each edit", before, len(packs), each)
 	if each > 64<<10 || uint64(len(packs)) > before/nametree.PackSize+4 || f.FileItems() != *manyNames {

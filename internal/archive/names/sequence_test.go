@@ -63,7 +63,7 @@ func (w *world) importFile(i int, crash bool) {
 
 func (w *world) recover(i int) error {
 	_, err := recovery.Recover(w.T.Context(), w.folders[i], recovery.Recovery{Fetcher: w.How.Fetcher})
-	if !errors.Is(err, names.ErrUnreadNames) {
+	if !errors.Is(err, names.ErrMissingPack) {
 		check(w.T, err)
 	}
 	return err
@@ -173,7 +173,7 @@ func TestNoSequenceOfFoldersBackupsCrashesAndOutagesLosesANameOrUndoesADrop(t *t
 					named[f.ID] = true
 				}
 			}
-			if w.StoredNames(); w.FileItems() != len(named) {
+			if w.FileItems() != len(named) {
 				t.Errorf("%d items have a name, and %d are listed, after %q", len(named), w.FileItems(), w.log)
 			}
 		})
@@ -181,7 +181,7 @@ func TestNoSequenceOfFoldersBackupsCrashesAndOutagesLosesANameOrUndoesADrop(t *t
 }
 
 // The service fetches other folders' changes while a command runs beside it.
-func TestAnEditIsNotSignedOverAnotherFoldersThatArrivedMeanwhile(t *testing.T) {
+func TestAnEditIsMadeAgainOnAnotherFoldersThatArrivedMeanwhile(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFounded(t)
 	f.Write("a", []byte("same"))
@@ -193,31 +193,9 @@ func TestAnEditIsNotSignedOverAnotherFoldersThatArrivedMeanwhile(t *testing.T) {
 		must(place.StoreNames(t.Context(), other, 2, f.How))
 		check(t, must(catalog.Open(f.Path(archive.CatalogDir))).Fetch(t.Context(), catalog.Goal{Ref: other.Store.Head()}, catalog.Changes(other.Path(archive.CatalogDir))))
 	}
-	_, err := files.ImportFolder(t.Context(), f.Archive, f.DataPath("b"))
-	wantError(t, err, "run the command again")
-	f.Progress = func(_, _ uint64) {}
-	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
 	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("b")))
 	f.WantNames("b")
 	must(f.Listed(content.ID([]byte("same"))))
-}
-
-func TestGivingUpALostSnapshotLeavesNoCurrentNameWithoutItsItem(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFounded(t)
-	f.ImportFiles(2)
-	placeTwoCopies(f)
-	must(names.Drop(t.Context(), f.Archive, f.DataPath("0")))
-	f.Write("new", []byte("never placed"))
-	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("new")))
-	var err error
-	f.Archive, err = f.RecoverWith(f.Secret)
-	wantError(t, err, "never reached a provider")
-	must(names.Drop(t.Context(), f.Archive, must(names.Unread(f.Archive))[0].String()))
-	f.WantNames("0* 1")
-	if got := must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How)); got.Failed.Count > 0 || got.NamesFailed != "" || f.FileItems() != 1 {
-		t.Errorf("%+v, with %d items", got, f.FileItems())
-	}
 }
 
 func TestAFlippedBitCostsNoNameThatOnlyTheFolderHas(t *testing.T) {
@@ -233,8 +211,9 @@ func TestAFlippedBitCostsNoNameThatOnlyTheFolderHas(t *testing.T) {
 		must(f.RecoverInPlace(f.Genesis))
 		f.WantNames("a")
 	}
+	f.NoteAdopted(f.Store.Head())
 	placeTwoCopies(f)
-	if left := must(os.ReadDir(f.Path(names.CacheDir))); len(left) != 3 {
-		t.Errorf("once providers hold the names, the cache has %v", left)
+	if left := must(os.ReadDir(f.Path(names.CacheDir))); len(left) != 2 {
+		t.Errorf("once a verdict has adopted the names, the cache has %v", left)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -56,63 +55,6 @@ func TestCopyingTheOldNamesAgainUndoesNoDrop(t *testing.T) {
 	}
 }
 
-func TestEditsKeepTheirOrderAfterStartingAgain(t *testing.T) {
-	t.Parallel()
-	for _, want := range []string{"a", "a b"} {
-		for _, newerFirst := range []bool{false, true} {
-			old, f := archivetest.NewFixture(t, 0), archivetest.NewFixture(t, 2)
-			old.Data = f.Data
-			old.Write("a", []byte("shared"))
-			old.Reimport()
-			edit := func() string {
-				if _, err := names.Resolve(old.Archive, old.DataPath("b")); err == nil {
-					must(names.Drop(t.Context(), old.Archive, old.DataPath("b")))
-				} else {
-					old.Write("b", []byte("shared"))
-					old.Reimport()
-				}
-				dir := t.TempDir()
-				overlay(t, dir, old.Path(names.CacheDir))
-				return dir
-			}
-			if want == "a b" {
-				edit()
-			}
-			caches := []string{edit(), edit()}
-			if newerFirst {
-				slices.Reverse(caches)
-			}
-			for _, cache := range caches {
-				overlay(t, f.Path(names.CacheDir), cache)
-				must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
-			}
-			f.WantNames(want)
-		}
-	}
-}
-
-func TestAnImportOutranksOlderNamesAfterStartingAgainWithTheSameKeyAndRecords(t *testing.T) {
-	t.Parallel()
-	old, f := archivetest.NewFixture(t, 0), archivetest.NewFixture(t, 0)
-	check(t, f.Close())
-	f.Archive, old.Data = must(archive.Init(t.TempDir(), old.Path(archive.KeyFile), archivetest.AuditorRecords(4)...)), f.Data
-	for i := range 3 {
-		old.Write("a", fmt.Append(nil, "version ", i))
-		old.Reimport()
-	}
-	edit := f.Write("a", []byte("the edit"))
-	f.Reimport()
-	overlay(t, f.Path(names.CacheDir), old.Path(names.CacheDir))
-	must(names.Settle(t.Context(), f.Archive, false))
-	f.WantNames("a a* a* a*")
-	if must(names.Resolve(f.Archive, f.DataPath("a")))[0] != edit {
-		t.Error("the old chain's revisions outrank the edit")
-	}
-	if items := f.FileItems(); items != 1 {
-		t.Errorf("the catalog has %d items", items)
-	}
-}
-
 func TestStartingAgainPublishesOnlyWhatTheOldArchiveStillDid(t *testing.T) {
 	t.Parallel()
 	for _, unpublished := range []bool{false, true} {
@@ -146,5 +88,27 @@ func TestStartingAgainPublishesOnlyWhatTheOldArchiveStillDid(t *testing.T) {
 		must(place.Place(ctx, f.Archive, 1, f.How))
 		_, err = names.Publish(ctx, f.Archive, publication.Request{Folder: f.Data, Name: "open"})
 		wantError(t, err, `keeps its bytes for good`)
+	}
+}
+
+func TestStartingAgainKeepsTheHistoryAndPlacesWhatWasNotPlaced(t *testing.T) {
+	t.Parallel()
+	old, f := archivetest.NewFounded(t), archivetest.NewFixture(t, 2)
+	unplaced := old.Write("unplaced", []byte("unplaced"))
+	takenDown := old.Write("taken down", []byte("taken down"))
+	old.Reimport()
+	check(t, place.SetFolderCopies(t.Context(), old.Archive, old.Data, 2))
+	must(names.Drop(t.Context(), old.Archive, takenDown.String()))
+	f.Data = old.Data
+	overlay(t, f.Path(names.CacheDir), old.Path(names.CacheDir))
+	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	check(t, os.RemoveAll(f.Path(names.CacheDir)))
+	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
+	if got, want := snapshots(f.Archive), snapshots(old.Archive); len(got) != 4 || got[2].ID != want[2].ID || f.FileItems() != 1 {
+		t.Errorf("the snapshots are %v, with %d items", got, f.FileItems())
+	}
+	f.WantCopies(2, unplaced)
+	if got := f.Reimport(); got.NewItems != 0 || got.Dropped.Count != 1 || must(names.FolderCopies(f.Archive))[f.Data] != 2 {
+		t.Errorf("%+v", got)
 	}
 }

@@ -11,29 +11,28 @@ import (
 )
 
 // A state is what the catalog and the cache say of the names at one moment.
-//
-// Usually the catalog lists one head, and the cache has it. The catalog lists more until the newest
-// has its copies, and after a folder has edited the names while it could not read the newest.
 type state struct {
 	archive *archive.Archive
-	markers []archive.Marker // newest first
-	heads   []*head          // all that the cache has
-	// signed is the listed head that edits continue. It is the zero head if the cache has none complete.
-	signed *head
-	// current is the head that commands read: signed, or a draft that continues it. Without
-	// a signed head it is any in the cache, as after starting again.
-	current *head
-	// unread are the listed heads whose names current lacks.
-	unread []archive.Marker
+	// listed is the ID of the catalog's newest snapshot, or zero if it has none.
+	listed mesh.Hash
+	// base is the catalog's head. If the catalog has none, or the folder has not opened it, base is the longest history in the cache.
+	// Such is one that the converter has made, or that an archive has brought along when it started again.
+	base *head
+	// drafts are all that the cache has, in the order in which the user made them.
+	drafts []*head
+	// unsigned are the drafts that continue base, each the one before. current is the last of them, or else base.
+	unsigned []*head
+	current  *head
+	// old is nil unless the only names are those of an earlier release. base and current then describe them.
+	old *oldNames
 
 	paths nametree.Tree // of current
-	close func()
 }
 
 func load(a *archive.Archive) (*state, error) {
 	for version := a.Version; ; {
 		s, err := loadAt(a, version)
-		if err != nil || len(s.unread) == 0 && isComplete(a, s.current) {
+		if err != nil || !s.isUnread() && s.old == nil {
 			return s, err
 		}
 		// Another command may have signed a newer head, and deleted this version's.
@@ -41,75 +40,98 @@ func load(a *archive.Archive) (*state, error) {
 		if err != nil || now.Version == nil || now.HoldNewest() != nil || now.Version.Ref() == version.Ref() {
 			return s, nil //nolint:nilerr // the first look stands
 		}
-		s.close()
 		version = now.Version
 	}
 }
 
 func loadAt(a *archive.Archive, version *catalog.Version) (s *state, err error) {
 	s = &state{archive: a}
-	if s.markers, err = archive.FindMarkers(version); err != nil {
+	if s.listed, _, err = listedHead(version); err != nil {
 		return nil, err
 	}
-	if s.heads, err = cachedHeads(a); err != nil {
+	if s.drafts, err = loadHeads(a, draftSuffix); err != nil {
 		return nil, err
 	}
-	complete := slices.DeleteFunc(slices.Clone(s.heads), func(h *head) bool { return !isComplete(a, h) })
-	first := func(suits func(*head) bool) *head {
-		if i := slices.IndexFunc(complete, suits); i >= 0 {
-			return complete[i]
+	slices.SortStableFunc(s.drafts, func(x, y *head) int { return cmp.Compare(x.draft.order, y.draft.order) })
+	if s.base, err = s.findBase(); err != nil {
+		return nil, err
+	}
+	s.current = s.base
+	for _, h := range s.drafts {
+		if len(h.snapshots) != len(s.current.snapshots)+1 || !h.extends(s.current) {
+			continue
 		}
-		return nil
-	}
-	if s.signed = first(s.lists); s.signed != nil {
-		s.current = cmp.Or(first(func(h *head) bool { return h.draft && h.base == s.signed.item.ID }), s.signed)
-	} else {
-		s.signed = new(head)
-		s.current = cmp.Or(first(func(*head) bool { return true }), s.signed)
-	}
-	for _, m := range s.markers {
-		// A head that was set aside lacks the names of drops that the catalog never made, so the listed one is needed too.
-		if !s.accountsFor(m.Head) || s.signed.number == 0 && isInMesh(version, m.Head) {
-			s.unread = append(s.unread, m)
+		if holds, err := h.draft.stillHolds(a.Store, version); err != nil {
+			return nil, err
+		} else if holds {
+			s.unsigned, s.current = append(s.unsigned, h), h
 		}
 	}
-	s.paths, s.close = openPaths(a, s.current)
+	if s.listed == (mesh.Hash{}) && s.current.isEmpty() {
+		if s.old, err = loadOld(a, version); err != nil {
+			return nil, err
+		} else if s.old != nil {
+			s.base, s.current = s.old.readable, s.old.readable
+		}
+	}
+	s.paths = openPaths(a, s.current)
 	return s, nil
 }
 
-// openPaths returns the tree of paths of a head in the cache, and what closes it.
-func openPaths(a *archive.Archive, h *head) (nametree.Tree, func()) {
-	read, closeLog := cachedLog(a, h.packs)
-	return nametree.Tree{Root: h.paths, Cache: new(nametree.Cache), Read: func(into []byte, offset uint64) error {
-		if offset == h.paths.Offset && len(into) == len(h.top) {
-			copy(into, h.top)
+func (s *state) findBase() (*head, error) {
+	if i := slices.IndexFunc(s.drafts, func(h *head) bool { return h.newest().ID == s.listed }); i >= 0 {
+		return s.drafts[i], nil
+	}
+	if h, err := loadHead(s.archive, s.listed, headSuffix); h != nil || err != nil {
+		return h, err
+	}
+	heads, err := loadHeads(s.archive, headSuffix)
+	for _, h := range s.drafts {
+		if isOtherChain(s.archive, h.chain) {
+			heads = append(heads, h)
+		}
+	}
+	return longest(heads), err
+}
+
+// isUnread reports whether the catalog has a head that the folder has not opened.
+func (s *state) isUnread() bool { return s.listed != (mesh.Hash{}) && s.listed != s.base.newest().ID }
+
+// signed returns the catalog's head, or the zero head if it has none.
+func (s *state) signed() *head {
+	if s.listed == (mesh.Hash{}) {
+		return new(head)
+	}
+	return s.base
+}
+
+// hasUnsigned reports whether the folder has snapshots that continue the catalog's.
+func (s *state) hasUnsigned() bool {
+	return s.old == nil && s.current.newest().ID != s.signed().newest().ID
+}
+
+// displaced returns the drafts that the current history lacks, since it has gone another way.
+func (s *state) displaced() []*head {
+	return slices.DeleteFunc(slices.Clone(s.drafts), func(h *head) bool {
+		return s.current.includes(h.newest()) || isOtherChain(s.archive, h.chain)
+	})
+}
+
+// openPaths returns the newest tree of paths of a head in the cache.
+func openPaths(a *archive.Archive, h *head) nametree.Tree {
+	return treeIn(a, h.log(), h.newest().paths, h.top)
+}
+
+// treeIn returns a tree in a log of the cache. top is empty, or a copy of its root node.
+func treeIn(a *archive.Archive, log nametree.Packs, root nametree.Ref, top []byte) nametree.Tree {
+	read := logReader(a, log)
+	return nametree.Tree{Root: root, Cache: new(nametree.Cache), Read: func(into []byte, offset uint64) error {
+		if offset == root.Offset && len(into) == len(top) {
+			copy(into, top)
 			return nil
 		}
 		return read(into, offset)
-	}}, closeLog
-}
-
-func (s *state) lists(h *head) bool {
-	return slices.ContainsFunc(s.markers, func(m archive.Marker) bool { return m.Head == h.item.ID })
-}
-
-// accountsFor reports whether an item is the current head, or one that it replaces.
-func (s *state) accountsFor(id mesh.ItemID) bool {
-	return id == s.current.item.ID || slices.Contains(s.current.replaces, id)
-}
-
-// includes reports whether the current head descends from a snapshot, or has taken in its names.
-func (s *state) includes(key string) (bool, error) {
-	record, err := s.paths.At(s.current.history).Get(key)
-	return record != nil, err
-}
-
-// cached returns the head with an ID, or nil if the cache lacks it.
-func (s *state) cached(id mesh.ItemID) *head {
-	if i := slices.IndexFunc(s.heads, func(h *head) bool { return h.item.ID == id }); i >= 0 {
-		return s.heads[i]
-	}
-	return nil
+	}}
 }
 
 // with calls use with the present state.
@@ -118,12 +140,29 @@ func with(a *archive.Archive, use func(*state) error) error {
 	if err != nil {
 		return err
 	}
-	defer s.close()
 	return withAdvice(use(s))
 }
 
-// Identify returns the ID of the head that commands read, or zero if there is none. It changes with every edit.
-func Identify(a *archive.Archive) (id mesh.ItemID, err error) {
-	err = with(a, func(s *state) error { id = s.current.item.ID; return nil })
+// Identify returns the ID of the snapshot that commands read, or zero if there is none. It changes with every edit.
+func Identify(a *archive.Archive) (id mesh.Hash, err error) {
+	err = with(a, func(s *state) error {
+		id = s.current.newest().ID
+		return nil
+	})
 	return id, err
+}
+
+// chainOf returns the root of the archive's first change. It is zero if that
+// cannot be read, which must not keep the names from being read.
+func chainOf(a *archive.Archive) (root mesh.Hash) {
+	if first, err := a.Store.Header(1); err == nil {
+		root = first.Ref().Root
+	}
+	return root
+}
+
+// isOtherChain reports whether names were written under another chain, as those are that an archive brings when it starts again.
+func isOtherChain(a *archive.Archive, chain mesh.Hash) bool {
+	ours, unknown := chainOf(a), mesh.Hash{}
+	return chain != ours && chain != unknown && ours != unknown
 }

@@ -2,32 +2,19 @@ package names
 
 import (
 	"os"
-	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// A tail is the end of a log that is being written. It is a file, until save makes packs of it.
+// A tail is the end of a log that is being written. It is a file, until cut makes packs of it.
 type tail struct {
 	packs  nametree.Packs
 	before func(into []byte, offset uint64) error // reads packs
 	start  uint64                                 // their size
 	file   *os.File
 	size   uint64
-	// patches take the place of bytes in packs, which save then replaces.
-	patches []patch
-}
-
-// A patch is the sound bytes of a node that was lost.
-type patch struct {
-	offset uint64
-	data   []byte
-}
-
-func (p patch) overlaps(offset, size uint64) bool {
-	return p.offset < offset+size && offset < p.offset+uint64(len(p.data))
 }
 
 func newTail(a *archive.Archive, packs nametree.Packs, read func(into []byte, offset uint64) error) (*tail, error) {
@@ -49,48 +36,46 @@ func (t *tail) read(into []byte, offset uint64) error {
 		if err := t.before(into[:n], offset); err != nil {
 			return err
 		}
-		for _, p := range t.patches {
-			if start := max(offset, p.offset); p.overlaps(offset, n) {
-				copy(into[start-offset:n], p.data[start-p.offset:])
-			}
-		}
 		into, offset = into[n:], t.start
 	}
 	_, err := t.file.ReadAt(into, int64(offset-t.start))
 	return err
 }
 
-// save writes the new bytes to the cache, and returns the packs of the whole log.
-func (t *tail) save(a *archive.Archive) (packs nametree.Packs, err error) {
-	write := func(at, size uint64) (nametree.Pack, error) {
-		data := make([]byte, size)
+// cut writes the log from an offset on to the cache, as new packs.
+func (t *tail) cut(a *archive.Archive, from uint64) (packs nametree.Packs, err error) {
+	for at, end := from, t.start+t.size; at < end; at += nametree.PackSize {
+		data := make([]byte, min(nametree.PackSize, end-at))
 		if err := t.read(data, at); err != nil {
-			return nametree.Pack{}, err
-		}
-		return cacheNewItem(a, data)
-	}
-	kept, at := len(t.packs.Kept(t.size)), uint64(0)
-	for i, p := range t.packs {
-		patched := slices.ContainsFunc(t.patches, func(node patch) bool { return node.overlaps(at, p.Size) })
-		if patched || i >= kept { // a new ID must not hide damage to these
-			_, err = readCached(a, p.ID)
-		}
-		if err == nil && patched && i < kept {
-			p, err = write(at, p.Size)
-		}
-		if err != nil {
 			return nil, err
 		}
-		if at += p.Size; i < kept {
-			packs = append(packs, p)
-		}
-	}
-	for at, end := packs.Size(), t.start+t.size; at < end; at += nametree.PackSize {
-		p, err := write(at, min(nametree.PackSize, end-at))
+		p, err := cacheNewItem(a, data)
 		if err != nil {
 			return nil, err
 		}
 		packs = append(packs, p)
 	}
 	return packs, nil
+}
+
+// join is cut for the published names, whose readers need the list of packs to stay short.
+// It joins the new bytes with the last small packs, and returns the packs of the whole log.
+func (t *tail) join(a *archive.Archive) (nametree.Packs, error) {
+	kept := t.packs.Kept(t.size)
+	for _, p := range t.packs[len(kept):] { // a new ID must not hide damage to these
+		if _, err := readCached(a, p.ID); err != nil {
+			return nil, err
+		}
+	}
+	joined, err := t.cut(a, kept.Size())
+	return append(kept, joined...), err
+}
+
+// top returns the bytes of a root for head.top, or nil if it is too large.
+func (t *tail) top(root nametree.Ref) ([]byte, error) {
+	if root.Length > maxTop {
+		return nil, nil
+	}
+	node := make([]byte, root.Length)
+	return node, t.read(node, root.Offset)
 }

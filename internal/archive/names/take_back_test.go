@@ -1,7 +1,6 @@
 package names_test
 
 import (
-	"os"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -15,9 +14,9 @@ func draftFile(f *archivetest.Fixture, name string) mesh.ItemID {
 	file := names.File{Path: f.DataPath(name), ID: f.Write(name, []byte(name)), Size: uint64(len(name))}
 	check(f.T, names.Change(f.T.Context(), f.Archive, func(e *names.Edit) error {
 		file.Revision = e.Revision()
-		must(e.List(&file))
+		must(e.Lacks(&file))
 		check(f.T, e.Update(func(put func(string, []names.File) error) error { return put(file.Path, []names.File{file}) }))
-		return e.SaveDraft("import" + names.Interrupted)
+		return e.SaveInterrupted(file.Path, 1)
 	}))
 	return file.ID
 }
@@ -57,23 +56,4 @@ func TestAnImportCanBeTakenBackInSeveralDrops(t *testing.T) {
 	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
 	f.WantNames("right wanted")
 	f.WantCopies(2, wanted)
-}
-
-func TestAnImportCanBeTakenBackWhileTheNamesAreUnread(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFixture(t, 2)
-	f.Write("right", []byte("right"))
-	placeTwoCopies(f)
-	f.Write("unstored", []byte("unstored"))
-	f.Reimport()
-	check(t, os.RemoveAll(f.Path(names.CacheDir)))
-	wantError(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher), "cannot be read")
-	private := draftFile(f, "wrong/a")
-	_, err := names.DropFolders(t.Context(), f.Archive, f.DataPath("wrong"))
-	wantError(t, err, "cannot be read") // the unread names may have more in that folder
-	giveUp(f)
-	if _, unlisted := f.Listed(private); unlisted == nil {
-		t.Error("the file that was taken back is listed")
-	}
-	f.WantNames("right")
 }

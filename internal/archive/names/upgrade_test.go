@@ -1,6 +1,7 @@
 package names_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -50,13 +51,10 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 		info := must(os.Stat(f.Path(archive.ManifestFile)))
 		check(t, os.WriteFile(f.Path(names.StoredFile), fmt.Appendf(nil, `{"merged":{"%s":[]},"local":%q}`, head, stamp.Of(f.Path(archive.ManifestFile), info)), 0o600))
 		check(t, os.Chtimes(f.Path(archive.ManifestFile), time.Time{}, modified(info.ModTime())))
-		if unmerged := must(names.Unread(f.Archive)); (len(unmerged) == 0) != (how == "tar") {
-			t.Errorf("after %s, %d stored manifests are to be merged", how, len(unmerged))
+		if _, unread := names.FolderCopies(f.Archive); (unread == nil) != (how == "tar") {
+			t.Errorf("after %s, the stored manifest is unread: %v", how, unread)
 		}
-		check(t, names.CatchUpToEdit(t.Context(), f.Archive, f.How.Fetcher))
-		if unread := must(names.Unread(f.Archive)); len(unread) > 0 {
-			t.Errorf("after %s, %v are unread", how, unread)
-		}
+		check(t, names.CheckUpgrade(t.Context(), f.Archive, f.How.Fetcher))
 		must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
 		f.WantNames("0")
 		_, err := f.Listed(ids[1])
@@ -122,7 +120,7 @@ func TestABackupBringsBackNoNameThatTheSecondReleaseDropped(t *testing.T) {
 		converted bool
 		lines     int // that the stored manifest has
 		want      string
-	}{{false, 3, "a b copy*"}, {true, 3, "a b copy*"}, {false, 2, "a b copy"}, {true, 2, "a b copy"}} { // without b it was cut, since b's item is listed
+	}{{false, 3, "a b copy*"}, {true, 3, "a b"}, {false, 2, "a b copy"}} { // without b it was cut, since b's item is listed
 		f, ctx := archivetest.NewFixture(t, 2), t.Context()
 		for name, text := range map[string]string{"a": "a", "b": "b", "copy": "a"} {
 			f.Write(name, []byte(text))
@@ -141,25 +139,17 @@ func TestABackupBringsBackNoNameThatTheSecondReleaseDropped(t *testing.T) {
 	}
 }
 
-func TestReadersSeeAManifestThatIsNewerThanTheCache(t *testing.T) {
+func TestAManifestIsNotJoinedWithNamesThatTheCatalogHas(t *testing.T) {
 	t.Parallel()
-	for _, first := range []string{"recover", "place"} {
-		f, ctx := archivetest.NewFixture(t, 2), t.Context()
-		ids := f.ImportFiles(2)
-		manifest := func(files int) []byte {
-			text := []byte(`{"manifest_version":3}` + "\n")
-			for i, id := range ids[:files] {
-				text = fmt.Appendf(text, `{"path":%q,"id":"%s","size":40000,"revision":5}`+"\n", f.DataPath(fmt.Sprint(i)), id)
-			}
-			return text
-		}
-		if f.UseManifest(manifest(1)); first == "recover" {
-			check(t, names.Recover(ctx, f.Archive, f.How.Fetcher))
-		} else {
-			must(place.StoreNames(ctx, f.Archive, 2, f.How))
-		}
-		check(t, os.WriteFile(f.Path(archive.ManifestFile), manifest(2), 0o600))
-		check(t, names.CatchUp(ctx, f.Archive, f.How.Fetcher))
-		f.WantNames("0 1")
+	f := archivetest.NewFixture(t, 2)
+	f.ImportFiles(1)
+	manifest := f.Version2(archivetest.FileLine("/late", 1, `"mode":33188`))
+	check(t, os.WriteFile(f.Path(archive.ManifestFile), manifest, 0o600))
+	var warning string
+	f.Warn = func(text string) { warning = text }
+	must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
+	f.WantNames("0")
+	if kept := must(os.ReadFile(f.Path(names.ConvertedFile))); !bytes.Equal(kept, manifest) || !strings.Contains(warning, "no longer read") {
+		t.Errorf("it is not kept, or the warning is %q", warning)
 	}
 }

@@ -1,8 +1,11 @@
 package names
 
 import (
+	"errors"
+	"fmt"
 	slashed "path"
 	"slices"
+	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
@@ -12,32 +15,60 @@ import (
 // A View reads the names of one snapshot. Later edits do not disturb it.
 type View struct {
 	paths nametree.Tree
-	// history is that of the newest snapshot. number is the view's own, or 0 for the newest.
-	history nametree.Tree
+	// history has all the snapshots, and number is that of the view's own.
+	history []Snapshot
 	number  uint64
 	// old reads the manifest of a folder that has no snapshot yet. Otherwise it is nil.
 	old func(visit func(File) error) error
 }
 
-func (s *state) view() View {
-	if s.current.number == 0 {
-		return View{old: allLines(s.archive)}
-	}
-	return View{paths: s.paths, history: s.paths.At(s.current.history)}
+// Newest stands for the newest snapshot.
+var Newest mesh.Hash
+
+// Read calls use with a View of a snapshot. The view passes over the names in a missing pack,
+// so use gets all the others. Read then fails with ErrMissingPack, if it met any.
+func Read(a *archive.Archive, snapshot mesh.Hash, use func(View) error) error {
+	return with(a, func(s *state) (err error) {
+		found := s.current.newest()
+		if snapshot != Newest {
+			if found, err = s.current.snapshot(snapshot); err != nil {
+				return err
+			}
+		} else if s.old != nil && s.current.isEmpty() {
+			return use(View{old: allLines(a)})
+		}
+		v := View{paths: s.paths.At(found.paths), history: s.current.snapshots, number: found.Number}
+		var first atomic.Pointer[nametree.NodeError]
+		v.paths.Damaged = func(node *nametree.NodeError) { first.CompareAndSwap(nil, node) }
+		err = use(v)
+		return errors.Join(lacksError(first.Load()), err)
+	})
 }
 
-// Read calls use with a View of the snapshot with a number, or of the newest if that is 0.
-func Read(a *archive.Archive, snapshot uint64, use func(View) error) error {
-	return withReadable(a, func(s *state) error {
-		if snapshot == 0 {
-			return use(s.view())
-		}
-		found, err := s.snapshot(snapshot)
-		if err != nil {
-			return err
-		}
-		return readAroundGaps(View{paths: s.paths.At(found.paths), history: s.paths.At(s.current.history), number: snapshot}, use)
-	})
+// lacksError describes a node that could not be read, unless it is nil.
+func lacksError(node *nametree.NodeError) error {
+	switch {
+	case node == nil:
+		return nil
+	case node.Last == "":
+		return fmt.Errorf("%w, so none of the snapshot's names can be read: %w", ErrMissingPack, node)
+	}
+	return fmt.Errorf("%w, so some of the snapshot's names cannot be read, up to %q: %w", ErrMissingPack, node.Last, node)
+}
+
+// pathsAround is PathsUnder, after the files and links that have the name of a folder above the path.
+// It passes over those of them that cannot be read, so that a missing pack blocks no other paths than its own.
+func (v View) pathsAround(path string, visit func(versions []File) error) error {
+	var above []string
+	for dir := slashed.Dir(path); dir != slashed.Dir(dir); dir = slashed.Dir(dir) {
+		above = slices.Insert(above, 0, dir)
+	}
+	tolerant := v
+	tolerant.paths.Damaged = func(*nametree.NodeError) {}
+	if err := tolerant.each(above, visit); err != nil {
+		return err
+	}
+	return v.PathsUnder(path, visit)
 }
 
 // PathsUnder visits the versions of each path at and under an absolute path, by rising path.
@@ -128,12 +159,12 @@ func (v View) Under(path string, visit func(File) error) error {
 
 // Under is View.Under for the newest snapshot.
 func Under(a *archive.Archive, path string, visit func(File) error) error {
-	return Read(a, 0, func(v View) error { return v.Under(slashed.Clean(path), visit) })
+	return Read(a, Newest, func(v View) error { return v.Under(slashed.Clean(path), visit) })
 }
 
 // Tree is View.Tree for the newest snapshot.
 func Tree(a *archive.Archive, path string, visit func(File) error) error {
-	return Read(a, 0, func(v View) error { return v.Tree(path, visit) })
+	return Read(a, Newest, func(v View) error { return v.Tree(path, visit) })
 }
 
 // Entries is Under for all paths.
@@ -149,16 +180,20 @@ func Files(a *archive.Archive, visit func(File) error) error {
 	})
 }
 
-// FilesOf is Entries for the versions that hold some items. It finds them by the index.
+// FilesOf is Entries for the versions that hold some items. It finds them by the index, and passes over the names in a missing pack.
 func FilesOf(a *archive.Archive, ids []mesh.ItemID, visit func(File) error) error {
 	wanted := make(map[mesh.ItemID]bool, len(ids))
 	for _, id := range ids {
 		wanted[id] = true
 	}
-	return pathsOf(a, ids, eachVersion(func(f File) error {
+	err := pathsOf(a, ids, eachVersion(func(f File) error {
 		if !f.IsRegular() || !wanted[f.ID] {
 			return nil
 		}
 		return visit(f)
 	}))
+	if errors.Is(err, ErrMissingPack) {
+		return nil
+	}
+	return err
 }

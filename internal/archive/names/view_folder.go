@@ -82,7 +82,7 @@ func (o *outermost) has(f File, ofKind bool) bool {
 }
 
 var (
-	errUnfinished = errors.New("its only import was interrupted, so files may be missing; import it again")
+	errUnfinished = errors.New("its only import was interrupted or overtaken, so files may be missing; import it again")
 	errDisputed   = errors.New("two folders of the archive disagree on it, so this may not be its newest state; import it again")
 )
 

@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
@@ -44,6 +45,8 @@ type Copied struct {
 	AtNewcomers uint64 `json:"at_newcomers,omitempty"`
 	// Outdated counts the items that were replaced or deleted before they got any copy.
 	Outdated uint64 `json:"outdated"`
+	// Elsewhere counts the items with no copy that another folder of the archive has imported, and that this one cannot read.
+	Elsewhere uint64 `json:"elsewhere,omitempty"`
 	// Relisted counts the imported files' items that the catalog lacked, or had with a wrong size.
 	Relisted uint64 `json:"relisted,omitempty"`
 	// NamesStored reports that a new snapshot is in the mesh, and NamesFailed why one is not.
@@ -69,29 +72,30 @@ func (r *Copied) countSpread(s plan.Spread) {
 // against the newest before it starts, and what it did is then merged into whatever version is the newest.
 type copier struct {
 	transfer.Copying
-	archive  *archive.Archive
-	onlyAdds bool                          // the archive's key may release no copy
-	began    uint64                        // the newest change when the command began
-	health   atomic.Pointer[health.Health] // by the newest verdict that was asked for
-	judge    atomic.Pointer[health.Judge]  // a cache; see step
-	settings *settings.Settings            // as of this pass
-	members  members
-	over     map[mesh.ProviderID]int64 // see excess
-	inPlace  *inPlace
-	policy   health.Policy // likewise
-	own      ownFindings
-	pool     *pool
-	networks map[string]string // by host
-	reader   *transfer.Reader
-	files    map[mesh.ItemID][]string          // of this round's items
-	searched map[mesh.ItemID]bool              // of those, the ones that need no search for secret keys
-	outdated map[mesh.ItemID]bool              // of those, the ones that are only earlier or deleted versions
-	audited  map[mesh.ItemID][]mesh.ProviderID // see findAudited
-	begun    map[mesh.ItemID][]mesh.ProviderID // see findBegun
-	unlisted map[mesh.ItemID][]mesh.ProviderID // see findUnlisted
-	log      unlistedLog
-	newest   newestVersion
-	uploader upload.Uploader
+	archive   *archive.Archive
+	onlyAdds  bool                          // the archive's key may release no copy
+	began     uint64                        // the newest change when the command began
+	health    atomic.Pointer[health.Health] // by the newest verdict that was asked for
+	judge     atomic.Pointer[health.Judge]  // a cache; see step
+	settings  *settings.Settings            // as of this pass
+	members   members
+	over      map[mesh.ProviderID]int64 // see excess
+	inPlace   *inPlace
+	policy    health.Policy // likewise
+	own       ownFindings
+	pool      *pool
+	networks  map[string]string // by host
+	reader    *transfer.Reader
+	files     map[mesh.ItemID][]string          // of this round's items
+	searched  map[mesh.ItemID]bool              // of those, the ones that need no search for secret keys
+	outdated  map[mesh.ItemID]bool              // of those, the ones that are only earlier or deleted versions
+	elsewhere map[mesh.ItemID]bool              // those that Copied.Elsewhere counts, unless they have a source
+	audited   map[mesh.ItemID][]mesh.ProviderID // see findAudited
+	begun     map[mesh.ItemID][]mesh.ProviderID // see findBegun
+	unlisted  map[mesh.ItemID][]mesh.ProviderID // see findUnlisted
+	log       unlistedLog
+	newest    newestVersion
+	uploader  upload.Uploader
 	// The service's copiers share these. budget has what is left of MaxBytes, after the copies that are made or under way.
 	tasks  *Tasks
 	budget *Budget
@@ -190,12 +194,16 @@ func (c *copier) findFiles(ctx context.Context, tasks []task) error {
 			ids = append(ids, t.item.ID)
 		}
 	}
+	c.elsewhere = map[mesh.ItemID]bool{}
+	isOthers := files.ImportedElsewhere(c.archive)
 	return names.FilesOf(c.archive, ids, func(f names.File) error {
 		if f.Searched {
 			c.searched[f.ID] = true
 		}
 		if paths := c.files[f.ID]; f.Earlier || f.Deleted != 0 && !looksUnchanged(ctx, f) {
 			c.outdated[f.ID] = true
+		} else if c.Deposit && isOthers(f) && !looksUnchanged(ctx, f) {
+			c.elsewhere[f.ID] = true
 		} else if len(paths) < maxPaths/2 || len(paths) < maxPaths && looksUnchanged(ctx, f) {
 			c.files[f.ID] = append(paths, f.Path)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -65,7 +66,6 @@ func TestAnItemThatCannotMoveStallsNoShrink(t *testing.T) {
 			f.Write(fmt.Sprint("small", i), bytes.Repeat([]byte{i}, 40_000))
 		}
 		f.Reimport()
-		f.UnlistNames()
 		must(Place(t.Context(), f.Archive, 1, only(f.How, 0)))
 		check(t, f.EditProvider("p0", func(p *catalog.Provider) { p.Capacity = capacity }))
 		check(t, f.EditProvider("p1", func(p *catalog.Provider) { p.Capacity = 150_000 }))
@@ -123,6 +123,10 @@ func TestUploadedCopiesStillTakeRoomAfterStartingAgainFromAnExport(t *testing.T)
 	f := archivetest.NewFixture(t, 3)
 	ids := f.ImportFiles(3)
 	placeTwoCopies(f)
+	earlier := archivetest.NewFixture(t, 0)
+	earlier.ImportFiles(1)
+	f.UseManifest(nil)
+	check(t, errors.Join(os.Remove(f.Path(archive.ManifestFile)), os.CopyFS(f.Path(names.CacheDir), os.DirFS(earlier.Path(names.CacheDir)))))
 	startAgain(f)
 	setCapacity(f, 0, 30_000)
 	repair(f, calm())

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
@@ -24,7 +23,7 @@ func LoadFolderCopies(a *archive.Archive) (FolderCopies, error) {
 // SetFolderCopies gives a folder its own number of copies, or takes that back if copies is 0.
 // It refuses a folder with no imported file, since a mistyped path would protect nothing.
 func SetFolderCopies(ctx context.Context, a *archive.Archive, folder string, copies int) error {
-	folder, err := filepath.Abs(folder)
+	folder, err := names.Absolute(folder)
 	if err != nil {
 		return err
 	}
@@ -44,6 +43,7 @@ func (folders FolderCopies) Items(a *archive.Archive) (*health.Exceptions, error
 		return nil, nil
 	}
 	more := &health.Exceptions{Copies: map[mesh.ItemID]uint8{}}
+	var unread error
 	for folder, copies := range folders {
 		err := names.Under(a, folder, func(f names.File) error {
 			if f.IsRegular() {
@@ -51,40 +51,20 @@ func (folders FolderCopies) Items(a *archive.Archive) (*health.Exceptions, error
 			}
 			return nil
 		})
-		if err != nil {
-			return nil, err
-		}
+		unread = cmp.Or(unread, err)
 	}
-	return more, nil
+	return more, unread
 }
 
-// Exceptions returns the items that do not get the archive's number of copies, or nil if there are none.
-// Those are the files whose folders have a number, and the items of the names while there is no daemon to upload them to.
-// Names that cannot be read must not stop a repair. They give Unknown, by which nothing is released. Copies are added by the numbers that were read.
-func Exceptions(a *archive.Archive) (more *health.Exceptions) {
+// Exceptions returns the items that do not get the archive's number of copies, or nil if there are none. Those are the files whose folders have a number.
+// Names that cannot be read must not stop a repair. If such a folder may have some, they give Unknown, by which nothing is released.
+// Copies are added by the names that were read.
+func Exceptions(a *archive.Archive) *health.Exceptions {
 	folders, errUnread := LoadFolderCopies(a)
 	more, err := folders.Items(a)
 	if errUnread != nil || err != nil {
 		more = cmp.Or(more, new(health.Exceptions))
 		more.Unknown = true
 	}
-	if countDaemons(a) == 0 {
-		more = cmp.Or(more, new(health.Exceptions))
-		more.Unplaceable, err = itemsOfNames(a)
-		more.Unknown = more.Unknown || err != nil
-	}
 	return more
-}
-
-// itemsOfNames also has those that the catalog's settings describe, which a folder knows without reading the names.
-func itemsOfNames(a *archive.Archive) (map[mesh.ItemID]bool, error) {
-	items, errItems := names.Items(a)
-	set, errSettings := names.InSettings(a)
-	for id := range set {
-		set[id] = true
-	}
-	for _, it := range items {
-		set[it.ID] = true
-	}
-	return set, cmp.Or(errItems, errSettings)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
@@ -184,7 +185,8 @@ func (s *inPlace) loadLists(providers ...mesh.ProviderID) error {
 // broughtByInventories returns those of some providers' items that last came to them by an inventory. It reads the whole chain.
 //
 // Earlier releases did not mark an inventory's change, but only an inventory brings an item into the catalog with a holder.
-// One that has several providers and the stored names is an export, from which the archive has started again. It does not count.
+// One that has several providers and the stored names is an export, from which the archive has started again. So is the first with several
+// providers in an archive that has brought its names along. An export does not count.
 func broughtByInventories(a *archive.Archive, marked map[uint64]bool, providers []mesh.ProviderID) (map[mesh.ProviderID][]mesh.ItemID, error) {
 	// These say whether the changes so far list each of the items and copies that are sought.
 	items, copies := map[mesh.ItemID]bool{}, map[health.Placed]bool{}
@@ -195,6 +197,10 @@ func broughtByInventories(a *archive.Archive, marked map[uint64]bool, providers 
 		}
 	}
 	byInventory := map[health.Placed]bool{}
+	awaitsExport, err := names.StartedAgain(a)
+	if err != nil {
+		return nil, err
+	}
 	for seq := uint64(1); seq <= a.Version.Ref().Seq && len(holders) > 0; seq++ {
 		var added []health.Placed
 		inventory, hasNames, named := marked[seq], false, map[mesh.ProviderID]bool{}
@@ -220,7 +226,8 @@ func broughtByInventories(a *archive.Archive, marked map[uint64]bool, providers 
 		if err != nil {
 			return nil, err
 		}
-		export := hasNames && len(named) > 1
+		export := (hasNames || awaitsExport && inventory) && len(named) > 1
+		awaitsExport = awaitsExport && !export
 		for _, placed := range added {
 			byInventory[placed] = inventory && !export
 		}

@@ -2,11 +2,13 @@ package place
 
 import (
 	"bytes"
+	"os"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
@@ -26,6 +28,7 @@ func TestKnownBugAnExportForgetsWhichCopiesAreHashed(t *testing.T) {
 	check(t, f.ExportInventory(&export, false))
 	moves := func(ownInventoryFirst bool) (moving bool) {
 		anew := archivetest.NewFixture(t, 3)
+		check(t, os.CopyFS(anew.Path(names.CacheDir), os.DirFS(f.Path(names.CacheDir))))
 		if ownInventoryFirst {
 			listAt(anew, "p2", hashed)
 		}

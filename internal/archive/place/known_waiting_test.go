@@ -12,23 +12,19 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// The unread names may raise a folder's number of copies. See journal/bugs/archive/planner-waits.md.
+// The unread names may give that folder more items. See journal/bugs/archive/planner-waits.md.
 //
-// Limit (delay): While the catalog lists names that the service cannot read, it releases nothing, so moves and
+// Limit (delay): While a folder that has its own number of copies has names in a missing pack, the service releases nothing, so moves and
 // leavers wait. Its log and `repair status` say so.
-// To avoid it: Bring a holder of those names back.
+// To avoid it: Bring a holder of that pack back, or import the folder with `--anew`.
 func TestLimitUnreadNamesKeepAMoveWaiting(t *testing.T) {
-	t.Parallel()
 	f := archivetest.NewFixture(t, 3)
 	id := f.Write("deed", []byte("deed"))
-	placeTwoCopies(f)
-	backup := f.KeepNames()
-	f.Write("thesis", []byte("thesis"))
-	f.Reimport()
+	pack := placeInPacks(f)[1]
+	check(t, SetFolderCopies(t.Context(), f.Archive, f.Data, 2))
 	must(StoreNames(t.Context(), f.Archive, 2, f.How))
-	head, _ := f.StoredNames()
-	putBack := hide(f, head)
-	backup()
+	putBack := hide(f, pack)
+	check(t, fetchNames(f))
 	from := f.Item(id).Holders[0].Provider
 	check(t, MoveLater(f.Archive, fmt.Sprint("p", from), []mesh.ItemID{id}))
 	waits := func() bool {

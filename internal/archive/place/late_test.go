@@ -161,7 +161,6 @@ func TestTwoLateMovesBothFinish(t *testing.T) {
 	f, id := withOneCopy(t)
 	other := f.Write("other", []byte("other"))
 	f.Reimport()
-	f.UnlistNames()
 	must(Place(t.Context(), f.Archive, 1, only(f.How, 1)))
 	for _, from := range []string{"p0", "p1"} {
 		move(f, from, only(by(f, late(calm())), 2))
@@ -171,19 +170,18 @@ func TestTwoLateMovesBothFinish(t *testing.T) {
 }
 
 func TestNamesThatAreStoredAfterALateMoveGainNoCopy(t *testing.T) {
-	t.Parallel()
+	archivetest.LargeNames(t)
 	f := archivetest.NewFixture(t, 3)
 	f.ImportFiles(1)
 	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
-	head, _ := f.StoredNames()
-	from := f.Version.Providers()[f.Item(head).Holders[0].Provider].Name
+	pack := f.StoredPacks()[0]
+	from := f.Version.Providers()[f.Item(pack).Holders[0].Provider].Name
 	move(f, from, by(f, late(calm())))
 	f.Write("later", []byte("later"))
 	f.Reimport()
 	must(UpdateNames(t.Context(), f.Archive, by(f, calm())))
 	got := move(f, from, by(f, calm()))
-	head, parts := f.StoredNames()
-	if f.WantCopies(2, append(parts, head)...); got.Failed.Count > 0 {
+	if f.WantCopies(2, f.StoredPacks()...); got.Failed.Count > 0 {
 		t.Errorf("%+v", got)
 	}
 }

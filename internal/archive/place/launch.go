@@ -252,6 +252,9 @@ func (l *launcher) prepare(ctx context.Context, t *task) (goes bool, err error) 
 func (l *launcher) admit(ctx context.Context, t task) (int, error) {
 	size, wanted := t.item.Size, t.step.Add
 	switch {
+	case len(t.item.Holders)+len(l.files[t.item.ID]) == 0 && size > 0 && l.elsewhere[t.item.ID]:
+		l.edit(func(r *Copied) { r.Elsewhere++ })
+		return 0, nil
 	case len(t.item.Holders)+len(l.files[t.item.ID]) == 0 && size > 0 && l.outdated[t.item.ID]:
 		l.edit(func(r *Copied) { r.Outdated++ })
 		return 0, nil

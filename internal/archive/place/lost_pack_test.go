@@ -3,169 +3,117 @@ package place
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-func lastSnapshot(f *archivetest.Fixture) (number uint64) {
-	check(f.T, names.Snapshots(f.Archive, func(s names.Snapshot) error { number = s.Number; return nil }))
-	return number
+// A lostPack is an archive with the folders a, m and z, of which the middle one has some names in a pack that no provider serves.
+type lostPack struct {
+	*archivetest.Fixture
+	pack   mesh.ItemID
+	first  mesh.Hash // the snapshot that added it
+	backup func()
+	ids    map[string]mesh.ItemID
 }
 
-func importOne(f *archivetest.Fixture, name, text string) mesh.ItemID {
-	id := f.Write(name, []byte(text))
-	must(files.ImportFolder(f.T.Context(), f.Archive, f.DataPath(name)))
-	return id
+func newLostPack(t *testing.T) *lostPack {
+	archivetest.LargeNames(t)
+	l := &lostPack{Fixture: archivetest.NewFixture(t, 3), ids: map[string]mesh.ItemID{}}
+	for folder, count := range map[string]int{"a": 3, "m": 90, "z": 3} {
+		for i := range count {
+			name := fmt.Sprintf("%s/%02d", folder, i)
+			l.ids[name] = l.Write(name, []byte(name))
+		}
+	}
+	placeTwoCopies(l.Fixture)
+	must(names.Publish(t.Context(), l.Archive, publication.Request{Folder: l.DataPath("m")}))
+	packs := l.StoredPacks()
+	must(StoreNames(t.Context(), l.Archive, 2, l.How))
+	l.pack, l.first, l.backup = packs[2], must(names.SnapshotNumbered(l.Archive, 1)).ID, l.KeepNames()
+	l.Hide(l.pack)
+	check(t, fetchNames(l.Fixture))
+	return l
 }
 
-func TestGivingUpAPackKeepsTheSnapshotsInTheOthers(t *testing.T) {
-	for _, lose := range []string{"first", "last"} {
-		f := archivetest.NewFixture(t, 2)
-		placeInParts(f)
-		versions := map[uint64]mesh.ItemID{}
-		for i := range 4 {
-			id := importOne(f, "z", fmt.Sprint(i))
-			versions[lastSnapshot(f)] = id
-		}
-		for i := range 40 { // one more snapshot, which fills several packs
-			f.Write(fmt.Sprint("y/", i), nil)
-		}
-		must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("y")))
-		must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
-		head, packs := f.StoredNames()
-		last := lastSnapshot(f)
-		hide(f, map[string]mesh.ItemID{"first": packs[0], "last": packs[len(packs)-1]}[lose])
-		if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
-			t.Fatalf("fetching: %v", err)
-		}
-		must(names.Drop(t.Context(), f.Archive, head.String()))
-		must(StoreNames(t.Context(), f.Archive, 2, f.How))
-		check(t, fetchNames(f))
-		if f.StoredNames(); lastSnapshot(f) <= last {
-			t.Errorf("without the %s pack, snapshot %d follows %d", lose, lastSnapshot(f), last)
-		}
-		for number, want := range versions {
-			var got []mesh.ItemID
-			err := names.Read(f.Archive, number, func(v names.View) (err error) { got, err = v.Resolve(f.DataPath("z")); return err })
-			if err != nil || got[0] != want {
-				t.Errorf("without the %s pack, snapshot %d has %v: %v", lose, number, got, err)
-			}
-			count := 0
-			err = names.Read(f.Archive, number, func(v names.View) error { return v.Under("/", func(names.File) error { count++; return nil }) })
-			if count < 40 || errors.Is(err, nametree.ErrDamaged) != (lose == "first") {
-				t.Errorf("without the %s pack, snapshot %d lists %d entries, with the error %v", lose, number, count, err)
-			}
-		}
+// restore returns how many files it gives, and whether it reports any failure.
+func (l *lostPack) restore(folder string, snapshot mesh.Hash) (count uint64, failed bool) {
+	got := must(files.Restore(l.T.Context(), l.Archive, l.DataPath(folder), l.T.TempDir(), files.Restoring{Fetcher: l.How.Fetcher, Snapshot: snapshot}))
+	return got.Files, got.Failed.Count > 0
+}
+
+func (l *lostPack) wantWhole(folder string, snapshot mesh.Hash, want uint64) {
+	l.T.Helper()
+	if count, failed := l.restore(folder, snapshot); count != want || failed {
+		l.T.Errorf("%s has %d of %d files, and fails: %v", folder, count, want, failed)
 	}
 }
 
-func TestGivingUpAPackKeepsWhatAFolderThatIsBehindHas(t *testing.T) {
-	f := archivetest.NewFixture(t, 2)
-	_, old := placeInParts(f)
-	backup, had := f.KeepNames(), len(archivetest.Entries(f.Archive))
-	for i := range 6 {
-		importOne(f, fmt.Sprint("m", i, "-new"), "new")
+func TestALostPackBlocksOnlyItsOwnPathsAndDropsByPath(t *testing.T) {
+	l := newLostPack(t)
+	if count, failed := l.restore("m", names.Newest); count < 50 || count == 90 || !failed {
+		t.Errorf("the folder has %d files, and fails: %v", count, failed)
 	}
-	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
-	head, packs := f.StoredNames()
-	last := lastSnapshot(f)
-	hide(f, packs[slices.IndexFunc(packs, func(id mesh.ItemID) bool { return !slices.Contains(old, id) })])
-	backup()
-	if err := names.CatchUp(t.Context(), f.Archive, f.How.Fetcher); !errors.Is(err, names.ErrUnreadNames) {
-		t.Fatalf("fetching: %v", err)
-	}
-	importOne(f, "own", "own")
-	must(names.Drop(t.Context(), f.Archive, head.String()))
-	must(StoreNames(t.Context(), f.Archive, 2, f.How))
-	check(t, fetchNames(f))
-	must(names.Resolve(f.Archive, f.DataPath("own"), f.DataPath("m5-new")))
-	for i := range had - 1 {
-		must(names.Resolve(f.Archive, f.DataPath(fmt.Sprint("m", i))))
-	}
-	check(t, names.Read(f.Archive, last, func(names.View) error { return nil }))
-	f.StoredNames()
-}
+	l.wantWhole("a", names.Newest, 3)
+	importOne(l.Fixture, "z/new", "new")
+	must(UpdateNames(t.Context(), l.Archive, l.How))
+	must(Place(t.Context(), l.Archive, 2, l.How))
+	l.wantWhole("z", names.Newest, 4)
 
-func TestAFolderThatCannotBeWrittenIsNoReasonToGiveUpNames(t *testing.T) {
-	f := archivetest.NewFixture(t, 2)
-	_, packs := placeInParts(f)
-	path := must(names.Cached(f.Archive))[packs[0]]
-	check(t, errors.Join(os.Remove(path), os.MkdirAll(path+"/in the way", 0o700)))
-	if err := names.CatchUp(t.Context(), f.Archive, f.How.Fetcher); err == nil || errors.Is(err, names.ErrUnreadNames) {
-		t.Errorf("fetching: %v", err)
+	check(t, os.RemoveAll(l.Path("names-index")))
+	if _, err := names.Drop(t.Context(), l.Archive, l.DataPath("a/00")); !errors.Is(err, names.ErrMissingPack) {
+		t.Errorf("dropping a path: %v", err)
+	}
+	from := l.Item(l.ids["a/00"]).Holders[0].Provider
+	if got := must(Move(t.Context(), l.Archive, fmt.Sprint("p", from), []mesh.ItemID{l.ids["a/00"]}, 0, by(l.Fixture, calm()))); got.Released != 1 {
+		t.Errorf("a move gives %+v", got)
 	}
 }
 
-func TestGivingUpAPackListsNoFileThatWasTakenBack(t *testing.T) {
-	f := archivetest.NewFixture(t, 2)
-	placeInParts(f)
-	var private []mesh.ItemID
-	check(t, names.Change(t.Context(), f.Archive, func(e *names.Edit) error {
-		check(t, e.Update(func(put func(string, []names.File) error) error {
-			for i := range 80 { // so many that the draft ends in another pack than the drop
-				name := fmt.Sprintf("m3-wrong/%02d", i)
-				file := names.File{Path: f.DataPath(name), ID: f.Write(name, []byte(name)), Size: uint64(len(name)), Revision: e.Revision()}
-				private = append(private, file.ID)
-				check(t, put(file.Path, []names.File{file}))
-			}
-			return nil
-		}))
-		return e.SaveDraft("import" + names.Interrupted)
-	}))
-	must(names.DropFolders(t.Context(), f.Archive, f.DataPath("m3-wrong")))
-	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
-	head, packs := f.StoredNames()
-	for _, id := range packs[len(packs)-3:] {
-		hide(f, id)
+func TestATakedownNeedsNoLostName(t *testing.T) {
+	l := newLostPack(t)
+	var ids []string
+	for id := range maps.Values(l.ids) {
+		ids = append(ids, id.String())
 	}
-	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
-		t.Fatalf("fetching: %v", err)
-	}
-	if err := names.Recover(t.Context(), f.Archive, f.How.Fetcher); !errors.Is(err, names.ErrUnreadNames) || len(archivetest.Entries(f.Archive)) == 0 {
-		t.Fatalf("recovering gave no names: %v", err)
-	}
-	must(names.Drop(t.Context(), f.Archive, head.String()))
-	must(PlaceWithNames(t.Context(), f.Archive, 2, f.How))
-	for _, id := range private {
-		if _, unlisted := f.Listed(id); unlisted == nil {
-			t.Fatal("a file that was taken back is listed")
+	must(names.Drop(t.Context(), l.Archive, ids...))
+	must(UpdateNames(t.Context(), l.Archive, l.How))
+	for name, id := range l.ids {
+		if _, unlisted := l.Listed(id); unlisted == nil {
+			t.Errorf("%s is listed", name)
 		}
 	}
+	if got := must(names.Unpublish(t.Context(), l.Archive, "m")); got.Changed != 0 {
+		t.Errorf("%d paths were still published", got.Changed)
+	}
 }
 
-func TestUnreadNamesKeepNoFolderShortOfItsCopies(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFixture(t, 3)
-	id := f.Write("vital/deed", []byte("deed"))
-	placeTwoCopies(f)
-	check(t, SetFolderCopies(t.Context(), f.Archive, f.DataPath("vital"), 3))
-	backup := f.KeepNames()
-	f.Write("thesis", []byte("thesis"))
-	f.Reimport()
-	must(StoreNames(t.Context(), f.Archive, 2, f.How))
-	head, _ := f.StoredNames()
-	putBack := hide(f, head)
-	backup()
-	copiesAfterRepair := func(unread bool) int {
-		if err := names.CatchUp(t.Context(), f.Archive, f.How.Fetcher); (err != nil) != unread {
-			t.Fatalf("fetching the names gives: %v", err)
-		}
-		repair(f, archivetest.NewHealth(0, 0, 0))
-		return len(f.Item(id).Holders)
+func TestABackupMendsEverySnapshotEvenAfterTheFolderWasImportedAnew(t *testing.T) {
+	l := newLostPack(t)
+	_, err := files.ImportFolder(t.Context(), l.Archive, l.DataPath("m"))
+	wantError(t, err, "--anew")
+	must(files.Import(t.Context(), l.Archive, l.DataPath("m"), files.Importing{Anew: true}))
+	must(UpdateNames(t.Context(), l.Archive, l.How))
+	l.wantWhole("m", names.Newest, 90)
+	if _, failed := l.restore("m", l.first); !failed {
+		t.Error("the first snapshot lacks names, and does not fail")
 	}
-	copies := copiesAfterRepair(true)
-	putBack()
-	if later := copiesAfterRepair(false); later != 3 {
-		t.Fatalf("with the names read, the file has %d copies", later)
+	if got := must(names.Drop(t.Context(), l.Archive, l.DataPath("a/00"))); len(got.Doubted) != 1 || got.Items != 0 {
+		t.Errorf("a lost name may have the item, and the drop gives %+v", got)
 	}
-	if copies < 3 {
-		t.Errorf("the file has %d of its folder's 3 copies", copies)
-	}
+	must(names.Drop(t.Context(), l.Archive, l.pack.String()))
+	must(UpdateNames(t.Context(), l.Archive, l.How))
+	must(StoreNames(t.Context(), l.Archive, 2, l.How))
+
+	l.backup()
+	must(StoreNames(t.Context(), l.Archive, 2, l.How))
+	check(t, fetchNames(l.Fixture))
+	l.wantWhole("m", l.first, 90)
+	l.wantWhole("a", names.Newest, 2)
 }

@@ -62,7 +62,7 @@ func PlaceWithNames(ctx context.Context, a *archive.Archive, copies int, how tra
 		stored   bool
 		namesErr error
 		listed   uint64
-		seen     *mesh.ItemID // the newest head when the names were last stored
+		seen     *mesh.Hash // the newest head when the names were last stored
 	)
 	got, err := placeAll(ctx, a, copies, how, func() error {
 		head, err := names.Identify(a)

@@ -1,7 +1,6 @@
 package place
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
@@ -33,7 +31,6 @@ func TestWithOnlyStockServersTheNamesSurviveTheFolder(t *testing.T) {
 	must(names.Drop(t.Context(), f.Archive, f.DataPath("1")))
 	wantNamesSurviveTheFolder(f)
 
-	// Once a daemon holds them, the catalog no longer does.
 	lender := archivetest.NewFixture(t, 1)
 	lender.Hosts[0].Authority.Update(f.Version.Charter())
 	check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "p0", URL: lender.Version.Providers()[0].URL, Keys: meshtest.Key("p0").Public()}))
@@ -42,8 +39,8 @@ func TestWithOnlyStockServersTheNamesSurviveTheFolder(t *testing.T) {
 		must(StoreNames(t.Context(), f.Archive, 1, f.How))
 		wantNamesSurviveTheFolder(f)
 	}
-	if f.StoredNames(); must(settings.Count(f.Version)) > 0 {
-		t.Errorf("the catalog still has %d settings", must(settings.Count(f.Version)))
+	if got := f.Version.Totals().Items; got != 5 {
+		t.Errorf("the catalog has %d items for 5 files", got)
 	}
 }
 
@@ -60,31 +57,33 @@ func TestNamesFromBeforeTheFirstStockServerAreStoredByPlace(t *testing.T) {
 	}
 }
 
-func TestNamesThatOutgrowTheCatalogAreReportedAndTheLastThatFitStay(t *testing.T) {
-	defer func(limit uint64) { names.MaxInline = limit }(names.MaxInline)
+func TestAnEditThatIsTooLargeForStockServersStaysADraftAndCostsNoOtherName(t *testing.T) {
 	f, _ := onlyStock(t)
-	names.MaxInline = 1
+	archivetest.LargeNames(t)
+	defer func(limit uint64) { names.MaxCarriedAlone = limit }(names.MaxCarriedAlone)
+	names.MaxCarriedAlone = 1
 	for _, name := range []string{"first", "second"} {
-		importOne(f, name, name)
+		must(f.Listed(importOne(f, name, name)))
 		_, err := StoreNames(t.Context(), f.Archive, 1, f.How)
 		wantError(t, err, "add a provider daemon")
 	}
-	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
-		t.Errorf("fetching: %v", err)
-	}
+	f.WantNames("file first second")
+	check(t, fetchNames(f))
 	f.WantNames("file")
 }
 
-// Known issue (harm): An edit whose names reach no provider is lost with the archive's folder. That also holds for every edit of an archive that has
-// only stock servers and over 32 MiB of names. The command exits with 3, or warns if it has `--no-submit`.
-// To avoid it: Run `place` until it succeeds, with at least one provider daemon. Until then, back the folder up.
-func TestKnownBugAnEditWhoseNamesAreNotStoredIsLostWithTheFolder(t *testing.T) {
-	defer func(limit uint64) { names.MaxInline = limit }(names.MaxInline)
-	f, _ := onlyStock(t)
-	names.MaxInline = 1
+func TestAnEditNeedsNoProviderToSurviveTheFolder(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	f.SetDown(true, 0, 1)
+	importOne(f, "deed", "deed")
+	check(t, SetFolderCopies(t.Context(), f.Archive, f.Data, 3))
 	importOne(f, "later", "later")
-	if err := fetchNames(f); errors.Is(err, names.ErrUnreadNames) {
-		t.Skipf("known bug: %v", err)
+	check(t, SetFolderCopies(t.Context(), f.Archive, f.DataPath("later"), 4))
+	f.Archive = must(f.RecoverWith(f.Secret))
+	f.WantNames("deed later")
+	if got := must(names.FolderCopies(f.Archive)); got[f.Data] != 3 || got[f.DataPath("later")] != 4 {
+		t.Errorf("the numbers are %v", got)
 	}
-	t.Fatal("the bug is gone")
+	must(names.SnapshotNumbered(f.Archive, 4))
 }

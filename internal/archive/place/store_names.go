@@ -11,20 +11,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
-// StoreNames gives copies to the items of the newest snapshot, and reports whether it uploaded any. They get
-// so many, or the archive's number if that is more. The items of older heads are then dropped,
-// so the mesh always holds one whole snapshot.
+// StoreNames signs the folder's drafts, gives copies to the packs of the names that providers are to hold, and reports
+// whether it uploaded any. They get so many, or the archive's number if that is more.
 //
-// If the mesh has names that cannot be read, it stores the others beside them, and fails.
+// If a pack is missing, it stores the others, and fails.
 func StoreNames(ctx context.Context, a *archive.Archive, copies int, how transfer.Copying) (changed bool, err error) {
 	stored, err := storeNames(ctx, a, copies, how, false)
 	return stored.uploaded, err
@@ -45,53 +44,49 @@ func storeNames(ctx context.Context, a *archive.Archive, copies int, how transfe
 	if err := cmp.Or(checkCopies(copies), a.Ready()); err != nil {
 		return stored, err
 	}
-	unread := names.Fetch(ctx, a, how.Fetcher)
-	if unread != nil && !errors.Is(unread, names.ErrUnreadNames) {
-		return stored, unread
+	missing := names.Fetch(ctx, a, how.Fetcher)
+	if missing != nil && !errors.Is(missing, names.ErrMissingPack) {
+		return stored, missing
+	} else if unattended {
+		missing = nil
 	}
-	if err := checkKeyInForce(a, how); err != nil {
+	if stored.listed, err = settle(ctx, a, how.Fetcher, unattended); err != nil {
 		return stored, err
-	}
-	if stored.listed, err = settle(ctx, a, unattended); err != nil {
-		return stored, err
-	}
-	if unplaceable, err := names.Unplaceable(a); unplaceable || err != nil {
-		return stored, cmp.Or(err, unread)
 	}
 	wanted, errWanted := StoredCopies(a)
 	had, errHad := names.CopiesOfOwnNames(a, nil)
-	if err := cmp.Or(errWanted, errHad); err != nil {
+	if err := cmp.Or(errWanted, errHad, names.CheckPlaceable(a)); err != nil {
 		return stored, err
 	}
-	stored.uploaded, err = uploadNames(ctx, a, max(copies, cmp.Or(wanted.Copies, had)), how)
-	return stored, cmp.Or(err, unread)
+	for range maxStoreRounds { // a large draft is made again if the names move during its upload
+		uploaded, err := uploadNames(ctx, a, max(copies, cmp.Or(wanted.Copies, had)), how, unattended)
+		stored.uploaded = stored.uploaded || uploaded
+		if unstored, _ := names.Unstored(a); !unstored || err != nil {
+			return stored, cmp.Or(err, missing)
+		}
+	}
+	return stored, errors.New("other folders keep changing the names")
 }
 
-// checkKeyInForce fails while providers refuse uploads after a rotation of the key.
-// A head that was sealed anew then could not be stored, and would keep other folders from reading the names.
-func checkKeyInForce(a *archive.Archive, how transfer.Copying) error {
-	if how.Verdict == nil {
-		return nil
-	}
-	if h := how.Verdict(); h != nil && h.ArchiveKey != (keys.SignKey{}) && h.ArchiveKey != a.Version.Charter().Archive {
-		return errors.New("providers take no uploads under the archive's new key until a verdict is under it")
-	}
-	return nil
-}
+const maxStoreRounds = 5
 
-// settle is names.Settle. Unattended, it signs nothing after an interrupted import:
-// the user may have stopped that because its files must not become public.
-func settle(ctx context.Context, a *archive.Archive, unattended bool) (listed uint64, err error) {
+// settle signs the folder's drafts, and then the copies that were set aside. Unattended, it signs nothing after
+// an interrupted import: the user may have stopped that because its files must not become public.
+func settle(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, unattended bool) (listed uint64, err error) {
 	if unattended {
 		if interrupted, err := names.HasInterruptedImport(a); interrupted || err != nil {
 			return 0, err
 		}
 	}
-	return names.Settle(ctx, a, false)
+	if listed, err = names.Settle(ctx, a, false); err != nil {
+		return listed, err
+	}
+	return listed, relistCopies(ctx, a, fetcher)
 }
 
-// uploadNames makes the copies that the snapshot's items lack. If it succeeds, each has one that was just written or read.
-func uploadNames(ctx context.Context, a *archive.Archive, copies int, how transfer.Copying) (uploaded bool, err error) {
+// uploadNames makes the copies that the newest packs lack, and signs the draft that waited for them.
+// If it succeeds, each has one that was just written or read. Older packs are repaired like any other item.
+func uploadNames(ctx context.Context, a *archive.Archive, copies int, how transfer.Copying, unattended bool) (uploaded bool, err error) {
 	made := map[mesh.ItemID]bool{}
 	how.MaxBytes, how.Made = 0, func(c transfer.Copy) { made[c.Item] = true }
 	c := newCopier(a, how)
@@ -103,6 +98,8 @@ func uploadNames(ctx context.Context, a *archive.Archive, copies int, how transf
 	if err := cmp.Or(errItems, errPatience); err != nil {
 		return false, err
 	}
+	older := max(0, len(items)-probedPacks)
+	items = append(slices.DeleteFunc(slices.Clone(items[:older]), func(it catalog.Item) bool { return len(it.Holders) > 0 }), items[older:]...)
 	want := aim{policy: health.Policy{Copies: copies, Patience: patience}}
 	tasks := make([]task, len(items))
 	var probes errgroup.Group
@@ -122,6 +119,9 @@ func uploadNames(ctx context.Context, a *archive.Archive, copies int, how transf
 			return len(made) > 0, firstFailure(c.report.Failed)
 		}
 	}
+	if _, err := settle(ctx, a, how.Fetcher, unattended); err != nil {
+		return len(made) > 0, err
+	}
 	return len(made) > 0, names.Retire(a, copies, func(it catalog.Item) int { return copies - c.newTask(want, it).step.Add })
 }
 
@@ -132,8 +132,11 @@ func firstFailure(failed archive.Listing[archive.Problem]) error {
 	return errors.New(failed.First[0].Why)
 }
 
-// probeLength is how much of each of its items is read back when names are stored. Audits cover the rest.
-const probeLength = 16 << 10
+// When names are stored, probeLength bytes of the last probedPacks packs are read back. Audits cover the rest.
+const (
+	probeLength = 16 << 10
+	probedPacks = 64
+)
 
 // probedTask returns the task for an item of the names. Being listed proves
 // nothing, so if no holder serves its start, all its copies are made anew.
@@ -190,7 +193,7 @@ const (
 
 var errUpdateSlow = errors.New("the providers are too slow, or out of reach")
 
-// keepUpNames is StoreNames for the service. It fetches names that another folder has stored, and drops replaced ones.
+// keepUpNames is StoreNames for the service. It fetches the names that other folders have signed, and signs this folder's drafts.
 // It does not wait for an import, which may run for days and stores the names when it ends.
 // A failure is not reported, since the repair that follows reports any item that is short of copies.
 func keepUpNames(ctx context.Context, a *archive.Archive, how transfer.Copying) {

@@ -19,19 +19,23 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
-// placeInParts stores names in many packs, and returns its head and those.
-func placeInParts(f *archivetest.Fixture) (head mesh.ItemID, parts []mesh.ItemID) {
-	node, pack := nametree.NodeSize, nametree.PackSize
+// placeInPacks stores names in many packs at providers, and returns those.
+func placeInPacks(f *archivetest.Fixture) []mesh.ItemID {
+	archivetest.LargeNames(f.T)
 	nametree.NodeSize, nametree.PackSize = 700, 600
-	f.T.Cleanup(func() { nametree.NodeSize, nametree.PackSize = node, pack })
 	for i := range 60 {
 		f.Write(fmt.Sprint("m", i), nil)
 	}
 	placeTwoCopies(f)
-	return f.StoredNames()
+	return f.StoredPacks()
+}
+
+func importOne(f *archivetest.Fixture, name, text string) mesh.ItemID {
+	id := f.Write(name, []byte(text))
+	must(files.ImportFolder(f.T.Context(), f.Archive, f.DataPath(name)))
+	return id
 }
 
 // hide takes every copy of an item off its holders' disks, and returns what puts them back.
@@ -56,40 +60,15 @@ func fetchNames(f *archivetest.Fixture) error {
 	return names.CatchUp(f.T.Context(), f.Archive, f.How.Fetcher)
 }
 
-func TestNoPartOfUnreadNamesIsDropped(t *testing.T) {
-	f := archivetest.NewFixture(t, 2)
-	placeInParts(f)
-	backup := f.KeepNames()
-	f.Write("thesis", nil)
-	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("thesis")))
-	must(StoreNames(t.Context(), f.Archive, 2, f.How))
-	head, _ := f.StoredNames()
-	putBack := hide(f, head)
-	backup()
-	for i := range 3 {
-		f.Write(fmt.Sprint("m", i), []byte("edited"))
-		must(files.ImportFolder(t.Context(), f.Archive, f.DataPath(fmt.Sprint("m", i))))
-		if stored, err := StoreNames(t.Context(), f.Archive, 2, f.How); !stored || !errors.Is(err, names.ErrUnreadNames) {
-			t.Errorf("stored: %v, %v", stored, err)
-		}
-	}
-	putBack()
-	check(t, fetchNames(f))
-	must(names.Resolve(f.Archive, f.DataPath("thesis")))
-	must(StoreNames(t.Context(), f.Archive, 2, f.How))
-	if _, parts := f.StoredNames(); f.FileItems() != 2 {
-		t.Errorf("%d items are left beside %d parts", f.Version.Totals().Items, len(parts))
-	}
-}
-
 func TestAnItemOfTheNamesThatHasNoCopyLeftIsMadeAnew(t *testing.T) {
 	for _, providers := range []int{2, 4} { // with two, the copies can only be overwritten
-		for _, lose := range []string{"head", "part"} {
+		for _, lose := range []string{"last", "second"} {
 			for _, by := range []string{"place", "repair"} {
 				t.Run(fmt.Sprint(providers, " ", lose, " ", by), func(t *testing.T) {
 					f := archivetest.NewFixture(t, providers)
-					lost, parts := placeInParts(f)
-					if lose == "part" {
+					parts := placeInPacks(f)
+					lost := parts[len(parts)-1]
+					if lose == "second" {
 						lost = parts[1]
 					}
 					want := archivetest.Entries(f.Archive)
@@ -105,8 +84,7 @@ func TestAnItemOfTheNamesThatHasNoCopyLeftIsMadeAnew(t *testing.T) {
 							t.Errorf("%+v", got)
 						}
 					}
-					head, parts := f.StoredNames()
-					f.WantCopies(2, append(parts, head)...)
+					f.WantCopies(2, parts...)
 					if err := fetchNames(f); err != nil || !slices.Equal(archivetest.Entries(f.Archive), want) {
 						t.Errorf("%d of %d entries are back: %v", len(archivetest.Entries(f.Archive)), len(want), err)
 					}
@@ -116,69 +94,18 @@ func TestAnItemOfTheNamesThatHasNoCopyLeftIsMadeAnew(t *testing.T) {
 	}
 }
 
-func TestALostPackHoldsBackNoNamesOfTheOthers(t *testing.T) {
-	f := archivetest.NewFixture(t, 2)
-	_, packs := placeInParts(f)
-	all := len(archivetest.Entries(f.Archive))
-	putBack := hide(f, packs[0])
-	if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
-		t.Fatalf("fetching: %v", err)
-	}
-	got := archivetest.Entries(f.Archive)
-	if len(got) < all*2/3 {
-		t.Fatalf("without one of %d packs, %d of %d entries are back", len(packs), len(got), all)
-	}
-	if _, err := names.Drop(t.Context(), f.Archive, got[len(got)-1].Path); !errors.Is(err, names.ErrUnreadNames) {
-		t.Errorf("dropping a path meanwhile: %v", err)
-	}
-	importOne(f, "meanwhile", "meanwhile")
-	if _, err := StoreNames(t.Context(), f.Archive, 2, f.How); !errors.Is(err, names.ErrUnreadNames) {
-		t.Errorf("storing meanwhile: %v", err)
-	}
-	putBack()
-	check(t, names.CatchUp(t.Context(), f.Archive, f.How.Fetcher))
-	if got := len(archivetest.Entries(f.Archive)); got != all+1 {
-		t.Errorf("with the pack back there are %d entries, want %d", got, all+1)
-	}
-}
-
-func TestALostPackCostsOnlyItsOwnNames(t *testing.T) {
-	for _, lose := range []string{"first", "last"} {
-		f := archivetest.NewFixture(t, 2)
-		placeInParts(f)
-		for i := range 3 {
-			f.Write("m1", fmt.Append(nil, i))
-			placeTwoCopies(f)
-		}
-		head, packs := f.StoredNames()
-		all := len(archivetest.Entries(f.Archive))
-		hide(f, map[string]mesh.ItemID{"first": packs[0], "last": packs[len(packs)-1]}[lose])
-		if err := fetchNames(f); !errors.Is(err, names.ErrUnreadNames) {
-			t.Errorf("fetching: %v", err)
-		}
-		must(names.Drop(t.Context(), f.Archive, head.String()))
-		if got := len(archivetest.Entries(f.Archive)); got < all*2/3 || got == all && lose == "first" {
-			t.Errorf("without the %s of %d packs, %d of %d entries are back", lose, len(packs), got, all)
-		}
-		must(StoreNames(t.Context(), f.Archive, 2, f.How))
-		check(t, fetchNames(f))
-		f.StoredNames()
-	}
-}
-
 func TestTheNamesNeverGetFewerCopiesThanTheyHad(t *testing.T) {
-	t.Parallel()
+	archivetest.LargeNames(t)
 	f := archivetest.NewFixture(t, 4)
 	f.ImportFiles(1)
 	must(PlaceWithNames(t.Context(), f.Archive, 3, f.How))
 	f.ImportFiles(2)
 	must(PlaceWithNames(t.Context(), f.Archive, 1, f.How))
-	head, parts := f.StoredNames()
-	f.WantCopies(3, append(parts, head)...)
+	f.WantCopies(3, f.StoredPacks()[0], f.StoredPacks()[1])
 }
 
 func TestAnEditGivesNoNamesToAProviderThatWasEmptied(t *testing.T) {
-	t.Parallel()
+	archivetest.LargeNames(t)
 	f := archivetest.NewFixture(t, 3)
 	f.ImportFiles(3)
 	placeTwoCopies(f)
@@ -187,8 +114,7 @@ func TestAnEditGivesNoNamesToAProviderThatWasEmptied(t *testing.T) {
 	if !must(UpdateNames(t.Context(), f.Archive, f.How)) || held(f, 0) != 0 {
 		t.Errorf("it holds %d items", held(f, 0))
 	}
-	head, parts := f.StoredNames()
-	f.WantCopies(2, append(parts, head)...)
+	f.WantCopies(2, f.StoredPacks()...)
 }
 
 func TestAFileThatLooksLikeAHeadIsNotTakenForMissingNames(t *testing.T) {
@@ -228,28 +154,14 @@ func policyOfOneCopy(f *archivetest.Fixture) health.Policy {
 	return must(PolicyToJudge(f.Archive, health.Policy{Copies: 1}))
 }
 
-func TestNamesNeedRepairOnlyOnceADaemonCouldHoldThem(t *testing.T) {
+func TestNoFolderWithOnlyStockServersWantsToRepairTheNames(t *testing.T) {
 	t.Parallel()
 	f, file := onlyStock(t)
-	if list := must(health.RepairList(f.Version, calm(), policyOfOneCopy(f))); len(list) != 1 || list[0].Item.ID != file {
-		t.Errorf("the repair list is %v", list)
-	}
-	var census health.Census
-	check(t, census.Update(f.Store, f.Version, calm().Judge(policyOfOneCopy(f))))
-	before := census.ToRepair
-	check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: "daemon", URL: "http://daemon.invalid", Keys: meshtest.Key("daemon").Public()}))
-	check(t, census.Update(f.Store, f.Version, calm().Judge(policyOfOneCopy(f))))
-	if before != 1 || census.ToRepair != 3 {
-		t.Errorf("the service counts %d items to repair, and %d once there is a daemon", before, census.ToRepair)
-	}
-}
-
-func TestASecondFolderWithOnlyStockServersDoesNotWantToRepairTheNames(t *testing.T) {
-	t.Parallel()
-	f, file := onlyStock(t)
-	check(t, os.RemoveAll(f.Path(names.CacheDir)))
-	if list := must(health.RepairList(f.Version, calm(), policyOfOneCopy(f))); len(list) != 1 || list[0].Item.ID != file {
-		t.Errorf("the repair list is %v", list)
+	for range 2 {
+		if list := must(health.RepairList(f.Version, calm(), policyOfOneCopy(f))); len(list) != 1 || list[0].Item.ID != file {
+			t.Errorf("the repair list is %v", list)
+		}
+		check(t, os.RemoveAll(f.Path(names.CacheDir)))
 	}
 }
 
@@ -259,7 +171,7 @@ func interruptImport(f *archivetest.Fixture) names.File {
 	check(f.T, names.Change(f.T.Context(), f.Archive, func(e *names.Edit) error {
 		private.Revision = e.Revision()
 		check(f.T, e.Update(func(put func(string, []names.File) error) error { return put(private.Path, []names.File{private}) }))
-		return e.SaveDraft("import" + names.Interrupted)
+		return e.SaveInterrupted(f.Data, 1)
 	}))
 	return private
 }
@@ -298,25 +210,5 @@ func TestTheServiceListsNoFileOfAnInterruptedImport(t *testing.T) {
 	f.WantCopies(2, private.ID)
 	if must(names.HasInterruptedImport(f.Archive)) {
 		t.Error("the import still counts as interrupted")
-	}
-}
-
-func TestAFolderNumberThatIsRefusedListsNoFileOfAnInterruptedImport(t *testing.T) {
-	t.Parallel()
-	f := archivetest.NewFixture(t, 2)
-	f.Write("a", []byte("a"))
-	placeTwoCopies(f)
-	backup := f.KeepNames()
-	f.Write("b", []byte("b"))
-	placeTwoCopies(f)
-	head, _ := f.StoredNames()
-	hide(f, head)
-	backup()
-	private := interruptImport(f)
-	if err := names.SetFolderCopies(t.Context(), f.Archive, f.DataPath("a"), 3); !errors.Is(err, names.ErrUnreadNames) {
-		t.Errorf("got %v, want a refusal because of the unread names", err)
-	}
-	if _, listed, err := f.Version.Item(private.ID); listed || err != nil {
-		t.Errorf("the file is listed: %v, %v", listed, err)
 	}
 }

@@ -184,20 +184,19 @@ func TestAFullProviderThatReturnsIsTrimmedOnlyUntilItHasRoom(t *testing.T) {
 }
 
 func TestNoCopyIsGivenUpWhileAFoldersNumberCannotBeRead(t *testing.T) {
-	t.Parallel()
 	f := archivetest.NewFixture(t, 4)
+	for i := range 60 {
+		f.Write(fmt.Sprint("masters/m", i), nil)
+	}
 	precious := f.Write("masters/a", []byte("precious"))
-	placeTwoCopies(f)
+	packs := placeInPacks(f)
 	check(t, SetFolderCopies(t.Context(), f.Archive, f.DataPath("masters"), 3))
 	placeTwoCopies(f)
 	from := f.Version.Providers()[f.Item(precious).Holders[0].Provider].Name
 	check(t, MoveLater(f.Archive, from, nil))
 
-	// Another folder lists a snapshot, and has not uploaded it yet.
-	putBack := f.KeepNames()
-	f.Write("new", []byte("new"))
-	f.Reimport()
-	putBack()
+	hide(f, packs[len(packs)-4]) // it has some of the folder's other names
+	check(t, fetchNames(f))
 
 	if got := repair(f, calm()); got.Released > 0 {
 		t.Errorf("repair gives %+v", got)

@@ -49,7 +49,6 @@ func newTown(t *testing.T, seed uint64) *town {
 		w.ids = append(w.ids, w.Write(fmt.Sprint(i), bytes.Repeat([]byte{byte(i), byte(seed)}, size/2)))
 	}
 	w.Reimport()
-	w.UnlistNames()
 	must(Place(t.Context(), w.Archive, townCopies, w.How))
 	must(founding.Found(w.Archive, founding.Founding{Name: "m"}))
 	w.Now = func() time.Time { return w.now }

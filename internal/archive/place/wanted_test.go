@@ -51,6 +51,7 @@ func TestACatalogOfAnEarlierReleaseTakesItsNumberFromTheStoredNames(t *testing.T
 	for _, name := range []string{"p0", "p1", "p2"} { // one item with more holders does not raise it
 		listAt(f, name, mesh.ItemID{1})
 	}
+	f.StoreManifest(f.Version2())
 	forgetSettings(f)
 	if got, err := WantedCopies(f.Archive, 0); got.Copies != 2 || err != nil {
 		t.Errorf("got %+v, %v", got, err)

@@ -1,9 +1,12 @@
 package recovery_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
@@ -21,8 +24,9 @@ func editedUnderVersion1(f *archivetest.Fixture) (ids []mesh.ItemID, only func(v
 	}
 	only = func(version int) {
 		const text = `{"manifest_version":1}` + "\n" + `{"path":%q,"id":"%s","size":3}` + "\n"
-		f.UseManifest(fmt.Appendf(nil, text, f.DataPath("a"), ids[version]))
+		check(f.T, errors.Join(os.RemoveAll(f.Path(names.CacheDir)), os.WriteFile(f.Path(archive.ManifestFile), fmt.Appendf(nil, text, f.DataPath("a"), ids[version]), 0o600)))
 	}
+	f.UseManifest(nil)
 	only(1)
 	return ids, only
 }

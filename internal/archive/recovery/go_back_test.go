@@ -36,7 +36,7 @@ func TestAFolderThatFetchedAThiefsChangesCanGoBack(t *testing.T) {
 	check(t, names.Change(ctx, f.Archive, func(e *names.Edit) error { // a draft on top of the thief's names
 		link := names.File{Path: f.DataPath("link"), Link: "planted", Revision: e.Revision()}
 		check(t, e.Update(func(put func(string, []names.File) error) error { return put(link.Path, []names.File{link}) }))
-		return e.SaveDraft("import" + names.Interrupted)
+		return e.SaveInterrupted(f.Data, 1)
 	}))
 	check(t, thief.RotateKey(keys.Generate()))
 	follow()

@@ -35,7 +35,7 @@ type Recovery struct {
 type Recovered struct {
 	Catalog mesh.CatalogRef `json:"catalog"`
 	// SetAside reports that the folder had signed rivals to the mesh's changes.
-	// They are now in catalog/rivals, and what they did must be done again.
+	// They are now in catalog/rivals, and place signs their imports, drops and copies again.
 	SetAside bool `json:"set_aside"`
 	// Unsalvaged reports that DamagedDir has changes that could not be used, and that the mesh lacks.
 	Unsalvaged bool `json:"unsalvaged"`
@@ -43,7 +43,7 @@ type Recovered struct {
 	DamagedManifest string `json:"damaged_manifest,omitempty"`
 	// Confirmed reports that a quorum of auditors has no further change.
 	Confirmed bool `json:"confirmed"`
-	// Manifests counts the heads of names that providers hold, or is 1 if only the catalog has them.
+	// Manifests is 0 if the mesh has no names. Otherwise it is 1, or the number of heads that an earlier release has stored.
 	Manifests int    `json:"manifests"`
 	Files     uint64 `json:"files"`
 }
@@ -89,10 +89,8 @@ func makeRoomFor(a *archive.Archive, g *mesh.Genesis) error {
 	if err := a.Exclude(); err != nil {
 		return err
 	}
-	if err := a.WriteNote(setAsideFile, a.Store.Head()); err != nil {
-		return err
-	}
-	return errors.Join(a.Store.GoBack(g.Catalog.Seq-1), a.Reload())
+	_, err := notingSetAside(a, func() error { return a.Store.GoBack(g.Catalog.Seq - 1) })
+	return errors.Join(err, a.Reload())
 }
 
 // checkSuccessor fails unless g was founded anew in place of the folder's mesh. If its key
@@ -139,8 +137,7 @@ func succeeds(g, old *mesh.Genesis) bool {
 }
 
 // Recover brings the folder up to date from the mesh: the chain of changes from
-// auditors, and the names from providers. It signs nothing, and removes only
-// names that were dropped.
+// auditors, and the names from providers. It signs nothing.
 // If only the names fail, it returns what it did together with the error.
 func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered, error) {
 	lock, err := a.LockNames()
@@ -157,17 +154,20 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 	if _, err := a.Salvage(ctx); err != nil { // first, since no auditor may answer
 		return nil, errors.Join(err, a.Close())
 	}
-	before, got := a.Store.Head(), new(Recovered)
+	got := new(Recovered)
 	pool := remote.New(a.Genesis, remote.Options{Servers: how.Servers, HTTP: deliver.AuditorClient, RosterHTTP: deliver.AuditorClient, Now: a.Now})
 	if a.Version != nil {
 		pool.SetRoster(slices.Concat(a.Genesis.Charter.Roster, a.Version.Charter().Roster))
 	}
 	unmended := a.CheckChanges(ctx, pool.Servers()) // it may be a rival, which is about to go
 	pool.SetRoster(a.Genesis.Charter.Roster)
-	adopted, err := fetchAdopted(ctx, a, pool)
-	if err == nil {
-		got.Confirmed, err = fetchPending(ctx, a, adopted)
-	}
+	_, err = notingSetAside(a, func() error {
+		adopted, err := fetchAdopted(ctx, a, pool)
+		if err == nil {
+			got.Confirmed, err = fetchPending(ctx, a, adopted)
+		}
+		return err
+	})
 	if err == nil {
 		got.Unsalvaged, err = a.Salvage(ctx)
 	}
@@ -177,9 +177,8 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 	if err := errors.Join(err, a.Reload(), a.Close()); err != nil {
 		return nil, err
 	}
-	got.Catalog, got.SetAside = a.Store.Head(), before.Seq > 0 && a.Store.Expect(before) != nil
-	noted, err := takeSetAside(a)
-	if got.SetAside = got.SetAside || noted; err != nil {
+	got.Catalog = a.Store.Head()
+	if got.SetAside, err = takeSetAside(a); err != nil {
 		return got, err
 	}
 	if got.DamagedManifest, err = names.MendManifest(a); err != nil {
@@ -199,7 +198,11 @@ func fetchAdopted(ctx context.Context, a *archive.Archive, pool *remote.Pool) (m
 	}
 	var received uint64
 	progress := transfer.OnWrite(func(n int) { received += uint64(n); a.Progress(a.Store.Head().Seq, received) })
-	return adopted, pool.CatalogTo(ctx, a.Store, catalog.Goal{Ref: adopted, Keep: adopted.Seq, Displace: true}, progress)
+	err := pool.CatalogTo(ctx, a.Store, catalog.Goal{Ref: adopted, Keep: adopted.Seq, Displace: true}, progress)
+	if err == nil {
+		a.NoteAdopted(adopted)
+	}
+	return adopted, err
 }
 
 // fetchPending fetches the changes after the adopted one, up to any of a void key. It reports whether a quorum of auditors said that those are all.
@@ -283,7 +286,7 @@ func recoverNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetche
 		return errors.Join(err, names.FollowDrops(ctx, a))
 	}
 	unread := names.Recover(ctx, a, fetcher)
-	if err := cmp.Or(names.Files(a, func(names.File) error { got.Files++; return ctx.Err() }), unread); err != nil {
+	if err := cmp.Or(unread, names.Files(a, func(names.File) error { got.Files++; return ctx.Err() })); err != nil {
 		return err
 	}
 	heads, errHeads := archive.FindHeads(a.Version)

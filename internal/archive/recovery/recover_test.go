@@ -45,12 +45,13 @@ func TestTheKeyAndTheGenesisGiveBackEveryNameAcrossRotations(t *testing.T) {
 		t.Errorf("the notes were taken for items: %+v", got)
 	}
 
-	// Once the names are stored under the new key, retired ones read nothing.
+	// Retired keys read no later snapshot.
+	f.Write("b\xff", []byte("later"))
 	for _, h := range f.Hosts {
 		h.Authority.Update(f.Version.Charter())
 	}
 	placeTwoCopies(f)
-	if a := must(f.RecoverWith(third)); !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) || f.FileItems() != 3 {
+	if a := must(f.RecoverWith(third)); !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) || f.FileItems() != 4 {
 		t.Errorf("recovered %+v from %+v", archivetest.Entries(a), f.Version.Totals())
 	}
 	_, err = f.RecoverWith(second)
@@ -76,8 +77,8 @@ func TestAFolderThatLostItsCacheDoesNotReplaceTheMeshsNames(t *testing.T) {
 	f.WantNames("new newer old")
 }
 
-func TestNamesThatCannotBeStoredOrReadLeaveTheOldOnesInPlace(t *testing.T) {
-	t.Parallel()
+func TestALargeEditEntersTheHistoryOnlyOnceProvidersHoldIt(t *testing.T) {
+	archivetest.LargeNames(t)
 	f := archivetest.NewFounded(t)
 	f.Write("a", []byte("a"))
 	placeTwoCopies(f)
@@ -89,21 +90,18 @@ func TestNamesThatCannotBeStoredOrReadLeaveTheOldOnesInPlace(t *testing.T) {
 	if got := must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How)); got.NamesFailed == "" {
 		t.Errorf("%+v", got)
 	}
-	_, err := f.RecoverWith(f.Secret)
-	wantError(t, err, "cannot be read")
-
-	// The new snapshot gets one copy, so the old one keeps its two.
-	f.Hosts[0].Down.Store(false)
+	f.SetDown(false, 0, 1)
+	if a := must(f.RecoverWith(f.Secret)); !slices.Equal(archivetest.Entries(a), stored) {
+		t.Errorf("recovered %+v", archivetest.Entries(a))
+	}
 	must(place.StoreNames(t.Context(), f.Archive, 2, f.How))
-	f.Hosts[0].Down.Store(true)
-	f.Hosts[1].Down.Store(false)
-	if a, _ := f.RecoverWith(f.Secret); !slices.Equal(archivetest.Entries(a), stored) {
+	if a := must(f.RecoverWith(f.Secret)); len(archivetest.Entries(a)) != len(stored)+1 {
 		t.Errorf("recovered %+v", archivetest.Entries(a))
 	}
 }
 
 func TestASmallImportStoresLittle(t *testing.T) {
-	defer func(node int, pack uint64) { nametree.NodeSize, nametree.PackSize = node, pack }(nametree.NodeSize, nametree.PackSize)
+	archivetest.LargeNames(t)
 	nametree.NodeSize, nametree.PackSize = 300, 1500
 	f := archivetest.NewFounded(t)
 	for i := range 100 {
@@ -113,10 +111,10 @@ func TestASmallImportStoresLittle(t *testing.T) {
 	if must(place.StoreNames(t.Context(), f.Archive, 2, f.How)) {
 		t.Error("the same names were stored again")
 	}
-	_, before := f.StoredNames()
+	before := f.StoredPacks()
 	f.Write("50", []byte("edited"))
 	placeTwoCopies(f)
-	_, after := f.StoredNames()
+	after := f.StoredPacks()
 	fresh := slices.DeleteFunc(slices.Clone(after), func(id mesh.ItemID) bool { return slices.Contains(before, id) })
 	if a := must(f.RecoverWith(f.Secret)); len(fresh) > 3 || len(after) < 8 || !slices.Equal(archivetest.Entries(a), archivetest.Entries(f.Archive)) {
 		t.Errorf("%d of %d parts are new", len(fresh), len(after))

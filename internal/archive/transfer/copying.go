@@ -24,6 +24,8 @@ const (
 
 // Copying says how new copies are made.
 type Copying struct {
+	// Deposit leaves the first copy of a file to the folder of the archive that imported it, unless this one can read it.
+	Deposit bool
 	// Fetcher reaches the providers.
 	Fetcher *fetch.Fetcher
 	// Targets admits providers for new copies. Nil admits all.

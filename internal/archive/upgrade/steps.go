@@ -17,5 +17,7 @@ var steps = []step{
 
 	daemonsStep,
 
+	namesStep,
+
 	notesStep,
 }

@@ -33,6 +33,8 @@ type Options struct {
 	RemoveAuditors, RemoveRelays []string
 	// AcceptLittleRoom goes ahead although upgraded daemons lack room for repair.
 	AcceptLittleRoom bool
+	// AcceptLostNames goes ahead although some names cannot be read, or were never sent.
+	AcceptLostNames bool
 	// Anew says that the mesh cannot go on and will be founded anew, so nobody is asked.
 	Anew bool
 	// Check stops after the checks.

@@ -59,7 +59,7 @@ it, and it takes force two epochs later.`,
 			f.importCommand(), f.inventoryCommand(), f.exportCommand(), f.placeCommand(), f.moveCommand(),
 			f.assignCommand(), f.doneCommand(), f.releaseCommand(), f.dropCommand(),
 		}},
-		{"Names:", []*cobra.Command{f.filesCommand(), f.snapshotsCommand(), f.publishCommand(), f.unpublishCommand(), f.publishedCommand()}},
+		{"Names:", []*cobra.Command{f.filesCommand(), f.snapshotsCommand(), f.confirmCommand(), f.publishCommand(), f.unpublishCommand(), f.publishedCommand()}},
 	} {
 		cmd.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
 		for _, sub := range group.commands {
@@ -132,10 +132,13 @@ type outcome struct {
 	text    func(io.Writer)
 	// shortfall fails the command, after what did succeed has been delivered.
 	shortfall error
+	// delivery and undelivered are both nil, unless the command has delivered its changes itself.
+	delivery    *deliver.Delivery
+	undelivered error
 }
 
 // changing returns a RunE that makes a change, delivers it and reports both.
-func (f *archiveFlags) changing(change func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error)) func(*cobra.Command, []string) error {
+func (f *archiveFlags) changing(change changeFunc) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		a, err := f.open(cmd)
 		if err != nil {
@@ -188,7 +191,10 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 			return err
 		}
 	default:
-		result.Delivery, undelivered = submitChanges(cmd, a)
+		result.Delivery, undelivered = out.delivery, out.undelivered
+		if result.Delivery == nil && undelivered == nil {
+			result.Delivery, undelivered = submitChanges(cmd, a)
+		}
 		if undelivered == nil && deliver.OwesFoundingWord(a) { // this is the mesh's first delivery
 			_, undelivered = deliver.Vouch(cmd.Context(), a, 0)
 		}

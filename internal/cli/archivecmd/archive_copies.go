@@ -83,8 +83,19 @@ func lookUpHost(ctx context.Context, host string) ([]netip.Addr, error) {
 }
 
 // copying returns a RunE that makes copies, and delivers the change that lists them.
-func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *archive.Archive, args []string) (*place.Copied, error)) func(*cobra.Command, []string) error {
-	return af.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+func (f *copyFlags) copying(af *archiveFlags, run copyFunc) func(*cobra.Command, []string) error {
+	return af.changing(f.copies(af, run))
+}
+
+// depositing is copying for a command that several folders may run at once. If it loses a race, it looks again at what is left to do.
+func (f *copyFlags) depositing(af *archiveFlags, run copyFunc) func(*cobra.Command, []string) error {
+	return af.changing(af.racing(f.copies(af, run), func(*cobra.Command, *archive.Archive) (bool, error) { return false, nil }))
+}
+
+type copyFunc = func(cmd *cobra.Command, a *archive.Archive, args []string) (*place.Copied, error)
+
+func (f *copyFlags) copies(af *archiveFlags, run copyFunc) changeFunc {
+	return func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 		if err := f.prepare(cmd, a); err != nil {
 			return outcome{}, err
 		}
@@ -113,7 +124,7 @@ func (f *copyFlags) copying(af *archiveFlags, run func(cmd *cobra.Command, a *ar
 			out.shortfall = errors.Join(out.shortfall, fmt.Errorf("the names are not stored in the mesh: %s", display.Printable(got.NamesFailed)))
 		}
 		return out, nil
-	})
+	}
 }
 
 func (f *copyFlags) print(w io.Writer, got *place.Copied) {
@@ -138,6 +149,9 @@ func (f *copyFlags) print(w io.Writer, got *place.Copied) {
 	}
 	if got.Outdated > 0 {
 		fmt.Fprintf(w, "%d earlier versions of files were replaced or deleted before they got a copy; 'archive files --all' lists them.\n", got.Outdated)
+	}
+	if got.Elsewhere > 0 {
+		fmt.Fprintf(w, "%d files that another folder of the archive has imported have no copy yet, and cannot be read here; 'archive place' there uploads them.\n", got.Elsewhere)
 	}
 	if got.Deferred > 0 {
 		fmt.Fprintf(w, "--max-bytes leaves %d items for later.\n", got.Deferred)
@@ -208,12 +222,12 @@ that number, and only --fewer lowers it. With --folder, --copies is the number f
 folder alone, and for files that are imported into it later.`,
 		Example: "  auditmesh archive place\n  auditmesh archive place --copies 6 --folder /data/films/masters",
 		Args:    cobra.NoArgs,
-		RunE: how.copying(f, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
+		RunE: how.depositing(f, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
 			copies, err := chooseCopies(cmd, a, copies, folder, fewer, how.DryRun)
 			if err != nil {
 				return nil, err
 			}
-			how.Unstated = !cmd.Flags().Changed("copies")
+			how.Unstated, how.Deposit = !cmd.Flags().Changed("copies"), true
 			how.followVerdicts(cmd, a)
 			got, err := place.PlaceWithNames(cmd.Context(), a, copies, how.Copying)
 			if err == nil {

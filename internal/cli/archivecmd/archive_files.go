@@ -45,7 +45,7 @@ func (f *archiveFlags) filesCommand() *cobra.Command {
 				}, describeFile)
 				return cmp.Or(err, v.CheckWholeWith(folder, all))
 			})
-			if errors.Is(err, names.ErrNamesLost) {
+			if errors.Is(err, names.ErrNamesLost) || errors.Is(err, names.ErrMissingPack) {
 				err = exit.NegativeError(err)
 			} else if err == nil && !found {
 				err = exit.NegativeError(fmt.Errorf("nothing was imported under %s", display.Printable(folder)))
@@ -71,7 +71,7 @@ func describeFile(file names.Line) string {
 	} else if file.Deleted != 0 {
 		name += "  (deleted by " + time.Unix(0, file.Deleted).UTC().Format(time.RFC3339) + ")"
 	} else if file.Unfinished {
-		name += "  (from an interrupted import)"
+		name += "  (from an interrupted or overtaken import)"
 	} else if file.Disputed {
 		name += "  (two folders of the archive disagree on it)"
 	}

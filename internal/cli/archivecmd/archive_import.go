@@ -23,14 +23,11 @@ On a file system that is not a local one it reads them all, unless you give --tr
 What a changed or deleted file held stays in the archive. A file that holds a secret
 key of auditmesh is left out.
 
-'archive place' then uploads the files and their names. Once it has, each import
-stores the new names, and exits with 3 if it cannot.`,
+'archive place' then uploads the files. Several machines may import and place at once.
+The names of very many files go to providers first; if that fails, the exit code is 3.`,
 		Example: "  auditmesh archive import /data/films",
 		Args:    cobra.ExactArgs(1),
-		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			if err := names.prepare(cmd, a); err != nil {
-				return outcome{}, err
-			}
+		RunE: names.editing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			got, err := files.Import(cmd.Context(), a, args[0], how)
 			if err != nil {
 				return outcome{}, err
@@ -50,6 +47,8 @@ stores the new names, and exits with 3 if it cannot.`,
 	})
 	cmd.Flags().BoolVar(&how.AssumeDeleted, "assume-deleted", false, "take missing files for deleted, even if another disk is in their place, or another machine imported them")
 	cmd.Flags().BoolVar(&how.TrustTimes, "trust-times", false, "on a share or a FUSE mount, do not read a file again whose size, times and inode are unchanged")
+	cmd.Flags().BoolVar(&how.BringBack, "bring-back", false, "import also the files that have been dropped")
+	cmd.Flags().BoolVar(&how.Anew, "anew", false, "go on without the folder's old names that are in a lost pack")
 	return cmd
 }
 
@@ -65,6 +64,9 @@ func printImported(w io.Writer, got *files.Imported) {
 	}
 	if got.Replaced.Count > 0 {
 		fmt.Fprintf(w, "%d had changed, such as %q. Their earlier versions are kept; 'archive files --all' lists them.\n", got.Replaced.Count, got.Replaced.First[0])
+	}
+	if got.Dropped.Count > 0 {
+		fmt.Fprintf(w, "Left out %d paths, such as %q, that have been dropped; 'archive import --bring-back PATH' brings one back.\n", got.Dropped.Count, got.Dropped.First[0])
 	}
 	if got.Deleted.Count > 0 {
 		fmt.Fprintf(w, "%d paths, such as %q, have been deleted. The archive keeps them until you drop them; 'restore --deleted' gets them back.\n",

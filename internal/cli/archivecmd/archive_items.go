@@ -1,7 +1,6 @@
 package archivecmd
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -190,30 +189,24 @@ func (f *archiveFlags) dropCommand() *cobra.Command {
 		Long: `The path of an imported file gives up that name. Its item goes too, unless another
 file has the same bytes or an inventory listed it. An ID gives up the item, with all
 its names. Older snapshots still list the names, but cannot restore a dropped item.
-The names in the mesh are brought up to date; if that fails, the exit code is 3.
-So it is if an item stays because an inventory of an earlier release may have listed it.`,
+A later import leaves out what was dropped, unless it is given --bring-back.
+
+The exit code is 3 if the edit needs providers and none can be reached, or
+if an item stays because an inventory of an earlier release may have listed it.`,
 		Example: "  auditmesh archive drop /data/films/draft.mkv\n  auditmesh archive drop --recursive /data/films/scratch",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			if err := paths.prepare(cmd, a); err != nil {
-				return outcome{}, err
-			}
-			if paths.behind != nil && !errors.Is(paths.behind, names.ErrUnreadNames) { // trouble here is no reason to give names up
-				return outcome{}, fmt.Errorf("nothing was dropped: %w", paths.behind)
-			}
+		RunE: paths.editing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			drop := names.Drop
 			if recursive {
 				drop = names.DropFolders
 			}
 			got, err := drop(cmd.Context(), a, args...)
-			if errors.Is(err, names.ErrUnreadNames) {
-				return outcome{}, fmt.Errorf("nothing was dropped: %w", cmp.Or(paths.behind, err))
+			if errors.Is(err, names.ErrMissingPack) {
+				return outcome{}, fmt.Errorf("nothing was dropped, since its bytes may have other names; give their ID to drop them all the same: %w", err)
 			} else if err != nil {
 				return paths.refused(cmd, a, err)
 			}
-			if unstored, _ := names.Unstored(a); unstored || got.Names.Count > 0 || paths.behind != nil {
-				got.NamesKept = paths.store(cmd, a)
-			}
+			got.NamesKept = paths.store(cmd, a)
 			shortfall := paths.shortfall(got.NamesKept)
 			if kept := len(got.Undecided) + len(got.Doubted); kept > 0 {
 				shortfall = errors.Join(shortfall, exit.NegativeError(fmt.Errorf("%d items lost their last name but are still stored and readable; drop their IDs to give them up", kept)))
@@ -231,9 +224,6 @@ So it is if an item stays because an inventory of an earlier release may have li
 					fmt.Fprintf(w, "kept %s, which may have another name among those that were lost\n", id)
 				}
 				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
-				if got.Gaps > 0 {
-					fmt.Fprintln(w, "Some names or snapshots could not be read. They are lost, or as an older snapshot had them. Import their folders again.")
-				}
 			}}, nil
 		}),
 	})

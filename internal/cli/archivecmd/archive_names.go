@@ -20,7 +20,6 @@ import (
 type nameKeeper struct {
 	archive *archiveFlags
 	copies  copyFlags
-	behind  error // why the folder still lacks names that the mesh has
 }
 
 func (k *nameKeeper) add(cmd *cobra.Command) *cobra.Command {
@@ -28,34 +27,39 @@ func (k *nameKeeper) add(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// prepare takes in the names that the folder lacks. An edit may go on without those
-// that are out of reach, if it harms none of them.
-func (k *nameKeeper) prepare(cmd *cobra.Command, a *archive.Archive) error {
-	if err := k.copies.prepare(cmd, a); err != nil {
-		return err
+// editing returns a RunE that fetches the names which the folder lacks, makes an edit, and delivers it whatever other folders sign meanwhile.
+func (k *nameKeeper) editing(edit changeFunc) func(*cobra.Command, []string) error {
+	run := func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+		if err := k.copies.prepare(cmd, a); err != nil {
+			return outcome{}, err
+		}
+		// Names that stay out of reach are for the edit to refuse, which knows whether it needs them.
+		if err := names.CatchUp(cmd.Context(), a, k.copies.Fetcher); err != nil && !errors.Is(err, deliver.ErrStale) {
+			return outcome{}, err
+		}
+		return edit(cmd, a, args)
 	}
-	if k.behind = names.CatchUpToEdit(cmd.Context(), a, k.copies.Fetcher); errors.Is(k.behind, deliver.ErrStale) {
-		return nil
+	resume := func(cmd *cobra.Command, a *archive.Archive) (stands bool, err error) {
+		if err := place.SignAgain(cmd.Context(), a, k.copies.Fetcher); err != nil {
+			return false, err
+		}
+		if overtaken, err := names.TakeOvertaken(a, func(other string) bool { return other == a.Edit }); len(overtaken) > 0 || err != nil {
+			return false, err
+		}
+		return true, k.shortfall(k.store(cmd, a))
 	}
-	return k.behind
+	return k.archive.changing(k.archive.racing(run, resume))
 }
 
-// store brings the names in the mesh up to date, if it has any. The edit stands even
-// if no provider can be reached, as on a machine that keeps the key offline.
-func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) names.NamesKept {
-	if keeps, err := names.KeepsNames(a); !keeps && err == nil {
-		return names.NamesKept{}
-	}
-	return k.storeAlways(cmd, a)
-}
-
-// storeAlways is store even if the mesh has no names yet.
-func (k *nameKeeper) storeAlways(cmd *cobra.Command, a *archive.Archive) (kept names.NamesKept) {
-	if !k.archive.noSubmit {
+// store uploads the packs that an edit waits for, if it waits for any.
+func (k *nameKeeper) store(cmd *cobra.Command, a *archive.Archive) (kept names.NamesKept) {
+	unstored, err := names.Unstored(a)
+	if unstored && !k.archive.noSubmit {
 		k.copies.followVerdicts(cmd, a)
 	}
-	var err error
-	kept.NamesStored, err = place.UpdateNames(cmd.Context(), a, k.copies.Copying)
+	if unstored {
+		kept.NamesStored, err = place.UpdateNames(cmd.Context(), a, k.copies.Copying)
+	}
 	if err != nil {
 		kept.NamesFailed = err.Error()
 		cmd.PrintErrf("warning: the names in the mesh are not up to date until 'archive place' succeeds: %s\n", display.Printable(kept.NamesFailed))
@@ -63,15 +67,13 @@ func (k *nameKeeper) storeAlways(cmd *cobra.Command, a *archive.Archive) (kept n
 	return kept
 }
 
-// refused returns the result of an edit that gave err. If the edit before was signed and never stored, that is
-// done now, since the refusal may only mean that a command which was killed is being run again.
+// refused returns the result of an edit that gave err. If the edit before still waits for providers, that is
+// finished now, since the refusal may only mean that a command which was killed is being run again.
 func (k *nameKeeper) refused(cmd *cobra.Command, a *archive.Archive, err error) (outcome, error) {
-	if a.Signed || k.behind != nil || cmd.Context().Err() != nil || errors.Is(err, deliver.ErrStale) {
+	if a.Signed || cmd.Context().Err() != nil || isLostRace(err) {
 		return outcome{}, err
 	}
-	if unstored, _ := names.Unstored(a); unstored {
-		k.store(cmd, a)
-	}
+	k.store(cmd, a)
 	if !a.Signed {
 		return outcome{}, err
 	}
@@ -95,7 +97,7 @@ func (k *nameKeeper) shortfall(kept names.NamesKept) error {
 	if kept.NamesFailed == "" || k.archive.noSubmit {
 		return nil
 	}
-	return exit.NegativeError(errors.New("the edit is made, but only the archive's folder has its names; run 'archive place'"))
+	return exit.NegativeError(errors.New("the edit is made, but does not take effect in the mesh until providers hold its names; run 'archive place'"))
 }
 
 // checkCurrent is Archive.CheckCurrent, which says so if too few auditors answer.

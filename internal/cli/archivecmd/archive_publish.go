@@ -22,18 +22,15 @@ import (
 
 // publishing returns a RunE that edits the published names, and stores them.
 func (k *nameKeeper) publishing(edit func(context.Context, *archive.Archive, string) (*names.Published, error), text func(*names.Published) string) func(*cobra.Command, []string) error {
-	return k.archive.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+	return k.editing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 		if args[0] == "" {
 			return outcome{}, exit.UsageError(errors.New("the argument is empty"))
-		}
-		if err := k.prepare(cmd, a); err != nil {
-			return outcome{}, err
 		}
 		got, err := edit(cmd.Context(), a, args[0])
 		if err != nil {
 			return k.refused(cmd, a, err)
 		}
-		got.NamesKept = k.storeAlways(cmd, a)
+		got.NamesKept = k.store(cmd, a)
 		return outcome{details: got, shortfall: k.shortfall(got.NamesKept), text: func(w io.Writer) {
 			fmt.Fprintln(w, text(got))
 			if got.NamesFailed != "" {

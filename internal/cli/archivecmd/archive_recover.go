@@ -24,9 +24,9 @@ func (f *archiveFlags) recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the archive's folder from the mesh, or bring it up to date",
-		Long: `Fetches the catalog from the auditors, and the names from the providers. It needs only
+		Long: `Fetches the catalog and the names from the auditors, and large packs of names from the providers. It needs only
 the archive's key and the genesis. Run it also on a folder that is damaged, or restored from a backup.
-It signs nothing, removes only names that were dropped, and can be interrupted and run again.`,
+It signs nothing, and can be interrupted and run again.`,
 		Example: "  auditmesh archive recover --genesis genesis.json --archive-secret archive.key",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.recover(cmd, &reach, backTo) },
@@ -73,10 +73,13 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags, 
 	if owed, _ := a.Owed(); !owed.IsZero() {
 		a.Warn("the mesh has only the first changes of an interrupted command; 'archive submit' signs the rest")
 	}
+	if overtaken := recovery.ReportOvertaken(a); overtaken != nil {
+		a.Warn(overtaken.Error())
+	}
 	return errors.Join(err, display.Show(cmd, got, func(w io.Writer) {
 		fmt.Fprintf(w, "%s is at change %d (root %s), and has the names of %d files.\n", f.dir, got.Catalog.Seq, got.Catalog.Root.Short(), got.Files)
 		if got.SetAside {
-			fmt.Fprintln(w, "It had signed changes that the mesh does not have. They are set aside in catalog/rivals. The names that they imported are kept, and 'archive place' lists them; run their other commands again.")
+			fmt.Fprintln(w, "It had signed changes that the mesh does not have. They are set aside in catalog/rivals. 'archive place' signs their imports, drops and copies again; repeat their other commands.")
 		}
 		if got.Unsalvaged {
 			fmt.Fprintf(w, "Its damaged catalog, now %s, has changes that the mesh does not have; run their commands again.\n", archive.DamagedDir)

@@ -3,6 +3,7 @@ package archivecmd
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // A namesReader is the flags of a command that reads the archive's names.
@@ -46,7 +48,7 @@ func (f *archiveFlags) snapshotsCommand() *cobra.Command {
 	return reader.add(&cobra.Command{
 		Use:     "snapshots",
 		Short:   "List the snapshots of the names, oldest first",
-		Long:    "Each command that changes the names makes a snapshot. 'archive files' and 'restore' read an older one with --at.",
+		Long:    "Each command that changes the names makes a snapshot. 'archive files' and 'restore' read an older one with --at.\nIts ID names it for good. Its number can change until a verdict has adopted it.",
 		Example: "  auditmesh archive snapshots",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -56,46 +58,72 @@ func (f *archiveFlags) snapshotsCommand() *cobra.Command {
 			}
 			each := func(visit func(names.Snapshot) error) error { return names.Snapshots(a, visit) }
 			return display.ShowEach(cmd, each, func(s names.Snapshot) string {
-				return fmt.Sprintf("%6d  %s  %s", s.Number, s.Time.Format(time.RFC3339), display.QuoteIfOdd(s.Command))
+				return fmt.Sprintf("%6d  %s  %s  %s", s.Number, s.Time.Format(time.RFC3339), s.ID.Short(), display.QuoteIfOdd(s.Command))
 			})
 		},
 	})
 }
 
-// snapshotFlag is the value of --at: the number of a snapshot, or a time.
+func (f *archiveFlags) confirmCommand() *cobra.Command {
+	keeper := &nameKeeper{archive: f}
+	return keeper.add(&cobra.Command{
+		Use:   "confirm FOLDER",
+		Short: "Accept the names that an early release recorded for a folder",
+		Long: `Early releases kept too little to be sure that a folder has no name which was dropped or
+deleted, so 'restore' of such a folder exits with 3. Importing it again ends that. Use this
+command if it cannot be imported again, once you have looked at 'archive files FOLDER'.`,
+		Example: "  auditmesh archive confirm /data/films",
+		Args:    cobra.ExactArgs(1),
+		RunE: keeper.editing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+			return outcome{}, names.Confirm(cmd.Context(), a, args[0])
+		}),
+	})
+}
+
+// snapshotID matches the start of a snapshot's ID. No snapshot's number has as many digits.
+var snapshotID = regexp.MustCompile(`^[0-9a-f]{8,64}$`)
+
+// snapshotFlag is the value of --at: the ID or number of a snapshot, or a time.
 type snapshotFlag struct {
-	text   string
-	number uint64
-	time   time.Time
+	text string
+	find func(*archive.Archive) (names.Snapshot, error)
 }
 
 func (f *snapshotFlag) add(cmd *cobra.Command) {
-	cmd.Flags().Var(f, "at", "go by the `snapshot` with this number, or the last by this date (2026-03-31, its end in UTC) or time (2026-03-31T12:00:00Z)")
+	cmd.Flags().Var(f, "at", "go by the `snapshot` with this ID or number, or the last by this date (2026-03-31, its end in UTC) or time (2026-03-31T12:00:00Z)")
 }
 
 func (f *snapshotFlag) String() string { return f.text }
 func (f *snapshotFlag) Type() string   { return "snapshot" }
 
 func (f *snapshotFlag) Set(text string) error {
-	*f = snapshotFlag{text: text}
-	if number, err := strconv.ParseUint(text, 10, 64); err == nil && number > 0 {
-		f.number = number
-	} else if day, err := time.Parse(time.DateOnly, text); err == nil {
-		f.time = day.Add(24*time.Hour - time.Second)
-	} else if f.time, err = time.Parse(time.RFC3339, text); err != nil {
-		return errors.New("give the number of a snapshot, a date such as 2026-03-31, or a time such as 2026-03-31T12:00:00Z")
+	f.text = text
+	number, notNumber := strconv.ParseUint(text, 10, 64)
+	at, notTime := time.Parse(time.RFC3339, text)
+	if day, notDay := time.Parse(time.DateOnly, text); notDay == nil {
+		at, notTime = day.Add(24*time.Hour-time.Second), nil
+	}
+	switch {
+	case snapshotID.MatchString(text):
+		f.find = func(a *archive.Archive) (names.Snapshot, error) { return names.SnapshotWithID(a, text) }
+	case notNumber == nil && number > 0:
+		f.find = func(a *archive.Archive) (names.Snapshot, error) { return names.SnapshotNumbered(a, number) }
+	case notTime == nil:
+		f.find = func(a *archive.Archive) (names.Snapshot, error) { return names.SnapshotAt(a, at) }
+	default:
+		return errors.New("give the ID or number of a snapshot, a date such as 2026-03-31, or a time such as 2026-03-31T12:00:00Z")
 	}
 	return nil
 }
 
-// choose returns the number of the snapshot, or 0 for the newest.
-func (f *snapshotFlag) choose(cmd *cobra.Command, a *archive.Archive) (uint64, error) {
-	if f.text == "" || f.number > 0 {
-		return f.number, nil
+// choose returns the ID of the snapshot, or names.Newest.
+func (f *snapshotFlag) choose(cmd *cobra.Command, a *archive.Archive) (mesh.Hash, error) {
+	if f.find == nil {
+		return names.Newest, nil
 	}
-	s, err := names.SnapshotAt(a, f.time)
+	s, err := f.find(a)
 	if err == nil {
-		cmd.PrintErrf("Going by snapshot %d, of %s.\n", s.Number, s.Time.Format(time.RFC3339))
+		cmd.PrintErrf("Going by snapshot %d (%s), of %s.\n", s.Number, s.ID.Short(), s.Time.Format(time.RFC3339))
 	}
-	return s.Number, err
+	return s.ID, err
 }

@@ -60,6 +60,7 @@ first. If this command is interrupted, run it again.`,
 	flags.StringArrayVar(&options.RemoveAuditors, "remove-auditor", nil, "take the auditor with this `name` off the roster; may be repeated")
 	flags.StringArrayVar(&options.RemoveRelays, "remove-relay", nil, "stop suggesting the relay at `host:port`; may be repeated")
 	flags.BoolVar(&options.AcceptLittleRoom, "accept-little-room", false, "go ahead although upgraded daemons lack room for repair")
+	flags.BoolVar(&options.AcceptLostNames, "accept-lost-names", false, "go ahead without the names that cannot be read, or were never sent")
 	flags.BoolVar(&options.Anew, "anew", false, "ask nobody, since the mesh cannot go on and 'archive found --anew' follows")
 	return cmd
 }

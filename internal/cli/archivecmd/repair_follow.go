@@ -71,7 +71,7 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 		Open: func() (*archive.Archive, error) {
 			a, err := f.archive.open(cmd)
 			if err == nil {
-				a.Progress, a.Warn = func(_, _ uint64) {}, func(text string) { log.Warn(text) }
+				a.Progress, a.Warn, a.GivesWay = func(_, _ uint64) {}, func(text string) { log.Warn(text) }, true
 				a.Phrase = func() (keys.Phrase, error) { return keys.Phrase{}, archive.ErrNeedsRoot }
 			}
 			return a, err

@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 )
 
 // NewRestoreCommand returns the command 'auditmesh restore'.
@@ -68,13 +69,16 @@ lost or out of date, 'auditmesh archive recover' makes it anew.`,
 					fmt.Fprintf(w, "Left out %d paths, such as %q, that were deleted before the last import; --deleted restores them too.\n", got.Deleted.Count, got.Deleted.First[0])
 				}
 				if got.Unfinished.Count > 0 {
-					fmt.Fprintf(w, "Left out %d paths, such as %q, that only an interrupted import has found; --deleted restores those that were placed.\n", got.Unfinished.Count, got.Unfinished.First[0])
+					fmt.Fprintf(w, "Left out %d paths, such as %q, that only an interrupted or overtaken import has found; --deleted restores those that were placed.\n", got.Unfinished.Count, got.Unfinished.First[0])
 				}
 			})
 			if err == nil && got.Failed.Count > 0 {
 				err = fmt.Errorf("%d paths were not restored as they were last imported", got.Failed.Count)
 			} else if err == nil && got.Incomplete.Count > 0 {
 				err = fmt.Errorf("all contents are restored, but the target refused the permissions, times or extended attributes of %d paths", got.Incomplete.Count)
+			} else if err == nil && got.Unconfirmed.Count > 0 {
+				err = exit.NegativeError(fmt.Errorf("all is restored, but an early release recorded %d paths, such as %q, and may have missed that some were dropped or deleted; "+
+					"import the folder again, or accept them with 'auditmesh archive confirm'", got.Unconfirmed.Count, got.Unconfirmed.First[0]))
 			}
 			return err
 		},

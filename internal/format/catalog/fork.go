@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,13 +12,41 @@ import (
 // LastShared returns the last change of the store's chain that a change is, or descends from.
 // It follows the changes that were displaced here, and returns zero if one of those cannot be read.
 func (s *Store) LastShared(ref mesh.CatalogRef) (mesh.CatalogRef, error) {
+	return s.walkBack(ref, func(*Header, io.Reader) error { return nil })
+}
+
+// walkBack is LastShared, which passes each displaced change to use. It returns zero if use fails.
+func (s *Store) walkBack(ref mesh.CatalogRef, use func(*Header, io.Reader) error) (mesh.CatalogRef, error) {
 	for ; ref.Seq > 0; ref.Seq-- {
 		if err := s.Expect(ref); !errors.Is(err, ErrConflict) && !errors.Is(err, ErrUnknown) {
 			return ref, err
 		}
-		if s.rival(ref).read(context.Background(), ref, func(h *Header, _ io.Reader) error { ref.Root = h.Prev; return nil }) != nil {
+		unread := s.rival(ref).read(context.Background(), ref, func(h *Header, body io.Reader) error {
+			ref.Root = h.Prev
+			return use(h, body)
+		})
+		if unread != nil {
 			break
 		}
 	}
 	return mesh.CatalogRef{}, nil
+}
+
+// ReadDisplaced is LastShared, which also reads the displaced changes, newest first. charter hears of each that
+// sets a charter, others of providers and records, and item of each item that one lists.
+func (s *Store) ReadDisplaced(ref mesh.CatalogRef, charter func(), others Visitor, item func(Item)) (mesh.CatalogRef, error) {
+	return s.walkBack(ref, func(h *Header, body io.Reader) error {
+		var malformed error
+		changed, err := readRecords(h, body, others, func(id mesh.ItemID, value []byte) {
+			if len(value) > 0 {
+				var it Item
+				malformed = cmp.Or(malformed, it.decode(id, value))
+				item(it)
+			}
+		})
+		if changed != nil {
+			charter()
+		}
+		return cmp.Or(err, malformed)
+	})
 }

@@ -18,17 +18,19 @@ import (
 func containsSecret(data []byte) bool {
 	return keys.ContainsSeed(data) ||
 		matchesAt(data, []byte{headRemainder % 256}, 7, isOpenHead) ||
+		matchesAt(data, []byte(`-names-3 `), len(`open`), openNames.Match) ||
 		matchesAt(data, []byte(`Root":{"Offset":`), 2, indexList.Match) ||
 		matchesAt(data, []byte(`_version":`), len(`{"manifest`), manifest.Match)
 }
 
 // OpensNames reports whether a file that has this start is itself one that gives away an archive's names.
 func OpensNames(start []byte) bool {
-	const checksum = 32 // which the other two files begin with
-	return manifest.Match(start) || len(start) >= checksum+8 && (isOpenHead(start[checksum:]) || indexList.Match(start[checksum:]))
+	const checksum = 32 // which the other files begin with
+	return manifest.Match(start) || len(start) >= checksum+8 && (isOpenHead(start[checksum:]) || openNames.Match(start[checksum:]) || indexList.Match(start[checksum:]))
 }
 
 var (
+	openNames = regexp.MustCompile(`^open-names-3 [0-9a-f]{64}\n`)
 	indexList = regexp.MustCompile(`^\{"Root":\{"Offset":\d+,"Length":[1-9]\d*,"Key":\[(\d+,){31}\d+\]\},"Runs":`)
 	manifest  = regexp.MustCompile(`^\{"manifest_version":\d[^\n{}]*\}\n\{"path":"/[^\n]*","(id":"[0-9a-f]{64}"|size":0,"mode":)`)
 )

@@ -2,9 +2,8 @@ package files_test
 
 import (
 	"errors"
-	"maps"
 	"os"
-	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -35,7 +33,7 @@ func send(f *archivetest.Fixture, a *archive.Archive) {
 // recoverFolder reports whether it could read all the names.
 func recoverFolder(f *archivetest.Fixture, a *archive.Archive) bool {
 	_, err := recovery.Recover(f.T.Context(), a, recovery.Recovery{Fetcher: f.How.Fetcher})
-	if !errors.Is(err, names.ErrUnreadNames) {
+	if !errors.Is(err, names.ErrMissingPack) {
 		check(f.T, err)
 	}
 	return err == nil
@@ -98,9 +96,9 @@ func TestAnOlderImportThatWasNeverSentUndoesNoDrop(t *testing.T) {
 	}
 }
 
-func TestAnImportThatCouldNotReadTheNewestSnapshotStillDeletes(t *testing.T) {
+func TestAnImportNeedsNoProviderToGoOnFromAnotherFoldersSnapshot(t *testing.T) {
 	t.Parallel()
-	for _, unread := range []int{1, 3} { // either history may be the longer
+	for _, unread := range []int{1, 3} {
 		f, other := twoFolders(t, "changed", "stays")
 		for i := range unread {
 			f.Write("changed", []byte{byte(i)})
@@ -111,8 +109,7 @@ func TestAnImportThatCouldNotReadTheNewestSnapshotStillDeletes(t *testing.T) {
 		f.SetDown(true, 0, 1)
 		recoverFolder(f, f.Archive)
 		check(t, errors.Join(os.Remove(f.DataPath("changed")), os.RemoveAll(f.DataPath("added"))))
-		f.Reimport()
-		f.Reimport()
+		must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{AssumeDeleted: true})) // only the other folder has seen those files
 		f.SetDown(false, 0, 1)
 		send(f, f.Archive)
 		wantRestored(f, "", false, "stays")
@@ -120,31 +117,7 @@ func TestAnImportThatCouldNotReadTheNewestSnapshotStillDeletes(t *testing.T) {
 	}
 }
 
-func TestRestoreNamesAPathIfOnlyAClockPutsAnUnsentImportAfterAConfirmedOne(t *testing.T) {
-	t.Parallel()
-	f, other := twoFolders(t, "both", "one")
-	f.Write("both", []byte("confirmed"))
-	must(files.ImportFolder(t.Context(), other, f.Data))
-	send(f, other)
-	for _, name := range []string{"both", "one", "new"} {
-		f.Write(name, []byte("unsent "+name))
-	}
-	f.Now = func() time.Time { return time.Now().Add(time.Minute) }
-	f.Reimport()
-	recoverFolder(f, f.Archive)
-	send(f, f.Archive)
-	got, report := tryRestore(f, "")
-	if want := (map[string]string{"both": "confirmed", "one": "unsent one", "new": "unsent new"}); !maps.Equal(got, want) {
-		t.Errorf("restore gives %q, want %q", got, want)
-	}
-	if report.Failed.Count != 1 || report.Failed.First[0].What != f.DataPath("both") {
-		t.Errorf("%+v", report.Failed)
-	}
-	f.Reimport()
-	wantContents(f, "", onDisk(t, f.Data))
-}
-
-func TestADropEndsAnotherFoldersUnsentImportWhicheverHistoryIsLonger(t *testing.T) {
+func TestADropEndsAnotherFoldersUnsentImport(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ stopAt, importsBehind uint64 }{{2, 0}, {2, 3}, {0, 3}} {
 		f, other := twoFolders(t, "set/old", "stays")
@@ -172,31 +145,122 @@ func TestAnImportThatIsSetAsideKeepsBytesThatWereDroppedBeforeIt(t *testing.T) {
 	send(f, f.Archive)
 	other := copyOfFolder(t, f.Dir)
 	check(t, errors.Join(archivetest.Touch(f.Archive, 1), archivetest.Touch(f.Archive, 2), archivetest.Touch(other, 3)))
-	f.Reimport()
+	must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{BringBack: true}))
 	send(f, other)
 	recoverFolder(f, f.Archive)
 	send(f, f.Archive)
 	wantRestored(f, "", false, "again stays")
 }
 
-func TestAnImportFailsIfAnItemThatItFoundListedIsDroppedMeanwhile(t *testing.T) {
+func TestAnOvertakenImportReplacesNothingKeepsWhatItReadAndIsReported(t *testing.T) {
+	t.Parallel()
+	f, other := twoFolders(t, "both", "one")
+	f.Write("both", []byte("confirmed"))
+	must(files.ImportFolder(t.Context(), other, f.Data))
+	send(f, other)
+	var read []mesh.ItemID
+	for _, name := range []string{"both", "one", "new"} {
+		read = append(read, f.Write(name, []byte("unsent "+name)))
+	}
+	f.Now = func() time.Time { return time.Now().Add(time.Minute) }
+	f.Reimport()
+	recoverFolder(f, f.Archive)
+	send(f, f.Archive)
+	wantContents(f, "", map[string]string{"both": "confirmed", "one": "one"})
+	f.WantCopies(2, read...)
+	wantError(t, recovery.ReportSetAside(f.Archive), "import "+f.Data)
+	check(t, recovery.ReportSetAside(f.Archive))
+	f.Reimport()
+	wantContents(f, "", onDisk(t, f.Data))
+}
+
+// The service fetches other folders' changes while a command runs beside it.
+func TestAnImportFailsIfItsBytesAreDroppedMeanwhile(t *testing.T) {
 	t.Parallel()
 	for _, itsOwn := range []bool{true, false} {
-		f := archivetest.NewFixture(t, 1)
-		ids := map[bool]mesh.ItemID{true: f.Write("film", []byte("film")), false: {1}}
-		for _, id := range ids {
-			check(t, f.Commit(catalog.Draft{Items: slices.Values([]catalog.Item{{ID: id, Size: 4}})}))
-		}
-		other := must(archive.Open(f.Dir, ""))
-		drop := sync.OnceValue(func() error {
-			return errors.Join(other.Begin(), other.Commit(catalog.Draft{Drop: []mesh.ItemID{ids[itsOwn]}}), other.Close())
+		f, other := twoFolders(t, "old/film", "old/other")
+		id := must(names.Resolve(other, f.DataPath(map[bool]string{true: "old/film", false: "old/other"}[itsOwn])))[0]
+		f.Write("new/film", []byte("old/film"))
+		drop := sync.OnceFunc(func() {
+			must(names.Drop(t.Context(), other, id.String()))
+			send(f, other)
+			must(recovery.CatchUp(t.Context(), must(archive.Open(f.Dir, "")), nil))
 		})
-		f.Progress = func(_, _ uint64) { _ = drop() }
-		_, err := files.ImportFolder(t.Context(), f.Archive, f.Data)
-		if check(t, drop()); (err != nil) != itsOwn {
+		f.Progress = func(_, _ uint64) { drop() }
+		_, err := files.ImportFolder(t.Context(), f.Archive, f.DataPath("new"))
+		if errors.Is(err, names.ErrOvertaken) != itsOwn || err != nil && !itsOwn {
 			t.Errorf("its own item was dropped: %v, and the import gives: %v", itsOwn, err)
 		}
-		f.Reimport()
-		wantRestored(f, "", false, "film")
+		if got := importPaths(f, "new"); (got.Dropped.Count == 1) != itsOwn {
+			t.Errorf("%+v", got)
+		}
+		if _, unlisted := f.Listed(id); unlisted == nil {
+			t.Error("the dropped item is listed")
+		}
+	}
+}
+
+func TestPlaceLeavesAnotherDepositorsFilesToItButAnswersForItsOwn(t *testing.T) {
+	t.Parallel()
+	f, other := twoFolders(t, "first")
+	f.How.Deposit = true
+	f.Write("theirs/a", []byte("theirs"))
+	must(files.ImportFolder(t.Context(), other, f.DataPath("theirs")))
+	must(deliver.Submit(t.Context(), other))
+	check(t, os.RemoveAll(f.DataPath("theirs")))
+	recoverFolder(f, f.Archive)
+	for a, leaves := range map[*archive.Archive]bool{f.Archive: true, other: false, must(f.RecoverWith(f.Secret)): false} {
+		if got := must(place.PlaceWithNames(t.Context(), a, 2, f.How)); (got.Elsewhere == 1) != leaves || (got.Failed.Count == 1) == leaves {
+			t.Errorf("it leaves the file: %v; %+v", leaves, got)
+		}
+	}
+}
+
+// A change that a quorum holds can still lose to a rival, as when a verdict adopts that. The depositor has emptied its disk by then.
+func TestADepositThatLosesAfterItsFilesAreGoneIsSignedAgainWithItsCopies(t *testing.T) {
+	t.Parallel()
+	f, other := twoFolders(t, "first")
+	id := f.Write("staging/deed", []byte("deed"))
+	importPaths(f, "staging")
+	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	lost := must(names.SnapshotNumbered(f.Archive, 2))
+	check(t, os.RemoveAll(f.DataPath("staging")))
+	f.Write("elsewhere/film", []byte("film"))
+	must(files.ImportFolder(t.Context(), other, f.DataPath("elsewhere")))
+	send(f, other)
+
+	check(t, f.Close())
+	must(recovery.CatchUp(t.Context(), f.Archive, nil))
+	f.SetDown(true, 0, 1)
+	check(t, place.SignAgain(t.Context(), f.Archive, f.How.Fetcher))
+	f.WantCopies(0, id) // no copy is listed on trust
+	f.SetDown(false, 0, 1)
+	check(t, errors.Join(place.SignAgain(t.Context(), f.Archive, f.How.Fetcher), recovery.ReportSetAside(f.Archive)))
+	f.WantCopies(2, id)
+	wantContents(f, "staging", map[string]string{"deed": "deed"})
+
+	_, err := names.SnapshotNumbered(f.Archive, lost.Number)
+	wantError(t, err, "more than one snapshot")
+	_, err = names.SnapshotWithID(f.Archive, lost.ID.String())
+	wantError(t, err, "no snapshot")
+}
+
+func TestAnUnsentDropKeepsAnItemThatTheWinnerHasComeToWant(t *testing.T) {
+	t.Parallel()
+	for _, by := range []string{"name", "inventory"} {
+		f, other := twoFolders(t, "deed")
+		id := must(names.Resolve(other, f.DataPath("deed")))[0]
+		must(names.Drop(t.Context(), f.Archive, f.DataPath("deed")))
+		if by == "name" {
+			f.Write("twin", []byte("deed"))
+			must(files.ImportFolder(t.Context(), other, f.DataPath("twin")))
+		} else {
+			must(other.ImportInventory(t.Context(), strings.NewReader(id.String()+",4,p0\n"), archive.Inventory{}))
+		}
+		send(f, other)
+		recoverFolder(f, f.Archive)
+		send(f, f.Archive)
+		f.WantCopies(2, id)
+		f.WantNames(map[string]string{"name": "twin"}[by])
 	}
 }

@@ -1,0 +1,275 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	slashed "path"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+)
+
+// A draft is displaced if the catalog's history has gone on without it. It is then made again on the newest snapshot.
+// That is exact if the paths which it speaks for are as it found them. Otherwise another folder has overtaken it:
+// which of the two saw the later state cannot be known, so the other's stands, and the user is told.
+
+// An ownEdit is the edit that the running command has just made. That command answers for it.
+type ownEdit struct {
+	stamp     [16]byte
+	overtaken bool
+}
+
+func (own *ownEdit) is(h *head) bool { return own != nil && own.stamp == h.newest().stamp }
+
+// discard deletes the edit's draft, unless the catalog has it after all.
+func (own *ownEdit) discard(a *archive.Archive) error {
+	return with(a, func(s *state) (err error) {
+		for _, h := range s.drafts {
+			if own.is(h) && !s.signed().includes(h.newest()) {
+				err = errors.Join(err, h.remove(a))
+			}
+		}
+		return err
+	})
+}
+
+// redoDisplaced makes each displaced draft again, and returns the state after that.
+// One whose paths cannot be read stays as it is, until they can.
+func (s *state) redoDisplaced(ctx context.Context, own *ownEdit) (*state, error) {
+	a := s.archive
+	for _, h := range s.displaced() {
+		if s.current.includes(h.newest()) { // a crash has left it twice
+			continue
+		}
+		var overtaken bool
+		err := s.withEdit(func(e *Edit) (err error) {
+			overtaken, err = e.redo(ctx, h, own.is(h))
+			return err
+		})
+		switch {
+		case errors.Is(err, nametree.ErrDamaged):
+			a.Warn(fmt.Sprintf("%q waits to be signed again: %v", h.newest().Command, err))
+			overtaken = true
+		case err != nil:
+			return nil, err
+		default:
+			if err := h.remove(a); err != nil {
+				return nil, err
+			}
+		}
+		if own.is(h) {
+			own.overtaken = own.overtaken || overtaken
+		}
+		if s, err = load(a); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// redo makes a draft's edit again, and saves that. Unless it is the running command's, the user may have seen its number, and is told if it was overtaken.
+func (e *Edit) redo(ctx context.Context, h *head, isOwn bool) (overtaken bool, err error) {
+	was, d := h.newest(), e.next.draft
+	e.snapshot.stamp, e.snapshot.Time, e.snapshot.formerly = was.stamp, was.Time, was.formerly
+	if !isOwn && was.Number != e.snapshot.Number {
+		e.snapshot.formerly = append(slices.Clip(was.formerly), was.Number)
+	}
+	d.order, d.kind, d.names = h.draft.order, h.draft.kind, h.draft.names
+	for _, p := range slices.Concat(was.packs, h.public.Items()) { // they may have been listed, for providers to hold first
+		if !slices.Contains(e.from.current.packs(), p) {
+			e.next.replaces = append(e.next.replaces, p.ID)
+		}
+	}
+	command := was.Command
+	switch d.kind {
+	case kindImport, kindInterrupted:
+		if overtaken, err = e.redoImport(ctx, h); overtaken && d.kind == kindImport {
+			command += overtakenMark
+		}
+		overtaken = overtaken && d.kind == kindImport
+	case kindDrop:
+		overtaken, err = e.redoDrop(h)
+	case kindCopies:
+		e.setCopies(d.names[0], h.copies[d.names[0]])
+	default:
+		overtaken = true
+	}
+	if err == nil && overtaken && !isOwn {
+		err = noteOvertaken(e.archive, was.Command)
+	}
+	if err != nil {
+		return false, err
+	}
+	return overtaken, e.save(command)
+}
+
+// overtakenMark ends the command of a snapshot that has only the additions of an import.
+const overtakenMark = " (overtaken)"
+
+// redoImport repeats what an import changed. If it was overtaken, it replaces and deletes nothing, and only
+// keeps what it read beside the other folder's versions, as an interrupted import does.
+func (e *Edit) redoImport(ctx context.Context, h *head) (overtaken bool, err error) {
+	before, after := h.trees(e.archive)
+	was, root := h.newest(), h.draft.names[0]
+	takenBefore := h.takenDown()
+	same, err := sameAround(root, before, e.paths())
+	if err == nil && same {
+		err = diffVersions(before, after, func(_ string, _, is []File) error {
+			same = same && !slices.ContainsFunc(is, func(f File) bool {
+				return e.takenDown[f.ID] && !takenBefore[f.ID] && !slices.Contains(was.broughtBack, f.ID)
+			})
+			return ctx.Err()
+		})
+	}
+	if err != nil {
+		return false, err
+	} else if !same {
+		return true, e.keepAdditions(ctx, h, before, after)
+	}
+	e.changed, e.snapshot.broughtBack = len(was.scopes) > 0, was.broughtBack
+	for _, s := range was.scopes {
+		s.number = e.snapshot.Number
+		e.snapshot.scopes = append(e.snapshot.scopes, s)
+	}
+	ours := e.paths()
+	return false, e.Update(func(put func(string, []File) error) error {
+		return diffVersions(before, after, func(path string, _, is []File) error {
+			now, err := versionsAt(ours, path)
+			for i, f := range is {
+				is[i].Added = false // it may speak of a change that was set aside
+				if f.Revision == h.revision {
+					is[i].Revision = e.Revision()
+				} else if j := slices.IndexFunc(now, f.SameContent); j >= 0 {
+					is[i].Revision = now[j].Revision
+				}
+			}
+			return cmp.Or(err, ctx.Err(), put(path, is))
+		})
+	})
+}
+
+// keepAdditions adds as Unfinished the versions that a draft has read, but for those that a drop has taken away since.
+func (e *Edit) keepAdditions(ctx context.Context, h *head, before, after nametree.Tree) error {
+	drops := e.next.dropsUnknownTo(h)
+	ours := e.paths()
+	err := e.Update(func(put func(string, []File) error) error {
+		return diffVersions(before, after, func(path string, was, is []File) error {
+			now, err := versionsAt(ours, path)
+			i := slices.IndexFunc(is, func(f File) bool { return f.Revision == h.revision })
+			if err := cmp.Or(err, ctx.Err()); err != nil || i < 0 || e.takenDown[is[i].ID] {
+				return err
+			}
+			lostName := len(was) > 0 && len(now) == 0 || slices.ContainsFunc(now, func(f File) bool { return f.Dropped && !slices.Contains(was, f) })
+			if lostName || slices.ContainsFunc(drops, func(s scope) bool { return Within(path, s.root) }) {
+				return nil
+			}
+			read := is[i]
+			read.Revision, read.Added = e.Revision(), false
+			return putUnfinished(now, read, put)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return e.SettleClashes(h.draft.names[0], func(string) {})
+}
+
+// dropsUnknownTo returns the scopes of the drops that another history lacks.
+func (h *head) dropsUnknownTo(other *head) (drops []scope) {
+	for i, s := range h.snapshots {
+		shared := i < len(other.snapshots) && other.snapshots[i].ID == s.ID
+		if !shared && !other.includes(s) {
+			drops = append(drops, slices.DeleteFunc(slices.Clone(s.scopes), func(s scope) bool { return s.kind != scopeDrop })...)
+		}
+	}
+	return drops
+}
+
+// redoDrop tests a drop afresh. One by path is overtaken if another folder has changed those paths, since the user has not seen what is there now.
+func (e *Edit) redoDrop(h *head) (overtaken bool, err error) {
+	before, _ := h.trees(e.archive)
+	for _, name := range h.draft.names {
+		if slashed.IsAbs(name) {
+			if same, err := sameAround(name, before, e.paths()); !same || err != nil {
+				return true, err
+			}
+		}
+	}
+	d := newDrop(h.draft.recursive)
+	d.again = true
+	return false, d.apply(e, h.draft.names)
+}
+
+// sameAround reports whether two trees have the same versions at and under a path, and no other file or link in the place of a folder above it.
+func sameAround(path string, x, y nametree.Tree) (bool, error) {
+	errDiffers := errors.New("they differ")
+	around := func(tree nametree.Tree) func(func([]File) error) error {
+		return func(visit func([]File) error) error { return View{paths: tree}.pathsAround(path, visit) }
+	}
+	err := PairPaths(around(x), around(y), func(left, right []File) error {
+		if !slices.EqualFunc(left, right, File.sameRecord) {
+			return errDiffers
+		}
+		return nil
+	})
+	if errors.Is(err, errDiffers) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// sameRecord leaves out the fields that change when an edit is made again.
+func (f File) sameRecord(other File) bool {
+	other.Revision, other.Added = f.Revision, f.Added
+	return f == other
+}
+
+// overtakenFile has the commands that were overtaken, until a person has been told.
+const overtakenFile = "overtaken.json"
+
+func noteOvertaken(a *archive.Archive, command string) error {
+	var commands []string
+	if _, err := a.ReadNote(overtakenFile, &commands); err != nil || slices.Contains(commands, command) {
+		return err
+	}
+	return a.WriteNote(overtakenFile, append(commands, command))
+}
+
+// TakeOvertaken returns, once, the commands whose edits did not stand since another folder changed the same names first.
+// If only is not nil, it takes only those that it selects.
+func TakeOvertaken(a *archive.Archive, only func(command string) bool) (taken []string, err error) {
+	var commands, left []string
+	if found, err := a.ReadNote(overtakenFile, &commands); !found {
+		return nil, err
+	}
+	for _, command := range commands {
+		if only == nil || only(command) {
+			taken = append(taken, command)
+		} else {
+			left = append(left, command)
+		}
+	}
+	if len(left) == 0 {
+		return taken, a.RemoveNote(overtakenFile)
+	}
+	return taken, a.WriteNote(overtakenFile, left)
+}
+
+// ForgetDrafts deletes every draft and every head but the catalog's, so that nothing from after a change that
+// the folder goes back to is signed again. The caller holds the names' lock.
+func ForgetDrafts(a *archive.Archive) error {
+	listed, _, err := listedHead(a.Version)
+	for _, suffix := range []string{draftSuffix, headSuffix} {
+		heads, errHeads := loadHeads(a, suffix)
+		for _, h := range heads {
+			if h.newest().ID != listed {
+				err = cmp.Or(err, h.remove(a))
+			}
+		}
+		err = cmp.Or(err, errHeads)
+	}
+	return err
+}
