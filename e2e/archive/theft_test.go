@@ -177,11 +177,12 @@ func TestTheRootUndoesATheftOfEveryWorkingKey(t *testing.T) {
 	}
 	now := s.run("archive", "export")
 	for line := range strings.Lines(copies) {
-		if isFile := strings.Contains(line, ",50000,"); isFile && !strings.Contains(now, line) {
+		if !strings.Contains(now, line) {
 			t.Errorf("the catalog lacks %s", line)
 		}
 	}
 	s.untilRunningProvidersHave(2)
+	s.wantEveryFileToRestore("archive")
 	for _, p := range must(must(s.client.Latest(t.Context())).Table(t.Context())).Providers {
 		if p.Payee != "owner of "+p.Name {
 			t.Errorf("%s is paid to %q", p.Name, p.Payee)

@@ -74,6 +74,10 @@ func listedHead(v *catalog.Version) (id mesh.Hash, sealedHead []byte, err error)
 	if err != nil || value == nil {
 		return id, nil, err
 	}
+	return cutHead(value)
+}
+
+func cutHead(value []byte) (id mesh.Hash, sealedHead []byte, err error) {
 	if len(value) < len(id) {
 		return id, nil, errors.New("the catalog's head of the names is cut short")
 	}
@@ -98,7 +102,16 @@ func putHead(d *catalog.Draft, a *archive.Archive, h *head, from int) error {
 
 // openHead reads the catalog's head and its history. It takes the older snapshots from known, as far as that has them.
 func openHead(a *archive.Archive, known *head) (*head, error) {
-	id, sealedHead, err := listedHead(a.Version)
+	value, err := headRecords.get(a.Version, mesh.Hash{})
+	if err != nil {
+		return nil, err
+	}
+	return openValue(a, value, known, func(id mesh.Hash) ([]byte, error) { return snapshotRecords.get(a.Version, id) })
+}
+
+// openValue is openHead for the value of a head's record. recordOf gives that of a snapshot.
+func openValue(a *archive.Archive, value []byte, known *head, recordOf func(mesh.Hash) ([]byte, error)) (*head, error) {
+	id, sealedHead, err := cutHead(value)
 	if err != nil {
 		return nil, err
 	}
@@ -117,11 +130,11 @@ func openHead(a *archive.Archive, known *head) (*head, error) {
 	} else if newest.id != id {
 		return nil, errors.New("the catalog's head of the names is not that of the snapshot which it names")
 	}
-	h.snapshots, err = openHistory(a.Version, newest, known.snapshots)
+	h.snapshots, err = openHistory(recordOf, newest, known.snapshots)
 	return h, err
 }
 
-func openHistory(v *catalog.Version, newest link, known []Snapshot) ([]Snapshot, error) {
+func openHistory(recordOf func(mesh.Hash) ([]byte, error), newest link, known []Snapshot) ([]Snapshot, error) {
 	upTo := map[mesh.Hash]int{{}: 0}
 	for i, s := range known {
 		upTo[s.ID] = i + 1
@@ -132,7 +145,7 @@ func openHistory(v *catalog.Version, newest link, known []Snapshot) ([]Snapshot,
 			slices.Reverse(later)
 			return slices.Concat(known[:n], later), nil
 		}
-		record, err := snapshotRecords.get(v, at.id)
+		record, err := recordOf(at.id)
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -20,7 +22,7 @@ type Theft struct {
 	Root  keys.SignKey
 }
 
-// covers reports whether a change is to be undone. So is the first half of an undo that was interrupted; see run.prepare.
+// covers reports whether a change is to be undone. So are the first changes of an undo that was interrupted; see run.prepare.
 func (t Theft) covers(h *catalog.Header) bool {
 	return h.Seq > t.After && (slices.Contains(t.Keys, h.Signer) || h.Signer == t.Root && h.NotBefore == catalog.Eventually)
 }
@@ -36,6 +38,8 @@ type Restored struct {
 	Records   int `json:"records"`
 	// Unproved counts the copies that the stolen keys listed.
 	Unproved int `json:"unproved_copies"`
+	// Skipped has the changes whose edits of the names are left out, since they cannot be read.
+	Skipped archive.Listing[archive.Problem] `json:"names_left_out"`
 	// Listed has the providers that they listed.
 	Listed []mesh.ProviderID `json:"listed_providers"`
 }
@@ -46,6 +50,8 @@ type repair struct {
 	Restored
 	// misListed has the items that a thief listed again with a wrong size. A change before this one must drop them.
 	misListed []mesh.ItemID
+	// ofNames says that a stolen key has edited the names, which package names puts back.
+	ofNames bool
 }
 
 // history has the trail of each entry that a stolen key has edited.
@@ -113,6 +119,10 @@ func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, erro
 	r := &repair{Restored: Restored{Changes: h.changes}}
 	providers := r.restoreProviders(v.Providers(), h.providers)
 	for key, t := range h.records {
+		if names.IsRecord(key.Kind) {
+			r.ofNames = true
+			continue
+		}
 		if value := settings.Undone(key, t.trusted, t.first, t.now); t.stolen && !bytes.Equal(value, t.now) {
 			r.SetRecord(key, value)
 			r.Restored.Records++

@@ -13,8 +13,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -34,6 +36,8 @@ type Request struct {
 	After uint64
 	// Servers are auditors or mirrors to ask before those that the genesis lists.
 	Servers []string
+	// Fetcher reaches the providers that hold names.
+	Fetcher *fetch.Fetcher
 	// Say hears what the work waits for.
 	Say func(text string)
 }
@@ -196,6 +200,11 @@ func (r *run) isDone(charter *mesh.Charter) bool {
 // sign signs the root's change on the folder's newest. It does nothing that the catalog says is owed, since a thief may have written that.
 func (r *run) sign(ctx context.Context) error {
 	a := r.archive
+	lock, err := a.LockNames()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	defer a.Close()
 	if err := a.Exclude(); err != nil {
 		return err
@@ -209,13 +218,12 @@ func (r *run) sign(ctx context.Context) error {
 	}
 	fix := new(repair)
 	if r.After != 0 {
-		var err error
 		if fix, err = r.prepare(ctx); err != nil {
 			return err
 		}
 		r.Restored = &fix.Restored
 	}
-	err := a.EditKeys(&fix.Draft, func(e *archive.KeyEdit) error {
+	err = a.EditKeys(&fix.Draft, func(e *archive.KeyEdit) error {
 		if slices.Contains(r.theft.Keys, a.Version.Charter().Archive) {
 			e.ReplaceMain(r.main)
 		}
@@ -228,7 +236,10 @@ func (r *run) sign(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return a.Commit(fix.Draft)
+	if err := a.Commit(fix.Draft); err != nil || r.After == 0 {
+		return err
+	}
+	return names.ForgetDrafts(a) // the thief may have used this folder, and the new key must not sign what that left
 }
 
 // replaceMain makes a new main key if the present one is stolen, and saves it before any change names it.
@@ -241,9 +252,11 @@ func (r *run) replaceMain() error {
 	return a.ReplaceKeyFile(r.main, r.theft.Keys...)
 }
 
-// prepare works out the repair. No one change can correct an item's size, and none can be drawn up while a thief's
-// garbage stands for the records that every change reads. In those cases prepare first signs a change that clears
-// the way. That one is never due, so a verdict adopts it only together with the repair.
+// prepare works out the repair, and returns what is left of it for the change that takes the keys away.
+//
+// Some parts must be signed before that. No one change can correct an item's size. The names can be read only once their
+// packs are listed again, and a change drawn up only once a thief's garbage is gone from the records that each reads.
+// Those first changes are never due, so a verdict adopts them only together with the last.
 func (r *run) prepare(ctx context.Context) (*repair, error) {
 	a := r.archive
 	if head := a.Store.Head().Seq; r.After > head {
@@ -257,10 +270,25 @@ func (r *run) prepare(ctx context.Context) (*repair, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(fix.misListed) > 0 {
+		if err := a.Sign(catalog.Draft{NotBefore: catalog.Eventually, Drop: fix.misListed}); err != nil {
+			return nil, err
+		}
+	}
 	_, errOwed := a.Owed()
 	_, errNetworks := a.Networks()
-	if len(fix.misListed) == 0 && errOwed == nil && errNetworks == nil {
+	if !fix.ofNames && errOwed == nil && errNetworks == nil {
 		return fix, nil
 	}
-	return fix, a.Sign(catalog.Draft{NotBefore: catalog.Eventually, Drop: fix.misListed, Records: fix.Draft.Records})
+	first := fix.Draft
+	first.NotBefore, fix.Draft = catalog.Eventually, catalog.Draft{NotBefore: fix.NotBefore}
+	if err := a.Sign(first); err != nil || !fix.ofNames {
+		return fix, err
+	}
+	signed := func(seq uint64) bool {
+		h, err := a.Store.Header(seq)
+		return err != nil || r.theft.covers(h)
+	}
+	fix.Skipped, err = names.Undo(ctx, a, r.Fetcher, names.Theft{After: r.After, Signed: signed}, &fix.Draft)
+	return fix, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/undo"
+	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
@@ -24,7 +25,7 @@ func (f *archiveFlags) undoCommand() *cobra.Command {
 		Long: `Run it within a week of the theft, since providers then delete released copies.
 'archive changes' helps to find N, your own last change. If in doubt, go further back.
 
-One change by the root adds back the items, copies, payees and settings that the
+One change by the root adds back the items, copies, names, payees and settings that the
 keys took away or overwrote, also those that you did with them. It takes nothing
 away: copies that the keys listed stay, and count once the archive has read them
 whole. What other keys did stays as it is. If the main key is among them, a new
@@ -58,6 +59,8 @@ It returns once a verdict has adopted the change, which can take two epochs.`,
 func (f *archiveFlags) theftCommand(request *undo.Request, cmd *cobra.Command) *cobra.Command {
 	all := cmd.Flags().Bool("all-keys", false, "take every working key for stolen")
 	cobra.CheckErr(cmd.Flags().SetAnnotation("all-keys", option.NoSetting, nil))
+	var reach connect.ArchiveFlags
+	option.WordListVar(cmd.Flags(), &reach.Allow, "allow", "loopback or private `network` that providers may be in")
 	option.WordListVar(cmd.Flags(), &request.Servers, "server", "`URL` of an auditor or mirror, if the founding auditors have all left")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		switch {
@@ -70,6 +73,9 @@ func (f *archiveFlags) theftCommand(request *undo.Request, cmd *cobra.Command) *
 		}
 		a, err := f.open(cmd)
 		if err != nil {
+			return err
+		}
+		if request.Fetcher, err = reach.Fetcher(a); err != nil {
 			return err
 		}
 		request.Names, request.Say = names, func(text string) { cmd.PrintErrln(display.Printable(text)) }
@@ -91,6 +97,7 @@ func printUndone(w io.Writer, a *archive.Archive, result undo.Result) {
 		if r.Unproved > 0 {
 			fmt.Fprintf(w, "%d copies that those keys listed count once repair has read them whole.\n", r.Unproved)
 		}
+		printProblems(w, "left out the names of", r.Skipped)
 		printFirst(w, archive.Listing[string]{Count: len(r.Listed), First: providerNames(a, r)}, func(name string) string {
 			return fmt.Sprintf("Those keys listed provider %q. Retire it if it is the thief's.", name)
 		})

@@ -1,0 +1,291 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// The history only grows, so a theft is undone by one more snapshot. That begins with the paths as they were before
+// the theft. It takes each later edit of another key as it is, and of a stolen key's edit only what that adds.
+
+// A Theft says which changes stolen keys have signed. All come after change After.
+type Theft struct {
+	After  uint64
+	Signed func(seq uint64) bool
+}
+
+// A laterHead is one that a change has written since the theft began, and that continues the history before it.
+type laterHead struct {
+	*head
+	seq    uint64
+	stolen bool
+}
+
+// An undoing is one call of Undo.
+type undoing struct {
+	fetching
+	theft   Theft
+	records soundRecords
+	// base is the head as of change After, and later has the sound heads since.
+	base  *head
+	later []laterHead
+	lost  map[mesh.ItemID]bool // packs that cannot be fetched
+	// skipped has the changes whose edits are left out, with the reasons.
+	skipped archive.Listing[archive.Problem]
+}
+
+// Undo adds to a draft what gives the archive back the names that a theft took. It returns the changes whose
+// edits it had to leave out, since they cannot be read. The newest version must list the items that the thief dropped
+// again. The caller holds the names' lock and the folder, and calls ForgetDrafts once the draft is signed.
+func Undo(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, theft Theft, d *catalog.Draft) (archive.Listing[archive.Problem], error) {
+	u := &undoing{theft: theft, records: newSoundRecords(), lost: map[mesh.ItemID]bool{}}
+	reader, err := transfer.NewReader(a, fetcher, nil)
+	if err != nil {
+		return u.skipped, err
+	}
+	u.fetching = fetching{archive: a, reader: reader}
+	if err := u.readHeads(ctx); err != nil {
+		return u.skipped, err
+	}
+	newest := u.newest()
+	if err := u.records.mend(d, a.Version, newest); err != nil {
+		return u.skipped, err
+	}
+	if slices.ContainsFunc(u.later, func(h laterHead) bool { return h.stolen }) {
+		if newest, err = u.edit(ctx); err != nil {
+			return u.skipped, err
+		}
+	}
+	err = u.sign(d, newest)
+	return u.skipped, err
+}
+
+func (u *undoing) newest() *head {
+	if len(u.later) == 0 {
+		return u.base
+	}
+	return u.later[len(u.later)-1].head
+}
+
+func (u *undoing) skip(seq uint64, why error) {
+	u.skipped.Add(archive.Problem{What: fmt.Sprint("change ", seq), Why: why.Error()})
+}
+
+// readHeads finds the base and the later heads.
+func (u *undoing) readHeads(ctx context.Context) error {
+	a := u.archive
+	var before []byte
+	openBase := func() (err error) {
+		if u.base != nil {
+			return nil
+		}
+		if u.base = new(head); before == nil {
+			return nil
+		}
+		if u.base, err = openValue(a, before, new(head), u.records.snapshot); err != nil {
+			return fmt.Errorf("the names as of change %d %w, so the theft may have begun earlier: %w", u.theft.After, ErrUnreadNames, err)
+		}
+		_ = u.packs(ctx, lacked(a, u.base.packs())) // a lost pack blocks only its own paths
+		return nil
+	}
+	err := eachWritten(ctx, a.Store, func(w written) error {
+		if w.seq <= u.theft.After {
+			before = w.head
+			return u.records.add(a, w)
+		}
+		if err := openBase(); err != nil {
+			return err
+		}
+		return u.readLater(ctx, w)
+	})
+	return cmp.Or(err, openBase())
+}
+
+// readLater takes the head that a change has written, if it continues the history and all that it adds can be read.
+func (u *undoing) readLater(ctx context.Context, w written) error {
+	a, last := u.archive, u.newest()
+	h, unsound := openValue(a, w.head, last, func(id mesh.Hash) ([]byte, error) { return w.snapshots[partName(id[:])], nil })
+	if unsound == nil && !h.extends(last) {
+		unsound = errors.New("it does not continue the history")
+	}
+	if unsound != nil {
+		u.skip(w.seq, unsound)
+		return nil
+	}
+	maps.DeleteFunc(w.snapshots, func(name partName, _ []byte) bool { // a thief may write the place of a later one
+		return !slices.ContainsFunc(h.snapshots[len(last.snapshots):], func(s Snapshot) bool { return partName(s.ID[:]) == name })
+	})
+	if err := u.records.add(a, w); err != nil {
+		return err
+	}
+	added := lacked(a, h.log()[len(last.log()):])
+	missing := ErrMissingPack
+	if !slices.ContainsFunc(added, func(p nametree.Pack) bool { return u.lost[p.ID] }) {
+		missing = u.packs(ctx, added)
+	}
+	switch {
+	case missing == nil:
+		u.later = append(u.later, laterHead{h, w.seq, u.theft.Signed(w.seq)})
+	case errors.Is(missing, ErrMissingPack):
+		for _, p := range lacked(a, added) {
+			u.lost[p.ID] = true
+		}
+		u.skip(w.seq, missing)
+	default:
+		return missing
+	}
+	return nil
+}
+
+// edit makes the snapshot that undoes the theft, and returns its head.
+func (u *undoing) edit(ctx context.Context) (undone *head, err error) {
+	a, newest := u.archive, *u.newest()
+	newest.top, newest.draft = nil, nil // a thief may have forged the copy of the root
+	from := &state{archive: a, base: &newest, current: &newest, paths: openPaths(a, &newest)}
+	err = from.withEdit(func(e *Edit) error {
+		e.snapshot.paths, e.next.replaces = u.base.newest().paths, slices.Clone(u.base.replaces)
+		e.next.copies = map[string]int{}
+		maps.Copy(e.next.copies, u.base.copies)
+		e.next.revision = max(e.next.revision, u.base.revision+1)
+		before := u.base
+		for _, h := range u.later {
+			if err := e.follow(ctx, before, h); errors.Is(err, nametree.ErrDamaged) || errors.Is(err, ErrMissingPack) || errors.Is(err, wire.ErrMalformed) {
+				u.skip(h.seq, err)
+			} else if err != nil {
+				return err
+			}
+			before = h.head
+		}
+		e.snapshot.broughtBack = u.takenDownByThief()
+		e.next.public = u.public(ctx)
+		if err := e.finish(fmt.Sprint("undo --after ", u.theft.After)); err != nil {
+			return err
+		}
+		undone = &e.next
+		return nil
+	})
+	return undone, err
+}
+
+// follow repeats the edit that led from one head to the next.
+func (e *Edit) follow(ctx context.Context, before *head, h laterHead) error {
+	if !h.stolen {
+		for _, folder := range slices.Concat(slices.Collect(maps.Keys(before.copies)), slices.Collect(maps.Keys(h.copies))) {
+			if before.copies[folder] != h.copies[folder] {
+				e.setCopies(folder, h.copies[folder])
+			}
+		}
+	}
+	ours := e.paths()
+	return e.Update(func(put func(string, []File) error) error {
+		return diffVersions(ours.At(before.newest().paths), ours.At(h.newest().paths), func(path string, _, is []File) error {
+			if !h.stolen {
+				return cmp.Or(ctx.Err(), put(path, is))
+			}
+			now, err := versionsAt(ours, path)
+			if all := withAdditions(now, is); err == nil && len(all) > len(now) {
+				err = put(path, all)
+			}
+			return cmp.Or(err, ctx.Err())
+		})
+	})
+}
+
+// withAdditions returns the versions of a path, and those of some others that are new. A new one replaces none.
+func withAdditions(now, others []File) []File {
+	all := slices.Clone(now)
+	for _, f := range others {
+		if f.Dropped || slices.ContainsFunc(all, f.SameContent) {
+			continue
+		}
+		f.Earlier = f.Earlier || len(now) > 0
+		all = append(all, f)
+	}
+	slices.SortStableFunc(all, readFirst)
+	return all
+}
+
+// takenDownByThief returns the items that were dropped by their IDs, and that the undo has listed again.
+func (u *undoing) takenDownByThief() []mesh.ItemID {
+	byThief := u.newest().takenDown()
+	maps.DeleteFunc(byThief, func(id mesh.ItemID, _ bool) bool {
+		_, unlisted := u.archive.Listed(id)
+		return unlisted != nil
+	})
+	return slices.SortedFunc(maps.Keys(byThief), catalog.CompareIDs)
+}
+
+// public returns the newest published names with those that the thief withdrew. If that fails, it returns the last that another key left.
+func (u *undoing) public(ctx context.Context) publication.State {
+	a, newest, earlier := u.archive, u.newest().public, u.base.public
+	trusted := u.trustedPublic()
+	if newest.Head() == earlier.Head() {
+		return newest
+	}
+	earlier.Folders = maps.Clone(earlier.Folders)
+	before := u.base
+	for _, h := range u.later {
+		for name := range before.public.Published() {
+			if _, known := earlier.Folders[name]; known && !h.stolen && h.public.Folders[name] == "" {
+				earlier.Folders[name] = ""
+			}
+		}
+		before = h.head
+	}
+	err := u.packs(ctx, lacked(a, newest.Items()))
+	if err == nil {
+		newest, err = newest.Restore(publicStore{a}, earlier, func(id mesh.ItemID) bool { return Holders(a, id) > 0 })
+	}
+	if err != nil {
+		u.skip(u.later[len(u.later)-1].seq, fmt.Errorf("its published names: %w", err))
+		return trusted
+	}
+	return newest
+}
+
+// trustedPublic returns the published names as the last edit of them by another key left them.
+func (u *undoing) trustedPublic() publication.State {
+	trusted, before := u.base.public, u.base
+	for _, h := range u.later {
+		if !h.stolen && h.public.Head() != before.public.Head() {
+			trusted = h.public
+		}
+		before = h.head
+	}
+	return trusted
+}
+
+// sign makes a draft replace the catalog's head. It points readers at the newest published names that providers hold and no thief has cut down.
+func (u *undoing) sign(d *catalog.Draft, h *head) error {
+	a, signed := u.archive, u.newest()
+	if h.isEmpty() {
+		nametree.Published.Delete(d, catalog.RecordID{})
+		return headRecords.deleteAll(d, a.Version)
+	}
+	if err := putHead(d, a, h, len(signed.snapshots)); err != nil {
+		return err
+	}
+	unheld := func(p nametree.Pack) bool { return Holders(a, p.ID) == 0 }
+	for _, public := range []publication.State{u.trustedPublic(), h.public} {
+		if public.Head() == (mesh.ItemID{}) {
+			nametree.Published.Delete(d, catalog.RecordID{})
+		} else if !slices.ContainsFunc(public.Items(), unheld) {
+			nametree.Published.Put(d, catalog.RecordID{}, public.Head())
+		}
+	}
+	published := slices.DeleteFunc(h.public.Items(), func(p nametree.Pack) bool { return u.records.carriers[p.ID] != 0 || !unheld(p) || !isCached(a, p) })
+	return carry(d, a, slices.Concat(h.log()[len(signed.log()):], published))
+}
