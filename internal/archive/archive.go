@@ -73,6 +73,8 @@ type Archive struct {
 	// Phrase is asked for the recovery phrase when the root key is needed, and this machine does not
 	// keep it. By default it returns ErrNeedsRoot.
 	Phrase func() (keys.Phrase, error)
+	// ReadsAsRoot says that recovery opens the names with the root key, so that it needs no working key.
+	ReadsAsRoot bool
 	// NewPhrase is the recovery phrase that Init has made, to be shown to the user.
 	NewPhrase keys.Phrase
 	// Skew is how far the auditors' clocks seemed ahead of Now at the last survey.

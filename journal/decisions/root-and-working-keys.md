@@ -46,6 +46,8 @@ The root's command waits for that, and exits with 0 only when its change is adop
 | **Add back, and doubt what the key added** | Chosen. A doubted copy is treated as one with damage, which repair already reads whole. The cost is that reading, of every copy made with the key since N. |
 
 It is not always one change. A thief can list an item again with a wrong size, or write garbage into the records that every change reads. The root then signs one or two changes first that are never due, so a verdict adopts all or none.
+The names have one history that only grows, so putting back the head of change N would lose later deposits. The undo adds a snapshot instead, which starts from the paths of change N, follows other keys' edits,
+and takes only additions from stolen ones. It reads the heads from the changes, since a thief can delete, overwrite or lengthen any record. An edit that cannot be read is left out and reported, or a thief could block the undo with one.
 An undo also takes back the requests that the service granted with the stolen key, and a daemon whose address went back only warned. Daemons now repeat their recent requests.
 
 The week is counted in verdicts that are not thin, and applies to every release, whoever signed it. Exempting the root would need each daemon to find the change that released each copy, and gains only space.

@@ -139,8 +139,11 @@ func WrongKeyError(a *archive.Archive) error {
 
 // LoadAnyKey is Archive.LoadKey for reading names. A retired key reads those that it encrypted.
 func LoadAnyKey(a *archive.Archive) (err error) {
+	if a.ReadsAsRoot {
+		return a.ActAsRoot()
+	}
 	if a.Secret, err = keys.Load(a.KeyPath); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the names need the archive's key; put it at %s, or give it to 'archive recover' with --archive-secret", a.KeyPath)
+		return fmt.Errorf("the names need the archive's key; put it at %s, or give it to 'archive recover' with --archive-secret, or the recovery phrase with --phrase-file", a.KeyPath)
 	}
 	return err
 }

@@ -285,6 +285,9 @@ func recoverNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetche
 	if err := names.LoadAnyKey(a); err != nil {
 		return errors.Join(err, names.FollowDrops(ctx, a))
 	}
+	if a.HasCurrentKey() && !a.May(mesh.MayStore) { // an inspector's key is not meant to open them
+		return nil
+	}
 	unread := names.Recover(ctx, a, fetcher)
 	if err := cmp.Or(unread, names.Files(a, func(names.File) error { got.Files++; return ctx.Err() })); err != nil {
 		return err

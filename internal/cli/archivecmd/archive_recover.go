@@ -25,7 +25,7 @@ func (f *archiveFlags) recoverCommand() *cobra.Command {
 		Use:   "recover",
 		Short: "Rebuild the archive's folder from the mesh, or bring it up to date",
 		Long: `Fetches the catalog and the names from the auditors, and large packs of names from the providers. It needs only
-the archive's key and the genesis. Run it also on a folder that is damaged, or restored from a backup.
+the genesis, and a working key or --phrase-file. Run it also on a folder that is damaged, or restored from a backup.
 It signs nothing, and can be interrupted and run again.`,
 		Example: "  auditmesh archive recover --genesis genesis.json --archive-secret archive.key",
 		Args:    cobra.NoArgs,
@@ -54,6 +54,7 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags, 
 		return err
 	}
 	defer f.connect(cmd, a).Close()
+	a.ReadsAsRoot = f.phraseFile != ""
 	fetcher, err := reach.Fetcher(a)
 	if err != nil {
 		return err
