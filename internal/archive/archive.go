@@ -33,6 +33,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -83,6 +84,8 @@ type Archive struct {
 	Unanswered time.Time
 	// GivesWay means that the caller signs again if another folder's change wins. Delivery then leaves the way to any rival that came first.
 	GivesWay bool
+	// Fetcher reaches providers for the names that an edit needs, after another folder's has won. It may be nil.
+	Fetcher *fetch.Fetcher
 	// Edit is the command of the last edit of the names that this process has made.
 	Edit string
 	// own has this process's changes; see LostOwn.

@@ -24,6 +24,8 @@ type Inventory struct {
 	Copying bool
 	// DryRun checks and counts, but signs nothing.
 	DryRun bool
+	// TakenDown returns the items that are left out unless they are listed. It may be nil.
+	TakenDown func() (map[mesh.ItemID]bool, error)
 }
 
 // Listed counts what an inventory adds.
@@ -33,6 +35,9 @@ type Listed struct {
 	NewPlacements uint64     `json:"new_placements"`
 	NewBytes      uint64     `json:"new_bytes"` // over the new placements
 	Due           mesh.Epoch `json:"due"`
+	// Dropped counts the items that were left out, since they had been dropped by their IDs.
+	Dropped      uint64      `json:"dropped"`
+	FirstDropped mesh.ItemID `json:"first_dropped,omitzero"`
 }
 
 // ImportInventory adds the placements that an inventory lists, in one change:
@@ -50,6 +55,12 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	if err != nil {
 		return nil, err
 	}
+	var takenDown map[mesh.ItemID]bool
+	if how.TakenDown != nil {
+		if takenDown, err = how.TakenDown(); err != nil {
+			return nil, err
+		}
+	}
 	if !how.DryRun {
 		if err := a.Begin(); err != nil {
 			return nil, err
@@ -64,6 +75,12 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	var unchanged []mesh.ItemID
 	merge := func(add func(catalog.Item) error) error {
 		return sorter.Items(func(it catalog.Item, line int) error {
+			if takenDown[it.ID] {
+				if _, isBack, err := a.Version.Item(it.ID); !isBack {
+					listed.Dropped, listed.FirstDropped = listed.Dropped+1, cmp.Or(listed.FirstDropped, it.ID)
+					return err
+				}
+			}
 			it, changed, err := a.mergeListed(it, listed)
 			if err != nil {
 				return fmt.Errorf("line %d: %w", line, err)
@@ -162,7 +179,7 @@ func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.I
 		merged = catalog.Item{ID: it.ID, Size: it.Size, Holders: make([]catalog.Holder, 0, len(it.Holders))}
 		listed.NewItems++
 	} else if merged.Size != it.Size {
-		return merged, false, fmt.Errorf("item %s has %d bytes here, but %d in the catalog; if the catalog is wrong, import the file, or drop the item first", it.ID, it.Size, merged.Size)
+		return merged, false, fmt.Errorf("item %s has %d bytes here, but %d in the catalog; if the catalog is wrong, import the file, or drop the item and give --bring-back", it.ID, it.Size, merged.Size)
 	}
 	for _, h := range it.Holders {
 		if _, holds := merged.Holder(h.Provider); !holds {

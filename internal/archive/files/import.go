@@ -80,6 +80,11 @@ func Import(ctx context.Context, a *archive.Archive, root string, how Importing)
 	if _, err := os.Stat(root); err != nil {
 		return &im.report, err
 	}
+	if how.BringBack {
+		if err := names.CheckMayBringBack(a); err != nil {
+			return &im.report, err
+		}
+	}
 	if how.Anew {
 		if err := names.CutLost(ctx, a, root); err != nil {
 			return &im.report, err

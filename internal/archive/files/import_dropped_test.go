@@ -1,12 +1,16 @@
 package files_test
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func TestWhatWasDroppedStaysDroppedUntilItIsBroughtBack(t *testing.T) {
@@ -50,4 +54,25 @@ func TestOtherBytesAtADroppedPathAreImported(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 	wantRestored(f, "", false, "")
+}
+
+func TestAnInventoryLeavesOutWhatWasTakenDown(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	id := f.Write("private", []byte("private"))
+	placeTwoCopies(f)
+	var rows bytes.Buffer
+	check(t, f.ExportInventory(&rows, false))
+	must(names.Drop(t.Context(), f.Archive, id.String()))
+	how := archive.Inventory{TakenDown: func() (map[mesh.ItemID]bool, error) { return names.TakenDown(f.Archive) }}
+	got, err := f.ImportInventory(t.Context(), bytes.NewReader(rows.Bytes()), how)
+	if !errors.Is(err, archive.ErrNoChange) || got.Dropped != 1 || got.NewItems != 0 {
+		t.Errorf("%+v, %v", got, err)
+	}
+	if got := must(f.ImportInventory(t.Context(), bytes.NewReader(rows.Bytes()), archive.Inventory{})); got.NewItems != 1 {
+		t.Errorf("brought back: %+v", got)
+	}
+	if got, _ := f.ImportInventory(t.Context(), &rows, how); got.Dropped != 0 {
+		t.Errorf("once it is back: %+v", got)
+	}
 }

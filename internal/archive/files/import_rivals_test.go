@@ -264,3 +264,18 @@ func TestAnUnsentDropKeepsAnItemThatTheWinnerHasComeToWant(t *testing.T) {
 		f.WantNames(map[string]string{"name": "twin"}[by])
 	}
 }
+
+func TestAnImportThatLosesToALargeOneFetchesItsPacksAndSignsAgain(t *testing.T) {
+	archivetest.LargeNames(t)
+	f, other := twoFolders(t, "stored")
+	f.Write("n/file", []byte("the loser's"))
+	must(files.ImportFolder(t.Context(), other, f.DataPath("n")))
+	f.Write("m/file", []byte("the winner's"))
+	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("m")))
+	send(f, f.Archive)
+
+	other.Guard, other.Fetcher = recovery.Following(t.Context(), other), f.How.Fetcher
+	check(t, other.Ready())
+	must(files.ImportFolder(t.Context(), other, f.DataPath("n")))
+	must(names.Resolve(other, f.DataPath("m/file"), f.DataPath("n/file")))
+}

@@ -115,7 +115,7 @@ func TestKnownBugAKeyThatAnEarlierSearchMissedIsNotReported(t *testing.T) {
 	id, path, size := f.Write("key.lz4", packed.Bytes()), f.DataPath("key.lz4"), uint64(packed.Len())
 	check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
 	f.PutNames(names.File{Path: path, ID: id, Size: size, Mode: 0o100644, Modified: 1e18, Stamp: stamp.Of(path, must(os.Stat(path))), Searched: true})
-	unchanged := must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{TrustTimes: true})) // whatever the temporary folder lies on
+	unchanged := f.Reimport()
 	check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9+1, 0)))
 	if touched := f.Reimport(); touched.Refused.Count != 1 {
 		t.Fatalf("once the file is touched: %+v", touched)

@@ -94,13 +94,24 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 		return nil
 	})
 	if errors.Is(err, names.ErrMissingPack) {
-		r.note(ctx, wanted{File: names.File{Path: folder}}, err)
+		r.noteLostNames(ctx, a, folder, err)
 		err = nil
 		if errors.Is(stopped, errNothingImported) {
 			stopped = nil
 		}
 	}
 	return &r.report, cmp.Or(err, stopped, ctx.Err())
+}
+
+// noteLostNames reports that a folder lacks names, unless err is nil. An older snapshot may have it whole, since a pack also has its neighbours' names.
+func (r *Restorer) noteLostNames(ctx context.Context, a *archive.Archive, folder string, err error) {
+	if err == nil {
+		return
+	}
+	if s, found := names.LastWhole(ctx, a, folder); found {
+		err = fmt.Errorf("--at %s gives it whole, as of snapshot %d: %w", s.ID.Short(), s.Number, err)
+	}
+	r.note(ctx, wanted{File: names.File{Path: folder}}, err)
 }
 
 var errNothingImported = errors.New("nothing was imported")
@@ -128,7 +139,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 			return add(f.Size)
 		})
 	})()
-	r.note(ctx, wanted{File: names.File{Path: folder}}, v.CheckWholeWith(folder, r.Deleted))
+	r.noteLostNames(ctx, a, folder, v.CheckWholeWith(folder, r.Deleted))
 	lacked, doubt, unconfirmed := names.LackedBy(folder), names.Doubts(), v.Unconfirmed()
 	err = v.Tree(folder, func(f names.File) error {
 		switch {

@@ -135,7 +135,7 @@ func withAdvice(err error) error {
 	return err
 }
 
-var errRecoverAdvice = errors.New("'auditmesh archive recover' fetches them again, and if they are lost for good, 'archive import --anew' goes on without them")
+var errRecoverAdvice = errors.New("'auditmesh archive recover' fetches them again once a provider serves them; only if they are lost for good, 'archive import --anew' goes on without them")
 
 // mendCache hashes every item in the cache. Of an item and its spare, a sound one replaces
 // a damaged one. An item with neither is renamed, so that it is fetched again.

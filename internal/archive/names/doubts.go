@@ -227,3 +227,27 @@ func CutLost(ctx context.Context, a *archive.Archive, root string) error {
 		return e.save("import --anew " + root)
 	})
 }
+
+// LastWhole returns the newest snapshot from before a loss in which all the names under an absolute path can be read, if it has any there.
+func LastWhole(ctx context.Context, a *archive.Archive, path string) (whole Snapshot, found bool) {
+	s, err := load(a)
+	if err != nil {
+		return whole, false
+	}
+	history := s.current.snapshots
+	for i := len(history) - 1; i > 0 && ctx.Err() == nil; i-- {
+		if len(history[i].gaps) == 0 && len(lacked(a, history[i].packs)) == 0 {
+			continue
+		}
+		whole, found = history[i-1], false
+		v := View{paths: s.paths.At(whole.paths), history: history, number: whole.Number}
+		err := v.PathsUnder(path, func([]File) error {
+			found = true
+			return ctx.Err()
+		})
+		if cmp.Or(err, v.CheckWhole(path)) == nil {
+			return whole, found
+		}
+	}
+	return Snapshot{}, false
+}

@@ -188,7 +188,7 @@ func (e *Edit) Commit(ctx context.Context, command string) (listed uint64, err e
 		return 0, err
 	}
 	e.archive.Edit = command
-	own := &ownEdit{stamp: e.snapshot.stamp}
+	own := &ownEdit{stamp: e.snapshot.stamp, command: command}
 	listed, err = signDrafts(context.WithoutCancel(ctx), e.archive, own) // the work is done, and signing it is brief
 	if kind := e.next.draft.kind; err != nil && kind != kindImport {     // the user hears that it failed, so no later command may sign it
 		return listed, errors.Join(err, own.discard(e.archive))

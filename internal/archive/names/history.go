@@ -98,6 +98,23 @@ func (h *head) snapshot(id mesh.Hash) (Snapshot, error) {
 	return Snapshot{}, errSnapshotGone
 }
 
+// TakenDown returns the items that were dropped by their IDs, and that no import has brought back. It needs no provider.
+func TakenDown(a *archive.Archive) (map[mesh.ItemID]bool, error) {
+	s, err := loadOpened(a)
+	if err != nil {
+		return nil, err
+	}
+	return s.current.takenDown(), nil
+}
+
+// CheckMayBringBack fails unless the key may undo a drop, which takes the right to drop.
+func CheckMayBringBack(a *archive.Archive) error {
+	if err := a.Ready(); err != nil || a.May(mesh.MayDrop) {
+		return err
+	}
+	return errors.New("this key of the archive may not drop anything, so it may not bring anything back")
+}
+
 // takenDown returns the items that were dropped by their IDs, and not brought back since.
 func (h *head) takenDown() map[mesh.ItemID]bool {
 	set := map[mesh.ItemID]bool{}

@@ -19,6 +19,7 @@ import (
 // An ownEdit is the edit that the running command has just made. That command answers for it.
 type ownEdit struct {
 	stamp     [16]byte
+	command   string
 	overtaken bool
 }
 
@@ -40,6 +41,14 @@ func (own *ownEdit) discard(a *archive.Archive) error {
 // One whose paths cannot be read stays as it is, until they can.
 func (s *state) redoDisplaced(ctx context.Context, own *ownEdit) (*state, error) {
 	a := s.archive
+	if a.Fetcher != nil && len(s.displaced()) > 0 && len(lacked(a, s.base.packs())) > 0 {
+		_ = Fetch(ctx, a, a.Fetcher) // a draft that needs a missing pack says so below
+		now, err := loadOpened(a)
+		if err != nil {
+			return nil, err
+		}
+		s = now
+	}
 	for _, h := range s.displaced() {
 		if s.current.includes(h.newest()) { // a crash has left it twice
 			continue
@@ -52,6 +61,9 @@ func (s *state) redoDisplaced(ctx context.Context, own *ownEdit) (*state, error)
 		switch {
 		case errors.Is(err, nametree.ErrDamaged):
 			a.Warn(fmt.Sprintf("%q waits to be signed again: %v", h.newest().Command, err))
+			if own != nil && own.command == h.newest().Command { // a repeated command may have found all its work in that draft
+				own.overtaken = true
+			}
 			overtaken = true
 		case err != nil:
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -116,4 +117,29 @@ func TestABackupMendsEverySnapshotEvenAfterTheFolderWasImportedAnew(t *testing.T
 	check(t, fetchNames(l.Fixture))
 	l.wantWhole("m", l.first, 90)
 	l.wantWhole("a", names.Newest, 2)
+}
+
+func TestRestoreNamesTheSnapshotThatHasALostPacksNeighbourWhole(t *testing.T) {
+	archivetest.LargeNames(t)
+	l := &lostPack{Fixture: archivetest.NewFixture(t, 3)}
+	l.Write("a/old", []byte("old"))
+	placeTwoCopies(l.Fixture)
+	before := len(l.StoredPacks())
+	must(StoreNames(t.Context(), l.Archive, 2, l.How))
+	first := must(names.SnapshotNumbered(l.Archive, 1)).ID
+	for i := range 30 {
+		l.Write(fmt.Sprint("m/", i), []byte{byte(i)})
+	}
+	must(files.ImportFolder(t.Context(), l.Archive, l.DataPath("m")))
+	must(StoreNames(t.Context(), l.Archive, 2, l.How))
+	l.Hide(l.StoredPacks()[before])
+	check(t, fetchNames(l.Fixture))
+	for _, when := range []string{"while it is missing", "after --anew"} {
+		got := must(files.Restore(t.Context(), l.Archive, l.DataPath("a"), t.TempDir(), files.Restoring{Fetcher: l.How.Fetcher}))
+		if got.Failed.Count == 0 || !strings.Contains(got.Failed.First[0].Why, "--at "+first.Short()) {
+			t.Errorf("%s: %+v", when, got.Failed)
+		}
+		l.wantWhole("a", first, 1)
+		must(files.Import(t.Context(), l.Archive, l.DataPath("m"), files.Importing{Anew: true}))
+	}
 }

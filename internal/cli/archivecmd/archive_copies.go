@@ -75,6 +75,7 @@ func (f *copyFlags) prepare(cmd *cobra.Command, a *archive.Archive) (err error) 
 	}
 	f.Lookup = lookUpHost
 	f.Fetcher, err = f.mesh.Fetcher(a)
+	a.Fetcher = f.Fetcher
 	return err
 }
 

@@ -25,6 +25,7 @@ const itemsHelp = "An ITEM is an ID, or the path of an imported file."
 
 func (f *archiveFlags) inventoryCommand() *cobra.Command {
 	var how archive.Inventory
+	var bringBack bool
 	cmd := &cobra.Command{
 		Use:   "inventory FILE",
 		Short: "List copies that providers already have, from CSV or JSON Lines",
@@ -42,6 +43,11 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 				defer file.Close()
 				in = file
 			}
+			if !bringBack {
+				how.TakenDown = func() (map[mesh.ItemID]bool, error) { return names.TakenDown(a) }
+			} else if err := names.CheckMayBringBack(a); err != nil {
+				return outcome{}, err
+			}
 			var got *archive.Listed
 			err := place.FollowInventory(a, func() (err error) {
 				got, err = a.ImportInventory(cmd.Context(), in, how)
@@ -58,12 +64,16 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 				if got.Due > 0 {
 					fmt.Fprintf(w, "They are audited from epoch %d.\n", got.Due)
 				}
+				if got.Dropped > 0 {
+					fmt.Fprintf(w, "Left out %d items, such as %s, that have been dropped; --bring-back lists them again.\n", got.Dropped, got.FirstDropped)
+				}
 			}}, nil
 		}),
 	}
 	cmd.Flags().StringVar(&how.Provider, "provider", "", "the `provider` that the file is from; rows may name no other")
 	cmd.Flags().BoolVar(&how.Copying, "copying", false, "the copies are still to be made: leave time for that, unpaid")
 	cmd.Flags().BoolVar(&how.DryRun, "dry-run", false, "check and count, but change nothing")
+	cmd.Flags().BoolVar(&bringBack, "bring-back", false, "list also the items that have been dropped by their IDs")
 	new(connect.ArchiveFlags).Add(cmd) // it reaches no provider, but scripts give it the same flags as import
 	return cmd
 }
