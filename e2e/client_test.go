@@ -29,6 +29,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/publish/export"
+	"github.com/auditmesh/auditmesh/internal/system/userconfig"
 )
 
 // user runs the client's commands against the mesh that the demo leaves running.
@@ -86,8 +87,9 @@ func (u *user) read(path string) []byte {
 func (u *user) run(code int, want, line string, args ...any) []byte {
 	u.Helper()
 	var stdout, stderr bytes.Buffer
+	config := userconfig.Variable + "=" + filepath.Join(u.mesh.Dir, demo.ConfigDir) // as the demo suggests
 	cmd := exec.Command(u.program, strings.Fields(fmt.Sprintf(line, args...))...)
-	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = u.dir, append(os.Environ(), "AUDITMESH_STATE="+u.state), &stdout, &stderr
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = u.dir, append(os.Environ(), "AUDITMESH_STATE="+u.state, config), &stdout, &stderr
 	_ = cmd.Run()
 	if got := cmd.ProcessState.ExitCode(); got != code || !regexp.MustCompile(want).MatchString(stdout.String()+stderr.String()) {
 		u.Errorf("%v exited with %d, want %d and %q:\n%.3000s%s", cmd.Args[1:], got, code, want, &stdout, &stderr)

@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/explorer"
+	"github.com/auditmesh/auditmesh/internal/system/userconfig"
 )
 
 const (
@@ -118,7 +119,7 @@ func (d *demo) suggest() error {
 	d.heading("The mesh is still running. In another terminal:")
 	s := d.summary
 	for _, line := range []string{
-		fmt.Sprintf(`cd %s && export PATH="$PWD/bin:$PATH" AUDITMESH_STATE="$PWD/%s"`, quote(d.dir), stateDir),
+		fmt.Sprintf(`cd %s && export PATH="$PWD/bin:$PATH" AUDITMESH_STATE="$PWD/%s" %s="$PWD/%s"`, quote(d.dir), stateDir, userconfig.Variable, ConfigDir),
 		"auditmesh verdict",
 		"auditmesh status " + s.Auditors[0],
 		"auditmesh show providers",

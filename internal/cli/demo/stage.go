@@ -26,6 +26,8 @@ import (
 const (
 	logsDir  = "logs"
 	stateDir = "state"
+	// ConfigDir, in the demo's folder, has the secrets of its archive, so that none stay behind in the user's own.
+	ConfigDir = "config"
 	// Ports come from below the range that systems give to outgoing
 	// connections, so one found free stays free until its party listens.
 	firstPort, portCount = 20000, 12000
@@ -74,7 +76,7 @@ func (s *stage) command(ctx context.Context, args []string) *exec.Cmd {
 	cmd.Dir, cmd.SysProcAttr = s.dir, dieWithParent()
 	// The user's own settings are for another mesh.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "AUDITMESH_") })
-	cmd.Env = append(cmd.Env, "AUDITMESH_STATE="+filepath.Join(s.dir, stateDir), userconfig.Variable+"="+filepath.Join(s.dir, "config"))
+	cmd.Env = append(cmd.Env, "AUDITMESH_STATE="+filepath.Join(s.dir, stateDir), userconfig.Variable+"="+filepath.Join(s.dir, ConfigDir))
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = 3 * time.Second // and then it is killed
 	return cmd
