@@ -365,8 +365,9 @@ func TestPromise6ALateChangeOfRunsCostsASlanderedProviderNothing(t *testing.T) {
 	c.finish(c.audit(1, always, everyone...))
 	slander := c.audit(2, func(target batch.Target) bool { return target.Provider != 0 }, 0, 1)
 	row := c.finish(slices.Concat(slander, c.audit(2, always, 2, 3), c.audit(1, always, 4, 5, 6)))[0]
-	if served := must(verdict.FindEarned(c.last, 0)).Served; !row.Disputed || row.Score != unit || row.FailedEpochs != 0 || served != unit {
-		t.Errorf("it is paid for serving %d, and the row is %+v", served, row)
+	// The three leave most runs unasked, so no slot is seen, and every provider's pay for the epoch is spread.
+	if seen := must(verdict.FindSeen(c.last)); !row.Disputed || row.Score != unit || row.FailedEpochs != 0 || seen.Unseen != verdict.Whole*8/10 {
+		t.Errorf("with %+v seen, the row is %+v", seen, row)
 	}
 }
 

@@ -36,6 +36,8 @@ The reviewed design was wrong in six more places. The existing tests found each,
 | Every failed run goes on. | Under the tightest cap on reads, 16 of 855 lost copies were marked two verdicts late, against none. The extra challenges met more losses and left fewer reads to mark them. Stopping only while the examiner was busy left 2 of 849. | A run that met bad data stops: 0 of 831. |
 | Unseen slots are spread by the storage share as paid. | A provider whose held jobs proved right ended up to 77 thousandths of an epoch short of its twin, since the deduction had lowered its weight. | The verdict states the deduction, and the spread ignores it. |
 
+On real processes, `blip-then-split.yaml` then broke `pay-needs-evidence`: a verdict with no seen slot stated what providers had served, though it paid no storage. It now states nothing, which also spares such an epoch the second reading.
+
 ## Costs
 
 - The archive pays less than its budget while providers fail, since their slices are unallocated. The price of a byte no longer depends on how many others are asleep.

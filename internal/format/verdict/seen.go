@@ -62,7 +62,7 @@ func FindSeen(r Reader) (*Seen, error) { return findOne(r, SeenQuery(), decodeSe
 // Earned says how a provider's Share came about.
 type Earned struct {
 	// Served is the trimmed mean of the auditors' shares of right answers, of Unit.
-	// It is 0 in a row that is Verified, whose pay goes by its standing and score.
+	// It is 0 in a row that is Verified, whose pay goes by its standing and score, and if no slot was seen.
 	Served uint32 `json:"served"`
 	// JobShare is the part of the Share that is for jobs. The rest is for storage.
 	JobShare uint64 `json:"job_share"`

@@ -173,7 +173,8 @@ func (w *world) checkStanding(f *final, row *verdict.ProviderRow, e evidence, n 
 func (w *world) checkServed(f *final, row *verdict.ProviderRow, e evidence, n int) {
 	earned, errEarned := verdict.FindEarned(f.Table, row.ID)
 	coverage, errCoverage := verdict.FindCoverage(f.Table)
-	if err := errors.Join(errEarned, errCoverage); err != nil {
+	seen, errSeen := verdict.FindSeen(f.Table)
+	if err := errors.Join(errEarned, errCoverage, errSeen); err != nil {
 		w.fail("scoring: %w", err)
 		return
 	}
@@ -184,7 +185,7 @@ func (w *world) checkServed(f *final, row *verdict.ProviderRow, e evidence, n in
 	if row.Share > 0 && earned.Served == 0 {
 		w.fail("pay: verdict %d pays provider %d, which served nothing", f.Epoch, row.ID)
 	}
-	if counted.size() > (n-1)/3 && int(row.Reporters) > n/2 && !e.mixed && row.PassingBytes > 0 && (earned.Served < slices.Min(e.served) || earned.Served > slices.Max(e.served)) {
+	if seen.Count() > 0 && counted.size() > (n-1)/3 && int(row.Reporters) > n/2 && !e.mixed && row.PassingBytes > 0 && (earned.Served < slices.Min(e.served) || earned.Served > slices.Max(e.served)) {
 		w.fail("pay: verdict %d says that provider %d served %d, and honest auditors saw %v", f.Epoch, row.ID, earned.Served, e.served)
 	}
 }

@@ -27,7 +27,10 @@ func payForSeen(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cu
 			bytes[i] = findings[i].IntactBytes
 		}
 	}
-	slices, served := arith.Apportion(seen.Budget, bytes), servedShares(s, rows.Providers, cutOff)
+	slices, served := arith.Apportion(seen.Budget, bytes), make([]uint32, len(findings))
+	if seen.Count() > 0 {
+		served = servedShares(s, rows.Providers, cutOff)
+	}
 	rows.JobShares = arith.Apportion(forJobs, jobs)
 	rows.JobPays = withholdJobPay(rows.JobShares, findings)
 
