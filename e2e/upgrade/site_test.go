@@ -182,7 +182,8 @@ func (s *site) start(args ...string) (stop func()) {
 			if s.stamped && strings.Contains(line, "this folder is a copy") {
 				continue
 			}
-			if strings.Contains(line, `"ERROR"`) && !(s.isReleased && strings.Contains(line, "format version is 2")) || strings.Contains(line, "lost state") || args[0] == "auditor" && strings.Contains(line, "damaged") {
+			expected := s.isReleased && strings.Contains(line, "format version is 2")
+			if strings.Contains(line, `"ERROR"`) && !expected || strings.Contains(line, "lost state") || args[0] == "auditor" && strings.Contains(line, "damaged") {
 				s.Errorf("%v logged %s", args, line)
 			}
 		}

@@ -2,7 +2,6 @@ package settings
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -34,27 +33,6 @@ func NamesItems(v *catalog.Version) (map[uint32]NamesItem, error) {
 		it.Size, it.Inline = r.Uint(), r.Bool()
 		return it
 	})
-}
-
-// NewNamesEntries visits the entries that list an item under a number. data is nil unless it is inline.
-func NewNamesEntries(number uint32, it NamesItem, data []byte, visit func(catalog.Item) error) error {
-	var w wire.Writer
-	w.Fixed(it.ID[:])
-	w.Uint(it.Size)
-	w.Bool(it.Inline)
-	ids, prefix, index := entriesOf(string(recordPrefix(kindNamesItem, number)), w.Buf), recordPrefix(kindNamesBytes, number), 0
-	for piece := range slices.Chunk(data, len(mesh.ItemID{})-namesPieceAt) {
-		var id mesh.ItemID
-		copy(id[:], slices.Concat(prefix, []byte{byte(index >> 16), byte(index >> 8), byte(index)}, piece))
-		ids = append(ids, id)
-		index++
-	}
-	for _, id := range ids {
-		if err := visit(catalog.Item{ID: id, Size: size}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // ListedNamesEntries returns the IDs of all the entries of the item with a number.
