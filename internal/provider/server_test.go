@@ -99,13 +99,10 @@ func (d *daemon) add(data []byte) selfcheck.Listed {
 	return selfcheck.Listed{ID: content.ID(data), Size: uint64(len(data))}
 }
 
-// serves reads data back whole, and returns the outcome. It is BadData whenever the daemon says absent or damaged.
+// serves reads data back whole, and returns the outcome.
 func (d *daemon) serves(data []byte) mesh.Outcome {
 	size := uint64(len(data))
 	_, err := fetcher.Read(d.t.Context(), io.Discard, d.source, content.ID(data), size, 0, size)
-	if errors.Is(err, fetch.ErrUnnamedMissing) {
-		return mesh.BadData
-	}
 	return fetch.OutcomeOf(err)
 }
 
@@ -362,4 +359,15 @@ func TestADaemonGoesByTheCharterOfTheRunningEpoch(t *testing.T) {
 func (d *daemon) challenge(data []byte, chunk uint64) (mesh.Outcome, error) {
 	_, outcome, err := fetcher.Challenge(d.t.Context(), d.source, content.ID(data), uint64(len(data)), chunk*content.ChunkSize, 1)
 	return outcome, err
+}
+
+// Only this answer ends the hold on a job whose input the archive has dropped.
+func TestADownloadOfAnAbsentItemIsToldSoHoweverSmall(t *testing.T) {
+	d := start(t, nil)
+	d.add(randomBytes(1, 100))
+	for _, size := range []int{1, 4096, 4097, 50_000} {
+		if got := d.serves(randomBytes(2, size)); got != mesh.BadData {
+			t.Errorf("a download of %d bytes gives %v", size, got)
+		}
+	}
 }

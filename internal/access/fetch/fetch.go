@@ -180,7 +180,8 @@ func (f *Fetcher) readAt(ctx context.Context, w io.Writer, from Source, id mesh.
 				return local(context.Cause(ctx))
 			}
 			// A daemon refuses a damaged copy's sound parts to any read that could be a challenge, which one of whole groups cannot.
-			if download && s.damaged && !part.Grouped {
+			// Nor does it name an absent copy to any other.
+			if download && (s.damaged || errors.Is(err, ErrUnnamedMissing)) && !part.Grouped {
 				r.Grouped = true
 				return f.readAt(ctx, out, from, id, size, r, time.Now().Add(f.config.Timeout), download)
 			}
