@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"sync"
@@ -270,12 +271,14 @@ func TestAnImportThatLosesToALargeOneFetchesItsPacksAndSignsAgain(t *testing.T) 
 	f, other := twoFolders(t, "stored")
 	f.Write("n/file", []byte("the loser's"))
 	must(files.ImportFolder(t.Context(), other, f.DataPath("n")))
-	f.Write("m/file", []byte("the winner's"))
+	for i := range 40 {
+		f.Write(fmt.Sprint("m/", i), []byte("the winner's"))
+	}
 	must(files.ImportFolder(t.Context(), f.Archive, f.DataPath("m")))
 	send(f, f.Archive)
 
 	other.Guard, other.Fetcher = recovery.Following(t.Context(), other), f.How.Fetcher
 	check(t, other.Ready())
 	must(files.ImportFolder(t.Context(), other, f.DataPath("n")))
-	must(names.Resolve(other, f.DataPath("m/file"), f.DataPath("n/file")))
+	must(names.Resolve(other, f.DataPath("m/7"), f.DataPath("n/file")))
 }

@@ -59,7 +59,10 @@ func (s *state) open() (*state, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("the names in the catalog %w: %w", ErrUnreadNames, err)
 	}
-	if err := h.save(a); err != nil {
+	if s.base.isEmpty() {
+		err = noteUnconverted(a, h)
+	}
+	if err := cmp.Or(err, h.save(a)); err != nil {
 		return nil, err
 	}
 	return loadAt(a, a.Version)

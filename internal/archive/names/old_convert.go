@@ -204,12 +204,36 @@ func (o *oldNames) convertHead(doubted bool) (*head, error) {
 		return nil, err
 	}
 	first := Snapshot{confirmedFrom: o.signed.revision + 1}
+	if first.takenDown, err = o.signed.takenDown(o.archive, history); err != nil {
+		return nil, err
+	}
 	if doubted {
 		first.gaps = []gap{gapOfAll(o.signed.number, o.signed.number)}
 	}
 	h := o.signed.convert(history, first)
 	h.replaces = append(slices.Clip(h.replaces), o.signed.item.ID)
 	return h, nil
+}
+
+// noteUnconverted is for a folder of an earlier release that finds the names converted by another.
+// It notes as overtaken the edits that it has and those names lack, so that the user repeats them.
+func noteUnconverted(a *archive.Archive, converted *head) error {
+	heads, err := loadOldHeads(a)
+	for _, h := range heads {
+		if converted.includes(Snapshot{stamp: h.stamp}) {
+			continue
+		}
+		history, errHistory := h.readHistory(a)
+		if errHistory != nil {
+			return errHistory
+		}
+		for _, s := range history.snapshots {
+			if !converted.includes(s) {
+				err = cmp.Or(err, noteOvertaken(a, s.Command))
+			}
+		}
+	}
+	return err
 }
 
 // convertPublic returns the published names to go on with. With doubted, newer names may be lost, unless readers see these.

@@ -1,15 +1,18 @@
 package archivecmd
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/upgrade"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
@@ -51,7 +54,11 @@ first. If this command is interrupted, run it again.`,
 			if shown {
 				err = voidingPhrase(a, err)
 			}
-			return outcome{details: result, text: func(w io.Writer) { printUpgrade(w, a, result, options.Check) }}, err
+			out := outcome{details: result, text: func(w io.Writer) { printUpgrade(w, a, result, options.Check) }}
+			if err == nil && !options.Check && !f.noSubmit {
+				out.shortfall = checkNamesStored(a)
+			}
+			return out, err
 		}),
 	}
 	reach.Add(cmd)
@@ -63,6 +70,14 @@ first. If this command is interrupted, run it again.`,
 	flags.BoolVar(&options.AcceptLostNames, "accept-lost-names", false, "go ahead without the names that cannot be read, or were never sent")
 	flags.BoolVar(&options.Anew, "anew", false, "ask nobody, since the mesh cannot go on and 'archive found --anew' follows")
 	return cmd
+}
+
+// checkNamesStored fails, with exit code 3, if the converted names wait for providers.
+func checkNamesStored(a *archive.Archive) error {
+	if unstored, err := names.Unstored(a); !unstored || err != nil {
+		return err
+	}
+	return exit.NegativeError(errors.New("only this folder has the converted names; run 'archive place' in it once the new rules are in force"))
 }
 
 func printUpgrade(w io.Writer, a *archive.Archive, result upgrade.Result, dryRun bool) {

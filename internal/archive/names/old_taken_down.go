@@ -1,0 +1,79 @@
+package names
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// maxOldTakenDown bounds the items that a conversion remembers as dropped, since one record has them all.
+const maxOldTakenDown = 10_000
+
+// takenDown returns the items that the drops in an old history have taken away, and that have not come back.
+// Those releases kept no record of a dropped path, so each counts as a drop by its ID.
+func (h *oldHead) takenDown(a *archive.Archive, all *oldHistory) ([]mesh.ItemID, error) {
+	tree := treeIn(a, h.log, h.paths, h.top)
+	gone, leftOut := map[mesh.ItemID]bool{}, false
+	note := func(id mesh.ItemID) error {
+		_, listed, err := a.Version.Item(id)
+		if !listed && len(gone) < maxOldTakenDown {
+			gone[id] = true
+		}
+		leftOut = leftOut || !listed && !gone[id]
+		return err
+	}
+	for _, byID := range []bool{true, false} { // takedowns come first
+		for i, s := range all.snapshots {
+			args, isDrop := strings.CutPrefix(s.Command, "drop ")
+			first, _, _ := strings.Cut(args, " ")
+			id, notID := mesh.ParseItemID(first)
+			if !isDrop || byID != (notID == nil) {
+				continue
+			}
+			var err error
+			if byID {
+				err = note(id)
+			}
+			if i > 0 {
+				err = cmp.Or(err, eachTakenAway(tree.At(all.snapshots[i-1].paths), tree.At(s.paths), note))
+			}
+			if err != nil && !errors.Is(err, nametree.ErrDamaged) {
+				return nil, err
+			}
+		}
+	}
+	if len(gone) == 0 {
+		return nil, nil
+	} else if leftOut {
+		a.Warn(fmt.Sprintf("only %d of the items that were dropped before the upgrade stay dropped; an import lists the others again, if it finds them", maxOldTakenDown))
+	}
+	tree.Damaged = func(*nametree.NodeError) {}
+	err := View{paths: tree}.Under("/", func(f File) error {
+		if f.IsCurrent() {
+			delete(gone, f.ID)
+		}
+		return nil
+	})
+	return slices.SortedFunc(maps.Keys(gone), catalog.CompareIDs), err
+}
+
+// eachTakenAway visits the item of each version that one tree has, and the next lacks.
+func eachTakenAway(before, after nametree.Tree, visit func(mesh.ItemID) error) error {
+	return diffVersions(before, after, func(_ string, was, is []File) (err error) {
+		for _, f := range was {
+			stays := func(now File) bool { return now.SameContent(f) && !now.Dropped }
+			if f.IsRegular() && !f.Dropped && !slices.ContainsFunc(is, stays) {
+				err = cmp.Or(err, visit(f.ID))
+			}
+		}
+		return err
+	})
+}
