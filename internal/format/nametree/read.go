@@ -199,3 +199,11 @@ func Diff(before, after Tree, visit func(key string, was, is []byte) error) (err
 	}
 	return err
 }
+
+func readNode(read func(into []byte, offset uint64) error, ref Ref) ([]entry, error) {
+	stored := make([]byte, ref.Length)
+	if err := read(stored, ref.Offset); err != nil {
+		return nil, err
+	}
+	return openNode(ref, stored)
+}
