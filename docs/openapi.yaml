@@ -308,7 +308,8 @@ paths:
   /v1/revocations:
     post:
       tags: [intake]
-      summary: Revoke working keys of the archive
+      operationId: revokeKeys
+      summary: Revoke working keys of the archive.
       description: Each revocation is signed by the root key; see keys.md. The auditor passes them on to its peers.
       requestBody:
         required: true
@@ -324,6 +325,7 @@ paths:
                   signature: {type: string}
       responses:
         "204": {description: They are stored.}
+        "400": {$ref: "#/components/responses/Malformed"}
         "403": {description: One is not signed by the root key.}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Busy"}
