@@ -54,7 +54,9 @@ func (h *History) payIsFinal(v *verdict, r *Result) {
 			r.expect(share >= paidFor*least-2, "epoch %d pays provider %d %.0f for %.0f bytes, which is under the price that others get: %+v", v.Epoch, p.ID, share, paidFor, p)
 			least, most = max(least, (share-2)/paidFor), min(most, (share+2)/paidFor)
 		}
-		if was, _ := h.before(v, p.ID); !p.Settled() && rate > 0 && was.Share > 0 && p.Lost == 0 && len(seen.Slots) > 0 && !h.releases(v, p.ID) {
+		was, _ := h.before(v, p.ID)
+		_, noCopyLeft := h.undrawn(v, p.ID)
+		if !p.Settled() && rate > 0 && was.Share > 0 && p.Lost == 0 && !noCopyLeft && len(seen.Slots) > 0 && !h.releases(v, p.ID) {
 			r.expect(share > 0, "epoch %d has no pay for provider %d, which served %d: %+v", v.Epoch, p.ID, rate, p)
 		}
 	}
