@@ -6,7 +6,7 @@ import (
 	"maps"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 )
 
 // FolderCopies returns the number of copies that is wanted under each folder that has one, by absolute path. The numbers are in the
@@ -29,8 +29,8 @@ func SetFolderCopies(ctx context.Context, a *archive.Archive, folder string, cop
 	if err != nil {
 		return err
 	}
-	if copies < 0 || copies > catalog.MaxHolders {
-		return fmt.Errorf("an item can have 1 to %d copies, not %d", catalog.MaxHolders, copies)
+	if copies < 0 || copies > plan.MaxCopies {
+		return fmt.Errorf("an item can have 1 to %d copies, not %d", plan.MaxCopies, copies)
 	}
 	return Change(ctx, a, func(e *Edit) error {
 		e.setCopies(folder, copies)
