@@ -22,7 +22,10 @@ func TestPruneDeletesReleasedCopiesButNotFromASharedFolder(t *testing.T) {
 	s.check(os.Symlink("p0", s.path("p4")))
 	s.startProvider("p4")
 	s.startProvider("p5")
-	s.run("archive", "move", "p0", "--all", "--to", "p4")
+	if code, _, _ := s.try("archive", "move", "p0", "--all", "--to", "p4"); code == 0 {
+		t.Fatal("the archive moved copies into the store that they leave")
+	}
+	s.relistByForce("p0", "p4")
 	s.run("archive", "move", "p1", "--all", "--to", "p5")
 	prune := func(name string) []string {
 		return []string{"provider", "prune", name, "--dir", name, "--key", name + ".key", "--genesis", "archive/genesis.json", "--keep", "0"}
@@ -43,6 +46,21 @@ func TestPruneDeletesReleasedCopiesButNotFromASharedFolder(t *testing.T) {
 	if moved == 0 {
 		t.Error("p4 passes with no item")
 	}
+}
+
+// relistByForce lists all of one provider's copies at another in its place, and checks nothing.
+func (s *site) relistByForce(from, to string) {
+	s.Helper()
+	_, listed, _ := s.try("archive", "export")
+	inventory := "hash,size,provider\n"
+	for row := range strings.Lines(listed) {
+		if cells := strings.Split(strings.TrimSpace(row), ","); strings.Trim(cells[2], `"`) == from {
+			inventory += fmt.Sprintf("%s,%s,%s\n", cells[0], cells[1], to)
+		}
+	}
+	s.check(os.WriteFile(s.path("relisted.csv"), []byte(inventory), 0o644))
+	s.run("archive", "inventory", "relisted.csv")
+	s.run("archive", "release", from, "--all", "--force")
 }
 
 func TestPruneRefusesAFolderThatAnotherArchiveUploadsTo(t *testing.T) {

@@ -17,6 +17,7 @@
 //	in-place*.json  caches: which copies inventories have brought to each daemon
 //	unlisted-copies-*  the copies that a running or killed command has made, and not signed
 //	aliases.json    the providers whose names lead to another's IP address
+//	stores.json     the ID of the store at each provider's address
 //	networks.json   a cache: the network of each provider's name
 //	founding-word   until a new mesh has been told to start
 //	last-verdict.json  the latest verdict that the archive has verified

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -92,6 +93,30 @@ func (s *Server) expect(id string) {
 		folder.Expect(id)
 	}
 	s.own.id.Store(&id)
+}
+
+// giveStoreID tells the archive which store this is, so that one store under two addresses counts once.
+func (s *Server) giveStoreID(w http.ResponseWriter, r *http.Request) {
+	w.Header()["Cache-Control"] = noCaching
+	id, err := s.storeID(r.Context())
+	switch {
+	case fault.IsMissing(err):
+		http.Error(w, "the store has no ID yet", http.StatusNotFound)
+	case err != nil || id == "":
+		http.Error(w, "the store's ID cannot be read", http.StatusServiceUnavailable)
+	default:
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = w.Write(storage.IdentityWithID(id).Encode())
+	}
+}
+
+// storeID reads the store only if the daemon has not yet seen its identity.
+func (s *Server) storeID(ctx context.Context) (string, error) {
+	if known := s.own.id.Load(); known != nil {
+		return *known, nil
+	}
+	found, err := s.config.Store.Identity(ctx)
+	return found.ID, err
 }
 
 // noteUsers records Config.Users in a folder that has proved to be the daemon's own.

@@ -65,7 +65,7 @@ func (p Policy) needsNoCopy(it catalog.Item) bool {
 	return len(it.Holders) == 0 && (sealed.IsNote(it) || settings.Is(it))
 }
 
-// SharedAddresses gives, for each provider that is listed at the same address as another, all the providers
+// SharedAddresses gives, for each provider that has the same address or store ID as another, all the providers
 // at that address by rising ID. One server answers for them all, so their copies of an item may be one file.
 type SharedAddresses map[mesh.ProviderID][]mesh.ProviderID
 

@@ -1,16 +1,12 @@
 package place
 
 import (
-	"cmp"
 	"maps"
 	"net/netip"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/health"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // aliasesFile has the aliases as of the last lookups, for the commands that make none.
@@ -18,31 +14,12 @@ const aliasesFile = "aliases.json"
 
 // aliases gives, for each provider's address whose name leads to the IP address at which another is listed, that other's address.
 // Two names for one IP address are no alias, since one server often has a store for each, as with buckets.
+// An alias counts only for a store that gives no ID, such as a stock one that the first two releases filled.
 type aliases map[string]string
 
 func readAliases(a *archive.Archive) (known aliases) {
 	_, _ = a.ReadNote(aliasesFile, &known) // the next lookups mend a damaged note
 	return known
-}
-
-// sharedAddresses finds the providers that are listed at one address, as when a volunteer has joined again with a new key.
-func sharedAddresses(v *catalog.Version, known aliases) health.SharedAddresses {
-	at, shared := map[string][]mesh.ProviderID{}, health.SharedAddresses{}
-	for _, p := range v.Providers() {
-		if !p.Retired {
-			address := archive.AddressOf(p.URL)
-			address = cmp.Or(known[address], address)
-			at[address] = append(at[address], p.ID)
-		}
-	}
-	for _, providers := range at {
-		for _, p := range providers {
-			if len(providers) > 1 {
-				shared[p] = providers
-			}
-		}
-	}
-	return shared
 }
 
 // noteAliases takes up the addresses that some names have. A name that has none just now keeps its alias.
@@ -69,8 +46,6 @@ func (c *copier) noteAliases(resolved map[string][]netip.Addr) {
 		}
 	}
 	if !maps.Equal(before, now) && c.archive.WriteNote(aliasesFile, now) == nil {
-		h := WithOwnKnowledge(c.archive, c.health.Load())
-		c.health.Store(h)
-		c.members.addresses = h.SharedAddresses
+		c.takeUpSharing()
 	}
 }

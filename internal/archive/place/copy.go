@@ -238,6 +238,9 @@ func (c *copier) refresh(ctx context.Context) error {
 	if err := c.readNewest(); err != nil {
 		return err
 	}
+	if err := c.identifyStores(ctx, nil); err != nil {
+		return err
+	}
 	c.findNetworks(ctx, c.known)
 	return c.fillPool(h)
 }

@@ -114,6 +114,9 @@ func TestItemsAtASilentHolderGoAfterTheOthers(t *testing.T) {
 	f.How.Targets = func(p mesh.ProviderID) bool { return p != 0 }
 	c := newCopier(f.Archive, f.How)
 	check(t, c.refresh(t.Context()))
+	if asked := dials.Swap(0); asked != 1 {
+		t.Errorf("the silent holder was asked %d times for the ID of its store", asked)
+	}
 	check(t, c.round(t.Context(), tasks))
 	if f.WantCopies(1, tasks[20].item.ID); before.Load() != 1 || c.report.Failed.Count != 20 {
 		t.Errorf("the readable item was listed after %d of %d timeouts; %d items failed", before.Load(), dials.Load(), c.report.Failed.Count)

@@ -30,10 +30,10 @@ func removeUnlistedNotes(a *archive.Archive, notes transfer.CopyNotes) {
 }
 
 // WithOwnKnowledge returns what a verdict says of copies, together with what only the archive knows:
-// the damage that its reads have met, and which providers are listed at one address.
+// the damage that its reads have met, and which providers serve one store.
 func WithOwnKnowledge(a *archive.Archive, h *health.Health) *health.Health {
 	all := *h
-	all.Damaged, all.SharedAddresses = transfer.DamageNotes.List(a), sharedAddresses(a.Version, readAliases(a))
+	all.Damaged, all.SharedAddresses = transfer.DamageNotes.List(a), sharedAddresses(a.Version, readStores(a), readAliases(a))
 	addUnproved(a, all.Damaged)
 	return &all
 }

@@ -25,7 +25,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // rot damages one byte in the middle of a copy, where samples seldom meet it.
@@ -254,23 +253,4 @@ func TestACacheInFrontOfARottenCopyDoesNotProveIt(t *testing.T) {
 	})
 	rot(f, 1, id)
 	wantError(t, tryRelease(f, "p0", nil, calm()), "cannot be read whole")
-}
-
-// See journal/bugs/archive/one-server-by-name-and-address.md.
-//
-// Known issue (harm): One store that is listed as two providers, under two host names, counts as two copies.
-// To avoid it: List each store once.
-func TestKnownBugOneServerUnderTwoHostNamesCountsAsTwoCopies(t *testing.T) {
-	t.Parallel()
-	f, id := withOneCopy(t)
-	address := f.Version.Providers()[0].URL
-	for _, name := range []string{"p0", "p1"} {
-		check(t, f.EditProvider(name, func(p *catalog.Provider) { p.URL = strings.Replace(address, "127.0.0.1", name+".invalid", 1) }))
-	}
-	f.How.Lookup = func(context.Context, string) ([]netip.Addr, error) {
-		return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
-	}
-	listAt(f, "p1", id)
-	got := must(Place(t.Context(), f.Archive, 2, by(f, calm())))
-	knownbug.Expect(t, got.Copies.Count == 0 && got.Failed.Count == 0, "asked for two copies of what has one, place makes %d and fails %d", got.Copies.Count, got.Failed.Count)
 }

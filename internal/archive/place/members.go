@@ -28,7 +28,7 @@ type members struct {
 // address, since its copies may be in the store that the leaver will delete.
 func leavers(v *catalog.Version, stored map[mesh.ProviderID]settings.Member) map[mesh.ProviderID]bool {
 	leaving := map[mesh.ProviderID]bool{}
-	addresses := sync.OnceValue(func() health.SharedAddresses { return sharedAddresses(v, nil) })
+	addresses := sync.OnceValue(func() health.SharedAddresses { return sharedAddresses(v, nil, nil) })
 	for id, member := range stored {
 		if member.Leaving {
 			leaving[id] = true
@@ -41,7 +41,7 @@ func leavers(v *catalog.Version, stored map[mesh.ProviderID]settings.Member) map
 }
 
 func readMembers(a *archive.Archive) (m members, err error) {
-	m.addresses = sharedAddresses(a.Version, readAliases(a))
+	m.addresses = sharedAddresses(a.Version, readStores(a), readAliases(a))
 	stored, errMembers := settings.Members(a.Version)
 	invitations, errInvitations := settings.Invitations(a.Version)
 	if err := cmp.Or(errMembers, errInvitations); err != nil || len(stored) == 0 {

@@ -277,8 +277,12 @@ func (c *copier) whyKept(h *health.Health, id mesh.ItemID, copies []plan.Copy, w
 	if h.Late {
 		return "the verdict may not be the latest, so it cannot tell whether the other copies are good; wait for the next"
 	}
+	leaving := plan.Holders(copies, func(held plan.Copy) bool { return held.Leaving })
 	for _, other := range copies {
 		name := c.provider(other.Provider).Name
+		if !other.Leaving && h.SharedAddresses.Shares(other.Provider, leaving) {
+			return fmt.Sprintf("%q has the same address or store ID, so its copy may be the same file, and too few others are good", name)
+		}
 		if !other.Leaving && h.Damaged[health.Placed{Item: id, Provider: other.Provider}] {
 			return fmt.Sprintf("the copy at %q cannot be read whole, and too few others are good", name)
 		}

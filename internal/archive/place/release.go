@@ -103,12 +103,24 @@ func (r *release) plan(ctx context.Context, provider string, ids []mesh.ItemID) 
 	}
 	r.aim = aim{policy: health.Policy{Copies: 1}, leaving: []mesh.ProviderID{r.from.ID}}
 	_, err = r.archive.EachHeld(provider, ids, func(it catalog.Item) error { tasks = append(tasks, task{item: it}); return nil })
+	if err != nil {
+		return nil, err
+	}
 	r.askVerdict()
 	r.findNetworks(ctx, r.known) // which finds the aliases too
+	holders := map[mesh.ProviderID]bool{}
+	for _, t := range tasks {
+		for _, holder := range t.item.Holders {
+			holders[holder.Provider] = true
+		}
+	}
+	if err := r.identifyStores(ctx, holders); err != nil {
+		return nil, err
+	}
 	for i, t := range tasks {
 		tasks[i] = r.newTask(r.aim, t.item)
 	}
-	return tasks, err
+	return tasks, nil
 }
 
 // gatherProofs proves one other copy of each item. It reads no copy whole if the verdict already rules some item out.

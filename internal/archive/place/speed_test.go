@@ -29,6 +29,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 var fullRepair = flag.Bool("full-repair", false, "run TestRepairOf144GB")
@@ -124,7 +125,10 @@ func (f *simulatedFleet) serve(conn net.Conn, url string) {
 		if err != nil {
 			return
 		}
-		status := must(json.Marshal(f.obey(url, must(assign.Decode(body)))))
+		status := storage.IdentityWithID(url).Encode()
+		if request.URL.Path != storage.IdentityPath {
+			status = must(json.Marshal(f.obey(url, must(assign.Decode(body)))))
+		}
 		answer := fmt.Appendf(nil, "HTTP/1.1 200 OK\r\n%s: 1\r\nContent-Type: application/json\r\nDate: %s\r\nContent-Length: %d\r\n\r\n%s",
 			assign.Header, time.Now().Format(http.TimeFormat), len(status), status)
 		time.Sleep(roundTrip + f.archive.down.queue(len(answer)+messageCost))

@@ -26,5 +26,6 @@ func TestReleaseCountsOnNoAssignmentThatTheVerdictHasNotAdopted(t *testing.T) {
 	wantError(t, tryRelease(f, "p0", ids, by(adopted)), "is assigned")
 	wantError(t, tryRelease(f, "p0", ids, by(f.Store.Head().Seq)), "cannot be read whole")
 	check(t, os.CopyFS(filepath.Join(filepath.Dir(f.CopyPath(1, ids[0])), "../.."), os.DirFS(filepath.Join(filepath.Dir(f.CopyPath(0, ids[0])), "../.."))))
+	removeStoreID(f, 1) // which came with the files, and would make the two stores count once
 	check(t, tryRelease(f, "p0", ids, by(f.Store.Head().Seq)))
 }

@@ -15,6 +15,9 @@ const (
 	identityVersion = 1
 	MaxIdentity     = 1 << 10 // bytes
 
+	// IdentityPath follows a provider's URL. A web server serves IdentityFile there, and so does a daemon.
+	IdentityPath = "/" + ItemsDir + "/" + IdentityFile
+
 	// AcceptHint ends each message about a disk that may not be mounted.
 	AcceptHint = "mount the right disk, or if it is gone for good run `auditmesh provider accept-loss`"
 )
@@ -38,6 +41,9 @@ type Identity struct {
 func NewIdentity(beganEmpty bool) Identity {
 	return Identity{Version: identityVersion, ID: rand.Text(), BeganEmpty: beganEmpty, Made: time.Now().UTC()}
 }
+
+// IdentityWithID returns an identity that has only an ID, which is all that other machines need.
+func IdentityWithID(id string) Identity { return Identity{Version: identityVersion, ID: id} }
 
 // Encode returns the content of IdentityFile.
 func (i Identity) Encode() []byte {

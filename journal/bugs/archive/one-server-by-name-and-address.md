@@ -12,6 +12,6 @@
 
 **An attempt at that, which was not kept.** Names with the same IP address, port and path were made aliases of each other. `TestKnownBugOneServerUnderTwoHostNamesCountsAsTwoCopies` then showed no bug.
 But two real stores, listed under two names of one proxy, became one as well. With a whole copy in each, `place` for two copies failed with "no other provider has room", and it succeeds without the change. Buckets of one service, and volunteers behind one tunnel service, look like that.
-Comparing the stores' `v1/items/identity` was not tried. A store that no daemon has written has none.
+[Comparing the stores' IDs](../../decisions/store-ids.md) later closed this for every store that has one. The test is now `TestOneStoreAtTwoAddressesIsOneCopy`.
 
 **Test.** `TestOneServerThatIsListedByNameAndByIPAddressIsOneCopy`.
