@@ -38,13 +38,15 @@ The reviewed design was wrong in six more places. The existing tests found each,
 
 On real processes, `blip-then-split.yaml` then broke `pay-needs-evidence`: a verdict with no seen slot stated what providers had served, though it paid no storage. It now states nothing, which also spares such an epoch the second reading.
 
+`losses.yaml` broke `load-is-bounded` once, with 91 reads in a slot for a plan of 24. A run that went on had left the patrol's read to the search for lost copies, which made four reads a run. It now leaves none.
+
 ## Costs
 
 - The archive pays less than its budget while providers fail, since their slices are unallocated. The price of a byte no longer depends on how many others are asleep.
 - A provider that returns late from a split loses the slots that it missed. Rules 6 paid them.
 - A period's parts need not add up to the period, and a range with no seen slot pays no storage. `rewards` warns of that.
 - Later results take 4.2 kB of the 22.5 kB that a batch has for results, with 22% of 40,000 runs silent, and 8.6 kB with a third silent and a third bad. They go before job records.
-- A silent provider still gets one read for each run in each slot. Before, that was the patrol's read, which it replaces.
+- A silent provider still gets one read for each run in each slot. Before, that was the patrol's read. It now counts among the run's three, so the search for lost copies has two there, and not three.
 - An epoch with an unverified or disputed row reads its batches a second time, and a third if an auditor was cut off. That falls in the close, and no draft prepares it.
   With 300 auditors, 56,000 runs and 22% of them failing in every slot, the second reading took 1.0 to 1.2 s of processor time on a machine with a load of over 150, where the first took 0.3 to 0.4 s.
   The means of all 40,000 providers, as in a thin epoch, took 1.2 to 1.4 s more. A draft could count the answers as batches arrive; that was not built.

@@ -129,13 +129,12 @@ func (m *Machine) patrolEnded(s *openSlot, now time.Time) {
 // yieldPatrol gives the slot's patrol reads to the examiner, at each provider whose losses it is behind with.
 // They would only meet more missing copies than votes can mark. One is kept, to see whether the provider answers.
 //
-// A run that goes on after its failure does the patrol's work itself, so the examiner gets that read too.
+// A run that goes on after its failure does the patrol's work itself, within the three reads of any run.
 func (m *Machine) yieldPatrol(s *openSlot) {
 	kept := map[mesh.ProviderID]bool{}
 	s.round = slices.DeleteFunc(s.round, func(run int32) bool {
 		p := s.plan.Provider(int(run))
 		if s.asksOnlyForPay(int(run)) && s.marks[run].challenges > 0 {
-			m.exams.Inherit(p)
 			return true
 		}
 		if s.runs.state[run] != ended || !m.exams.Behind(p) {
