@@ -38,7 +38,8 @@ The reviewed design was wrong in six more places. The existing tests found each,
 
 On real processes, `blip-then-split.yaml` then broke `pay-needs-evidence`: a verdict with no seen slot stated what providers had served, though it paid no storage. It now states nothing, which also spares such an epoch the second reading.
 
-`losses.yaml` broke `load-is-bounded` once, with 91 reads in a slot for a plan of 24. A run that went on had left the patrol's read to the search for lost copies, which made four reads a run. It now leaves none.
+`losses.yaml` broke `load-is-bounded`, with 91 reads in a slot for a plan of 24. The first guess was the patrol's read that a run which goes on left to the search for lost copies. Without that it broke again, with 89.
+A log of each read then showed 66 rechecks, 6 challenges and 18 patrol reads, of runs that had met bad data. Rules 6 allow that fourth read too, but the scenario had never filled the other three. Under rules 7 the patrol's read is one of the three.
 
 ## Costs
 
@@ -51,3 +52,14 @@ On real processes, `blip-then-split.yaml` then broke `pay-needs-evidence`: a ver
   With 300 auditors, 56,000 runs and 22% of them failing in every slot, the second reading took 1.0 to 1.2 s of processor time on a machine with a load of over 150, where the first took 0.3 to 0.4 s.
   The means of all 40,000 providers, as in a thin epoch, took 1.2 to 1.4 s more. A draft could count the answers as batches arrive; that was not built.
 - With 201 reports, three honest ones decide the pay of a liars' friend that is not verified: `TestLimitFewHonestReportsDecideThePayOfALiarsFriend`.
+
+## The attack table
+
+`meshlab attacks --seed 1` ran once with 60 liars and once with 99. Every target on standing, trust and pay was met, apart from the two stated limits on splitting (23.6 and 90 points). Two targets on lost copies were missed, each by one case:
+
+| target: none | 60 liars | 99 liars | the same simulation under rules 6 |
+|---|---|---|---|
+| lost copies hit, and still not failed a verdict later | 1 of 1,398 | 1 of 1,369 | with 60 liars, 0, 1, 1 and 0 of about 1,400, for seeds 1 to 4 |
+| intact copies marked at providers that drop reads | 0 of 14,942 claims | 1 of 20,972 | with 99 liars, 0 of 21,622 and 0 of 21,348, for seeds 1 and 2 |
+
+The first also showed with later challenges switched off. The second is within the rate of one in 10,000 that the manual states. Seed 2 gave none, and nor did either seed with later challenges off, which is too few cases to tell whether they matter. Neither was traced.

@@ -129,23 +129,27 @@ func (m *Machine) patrolEnded(s *openSlot, now time.Time) {
 // yieldPatrol gives the slot's patrol reads to the examiner, at each provider whose losses it is behind with.
 // They would only meet more missing copies than votes can mark. One is kept, to see whether the provider answers.
 //
-// A run that goes on after its failure does the patrol's work itself, within the three reads of any run.
+// From rules 7 on, a run that goes on after its failure does the patrol's work itself, and
+// a patrol read is one of its run's three. Before that it is a fourth, which the examiner can inherit.
 func (m *Machine) yieldPatrol(s *openSlot) {
-	kept := map[mesh.ProviderID]bool{}
+	kept, withinLoad := map[mesh.ProviderID]bool{}, s.Charter.Rules().AsksAfterFailures
 	s.round = slices.DeleteFunc(s.round, func(run int32) bool {
 		p := s.plan.Provider(int(run))
-		if s.asksOnlyForPay(int(run)) && s.marks[run].challenges > 0 {
+		switch {
+		case withinLoad && s.marks[run].challenges > 0:
+			return true
+		case s.runs.state[run] != ended:
+			return false
+		case kept[p]:
+			if !withinLoad {
+				m.exams.Inherit(p)
+			}
 			return true
 		}
-		if s.runs.state[run] != ended || !m.exams.Behind(p) {
-			return false
-		}
-		if !kept[p] {
+		if m.exams.Behind(p) {
 			kept[p] = true
-			return false
 		}
-		m.exams.Inherit(p)
-		return true
+		return withinLoad && !m.exams.Spend(p)
 	})
 }
 
