@@ -28,8 +28,8 @@ test("it finds the emptied provider, the corrupted copy and the killed auditor",
   await shoot(page, "demo-provider");
 
   await page.getByRole("link", { name: "Items", exact: true }).click();
-  await page.getByRole("row").filter({ hasText: "lost" }).getByRole("link").first().click();
-  await card(page, "Holders").getByText("lost", { exact: true }).first().waitFor();
+  await page.getByRole("row").filter({ hasText: "unavailable" }).getByRole("link").first().click();
+  await card(page, "Holders").getByText("unavailable", { exact: true }).first().waitFor();
 
   await page.getByRole("link", { name: "Auditors", exact: true }).click();
   await card(page, "Roster").getByText("absent").first().waitFor();
