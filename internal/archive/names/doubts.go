@@ -79,9 +79,26 @@ func (g gap) has(path string) bool { return g.from <= path && path <= g.last }
 // reaches reports whether the gap has any path with a prefix.
 func (g gap) reaches(prefix string) bool { return g.has(prefix) || strings.HasPrefix(g.from, prefix) }
 
+// credible returns the snapshots of the history that no undo has disowned by the view's snapshot.
+func (v View) credible() (all []*Snapshot) {
+	undone := map[uint64]bool{}
+	for i := len(v.history) - 1; i >= 0; i-- {
+		s := &v.history[i]
+		if undone[uint64(i)] {
+			continue
+		}
+		all = append(all, s)
+		for _, index := range s.undone {
+			undone[index] = undone[index] || s.Number <= v.number
+		}
+	}
+	slices.Reverse(all)
+	return all
+}
+
 // gaps returns those that are open in the view's snapshot.
 func (v View) gaps() (open []gap) {
-	for _, s := range v.history {
+	for _, s := range v.credible() {
 		for _, g := range s.gaps {
 			if g.opened <= v.number && (g.filled == 0 || g.filled > v.number) {
 				open = append(open, g)
@@ -93,7 +110,7 @@ func (v View) gaps() (open []gap) {
 
 // scopes returns those of the view's snapshot and of the ones before it, and all the user's confirmations.
 func (v View) scopes() (all []scope) {
-	for _, snapshot := range v.history {
+	for _, snapshot := range v.credible() {
 		for _, s := range snapshot.scopes {
 			if s.number <= v.number || s.kind == scopeConfirm {
 				all = append(all, s)

@@ -36,6 +36,8 @@ type Snapshot struct {
 	gaps          []gap
 	// takenDown are the items that were dropped by their IDs, and broughtBack those that an import has listed again on purpose.
 	takenDown, broughtBack []mesh.ItemID
+	// undone has the indexes in the history of snapshots that stolen keys made, whose gaps and scopes no longer count.
+	undone []uint64
 }
 
 // A link leads to a snapshot's record, and opens it. The zero link ends a history.
@@ -74,6 +76,7 @@ func (s Snapshot) encode(parent link) []byte {
 	writeList(w, s.gaps, func(g gap) { g.write(w) })
 	writeIDs(w, s.takenDown)
 	writeIDs(w, s.broughtBack)
+	writeList(w, s.undone, w.Uint)
 	return w.Buf
 }
 
@@ -87,6 +90,7 @@ func decodeSnapshot(text []byte) (s Snapshot, parent link, err error) {
 	s.scopes = readList(r, func() scope { return readScope(r) })
 	s.gaps = readList(r, func() gap { return readGap(r) })
 	s.takenDown, s.broughtBack = readIDs(r), readIDs(r)
+	s.undone = readList(r, r.Uint)
 	s.name(text)
 	return s, parent, r.Close()
 }

@@ -27,6 +27,15 @@ type Theft struct {
 	Signed func(seq uint64) bool
 }
 
+// Leftovers are what an undo does not mend, for the operator to look at.
+type Leftovers struct {
+	// Skipped has the changes whose edits of the names are left out, since they cannot be read.
+	Skipped archive.Listing[archive.Problem] `json:"names_left_out"`
+	// Added has the new paths of files that the stolen keys imported, and Published the public names that they began to publish.
+	Added     archive.Listing[string] `json:"added_paths"`
+	Published archive.Listing[string] `json:"published_names"`
+}
+
 // A laterHead is one that a change has written since the theft began, and that continues the history before it.
 type laterHead struct {
 	*head
@@ -43,34 +52,33 @@ type undoing struct {
 	base  *head
 	later []laterHead
 	lost  map[mesh.ItemID]bool // packs that cannot be fetched
-	// skipped has the changes whose edits are left out, with the reasons.
-	skipped archive.Listing[archive.Problem]
+	Leftovers
 }
 
-// Undo adds to a draft what gives the archive back the names that a theft took. It returns the changes whose
-// edits it had to leave out, since they cannot be read. The newest version must list the items that the thief dropped
-// again. The caller holds the names' lock and the folder, and calls ForgetDrafts once the draft is signed.
-func Undo(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, theft Theft, d *catalog.Draft) (archive.Listing[archive.Problem], error) {
+// Undo adds to a draft what gives the archive back the names that a theft took.
+// The newest version must list the items that the thief dropped again.
+// The caller holds the names' lock and the folder, and calls ForgetDrafts once the draft is signed.
+func Undo(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, theft Theft, d *catalog.Draft) (Leftovers, error) {
 	u := &undoing{theft: theft, records: newSoundRecords(), lost: map[mesh.ItemID]bool{}}
 	reader, err := transfer.NewReader(a, fetcher, nil)
 	if err != nil {
-		return u.skipped, err
+		return u.Leftovers, err
 	}
 	u.fetching = fetching{archive: a, reader: reader}
 	if err := u.readHeads(ctx); err != nil {
-		return u.skipped, err
+		return u.Leftovers, err
 	}
 	newest := u.newest()
 	if err := u.records.mend(d, a.Version, newest); err != nil {
-		return u.skipped, err
+		return u.Leftovers, err
 	}
 	if slices.ContainsFunc(u.later, func(h laterHead) bool { return h.stolen }) {
 		if newest, err = u.edit(ctx); err != nil {
-			return u.skipped, err
+			return u.Leftovers, err
 		}
 	}
 	err = u.sign(d, newest)
-	return u.skipped, err
+	return u.Leftovers, err
 }
 
 func (u *undoing) newest() *head {
@@ -81,7 +89,7 @@ func (u *undoing) newest() *head {
 }
 
 func (u *undoing) skip(seq uint64, why error) {
-	u.skipped.Add(archive.Problem{What: fmt.Sprint("change ", seq), Why: why.Error()})
+	u.Skipped.Add(archive.Problem{What: fmt.Sprint("change ", seq), Why: why.Error()})
 }
 
 // readHeads finds the base and the later heads.
@@ -162,15 +170,19 @@ func (u *undoing) edit(ctx context.Context) (undone *head, err error) {
 		e.next.revision = max(e.next.revision, u.base.revision+1)
 		before := u.base
 		for _, h := range u.later {
-			if err := e.follow(ctx, before, h); errors.Is(err, nametree.ErrDamaged) || errors.Is(err, ErrMissingPack) || errors.Is(err, wire.ErrMalformed) {
+			if err := u.follow(ctx, e, before, h); errors.Is(err, nametree.ErrDamaged) || errors.Is(err, ErrMissingPack) || errors.Is(err, wire.ErrMalformed) {
 				u.skip(h.seq, err)
 			} else if err != nil {
 				return err
+			}
+			for i := len(before.snapshots); h.stolen && i < len(h.snapshots); i++ {
+				e.snapshot.undone = append(e.snapshot.undone, uint64(i))
 			}
 			before = h.head
 		}
 		e.snapshot.broughtBack = u.takenDownByThief()
 		e.next.public = u.public(ctx)
+		u.notePublished(e.next.public)
 		if err := e.finish(fmt.Sprint("undo --after ", u.theft.After)); err != nil {
 			return err
 		}
@@ -181,7 +193,7 @@ func (u *undoing) edit(ctx context.Context) (undone *head, err error) {
 }
 
 // follow repeats the edit that led from one head to the next.
-func (e *Edit) follow(ctx context.Context, before *head, h laterHead) error {
+func (u *undoing) follow(ctx context.Context, e *Edit, before *head, h laterHead) error {
 	if !h.stolen {
 		for _, folder := range slices.Concat(slices.Collect(maps.Keys(before.copies)), slices.Collect(maps.Keys(h.copies))) {
 			if before.copies[folder] != h.copies[folder] {
@@ -198,6 +210,9 @@ func (e *Edit) follow(ctx context.Context, before *head, h laterHead) error {
 			now, err := versionsAt(ours, path)
 			if all := withAdditions(now, is); err == nil && len(all) > len(now) {
 				err = put(path, all)
+				if len(now) == 0 && !all[0].IsFolder() {
+					u.Added.Add(path)
+				}
 			}
 			return cmp.Or(err, ctx.Err())
 		})
@@ -254,6 +269,24 @@ func (u *undoing) public(ctx context.Context) publication.State {
 		return trusted
 	}
 	return newest
+}
+
+// notePublished lists those names of a state that a stolen key has published.
+func (u *undoing) notePublished(public publication.State) {
+	byThief, before := map[string]bool{}, u.base
+	for _, h := range u.later {
+		for name, folder := range h.public.Published() {
+			if before.public.Folders[name] != folder {
+				byThief[name] = h.stolen
+			}
+		}
+		before = h.head
+	}
+	for _, name := range slices.Sorted(maps.Keys(public.Published())) {
+		if byThief[name] && public.Folders[name] != u.base.public.Folders[name] {
+			u.Published.Add(name)
+		}
+	}
 }
 
 // trustedPublic returns the published names as the last edit of them by another key left them.

@@ -2,12 +2,14 @@ package undo
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
@@ -154,5 +156,53 @@ func TestAnUndoPublishesAgainWhatTheThiefWithdrewAndKeepsLaterBindings(t *testin
 	r.deposit(r.Secret, "maps", "a", "another map")
 	if err := publish("maps"); err == nil {
 		t.Error("a path that was published during the theft takes other bytes")
+	}
+}
+
+func TestAnUndoEndsTheDoubtThatAThiefRaised(t *testing.T) {
+	archivetest.LargeNames(t)
+	r := newRobbed(t, 1)
+	for i := range 90 {
+		r.Write(fmt.Sprint("old/", i), []byte{byte(i)})
+	}
+	r.deposit(r.thief, "old", "file", "before")
+	r.beginTheft()
+	putBack := r.Hide(r.StoredPacks()[2])
+	must(0, os.RemoveAll(r.Path(names.CacheDir)))
+	_ = names.Fetch(t.Context(), r.Archive, r.How.Fetcher) // it lacks that pack
+	must(files.Import(t.Context(), r.Archive, r.DataPath("old"), files.Importing{Anew: true}))
+	putBack()
+	r.placeAll()
+	whole := func() error {
+		return names.Read(r.Archive, names.Newest, func(v names.View) error { return v.CheckWholeWith(r.DataPath("old"), true) })
+	}
+	if err := whole(); !errors.Is(err, names.ErrNamesLost) {
+		t.Fatalf("the thief has raised no doubt: %v", err)
+	}
+	r.undo()
+	if err := whole(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnUndoNamesWhatTheThiefAddedOrPublished(t *testing.T) {
+	t.Parallel()
+	r := newRobbed(t, 1)
+	publish := func(folder string) {
+		must(names.Publish(t.Context(), r.Archive, publication.Request{Folder: r.DataPath(folder)}))
+		r.placeAll()
+	}
+	r.deposit(r.thief, "films", "a", "film")
+	publish("films")
+	r.deposit(r.thief, "private", "a", "record")
+	r.beginTheft()
+	r.deposit(r.thief, "films", "planted", "forged")
+	publish("private")
+	r.deposit(r.honest, "maps", "a", "map")
+	publish("maps")
+
+	got := r.undo()
+	if !slices.Equal(got.Added.First, []string{r.DataPath("films/planted")}) || !slices.Equal(got.Published.First, []string{"private"}) {
+		t.Errorf("it names %v as added, and %v as published", got.Added, got.Published)
 	}
 }

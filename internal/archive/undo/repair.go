@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -38,10 +37,9 @@ type Restored struct {
 	Records   int `json:"records"`
 	// Unproved counts the copies that the stolen keys listed.
 	Unproved int `json:"unproved_copies"`
-	// Skipped has the changes whose edits of the names are left out, since they cannot be read.
-	Skipped archive.Listing[archive.Problem] `json:"names_left_out"`
 	// Listed has the providers that they listed.
 	Listed []mesh.ProviderID `json:"listed_providers"`
+	names.Leftovers
 }
 
 // A repair is the change that undoes a theft.

@@ -289,6 +289,6 @@ func (r *run) prepare(ctx context.Context) (*repair, error) {
 		h, err := a.Store.Header(seq)
 		return err != nil || r.theft.covers(h)
 	}
-	fix.Skipped, err = names.Undo(ctx, a, r.Fetcher, names.Theft{After: r.After, Signed: signed}, &fix.Draft)
+	fix.Leftovers, err = names.Undo(ctx, a, r.Fetcher, names.Theft{After: r.After, Signed: signed}, &fix.Draft)
 	return fix, err
 }

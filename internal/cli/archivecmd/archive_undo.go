@@ -98,6 +98,12 @@ func printUndone(w io.Writer, a *archive.Archive, result undo.Result) {
 			fmt.Fprintf(w, "%d copies that those keys listed count once repair has read them whole.\n", r.Unproved)
 		}
 		printProblems(w, "left out the names of", r.Skipped)
+		printFirst(w, r.Published, func(name string) string {
+			return fmt.Sprintf("Those keys published %q, which anyone can still read. Unpublish it if that was the thief.", name)
+		})
+		printFirst(w, r.Added, func(path string) string {
+			return fmt.Sprintf("Those keys added %q. Drop it if it is the thief's.", path)
+		})
 		printFirst(w, archive.Listing[string]{Count: len(r.Listed), First: providerNames(a, r)}, func(name string) string {
 			return fmt.Sprintf("Those keys listed provider %q. Retire it if it is the thief's.", name)
 		})
