@@ -170,6 +170,9 @@ func TestTheRootUndoesATheftOfEveryWorkingKey(t *testing.T) {
 	raced := must(s.client.Latest(t.Context())).CatalogVersion() + 3
 	s.until("the thief wins the races", func(v *client.Verdict, _ *client.Table) bool { return v.CatalogVersion() >= raced })
 	t.Log(s.run("archive", "undo", "--after", fmt.Sprint(last), "--all-keys", "--phrase-file", "phrase"))
+	if files := s.run("archive", "files"); !strings.Contains(files, s.items[0].String()) {
+		t.Errorf("the folder has these files: %s", files)
+	}
 	s.untilInForce("archive")
 	stop()
 	racers.Wait()

@@ -56,6 +56,7 @@ func (r *robbed) undo() *Restored {
 	undoing := &run{Request: Request{After: r.after, Names: []string{"archive"}, Fetcher: r.How.Fetcher}, archive: r.Archive}
 	must(0, undoing.findKeys())
 	must(0, undoing.sign(r.T.Context()))
+	must(0, undoing.readNames(r.T.Context()))
 	must(0, r.LoadKey())
 	return undoing.Restored
 }

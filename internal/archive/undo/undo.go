@@ -82,8 +82,28 @@ func Run(ctx context.Context, a *archive.Archive, request Request) (Result, erro
 	if _, err := a.Root(); err != nil {
 		return r.Result, err
 	}
-	err := r.prevail(ctx)
-	return r.Result, err
+	if err := r.prevail(ctx); err != nil {
+		return r.Result, err
+	}
+	if err := r.readNames(ctx); err != nil {
+		r.Say(fmt.Sprintf("this folder lacks some names until 'auditmesh archive recover' fetches them: %v", err))
+	}
+	return r.Result, nil
+}
+
+// readNames brings the names into the folder, as the root's change has left them.
+func (r *run) readNames(ctx context.Context) error {
+	a := r.archive
+	lock, err := a.LockNames()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := a.ActAsRoot(); err != nil {
+		return err
+	}
+	defer func() { a.Secret = nil }()
+	return names.Fetch(ctx, a, r.Fetcher)
 }
 
 // findKeys looks the stolen keys up.
