@@ -181,6 +181,8 @@ func (r *run) prevail(ctx context.Context) error {
 // try does one round of prevail, and returns what it must wait for, if anything.
 func (r *run) try(ctx context.Context) (obstacle string, err error) {
 	a := r.archive
+	// A service in the same folder may have put a thief's change in the place of ours.
+	_ = a.HoldNewest() // no damage to the folder may hold up the revocation, and catching up reports it
 	if err := deliver.Revoke(ctx, a, r.theft.Keys); err != nil {
 		return fmt.Sprintf("waiting, since %v", err), nil
 	}
