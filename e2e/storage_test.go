@@ -4,7 +4,9 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -80,10 +82,25 @@ func (l *storageLab) audit(from fetch.Source, challenges int) {
 			l.Fatalf("reading %q: %v", name, err)
 		}
 	}
-	if _, outcome, err := l.fetcher.Challenge(l.Context(), from, mesh.ItemID{1}, 1<<20, 0, 10); outcome != mesh.BadData {
-		l.Errorf("an absent item gave %v, %v", outcome, err)
-	}
+	l.askForAbsentItem(from)
 	l.check(0, "No problems", from)
+}
+
+// askForAbsentItem wants a provider to say that it lacks an item. A daemon says so to a challenge in words
+// that prove no loss, since the copy may be on a disk that is away.
+func (l *storageLab) askForAbsentItem(from fetch.Source) {
+	l.Helper()
+	const size = 1 << 20
+	absent, want, cause := mesh.ItemID{1}, mesh.NoAnswer, fetch.ErrUnnamedMissing
+	if from.Stock {
+		want, cause = mesh.BadData, fetch.ErrMissing
+	}
+	if _, outcome, err := l.fetcher.Challenge(l.Context(), from, absent, size, 0, 10); outcome != want || !errors.Is(err, cause) {
+		l.Errorf("a challenge of an absent item gave %v, %v", outcome, err)
+	}
+	if _, err := l.fetcher.Read(l.Context(), io.Discard, from, absent, size, 0, size); fetch.OutcomeOf(err) != mesh.BadData {
+		l.Errorf("a whole read of an absent item gave %v", err)
+	}
 }
 
 func TestStockNginxIsAProvider(t *testing.T) {
