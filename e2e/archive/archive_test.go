@@ -17,6 +17,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/score/arith"
 )
 
 func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {
@@ -147,7 +148,7 @@ const change = "cheat_epochs=7"
 func TestARepairGoesAheadOfScheduledParameters(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	s.untilEveryItemHasTwoPassingCopies()
+	absentBytes := s.untilEveryItemHasTwoPassingCopies().Providers[3].PassingBytes
 	s.run("archive", "params", change, "--from-epoch", "5000")
 	s.kill("p3")
 	s.until("p3 has failed", func(_ *client.Verdict, table *client.Table) bool { return table.Providers[3].FailedEpochs >= 1 })
@@ -167,7 +168,13 @@ func TestARepairGoesAheadOfScheduledParameters(t *testing.T) {
 		if slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.Unverified && p.PassingBytes > 0 }) {
 			return false // It may earn less than its slice.
 		}
-		if paidInFull := table.Unallocated == table.Seen.Unseen; paidInFull != (table.Epoch >= from) {
+		// An absent provider's copies stay listed, so p3 keeps a slice, which nobody earns.
+		stored := []uint64{3: absentBytes}
+		for i, p := range table.Providers[:3] {
+			stored[i] = p.PassingBytes
+		}
+		unearned := arith.Apportion(table.Seen.Budget, stored)[3]
+		if paidInFull := table.Unallocated == table.Seen.Unseen+unearned; paidInFull != (table.Epoch >= from) {
 			t.Fatalf("epoch %d leaves %d unallocated, and the change was for epoch %d", table.Epoch, table.Unallocated, from)
 		}
 		return table.Epoch >= from
