@@ -132,7 +132,6 @@ func (s *Server) watch(ctx context.Context) {
 	if _, remote := s.config.Store.(*bucketstore.Bucket); remote {
 		every = bucketHealthEvery
 	}
-	s.own.awaitedSince.Store(new(time.Now()))
 	for ready, more := true, true; more; more = wait.For(ctx, every) {
 		err := s.health(ctx)
 		switch {
@@ -143,9 +142,7 @@ func (s *Server) watch(ctx context.Context) {
 		case err == nil && !ready:
 			s.config.Log.Info("ready")
 		}
-		if ready = err == nil; ready {
-			s.own.awaitedSince.Store(nil)
-		}
+		ready = err == nil
 		s.metrics.ready.Set(oneIf(ready))
 		s.saveNotes()
 	}

@@ -77,6 +77,7 @@ func hasNote(notes, name string) bool {
 
 func (s *Server) recallStore() {
 	s.own.marking.Interval = markEvery
+	s.own.awaitedSince.Store(new(time.Now()))
 	s.own.wasUsed.Store(hasNote(s.config.Notes, usedNote))
 	id, err := NotedStore(s.config.Notes)
 	if err != nil {
@@ -143,6 +144,15 @@ func (s *Server) watchUsers(ctx context.Context, folder *folderstore.Folder) err
 
 // identify returns nil if the store has just proved to be the daemon's own.
 func (s *Server) identify(ctx context.Context) error {
+	err := s.compareIdentity(ctx)
+	if err == nil {
+		s.own.awaitedSince.Store(nil)
+	}
+	return err
+}
+
+// compareIdentity compares the store's identity with the one that the daemon knows.
+func (s *Server) compareIdentity(ctx context.Context) error {
 	known := s.own.id.Load() // before the store is read, since a first upload may be setting both
 	found, err := s.config.Store.Identity(ctx)
 	if known == nil && errors.Is(err, fault.ErrUnavailable) { // claim may have written only the first of a folder's two files

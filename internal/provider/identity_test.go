@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 // unmount leaves an empty folder in dir's place, and returns a function that undoes it.
@@ -216,7 +217,18 @@ func TestADaemonWithoutNotesTakesItsStoreWhenTheDiskComesLate(t *testing.T) {
 	d.expect("the disk has come", film, mesh.Pass, "intact", true)
 }
 
+func TestAcceptingALossLeavesAnAbsentHashedDiskAlone(t *testing.T) {
+	d, hashed := start(t, nil), randomBytes(1, 100)
+	plugIn := unplugFolderOf(t, d.hashBeside(hashed))
+	if links := d.acceptLoss(); links != 0 {
+		t.Errorf("removed %d links", links)
+	}
+	plugIn()
+	d.expect("the disk is back", hashed, mesh.Pass, "intact", true)
+}
+
 func TestAcceptingOneDisksLossLeavesAnotherAlone(t *testing.T) {
+	ostest.NeedLinks(t)
 	d, root := start(t, nil), t.TempDir()
 	dead, away, hashed := randomBytes(1, 100), randomBytes(2, 100), randomBytes(3, 100)
 	for disk, data := range map[string][]byte{"one": dead, "two": away} {
