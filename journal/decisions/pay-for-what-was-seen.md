@@ -40,6 +40,7 @@ On real processes, `blip-then-split.yaml` then broke `pay-needs-evidence`: a ver
 
 `losses.yaml` broke `load-is-bounded`, with 91 reads in a slot for a plan of 24. The first guess was the patrol's read that a run which goes on left to the search for lost copies. Without that it broke again, with 89.
 A log of each read then showed 66 rechecks, 6 challenges and 18 patrol reads, of runs that had met bad data. Rules 6 allow that fourth read too, but the scenario had never filled the other three. Under rules 7 the patrol's read is one of the three.
+That left 3 of 178 copies of a large loss marked late. Giving up the patrol's reads sooner made it 6 or 7. Giving up all of them, and not all but one, while marking is behind made it none. Such a provider's outage is then noticed only by the runs that have not ended.
 
 ## Costs
 

@@ -128,28 +128,32 @@ func (m *Machine) patrolEnded(s *openSlot, now time.Time) {
 
 // yieldPatrol gives the slot's patrol reads to the examiner, at each provider whose losses it is behind with.
 // They would only meet more missing copies than votes can mark. One is kept, to see whether the provider answers.
-//
-// From rules 7 on, a run that goes on after its failure does the patrol's work itself, and
-// a patrol read is one of its run's three. Before that it is a fourth, which the examiner can inherit.
 func (m *Machine) yieldPatrol(s *openSlot) {
-	kept, withinLoad := map[mesh.ProviderID]bool{}, s.Charter.Rules().AsksAfterFailures
+	if s.Charter.Rules().AsksAfterFailures {
+		m.patrolWithinLoad(s)
+		return
+	}
+	kept := map[mesh.ProviderID]bool{}
 	s.round = slices.DeleteFunc(s.round, func(run int32) bool {
 		p := s.plan.Provider(int(run))
-		switch {
-		case withinLoad && s.marks[run].challenges > 0:
-			return true
-		case s.runs.state[run] != ended:
+		if s.runs.state[run] != ended || !m.exams.Behind(p) {
 			return false
-		case kept[p]:
-			if !withinLoad {
-				m.exams.Inherit(p)
-			}
-			return true
 		}
-		if m.exams.Behind(p) {
+		if !kept[p] {
 			kept[p] = true
+			return false
 		}
-		return withinLoad && !m.exams.Spend(p)
+		m.exams.Inherit(p)
+		return true
+	})
+}
+
+// patrolWithinLoad is yieldPatrol from rules 7 on, under which a patrol read is one of its run's three and not a fourth.
+// A run that has a challenge needs none. Where the examiner is behind, it gets every read.
+func (m *Machine) patrolWithinLoad(s *openSlot) {
+	s.round = slices.DeleteFunc(s.round, func(run int32) bool {
+		p := s.plan.Provider(int(run))
+		return s.marks[run].challenges > 0 || m.exams.Behind(p) || !m.exams.Spend(p)
 	})
 }
 
