@@ -122,6 +122,10 @@ func (d folder) serveGenesis(w http.ResponseWriter, r *http.Request) {
 }
 
 func (d folder) serveExpired(w http.ResponseWriter, r *http.Request) {
+	if !d.Has(layout.Expired) {
+		send(w, "no-cache", nil) // nothing has expired yet
+		return
+	}
 	serveFile(w, r, d.Path(layout.Expired), "no-cache")
 }
 
