@@ -19,13 +19,13 @@ After adding an entry, run `go test ./journal -update` to rewrite its folder's l
 1. [The input set is the union of a quorum of seals](decisions/input-set-survey.md), and the other ways that were surveyed.
 2. [An auditor sends one signed batch a slot](decisions/batches-or-gossip.md), and gossips no single records.
 3. [Agreement follows Tendermint's rules](decisions/agreement.md), and [spreads values before it votes](decisions/spread-then-vote.md).
-4. [Our own agreement stays](decisions/cometbft.md), after a race with CometBFT.
+4. [Formats have tagged fields](decisions/tagged-formats.md), and [the rules are one table](decisions/table-of-rules.md).
 5. [What an auditor believes when it starts](decisions/recovery-and-clocks.md), and about its clock.
 
 **Judging providers**
 
 6. [No published variant of EigenTrust withstands a colluding third](decisions/trust-survey.md), so [trust is distance from the median auditor](decisions/trust-measure.md).
-7. [Judgement needs more than liars could say](decisions/rules-3.md).
+7. [Judgement needs more than liars could say](decisions/rules-3.md), and [pay goes by what was seen](decisions/pay-for-what-was-seen.md).
 8. [A challenge counts only if the auditor's link was proven around it](decisions/link.md).
 9. [A challenge looks like a client's read](decisions/removing-datagrams.md), so the faster datagrams went.
 10. [Only proof marks a copy lost](decisions/proof-of-loss.md).
