@@ -26,6 +26,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/statement"
+	"github.com/auditmesh/auditmesh/internal/format/storeid"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
@@ -151,7 +152,7 @@ func NewServer(config Config) *Server {
 	s.metrics.gauge("unserved_copies", "Copies that the daemon should serve and does not.", func() float64 { return float64(s.stated.Load().Total()) })
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
-	s.routes.HandleFunc("GET "+storage.IdentityPath, s.giveStoreID)
+	s.routes.HandleFunc("GET "+storeid.Path, s.giveStoreID)
 	s.route("job", "POST "+job.Path, s.runJob)
 	s.keepJobs()
 	if config.Secret != nil && config.Authority != nil {

@@ -22,9 +22,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/storeid"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // front puts a proxy before a provider. answer sees each request first, and reports whether it has answered.
@@ -42,7 +42,7 @@ func front(f *archivetest.Fixture, name string, answer func(http.ResponseWriter,
 func countReads(f *archivetest.Fixture, name string) *atomic.Int64 {
 	reads := new(atomic.Int64)
 	front(f, name, func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodGet && r.URL.Path != storage.IdentityPath {
+		if r.Method == http.MethodGet && r.URL.Path != storeid.Path {
 			reads.Add(1)
 		}
 		return false

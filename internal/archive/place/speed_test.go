@@ -28,6 +28,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/storeid"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
@@ -126,7 +127,7 @@ func (f *simulatedFleet) serve(conn net.Conn, url string) {
 			return
 		}
 		status := storage.IdentityWithID(url).Encode()
-		if request.URL.Path != storage.IdentityPath {
+		if request.URL.Path != storeid.Path {
 			status = must(json.Marshal(f.obey(url, must(assign.Decode(body)))))
 		}
 		answer := fmt.Appendf(nil, "HTTP/1.1 200 OK\r\n%s: 1\r\nContent-Type: application/json\r\nDate: %s\r\nContent-Length: %d\r\n\r\n%s",

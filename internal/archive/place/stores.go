@@ -15,8 +15,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/storeid"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 // Every store has a random ID, which daemons and web servers both serve. Holders with one ID count as one copy.
@@ -161,7 +161,7 @@ func (c *copier) askStores(ctx context.Context, urls map[string]string) notedSto
 
 // askStoreID returns the ID of the store at a provider's URL, or "" if the server answers that it has none.
 func askStoreID(ctx context.Context, client *http.Client, url string) (string, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+storage.IdentityPath, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+storeid.Path, nil)
 	if err != nil {
 		return "", err
 	}
@@ -174,8 +174,8 @@ func askStoreID(ctx context.Context, client *http.Client, url string) (string, e
 	if resp.StatusCode >= http.StatusInternalServerError || resp.StatusCode == http.StatusTooManyRequests {
 		return "", errors.New(resp.Status)
 	}
-	data, err := io.ReadAll(io.LimitReader(resp.Body, storage.MaxIdentity))
-	found, malformed := storage.DecodeIdentity(url, data)
+	data, err := io.ReadAll(io.LimitReader(resp.Body, storeid.MaxBytes))
+	found, malformed := storeid.Decode(url, data)
 	if resp.StatusCode != http.StatusOK || malformed != nil || len(found.ID) > maxStoreID {
 		return "", err
 	}

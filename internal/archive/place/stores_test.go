@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/storeid"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
@@ -74,7 +75,7 @@ func TestAStoreThatStopsGivingItsIDStillCountsOnce(t *testing.T) {
 		f, id := withOneCopy(t)
 		var hidden atomic.Bool
 		listSecondWay(f, func(w http.ResponseWriter, r *http.Request) bool {
-			hides := hidden.Load() && r.URL.Path == storage.IdentityPath
+			hides := hidden.Load() && r.URL.Path == storeid.Path
 			if hides {
 				http.Error(w, "<html>", status)
 			}
@@ -92,7 +93,7 @@ func TestACopiedStoreCountsOnceItHasAnIDOfItsOwn(t *testing.T) {
 	f, id := withOneCopy(t)
 	var own atomic.Bool
 	listSecondWay(f, func(w http.ResponseWriter, r *http.Request) bool {
-		answers := own.Load() && r.URL.Path == storage.IdentityPath
+		answers := own.Load() && r.URL.Path == storeid.Path
 		if answers {
 			_, _ = w.Write(storage.IdentityWithID("another").Encode())
 		}
@@ -109,7 +110,7 @@ func TestAStoreIsAskedForItsIDOnceADay(t *testing.T) {
 	f, _ := withOneCopy(t)
 	var asked atomic.Int64
 	front(f, "p0", func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path == storage.IdentityPath {
+		if r.URL.Path == storeid.Path {
 			asked.Add(1)
 		}
 		return false

@@ -3,20 +3,16 @@ package storage
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/storeid"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 const (
 	// IdentityFile lies among a store's items, so that it comes and goes with them.
-	IdentityFile    = "identity"
-	identityVersion = 1
-	MaxIdentity     = 1 << 10 // bytes
-
-	// IdentityPath follows a provider's URL. A web server serves IdentityFile there, and so does a daemon.
-	IdentityPath = "/" + ItemsDir + "/" + IdentityFile
+	IdentityFile = "identity"
+	MaxIdentity  = storeid.MaxBytes
 
 	// AcceptHint ends each message about a disk that may not be mounted.
 	AcceptHint = "mount the right disk, or if it is gone for good run `auditmesh provider accept-loss`"
@@ -25,36 +21,22 @@ const (
 // ErrNewStore means that the store is empty, and that nothing shows it to have held items.
 var ErrNewStore = fault.Unavailable("the store is empty")
 
-// An Identity is the random ID that a store carries, so that a bare mount point or another store cannot pass for it.
-type Identity struct {
-	Version int    `json:"version"`
-	ID      string `json:"id"`
-	// BeganEmpty is false for a store that had items before it had an identity.
-	BeganEmpty bool      `json:"began_empty,omitempty"`
-	Made       time.Time `json:"made,omitzero"`
-	// Accepted is the operator's word that this store takes the place of any other.
-	// The daemon that takes the word clears it.
-	Accepted bool `json:"accepted,omitempty"`
-}
+// An Identity is the content of IdentityFile.
+type Identity = storeid.Identity
 
 // NewIdentity returns an identity with a new random ID.
 func NewIdentity(beganEmpty bool) Identity {
-	return Identity{Version: identityVersion, ID: rand.Text(), BeganEmpty: beganEmpty, Made: time.Now().UTC()}
+	return Identity{Version: storeid.Version, ID: rand.Text(), BeganEmpty: beganEmpty, Made: time.Now().UTC()}
 }
 
 // IdentityWithID returns an identity that has only an ID, which is all that other machines need.
-func IdentityWithID(id string) Identity { return Identity{Version: identityVersion, ID: id} }
+func IdentityWithID(id string) Identity { return Identity{Version: storeid.Version, ID: id} }
 
-// Encode returns the content of IdentityFile.
-func (i Identity) Encode() []byte {
-	data, _ := json.Marshal(i) // it has only plain fields
-	return append(data, '\n')
-}
-
-// DecodeIdentity parses the content of IdentityFile. The name is for the error.
-func DecodeIdentity(name string, data []byte) (i Identity, err error) {
-	if err := json.Unmarshal(data, &i); err != nil || i.ID == "" || i.Version != identityVersion {
-		return Identity{}, fault.Unavailable("%s is not a store's identity of version %d: %s", name, identityVersion, AcceptHint)
+// DecodeIdentity parses the content of IdentityFile. The name is for the error, which says what to do.
+func DecodeIdentity(name string, data []byte) (Identity, error) {
+	i, err := storeid.Decode(name, data)
+	if err != nil {
+		return i, fault.Unavailable("%v: %s", err, AcceptHint)
 	}
 	return i, nil
 }
