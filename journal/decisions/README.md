@@ -66,12 +66,13 @@
 - [One rule for an auditor's own trouble](link.md): A challenge counts only if the link to peers was proven around it, whatever it met.
 - [At most three reads a run, and contests over the whole epoch](load.md): At most three reads a run in a slot, and contests over the whole epoch.
 - [Spare reads lengthen a contest](long-contests.md): Spare reads lengthen a contest, and what the cap on load still costs.
-- [A loss stops the draws, and a provider may own up](lost-copies.md)
+- [A loss stops the draws, and a provider may own up](lost-copies.md): From rules 7 on, [statements](unserved-copies.md) replace admissions and withdrawals.
 - [Version 4 of the manifest has a checksum on each line](manifest-checksums.md)
 - [Importing and placing millions of files](millions-of-files.md): Import merges two sorted streams, and small uploads go 64 at a time.
 - [Running a mirror again](mirror-again.md)
 - [A model small enough to check in full](model-check.md): The model is small enough to check in full.
 - [Keeping the names in the mesh](names-in-the-mesh.md): The manifest is stored as encrypted items, which the key and the genesis can find.
+- [One history of names](one-history-of-names.md)
 - [A verdict that one auditor alone has](one-holder.md): Catching up asks the auditor that claims a verdict, since it may be the only one with it.
 - [One planner, and one test for every release](one-planner.md)
 - [One runner, and one judge](one-runner.md): meshlab runs every scenario, and the checker judges every run.
@@ -129,10 +130,12 @@
 - [Rechecks go where votes are missing](spending-rechecks.md): Waves are as large as the votes that are missing, and liars' claims go last.
 - [Spread values first, then vote without fetching](spread-then-vote.md): Values are spread and fixed first, so that no round waits for a fetch. *Continued in [divided-rounds](divided-rounds.md).*
 - [What the archive checks before it signs and sends](stale-folders.md): The archive signs freely, but sends only if a quorum answers and is on its chain.
+- [Holders with one store ID count once](store-ids.md)
 - [Bounding what strangers make an auditor hold](strangers.md): Connections take places by their size, and handshakes take turns by source.
 - [One table of rules, and a scorer in stages](table-of-rules.md)
 - [Tagged fields, typed records and one upgrade command](tagged-formats.md)
 - [Which catalog an epoch runs under](terms.md): Auditors run ahead of late verdicts, so scoring reads the last three catalog versions, and a late mesh adopts one change at a time.
+- [Tests keep their temporary files in memory](tests-in-memory.md): `make quick` takes a quarter less time. The aim was half.
 - [One service runs the archive](the-archives-service.md)
 - [Tree files hold every sixth level, not a Bao outboard](tree-files.md)
 - [Measuring agreement between auditors](trust-measure.md): Trust is distance from the median auditor, plus a test for herding.
@@ -141,6 +144,7 @@
 - [The daemon prunes by itself, from proofs](unattended-pruning.md)
 - [When no two seals are alike: follow the lead](unlike-seals.md): When all seals differ, auditors propose the best-echoed ones and follow the leading value. *Following the lead is superseded by [spread-then-vote](spread-then-vote.md).*
 - [Nobody uses a verdict that it has not recorded](unrecorded-verdicts.md)
+- [A daemon says only what it does not serve](unserved-copies.md): It no longer tells a lost copy from one that is away. This replaces the admissions and withdrawals of [lost-copies.md](lost-copies.md) from rules 7 on.
 - [How a client picks among servers that it cannot trust](untrusted-servers.md): A client asks servers until one has the epoch that its clock calls for.
 - [Retiring providers that vanish, and moving the reception](vanished-providers.md)
 - [A sixth less work for a bad day's verdict](verdict-cost.md)

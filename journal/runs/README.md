@@ -32,6 +32,7 @@
 - [Figures of the second and third versions](second-and-third-version-runs.md)
 - [Twenty-one minutes with sixteen auditors](sixteen-auditors.md): 21 one-minute epochs at each auditor's full rate, and the leak that only a long run showed.
 - [Ten times the providers, with the same signed rows](tenfold.md)
+- [Checking the tests that were replaced for rules 7](tests-replaced-for-rules-7.md)
 - [What 1,000 machines and the rehearsals showed](thousand-machines.md)
 - [Measuring time listed at the hourly rate](time-listed.md)
 - [Timing every command](timing-commands.md): Every command is timed on fresh inputs, and the worst gaps were closed first.

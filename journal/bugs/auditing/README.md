@@ -18,6 +18,7 @@
 - [Half of a resolver's answer was taken for all of it](half-an-answer.md)
 - [A firewall that reset connections after the handshake passed every probe](hang-up-passed-probe.md)
 - [Replacing the roster by `add` and `remove` lost old verdicts](history-lost-in-handover.md)
+- [Marking stalled at a provider with a hole in every copy](holes-stall-the-marking.md)
 - [A kill just after damaged records were set aside hid the loss](kill-hides-loss.md)
 - [In a large loss, missing copies that auditors had met stayed unmarked](large-loss-marked-late.md)
 - [Liars could keep one provider's losses from being marked](liars-fill-one-providers-rechecks.md)
