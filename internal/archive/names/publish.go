@@ -35,7 +35,11 @@ func Publish(ctx context.Context, a *archive.Archive, request publication.Reques
 		}
 		got.Report = report
 		e.setPublic(next)
-		_, err = e.Commit(ctx, "publish "+request.Folder)
+		command := "publish " + request.Folder
+		if request.Name != "" { // a publish under another name must not pass for a repeat of this one
+			command += " --as " + request.Name
+		}
+		_, err = e.Commit(ctx, command)
 		return err
 	})
 }
@@ -63,7 +67,10 @@ func Unpublish(ctx context.Context, a *archive.Archive, name string) (*Published
 	return got, Change(ctx, a, func(e *Edit) error {
 		next, withdrawn, err := e.next.public.Unpublish(publicStore{a}, name)
 		if errors.Is(err, publication.ErrNotPublished) {
-			if repeats, err := e.repeatsUnpublish(name); repeats || err != nil {
+			if repeats, err := e.repeatsUnpublish(name); err != nil {
+				return err
+			} else if repeats { // the earlier run's draft may be unsigned, and may yet be overtaken
+				_, err := e.Commit(ctx, "unpublish "+name)
 				return err
 			}
 		}

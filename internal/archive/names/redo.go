@@ -25,6 +25,12 @@ type ownEdit struct {
 
 func (own *ownEdit) is(h *head) bool { return own != nil && own.stamp == h.newest().stamp }
 
+// answersFor reports whether a draft is the edit's, or is from an earlier run of its command.
+// A repeated command may find all its work in such a draft, and then has none of its own.
+func (own *ownEdit) answersFor(h *head) bool {
+	return own.is(h) || own != nil && own.command == h.newest().Command
+}
+
 // discard deletes the edit's draft, unless the catalog has it after all.
 func (own *ownEdit) discard(a *archive.Archive) error {
 	return with(a, func(s *state) (err error) {
@@ -61,9 +67,6 @@ func (s *state) redoDisplaced(ctx context.Context, own *ownEdit) (*state, error)
 		switch {
 		case errors.Is(err, nametree.ErrDamaged):
 			a.Warn(fmt.Sprintf("%q waits to be signed again: %v", h.newest().Command, err))
-			if own != nil && own.command == h.newest().Command { // a repeated command may have found all its work in that draft
-				own.overtaken = true
-			}
 			overtaken = true
 		case err != nil:
 			return nil, err
@@ -72,8 +75,8 @@ func (s *state) redoDisplaced(ctx context.Context, own *ownEdit) (*state, error)
 				return nil, err
 			}
 		}
-		if own.is(h) {
-			own.overtaken = own.overtaken || overtaken
+		if overtaken && own.answersFor(h) {
+			own.overtaken = true
 		}
 		if s, err = load(a); err != nil {
 			return nil, err

@@ -72,6 +72,7 @@
 - [After `recover`, `place` listed a dropped file again](recover-place-undoes-drop.md)
 - [`recover` lacked names imported since the last `place`, and had those dropped since](recover-stale-names.md)
 - [A recovered folder guessed the number of copies](recovered-folder-guesses-copies.md)
+- [A killed `publish`, run again beside another folder, confirmed names that were never published](repeated-publish-is-lost.md)
 - [Restoring in place changed the modes of what was there](restore-alters-modes.md)
 - [`restore` failed if another command signed a large change as it began](restore-beside-change.md)
 - [A second `restore` failed on files that the first had made](restore-cannot-read-its-own.md)
