@@ -21,9 +21,10 @@ import (
 )
 
 // unmount leaves an empty folder in dir's place, and returns a function that undoes it.
+// On Windows its renames wait, since a daemon's health check may have the folder open.
 func unmount(t *testing.T, dir string) (mount func()) {
-	check(t, errors.Join(os.Rename(dir, dir+".device"), os.Mkdir(dir, 0o755)))
-	return func() { check(t, errors.Join(os.RemoveAll(dir), os.Rename(dir+".device", dir))) }
+	check(t, errors.Join(osfile.Rename(dir, dir+".device"), os.Mkdir(dir, 0o755)))
+	return func() { check(t, errors.Join(os.RemoveAll(dir), osfile.Rename(dir+".device", dir))) }
 }
 
 func swap(t *testing.T, a, b string) {
