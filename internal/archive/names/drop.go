@@ -53,10 +53,7 @@ func dropNames(ctx context.Context, a *archive.Archive, names []string, recursiv
 		if err := d.apply(e, names); err != nil {
 			return err
 		}
-		command := "drop " + strings.Join(names[:min(len(names), 1)], "")
-		if len(names) > 1 {
-			command += fmt.Sprintf(" and %d more", len(names)-1)
-		}
+		command := dropCommand(e.next.draft.names, recursive)
 		if !d.takesSigned && d.report.Items == 0 && e.from.hasInterruptedImport() {
 			return d.takeBack(ctx, command)
 		}
@@ -66,6 +63,21 @@ func dropNames(ctx context.Context, a *archive.Archive, names []string, recursiv
 		_, err := e.Commit(ctx, command)
 		return err
 	})
+}
+
+// dropCommand describes a drop of IDs and absolute paths. Different drops get different texts, since a command
+// with the same text passes for a repeat. A digest stands for a list, which may be long.
+func dropCommand(names []string, recursive bool) string {
+	command := "drop "
+	if recursive {
+		command += "--recursive "
+	}
+	command += strings.Join(names[:min(len(names), 1)], "")
+	if len(names) > 1 {
+		digest := mesh.Sum("dropped names", []byte(strings.Join(names, "\x00")))
+		command += fmt.Sprintf(" and %d more (list %x)", len(names)-1, digest[:8])
+	}
+	return command
 }
 
 // takeBack saves a drop that takes only unsigned names. It signs nothing while files of an interrupted import are left,

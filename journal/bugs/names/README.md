@@ -4,6 +4,7 @@
 
 - [An older snapshot stood in for a newer one](an-older-snapshot-stood-in-for-a-newer.md)
 - [Another disk at a mount point was taken for the deletion of all its files](another-disk-marks-files-deleted.md)
+- [A different `drop` with the same text hid that the first did not stand](another-drop-clears-the-note.md)
 - [`recover` could neither open nor mend a damaged catalog](archive-live-backup.md)
 - [`recover` confirmed a backup from before `found --anew`, and left it on the dead mesh](backup-before-anew.md)
 - [A backup that was to bring back lost names lost them too](backup-loses-its-names.md)
