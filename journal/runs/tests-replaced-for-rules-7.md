@@ -5,8 +5,8 @@ The checker is a model that wrote neither form of any of these tests. This follo
 
 ## Method
 
-A script compared every function in the tests, `e2e`, `history` and `internal/lab` between `581b1067` and `9bc58dfe`, wherever it had moved. It found 217 tests that were deleted or renamed, and 357 functions or declarations that changed.
-The checker read the changed lines of the 357, up to about 200 characters of each, and compared both sets with the lists that their authors had kept. It also read the changes to the scenarios, the Makefile and the script that runs the unit tests.
+A script compared every function in the tests, `e2e`, `history` and `internal/lab` between `581b1067` and `9f8c3273`, wherever it had moved. It found 217 tests that were deleted or renamed, and 360 functions or declarations that changed.
+The checker read the changed lines of the 360, up to about 200 characters of each, and compared both sets with the lists that their authors had kept. It also read the changes to the scenarios, the Makefile and the script that runs the unit tests.
 
 ## Tests that asked less
 
@@ -33,7 +33,7 @@ The checker read each of these mends.
 
 ## Tests that ask less by design
 
-Each follows from a change of design. Two leave a gap, which their lines name.
+Each follows from a change of design. Where one leaves a gap, its line says so.
 
 - A marked auditor that makes up a bare quorum waits for a peer or a person. The test demands that it says so, and then ends the epoch.
 - The service gives no word under a clock that the providers do not confirm. It used to give one with its old time.
@@ -45,6 +45,8 @@ Each follows from a change of design. Two leave a gap, which their lines name.
 - Two histories of names are never joined, and lost names are not given up, so the tests of both are gone.
 - The archive does not edit a mesh under older rules, so four end-to-end tests lost their variants for rules 2 and 3. Nothing tests any more that an older auditor's `status` warns of scheduled rules.
 - Two holders with one store ID count once, so the test of pruning a shared folder now reaches that state by force. It first demands that a plain move is refused.
+- A daemon gives no answer to a challenge of an absent item, so the storage tests demand that exact error, and bad data for a whole read. A stock server must still give bad data.
+- `TestAcceptingOneDisksLossLeavesAnotherAlone` now needs links to folders, and so is skipped under Wine. Only its part on hashed disks runs there.
 - The history checker lets a large loss begin with one confirmed loss. It then demands eight different copies that the provider really refused, so liars still cannot begin one. No doctored record tests that rule.
 
 ## Not done
@@ -53,4 +55,4 @@ Each follows from a change of design. Two leave a gap, which their lines name.
   For the others it compared only names and the authors' reasons. That covers most tests of private zones, raised rules, disks' identities, lost packs and the gateway's table of downloads.
 - It did not check that the replacements fail without their fixes, and ran none but those above.
 - Of the reproductions on real programs that were mended for the new design, it read the changes to about 30, and ran one.
-- It did not read the tests in `web`, apart from the explorer's test of pay, or anything after `9bc58dfe`.
+- It did not read the tests in `web`, apart from the explorer's test of pay, or anything after `9f8c3273`.
