@@ -78,10 +78,10 @@ function Holders({ item: { size, holders } }: { item: Item }) {
             finding && status === "unavailable" && finding.confirmers === 0
               ? `its provider says that it does not serve it, since epoch ${finding.since}`
               : finding
-              ? `bytes ${count(finding.offset)} to ${count(finding.offset + finding.length - 1)}, since epoch ${finding.since}, confirmed by ${finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers}`
-              : status === "copying"
-                ? `due in epoch ${due}`
-                : "–",
+                ? `bytes ${count(finding.offset)} to ${count(finding.offset + finding.length - 1)}, since epoch ${finding.since}, confirmed by ${finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers}`
+                : status === "copying"
+                  ? `due in epoch ${due}`
+                  : "–",
           ])}
         />
       </Card>
