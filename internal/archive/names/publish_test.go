@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestReadersSeeExactlyWhatWasPublishedAndNotDropped(t *testing.T) {
@@ -111,4 +112,26 @@ func TestBindingsOutlastFoundingAnewAndTheLossOfTheFolder(t *testing.T) {
 	f.Write("open/a", []byte("1"))
 	placeTwoCopies(f)
 	must(names.Publish(ctx, f.Archive, request))
+}
+
+// The published names do not record which file a link led to, so a drop goes by the bytes.
+//
+// Known issue (harm): `drop PATH` also withdraws, without a word, a published link to another file that has the same bytes. No data is lost.
+// To avoid it: Publish the folder again, which brings the link back.
+func TestKnownBugDroppingATwinWithdrawsALinkToTheOther(t *testing.T) {
+	t.Parallel()
+	f, ctx := archivetest.NewFounded(t), t.Context()
+	f.Write("open/a", []byte("1"))
+	f.Write("open/twin", []byte("1"))
+	check(t, os.Symlink("a", f.DataPath("open/link")))
+	placeTwoCopies(f)
+	must(names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("open")}))
+	must(names.Drop(ctx, f.Archive, f.DataPath("open/twin")))
+	must(place.StoreNames(ctx, f.Archive, 2, f.How))
+	got, _ := f.ReadPublic()
+	seen := strings.Join(got, " ")
+	if seen != "open/a=1" && seen != "open/a=1 open/link=1" {
+		t.Fatalf("readers see %q", got)
+	}
+	knownbug.Expect(t, seen == "open/a=1", "readers see %q", got)
 }
