@@ -10,8 +10,8 @@ import (
 
 // sendInTurn uploads over the line that all of the copier's transfers share, so that
 // a provider is never blamed for an upload that the others starved.
-func (c *copier) sendInTurn(ctx context.Context, source *source, to *catalog.Provider) error {
-	return c.reader.Line.Carry(ctx, transfer.UploadsTo+to.URL, transfer.Starved, func() error { return c.send(ctx, source, to) })
+func (c *copier) sendInTurn(ctx context.Context, p parcel, to *catalog.Provider) error {
+	return c.reader.Line.Carry(ctx, transfer.UploadsTo+to.URL, transfer.Starved, func() error { return c.send(ctx, p, to) })
 }
 
 // unpromising reports whether a task's bytes can come only from holders that have fallen

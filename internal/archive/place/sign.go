@@ -2,7 +2,6 @@ package place
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -75,14 +74,7 @@ func (c *copier) sign() error {
 	if c.DryRun {
 		return c.merge(done)
 	}
-	err := a.Begin()
-	for limit := time.Now().Add(signPatience); errors.Is(err, archive.ErrBusy) && time.Now().Before(limit); err = a.Begin() {
-		time.Sleep(signRetry)
-	}
-	if err == nil {
-		err = cmp.Or(c.merge(done), c.noteBasis())
-	}
-	return errors.Join(err, a.Close())
+	return Signing(a, func() error { return cmp.Or(c.merge(done), c.noteBasis()) })
 }
 
 // merge signs results into the newest version, by the newest verdict and the archive's

@@ -9,14 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -329,23 +327,10 @@ func (c *copier) tryUpload(ctx context.Context, source *source, to *catalog.Prov
 		return fmt.Errorf("provider %q: %w", to.Name, err)
 	}
 	defer leave()
-	if err = c.sendByAnyWay(ctx, source, to); err != nil && ctx.Err() == nil && !errors.Is(err, errDropped) && source.spoiled(ctx) {
+	if err = c.sendByAnyWay(ctx, source.parcel(), to); err != nil && ctx.Err() == nil && !errors.Is(err, errDropped) && source.spoiled(ctx) {
 		err = errSpoiled
 	}
 	c.pool.judge(ctx, to.ID, err)
-	return err
-}
-
-// sendByAnyWay repeats an upload that a relay may have spoiled, until each way has had a try.
-func (c *copier) sendByAnyWay(ctx context.Context, source *source, to *catalog.Provider) (err error) {
-	for tries := len(relayed.Ways(to.URL)); tries > 0; {
-		if err = c.sendInTurn(ctx, source, to); !errors.Is(err, fetch.ErrWayFailed) || ctx.Err() != nil {
-			break
-		}
-		if tries--; errors.Is(err, fetch.ErrWaySlow) { // that way may yet be the best
-			tries = len(relayed.Ways(to.URL))
-		}
-	}
 	return err
 }
 
@@ -364,36 +349,20 @@ func (r whileListed) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *copier) send(ctx context.Context, source *source, to *catalog.Provider) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	it, stall, file := source.task.item, c.stall(), source.open(ctx)
-	defer file.Close()
-	watchdog := time.AfterFunc(stall, func() { cancel(fmt.Errorf("%w for %v", transfer.ErrStalled, stall)) })
-	defer watchdog.Stop()
-	unsent := it.Size
-	data := io.TeeReader(whileListed{file, &c.newest, it.ID}, transfer.OnWrite(func(n int) {
-		limit := stall
-		if unsent -= uint64(n); unsent == 0 {
-			limit += time.Duration(it.Size/storeRate) * time.Second
-		}
-		watchdog.Reset(limit)
-	}))
-	c.mu.Lock()
-	uploader := c.uploader
-	c.mu.Unlock()
-	uploader.Holds, uploader.Capacity = c.pool.holding[to.ID], to.Capacity
-	err := uploader.Upload(ctx, to.URL, to.Key, it.ID, it.Size, data)
-	if err == nil {
-		return nil
+// parcel returns the source's bytes, for as long as their item is listed.
+func (s *source) parcel() parcel {
+	it, newest := s.task.item, &s.copier.newest
+	return parcel{
+		id: it.ID, size: it.Size,
+		open: func(ctx context.Context) io.ReadCloser {
+			file := s.open(ctx)
+			return struct {
+				io.Reader
+				io.Closer
+			}{whileListed{file, newest, it.ID}, file}
+		},
+		dropped: func() bool { _, unlisted := newest.item(it.ID); return errors.Is(unlisted, errDropped) },
 	}
-	if _, unlisted := c.newest.item(it.ID); errors.Is(unlisted, errDropped) {
-		return errDropped
-	}
-	if errors.Is(err, fetch.ErrForbidden) {
-		return fmt.Errorf("provider %q at %s: %w", to.Name, to.URL, fetch.ErrForbidden)
-	}
-	return fmt.Errorf("provider %q: %w", to.Name, err)
 }
 
 // noteBasis makes later uploads name the newest change, so that no earlier drop or release

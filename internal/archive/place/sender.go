@@ -1,0 +1,103 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/upload"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// A Sender chooses providers and uploads to them, for a caller that makes its own bytes and signs its own changes,
+// as those who write shards do. It knows the providers as they were when it was made, and gives up on any that keep failing.
+// It is safe for concurrent use, and does not use the archive's handle again.
+type Sender struct{ c *copier }
+
+// NewSender reads the newest version and verdict. Unless it is a dry run, the archive's key must be loaded.
+func NewSender(ctx context.Context, a *archive.Archive, how transfer.Copying) (*Sender, error) {
+	c := newCopier(a, how)
+	if err := c.refresh(ctx); err != nil {
+		return nil, err
+	}
+	c.probeIdle(ctx)
+	return &Sender{c}, nil
+}
+
+// Health returns the verdict that the providers were judged by.
+func (s *Sender) Health() *health.Health { return s.c.health.Load() }
+
+// Reader returns a reader of that version, whose transfers share the archive's line with the uploads.
+func (s *Sender) Reader() *transfer.Reader { return s.c.reader }
+
+// Offers returns all providers by ID, as the chooser first saw them. Callers must not modify them.
+func (s *Sender) Offers() []plan.Provider { return s.c.pool.offers }
+
+// WithChooser lends the chooser to use, which must not keep it.
+func (s *Sender) WithChooser(use func(*plan.Chooser)) {
+	p := s.c.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	use(p.chooser)
+}
+
+// GiveBack returns the room that was reserved for an upload which is not used. why is its error, if it had one.
+func (s *Sender) GiveBack(to mesh.ProviderID, size uint64, why error) { s.c.pool.cancel(to, size, why) }
+
+// StruckOut returns the providers that it has given up on.
+func (s *Sender) StruckOut() archive.Listing[archive.Problem] {
+	p := s.c.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.struck
+}
+
+// Send uploads an item to a provider, and returns nil once that has confirmed it. It waits for a busy one, as long
+// as transfer.Copying.Busy allows. open gives the bytes from their start, once for each try.
+func (s *Sender) Send(ctx context.Context, to mesh.ProviderID, id mesh.ItemID, size uint64, open func() io.Reader) error {
+	p := parcel{id: id, size: size, open: func(context.Context) io.ReadCloser { return io.NopCloser(open()) }}
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		if err := s.try(ctx, to, p); !errors.Is(err, upload.ErrBusy) || s.c.pool.struckOut(to) || !wait.For(ctx, pause) {
+			return err
+		}
+	}
+}
+
+func (s *Sender) try(ctx context.Context, id mesh.ProviderID, p parcel) error {
+	c, to := s.c, s.c.provider(id)
+	leave, err := c.enter(ctx, id, c.tasks.turns.at(id).uploads, class{})
+	if err != nil {
+		return fmt.Errorf("provider %q: %w", to.Name, err)
+	}
+	defer leave()
+	err = c.sendByAnyWay(ctx, p, to)
+	c.pool.judge(ctx, id, err)
+	return err
+}
+
+// Signing takes the folder, calls sign, and lets the folder go. Even once the command
+// is interrupted it waits for another to finish its change, so that uploads are not wasted.
+func Signing(a *archive.Archive, sign func() error) error {
+	err := a.Begin()
+	for limit := time.Now().Add(signPatience); errors.Is(err, archive.ErrBusy) && time.Now().Before(limit); err = a.Begin() {
+		time.Sleep(signRetry)
+	}
+	if err == nil {
+		err = sign()
+	}
+	return errors.Join(err, a.Close())
+}
+
+// Staying returns a test of whether a provider may be listed for new bytes, by the archive's version: it is in service, and has not asked to leave.
+func Staying(a *archive.Archive) (func(mesh.ProviderID) bool, error) {
+	m, err := readMembers(a)
+	providers := a.Version.Providers()
+	return func(p mesh.ProviderID) bool { return int(p) < len(providers) && !providers[p].Retired && !m.leaving[p] }, err
+}
