@@ -27,6 +27,10 @@ func Undone(key catalog.RecordKey, trusted, first, now []byte) []byte {
 			return nil
 		}
 		return now // each is encrypted anew, and a wrong one lasts only until the provider's next request
+	case catalog.StripeKind, catalog.LayoutKind:
+		if trusted == nil { // the key may have stored an item there, and released its copies, before it was stolen
+			return first
+		}
 	case memberKind.Number():
 		return undoneMember(trusted, first)
 	case invitationKind.Number():

@@ -15,6 +15,10 @@ const (
 	FirstRecordKind = 16
 	// MaxRecordBytes bounds a record's value.
 	MaxRecordBytes = trie.MaxValue
+
+	// StripeKind and LayoutKind are the kinds of package stripe. They say where coded items lie, so working keys need rights to delete them.
+	// The value of a stripe's record ends in IDs of its shards.
+	StripeKind, LayoutKind = 40, 41
 )
 
 // A RecordID tells the records of one kind apart. A kind with one record uses the zero ID.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,8 +45,48 @@ func (s signer) checkMembers(prev *Version, t *transition, part []byte) error {
 			if kind := recordKeyOf(r.Key).Kind; !s.working.Kinds.Has(kind) {
 				return s.refusal("edit " + kindName(kind))
 			}
+			if err := s.checkStored(prev, recordKeyOf(r.Key), r.Value); err != nil {
+				return err
+			}
 		} else if !s.working.Rights.Has(mesh.MayEnroll) && !s.inspects(prev, r) {
 			return s.refusal("add or edit providers")
+		}
+	}
+	return nil
+}
+
+// checkStored checks the edit of a record that says where coded items lie. Deleting a layout is
+// like releasing a copy, and deleting a stripe like dropping an item. Neither is ever changed.
+func (s signer) checkStored(prev *Version, key RecordKey, value []byte) error {
+	if key.Kind != StripeKind && key.Kind != LayoutKind {
+		return nil
+	}
+	old, err := prev.Record(key)
+	rights := s.working.Rights
+	switch {
+	case err != nil || bytes.Equal(old, value):
+		return err
+	case old == nil && key.Kind == StripeKind:
+		return s.checkNewShards(prev, value)
+	case old == nil:
+		return nil
+	case len(value) > 0:
+		return s.refusal("change " + kindName(key.Kind))
+	case rights.Has(mesh.MayDrop) || key.Kind == LayoutKind && rights.Has(mesh.MayRelease):
+		return nil
+	}
+	return s.refusal("delete " + kindName(key.Kind))
+}
+
+// checkNewShards refuses a stripe that names a listed item as its shard. Repair would keep only one copy
+// of that item, and drop it with the stripe.
+func (s signer) checkNewShards(prev *Version, stripe []byte) error {
+	const size = len(mesh.ItemID{})
+	for id := range slices.Chunk(stripe[len(stripe)%size:], size) {
+		if _, listed, err := prev.Item(mesh.ItemID(id)); err != nil {
+			return err
+		} else if listed {
+			return s.refusal(fmt.Sprintf("make a shard of item %x, which is listed already", id))
 		}
 	}
 	return nil

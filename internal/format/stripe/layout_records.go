@@ -1,0 +1,105 @@
+package stripe
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// A layout has a record for each extent. Its ID is the start of the item's, the start of a hash of the
+// item and the whole layout, and the number of the extent. So an item can have several layouts, and none is ever edited.
+const (
+	itemBytes = 21
+	nameBytes = itemBytes + 8
+	// MaxExtents is the most stripes that one layout can span.
+	MaxExtents = 1 << 16
+)
+
+var extentKind = catalog.NewRecordKind(catalog.LayoutKind, "layout", Extent.write, readExtent)
+
+func (e Extent) write(w *wire.Writer) {
+	w.Fixed(e.Stripe[:])
+	w.Uint(e.Offset)
+	w.Uint(e.Length)
+}
+
+func readExtent(r *wire.Reader) (e Extent) {
+	r.Fixed(e.Stripe[:])
+	e.Offset, e.Length = r.UintUpTo(MaxShards*MaxRows*CellSize), r.UintUpTo(MaxShards*MaxRows*CellSize)
+	return e
+}
+
+// A layoutName is what the IDs of a layout's records begin with.
+type layoutName [nameBytes]byte
+
+func (l Layout) name(item mesh.ItemID) (name layoutName) {
+	var w wire.Writer
+	for _, e := range l {
+		e.write(&w)
+	}
+	hash := mesh.Sum("stripe/layout", item[:], w.Buf)
+	copy(name[:], item[:itemBytes])
+	copy(name[itemBytes:], hash[:])
+	return name
+}
+
+func (n layoutName) record(extent int) catalog.RecordID {
+	return catalog.RecordID(binary.BigEndian.AppendUint16(n[:], uint16(extent)))
+}
+
+// PutLayout makes a draft list one more layout of an item. It must have at most MaxExtents extents.
+func PutLayout(d *catalog.Draft, item mesh.ItemID, l Layout) {
+	if len(l) > MaxExtents {
+		panic(fmt.Sprintf("stripe: a layout cannot have %d extents", len(l)))
+	}
+	name := l.name(item)
+	for i, e := range l {
+		extentKind.Put(d, name.record(i), e)
+	}
+}
+
+// DeleteLayout makes a draft delete one of an item's layouts.
+func DeleteLayout(d *catalog.Draft, item mesh.ItemID, l Layout) {
+	name := l.name(item)
+	for i := range l {
+		extentKind.Delete(d, name.record(i))
+	}
+}
+
+// Layouts returns the layouts of an item with the given size. It has two while it is being repacked, and may
+// have more after an undo. Records that do not hash to their ID, or do not add up to the item, list nothing.
+//
+// Any key that may store can list a layout, so only a read shows that one is true.
+func Layouts(from catalog.RecordReader, item mesh.ItemID, size uint64) (all []Layout, err error) {
+	var current layoutName
+	var joined Layout
+	var length uint64
+	err = from.Records(catalog.LayoutKind, item[:itemBytes], func(record catalog.RecordID, value []byte) error {
+		if layoutName(record[:]) != current {
+			current, joined, length = layoutName(record[:]), nil, 0
+		}
+		e, malformed := extentKind.Decode(value)
+		if malformed == nil && e.Length > 0 {
+			joined, length = append(joined, e), length+e.Length
+			if length == StoredSize(size) && joined.name(item) == current {
+				all = append(all, joined)
+			}
+		}
+		return nil
+	})
+	return all, err
+}
+
+// EachExtent calls visit for each extent of every layout, in no useful order, until it returns an error.
+// It is the quick way to add up what the stripes hold. It does not check that the layouts are whole, or their items listed.
+func EachExtent(from catalog.RecordReader, visit func(Extent) error) error {
+	return from.Records(catalog.LayoutKind, nil, func(_ catalog.RecordID, value []byte) error {
+		if e, malformed := extentKind.Decode(value); malformed == nil {
+			return visit(e)
+		}
+		return nil
+	})
+}
