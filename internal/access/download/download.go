@@ -59,7 +59,9 @@ type Holder struct {
 type Item struct {
 	ID      mesh.ItemID
 	Size    uint64
-	Holders []Holder
+	Holders []Holder // of whole copies
+	// Coded has a way for each place where the item lies in stripes. See package shards.
+	Coded []Way
 	// NoRaces leaves each piece to one holder until that fails, however slow it is.
 	NoRaces bool
 }
@@ -76,14 +78,21 @@ type Share struct {
 }
 
 // Range writes length bytes of an item to w, from offset. It returns the shares
-// of those it asked, in that order. After an error, w holds a correct prefix.
+// of the Holders it asked, in that order. After an error, w holds a correct prefix.
 func Range(ctx context.Context, r Reader, it Item, offset, length uint64, w io.Writer) ([]Share, error) {
 	if offset > it.Size || length > it.Size-offset {
 		return nil, fmt.Errorf("%w, which has %d bytes", ErrRange, it.Size)
 	}
-	if length > 0 && len(it.Holders) == 0 {
+	switch {
+	case length > 0 && len(it.Coded) > 0:
+		return byAnyWay(ctx, r, it, offset, length, w)
+	case length > 0 && len(it.Holders) == 0:
 		return nil, ErrNoHolder
 	}
+	return fromCopies(ctx, r, it, offset, length, w)
+}
+
+func fromCopies(ctx context.Context, r Reader, it Item, offset, length uint64, w io.Writer) ([]Share, error) {
 	ctx, stop := context.WithCancel(ctx)
 	d := &download{reader: r, item: it, plan: newPlan(it.Holders, offset, offset+length), news: make(chan struct{}, 1)}
 	d.plan.noRaces = it.NoRaces

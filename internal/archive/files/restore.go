@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
@@ -290,17 +291,22 @@ func (r *Restorer) start(ctx context.Context, w wanted, first string) {
 	})
 }
 
+// hasHolder reports whether a file has a whole copy, or lies in a stripe.
 func (r *Restorer) hasHolder(f names.File) bool {
 	it, _, err := r.reader.Version.Item(f.ID)
-	return err != nil || len(it.Holders) > 0 // reading it reports the error
+	if err != nil || len(it.Holders) > 0 {
+		return true // reading it reports the error
+	}
+	layouts, err := stripe.Layouts(r.reader.Version, f.ID, it.Size)
+	return err != nil || len(layouts) > 0
 }
 
 // fallBack restores the newest version that has a holder, of each file whose newest has none, as when
 // the archive's machine was lost between import and place. It replaces nothing, and the file fails all the same.
-func (r *Restorer) fallBack(ctx context.Context, a *archive.Archive, v names.View) {
+func (r *Restorer) fallBack(ctx context.Context, v names.View) {
 	earlier := func(f names.File) error {
 		newest, lacks := r.copyless[f.Path]
-		if !lacks || !f.Earlier || !f.IsRegular() || names.Holders(a, f.ID) == 0 {
+		if !lacks || !f.Earlier || !f.IsRegular() || !r.hasHolder(f) {
 			return ctx.Err()
 		}
 		if _, absent := r.tree.root.Lstat(newest.name); absent != nil {
@@ -330,7 +336,7 @@ func (r *Restorer) finish(ctx context.Context, a *archive.Archive, v names.View)
 		r.start(ctx, w, firsts[inodeOf(w.File)])
 	}
 	r.workers.Wait()
-	if r.fallBack(ctx, a, v); ctx.Err() != nil {
+	if r.fallBack(ctx, v); ctx.Err() != nil {
 		return
 	}
 	for _, w := range r.links {

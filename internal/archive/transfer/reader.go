@@ -8,21 +8,27 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/line"
+	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// keptFor is how long a connection to the holder of a shard is kept for the next request.
+const keptFor = 2 * time.Second
+
 // A Reader fetches items from the holders that the archive's own catalog lists, so
 // it needs no auditor. It is safe for concurrent use.
 type Reader struct {
 	Line    *line.Line      // shared by its reads, and by the uploads of what it reads
 	Fetcher download.Reader // reads over line
+	Shards  *shards.Reader  // reads stripes, and is not on the line
 	plain   *fetch.Fetcher  // what Fetcher is made from
 	Version *catalog.Version
 	archive *archive.Archive // only for its notes
@@ -38,24 +44,31 @@ func NewReader(a *archive.Archive, fetcher *fetch.Fetcher, health *health.Health
 		defer client.CloseIdleConnections()
 		return Silence(ctx, client, strings.TrimPrefix(name, UploadsTo)) != nil
 	}
-	return &Reader{Line: shared, Fetcher: download.Over(shared, fetcher), plain: fetcher, archive: a, Version: a.Version, health: health}, a.Version.KeepItems()
+	keeping := fetcher
+	if fetcher != nil { // a caller that needs no bytes may have none
+		keeping = fetcher.Keeping(fetch.NewPool(shards.KeptConnections, keptFor))
+	}
+	return &Reader{Line: shared, Fetcher: download.Over(shared, fetcher), Shards: shards.NewReader(keeping), plain: fetcher, archive: a, Version: a.Version, health: health}, a.Version.KeepItems()
 }
 
-// Read calls run with an item's holders, and learns from how they do. The doubtful
+// Read calls run with an item's holders and stripes, and learns from how they do. The doubtful
 // ones are asked last, as are those that the verdict does not pass. It notes any damage, so that no release relies on that copy.
 func (r *Reader) Read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(download.Item) ([]download.Share, error)) error {
 	it, err := archive.ListedIn(r.Version, id)
 	if err != nil {
 		return err
 	}
-	from := download.Item{ID: id, Size: it.Size}
+	coded, err := shards.ItemIn(r.Version, id, it.Size, r.Tier)
+	if err != nil {
+		return err
+	}
+	stripes := r.Shards.Source(coded)
+	from := download.Item{ID: id, Size: it.Size, Coded: stripes.Ways()}
 	order := rand.Perm(len(it.Holders))
 	for _, i := range order {
-		p, tier := &r.Version.Providers()[it.Holders[i].Provider], download.Preferred
-		if h := r.health; slices.Contains(doubtful, p.ID) || h != nil && (!h.Serves(health.Placed{Item: id, Provider: p.ID}) || h.Lost[health.Placed{Item: id, Provider: p.ID}] || !h.Finished(it.Holders[i])) {
+		p, tier := &r.Version.Providers()[it.Holders[i].Provider], r.Tier(id, it.Holders[i])
+		if slices.Contains(doubtful, p.ID) {
 			tier = download.LastResort
-		} else if _, poor := r.poor.Load(p.Name); poor {
-			tier = download.Backup
 		}
 		from.Holders = append(from.Holders, download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock, Key: p.Key}, Name: p.Name, Tier: tier})
 	}
@@ -64,12 +77,41 @@ func (r *Reader) Read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(downl
 		if s.Err != nil || s.Slow {
 			r.poor.Store(from.Holders[s.Holder].Name, true)
 		}
-		holder := it.Holders[order[s.Holder]]
-		if fetch.OutcomeOf(s.Err) == mesh.BadData && (holder.Due == 0 || r.health != nil && r.health.Finished(holder)) {
-			DamageNotes.Write(r.archive, health.Placed{Item: id, Provider: holder.Provider}, s.FailedAt)
+		r.noteDamage(id, it.Holders[order[s.Holder]], s.Err, s.FailedAt)
+	}
+	r.NoteShares(stripes.Shares)
+	return err
+}
+
+// Tier says when to ask the holder of an item or a shard. It is a shards.Ranking.
+func (r *Reader) Tier(id mesh.ItemID, holder catalog.Holder) download.Tier {
+	placed := health.Placed{Item: id, Provider: holder.Provider}
+	if h := r.health; h != nil && (!h.Serves(placed) || h.Lost[placed] || !h.Finished(holder)) {
+		return download.LastResort
+	}
+	if _, poor := r.poor.Load(r.Version.Providers()[holder.Provider].Name); poor {
+		return download.Backup
+	}
+	return download.Preferred
+}
+
+// NoteShares notes the damage that a read of stripes has met.
+func (r *Reader) NoteShares(shares []shards.Share) {
+	for _, s := range shares {
+		if s.Err == nil {
+			continue
+		}
+		shard, _, _ := r.Version.Item(s.ID) // if that fails, it has no holder
+		if holder, holds := shard.Holder(s.Provider); holds {
+			r.noteDamage(s.ID, holder, s.Err, s.FailedAt)
 		}
 	}
-	return err
+}
+
+func (r *Reader) noteDamage(id mesh.ItemID, holder catalog.Holder, failure error, at uint64) {
+	if fetch.OutcomeOf(failure) == mesh.BadData && (holder.Due == 0 || r.health != nil && r.health.Finished(holder)) {
+		DamageNotes.Write(r.archive, health.Placed{Item: id, Provider: holder.Provider}, at)
+	}
 }
 
 // Whole returns an item that fits in memory.

@@ -1,0 +1,241 @@
+package shards
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/line"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
+)
+
+const (
+	// The window moves in this many steps of its length, so that requests stay long behind a slow reader.
+	windowSteps = 4
+	// refusals is how often a holder must refuse a block before it is asked no more.
+	refusals = 2
+)
+
+// A plan decides who fetches what in one range of one stripe. It reads no clock and opens no connection.
+type plan struct {
+	code     stripe.Code
+	patience time.Duration
+	holders  []*holder // best first
+	blocks   []*block  // the window, in order
+	window   int       // the most blocks that it may have now
+	room     *room
+	long     bool // it does not fit the least window
+	// The payload from planned to end is in no block yet.
+	planned, end uint64
+
+	running  int
+	width    *width
+	starting []*transfer
+}
+
+func newPlan(s Stripe, offset, end uint64, patience time.Duration, r *Reader, now time.Time) *plan {
+	p := &plan{code: s.Code, patience: patience, planned: offset, end: end, width: r.width, room: r.room}
+	if p.long = end-offset > leastRows*s.Code.RowSize(); p.long {
+		p.room.longReads.Add(1)
+	}
+	all := make([]holder, len(s.Holders))
+	for i, h := range s.Holders {
+		all[i].Holder, all[i].ID, all[i].record = h, s.Shards[h.Shard], r.memory.recall(h.URL, now)
+		p.holders = append(p.holders, &all[i])
+	}
+	slices.SortStableFunc(p.holders, func(a, b *holder) int { return cmp.Compare(a.Tier, b.Tier) })
+	p.extend()
+	return p
+}
+
+// extend fills the window, if a step of it is free.
+func (p *plan) extend() {
+	p.window = p.room.window(int64(p.code.RowSize()), len(p.blocks))
+	if len(p.blocks) > p.window-p.window/windowSteps {
+		return
+	}
+	for len(p.blocks) < p.window && p.planned < p.end {
+		b := blockAt(p.code, p.planned, p.end)
+		p.blocks, p.planned = append(p.blocks, b), p.planned+b.length
+		p.room.bytes.Add(int64(b.length))
+	}
+}
+
+// take removes and returns the first block, if it is done.
+func (p *plan) take() *block {
+	b := p.blocks[0]
+	if !b.done {
+		return nil
+	}
+	p.blocks = slices.Delete(p.blocks, 0, 1)
+	p.room.bytes.Add(-int64(b.length))
+	p.extend()
+	return b
+}
+
+// close frees the window, once no transfer is left.
+func (p *plan) close() {
+	for _, b := range p.blocks {
+		b.free()
+		p.room.bytes.Add(-int64(b.length))
+	}
+	if p.long {
+		p.room.longReads.Add(-1)
+	}
+}
+
+// answer notes that a transfer has brought its first bytes.
+func (p *plan) answer(t *transfer, now time.Time) {
+	t.holder.latency = blend(t.holder.latency, now.Sub(t.began), 2)
+	t.answered, t.heard = true, now
+}
+
+// receive takes over a transfer's next cell.
+func (p *plan) receive(t *transfer, cell []byte, now time.Time) {
+	h, b, took := t.holder, t.blocks[0], now.Sub(t.heard)
+	if len(cell) == stripe.CellSize {
+		h.cellTime = blend(h.cellTime, took, 4)
+	}
+	p.width.noteCell(took+h.latency, now)
+	h.Bytes, h.strikes = h.Bytes+uint64(len(cell)), 0
+	t.blocks, t.heard = t.blocks[1:], now
+	b.coming = slices.DeleteFunc(b.coming, func(other *transfer) bool { return other == t })
+	if b.done || b.cells[h.Shard] != nil {
+		freeCell(cell)
+		return
+	}
+	b.cells[h.Shard], b.have = cell, b.have+1
+	if !b.stalled.IsZero() {
+		b.stalled = now
+	}
+	if b.done = b.have == p.code.K || b.hasWanted(); b.done {
+		for _, late := range b.coming {
+			late.dropIfUseless()
+		}
+	}
+}
+
+// dropIfUseless ends a transfer whose blocks are all done. That costs its connection, so it may finish a last
+// cell. One that has not answered goes on too, since it uses no line, and its failure is worth knowing.
+func (t *transfer) dropIfUseless() {
+	if t.answered && len(t.blocks) > 1 && !slices.ContainsFunc(t.blocks, func(b *block) bool { return !b.done }) {
+		t.cancel()
+	}
+}
+
+// finish ends a transfer. The error is nil if it was complete or called off, and at is the byte that it failed.
+func (p *plan) finish(t *transfer, at uint64, err error, now time.Time) {
+	h := t.holder
+	h.doing, p.running = nil, p.running-1
+	p.width.add(-1)
+	for _, b := range t.blocks {
+		b.coming = slices.DeleteFunc(b.coming, func(other *transfer) bool { return other == t })
+	}
+	switch silent := now.Sub(t.heard); {
+	case len(t.blocks) == 0:
+	case err != nil:
+		p.fail(t, at, err, now)
+	case t.answered:
+		h.cellTime = max(h.cellTime, silent)
+	default:
+		h.latency = max(h.latency, silent)
+	}
+}
+
+func (p *plan) fail(t *transfer, at uint64, err error, now time.Time) {
+	h, b, damaged := t.holder, t.blocks[0], fetch.OutcomeOf(err) == mesh.BadData
+	h.strikes, h.failedAt = h.strikes+1, now
+	if damaged || fetch.OutcomeOf(h.Err) != mesh.BadData {
+		h.Err, h.FailedAt = err, at
+	}
+	if line.TimedOut(err) {
+		p.width.noteTimeout(t, now)
+	}
+	if b.failures == nil {
+		b.failures, b.stalled = map[*holder]failure{}, now
+	}
+	f := failure{err: err, tries: b.failures[h].tries + 1}
+	refused := fetch.Denied(err) || oserr.Is(err, syscall.ECONNREFUSED)
+	f.final = damaged || refused && f.tries >= refusals
+	b.failures[h] = f
+	if p.outOfPatience(b, now) {
+		for other, f := range b.failures {
+			f.final = f.final || !other.sound()
+			b.failures[other] = f
+		}
+	}
+}
+
+// outOfPatience reports whether to give up the holders that have failed a block.
+// That waits while a cell is arriving, or while the failures may be due to too many requests.
+func (p *plan) outOfPatience(b *block, now time.Time) bool {
+	arriving := slices.ContainsFunc(b.coming, func(t *transfer) bool { return t.answered })
+	return p.patience == 0 || now.Sub(b.stalled) >= p.patience && !arriving && now.Sub(p.width.lastCut()) >= p.patience/2
+}
+
+// stuck returns an error if the first block can no longer be done.
+func (p *plan) stuck() error {
+	b := p.blocks[0]
+	possible := p.shardsFor(b, func(*holder) bool { return true })
+	if b.done || count(possible) >= p.code.K || !slices.Contains(possible[b.first:b.last+1], false) {
+		return nil
+	}
+	held := make([]bool, p.code.N)
+	for _, h := range p.holders {
+		held[h.Shard] = true
+	}
+	return fmt.Errorf("%w: row %d needs %d of the stripe's %d, and at most %d are left; %d have no holder%s",
+		ErrTooFew, b.row, p.code.K, p.code.N, count(possible), p.code.N-count(held), describe(b.failures))
+}
+
+// shardsFor returns, by shard, whether a block has its cell or a holder that passes a test might send it.
+func (p *plan) shardsFor(b *block, test func(*holder) bool) []bool {
+	shards := make([]bool, p.code.N)
+	for i, cell := range b.cells {
+		shards[i] = cell != nil
+	}
+	for _, h := range p.holders {
+		shards[h.Shard] = shards[h.Shard] || b.open(h) && test(h)
+	}
+	return shards
+}
+
+func count(set []bool) (n int) {
+	for _, in := range set {
+		if in {
+			n++
+		}
+	}
+	return n
+}
+
+// describe lists the first few failures.
+func describe(failures map[*holder]failure) string {
+	const shown = 4
+	var text strings.Builder
+	for i, h := range slices.SortedFunc(maps.Keys(failures), func(a, b *holder) int { return cmp.Compare(a.Shard, b.Shard) }) {
+		if i == shown {
+			fmt.Fprintf(&text, "; and %d more failed", len(failures)-shown)
+			break
+		}
+		fmt.Fprintf(&text, "; %s: %v", h.Name, failures[h].err)
+	}
+	return text.String()
+}
+
+// shares returns those of the holders that were asked.
+func (p *plan) shares() (shares []Share) {
+	for _, h := range p.holders {
+		if h.asked {
+			shares = append(shares, h.Share)
+		}
+	}
+	return shares
+}
