@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 // typicalItem is the mean size of the archive's items.
@@ -78,7 +79,7 @@ func (s *store) challenge(item inventory.Row) {
 }
 
 func (s *store) filesOf(item inventory.Row) []string {
-	return []string{filepath.Join(s.path("store"), content.ItemPath(item.ID)), filepath.Join(s.path("store"), content.TreePath(item.ID))}
+	return []string{folderstore.CopyPath(s.path("store"), item.ID), filepath.Join(s.path("store"), content.TreePath(item.ID))}
 }
 
 // cold drops an item and its tree file from the page cache before each

@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -87,7 +88,7 @@ func (s *site) repairOverUplinks(items int, size float64) {
 	for id, want := range contents {
 		copies := 0
 		for p := 1; p <= survivors; p++ {
-			if got, _ := os.ReadFile(s.path(fmt.Sprintf("provider-%d/%s", p, content.ItemPath(id)))); bytes.Equal(got, want) {
+			if got, _ := os.ReadFile(folderstore.CopyPath(s.path(fmt.Sprintf("provider-%d", p)), id)); bytes.Equal(got, want) {
 				copies++
 			}
 		}

@@ -26,9 +26,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 const (
@@ -129,7 +129,7 @@ func (s *site) store(n int) {
 // heldBy returns the files of which a provider's disk has the right bytes.
 func (s *site) heldBy(provider int) []names.File {
 	return slices.DeleteFunc(slices.Clone(s.files), func(f names.File) bool {
-		data, err := os.ReadFile(s.path(fmt.Sprintf("provider-%d/%s", provider, content.ItemPath(f.ID))))
+		data, err := os.ReadFile(folderstore.CopyPath(s.path(fmt.Sprintf("provider-%d", provider)), f.ID))
 		return err != nil || !bytes.Equal(data, must(os.ReadFile(f.Path)))
 	})
 }

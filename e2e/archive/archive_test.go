@@ -17,6 +17,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/score/arith"
 )
 
@@ -36,7 +37,7 @@ func TestRepairRestoresLostCopiesAndADeadProviders(t *testing.T) {
 	if content.ID(damaged) == victim {
 		t.Fatal("the damage would change nothing")
 	}
-	s.check(os.WriteFile(s.path(holder, content.ItemPath(victim)), damaged, 0o644))
+	s.check(os.WriteFile(folderstore.CopyPath(s.path(holder), victim), damaged, 0o644))
 	s.until("the copy is unavailable, and its holder passes on the rest", func(_ *client.Verdict, table *client.Table) bool {
 		return slices.ContainsFunc(table.Findings, func(f client.Finding) bool { return f.Unavailable && f.Item == victim }) &&
 			!slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.FailedEpochs > 0 })
@@ -128,7 +129,7 @@ func TestCopiesBeingMadeOrReleasedAreNeverHeldAgainstAProvider(t *testing.T) {
 		return err == nil && len(it.Holders) == 1
 	})
 	for _, id := range s.items {
-		s.check(os.RemoveAll(s.path("p0", content.ItemPath(id))))
+		s.check(os.RemoveAll(folderstore.CopyPath(s.path("p0"), id)))
 	}
 	s.until("three more epochs have passed", func(_ *client.Verdict, table *client.Table) bool {
 		unblamed(table)

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 // restartWithGenesis lets a daemon follow the mesh, and so make statements.
@@ -24,7 +24,7 @@ func TestADaemonSaysWhatItDoesNotServePassesOnTheRestAndIsRestored(t *testing.T)
 	s.untilEveryItemHasTwoPassingCopies()
 	var file string
 	lost := s.items[slices.IndexFunc(s.items, func(id client.ItemID) bool {
-		file = s.path("p0", content.ItemPath(id))
+		file = folderstore.CopyPath(s.path("p0"), id)
 		_, err := os.Stat(file)
 		return err == nil
 	})]

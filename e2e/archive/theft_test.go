@@ -214,7 +214,7 @@ func (s *site) insist(args ...string) {
 
 // storedItems returns the files of all the providers' copies.
 func (s *site) storedItems() []string {
-	return must(filepath.Glob(s.path("p?", "v1", "items", "??", "*")))
+	return must(filepath.Glob(s.path("p?", "v1", "items", "??", "own", "*")))
 }
 
 func (s *site) wantNoPayForTheThief(stolen client.Epoch) {

@@ -25,6 +25,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
@@ -123,7 +124,7 @@ func TestAProviderBehindAClosedNATTakesPartThroughRelays(t *testing.T) {
 		t.Error("the download differs")
 	}
 
-	internet.shell("rm attic/%s", content.ItemPath(filmID))
+	internet.shell("rm attic/%s", aside.OwnPath(filmID))
 	internet.eventually("the auditors have fetched the daemon's statement through a relay", func() error {
 		out, err := internet.try("show findings")
 		if err != nil || !regexp.MustCompile(filmID.String()+` +attic +unavailable.*its daemon`).MatchString(out) {

@@ -45,7 +45,7 @@ func (s *site) provider(name string) providerRow {
 
 // stored returns the IDs of the items in a provider's folder.
 func (s *site) stored(provider string) (ids []string) {
-	for _, path := range must(filepath.Glob(s.path(provider + "/v1/items/*/*"))) {
+	for _, path := range append(must(filepath.Glob(s.path(provider+"/v1/items/*/*"))), must(filepath.Glob(s.path(provider+"/v1/items/*/own/*")))...) {
 		if _, err := client.ParseItemID(filepath.Base(path)); err == nil {
 			ids = append(ids, filepath.Base(path))
 		}

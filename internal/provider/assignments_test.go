@@ -52,6 +52,8 @@ func TestAnAssignedItemIsCopiedFromADaemonOrAStockServer(t *testing.T) {
 		for _, size := range []int{0, 1, content.GroupSize + 1, 3 << 20} {
 			data := randomBytes(1, size)
 			holder.add(data)
+			_, err := holder.folder.ExposeUploads(t.Context())
+			check(t, err)
 			a := assignmentOf(data, from)
 			a.Basis = upload.Basis{Seq: 7}
 			if got := target.assign(a); got.State != assign.Done || got.Bytes != a.Size || target.serves(data) != mesh.Pass {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"testing"
 
@@ -233,7 +234,7 @@ func TestAcceptingOneDisksLossLeavesAnotherAlone(t *testing.T) {
 	d, root := start(t, nil), t.TempDir()
 	dead, away, hashed := randomBytes(1, 100), randomBytes(2, 100), randomBytes(3, 100)
 	for disk, data := range map[string][]byte{"one": dead, "two": away} {
-		fan, moved := filepath.Dir(d.inStore(content.ItemPath(d.add(data).ID))), filepath.Join(root, disk, "fan")
+		fan, moved := d.inStore(path.Dir(content.ItemPath(d.add(data).ID))), filepath.Join(root, disk, "fan")
 		check(t, errors.Join(os.Mkdir(filepath.Dir(moved), 0o755), os.Rename(fan, moved), os.Symlink(moved, fan)))
 	}
 	plugIn := unplugFolderOf(t, d.hashBeside(hashed))

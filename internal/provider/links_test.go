@@ -3,6 +3,7 @@ package provider
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -30,7 +31,8 @@ func TestPruneMakesNoLinkToAnOriginalThatIsGone(t *testing.T) {
 	d.add(data)
 	writeFiles(t, dir, map[string][]byte{"own": data})
 	_, err := hashing.Run(t.Context(), d.hashConfig(dir))
-	check(t, errors.Join(err, os.RemoveAll(dir)))
+	link := filepath.Join(d.folder.String(), content.ItemPath(content.ID(data))) // an earlier release made none beside an upload
+	check(t, errors.Join(err, os.RemoveAll(dir), os.Remove(link)))
 	d.prune(data, func() bool { return true })
 	if _, err := os.Lstat(d.inStore(content.ItemPath(content.ID(data)))); !fault.IsMissing(err) {
 		t.Errorf("the store links to nothing: %v", err)

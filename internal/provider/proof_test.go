@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/hashing"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
@@ -269,7 +271,7 @@ func TestACopyThatWasOnlyAbsentIsServedAsSoonAsItIsBack(t *testing.T) {
 // An earlier release had to tell each of these from a loss, and guessed wrong or never admitted it.
 func TestEveryKindOfAbsenceIsStatedAndNoneIsCalledLost(t *testing.T) {
 	fanOf := func(o *owning, data []byte) string {
-		return filepath.Dir(o.inStore(content.ItemPath(content.ID(data))))
+		return o.inStore(path.Dir(content.ItemPath(content.ID(data))))
 	}
 	for name, takeAway := range map[string]func(*owning, []byte){
 		"a duplicate's folder is moved, and the linked file deleted": func(o *owning, data []byte) {
@@ -285,7 +287,7 @@ func TestEveryKindOfAbsenceIsStatedAndNoneIsCalledLost(t *testing.T) {
 			o.add(data)
 			clone := filepath.Join(t.TempDir(), "clone")
 			check(t, os.CopyFS(clone, os.DirFS(fanOf(o, data))))
-			check(t, os.Remove(filepath.Join(clone, content.ID(data).String())))
+			check(t, os.Remove(filepath.Join(clone, aside.OwnDir, content.ID(data).String())))
 			swap(t, clone, fanOf(o, data))
 		},
 		"a pool lacks one of its disks": func(o *owning, data []byte) {

@@ -22,6 +22,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 func TestADaemonWorksThroughRelays(t *testing.T) {
@@ -70,7 +71,7 @@ func TestRealLossesShowThroughRelays(t *testing.T) {
 	if status, _ := get(daemon.URL + string(content.AppendRead(nil, content.ID(data), content.Range{Length: 9}))); status != http.StatusOK {
 		t.Errorf("a plain reader got status %d", status)
 	}
-	path, damaged := filepath.Join(dir, content.ItemPath(content.ID(data))), bytes.Clone(data)
+	path, damaged := folderstore.CopyPath(dir, content.ID(data)), bytes.Clone(data)
 	damaged[400_000]++
 	if err := errors.Join(os.Chmod(path, 0o600), os.WriteFile(path, damaged, 0o600)); err != nil {
 		t.Fatal(err)

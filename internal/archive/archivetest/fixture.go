@@ -127,8 +127,11 @@ func (f *Fixture) Item(id mesh.ItemID) catalog.Item {
 }
 
 func (f *Fixture) CopyPath(p mesh.ProviderID, id mesh.ItemID) string {
-	return filepath.Join(f.Hosts[p].dir, content.ItemPath(id))
+	return folderstore.CopyPath(f.Hosts[p].dir, id)
 }
+
+// StoreDir returns the folder of a provider's store.
+func (f *Fixture) StoreDir(p mesh.ProviderID) string { return f.Hosts[p].dir }
 
 // WantCopies checks that each item has that many holders, and that each of
 // them really has its bytes.

@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +24,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 // rot damages one byte in the middle of a copy, where samples seldom meet it.
@@ -35,7 +35,8 @@ func rot(f *archivetest.Fixture, p mesh.ProviderID, id mesh.ItemID) {
 }
 
 func putCopy(f *archivetest.Fixture, p mesh.ProviderID, id mesh.ItemID, data []byte) {
-	check(f.T, errors.Join(os.Remove(f.CopyPath(p, id)), os.WriteFile(f.CopyPath(p, id), data, 0o644)))
+	path := f.CopyPath(p, id)
+	check(f.T, errors.Join(os.Remove(path), os.WriteFile(path, data, 0o644)))
 }
 
 // wholeAt returns the listed holders of an item whose disks have its bytes.
@@ -48,7 +49,8 @@ func wholeAt(f *archivetest.Fixture, id mesh.ItemID) []mesh.ProviderID {
 
 // makeStock has a plain web server serve a daemon's store in its place.
 func makeStock(f *archivetest.Fixture, p mesh.ProviderID) {
-	server := httptest.NewServer(http.FileServer(http.Dir(filepath.Join(filepath.Dir(f.CopyPath(p, mesh.ItemID{})), "../../.."))))
+	must(must(folderstore.Open(f.StoreDir(p))).ExposeUploads(f.T.Context()))
+	server := httptest.NewServer(http.FileServer(http.Dir(f.StoreDir(p))))
 	f.T.Cleanup(server.Close)
 	check(f.T, f.EditProvider(fmt.Sprint("p", p), func(p *catalog.Provider) { p.Kind, p.URL = catalog.Stock, server.URL }))
 }

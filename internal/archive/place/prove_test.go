@@ -10,7 +10,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -84,10 +83,7 @@ func TestALostCopyAtAStockServerIsClearedOnlyByAWholeRead(t *testing.T) {
 	t.Parallel()
 	for _, damaged := range []bool{false, true} {
 		f, id := withOneCopy(t)
-		root := filepath.Join(filepath.Dir(f.CopyPath(0, id)), "../../..")
-		server := httptest.NewServer(http.FileServer(http.Dir(root)))
-		defer server.Close()
-		check(t, f.EditProvider("p0", func(p *catalog.Provider) { p.Kind, p.URL = catalog.Stock, server.URL }))
+		makeStock(f, 0)
 		h, before := calm(), f.Store.Head().Seq
 		h.Lost[health.Placed{Item: id, Provider: 0}] = true
 		if damaged {

@@ -9,7 +9,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
@@ -61,7 +59,7 @@ func placeThrough(t *testing.T, size int, stall time.Duration, relays ...relayin
 	check(t, f.Close())
 	bubble.Test(t, func(t *testing.T) {
 		daemon := provider.NewServer(provider.Config{
-			Store:  must(folderstore.Open(strings.TrimSuffix(f.CopyPath(0, id), content.ItemPath(id)))),
+			Store:  must(folderstore.Open(f.StoreDir(0))),
 			Secret: meshtest.Key("p0"), Authority: f.Hosts[0].Authority, Log: slog.New(slog.DiscardHandler),
 		})
 		t.Cleanup(daemon.Close)

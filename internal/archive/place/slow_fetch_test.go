@@ -19,7 +19,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 // thinLines stands for one holder and its targets, in virtual time. Paces are in bytes a second.
@@ -122,7 +121,7 @@ func TestASlowFetchIsKeptUnlessThereIsAQuickerWay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := archivetest.NewFixture(t, 1+len(c.targets))
-			id := f.Write("film", bytes.Repeat([]byte{7}, thinItem))
+			f.Write("film", bytes.Repeat([]byte{7}, thinItem))
 			f.ImportFiles(0)
 			must(Place(t.Context(), f.Archive, 1, f.How))
 			if makeStock(f, 0); !c.original {
@@ -132,7 +131,7 @@ func TestASlowFetchIsKeptUnlessThereIsAQuickerWay(t *testing.T) {
 			address := func(p int) string { return strings.TrimPrefix(f.Version.Providers()[p].URL, "http://") }
 			synctest.Test(t, func(t *testing.T) {
 				l := &thinLines{
-					holder: address(0), store: http.FileServer(http.Dir(strings.TrimSuffix(f.CopyPath(0, id), content.ItemPath(id)))), holderPace: c.holder,
+					holder: address(0), store: http.FileServer(http.Dir(f.StoreDir(0))), holderPace: c.holder,
 					fetchPace: map[string]int{}, dropsEvery: c.dropsEvery, conns: make(chan net.Conn), fetches: map[string]*thinFetch{},
 				}
 				for i, pace := range c.targets {

@@ -21,7 +21,7 @@ import (
 
 // removeStoreID makes a store like one that the first two releases filled.
 func removeStoreID(f *archivetest.Fixture, p mesh.ProviderID) {
-	v1 := filepath.Join(filepath.Dir(f.CopyPath(p, mesh.ItemID{})), "../..")
+	v1 := filepath.Join(f.StoreDir(p), "v1")
 	for _, dir := range []string{"items", "trees"} {
 		check(f.T, os.Remove(filepath.Join(v1, dir, storage.IdentityFile)))
 	}

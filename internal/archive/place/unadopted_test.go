@@ -25,7 +25,7 @@ func TestReleaseCountsOnNoAssignmentThatTheVerdictHasNotAdopted(t *testing.T) {
 	}
 	wantError(t, tryRelease(f, "p0", ids, by(adopted)), "is assigned")
 	wantError(t, tryRelease(f, "p0", ids, by(f.Store.Head().Seq)), "cannot be read whole")
-	check(t, os.CopyFS(filepath.Join(filepath.Dir(f.CopyPath(1, ids[0])), "../.."), os.DirFS(filepath.Join(filepath.Dir(f.CopyPath(0, ids[0])), "../.."))))
+	check(t, os.CopyFS(filepath.Join(f.StoreDir(1), "v1"), os.DirFS(filepath.Join(f.StoreDir(0), "v1"))))
 	removeStoreID(f, 1) // which came with the files, and would make the two stores count once
 	check(t, tryRelease(f, "p0", ids, by(f.Store.Head().Seq)))
 }

@@ -10,8 +10,8 @@ import (
 	"syscall"
 
 	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 // bestShare is the share of its provider's challenges that the corrupted copy
@@ -56,7 +56,7 @@ func (d *demo) victim() (names.File, []*party, error) {
 }
 
 func (d *demo) copyPath(p *party, id mesh.ItemID) string {
-	return filepath.Join(d.dir, p.name, filepath.FromSlash(content.ItemPath(id)))
+	return folderstore.CopyPath(filepath.Join(d.dir, p.name), id)
 }
 
 // chooseVictim returns the file whose share of challenges is nearest to bestShare.

@@ -45,7 +45,7 @@ func NewCommand() *cobra.Command {
 	}
 	cmd.AddCommand(newProviderJoinCommand(), newProviderStatusCommand(), newProviderSetCommand(), newProviderAwayCommand(), newProviderLeaveCommand())
 	cmd.AddCommand(newProviderServeCommand(), newProviderHashCommand(), newProviderCheckCommand(), newProviderPruneCommand(),
-		newProviderAcceptLossCommand(), newProviderServiceCommand())
+		newProviderHideUploadsCommand(), newProviderAcceptLossCommand(), newProviderServiceCommand())
 	return cmd
 }
 

@@ -31,7 +31,7 @@ type careFlags struct {
 }
 
 func (f *careFlags) add(cmd *cobra.Command) {
-	cmd.Flags().BoolVar(&f.prune, "prune", false, "delete released copies from a folder that serves no other mesh (default: only from a private folder made by join)")
+	cmd.Flags().BoolVar(&f.prune, "prune", false, "delete the copies that the archive has released (default: only after join)")
 	option.AddKeepFlag(cmd, &f.keep, prune.DefaultKeep, "keep released copies for this time, which only a test mesh may shorten; the environment and --config can only lengthen it")
 	cobra.CheckErr(cmd.Flags().SetAnnotation("keep", option.LeastSetting, nil))
 	cmd.Flags().StringVar(&f.page, "page", "", "loopback `address` for this provider's own web page, or "+noPage+" (default: "+page.DefaultAddress+" for a provider that joins by invitation)")
@@ -85,42 +85,18 @@ func (f *providerServeFlags) startCare(cmd *cobra.Command, server *provider.Serv
 // newKeeper returns nil if the daemon does not prune.
 func (f *providerServeFlags) newKeeper(cmd *cobra.Command, server *provider.Server) *prune.Keeper {
 	folder, prunable := f.config.Store.(*folderstore.Folder)
-	if !prunable {
+	if !prunable || !f.prunes(cmd) {
 		return nil
-	}
-	mayPrune := f.pruneCheck(cmd, folder)
-	if mayPrune == nil {
-		return nil
-	}
-	identify := func(ctx context.Context) error {
-		if err := server.Identify(ctx); err != nil {
-			return err
-		}
-		return mayPrune()
 	}
 	return prune.NewKeeper(prune.KeeperConfig{
 		Config: prune.Config{Client: f.verdicts.client, Store: folder, Fetcher: server.NewFetcher()},
-		Key:    f.config.Secret.Public().Sign, Keep: f.care.keep, Identify: identify, Notes: f.config.Notes, Now: time.Now, Log: f.config.Log,
+		Key:    f.config.Secret.Public().Sign, Keep: f.care.keep, Identify: server.Identify, Notes: f.config.Notes, Now: time.Now, Log: f.config.Log,
 	})
 }
 
-// pruneCheck returns the check that comes before each pruning, or nil if pruning is off.
-//
-// The daemon cannot see a web server that serves its folder for another mesh. So unless the
-// operator has chosen, it prunes only a member's folder, and only while other accounts cannot read it.
-func (f *providerServeFlags) pruneCheck(cmd *cobra.Command, folder *folderstore.Folder) func() error {
-	switch {
-	case f.care.prune:
-		return func() error { return nil }
-	case cmd.Flag("prune").Changed || f.member == nil:
-		return nil
-	}
-	return func() error {
-		if err := folder.CheckPrivate(); err != nil {
-			return fmt.Errorf("%w; if none does, give --prune", err)
-		}
-		return nil
-	}
+// prunes reports whether the daemon deletes released copies. A member's does, unless its operator has chosen.
+func (f *providerServeFlags) prunes(cmd *cobra.Command) bool {
+	return f.care.prune || f.member != nil && !cmd.Flag("prune").Changed
 }
 
 // carePause is the time between two looks for news.

@@ -23,7 +23,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -102,9 +101,6 @@ func (f *providerServeFlags) prepareJoin(cmd *cobra.Command, inv *invitation.Inv
 	}
 	folder, err := member.Create(f.store.dir, genesis, secret)
 	if err != nil {
-		return err
-	}
-	if err := folderstore.MakePrivate(f.store.dir); err != nil {
 		return err
 	}
 	change.Join.Pass = inv.Pass(folder.Secret.Public().Sign)

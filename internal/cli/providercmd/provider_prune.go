@@ -51,7 +51,8 @@ stays for a week after its release, in which the archive can undo a thief's chan
 
 A daemon that has joined, or has --prune, does this by itself a week after each
 release. It can keep running.
-Data that was hashed in place is never touched.
+Data that was hashed in place is never touched. Copies that an earlier release
+stored are deleted only after 'provider hide-uploads'.
 It works on a folder, and not on a bucket.`,
 		Example: "  auditmesh provider prune north --dir /srv/items --key provider.key --genesis genesis.json --dry-run",
 		Args:    cobra.ExactArgs(1),
@@ -133,7 +134,7 @@ func oldCopies(store *folderstore.Folder, before time.Time) (copies []prune.Copy
 	files, err := store.Files()
 	for _, id := range slices.SortedFunc(maps.Keys(files), catalog.CompareIDs) {
 		if written := files[id].Written; written.Before(before) {
-			copies = append(copies, prune.Copy{Item: id, Written: written})
+			copies = append(copies, prune.Copy{Item: id, Written: written, Exposed: files[id].Exposed})
 		}
 	}
 	return copies, err

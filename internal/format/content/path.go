@@ -17,7 +17,7 @@ const MaxRead = 64 << 20
 const SlicePrefix = "/v1/slices/"
 
 // ItemPath returns where a store keeps an item, relative to its root. The same
-// layout serves a folder, a bucket and a stock web server.
+// layout serves a bucket, a stock web server and hashed data in a folder. A folder keeps uploads apart.
 func ItemPath(id mesh.ItemID) string { return Path("items", id) }
 
 // TreePath returns where a store keeps an item's tree file.

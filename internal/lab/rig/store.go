@@ -9,6 +9,9 @@ import (
 
 	"github.com/auditmesh/auditmesh/history/record"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 )
 
 // keptEpochs is for how long "prune" spares a copy after its upload.
@@ -36,7 +39,11 @@ func (f *farm) erase(_ context.Context, act *scenario.Act, id int) error {
 	items := f.someItems(id, act.Percent)
 	f.write(record.Event{Store: &record.Store{Provider: id, Erased: items}})
 	for _, item := range items {
-		if err := os.RemoveAll(filepath.Join(f.store(id), "v1/items", item[:2], item)); err != nil {
+		parsed, err := mesh.ParseItemID(item)
+		if err != nil {
+			return err
+		}
+		if err := os.RemoveAll(folderstore.CopyPath(f.store(id), parsed)); err != nil {
 			return err
 		}
 	}
@@ -63,9 +70,12 @@ func (f *farm) finish(ctx context.Context) error {
 	}
 	for _, id := range f.Residents() {
 		paths, _ := filepath.Glob(filepath.Join(f.store(id), "v1/items/*/*")) // fails only for a bad pattern
+		uploads, _ := filepath.Glob(filepath.Join(f.store(id), "v1/items/*", aside.OwnDir, "*"))
 		store := &record.Store{Provider: id}
-		for _, path := range paths {
-			store.Has = append(store.Has, filepath.Base(path))
+		for _, path := range append(paths, uploads...) {
+			if name := filepath.Base(path); name != aside.OwnDir {
+				store.Has = append(store.Has, name)
+			}
 		}
 		f.write(record.Event{Store: store})
 	}

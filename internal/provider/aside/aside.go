@@ -18,7 +18,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -37,8 +39,29 @@ const (
 	// LockDir is locked by a Pruner. Earlier releases set copies aside in it.
 	LockDir = "v1/aside"
 
+	// OwnDir, in each of the folders over which items are spread, has the uploads. No other file is deleted.
+	OwnDir = "own"
+
 	itemsDir = "v1/items"
 )
+
+// OwnPath returns where in the store an upload is kept. It is on the same disk as the item's content.ItemPath.
+func OwnPath(id mesh.ItemID) string {
+	exposed := content.ItemPath(id)
+	name := strings.LastIndexByte(exposed, '/')
+	return exposed[:name] + "/" + OwnDir + exposed[name:]
+}
+
+// UploadPath returns where on the disk an upload goes: to OwnPath, unless it replaces a file that an earlier release stored.
+func UploadPath(f Folder, id mesh.ItemID) string {
+	own, exposed := f.Path(OwnPath(id)), f.Path(content.ItemPath(id))
+	if _, err := os.Lstat(own); isMissing(err) {
+		if _, plain := symlink.Plain(exposed); plain {
+			return exposed
+		}
+	}
+	return own
+}
 
 // Folder is the store that copies are deleted from.
 type Folder interface {
@@ -73,6 +96,8 @@ type File struct {
 	// Written is the later of the times of the file and its tree file. An upload
 	// installs the tree file first, so this changes while the item is still on its way.
 	Written time.Time `json:"written"`
+	// Exposed marks a file that is not in OwnDir. A web server may be serving it, so it is never deleted.
+	Exposed bool `json:"exposed,omitempty"`
 }
 
 // Files returns the items that the store has files of its own for. Links to the operator's data are left out.
@@ -94,11 +119,12 @@ func Files(f Folder) (map[mesh.ItemID]File, error) {
 }
 
 func describe(f Folder, id mesh.ItemID) (_ File, own bool) {
-	item, plain := symlink.Plain(f.Path(content.ItemPath(id)))
+	at := UploadPath(f, id)
+	item, plain := symlink.Plain(at)
 	if !plain {
 		return File{}, false
 	}
-	file := File{uint64(item.Size()), item.ModTime()}
+	file := File{uint64(item.Size()), item.ModTime(), at != f.Path(OwnPath(id))}
 	tree, err := treeWritten(f, id)
 	if tree.After(file.Written) {
 		file.Written = tree
@@ -191,7 +217,7 @@ func (p *Pruner) Remove(id mesh.ItemID, written time.Time, elsewhere func() bool
 	var tree time.Time
 	err = f.Alone(func() (err error) {
 		file, own := describe(f, id)
-		if size, old = file.Size, own && file.Written.Equal(written); !old {
+		if size, old = file.Size, own && !file.Exposed && file.Written.Equal(written); !old {
 			return nil
 		}
 		if tree, err = treeWritten(f, id); err != nil {
@@ -203,7 +229,7 @@ func (p *Pruner) Remove(id mesh.ItemID, written time.Time, elsewhere func() bool
 		if err := f.MakeFolder(Dir); err != nil {
 			return err
 		}
-		return osfile.Rename(f.Path(content.ItemPath(id)), f.Path(Name(id)))
+		return osfile.Rename(f.Path(OwnPath(id)), f.Path(Name(id)))
 	})
 	if err != nil || !old {
 		return 0, false, err
@@ -224,8 +250,10 @@ func (p *Pruner) Remove(id mesh.ItemID, written time.Time, elsewhere func() bool
 		if now, err := treeWritten(f, id); err != nil || !now.Equal(tree) {
 			return nil // an upload may have installed its tree file
 		}
-		if _, err := os.Lstat(f.Path(content.ItemPath(id))); !isMissing(err) {
-			return nil // it has been uploaded or linked again
+		for _, name := range []string{OwnPath(id), content.ItemPath(id)} {
+			if _, err := os.Lstat(f.Path(name)); !isMissing(err) {
+				return nil // it has been uploaded again, or is linked
+			}
 		}
 		return errors.Join(ignoreMissing(osfile.Remove(f.Path(content.TreePath(id)))), f.ForgetBasis(id))
 	})
@@ -235,26 +263,29 @@ func (p *Pruner) Remove(id mesh.ItemID, written time.Time, elsewhere func() bool
 func (p *Pruner) putBack(id mesh.ItemID, aside string) error {
 	f := p.folder
 	return f.Alone(func() error {
-		path := f.Path(content.ItemPath(id))
-		if other, plain := symlink.Plain(path); plain {
-			if replaced, err := p.isReplaced(id, aside, other); err != nil {
+		home := UploadPath(f, id)
+		if other, plain := symlink.Plain(home); plain {
+			if replaced, err := p.isReplaced(id, aside, home, other); err != nil {
 				return err
 			} else if replaced {
-				return removeReplaced(aside, path)
+				return RemoveReplaced(aside, home)
 			}
-		} else if name, err := symlink.Read(path); err == nil { // it was hashed meanwhile
+		} else if name, err := symlink.Read(f.Path(content.ItemPath(id))); err == nil { // it was hashed meanwhile
 			if err := f.NoteOriginal(id, name); err != nil {
 				return err
 			}
 		}
-		return osfile.Rename(aside, path)
+		if err := f.MakeFolder(path.Dir(OwnPath(id))); err != nil { // an earlier release may have set it aside
+			return err
+		}
+		return osfile.Rename(aside, home)
 	})
 }
 
 // isReplaced reports whether the other file, at an item's path, is to stay in place of the copy that is aside.
 // It may be an upload, or what a restore left when it was cut short. If both are damaged, the longer stays.
-func (p *Pruner) isReplaced(id mesh.ItemID, aside string, other fs.FileInfo) (bool, error) {
-	ofOther := p.folder.Verify(id, p.folder.Path(content.ItemPath(id)))
+func (p *Pruner) isReplaced(id mesh.ItemID, aside, home string, other fs.FileInfo) (bool, error) {
+	ofOther := p.folder.Verify(id, home)
 	if ofOther == nil {
 		return true, nil
 	}
@@ -269,12 +300,12 @@ func (p *Pruner) isReplaced(id mesh.ItemID, aside string, other fs.FileInfo) (bo
 	return other.Size() > own.Size(), nil
 }
 
-// removeReplaced deletes a copy once the file at path is durable, which whoever wrote that may not have seen to.
-func removeReplaced(aside, path string) error {
-	if err := durable.SyncFile(path); err != nil {
+// RemoveReplaced deletes a copy once the file that replaces it is durable, which whoever wrote that may not have seen to.
+func RemoveReplaced(old, by string) error {
+	if err := durable.SyncFile(by); err != nil {
 		return err
 	}
-	return osfile.Remove(aside)
+	return osfile.Remove(old)
 }
 
 func isMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }

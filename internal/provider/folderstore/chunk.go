@@ -5,6 +5,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 )
 
 // mostFromMemory bounds the reads that go through no lane, and so the threads that a hung disk
@@ -20,7 +22,10 @@ func (f *Folder) ProveFromMemory(dst []byte, id mesh.ItemID, chunk uint64) (proo
 	}
 	files := closedItem
 	defer files.close()
-	if err = files.openData(f.path(content.ItemPath(id)), true); err == nil {
+	if err = files.openData(f.path(aside.OwnPath(id)), true); fault.IsMissing(err) {
+		err = files.openData(f.path(content.ItemPath(id)), true)
+	}
+	if err == nil {
 		proof, err = f.proveOpen(dst, &files, id, chunk)
 	}
 	if errors.Is(err, errors.ErrUnsupported) {

@@ -28,7 +28,7 @@ import (
 )
 
 // Folder is a Store on a local disk. Data hashed in place is a symbolic link.
-// Files are readable by all, so a stock web server can serve the same folder.
+// A stock web server can serve that from the same folder, but not the uploads.
 type Folder struct {
 	root  string
 	disks *disks
@@ -126,7 +126,7 @@ func (f *Folder) OpenAs(ctx context.Context, id mesh.ItemID, size uint64, r cont
 // open goes by the file's length if size is nil.
 func (f *Folder) open(ctx context.Context, id mesh.ItemID, size *uint64, r content.Range) (content.Item, func(), error) {
 	files := closedItem
-	dataDisk, err := f.openOnItsDisk(ctx, id, r, content.ItemPath(id), func(path string) error { return files.openData(path, false) })
+	dataDisk, err := f.openCopy(ctx, id, r, func(path string) error { return files.openData(path, false) })
 	if size != nil {
 		files.size = *size
 	}
@@ -159,7 +159,7 @@ func (f *Folder) openOnItsDisk(ctx context.Context, id mesh.ItemID, r content.Ra
 }
 
 func (f *Folder) Describe(ctx context.Context, id mesh.ItemID) (data storage.Original, err error) {
-	_, err = f.openOnItsDisk(ctx, id, content.Range{}, content.ItemPath(id), func(path string) error {
+	_, err = f.openCopy(ctx, id, content.Range{}, func(path string) error {
 		opened, _, err := openFile(path, false)
 		if err != nil {
 			return err
@@ -255,7 +255,7 @@ func (u unchangedFile) Close() error {
 
 // Uncache asks the system to drop a range of a copy from memory.
 func (f *Folder) Uncache(ctx context.Context, id mesh.ItemID, r content.Range) {
-	_, _ = f.openOnItsDisk(ctx, id, r, content.ItemPath(id), func(path string) error { // the read itself shows any trouble
+	_, _ = f.openCopy(ctx, id, r, func(path string) error { // the read itself shows any trouble
 		opened, _, err := openFile(path, false)
 		if err == nil {
 			opened.uncache(int64(r.Offset), int64(r.Length))

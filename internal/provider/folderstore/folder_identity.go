@@ -232,7 +232,7 @@ func (f *Folder) holdsEntries(dir string) (holds bool, err error) {
 	const enough = 16 // names, to get past any strays
 	fans, err := f.fans(dir)
 	holds = slices.ContainsFunc(fans, func(fan string) bool {
-		ids, unread := itemsIn(fan, enough)
+		ids, unread := copiesIn(fan, enough)
 		err = errors.Join(err, unread)
 		return len(ids) > 0
 	})
@@ -247,9 +247,9 @@ func (f *Folder) needsNoTrees() error {
 	fans, err := f.fans(storage.ItemsDir)
 	for i := 0; i < len(fans) && err == nil; i++ {
 		var ids []mesh.ItemID
-		ids, err = itemsIn(fans[i], -1)
+		ids, err = copiesIn(fans[i], -1)
 		for _, id := range ids {
-			if info, err := symlink.Stat(f.path(content.ItemPath(id))); err != nil || info.Size() > content.GroupSize {
+			if info, err := symlink.Stat(f.copyPath(id)); err != nil || info.Size() > content.GroupSize {
 				return cmp.Or(err, errors.New("an item needs a tree file"))
 			}
 		}

@@ -50,7 +50,7 @@ func TestUploadsReachAnotherFileSystemThanTheScratchFolders(t *testing.T) {
 	if tree, err := os.ReadFile(f.path(content.TreePath(id))); err != nil || uint64(len(tree)) != content.TreeSize(size) {
 		t.Errorf("the tree has %d bytes: %v", len(tree), err)
 	}
-	if f.verify(t.Context(), id, f.path(content.ItemPath(id))) != nil {
+	if f.verify(t.Context(), id, f.copyPath(id)) != nil {
 		t.Error("the item is not intact")
 	}
 	if left, _ := filepath.Glob(f.path("v1/*/" + storage.ScratchPattern)); len(left) > 0 {

@@ -1,6 +1,7 @@
 package folderstore
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 
@@ -18,7 +19,11 @@ func (f *Folder) Usage(ctx context.Context) (total uint64, err error) {
 		return 0, err
 	}
 	trees, err := f.fans(storage.TreesDir)
-	for _, fan := range append(append(items, f.path(aside.Dir)), trees...) {
+	folders := append(trees, f.path(aside.Dir))
+	for _, fan := range items {
+		folders = append(folders, fan, ownFolder(fan))
+	}
+	for _, fan := range folders {
 		var ids []mesh.ItemID
 		if err == nil {
 			err = f.disks.do(ctx, fan, func() (err error) { ids, err = itemsIn(fan, -1); return err })
@@ -32,7 +37,7 @@ func (f *Folder) Usage(ctx context.Context) (total uint64, err error) {
 
 func (f *Folder) OwnSize(ctx context.Context, id mesh.ItemID) uint64 {
 	path := f.path(content.ItemPath(id))
-	return f.regularSize(ctx, filepath.Dir(path), path)
+	return cmp.Or(f.regularSize(ctx, filepath.Dir(path), f.path(aside.OwnPath(id))), f.regularSize(ctx, filepath.Dir(path), path))
 }
 
 // regularSize returns the size of a file in dir, or 0 if it is no regular file.
@@ -50,7 +55,7 @@ func (f *Folder) Fan(ctx context.Context, first byte) (ids []mesh.ItemID, err er
 	dir := filepath.Dir(f.path(content.ItemPath(mesh.ItemID{first})))
 	err = f.disks.do(ctx, dir, func() (err error) {
 		if err = checkLeads(dir); err == nil {
-			ids, err = itemsIn(dir, -1)
+			ids, err = copiesIn(dir, -1)
 		}
 		return err
 	})

@@ -131,7 +131,13 @@ func (d *daemon) lost(data []byte) string {
 }
 
 // inStore returns the path of a file in the daemon's folder.
-func (d *daemon) inStore(name string) string { return filepath.Join(d.folder.String(), name) }
+// inStore returns where a name in the store is on the disk. An item's name leads to its upload, unless it is linked.
+func (d *daemon) inStore(name string) string {
+	if id, err := mesh.ParseItemID(filepath.Base(name)); err == nil && name == content.ItemPath(id) {
+		return folderstore.CopyPath(d.folder.String(), id)
+	}
+	return filepath.Join(d.folder.String(), name)
+}
 
 func (d *daemon) overwrite(path string, at int64) {
 	f, err := os.OpenFile(d.inStore(path), os.O_WRONLY, 0)

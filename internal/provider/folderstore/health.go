@@ -88,13 +88,16 @@ func (f *Folder) checkSamples(ctx context.Context) error {
 func (f *Folder) checkSample(ctx context.Context, fan string) error {
 	var ids []mesh.ItemID
 	err := f.disks.do(ctx, fan, func() error {
-		ids, _ = itemsIn(fan, 1) // a read will show any trouble with one fan
+		ids, _ = copiesIn(fan, 2) // a read will show any trouble with one fan
 		return checkLeads(fan)
 	})
 	if err != nil || len(ids) == 0 {
 		return err
 	}
-	path := f.path(content.ItemPath(ids[0]))
+	var path string
+	if err := f.disks.do(ctx, fan, func() error { path = f.copyPath(ids[0]); return nil }); err != nil {
+		return err
+	}
 	return f.disks.do(ctx, path, func() error { return checkOpens(path) })
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/aside"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -24,6 +25,30 @@ import (
 // Link leaves syncing to SyncLinks. A file of the store's own stays, unless it
 // fails to verify and the original has just done so.
 func (f *Folder) Link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
+	upload := f.path(aside.OwnPath(id))
+	if _, err := os.Lstat(upload); fault.IsMissing(err) {
+		return f.link(ctx, id, o)
+	}
+	if f.verify(ctx, id, upload) == nil { // the link is for a web server, and for when the upload is pruned
+		if err := f.alone(func() error { return f.noteOriginal(id, o.Name) }); err != nil {
+			return err
+		}
+		return f.link(ctx, id, o)
+	}
+	if err := f.verify(ctx, id, o.Name); err != nil {
+		return err
+	}
+	if err := f.link(ctx, id, o); err != nil {
+		return err
+	}
+	if err := syncDir(filepath.Dir(f.path(content.ItemPath(id)))); err != nil {
+		return err
+	}
+	return f.alone(func() error { return fault.IgnoreMissing(osfile.Remove(upload)) })
+}
+
+// link is Link, whatever is among the uploads.
+func (f *Folder) link(ctx context.Context, id mesh.ItemID, o storage.Original) error {
 	path := f.path(content.ItemPath(id))
 	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
@@ -63,8 +88,8 @@ func (f *Folder) verify(ctx context.Context, id mesh.ItemID, path string) error 
 // Spares returns none for an item whose link has been removed, since the operator may have meant to withdraw it.
 func (f *Folder) Spares(ctx context.Context, id mesh.ItemID) (spares []storage.Original, err error) {
 	var files storage.Names
-	path := f.path(content.ItemPath(id))
-	err = f.disks.do(ctx, filepath.Dir(path), func() (err error) {
+	err = f.disks.do(ctx, filepath.Dir(f.path(content.ItemPath(id))), func() (err error) {
+		path := f.copyPath(id)
 		if _, err := os.Lstat(path); err != nil {
 			return fault.IgnoreMissing(err)
 		}

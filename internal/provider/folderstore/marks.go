@@ -67,7 +67,7 @@ func (f *Folder) NoteBasis(id mesh.ItemID, basis upload.Basis) error {
 // Renew makes a file of the store's own count as just written, so that pruning waits for the keep time again.
 func (f *Folder) Renew(id mesh.ItemID) error {
 	return f.alone(func() error {
-		if path := f.path(content.ItemPath(id)); linkTarget(path) == "" {
+		if path := f.copyPath(id); linkTarget(path) == "" {
 			return os.Chtimes(path, time.Time{}, time.Now())
 		}
 		return nil

@@ -6,15 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -148,25 +145,16 @@ func (f *Folder) CheckKeyed() error {
 	return err
 }
 
-// MakePrivate begins a store in dir that other accounts, such as a web server's, cannot read.
-// It leaves an existing store as it is, since one may be serving that already.
-func MakePrivate(dir string) error {
-	top := asFolder(dir) + "v1"
-	if _, err := os.Lstat(top); !fault.IsMissing(err) {
-		return err
+// onlyOneDaemon returns an error if the folder has been served under two keys, or with none.
+func (u Users) onlyOneDaemon() error {
+	daemons := Users{}
+	if u[Keyless] != nil {
+		daemons[Keyless] = u[Keyless]
 	}
-	if err := makeFolder(top); err != nil {
-		return err
+	if keys := u.Keys(); len(keys) > 1 {
+		for _, key := range keys {
+			daemons[KeyUser(key)] = u[KeyUser(key)]
+		}
 	}
-	_ = os.Chmod(top, 0o700) // some file systems have no modes, which CheckPrivate reports
-	return nil
-}
-
-// CheckPrivate returns an error if other accounts may read the store. It checks nothing on Windows, which has no modes.
-func (f *Folder) CheckPrivate() error {
-	info, err := os.Stat(f.path("v1"))
-	if err == nil && runtime.GOOS != "windows" && info.Mode()&0o011 != 0 {
-		return fmt.Errorf("other accounts can read %s, so a web server may be serving it for another mesh", f.path("v1"))
-	}
-	return err
+	return daemons.Only()
 }

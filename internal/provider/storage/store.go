@@ -37,7 +37,7 @@ var ErrChanged = errors.New("it changed while it was being hashed")
 // ErrDraftChanged means that something else has written to an unfinished copy, or replaced it.
 var ErrDraftChanged = fault.Unavailable("an unfinished copy was changed by another program, such as one that restores a backup")
 
-// Store holds items and tree files at content.ItemPath and content.TreePath.
+// Store holds items and tree files, which it knows by content.ItemPath and content.TreePath.
 // It is a folderstore.Folder, a bucketstore.Bucket or Lent.
 type Store interface {
 	// String says where the store is.

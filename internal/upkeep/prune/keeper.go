@@ -242,7 +242,7 @@ func (k *Keeper) delete(ctx context.Context, v *client.Verdict, row *client.Prov
 	copies := make([]Copy, len(ids))
 	for i, id := range ids {
 		c := k.ledger.Copies[id]
-		copies[i] = Copy{Item: id, Written: c.File.Written, ListedIn: c.ListedIn}
+		copies[i] = Copy{Item: id, Written: c.File.Written, Exposed: c.File.Exposed, ListedIn: c.ListedIn}
 	}
 	run, err := Begin(ctx, k.Config, v, row, copies, searchBytes)
 	if err != nil {

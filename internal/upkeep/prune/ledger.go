@@ -42,9 +42,14 @@ func (l *ledger) items() []mesh.ItemID {
 	return slices.SortedFunc(maps.Keys(l.Copies), catalog.CompareIDs)
 }
 
-// forgetChanged drops the copies that are gone, or have been written again.
+// forgetChanged drops the copies that are gone, or have been written again. One that has only been moved keeps its count.
 func (l *ledger) forgetChanged(stored map[mesh.ItemID]aside.File) {
 	maps.DeleteFunc(l.Copies, func(id mesh.ItemID, c *unplaced) bool { return !stored[id].Written.Equal(c.File.Written) })
+	for id, c := range l.Copies {
+		if c.File.Exposed != stored[id].Exposed {
+			c.File, c.Retry, c.Why = stored[id], 0, ""
+		}
+	}
 }
 
 // count enters the next verdict, which places some of the copies again.

@@ -37,6 +37,8 @@ type Copy struct {
 	Item client.ItemID
 	// Written is that of its aside.File. If it changes, the copy stays.
 	Written time.Time
+	// Exposed is that of its aside.File. Such a copy stays.
+	Exposed bool
 	// ListedIn is an earlier verdict that may list the item, or 0.
 	ListedIn client.Epoch
 }
@@ -62,7 +64,7 @@ type Run struct {
 	release *client.Release
 	key     keys.SignKey
 	fetcher *fetch.Fetcher
-	written map[client.ItemID]time.Time
+	copies  map[client.ItemID]Copy
 
 	mu      sync.Mutex
 	verdict *client.Verdict
@@ -72,10 +74,10 @@ type Run struct {
 // Begin finds which of a provider's copies are released. searchBytes is that of Verdict.ReleaseCopies.
 func Begin(ctx context.Context, config Config, v *client.Verdict, row *client.Provider, copies []Copy, searchBytes uint64) (*Run, error) {
 	c, store := config.Client, config.Store
-	stored, written := make([]client.StoredCopy, len(copies)), map[client.ItemID]time.Time{}
+	stored, byItem := make([]client.StoredCopy, len(copies)), map[client.ItemID]Copy{}
 	for i, own := range copies {
 		basis, _ := store.Basis(own.Item) // stillReleased keeps a copy whose basis cannot be read
-		stored[i], written[own.Item] = client.StoredCopy{Item: own.Item, Basis: basis, ListedIn: own.ListedIn}, own.Written
+		stored[i], byItem[own.Item] = client.StoredCopy{Item: own.Item, Basis: basis, ListedIn: own.ListedIn}, own
 	}
 	release, err := v.ReleaseCopies(ctx, row.ID, stored, searchBytes)
 	if err != nil {
@@ -86,7 +88,7 @@ func Begin(ctx context.Context, config Config, v *client.Verdict, row *client.Pr
 		users = append(users, folderstore.ArchiveUser(key))
 	}
 	run := &Run{
-		client: c, store: store, users: users, key: row.Key, fetcher: config.Fetcher.Fresh(), verdict: v, written: written, release: release,
+		client: c, store: store, users: users, key: row.Key, fetcher: config.Fetcher.Fresh(), verdict: v, copies: byItem, release: release,
 		Done: Result{Items: []client.ItemID{}, Kept: []KeptCopy{}},
 	}
 	return run, run.checkStore()
@@ -142,7 +144,7 @@ func (p *Run) removeOne(ctx context.Context, pruner *aside.Pruner, id client.Ite
 	if doubt = p.stillReleased(ctx, id, p.release.Check); doubt != nil {
 		return 0, doubt, nil
 	}
-	size, removed, err := pruner.Remove(id, p.written[id], func() bool {
+	size, removed, err := pruner.Remove(id, p.copies[id].Written, func() bool {
 		if doubt = p.readElsewhere(ctx, id); doubt == nil {
 			doubt = p.stillReleased(ctx, id, p.release.Recheck)
 		}
@@ -154,10 +156,15 @@ func (p *Run) removeOne(ctx context.Context, pruner *aside.Pruner, id client.Ite
 	return size, doubt, err
 }
 
+var errExposed = errors.New("an earlier release stored it where a web server may be serving it; if none serves this folder, run `auditmesh provider hide-uploads` once")
+
 // A releaseCheck is Release.Check or Release.Recheck.
 type releaseCheck func(context.Context, *client.Verdict, client.ItemID, client.Basis) error
 
 func (p *Run) stillReleased(ctx context.Context, id client.ItemID, check releaseCheck) error {
+	if p.copies[id].Exposed {
+		return errExposed
+	}
 	v, err := p.latest(ctx)
 	if err != nil {
 		return err

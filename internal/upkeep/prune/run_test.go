@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
 func TestACopyStaysUnlessEachStockHolderShowsAnotherFile(t *testing.T) {
@@ -45,22 +48,42 @@ func TestACopyStaysUnlessEachStockHolderShowsAnotherFile(t *testing.T) {
 }
 
 // A web server leaves no record in the folder, and this mesh's catalog does not list it.
-//
-// Known issue (harm): Pruning deletes a released copy that a web server serves from the same folder for another mesh.
-// That takes `--prune` or `provider prune`, or a web server that runs as the daemon's user, as root or on Windows, on a folder made by `join`.
-// To avoid it: Give each mesh a folder of its own. Hard links (`cp -al`) take no space, and pruning leaves them whole.
-func TestKnownBugPruningDeletesWhatAWebServerServesForAnotherMesh(t *testing.T) {
+func TestPruningDeletesNothingThatAWebServerServesForAnotherMesh(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare        func(*world)
+		served, pruned bool
+	}{
+		"an upload":                       {func(*world) {}, false, true},
+		"an upload of an earlier release": {func(w *world) { must(w.stores[0].ExposeUploads(t.Context())) }, true, false},
+		"an upload that is hashed too": {func(w *world) {
+			original := filepath.Join(t.TempDir(), "film")
+			must(0, os.WriteFile(original, data(1), 0o644))
+			must(0, w.stores[0].Link(t.Context(), id(1), storage.Original{Name: original}))
+		}, true, true},
+	} {
+		w := released(t)
+		c.prepare(w)
+		web := w.serve(http.FileServer(http.Dir(w.stores[0].String())))
+		serves := func() bool {
+			_, err := w.keeper.Fetcher.Read(t.Context(), io.Discard, fetch.Source{URL: web, Stock: true}, id(1), item(1).Size, 0, item(1).Size)
+			return err == nil
+		}
+		before := serves()
+		w.epochs(2 * keepEpochs)
+		if pruned := w.stores[0].OwnSize(t.Context(), id(1)) == 0; before != c.served || serves() != c.served || pruned != c.pruned {
+			t.Errorf("%s: the web server served it: %v, and serves it: %v; it is pruned: %v", name, before, serves(), pruned)
+		}
+	}
+}
+
+func TestAnEarlierReleasesUploadIsPrunedOnceItIsHidden(t *testing.T) {
 	w := released(t)
-	web := w.serve(http.FileServer(http.Dir(w.stores[0].String())))
-	serves := func() bool {
-		_, err := w.keeper.Fetcher.Read(t.Context(), io.Discard, fetch.Source{URL: web, Stock: true}, id(1), item(1).Size, 0, item(1).Size)
-		return err == nil
+	must(w.stores[0].ExposeUploads(t.Context()))
+	if w.epochs(4 * keepEpochs); !w.holds(1) || !strings.Contains(w.keeper.Progress().Obstacle, "hide-uploads") {
+		t.Fatalf("the copy is there: %v, with %+v", w.holds(1), w.keeper.Progress())
 	}
-	if !serves() {
-		t.Fatal("the web server does not serve the copy to begin with")
+	moved := must(w.stores[0].HideUploads(t.Context()))
+	if w.epochs(1); moved != 2 || w.holds(1) || !w.holds(0) {
+		t.Errorf("%d copies were moved, and the released one is there: %v, with %+v", moved, w.holds(1), w.keeper.Progress())
 	}
-	if w.epochs(2 * keepEpochs); !serves() {
-		t.Skip("known bug: the web server's copy is gone")
-	}
-	t.Fatal("the bug is gone; make this an ordinary test")
 }

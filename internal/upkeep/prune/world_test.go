@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -126,7 +125,7 @@ func (w *world) place(n int, holders ...mesh.ProviderID) {
 }
 
 func (w *world) path(n int) string {
-	return filepath.Join(w.stores[0].String(), content.ItemPath(id(n)))
+	return folderstore.CopyPath(w.stores[0].String(), id(n))
 }
 
 func (w *world) holds(n int) bool {
