@@ -13,8 +13,11 @@ import (
 // Counts sums up an archive's copies.
 type Counts struct {
 	// ByGood counts the items by how many of their copies are served with nothing proved against
-	// them. The last entry counts those with more as well. It leaves out the empty item, which cannot be lost.
+	// them. The last entry counts those with more as well. It leaves out the empty item, which cannot be lost,
+	// and shards and the items that lie only in stripes.
 	ByGood [6]int64 `json:"items_by_good_copies"`
+	// Coded counts the items that lie only in stripes.
+	Coded int64 `json:"items_only_in_stripes,omitempty"`
 	// ToRepair is the length of the repair list.
 	ToRepair int64 `json:"items_to_repair"`
 	// Unplaced counts those of them that have no listed copy, such as files that were imported and not yet placed.
@@ -51,6 +54,12 @@ func (c *Counts) Count(j *Judge, it catalog.Item) (good int, counted bool) {
 // add is Count, or with a weight of -1 takes an item out of the counts.
 func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int, counted bool) {
 	wanted := j.Policy.Wanted(it)
+	if wanted == 1 && j.Policy.Coding.IsShard(it) {
+		return Settled, 0, false
+	} else if wanted == 0 && len(it.Holders) == 0 && j.Policy.Coding.IsCoded(it) {
+		c.Coded += weight
+		return Settled, 0, false
+	}
 	good, urgency := len(it.Holders), Settled
 	if len(it.Holders) < wanted || !j.allServed(it) {
 		copies := j.AppendCopies(make([]plan.Copy, 0, usualCopies), it)
@@ -136,7 +145,7 @@ func (c *Census) touched(store *catalog.Store, v *catalog.Version, j *Judge) (id
 		return nil, false, nil
 	}
 	old, was, is := c.Judge, c.Judge.Policy, j.Policy
-	was.More, is.More = nil, nil
+	was.More, is.More, was.Coding, is.Coding = nil, nil, nil, nil
 	onlyNews := old.Health.Epoch == j.Health.Epoch && c.Version.Ref() == v.Ref()
 	if was != is || c.overflowed && !onlyNews {
 		return nil, false, nil

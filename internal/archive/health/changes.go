@@ -1,11 +1,13 @@
 package health
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -30,7 +32,7 @@ func Touched(store *catalog.Store, since uint64, v *catalog.Version, providers [
 		if err != nil {
 			return nil, false, err
 		}
-		most += change.ItemBytes / leastEditBytes
+		most += (change.ItemBytes + change.ProviderBytes) / leastEditBytes
 	}
 	if most > v.Totals().Items/lookupCost {
 		return nil, false, nil
@@ -40,8 +42,23 @@ func Touched(store *catalog.Store, since uint64, v *catalog.Version, providers [
 			return nil, false, err
 		}
 	}
-	err = store.EditedSince(since, func(id mesh.ItemID) { ids = append(ids, id) })
+	add := func(id mesh.ItemID) { ids = append(ids, id) }
+	err = cmp.Or(store.EditedSince(since, add), eachRecoded(store, since, v, add))
 	return ids, true, err
+}
+
+// eachRecoded visits the items of v whose layouts the changes after number since edit.
+func eachRecoded(store *catalog.Store, since uint64, v *catalog.Version, visit func(mesh.ItemID)) (err error) {
+	for seq := since + 1; seq <= store.Head().Seq && err == nil; seq++ {
+		var unread error
+		err = store.RecordsEditedBy(seq, func(key catalog.RecordKey, _ []byte) {
+			if prefix := stripe.ItemPrefix(key); prefix != nil && unread == nil {
+				unread = v.ItemsWithPrefix(prefix, func(it catalog.Item) error { visit(it.ID); return nil })
+			}
+		})
+		err = cmp.Or(err, unread)
+	}
+	return err
 }
 
 // Distinct sorts IDs in place, and removes repeats.

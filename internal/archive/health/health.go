@@ -30,6 +30,8 @@ type Policy struct {
 	Copies int
 	// More, unless nil, has the items that are to have more copies than that.
 	More *Exceptions
+	// Coding, unless nil, tells shards and coded items from the others.
+	Coding *Coding
 	// AsListed means that an item also wants as many copies as it lists.
 	AsListed bool
 	// Patience replaces both DefaultPatience and DefaultLongPatience.
@@ -45,18 +47,27 @@ type Exceptions struct {
 	Unknown bool
 }
 
-// Wanted returns how many copies an item should have.
+// Wanted returns how many copies an item should have. A shard should have one, though only its stripe's need brings a lost one back.
+//
+// A coded item gets none, unless its folder has a number. Those that it has from before are kept
+// up until they are released, since only whoever does that has proved its layout.
 func (p Policy) Wanted(it catalog.Item) int {
 	if p.AsListed {
 		p.Copies = max(p.Copies, len(it.Holders))
 	}
+	var ofFolder int
+	if p.More != nil {
+		ofFolder = int(p.More.Copies[it.ID])
+	}
 	switch {
 	case p.needsNoCopy(it):
 		return 0
-	case p.More != nil:
-		return max(p.Copies, int(p.More.Copies[it.ID]))
+	case p.Coding.IsShard(it):
+		return 1
+	case (ofFolder > 0 || len(it.Holders) < p.Copies) && p.Coding.IsCoded(it):
+		return cmp.Or(ofFolder, len(it.Holders))
 	}
-	return p.Copies
+	return max(p.Copies, ofFolder)
 }
 
 // needsNoCopy reports whether an item is meant to have no holder. Settings, and the note that a

@@ -53,7 +53,11 @@ func (h *Health) Assess(it catalog.Item, policy Policy) Need { return h.Judge(po
 // Assess returns what repair would find for an item.
 func (j *Judge) Assess(it catalog.Item) Need {
 	copies := j.AppendCopies(make([]plan.Copy, 0, usualCopies), it)
-	return NeedOf(it, copies, plan.Item(copies, j.Policy.Wanted(it)).Add)
+	missing := plan.Item(copies, j.Policy.Wanted(it)).Add
+	if missing > 0 && j.Policy.Coding.IsShard(it) {
+		missing = 0
+	}
+	return NeedOf(it, copies, missing)
 }
 
 // usualCopies is how many copies of an item are judged without allocating.

@@ -54,6 +54,10 @@ func (a aim) step(j *health.Judge, own *ownFindings, it catalog.Item, proved pro
 	}
 	wanted := a.policy.Wanted(it)
 	step := plan.Item(copies, wanted)
+	isShard := wanted == 1 && a.policy.Coding.IsShard(it)
+	if isShard {
+		step = shardStep(copies)
+	}
 	if a.numberUnknown() {
 		step.Release, step.Prove = nil, 0
 	}
@@ -61,7 +65,7 @@ func (a aim) step(j *health.Judge, own *ownFindings, it catalog.Item, proved pro
 		step = plan.Step{}
 	} else if a.trimming {
 		step.Add = 0
-	} else if a.upTo > 0 && a.upTo < a.policy.Copies {
+	} else if a.upTo > 0 && a.upTo < a.policy.Copies && !isShard {
 		step.Add = plan.Item(copies, min(wanted, a.upTo)).Add
 	}
 	if !arrived && len(copies) < catalog.MaxHolders {

@@ -55,7 +55,7 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 		return false, err
 	}
 	g.aim.policy.Copies = max(g.aim.policy.Copies, c.settings.Copies) // another command may have raised it
-	g.aim.policy.More = Exceptions(c.archive)
+	g.aim.policy.More, g.aim.policy.Coding = Exceptions(c.archive), health.CodingOf(c.archive.Version)
 	c.policy = g.aim.policy
 	var blocked archive.Listing[archive.Problem]
 	if g.tidy {
@@ -125,6 +125,9 @@ func (c *copier) taskFor(g goal, it catalog.Item) task {
 		return t
 	}
 	staying, wanted := plan.Holders(t.copies, plan.Copy.Stays), g.aim.policy.Wanted(it)
+	if wanted == 1 && g.aim.policy.Coding.IsShard(it) {
+		return t
+	}
 	if g.tidy {
 		if spared := c.pool.surplus(staying, wanted, c.TrimAll); len(spared) > 0 {
 			return c.newTask(aim{policy: g.aim.policy, leaving: spared, optional: true, trimming: true}, it)

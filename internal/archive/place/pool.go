@@ -36,6 +36,7 @@ type pool struct {
 	// These change only in fill.
 	providers []catalog.Provider
 	offers    []plan.Provider
+	homes     health.Homes
 	holding   []bool            // by provider: whether it has copies that are known to be complete
 	idle      []mesh.ProviderID // open, and holding nothing
 	inUse     []mesh.ProviderID // open, and holding something
@@ -73,9 +74,10 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 	}
 	p.holding = make([]bool, len(p.providers))
 	offers := make([]plan.Provider, len(p.providers))
+	p.homes = c.members.homes(p.providers)
 	for id, host := range p.providers {
 		offer := &offers[id]
-		*offer = plan.Provider{Payee: cmp.Or(host.Payee, host.Name), Owner: c.members.owners[host.ID], Passed: h.Passed(host.ID), Room: plan.Unlimited}
+		*offer = plan.Provider{Payee: cmp.Or(host.Payee, host.Name), Owner: c.members.owners[host.ID], Home: p.homes[id], Passed: h.Passed(host.ID), Room: plan.Unlimited}
 		offer.Network, offer.Relays = c.whereIs(host)
 		if id < len(h.Sleeps) {
 			offer.Sleeps = h.Sleeps[id]

@@ -3,6 +3,7 @@ package place
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -87,7 +88,9 @@ func (c *copier) merge(done []result) error {
 	if err := cmp.Or(errSettings, errMembers, errExcess); err != nil {
 		return err
 	}
-	more := Exceptions(a)
+	more, coding := Exceptions(a), health.CodingOf(a.Version)
+	homes := sync.OnceValue(func() health.Homes { return members.homes(a.Version.Providers()) })
+	guard := &shardGuard{a, coding, homes, map[mesh.ItemID]catalog.Item{}}
 	c.mu.Lock()
 	c.known = a.Version.Providers()
 	c.mu.Unlock()
@@ -104,6 +107,8 @@ func (c *copier) merge(done []result) error {
 			continue
 		}
 		r.aim.policy.Copies, r.aim.policy.More = max(r.aim.policy.Copies, stored.Copies), more
+		r.aim.policy.Coding = coding
+		r.added = slices.DeleteFunc(slices.Clone(r.added), func(p mesh.ProviderID) bool { return !guard.admits(it, p) })
 		if r.aim.recorded { // the move may have been cancelled meanwhile
 			fits := func(p mesh.ProviderID) bool { return excess[p] <= 0 }
 			r.aim.leaving = append(slices.DeleteFunc(slices.Clone(r.aim.leaving), fits), leavingBy(stored, it)...)
@@ -114,6 +119,7 @@ func (c *copier) merge(done []result) error {
 		}
 		if len(e.added)+len(e.released) > 0 {
 			edits, items = append(edits, e), append(items, e.item)
+			guard.edited[it.ID] = e.item
 		}
 		gone := func(p mesh.ProviderID) bool { _, holds := e.item.Holder(p); return !holds }
 		if holders := slices.DeleteFunc(r.restored, gone); len(holders) > 0 {

@@ -40,6 +40,8 @@ type task struct {
 	// recheck has the holders whose damaged copies are read again.
 	recheck   []mesh.ProviderID
 	addresses health.SharedAddresses
+	// shard, if the item is one and is to get a copy, has the other holders of its stripe.
+	shard *plan.ShardRequest
 	// owed means that the command falls short unless the task succeeds.
 	owed bool
 	// tries is how many of the step's copies may be made now.
@@ -70,7 +72,11 @@ func (t task) claim() claim { return claim{t.item.ID, t.class().urgent} }
 func (c *copier) newTask(a aim, it catalog.Item) task {
 	h := c.health.Load()
 	copies, step := c.step(a, h, it, proofs{})
-	return task{item: it, aim: a, by: h, copies: copies, step: step, owed: a.owes(copies, step), recheck: toRecheck(h, it), addresses: h.SharedAddresses}
+	t := task{item: it, aim: a, by: h, copies: copies, step: step, owed: a.owes(copies, step), recheck: toRecheck(h, it), addresses: h.SharedAddresses}
+	if step.Add > 0 {
+		t.shard = besideStripe(a.policy.Coding, it, a.policy.Coding.Listed)
+	}
+	return t
 }
 
 func (t task) hasWork() bool { return t.step.Add > 0 || t.step.Prove > 0 || len(t.recheck) > 0 }
@@ -190,7 +196,7 @@ func (t task) request(have, barred []mesh.ProviderID) plan.Request {
 		barred = append(barred, t.addresses[p]...)
 	}
 	return plan.Request{
-		Size: t.item.Size, Staying: slices.Concat(staying, have), Barred: barred,
+		Size: t.item.Size, Staying: slices.Concat(staying, have), Barred: barred, Shard: t.shard,
 		Absent:        plan.Holders(t.copies, func(c plan.Copy) bool { return c.State == plan.Absent && !c.Leaving || c.Leaving && t.aim.recorded }),
 		AllowNewcomer: plan.MayGoToNewcomer(t.copies, len(have) == t.step.Add-1), Mending: t.aim.mending, NoLeaving: t.aim.optional,
 	}

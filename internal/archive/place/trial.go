@@ -170,6 +170,10 @@ func (c *copier) giveExtras(ctx context.Context, g goal, e extras) error {
 		if it.Size == 0 || holds || c.tasks.has(t.claim()) || t.step.Add != 1 || !slices.ContainsFunc(t.copies, plan.Copy.CanCover) || got.Bytes > c.pool.offers[p].Room {
 			return nil
 		}
+		// A shard gets a second copy only for a failed provider, which may have no other way to pass again.
+		if t.shard != nil && (!slices.Contains(c.pool.onTrial, p) || c.pool.homes.Shares(p, t.shard.Holders)) {
+			return nil
+		}
 		t.only, given[p] = []mesh.ProviderID{p}, got
 		tasks = append(tasks, t)
 		waiting = slices.Delete(waiting, turn, turn+1)

@@ -232,7 +232,8 @@ func adoptWithLastPatience(a *archive.Archive, copies int, dryRun bool) (health.
 // If the archive has no number, each item should have what most items list, or what it lists itself if that is more.
 func PolicyToJudge(a *archive.Archive, asked health.Policy) (health.Policy, error) {
 	policy, err := AdoptPolicy(a, asked, true)
-	if policy.More = Exceptions(a); errors.Is(err, ErrCopiesUnknown) {
+	policy.More, policy.Coding = Exceptions(a), health.CodingOf(a.Version)
+	if errors.Is(err, ErrCopiesUnknown) {
 		policy.AsListed, err = true, nil
 	}
 	return policy, err

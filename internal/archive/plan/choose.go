@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +22,8 @@ type Provider struct {
 	Payee, Network string
 	// Owner, unless it is 0, is the number of its personal invitation. No two copies ever share one.
 	Owner uint32
+	// Home is as health.Homes has it, or 0 for one of its own. No two shards of a stripe ever share one.
+	Home uint32
 	// Relays are the only ways to it, if it has no direct one. There are at most relayed.MaxRelays.
 	Relays []string
 	// Passed is for how many epochs it has passed.
@@ -57,6 +60,8 @@ type Request struct {
 	Mending bool
 	// NoLeaving asks for no provider at all, rather than one that is leaving.
 	NoLeaving bool
+	// Shard, unless nil, says that the item is a shard, and has the code and the other holders of its stripe.
+	Shard *ShardRequest
 }
 
 // A Chooser picks providers for new copies. It gives no owner two copies of an item. Among the
@@ -87,14 +92,14 @@ type Chooser struct {
 // A seat is a Provider with its names numbered. It fits a cache line, since a choice may look at every seat.
 type seat struct {
 	Room, Held                         uint64
-	Owner, Passed                      uint32
+	Owner, Home, Passed                uint32
 	Sleeps                             Hours
 	Open, Draining, Leaving, NoMending bool
 	payee, network                     int32
 	relays                             [relayed.MaxRelays]int32
 	relayCount                         int32
 	// tier is 0 for those that have passed longest. It rises by one each time that span halves.
-	tier int
+	tier int32
 }
 
 // NewChooser takes all the catalog's providers, by ID, and the probation in epochs.
@@ -105,7 +110,7 @@ func NewChooser(providers []Provider, probation uint32, random *rand.Rand) *Choo
 	var longest uint32
 	for id, p := range providers {
 		c.seats[id] = seat{
-			Room: p.Room, Held: p.Held, Owner: p.Owner, Passed: p.Passed, Sleeps: p.Sleeps,
+			Room: p.Room, Held: p.Held, Owner: p.Owner, Home: cmp.Or(p.Home, uint32(id)+1), Passed: p.Passed, Sleeps: p.Sleeps,
 			Open: p.Open, Draining: p.Draining, Leaving: p.Leaving, NoMending: p.NoMending,
 			payee: number(payees, p.Payee), network: number(networks, p.Network), relayCount: int32(len(p.Relays)),
 		}
@@ -216,6 +221,9 @@ func (c *Chooser) weight(id mesh.ProviderID) uint64 { return max(min(c.seats[id]
 
 // Choose picks a provider, and takes the copy's size off its room. It reports false if none can take the copy.
 func (c *Chooser) Choose(r Request) (mesh.ProviderID, bool) {
+	if r.Shard != nil {
+		return c.chooseShard(r)
+	}
 	r.AllowNewcomer = r.AllowNewcomer && !slices.ContainsFunc(r.Staying, func(p mesh.ProviderID) bool { return c.seats[p].tier > 0 })
 	for _, id := range r.Begun {
 		if int(id) >= len(c.seats) {
@@ -225,15 +233,25 @@ func (c *Chooser) Choose(r Request) (mesh.ProviderID, bool) {
 			return c.take(id, r.Size), true
 		}
 	}
-	least, heaviest := flaw(0), c.median
-	common := func(id mesh.ProviderID) bool { return c.weight(id) > c.median/4 && c.flawOf(id, &r) == 0 }
-	if !c.atAGlance(common) {
-		least, heaviest = c.best(&r)
+	most := unfit - 1
+	if r.Mending {
+		most = 0
 	}
-	if least == unfit || r.Mending && least > 0 {
-		return 0, false
+	id, f := c.pick(r.Size, 0, most, func(id mesh.ProviderID) flaw { return c.flawOf(id, &r) })
+	return id, f != unfit
+}
+
+// pick draws one of the providers with the least flaw, which is known to be no less than least.
+// It returns that flaw, or unfit if it would be above most.
+func (c *Chooser) pick(size uint64, least, most flaw, flawOf func(mesh.ProviderID) flaw) (mesh.ProviderID, flaw) {
+	heaviest := c.median
+	if !c.atAGlance(func(id mesh.ProviderID) bool { return c.weight(id) > c.median/4 && flawOf(id) == least }) {
+		least, heaviest = c.best(flawOf)
 	}
-	return c.draw(r.Size, heaviest, func(id mesh.ProviderID) bool { return c.flawOf(id, &r) == least }), true
+	if least > most {
+		return 0, unfit
+	}
+	return c.draw(size, heaviest, func(id mesh.ProviderID) bool { return flawOf(id) == least }), least
 }
 
 // atAGlance reports whether one of the next few providers of the deck suits.
@@ -247,10 +265,10 @@ func (c *Chooser) atAGlance(suits func(mesh.ProviderID) bool) bool {
 }
 
 // best returns the least flaw of any provider, and the greatest weight among those that have it.
-func (c *Chooser) best(r *Request) (least flaw, heaviest uint64) {
+func (c *Chooser) best(flawOf func(mesh.ProviderID) flaw) (least flaw, heaviest uint64) {
 	least = unfit
 	for _, id := range c.deck {
-		if f := c.flawOf(id, r); f < least {
+		if f := flawOf(id); f < least {
 			least, heaviest = f, c.weight(id)
 		} else if f == least {
 			heaviest = max(heaviest, c.weight(id))

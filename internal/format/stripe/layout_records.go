@@ -93,6 +93,14 @@ func Layouts(from catalog.RecordReader, item mesh.ItemID, size uint64) (all []La
 	return all, err
 }
 
+// ItemPrefix returns the start of the ID of the item that a layout's record is about, or nil for any other record.
+func ItemPrefix(key catalog.RecordKey) []byte {
+	if key.Kind != catalog.LayoutKind {
+		return nil
+	}
+	return key.ID[:itemBytes]
+}
+
 // EachExtent calls visit for each extent of every layout, in no useful order, until it returns an error.
 // It is the quick way to add up what the stripes hold. It does not check that the layouts are whole, or their items listed.
 func EachExtent(from catalog.RecordReader, visit func(Extent) error) error {

@@ -7,50 +7,62 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
-// rebuildStep is how much of each shard Rebuild asks for at a time.
-const rebuildStep = 4 * CellSize
+// A Rebuilder computes some of a stripe's shards from others, one row at a time.
+type Rebuilder struct {
+	stripe      Stripe
+	coder       *Coder
+	wanted      []bool
+	writers     []*shardWriter
+	cells, room [][]byte
+}
 
-// A BlockReader gives the same range of at least K shards. blocks has N entries, all empty;
-// it sets those of the shards that it has read, and may use their spare capacity. Rebuild then owns those blocks.
-type BlockReader func(at, length uint64, blocks [][]byte) error
-
-// Rebuild computes shards from others, and writes each to its writer in out, by index. It reads the
-// stripe's rows in order, and keeps at most 256 KiB of each shard in memory.
-// If a shard does not get its listed ID it returns content.ErrMismatch, and what it has written must be discarded.
-func Rebuild(s Stripe, read BlockReader, out map[int]io.Writer) error {
+// NewRebuilder returns a Rebuilder that writes each shard to its writer in out, by index. A nil writer's shard is only checked.
+func NewRebuilder(s Stripe, out map[int]io.Writer) (*Rebuilder, error) {
 	coder, err := NewCoder(s.Code)
 	if err != nil {
+		return nil, err
+	}
+	n := s.Code.N
+	r := &Rebuilder{stripe: s, coder: coder, wanted: make([]bool, n), cells: make([][]byte, n), room: make([][]byte, n)}
+	for index, to := range out {
+		if index < 0 || index >= n {
+			return nil, fmt.Errorf("a stripe of %s has no shard %d", s.Code, index)
+		}
+		r.wanted[index], r.writers = true, append(r.writers, newShardWriter(s, index, to))
+	}
+	return r, nil
+}
+
+// Row takes the next row: an entry for each shard, of which at least K have its cell and the others are empty.
+// It neither changes nor keeps them.
+func (r *Rebuilder) Row(cells [][]byte) error {
+	for i := range r.cells {
+		if r.cells[i] = cells[i]; len(cells[i]) > 0 {
+			continue
+		}
+		if r.room[i] == nil && (r.wanted[i] || i < r.stripe.Code.K) {
+			r.room[i] = make([]byte, 0, CellSize)
+		}
+		r.cells[i] = r.room[i]
+	}
+	if err := r.coder.restore(r.cells, r.wanted); err != nil {
 		return err
 	}
-	wanted, writers := make([]bool, s.Code.N), make([]*shardWriter, 0, len(out))
-	for index, to := range out {
-		if index < 0 || index >= s.Code.N {
-			return fmt.Errorf("a stripe of %s has no shard %d", s.Code, index)
-		}
-		wanted[index], writers = true, append(writers, newShardWriter(s, index, to))
-	}
-	blocks := make([][]byte, s.Code.N)
-	for at := uint64(HeaderSize); at < s.cellsEnd(); at += rebuildStep {
-		for i := range blocks {
-			blocks[i] = blocks[i][:0]
-		}
-		if err := read(at, min(rebuildStep, s.cellsEnd()-at), blocks); err != nil {
+	for _, w := range r.writers {
+		if err := w.write(r.cells[w.index]); err != nil {
 			return err
 		}
-		if err := coder.restore(blocks, wanted); err != nil {
-			return err
-		}
-		for _, w := range writers {
-			if err := w.write(blocks[w.index]); err != nil {
-				return err
-			}
-		}
 	}
-	for _, w := range writers {
+	return nil
+}
+
+// Close ends the shards. If one does not get its listed ID it returns content.ErrMismatch, and what was written must be discarded.
+func (r *Rebuilder) Close() error {
+	for _, w := range r.writers {
 		if id, err := w.end(); err != nil {
 			return err
-		} else if id != s.Shards[w.index] {
-			return fmt.Errorf("rebuilt shard %d of stripe %s: %w", w.index, s.ID(), content.ErrMismatch)
+		} else if id != r.stripe.Shards[w.index] {
+			return fmt.Errorf("rebuilt shard %d of stripe %s: %w", w.index, r.stripe.ID(), content.ErrMismatch)
 		}
 	}
 	return nil

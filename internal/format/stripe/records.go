@@ -48,7 +48,7 @@ func (s Stripe) parts() [][]byte {
 
 // Get returns a stripe, and whether the catalog lists it. Records that do not hash to their ID list nothing.
 func Get(from catalog.RecordReader, id ID) (s Stripe, found bool, err error) {
-	err = eachWithPrefix(from, id[:], func(_ ID, listed Stripe) error {
+	err = eachWithPrefix(from, id[:], nil, func(_ ID, listed Stripe) error {
 		s, found = listed, true
 		return nil
 	})
@@ -57,10 +57,17 @@ func Get(from catalog.RecordReader, id ID) (s Stripe, found bool, err error) {
 
 // Each calls visit for each stripe, by rising ID, until it returns an error.
 func Each(from catalog.RecordReader, visit func(ID, Stripe) error) error {
-	return eachWithPrefix(from, nil, visit)
+	return eachWithPrefix(from, nil, nil, visit)
 }
 
-func eachWithPrefix(from catalog.RecordReader, prefix []byte, visit func(ID, Stripe) error) error {
+// IsListed reports whether a stripe has a record. It is quicker than Get, since it does not check the hash.
+func IsListed(from catalog.RecordReader, id ID) (bool, error) {
+	part, err := from.Record(stripeKind.Key(partID(id, 0)))
+	return part != nil, err
+}
+
+// eachWithPrefix visits the stripes whose IDs have a prefix, and one of whose records contains some bytes.
+func eachWithPrefix(from catalog.RecordReader, prefix, containing []byte, visit func(ID, Stripe) error) error {
 	var current ID
 	var parts [][]byte
 	return from.Records(catalog.StripeKind, prefix, func(record catalog.RecordID, part []byte) error {
@@ -68,6 +75,9 @@ func eachWithPrefix(from catalog.RecordReader, prefix []byte, visit func(ID, Str
 			current, parts = ID(record[:]), parts[:0]
 		}
 		parts = append(parts, part)
+		if !slices.ContainsFunc(parts, func(part []byte) bool { return bytes.Contains(part, containing) }) {
+			return nil
+		}
 		if s, malformed := decode(slices.Concat(parts...)); malformed == nil && s.ID() == current && slices.EqualFunc(parts, s.parts(), bytes.Equal) {
 			return visit(current, s)
 		}
@@ -81,7 +91,7 @@ func ShardOf(from catalog.RecordReader, item mesh.ItemID, size uint64) (s Stripe
 	if !mayBeShardSize(size) {
 		return s, 0, false, nil
 	}
-	err = eachWithPrefix(from, binary.BigEndian.AppendUint32(nil, uint32(size)), func(_ ID, candidate Stripe) error {
+	err = eachWithPrefix(from, binary.BigEndian.AppendUint32(nil, uint32(size)), item[:], func(_ ID, candidate Stripe) error {
 		if i := slices.Index(candidate.Shards, item); i >= 0 && !found {
 			s, index, found = candidate, i, true
 		}

@@ -40,11 +40,26 @@ func TestTheDefaultCodesAndTheirThresholds(t *testing.T) {
 	}
 }
 
+type blockReader func(at, length uint64, blocks [][]byte) error
+
+func rebuild(s stripe.Stripe, read blockReader, out map[int]io.Writer) error {
+	r, err := stripe.NewRebuilder(s, out)
+	first, n := s.Code.Rows(0, s.Length)
+	for at := first; at < first+n && err == nil; at += stripe.CellSize {
+		cells := make([][]byte, s.Code.N)
+		err = errors.Join(read(at, stripe.CellSize, cells), r.Row(cells))
+	}
+	if err != nil {
+		return err
+	}
+	return r.Close()
+}
+
 // someOf reads k shards, and other ones each time.
-func someOf(rng *rand.Rand, shards [][]byte, k int) stripe.BlockReader {
+func someOf(rng *rand.Rand, shards [][]byte, k int) blockReader {
 	return func(at, length uint64, blocks [][]byte) error {
 		for _, i := range rng.Perm(len(shards))[:k] {
-			blocks[i] = append(blocks[i], shards[i][at:][:length]...)
+			blocks[i] = shards[i][at:][:length]
 		}
 		return nil
 	}
@@ -103,7 +118,7 @@ func TestAnyKShardsGiveEveryByteAndEveryOtherShard(t *testing.T) {
 		for _, i := range rng.Perm(code.N)[:1+rng.IntN(code.N)] {
 			out[i] = new(bytes.Buffer)
 		}
-		if err := stripe.Rebuild(c.Stripe, someOf(rng, c.Bytes, code.K), out); err != nil {
+		if err := rebuild(c.Stripe, someOf(rng, c.Bytes, code.K), out); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		for i, w := range out {
@@ -112,7 +127,7 @@ func TestAnyKShardsGiveEveryByteAndEveryOtherShard(t *testing.T) {
 				t.Fatalf("seed %d: shard %d was rebuilt wrong", seed, i)
 			}
 		}
-		if err := stripe.Rebuild(c.Stripe, someOf(rng, c.Bytes, code.K-1), out); !errors.Is(err, stripe.ErrTooFew) {
+		if err := rebuild(c.Stripe, someOf(rng, c.Bytes, code.K-1), out); !errors.Is(err, stripe.ErrTooFew) {
 			t.Fatalf("seed %d: with a shard too few: %v", seed, err)
 		}
 	}
@@ -162,7 +177,7 @@ func TestWrongBytesAreNeverEncodedOrRebuiltInSilence(t *testing.T) {
 	}
 	c := stripetest.Pack(t, stripe.Code{K: 2, N: 4}, data)
 	c.Bytes[0][stripe.HeaderSize+5]++
-	if err := stripe.Rebuild(c.Stripe, someOf(rand.New(rand.NewPCG(1, 1)), c.Bytes[:2], 2), map[int]io.Writer{3: nil}); !errors.Is(err, content.ErrMismatch) {
+	if err := rebuild(c.Stripe, someOf(rand.New(rand.NewPCG(1, 1)), c.Bytes[:2], 2), map[int]io.Writer{3: nil}); !errors.Is(err, content.ErrMismatch) {
 		t.Errorf("rebuilding from a damaged shard: %v", err)
 	}
 }
@@ -253,7 +268,7 @@ func BenchmarkRebuild16Shards(b *testing.B) {
 	}
 	b.SetBytes(int64(c.Length))
 	for b.Loop() {
-		if err := stripe.Rebuild(c.Stripe, someOf(rng, c.Bytes, 32), out); err != nil {
+		if err := rebuild(c.Stripe, someOf(rng, c.Bytes, 32), out); err != nil {
 			b.Fatal(err)
 		}
 	}

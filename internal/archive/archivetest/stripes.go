@@ -1,0 +1,40 @@
+package archivetest
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// StoreStripe packs some bytes into a stripe, puts shard i at provider first+i, and lists it all in one change.
+// Items that are listed already keep their copies.
+func (f *Fixture) StoreStripe(code stripe.Code, first mesh.ProviderID, items ...[]byte) stripetest.Coded {
+	c := stripetest.Pack(f.T, code, items...)
+	var d catalog.Draft
+	var listed []catalog.Item
+	stripe.Put(&d, c.Stripe)
+	for i, e := range c.Entries {
+		stripe.PutLayout(&d, e.Item, c.Layout(i))
+		if _, unlisted := f.Listed(e.Item); unlisted != nil {
+			listed = append(listed, catalog.Item{ID: e.Item, Size: e.Size})
+		}
+	}
+	for i, id := range c.Shards {
+		p := first + mesh.ProviderID(i)
+		_, tree := content.TreeOf(c.Bytes[i])
+		for path, data := range map[string][]byte{content.ItemPath(id): c.Bytes[i], content.TreePath(id): tree} {
+			path = filepath.Join(f.Hosts[p].dir, path)
+			check(f.T, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644)))
+		}
+		listed = append(listed, catalog.Item{ID: id, Size: c.ShardSize(), Holders: []catalog.Holder{{Provider: p}}})
+	}
+	d.Items = catalog.Sorted(listed...)
+	check(f.T, errors.Join(f.Begin(), f.Commit(d), f.Close()))
+	return c
+}

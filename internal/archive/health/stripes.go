@@ -1,0 +1,246 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// Homes numbers, by provider ID, the groups of providers that share an owner, a line or a store.
+// Each has the lowest ID in its group, plus one.
+type Homes []uint32
+
+// Of returns a provider's home. One that is newer than the list has its own.
+func (h Homes) Of(p mesh.ProviderID) uint32 {
+	if int(p) >= len(h) {
+		return uint32(p) + 1
+	}
+	return h[p]
+}
+
+// Shares reports whether a provider is one of some others, or in the home of one.
+func (h Homes) Shares(p mesh.ProviderID, others []mesh.ProviderID) bool {
+	return slices.ContainsFunc(others, func(other mesh.ProviderID) bool { return h.Of(other) == h.Of(p) })
+}
+
+// Stripes judges the stripes of one catalog version, which may be newer than the verdict.
+type Stripes struct {
+	Judge   *Judge
+	Store   *catalog.Store // which has Version
+	Version *catalog.Version
+	Homes   Homes
+	// Leaves, unless nil, reports whether a provider is to give up a shard.
+	Leaves func(mesh.ProviderID, mesh.ItemID) bool
+}
+
+// A Stripe is one with the states of its shards' copies.
+type Stripe struct {
+	ID     stripe.ID
+	Record stripe.Stripe
+	// Items are the shards, in the order of their holders' states. One that is not listed has only its ID.
+	Items []catalog.Item
+	plan.Stripe
+}
+
+// State judges a stripe. None of its copies is audited.
+func (s *Stripes) State(id stripe.ID, record stripe.Stripe) (*Stripe, error) {
+	n := len(record.Shards)
+	st := &Stripe{id, record, make([]catalog.Item, n), plan.Stripe{Code: record.Code, Shards: make([][]plan.Copy, n)}}
+	holders, copies := make([]catalog.Holder, 0, n+n/4), make([]plan.Copy, 0, n+n/4)
+	for i, shard := range record.Shards {
+		st.Items[i].ID = shard
+	}
+	err := s.Version.Find(record.Shards, func(i int, it catalog.Item) {
+		if it.Size != id.ShardSize() { // auditors can verify nothing of it
+			return
+		}
+		first := len(holders)
+		for _, h := range it.Holders {
+			holders, copies = append(holders, h), append(copies, s.copy(&it.ID, h))
+		}
+		st.Items[i].Size, st.Items[i].Holders, st.Shards[i] = it.Size, slices.Clip(holders[first:]), slices.Clip(copies[first:])
+	})
+	s.discountSharedHomes(st)
+	return st, err
+}
+
+func (s *Stripes) copy(shard *mesh.ItemID, holder catalog.Holder) plan.Copy {
+	c := s.Judge.Copy(shard, holder)
+	switch {
+	case c.Present() || c.State == plan.Lost:
+	case s.Leaves != nil && s.Leaves(c.Provider, *shard): // it cannot be moved, and nobody waits for it
+		c.State = plan.Abandoned
+	}
+	return c
+}
+
+// discountSharedHomes leaves each home one copy that counts, since providers can come to share one after they got their shards.
+// The others go once they are replaced.
+func (s *Stripes) discountSharedHomes(st *Stripe) {
+	best := make(map[uint32]*plan.Copy, len(st.Shards))
+	for _, copies := range st.Shards {
+		for i := range copies {
+			c := &copies[i]
+			if !c.Present() {
+				continue
+			}
+			home := s.Homes.Of(c.Provider)
+			worse := best[home]
+			if worse != nil && worse.State <= c.State {
+				worse = c
+			} else {
+				best[home] = c
+			}
+			if worse != nil {
+				*worse = plan.Copy{Provider: worse.Provider, State: plan.Absent, Leaving: true}
+			}
+		}
+	}
+}
+
+// Get is State for a stripe's ID. It returns nil if there is no such stripe.
+func (s *Stripes) Get(id stripe.ID) (*Stripe, error) {
+	record, found, err := stripe.Get(s.Version, id)
+	if !found {
+		return nil, err
+	}
+	return s.State(id, record)
+}
+
+// Each calls visit with the state of every stripe, until it returns an error.
+func (s *Stripes) Each(visit func(*Stripe) error) error {
+	return stripe.Each(s.Version, func(id stripe.ID, record stripe.Stripe) error {
+		st, err := s.State(id, record)
+		if err != nil {
+			return err
+		}
+		return visit(st)
+	})
+}
+
+// MarkAudited marks the copies that have been audited enough. It reads some days' changes, so call it once for many stripes.
+func (s *Stripes) MarkAudited(stripes []*Stripe) error {
+	var items []catalog.Item
+	for _, st := range stripes {
+		items = append(items, st.Items...)
+	}
+	if len(items) == 0 {
+		return nil
+	}
+	audited, err := s.Judge.Health.Audited(s.Store, items)
+	for _, st := range stripes {
+		for i, copies := range st.Shards {
+			for j := range copies {
+				copies[j].Audited = slices.Contains(audited[st.Items[i].ID], copies[j].Provider)
+			}
+		}
+	}
+	return err
+}
+
+// Unsettled returns those of some stripes that do not pass plan.Stripe.Settled, each with the reason.
+// No whole copy and no other layout of an item may go for a layout that has one of those.
+func (s *Stripes) Unsettled(ids []stripe.ID) (map[stripe.ID]string, error) {
+	why, states := map[stripe.ID]string{}, map[stripe.ID]*Stripe{}
+	for _, id := range ids {
+		if states[id] != nil {
+			continue
+		}
+		switch st, err := s.Get(id); {
+		case err != nil:
+			return nil, err
+		case st == nil:
+			why[id] = "it is not listed"
+		default:
+			states[id] = st
+		}
+	}
+	if err := s.MarkAudited(slices.Collect(maps.Values(states))); err != nil {
+		return nil, err
+	}
+	for id, st := range states {
+		if !st.Settled() {
+			why[id] = fmt.Sprintf("%d of its shards have been audited for long enough, and %d pass now; that takes %d and %d",
+				st.Audited(), st.Good(), st.Code.Settled(), st.Code.RebuildAt())
+		}
+	}
+	return why, nil
+}
+
+// A StripeNeed sums up one stripe, for lists.
+type StripeNeed struct {
+	ID   stripe.ID   `json:"id"`
+	Code stripe.Code `json:"code"`
+	// Present counts the shards that count towards its threshold, and Served those that can be read now.
+	Present int `json:"present"`
+	Served  int `json:"served"`
+	// Missing is how many shards to rebuild.
+	Missing int `json:"missing"`
+}
+
+// Need sums up the stripe.
+func (st *Stripe) Need() StripeNeed {
+	return StripeNeed{st.ID, st.Code, st.Present(), st.Served(), len(st.Missing())}
+}
+
+// Compare puts first the stripe that can lose the fewest further shards, and then the one that serves the fewest to spare.
+func (n StripeNeed) Compare(other StripeNeed) int {
+	return cmp.Or(n.Present-n.Code.K-(other.Present-other.Code.K), n.Served-n.Code.K-(other.Served-other.Code.K), n.ID.Compare(other.ID))
+}
+
+// A StripeSurvey sums up all stripes.
+type StripeSurvey struct {
+	Stripes int `json:"stripes"`
+	// Bytes is what their payloads take, and Rented what the shards that count do.
+	Bytes  uint64 `json:"bytes"`
+	Rented uint64 `json:"rented_bytes"`
+	// LeastMargin is the lowest plan.Stripe.Margin, and Unreadable counts the stripes whose margin is negative.
+	LeastMargin int `json:"least_margin"`
+	Unreadable  int `json:"unreadable"`
+	// Needs has the stripes that are to be rebuilt or are unreadable, worst first, and ToRebuild counts the former.
+	Needs     []StripeNeed `json:"-"`
+	ToRebuild int          `json:"to_rebuild"`
+	// Untidy has the stripes that may have a copy to spare.
+	Untidy []stripe.ID `json:"-"`
+}
+
+// Survey looks at every stripe.
+func (s *Stripes) Survey() (survey StripeSurvey, err error) {
+	err = s.Each(func(st *Stripe) error {
+		survey.add(st)
+		return nil
+	})
+	slices.SortFunc(survey.Needs, StripeNeed.Compare)
+	return survey, err
+}
+
+func (s *StripeSurvey) add(st *Stripe) {
+	need, margin := st.Need(), st.Margin()
+	if s.Stripes == 0 || margin < s.LeastMargin {
+		s.LeastMargin = margin
+	}
+	s.Stripes, s.Bytes, s.Rented = s.Stripes+1, s.Bytes+st.Record.Length, s.Rented+uint64(need.Present)*st.ID.ShardSize()
+	if margin < 0 {
+		s.Unreadable++
+	}
+	if need.Missing > 0 {
+		s.ToRebuild++
+	}
+	if margin < 0 || need.Missing > 0 {
+		s.Needs = append(s.Needs, need)
+	}
+	for _, copies := range st.Shards {
+		for i := range copies {
+			copies[i].Audited = true
+		}
+	}
+	if len(st.Spare()) > 0 {
+		s.Untidy = append(s.Untidy, st.ID)
+	}
+}

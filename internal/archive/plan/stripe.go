@@ -1,0 +1,103 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A Stripe has the listed copies of each of a stripe's shards. Most shards have one.
+type Stripe struct {
+	Code   stripe.Code
+	Shards [][]Copy
+}
+
+// Present reports whether a copy of a shard counts towards its stripe. One that is away counts for as long as
+// it is Awaited, which is 72 epochs, or its holder has announced. So no night and no dark day starts a rebuild.
+func (c Copy) Present() bool { return !c.State.Gone() || c.Awaited || c.Announced }
+
+func (c Copy) served() bool { return c.State <= Unverified }
+
+// shardsWith counts the shards of which some copy suits.
+func (s Stripe) shardsWith(suits func(Copy) bool) (n int) {
+	for _, copies := range s.Shards {
+		n += count(slices.ContainsFunc(copies, suits))
+	}
+	return n
+}
+
+// Present counts the shards that count.
+func (s Stripe) Present() int { return s.shardsWith(Copy.Present) }
+
+// Served counts the shards against which the verdict and the bulletin have nothing.
+func (s Stripe) Served() int { return s.shardsWith(Copy.served) }
+
+// Margin is how many more shards may stop being served before the stripe cannot be read. It is negative if it cannot.
+func (s Stripe) Margin() int { return s.Served() - s.Code.K }
+
+// Missing returns the shards to rebuild now. There are none until the stripe is down to its threshold, and then all that do not count.
+func (s Stripe) Missing() (missing []int) {
+	if s.Present() > s.Code.RebuildAt() {
+		return nil
+	}
+	for i, copies := range s.Shards {
+		if !slices.ContainsFunc(copies, Copy.Present) {
+			missing = append(missing, i)
+		}
+	}
+	return missing
+}
+
+// Holders returns the providers of the copies that suit.
+func (s Stripe) Holders(suits func(Copy) bool) []mesh.ProviderID {
+	holders := make([]mesh.ProviderID, 0, len(s.Shards))
+	for _, copies := range s.Shards {
+		for _, c := range copies {
+			if suits(c) {
+				holders = append(holders, c.Provider)
+			}
+		}
+	}
+	return holders
+}
+
+// Audited counts the shards that count, and whose holders have passed for a set time while they were audited for them.
+func (s Stripe) Audited() int {
+	return s.shardsWith(func(c Copy) bool { return c.Present() && c.Audited && !c.Leaving })
+}
+
+// Good counts the shards that the newest verdict has verified.
+func (s Stripe) Good() int { return s.shardsWith(Copy.CanCover) }
+
+// Settled is the one test by which a stripe may take the place of whole copies, or of another stripe.
+// The states must be those at the moment of signing, and whoever signs must have read the items from the stripe.
+func (s Stripe) Settled() bool {
+	return s.Audited() >= s.Code.Settled() && s.Good() >= s.Code.RebuildAt()
+}
+
+// A ShardCopy names one copy of a shard.
+type ShardCopy struct {
+	Shard    int
+	Provider mesh.ProviderID
+}
+
+// Spare returns the copies that the stripe can give up. It has none unless it is above its threshold
+// without them, and the newest verdict has verified more shards than lie halfway from there to K.
+//
+// A copy that is lost or abandoned then goes, since its shard may not be rebuilt for months. A shard with
+// an audited good copy also gives up any other that is good or Leaving. An absent one stays, as it may return.
+func (s Stripe) Spare() (spare []ShardCopy) {
+	if s.Present() <= s.Code.RebuildAt() || 2*s.Good() <= s.Code.K+s.Code.RebuildAt() {
+		return nil
+	}
+	for i, copies := range s.Shards {
+		kept := slices.IndexFunc(copies, Copy.Counts)
+		for j, c := range copies {
+			if c.State >= Abandoned && !c.Leaving || kept >= 0 && j != kept && (c.State == Good || c.Leaving) {
+				spare = append(spare, ShardCopy{i, c.Provider})
+			}
+		}
+	}
+	return spare
+}
