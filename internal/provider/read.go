@@ -34,7 +34,11 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if r.Header.Get(batch.SubjectHeader) != "" { // an earlier release on a forgotten machine has made it
 		return fault.Refuse(http.StatusConflict, "this daemon has made no such admission")
 	}
-	err = s.writeSlice(w, r, id, want)
+	if s.inspections != nil {
+		err = s.inspections.Read(w, r, id, want, func() error { return s.writeSlice(w, r, id, want) })
+	} else {
+		err = s.writeSlice(w, r, id, want)
+	}
 	if status, _, _ := fault.Explain(err); storage.GivesWay(want) && slices.Contains(lacking, status) {
 		w.Header().Set(content.MissingHeader, id.String())
 		if s.publicKey != "" {
@@ -64,7 +68,7 @@ func (s *Server) writeSlice(w http.ResponseWriter, r *http.Request, id mesh.Item
 				return err
 			}
 		}
-		out = s.line.Download(r.Context(), flushing{patient}, s.traffic.add)
+		out = s.untilPaused(s.line.Download(r.Context(), flushing{patient}, s.traffic.add), id)
 	} else if storage.GivesWay(want) {
 		out = s.line.Yielding(r.Context(), flushing{patient})
 	}

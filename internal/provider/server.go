@@ -31,6 +31,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/inspected"
 	"github.com/auditmesh/auditmesh/internal/provider/jobqueue"
 	"github.com/auditmesh/auditmesh/internal/provider/modulecache"
 	"github.com/auditmesh/auditmesh/internal/provider/pull"
@@ -103,6 +104,8 @@ type Server struct {
 	modules   modulecache.Cache
 	sending   *semaphore.Weighted // large outputs of jobs whose turns have ended
 
+	inspections *inspected.Desk // nil if it takes no orders
+
 	line      *pace.Line
 	traffic   *traffic
 	jobInputs jobInputs
@@ -164,6 +167,7 @@ func NewServer(config Config) *Server {
 	if config.Fetch != nil && config.Authority != nil {
 		s.startAssignments()
 	}
+	s.startInspections()
 	if config.Secret != nil {
 		s.routes.Handle("GET "+reception.ProofPath, reception.ProveKey(config.Secret))
 	}
@@ -175,6 +179,9 @@ func NewServer(config Config) *Server {
 func (s *Server) Close() {
 	s.sandbox.Close()
 	s.stopAssignments()
+	if s.inspections != nil {
+		s.inspections.Close()
+	}
 	s.awaitHealthCheck()
 	s.rebuilds.close()
 	s.line.Close()

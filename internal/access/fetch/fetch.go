@@ -85,6 +85,8 @@ type Fetcher struct {
 	pace     func(net.Conn) net.Conn // see Pacing
 	stalls   *wait.Stalls            // see Excusing
 	leeway   time.Duration
+
+	impatient bool // see Impatient
 }
 
 // New returns a Fetcher.
@@ -137,13 +139,17 @@ func (f *Fetcher) Challenge(ctx context.Context, from Source, id mesh.ItemID, si
 // can go on from there at another provider. OutcomeOf says whose fault it was.
 //
 // A connection that breaks after giving some bytes is opened again: servers
-// give up on a reader whose w is slow.
+// give up on a reader whose w is slow. An inspection's pause is waited out.
 func (f *Fetcher) Read(ctx context.Context, w io.Writer, from Source, id mesh.ItemID, size, offset, length uint64) (uint64, error) {
-	out := countingWriter{w: w}
+	out, patience := countingWriter{w: w}, f.patienceForPauses()
 	for {
 		had := out.n
 		err := f.read(ctx, &out, from, id, size, content.Range{Offset: offset + had, Length: length - had}, time.Now().Add(f.config.Timeout), true)
 		if out.n > had && OutcomeOf(err) == mesh.NoAnswer && !errors.Is(err, os.ErrDeadlineExceeded) {
+			patience = f.patienceForPauses()
+			continue
+		}
+		if waitOut(ctx, err, &patience) {
 			continue
 		}
 		if err == nil || from.Else == nil || out.failed || ctx.Err() != nil {

@@ -104,6 +104,8 @@ func (f *Fetcher) wherever(ctx context.Context, from Source, ask func(context.Co
 func doubt(err error) int {
 	switch outcome := OutcomeOf(err); {
 	case outcome == mesh.NotAsked:
+		return 5
+	case errors.As(err, new(*Paused)):
 		return 4
 	case outcome == mesh.BadData && !Hearsay(err):
 		return 0

@@ -22,6 +22,8 @@ var (
 	ErrUnnamedMissing = fmt.Errorf("the daemon does not serve the item, %w", errDenied)
 	// ErrUnnamedDamage is ErrUnnamedMissing for a copy that is there, and damaged.
 	ErrUnnamedDamage = fmt.Errorf("the copy is damaged: %w", ErrUnnamedMissing)
+	// ErrCapped is how a daemon refuses downloads once those of the month are used up.
+	ErrCapped = errors.New("status 429 Too Many Requests")
 	// ErrForbidden means that the guard refused the provider's address. It is
 	// NoAnswer: otherwise a provider could dodge audits by where its name points.
 	ErrForbidden = errors.New("address is loopback, private or link-local, and not allowed; --allow admits its network")

@@ -64,6 +64,9 @@ func (s *session) readSlice(w io.Writer, id mesh.ItemID, size uint64, r content.
 	if resp.StatusCode == http.StatusConflict && s.fetcher.testing {
 		return ErrDisowned
 	}
+	if paused := pausedBy(resp); paused != nil {
+		return paused
+	}
 	if resp.StatusCode != http.StatusOK {
 		return refusal(resp, http.StatusOK, s.speaksFor(resp.Header, id))
 	}
@@ -210,6 +213,8 @@ func refusal(resp *http.Response, want int, own bool) error {
 		return fmt.Errorf("status %d that is not from the provider's own daemon, %w", status, errDenied)
 	case http.StatusForbidden:
 		return fmt.Errorf("status 403 Forbidden, %w", errDenied)
+	case http.StatusTooManyRequests:
+		return fmt.Errorf("%w, want %d", ErrCapped, want)
 	}
 	return fmt.Errorf("status %d %s, want %d", status, http.StatusText(status), want)
 }

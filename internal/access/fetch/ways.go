@@ -145,6 +145,9 @@ func (ps paths) cause() error {
 	if i := slices.IndexFunc(all, exhausted); i >= 0 {
 		return all[i]
 	}
+	if paused := joinPauses(all); paused != nil { // first, so that relays cannot turn a pause into a failure
+		return paused
+	}
 	for _, bad := range []func(error) bool{hasOutcome(mesh.BadData), is(content.ErrNoStore)} {
 		if len(direct) > 0 && bad(direct[0]) {
 			return direct[0]
@@ -161,8 +164,10 @@ func (ps paths) cause() error {
 	if slices.ContainsFunc(all, hasOutcome(mesh.BadData)) {
 		return ErrUnnamedMissing // it can confirm only what the provider has signed
 	}
-	if i := slices.IndexFunc(all, is(ErrUnnamedMissing)); i >= 0 {
-		return all[i]
+	for _, told := range []error{ErrUnnamedMissing, ErrCapped} {
+		if i := slices.IndexFunc(all, is(told)); i >= 0 {
+			return all[i]
+		}
 	}
 	cause := errUnanswered
 	if slices.ContainsFunc(all, timedOut) {

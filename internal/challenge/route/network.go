@@ -19,6 +19,8 @@ import (
 type Network struct {
 	// Fetch sets up reads. Its Timeout is replaced by the charter's time to answer.
 	Fetch fetch.Config
+	// Genesis is that of the mesh whose inspections may pause a provider. With none, no pause is excused.
+	Genesis *mesh.Genesis
 	// Module returns the module with the given hash, of at most limit bytes, from anywhere: it is checked.
 	Module func(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte, error)
 	// KeepModule takes a module that came from a job's provider, so that Module finds it.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -39,6 +40,7 @@ type sharedReads struct {
 type sharedKey struct {
 	tag       string
 	admission string // the subject of the one that the read tests, if any
+	order     string // the inspection's, if any
 	item      mesh.ItemID
 	want      content.Range
 }
@@ -69,11 +71,13 @@ func (s *sharedReads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // find returns nil for a request that is not shared.
 func (s *sharedReads) find(r *http.Request) (answer *sharedAnswer, isFirst bool) {
 	tag, admission := r.Header.Get(relayed.ReadHeader), r.Header.Get(batch.SubjectHeader)
+	order := r.Header.Get(inspection.OrderHeader)
 	item, want, err := content.ParseRead(r.URL.Path, r.URL.RawQuery)
-	if err != nil || r.Method != http.MethodGet || tag == "" || len(tag) > maxTag || len(admission) > maxSubject || !relayed.IsShort(want) {
+	if err != nil || r.Method != http.MethodGet || tag == "" || len(tag) > maxTag || len(admission) > maxSubject ||
+		len(order) > inspection.MaxText || !relayed.IsShort(want) {
 		return nil, false
 	}
-	key := sharedKey{tag, admission, item, want}
+	key := sharedKey{tag, admission, order, item, want}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if answer = s.answers[key]; answer != nil || len(s.answers) >= maxShared {
@@ -100,7 +104,7 @@ func (s *sharedReads) fill(answer *sharedAnswer, r *http.Request) {
 		}
 	}()
 	bare := r.WithContext(ctx)
-	bare.Header = http.Header{batch.SubjectHeader: {answer.key.admission}}
+	bare.Header = http.Header{batch.SubjectHeader: {answer.key.admission}, inspection.OrderHeader: {answer.key.order}}
 	s.routes.ServeHTTP(answer, bare)
 }
 

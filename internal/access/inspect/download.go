@@ -1,0 +1,133 @@
+package inspect
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// DefaultDownload is the length of a long read. It is a client's first request, and begins at a multiple of it as that does.
+const DefaultDownload = 1 << 20
+
+// Download reads so many bytes at a random place of a copy, as a client does. Zero means DefaultDownload.
+func (t *Tester) Download(ctx context.Context, c Copy, length uint64) Result {
+	if c.Size == 0 {
+		return Result{}.as(inspection.Void, "an empty item cannot be tested")
+	}
+	return t.judgeDownload(ctx, c, t.newDownload(c, length), func(order *inspection.Order) (inspection.Report, error) {
+		return Observe(ctx, t.Fetcher, order, mesh.Hash{}), nil
+	})
+}
+
+// Witness is Download through another provider's daemon, whose address the tested provider cannot tell from a
+// client's. The witness must prove that it got the bytes. Nothing proves a failure, so it can lie about that.
+func (t *Tester) Witness(ctx context.Context, c Copy, witness fetch.Source, length uint64) Result {
+	if c.Size == 0 {
+		return Result{}.as(inspection.Void, "an empty item cannot be tested")
+	}
+	client := t.client()
+	defer client.close()
+	return t.judgeDownload(ctx, c, t.newDownload(c, length), func(order *inspection.Order) (report inspection.Report, err error) {
+		order.Sign(t.Secret, t.Mesh, witness.Key)
+		answer, err := client.await(ctx, witness, order, order.Lasts+2*t.Answer)
+		if err != nil {
+			return report, err
+		}
+		if err := json.Unmarshal(answer, &report); err != nil || report.Outcome != inspection.Passed {
+			return report, err
+		}
+		return report, t.checkDigests(ctx, c, order, order.Digest(t.Mesh, witness.Key), report.Digests)
+	})
+}
+
+func (t *Tester) newDownload(c Copy, length uint64) *inspection.Order {
+	length = min(cmp.Or(length, DefaultDownload), inspection.WitnessBlocks.Longest, c.Size)
+	offset := min(draw(c.Size)/DefaultDownload*DefaultDownload, c.Size-length)
+	order := newOrder(inspection.Witness, c, offset, length, inspection.TimeFor(length, inspection.LeastDownloadRate, t.Answer))
+	order.Target = inspection.Target{URL: c.At.URL, Stock: c.At.Stock, Key: c.At.Key}
+	return order
+}
+
+var errFalseWitness = errors.New("it says that it read the bytes, and its digests are wrong")
+
+// checkDigests compares one of a witness's digests with the provider's bytes.
+func (t *Tester) checkDigests(ctx context.Context, c Copy, order *inspection.Order, key mesh.Hash, digests []byte) error {
+	blocks := inspection.WitnessBlocks
+	count := blocks.Count(order.Length)
+	if uint64(len(digests)) != count*blocks.Digest {
+		return errFalseWitness
+	}
+	i := draw(count)
+	want, err := t.digestOf(ctx, c, blocks, key, order, i)
+	if err == nil && !bytes.HasPrefix(digests[i*blocks.Digest:], want) {
+		return errFalseWitness
+	}
+	return err
+}
+
+// judgeDownload returns the result of the long read that observe makes. The tester's own
+// short read comes afterwards, since a provider could take it for a warning to serve strangers.
+func (t *Tester) judgeDownload(ctx context.Context, c Copy, order *inspection.Order, observe func(*inspection.Order) (inspection.Report, error)) Result {
+	report, err := observe(order)
+	r := Result{Asked: order.Length}
+	if err != nil {
+		return r.as(inspection.Void, "the witness gave no report that holds: %v", err)
+	}
+	r.Served, r.Took = min(report.Bytes, order.Length), time.Duration(report.Millis)*time.Millisecond
+	switch report.Outcome {
+	case inspection.Passed:
+		r.Awake = true
+		return r.as(inspection.Passed, "it sent %d bytes in %v", r.Served, r.Took)
+	case inspection.Slow, inspection.Missing, inspection.Capped, inspection.Refused:
+		if !t.pausedByUs(c, report.Paused...) {
+			return t.explain(ctx, c, r.as(report.Outcome, "it sent %d of %d bytes in %v: %s", r.Served, r.Asked, r.Took, report.Detail))
+		}
+	}
+	return r.as(inspection.Void, "%s", report.Detail)
+}
+
+// Observe makes the long read that an order of kind Witness describes, with a client's code. It hashes the bytes under key, and keeps none.
+func Observe(ctx context.Context, f *fetch.Fetcher, order *inspection.Order, key mesh.Hash) inspection.Report {
+	began, list := time.Now(), inspection.WitnessBlocks.Under(key)
+	inTime, cancel := context.WithTimeout(ctx, order.Lasts)
+	defer cancel()
+	pool := fetch.NewPool(1, order.Lasts)
+	defer pool.CloseIdle()
+	holder := download.Holder{Source: fetch.Source{URL: order.Target.URL, Stock: order.Target.Stock, Key: order.Target.Key}}
+	item := download.Item{ID: order.Item, Size: order.Size, Holders: []download.Holder{holder}}
+	shares, err := download.Range(inTime, f.Keeping(pool).Within(order.Lasts/2).Impatient(), item, order.Offset, order.Length, list)
+	report := inspection.Report{Millis: time.Since(began).Milliseconds()}
+	for _, share := range shares {
+		if report.Bytes = share.Bytes; err != nil && inTime.Err() == nil {
+			err = cmp.Or(share.Err, err)
+		}
+	}
+	if err == nil {
+		report.Outcome, report.Digests = inspection.Passed, list.Digests()
+		return report
+	}
+	report.Detail = err.Error()
+	switch paused, isPaused := errors.AsType[*fetch.Paused](err); {
+	case ctx.Err() != nil || ownTrouble(err) || errors.Is(err, fetch.ErrForbidden):
+		report.Outcome = inspection.Void
+	case isPaused:
+		report.Outcome, report.Paused = inspection.Refused, paused.Orders
+	case errors.Is(err, fetch.ErrCapped):
+		report.Outcome = inspection.Capped
+	case saysMissing(err):
+		report.Outcome = inspection.Missing
+	case inTime.Err() != nil && report.Bytes > 0:
+		report.Outcome = inspection.Slow
+	default:
+		report.Outcome = inspection.Refused
+	}
+	return report
+}

@@ -1,0 +1,139 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+const (
+	// DefaultChunks meet a hole of 1% in 27% of tests, and cost the provider 70 kB.
+	DefaultChunks = 32
+	// pauseLength is in times to answer. The holders have the first to acknowledge, and the subjects the rest to serve.
+	pauseLength = 4
+)
+
+// Pause describes a test of the holders of one item or one stripe. They all stop serving it for some seconds,
+// and meanwhile each subject must serve random chunks of its own copy. A borrower then has nobody to ask.
+type Pause struct {
+	// Subjects are tested. A lone one gets no order, and so no warning. Several are all paused.
+	Subjects []Subject
+	// Others are the remaining holders.
+	Others []Copy
+	// Need is how many holders a borrower needs: 1 for whole copies, and the number of data shards for a stripe.
+	Need int
+	// Chunks is how many each subject is asked for. Zero means DefaultChunks.
+	Chunks int
+}
+
+// Subject is a copy to test.
+type Subject struct {
+	Copy
+	// Control is read before any order goes out, to see whether the provider is awake. Its zero value means the tested
+	// copy. That tells a borrower what to fetch some seconds early, which is enough for a small item but not for a shard.
+	Control Copy
+}
+
+func (s Subject) control() Copy {
+	if s.Control.Size == 0 {
+		return s.Copy
+	}
+	return s.Control
+}
+
+// Pause runs one pause, and returns a result for each subject. It takes up to nine times to answer.
+func (t *Tester) Pause(ctx context.Context, p Pause) []Result {
+	pool := fetch.NewPool(len(p.Subjects)*widest, pauseLength*t.Answer)
+	defer pool.CloseIdle()
+	tests := make([]*sampling, len(p.Subjects))
+	each(tests, func(i int) {
+		tests[i] = t.newSampling(ctx, p.Subjects[i], t.Fetcher.Keeping(pool), cmp.Or(p.Chunks, DefaultChunks))
+	})
+	results := make([]Result, len(tests))
+	if !slices.ContainsFunc(tests, (*sampling).answers) {
+		each(tests, func(i int) { results[i] = tests[i].unreached() })
+		return results
+	}
+	held := t.hold(ctx, p)
+	each(tests, func(i int) {
+		s := tests[i]
+		s.run(ctx, held.allUntil)
+		switch open := held.open(s.Copy); {
+		case !s.complete():
+			wait.For(ctx, time.Until(held.noneAfter))
+			results[i] = s.judge(ctx)
+		case open >= max(p.Need, 1):
+			results[i] = s.result().as(inspection.Void, "it served all, but %d other holders had not paused", open)
+		default:
+			results[i] = s.result().as(inspection.Passed, "it served %d chunks while the other holders paused", s.served)
+		}
+	})
+	return results
+}
+
+// each calls work for every index of list, all at once.
+func each[T any](list []T, work func(i int)) {
+	var all sync.WaitGroup
+	for i := range list {
+		all.Go(func() { work(i) })
+	}
+	all.Wait()
+}
+
+// holding is a pause that has begun.
+type holding struct {
+	// All that acknowledged stay paused until allUntil, and none is after noneAfter.
+	allUntil, noneAfter time.Time
+	// unpaused are known to serve. A holder that is silent is taken to be away, and so to lend nothing.
+	unpaused []Copy
+}
+
+// open returns how many holders a subject could borrow from.
+func (h holding) open(subject Copy) (n int) {
+	for _, c := range h.unpaused {
+		if c != subject {
+			n++
+		}
+	}
+	return n
+}
+
+// hold orders the holders to pause, and waits for their answers.
+func (t *Tester) hold(ctx context.Context, p Pause) holding {
+	holders := slices.Clone(p.Others)
+	if len(p.Subjects) > 1 {
+		for _, s := range p.Subjects {
+			holders = append(holders, s.Copy)
+		}
+	}
+	lasts := pauseLength * t.Answer
+	h := holding{allUntil: time.Now().Add(lasts - t.Answer/10)} // clocks differ in speed too
+	ctx, cancel := context.WithTimeout(ctx, t.Answer)
+	defer cancel()
+	client := t.client()
+	defer client.close()
+	serves := make([]bool, len(holders))
+	each(holders, func(i int) {
+		c := holders[i]
+		if serves[i] = c.At.Stock; !c.At.Stock {
+			order := newOrder(inspection.Pause, c, 0, 0, lasts)
+			order.Sign(t.Secret, t.Mesh, c.At.Key)
+			_, err := client.post(ctx, c.At, order)
+			serves[i] = errors.As(err, new(refusal)) || ctx.Err() == nil && ownTrouble(err)
+		}
+	})
+	h.noneAfter = time.Now().Add(lasts)
+	for i, c := range holders {
+		if serves[i] {
+			h.unpaused = append(h.unpaused, c)
+		}
+	}
+	return h
+}

@@ -1,0 +1,227 @@
+// Package inspect runs single tests of what a challenge cannot show: that a provider keeps its bytes, and serves
+// downloads to anyone. Each test says what it saw. Whom to test, and what follows, is for the caller to decide.
+// docs/provider-protocol.md, "Inspections", is the specification.
+package inspect
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
+)
+
+// maxAnswer bounds the answer to an order, in bytes.
+const maxAnswer = 64 << 10
+
+// Tester runs tests. It keeps no state, and is safe for concurrent use.
+//
+// It cannot tell when its own network is down. The caller must know that, and disregard the failures of that time.
+type Tester struct {
+	Mesh mesh.Hash
+	// Secret is a key that the charter lets inspect.
+	Secret  *keys.Secret
+	Fetcher *fetch.Fetcher
+	// Answer is the charter's time to answer, which is the unit of all times here.
+	Answer time.Duration
+}
+
+// Copy is one item at one provider.
+type Copy struct {
+	At   fetch.Source
+	Item mesh.ItemID
+	Size uint64
+}
+
+// Result is what one test saw of one provider.
+type Result struct {
+	Outcome inspection.Outcome
+	// Awake says that it served the tester something, in the test or in a short read next to it.
+	Awake bool
+	// Asked and Served count chunks in a pause, blocks in a keyed hash, and bytes in a long read.
+	Asked, Served uint64
+	Took          time.Duration
+	// Detail is for people. It may quote the provider or the witness.
+	Detail string
+}
+
+// as returns the result with an outcome.
+func (r Result) as(outcome inspection.Outcome, format string, args ...any) Result {
+	r.Outcome, r.Detail = outcome, fmt.Sprintf("%.400s", fmt.Sprintf(format, args...))
+	return r
+}
+
+// Limits asks a daemon what limits its operator has put on downloads.
+func (t *Tester) Limits(ctx context.Context, at fetch.Source) (limits inspection.Limits, err error) {
+	client := t.client()
+	defer client.close()
+	answer, err := client.call(ctx, http.MethodGet, at, inspection.LimitsPath, nil)
+	if err != nil {
+		return limits, err
+	}
+	return limits, json.Unmarshal(answer.body, &limits)
+}
+
+// newOrder returns an order that has yet to be signed.
+func newOrder(kind inspection.Kind, c Copy, offset, length uint64, lasts time.Duration) *inspection.Order {
+	o := &inspection.Order{Kind: kind, Item: c.Item, Size: c.Size, Offset: offset, Length: length, Issued: time.Now(), Lasts: lasts}
+	_, _ = rand.Read(o.Nonce[:]) // it never fails
+	return o
+}
+
+// draw returns a number below n that nobody can foresee.
+func draw(n uint64) uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // it never fails
+	return binary.LittleEndian.Uint64(b[:]) % n
+}
+
+// drawChunk returns a range that a challenge could ask for.
+func drawChunk(size uint64) content.Range {
+	offset := draw(size) / content.ChunkSize * content.ChunkSize
+	return content.Range{Offset: offset, Length: min(content.ChunkSize, size-offset)}
+}
+
+func read(ctx context.Context, f *fetch.Fetcher, c Copy, r content.Range) ([]byte, error) {
+	data, _, err := f.Challenge(ctx, c.At, c.Item, c.Size, r.Offset, r.Length)
+	return data, err
+}
+
+// control reads a random chunk as an auditor would. It asks again after a quick failure, within the same time to answer.
+func (t *Tester) control(ctx context.Context, f *fetch.Fetcher, c Copy) error {
+	end := time.Now().Add(t.Answer)
+	_, err := read(ctx, f.Within(t.Answer), c, drawChunk(c.Size))
+	if left := time.Until(end); err != nil && left > t.Answer/2 {
+		_, err = read(ctx, f.Within(left), c, drawChunk(c.Size))
+	}
+	return err
+}
+
+// ownTrouble reports whether a read failed for a reason that no provider can cause.
+func ownTrouble(err error) bool { return fetch.OutcomeOf(err) == mesh.NotAsked }
+
+// saysMissing reports whether a provider answered that it lacks the bytes, or with others.
+func saysMissing(err error) bool {
+	return fetch.OutcomeOf(err) == mesh.BadData || errors.Is(err, fetch.ErrUnnamedMissing) || errors.Is(err, content.ErrNoStore)
+}
+
+// pausedByUs reports whether one of the orders is that of another of this tester's tests, which may still pause the copy.
+func (t *Tester) pausedByUs(c Copy, orders ...string) bool {
+	return slices.ContainsFunc(orders, func(text string) bool {
+		o, err := inspection.ParseText(text)
+		return err == nil && o.Key == t.Secret.Public().Sign && o.Excuses(c.Item, time.Now(), t.Answer) && o.SignedFor(t.Mesh, c.At.Key)
+	})
+}
+
+// voids reports whether a failed read says nothing of its provider.
+func (t *Tester) voids(c Copy, err error) bool {
+	paused, ok := errors.AsType[*fetch.Paused](err)
+	return ownTrouble(err) || ok && t.pausedByUs(c, paused.Orders...)
+}
+
+// explain tells a provider that failed a test from one that is away, by a short read of the same copy.
+func (t *Tester) explain(ctx context.Context, c Copy, r Result) Result {
+	err := t.control(ctx, t.Fetcher, c)
+	r.Awake = err == nil || r.Served > 0
+	switch {
+	case err == nil && r.Outcome == inspection.Missing:
+		r.Outcome = inspection.Holes
+	case ctx.Err() != nil || ownTrouble(err):
+		return r.as(inspection.Void, "%v", err)
+	case err == nil || r.Outcome != inspection.Refused:
+	case saysMissing(err):
+		r.Outcome = inspection.Missing
+	case r.Awake:
+		r.Outcome = inspection.WentDark
+	default:
+		r.Outcome = inspection.Absent
+	}
+	return r
+}
+
+// A client makes the calls of one test.
+type client struct {
+	http   *http.Client
+	answer time.Duration
+}
+
+func (t *Tester) client() client { return client{t.Fetcher.Within(t.Answer).HTTPClient(), t.Answer} }
+
+func (c client) close() { c.http.CloseIdleConnections() }
+
+type answer struct {
+	status int
+	body   []byte
+}
+
+// refusal is an answer with an error's status.
+type refusal answer
+
+func (r refusal) Error() string {
+	return fmt.Sprintf("status %d: %.200q", r.status, bytes.TrimSpace(r.body))
+}
+
+// call allows two times to answer, since a daemon may hold an order for half of one, and a relay may be dead.
+func (c client) call(ctx context.Context, method string, to fetch.Source, path string, body []byte) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*c.answer)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(to.URL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return answer{}, err
+	}
+	req.Header["Idempotency-Key"] = nil // lets net/http send it again if a kept connection was closed
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return answer{}, err
+	}
+	defer resp.Body.Close()
+	a := answer{status: resp.StatusCode}
+	if a.body, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer)); err == nil && a.status/100 != 2 {
+		err = refusal(a)
+	}
+	return a, err
+}
+
+func (c client) post(ctx context.Context, to fetch.Source, o *inspection.Order) (answer, error) {
+	return c.call(ctx, http.MethodPost, to, inspection.Path, o.Encode())
+}
+
+// errWorking is the error of an order that the daemon took, and had not finished in time.
+var errWorking = errors.New("the daemon had not finished in time")
+
+// await posts an order again and again, until the daemon has carried it out or refuses it, or the time is up.
+func (c client) await(ctx context.Context, to fetch.Source, o *inspection.Order, within time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	for failures, working := 0, false; ; {
+		next := time.Now().Add(c.answer / 10)
+		a, err := c.post(ctx, to, o)
+		switch {
+		case err == nil && a.status == http.StatusOK:
+			return a.body, nil
+		case err == nil:
+			failures, working = 0, true
+		case ctx.Err() != nil && working:
+			return nil, errWorking
+		case ctx.Err() != nil || errors.As(err, new(refusal)) || failures == 2:
+			return nil, err
+		default:
+			failures++
+		}
+		wait.For(ctx, time.Until(next))
+	}
+}
