@@ -38,3 +38,4 @@
 - [Timing every command](timing-commands.md): Every command is timed on fresh inputs, and the worst gaps were closed first.
 - [Where a slow close spends its time](tracing-the-close.md)
 - [Tests that asked less than their earlier forms](weaker-tests.md)
+- [Where the time of a close goes](where-the-time-goes.md)

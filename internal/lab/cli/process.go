@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +24,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/lab/run"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // profileVariable lists the processes, by name, that write profiles beside their logs.
@@ -63,6 +66,9 @@ func runProcess(ctx context.Context, role run.Role, index int, out string) (err 
 		}
 		defer pprof.StopCPUProfile()
 	}
+	if slices.Contains(strings.Split(os.Getenv(profileVariable), ","), name+"/close") {
+		go profileCloses(ctx, w.Schedule, filepath.Join(logs, name))
+	}
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -91,4 +97,18 @@ func profile(ctx context.Context, base string) error {
 	}
 	go record.HeapPeaks(ctx, base+".heap.prof")
 	return pprof.StartCPUProfile(cpu)
+}
+
+// profileCloses writes a CPU profile of the seconds around each cutoff.
+func profileCloses(ctx context.Context, schedule mesh.Schedule, base string) {
+	const before, after = 2 * time.Second, 5 * time.Second
+	for epoch := schedule.First; wait.Until(ctx, schedule.Cutoff(epoch).Add(-before)); epoch++ {
+		var cpu bytes.Buffer
+		if pprof.StartCPUProfile(&cpu) != nil {
+			return // the whole run is being profiled
+		}
+		wait.Until(ctx, schedule.Cutoff(epoch).Add(after))
+		pprof.StopCPUProfile()
+		_ = os.WriteFile(fmt.Sprintf("%s.close-%d.prof", base, epoch), cpu.Bytes(), 0o644) // a run does not depend on it
+	}
 }

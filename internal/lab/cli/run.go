@@ -81,6 +81,7 @@ A real scenario's machines also need a copy of the --setup that --prepare made.`
 	flags.StringVar(&o.Plan.Product, "auditmesh", "", "the `program` that real scenarios and --watch run (default: beside this one)")
 	flags.Uint64Var(&o.Plan.Shuffle, "shuffle", 0, "replace a real scenario's faults with random ones from this `seed`")
 	flags.BoolVar(&o.Plan.Watch, "watch", false, "also record all that a simulated run's auditors serve, and use the client commands")
+	flags.BoolVar(&o.Plan.Trace, "trace", false, "measure how each auditor spends each phase of each close")
 	flags.BoolVar(&sandboxed, sandboxedFlag, false, "")
 	cobra.CheckErr(flags.MarkHidden(sandboxedFlag))
 	flags.StringSliceVar(&hosts.Auditors, "auditor-hosts", nil, "machines that run auditors (default: everything runs here)")

@@ -99,6 +99,10 @@ type Epoch struct {
 	ComputeSeconds float64                  `json:"compute_s_median"`
 	VerifySeconds  float64                  `json:"outsider_verify_s"`
 
+	// Phases and Stragglers are set if the run traced its closes.
+	Phases     []Phase     `json:"phases,omitzero"`
+	Stragglers []Straggler `json:"last_auditors,omitzero"`
+
 	// The most that an honest auditor used between the last verdict and this one.
 	PeerBytes     uint64  `json:"peer_bytes_received_max"`
 	ProviderBytes uint64  `json:"provider_bytes_received_max"`
@@ -214,6 +218,7 @@ func (h *history) epoch(witnessed record.Entry) Epoch {
 		}
 	}
 	h.measure(&e)
+	e.Phases, e.Stragglers = h.phases(epoch)
 	h.load(&e, review)
 	return e
 }
@@ -249,6 +254,7 @@ func (r *Report) Print(out io.Writer) error {
 		l := r.Requests[kind]
 		fmt.Fprintf(w, "%s: %d done, %d failed; median %.1f ms, slowest 1%% %.1f ms, worst %.1f ms\n", kind, l.Done, l.Failed, l.P50, l.P99, l.Max)
 	}
+	r.printPhases(w)
 	r.printProcesses(w)
 	if r.Whole.Reads > 0 {
 		r.printPeriods(w)

@@ -27,6 +27,16 @@ type Load struct {
 	Stall time.Duration `json:"stall_ns"`
 }
 
+// Moment has a process's totals at some time after a cutoff.
+type Moment struct {
+	At     time.Duration `json:"t"`
+	User   time.Duration `json:"u"`
+	System time.Duration `json:"s"`
+	Waited time.Duration `json:"w"` // as in Load
+	// OnDisk says whether one of its threads was then waiting for a disk.
+	OnDisk bool `json:"d,omitzero"`
+}
+
 // KeepSampling logs this process's load under a name, every SamplePace and when ctx ends.
 func (l *Log) KeepSampling(ctx context.Context, name string, who int) {
 	var before Load

@@ -24,6 +24,7 @@ const (
 
 	Sampled    = "sampled"    // the Load of the process named Note
 	Spent      = "spent"      // an auditor's Cost so far, every SamplePace
+	Traced     = "traced"     // the Trace of auditor Who, on the machine named Note, from Epoch's cutoff
 	Overflowed = "overflowed" // Count connections found a full listen queue on the machine, or at the farm, named Note
 
 	Posted  = "posted"  // honest auditor Who began to serve a Bulletin
@@ -64,6 +65,7 @@ type Entry struct {
 	Read     *Read     `json:"read,omitzero"`
 	Visits   *Visits   `json:"visits,omitzero"`
 	Load     *Load     `json:"load,omitzero"`
+	Trace    []Moment  `json:"trace,omitzero"`
 	Cost     *Cost     `json:"cost,omitzero"`
 	Refusals *Refusals `json:"refusals,omitzero"`
 	Latency  *Latency  `json:"latency,omitzero"`

@@ -66,6 +66,9 @@ func (s *supervisor) castSimulated() error {
 	if s.tasks = append(s.tasks, s.logLoad, s.logOverflows); s.Plan.Self == "" { // one machine of many cannot tell, and runs until the deadline
 		s.finished = s.allHaveTheLastVerdict
 	}
+	if s.Plan.Trace {
+		s.tasks = append(s.tasks, s.traceCloses)
+	}
 	if s.Plan.Watch && s.Plan.Self == "" {
 		s.tasks = append(s.tasks, s.gauge(4*gaugePace))
 	}

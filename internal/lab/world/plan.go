@@ -37,6 +37,8 @@ type Plan struct {
 	Self string `json:"self,omitzero"`
 	// Watch adds an outsider, which records all that the auditors of a simulated run serve.
 	Watch bool `json:"watch,omitzero"`
+	// Trace has the closes traced, which takes about 1% of a core for each auditor.
+	Trace bool `json:"trace"`
 }
 
 // Scenario reads a scenario file, and changes it as the plan says.
