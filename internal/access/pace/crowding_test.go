@@ -330,6 +330,24 @@ func TestAThinLineWithAVeryShortQueueLosesFewPackets(t *testing.T) {
 	}
 }
 
+// See journal/bugs/providers/lossless-downloads-starve-new-ones.md.
+func TestDownloadsWithoutLossesDoNotKeepNewOnesWaiting(t *testing.T) {
+	for _, sound := range []int{1, leastPlaces - 1, leastPlaces} {
+		r, _ := withRush(t, 2, 4*time.Second, time.Minute, func(r *rush) {
+			r.read(1, sound, 32<<20, 10*time.Millisecond)
+			time.Sleep(5 * time.Second)
+			senders := &r.uplink.senders
+			senders.mu.Lock()
+			senders.width = width{places: 1, crowded: true, lost: time.Now()} // as after a brief spell of losses
+			senders.mu.Unlock()
+			r.read(2, 4, 32<<20, 10*time.Millisecond)
+		})
+		if t.Log(r.slowest); r.slowest[2] > 2500*time.Millisecond {
+			t.Errorf("beside %d sound downloads, a new one waited %v for a turn", sound, r.slowest[2])
+		}
+	}
+}
+
 // besideALossyReader times some bytes of an answer on a fast link, after a lead, while another reader's own line drops packets.
 func besideALossyReader(t *testing.T, lead, size int) (took time.Duration) {
 	const roundTrip = 2 * time.Millisecond

@@ -141,6 +141,7 @@ type senders struct {
 	mu               sync.Mutex
 	width            width
 	sending, waiting int
+	exempt           int // of those sending, how many take none of the places; see take
 	idleFrom         time.Time
 	heard            time.Time                   // when a flight last arrived
 	lines            map[netip.Prefix]*list.List // for each source, a channel for each that waits
@@ -154,17 +155,18 @@ type seat struct {
 }
 
 // take waits for a place. Only losses cut the places below leastPlaces, and those may be at
-// one reader's end. So a lossless connection is not held to such a cut.
+// one reader's end. So lossless connections may use the places that were cut. Those that remain
+// are kept for the answers that wait, which could otherwise never show that they lose nothing.
 func (s *senders) take(ctx context.Context, from netip.Prefix, lossless bool) (*seat, error) {
 	granted := make(chan struct{})
 	s.mu.Lock()
-	if lossless && s.width.now() <= s.sending && s.sending < leastPlaces {
-		defer s.mu.Unlock()
-		s.sending++
-		return s.newSeat(), nil
-	}
 	if s.sending == 0 && time.Since(s.idleFrom) > queueMemory {
 		s.width = width{}
+	}
+	if lossless && max(s.width.now()+s.exempt, s.sending) < leastPlaces {
+		defer s.mu.Unlock()
+		s.sending, s.exempt = s.sending+1, s.exempt+1
+		return s.newSeat(1), nil
 	}
 	line := s.lines[from]
 	if line == nil {
@@ -181,7 +183,7 @@ func (s *senders) take(ctx context.Context, from netip.Prefix, lossless bool) (*
 
 	select {
 	case <-granted:
-		return s.newSeat(), nil
+		return s.newSeat(0), nil
 	case <-ctx.Done():
 	}
 	s.mu.Lock()
@@ -197,8 +199,9 @@ func (s *senders) take(ctx context.Context, from netip.Prefix, lossless bool) (*
 	return nil, ctx.Err()
 }
 
-func (s *senders) newSeat() *seat {
-	leave := sync.OnceFunc(s.leave)
+// newSeat returns a seat that has added so many, 0 or 1, to s.exempt.
+func (s *senders) newSeat(exempt int) *seat {
+	leave := sync.OnceFunc(func() { s.leave(exempt) })
 	return &seat{leave, time.AfterFunc(lease, func() { s.widenIfUnheard(); leave() })}
 }
 
@@ -211,10 +214,10 @@ func (s *seat) release() {
 	s.leave()
 }
 
-func (s *senders) leave() {
+func (s *senders) leave(exempt int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sending, s.idleFrom = s.sending-1, time.Now()
+	s.sending, s.exempt, s.idleFrom = s.sending-1, s.exempt-exempt, time.Now()
 	s.grant()
 }
 
@@ -231,20 +234,23 @@ func (s *senders) widenIfUnheard() {
 func (s *senders) overfull() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.sending > s.width.now()
+	return s.sending-s.exempt > s.width.now()
 }
 
 func (s *senders) learn(now time.Time, f flight) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heard = now
-	s.width.learn(now, f, s.sending, s.waiting)
+	if s.exempt > 0 { // sound connections show that the losses are over, or elsewhere
+		s.width.lost = time.Time{}
+	}
+	s.width.learn(now, f, s.sending-s.exempt, s.waiting)
 	s.grant()
 }
 
 // grant fills the free places. The caller holds the lock.
 func (s *senders) grant() {
-	for s.sending < s.width.now() && s.order.Len() > 0 {
+	for s.sending-s.exempt < s.width.now() && s.order.Len() > 0 {
 		next := s.order.Front()
 		from := next.Value.(netip.Prefix)
 		line := s.lines[from]

@@ -41,6 +41,7 @@
 - [One move barred a provider from taking a leaver's copies](leaver-barred-by-move.md)
 - [A leaver was told to delete a store that another name still needed](leaver-deletes-shared-store.md)
 - [A leaver's unproven row loses its flag, and then its held pay](leaver-loses-its-flag.md)
+- [Downloads without losses kept new ones from starting](lossless-downloads-starve-new-ones.md)
 - [One reader's lossy line slowed all other readers](lossy-reader-slows-all.md)
 - [One lost read overloaded a thin line](lost-read-overloads-thin-line.md)
 - [A lost store was explained by a lack of reports](lost-store-explained.md)
