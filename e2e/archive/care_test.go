@@ -21,9 +21,9 @@ import (
 
 // storedBytes adds up a provider's copies and tree files, with those that are set aside.
 func (s *site) storedBytes(name string) (total int) {
-	for _, folder := range []string{"items", "trees"} {
-		for _, path := range must(filepath.Glob(s.path(name, "v1", folder, "*", "*"))) {
-			if info, err := os.Stat(path); err == nil { // it may have just been pruned
+	for _, folder := range []string{"items/*", "items/*/own", "trees/*"} {
+		for _, path := range must(filepath.Glob(s.path(name, "v1", folder, "*"))) {
+			if info, err := os.Stat(path); err == nil && !info.IsDir() { // it may have just been pruned
 				total += int(info.Size())
 			}
 		}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/inplace"
 	"github.com/auditmesh/auditmesh/internal/access/knownrules"
 	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/access/reception"
@@ -156,6 +157,7 @@ func NewServer(config Config) *Server {
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
 	s.routes.HandleFunc("GET "+storeid.Path, s.giveStoreID)
+	s.route("in-place", "POST "+inplace.Path, s.sayInPlace)
 	s.route("job", "POST "+job.Path, s.runJob)
 	s.keepJobs()
 	if config.Secret != nil && config.Authority != nil {

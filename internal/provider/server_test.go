@@ -106,7 +106,6 @@ func (d *daemon) serves(data []byte) mesh.Outcome {
 	return fetch.OutcomeOf(err)
 }
 
-// inStore returns the path of a file in the daemon's folder.
 // inStore returns where a name in the store is on the disk. An item's name leads to its upload, unless it is linked.
 func (d *daemon) inStore(name string) string {
 	if id, err := mesh.ParseItemID(filepath.Base(name)); err == nil && name == content.ItemPath(id) {

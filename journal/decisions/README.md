@@ -146,6 +146,7 @@
 - [Nobody uses a verdict that it has not recorded](unrecorded-verdicts.md)
 - [A daemon says only what it does not serve](unserved-copies.md): It no longer tells a lost copy from one that is away. This replaces the admissions and withdrawals of [lost-copies.md](lost-copies.md) from rules 7 on.
 - [How a client picks among servers that it cannot trust](untrusted-servers.md): A client asks servers until one has the epoch that its clock calls for.
+- [Uploads lie apart, and a daemon says what it serves in place](uploads-apart.md)
 - [Retiring providers that vanish, and moving the reception](vanished-providers.md)
 - [A sixth less work for a bad day's verdict](verdict-cost.md)
 - [A verdict is sorted maps in one file](verdict-format.md): A verdict is sorted Merkle maps in one file.

@@ -106,6 +106,13 @@ type Uploader struct {
 	Capacity uint64
 }
 
+// Permit returns a signed permit for one item at one provider.
+func (u Uploader) Permit(provider keys.SignKey, id mesh.ItemID, size uint64) Permit {
+	p := Permit{Expires: uint64(time.Now().Add(permitLife).Unix()), Key: u.Secret.Public().Sign}
+	p.Signature = u.Secret.Sign(p.Digest(provider, id, size))
+	return p
+}
+
 // Upload sends size bytes of data to the provider with the given address and
 // key. It returns nil once the provider says that they hash to id and are on
 // its disk. Any copy that it had is replaced, which repairs a damaged one.
@@ -118,9 +125,7 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	if err != nil {
 		return err
 	}
-	p := Permit{Expires: uint64(time.Now().Add(permitLife).Unix()), Key: u.Secret.Public().Sign}
-	p.Signature = u.Secret.Sign(p.Digest(provider, id, size))
-	put.Header.Set(Header, p.Encode())
+	put.Header.Set(Header, u.Permit(provider, id, size).Encode())
 	if u.Basis != (Basis{}) {
 		put.Header.Set(BasisHeader, u.Basis.String())
 	}

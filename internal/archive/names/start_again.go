@@ -14,17 +14,6 @@ import (
 // An archive that starts again has a new catalog, and a copy of the old folder's cache. Its first change
 // of the names has the whole history of that cache.
 
-const startAgainCommand = "start again"
-
-// StartedAgain reports whether the archive has the names of an earlier one.
-func StartedAgain(a *archive.Archive) (started bool, err error) {
-	err = with(a, func(s *state) error {
-		started = isOtherChain(a, s.current.chain) || slices.ContainsFunc(s.current.snapshots, func(s Snapshot) bool { return s.Command == startAgainCommand })
-		return nil
-	})
-	return started, err
-}
-
 // inherit gives this archive a head that was made for another chain, and saves it.
 func (s *state) inherit() error {
 	return s.withEdit(func(e *Edit) (err error) {
@@ -32,7 +21,7 @@ func (s *state) inherit() error {
 			return err
 		}
 		e.changed, e.next.draft = true, nil
-		return e.save(startAgainCommand)
+		return e.save("start again")
 	})
 }
 

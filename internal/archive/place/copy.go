@@ -241,6 +241,9 @@ func (c *copier) refresh(ctx context.Context) error {
 	if err := c.identifyStores(ctx, nil); err != nil {
 		return err
 	}
+	if err := c.askInPlace(ctx); err != nil {
+		return err
+	}
 	c.findNetworks(ctx, c.known)
 	return c.fillPool(h)
 }

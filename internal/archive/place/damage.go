@@ -18,13 +18,11 @@ import (
 const recheckBytes = 32 << 10
 
 // forgetUnlistedDamage removes the notes on copies that the catalog no longer lists. The caller holds the folder.
-func forgetUnlistedDamage(a *archive.Archive) { removeUnlistedNotes(a, transfer.DamageNotes) }
-
-func removeUnlistedNotes(a *archive.Archive, notes transfer.CopyNotes) {
-	for c := range notes.List(a) {
+func forgetUnlistedDamage(a *archive.Archive) {
+	for c := range transfer.DamageNotes.List(a) {
 		it, _, err := a.Version.Item(c.Item)
 		if _, holds := it.Holder(c.Provider); err == nil && !holds {
-			notes.Remove(a, c)
+			transfer.DamageNotes.Remove(a, c)
 		}
 	}
 }

@@ -36,11 +36,7 @@ func (c *copier) moveExcess() (stuck archive.Listing[archive.Problem], err error
 	room := rehearsal{copier: c}
 	defer room.end()
 	for _, p := range c.known {
-		switch {
-		case over[p.ID] == 0 || err != nil:
-		case slices.Contains(c.inPlace.uncounted, p.ID):
-			stuck.Add(archive.Problem{What: p.Name, Why: "the archive cannot tell which of its copies count against its capacity: " + c.inPlace.failure.Error()})
-		default:
+		if over[p.ID] > 0 && err == nil {
 			err = c.chooseExcess(p.ID, over[p.ID], &room, &stuck)
 		}
 	}
@@ -52,9 +48,10 @@ func (c *copier) moveExcess() (stuck archive.Listing[archive.Problem], err error
 //
 // A copy that cannot move is only reported. As a move, it would hold up the release of the item's other copies.
 func (c *copier) chooseExcess(p mesh.ProviderID, bytes int64, room *rehearsal, stuck *archive.Listing[archive.Problem]) error {
-	inPlace, err := c.inPlace.items(p)
-	if err != nil {
-		return err
+	inPlace, _ := c.inPlace.items(p)
+	if doubt := c.inPlace.doubt(p); doubt != "" {
+		stuck.Add(archive.Problem{What: c.provider(p).Name, Why: "it has not said which of its copies count against its capacity: " + doubt})
+		return nil
 	}
 	move := func(t task) bool {
 		c.settings.Moves[settings.MoveOf(p, t.item.ID)] = true

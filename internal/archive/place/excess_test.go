@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -37,12 +36,8 @@ func stuckByStatus(f *archivetest.Fixture, h *health.Health, short ...mesh.ItemI
 func TestACapacityMovesNoHashedCopy(t *testing.T) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 4)
-	ids := f.ImportFiles(4)
-	must(Place(t.Context(), f.Archive, 1, only(f.How, 0))) // which stands for hashing: the daemon serves them, unlisted
-	check(t, f.Begin())
-	check(t, f.Commit(catalog.Draft{Drop: ids}))
-	for _, id := range ids {
-		listAt(f, "p0", id)
+	for n := range byte(4) {
+		hashAndList(f, 0, n)
 	}
 	check(t, f.EditProvider("p0", func(p *catalog.Provider) { p.Capacity = 100_000 }))
 	putRecords(f, func(e settings.Edits) { e.PutMember(0, settings.Member{SetCapacity: true}) })
@@ -90,8 +85,8 @@ func TestHashedCopiesTakeNoRoomAndOnlyOthersAreMovedForALowerCapacity(t *testing
 		f := archivetest.NewFixture(t, 2)
 		f.ImportFiles(1)
 		must(Place(t.Context(), f.Archive, 1, only(f.How, 0)))
-		hashed := []mesh.ItemID{{1}, {2}, {3}, {255}}
-		for _, id := range hashed {
+		for n := range byte(4) {
+			id := hashAt(f, 0, n)
 			if marked {
 				listAt(f, "p0", id)
 				continue
@@ -111,7 +106,7 @@ func TestHashedCopiesTakeNoRoomAndOnlyOthersAreMovedForALowerCapacity(t *testing
 				t.Errorf("one copy is beyond its capacity, and repair gives %+v", got)
 			}
 		}
-		listAt(f, "p0", mesh.ItemID{4})
+		hashAndList(f, 0, 4)
 		if got := repair(f, calm()); got.Copies.Count+got.Stuck.Count > 0 || held(f, 0) != 6 {
 			t.Errorf("after a further inventory it holds %d copies, and repair gives %+v", held(f, 0), got)
 		}
@@ -215,20 +210,6 @@ func TestWorkThatHasNoTargetIsReportedUntilItHasOne(t *testing.T) {
 		if before, got := stuckByStatus(f, calm()), repair(f, calm()); before.Count+got.Stuck.Count > 0 || held(f, 0) > 0 {
 			t.Errorf("%s: with room, the status lists %+v, and repair gives %+v", name, before, got)
 		}
-	}
-}
-
-func TestADamagedOldChangeStopsOnlyTheShrink(t *testing.T) {
-	t.Parallel()
-	f, id := withOneCopy(t)
-	setCapacity(f, 0, 1)
-	second := must(filepath.Glob(filepath.Join(f.Path(archive.CatalogDir), "changes", "*")))[1]
-	data := must(os.ReadFile(second))
-	data[len(data)-1]++
-	check(t, errors.Join(os.Remove(second), os.WriteFile(second, data, 0o644)))
-	got := must(Repair(t.Context(), f.Archive, calm(), health.Policy{Copies: 2}, f.How))
-	if wantAfter(f, got, 1, 0, 0, id, 0, 1); got.Stuck.Count != 1 || stuckByStatus(f, calm()).Count != 1 {
-		t.Errorf("it reports %+v", got.Stuck)
 	}
 }
 

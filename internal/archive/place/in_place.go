@@ -1,242 +1,220 @@
 package place
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditmesh/auditmesh/internal/access/inplace"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
-	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
-	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A daemon's capacity leaves out the files that it has hashed and serves in place. The archive knows
-// those as the copies that an inventory brought, and that it has neither released nor rewritten since.
-// See journal/bugs/archive/capacity-moves-hashed-copies.md.
+// A daemon's capacity leaves out the files that it has hashed and serves in place. The archive asks it which those are.
+// A daemon that overstates them only gets uploads that it refuses, or keeps copies that it asked to be rid of.
 
-// inPlaceFile is a cache, and so is each provider's list of such items. Without them the whole chain is read.
-const inPlaceFile = "in-place.json"
+const (
+	// inPlaceFile has each daemon's last answer, for the commands that ask nothing. inPlaceList names the items.
+	inPlaceFile = "hashed.json"
+	// inPlacePatience is the time for one answer, for which a bucket must be listed.
+	inPlacePatience = 10 * time.Second
+)
 
-func inPlaceList(p mesh.ProviderID) string { return fmt.Sprintf("in-place-%d.json", p) }
+func inPlaceList(p mesh.ProviderID) string { return fmt.Sprintf("hashed-%d.json", p) }
 
-// An inPlaceNote holds until the next inventory.
-type inPlaceNote[T any] struct {
-	Catalog mesh.CatalogRef `json:"catalog"`
-	Found   T               `json:"found"`
-}
-
-// readInPlace reports false if a note is missing or damaged, is of another chain, or is older than one of the inventories.
-func readInPlace[T any](a *archive.Archive, name string, inventories map[uint64]bool) (none T, current bool) {
-	var note inPlaceNote[T]
-	found, _ := a.ReadNote(name, &note)
-	for seq := range inventories {
-		found = found && seq <= note.Catalog.Seq
-	}
-	if !found || a.Store.Expect(note.Catalog) != nil {
-		return none, false
-	}
-	return note.Found, true
-}
-
-// An inPlaceCount has the bytes that one provider serves in place, and what it held when they were counted.
-type inPlaceCount struct {
-	Bytes       uint64           `json:"bytes"`
+// An inPlaceAnswer is what came of asking one daemon.
+type inPlaceAnswer struct {
+	Asked   time.Time `json:"asked"`
+	Failure string    `json:"failure,omitempty"`
+	// Capacity and Inventory, the change of the newest one, are as of the last time that it was asked.
+	Capacity  uint64 `json:"capacity"`
+	Inventory uint64 `json:"inventory"`
+	// Current says that it has answered since that inventory.
+	Current bool `json:"current,omitempty"`
+	// Bytes are those that it serves in place, of what it had Held at its LastRelease.
+	Bytes       uint64           `json:"bytes,omitempty"`
 	Held        catalog.Holdings `json:"held"`
-	LastRelease uint64           `json:"last_release"`
-	Rewritten   int              `json:"rewritten"`
+	LastRelease uint64           `json:"last_release,omitempty"`
 }
 
-// inPlace is what daemons serve in place, by one version of the catalog.
+// inPlace is what daemons have said that they serve in place.
 type inPlace struct {
-	archive     *archive.Archive
-	readOnly    bool
-	inventories map[uint64]bool
-	// counts has nil for a provider that serves nothing in place.
-	counts    map[mesh.ProviderID]*inPlaceCount
-	lists     map[mesh.ProviderID][]mesh.ItemID
-	rewritten map[mesh.ProviderID][]mesh.ItemID
-	// uncounted has the providers whose counts are missing or out of date, because of failure.
-	uncounted []mesh.ProviderID
-	failure   error
+	archive   *archive.Archive
+	inventory uint64 // the change of the newest one
+	answers   map[mesh.ProviderID]inPlaceAnswer
 }
 
-// findInPlace counts for the daemons that have a capacity. In a large catalog it reads the chain only for those that seem to be over it.
-func findInPlace(a *archive.Archive, readOnly bool) (_ *inPlace, err error) {
-	v := a.Version
-	s := &inPlace{archive: a, readOnly: readOnly, counts: map[mesh.ProviderID]*inPlaceCount{}, lists: map[mesh.ProviderID][]mesh.ItemID{}}
-	if s.inventories, err = settings.Inventories(v); err != nil {
+// findInPlace reads the last answers, and leaves out the copies that have been released since.
+func findInPlace(a *archive.Archive, readOnly bool) (*inPlace, error) {
+	inventories, err := settings.Inventories(a.Version)
+	if err != nil {
 		return nil, err
 	}
-	noted, _ := readInPlace[map[mesh.ProviderID]*inPlaceCount](a, inPlaceFile, s.inventories)
-	maps.Copy(s.counts, noted)
-	s.readRewritten()
-	stale := map[mesh.ProviderID]*inPlaceCount{}
-	for _, p := range v.Providers() {
-		if p.Kind != catalog.Daemon || p.Capacity == 0 {
+	s := &inPlace{archive: a, inventory: slices.Max(slices.AppendSeq([]uint64{0}, maps.Keys(inventories)))}
+	if found, _ := a.ReadNote(inPlaceFile, &s.answers); !found || s.answers == nil { // the next answers mend a damaged note
+		s.answers = map[mesh.ProviderID]inPlaceAnswer{}
+	}
+	maps.DeleteFunc(s.answers, func(p mesh.ProviderID, _ inPlaceAnswer) bool { return int(p) >= len(a.Version.Providers()) })
+	changed := false
+	for p, answer := range s.answers {
+		if answer.Bytes == 0 {
 			continue
 		}
-		held, err := v.Holdings(p.ID, catalog.Eventually)
+		held, err := a.Version.Holdings(p, catalog.Eventually)
 		if err != nil {
 			return nil, err
+		} else if held == answer.Held && a.Version.LastRelease(p) == answer.LastRelease {
+			continue
 		}
-		count, known := s.counts[p.ID]
-		matters := held.Bytes > p.Capacity || held.Bytes > 0 && v.Totals().Items <= smallCatalog
-		now := inPlaceCount{Held: held, LastRelease: v.LastRelease(p.ID), Rewritten: len(s.rewritten[p.ID])}
-		if !known && matters || count != nil && (count.Held != held || count.LastRelease != now.LastRelease || count.Rewritten != now.Rewritten) {
-			stale[p.ID] = new(now)
+		if ids, known := s.items(p); known {
+			if err := s.count(p, ids, readOnly); err != nil {
+				return nil, err
+			}
 		}
+		changed = true
 	}
-	if len(stale) == 0 {
-		return s, nil
-	}
-	if s.failure = s.recount(stale); s.failure != nil { // a damaged old change must not stop a repair
-		s.uncounted = slices.Collect(maps.Keys(stale))
+	if changed && !readOnly {
+		_ = a.WriteNote(inPlaceFile, s.answers) // without it they are counted again
 	}
 	return s, nil
 }
 
-// readRewritten takes up the notes of rewritten copies. It removes those on copies that are no longer listed.
-func (s *inPlace) readRewritten() {
-	s.rewritten = map[mesh.ProviderID][]mesh.ItemID{}
-	if !s.readOnly {
-		removeUnlistedNotes(s.archive, transfer.RewriteNotes)
-	}
-	for c := range transfer.RewriteNotes.List(s.archive) {
-		s.rewritten[c.Provider] = append(s.rewritten[c.Provider], c.Item)
-	}
-}
-
-// recount fills in the bytes of some counts, and keeps them.
-func (s *inPlace) recount(counts map[mesh.ProviderID]*inPlaceCount) error {
-	if err := s.loadLists(slices.Collect(maps.Keys(counts))...); err != nil {
+// count takes up those of some items that a provider still holds, as the ones that it serves in place.
+func (s *inPlace) count(p mesh.ProviderID, ids []mesh.ItemID, readOnly bool) error {
+	v, answer := s.archive.Version, s.answers[p]
+	var still []mesh.ItemID
+	answer.Bytes, answer.LastRelease = 0, v.LastRelease(p)
+	errFind := v.Find(ids, func(_ int, it catalog.Item) {
+		if _, holds := it.Holder(p); holds {
+			still, answer.Bytes = append(still, it.ID), answer.Bytes+it.Size
+		}
+	})
+	held, err := v.Holdings(p, catalog.Eventually)
+	answer.Held = held
+	s.answers[p] = answer
+	if err = cmp.Or(errFind, err); err != nil || readOnly || answer.Bytes == 0 {
 		return err
 	}
-	for p, count := range counts {
-		var still []mesh.ItemID
-		rewritten := health.Distinct(s.rewritten[p])
-		err := s.archive.Version.Find(s.lists[p], func(_ int, it catalog.Item) {
-			_, stored := slices.BinarySearchFunc(rewritten, it.ID, catalog.CompareIDs)
-			if _, holds := it.Holder(p); holds && !stored {
-				still, count.Bytes = append(still, it.ID), count.Bytes+it.Size
-			}
-		})
-		if err != nil {
-			return err
-		}
-		if len(still) < len(s.lists[p]) { // a released copy may be uploaded there later
-			s.lists[p] = health.Distinct(still)
-			s.save(inPlaceList(p), s.lists[p])
-		}
-		if s.counts[p] = count; len(s.lists[p]) == 0 {
-			s.counts[p] = nil
-		}
-	}
-	s.save(inPlaceFile, s.counts)
-	return nil
-}
-
-func (s *inPlace) save(name string, found any) {
-	if !s.readOnly {
-		_ = s.archive.WriteNote(name, inPlaceNote[any]{s.archive.Version.Ref(), found})
-	}
+	return s.archive.WriteNote(inPlaceList(p), health.Distinct(still))
 }
 
 // used returns how many of the bytes that a provider holds count against its capacity.
 func (s *inPlace) used(p mesh.ProviderID, held catalog.Holdings) uint64 {
-	if count := s.counts[p]; count != nil {
-		return held.Bytes - min(count.Bytes, held.Bytes)
-	}
-	return held.Bytes
+	return held.Bytes - min(s.answers[p].Bytes, held.Bytes)
 }
 
-// items returns the sorted items that a provider serves in place.
-func (s *inPlace) items(p mesh.ProviderID) ([]mesh.ItemID, error) {
-	if s.counts[p] == nil {
-		return nil, nil
+// items returns the sorted items that a provider serves in place. An answer whose list is lost is forgotten.
+func (s *inPlace) items(p mesh.ProviderID) (ids []mesh.ItemID, known bool) {
+	if s.answers[p].Bytes == 0 {
+		return nil, true
 	}
-	err := s.loadLists(p)
-	return s.lists[p], err
+	if known, _ = s.archive.ReadNote(inPlaceList(p), &ids); !known {
+		delete(s.answers, p)
+	}
+	return ids, known
 }
 
-func (s *inPlace) loadLists(providers ...mesh.ProviderID) error {
-	var unknown []mesh.ProviderID
-	for _, p := range providers {
-		_, known := s.lists[p]
-		if !known {
-			s.lists[p], known = readInPlace[[]mesh.ItemID](s.archive, inPlaceList(p), s.inventories)
-		}
-		if !known {
-			unknown = append(unknown, p)
-		}
+// doubt says why a provider may serve more copies in place than are known, or returns "".
+func (s *inPlace) doubt(p mesh.ProviderID) string {
+	if answer := s.answers[p]; !answer.Current || answer.Inventory != s.inventory {
+		return cmp.Or(answer.Failure, "the next repair asks it")
 	}
-	lists, err := broughtByInventories(s.archive, s.inventories, unknown)
-	for p, ids := range lists {
-		s.lists[p] = health.Distinct(ids)
-		s.save(inPlaceList(p), s.lists[p])
-	}
-	return err
+	return ""
 }
 
-// broughtByInventories returns those of some providers' items that last came to them by an inventory. It reads the whole chain.
-//
-// Earlier releases did not mark an inventory's change, but only an inventory brings an item into the catalog with a holder.
-// One that has several providers and the stored names is an export, from which the archive has started again. So is the first with several
-// providers in an archive that has brought its names along. An export does not count.
-func broughtByInventories(a *archive.Archive, marked map[uint64]bool, providers []mesh.ProviderID) (map[mesh.ProviderID][]mesh.ItemID, error) {
-	// These say whether the changes so far list each of the items and copies that are sought.
-	items, copies := map[mesh.ItemID]bool{}, map[health.Placed]bool{}
-	holders := map[mesh.ItemID][]mesh.ProviderID{}
-	for _, p := range providers {
-		if err := a.Version.HeldBy(p, func(held catalog.Placement) error { holders[held.Item] = append(holders[held.Item], p); return nil }); err != nil {
-			return nil, err
-		}
+// due reports whether a daemon is to be asked. That is needed once it seems to be over its capacity.
+// In a small catalog it is also done for the sake of the room that hashed data leaves.
+func (s *inPlace) due(p catalog.Provider, held catalog.Holdings, now time.Time) bool {
+	if held.Bytes <= p.Capacity && (held.Bytes == 0 || s.inventory == 0 || s.archive.Version.Totals().Items > smallCatalog) {
+		return false
 	}
-	byInventory := map[health.Placed]bool{}
-	awaitsExport, err := names.StartedAgain(a)
+	if s.used(p.ID, held) > p.Capacity {
+		s.items(p.ID) // a shrink needs the list
+	}
+	last := s.answers[p.ID]
+	age := now.Sub(last.Asked).Abs()
+	return age > storeAnswerLasts || last.Failure != "" && age > storeSilenceLasts || last.Capacity != p.Capacity || last.Inventory != s.inventory
+}
+
+// askInPlace asks the daemons that are due, except those that the verdict has failed.
+func (c *copier) askInPlace(ctx context.Context) error {
+	if c.DryRun || c.uploader.Secret == nil {
+		return nil
+	}
+	a, h, now := c.archive, c.health.Load(), c.archive.Now()
+	s, err := findInPlace(a, false)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for seq := uint64(1); seq <= a.Version.Ref().Seq && len(holders) > 0; seq++ {
-		var added []health.Placed
-		inventory, hasNames, named := marked[seq], false, map[mesh.ProviderID]bool{}
-		err := a.Store.ItemsEditedBy(seq, func(it catalog.Item, dropped bool) {
-			hasNames = hasNames || sealed.MayBeHead(it)
-			for i := 0; i < len(it.Holders) && len(named) < 2; i++ {
-				named[it.Holders[i].Provider] = true
-			}
-			if holders[it.ID] == nil {
-				return
-			}
-			inventory = inventory || !items[it.ID] && len(it.Holders) > 0
-			items[it.ID] = !dropped
-			for _, p := range holders[it.ID] {
-				placed := health.Placed{Item: it.ID, Provider: p}
-				_, holds := it.Holder(p)
-				if holds && !copies[placed] {
-					added = append(added, placed)
-				}
-				copies[placed] = holds
-			}
+	questions := map[mesh.ProviderID][]mesh.ItemID{}
+	for _, p := range c.known {
+		if p.Retired || p.Kind != catalog.Daemon || p.Capacity == 0 || !h.Usable(p.ID) && !h.Untested(p.ID) {
+			continue
+		}
+		held, err := a.Version.Holdings(p.ID, catalog.Eventually)
+		if err == nil && s.due(p, held, now) {
+			err = a.Version.HeldBy(p.ID, func(one catalog.Placement) error { questions[p.ID] = append(questions[p.ID], one.Item); return nil })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(questions) == 0 {
+		return nil
+	}
+	var mu sync.Mutex
+	var asking errgroup.Group
+	asking.SetLimit(lookupsAtOnce)
+	began := time.Now()
+	for id, items := range questions {
+		if time.Since(began) > allLookupsTime {
+			break // the next pass asks the rest
+		}
+		asking.Go(func() error {
+			linked, failure := c.askOneInPlace(ctx, c.known[id], items)
+			mu.Lock()
+			defer mu.Unlock()
+			return s.take(c.known[id], now, linked, failure)
 		})
+	}
+	if err := cmp.Or(asking.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	return a.WriteNote(inPlaceFile, s.answers)
+}
+
+func (c *copier) askOneInPlace(ctx context.Context, p catalog.Provider, items []mesh.ItemID) (linked []mesh.ItemID, _ error) {
+	for some := range slices.Chunk(health.Distinct(items), inplace.MaxItems) {
+		brief, cancel := context.WithTimeout(ctx, min(inPlacePatience, c.stall()))
+		found, err := inplace.Ask(brief, c.uploader, p.URL, p.Key, some)
+		cancel()
 		if err != nil {
 			return nil, err
 		}
-		export := (hasNames || awaitsExport && inventory) && len(named) > 1
-		awaitsExport = awaitsExport && !export
-		for _, placed := range added {
-			byInventory[placed] = inventory && !export
-		}
+		linked = append(linked, found...)
 	}
-	brought := map[mesh.ProviderID][]mesh.ItemID{}
-	for placed, inventoried := range byInventory {
-		if inventoried {
-			brought[placed.Provider] = append(brought[placed.Provider], placed.Item)
-		}
+	return linked, nil
+}
+
+// take notes what came of asking a daemon. If it gave no answer, its last one stands.
+func (s *inPlace) take(p catalog.Provider, now time.Time, linked []mesh.ItemID, failure error) error {
+	answer := s.answers[p.ID]
+	answer.Current = failure == nil || s.doubt(p.ID) == ""
+	answer.Asked, answer.Capacity, answer.Inventory, answer.Failure = now, p.Capacity, s.inventory, ""
+	if failure != nil {
+		answer.Failure = failure.Error()
 	}
-	return brought, nil
+	if s.answers[p.ID] = answer; failure != nil {
+		return nil
+	}
+	return s.count(p.ID, linked, false)
 }

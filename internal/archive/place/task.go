@@ -290,9 +290,7 @@ func (c *copier) addCopies(ctx context.Context, source *source, need int, restor
 func (c *copier) rewrite(ctx context.Context, source *source, need int, restored []mesh.ProviderID) (rewritten []mesh.ProviderID) {
 	for _, p := range c.rewritable(source.task) {
 		if len(rewritten) < need && !slices.Contains(restored, p) && c.copyTo(ctx, source, p) == nil {
-			if rewritten = append(rewritten, p); !c.DryRun {
-				transfer.RewriteNotes.Write(c.archive, health.Placed{Item: source.task.item.ID, Provider: p}, 0)
-			}
+			rewritten = append(rewritten, p)
 		}
 	}
 	return rewritten

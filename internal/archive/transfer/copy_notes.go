@@ -29,9 +29,6 @@ const (
 	// FetchNotes has the copies that a target has fetched in part, with the time of the note in Unix seconds.
 	// Without a note the next task may choose another target, which starts from nothing.
 	FetchNotes CopyNotes = "fetching"
-	// RewriteNotes has the listed copies that a repair has written anew, which the catalog does not show. The number is 0.
-	// Without a note such a copy takes none of its provider's capacity, if an inventory brought it.
-	RewriteNotes CopyNotes = "rewritten"
 )
 
 func (n CopyNotes) name(c health.Placed) string {

@@ -357,16 +357,35 @@ func (b *Bucket) OwnSize(ctx context.Context, id mesh.ItemID) uint64 {
 	return uint64(o.size)
 }
 
-func (b *Bucket) Fan(ctx context.Context, first byte) (ids []mesh.ItemID, err error) {
-	for _, key := range []string{b.prefix + content.ItemPath(mesh.ItemID{first}), b.linkKey(mesh.ItemID{first})} {
-		dir, _ := path.Split(key)
-		for o := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: dir, Recursive: true}) {
-			if o.Err != nil {
-				return nil, fault.Unavailable("cannot list %s: %v", dir, o.Err)
-			}
-			if id, err := mesh.ParseItemID(path.Base(o.Key)); err == nil {
-				ids = append(ids, id)
-			}
+func (b *Bucket) Fan(ctx context.Context, first byte) ([]mesh.ItemID, error) {
+	own, err := b.itemsBeside(ctx, b.prefix+content.ItemPath(mesh.ItemID{first}))
+	if err != nil {
+		return nil, err
+	}
+	links, err := b.itemsBeside(ctx, b.linkKey(mesh.ItemID{first}))
+	return append(own, links...), err
+}
+
+// Linked leaves out an item that the bucket has an object of its own for, since that is served first.
+func (b *Bucket) Linked(ctx context.Context, ids []mesh.ItemID) ([]mesh.ItemID, error) {
+	links, err := b.itemsBeside(ctx, b.linkKey(ids[0]))
+	links = slices.DeleteFunc(links, func(id mesh.ItemID) bool { return !slices.Contains(ids, id) })
+	if err != nil || len(links) == 0 {
+		return nil, err
+	}
+	own, err := b.itemsBeside(ctx, b.prefix+content.ItemPath(ids[0]))
+	return slices.DeleteFunc(links, func(id mesh.ItemID) bool { return slices.Contains(own, id) }), err
+}
+
+// itemsBeside lists the items in a key's folder.
+func (b *Bucket) itemsBeside(ctx context.Context, key string) (ids []mesh.ItemID, _ error) {
+	dir, _ := path.Split(key)
+	for o := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: dir, Recursive: true}) {
+		if o.Err != nil {
+			return nil, fault.Unavailable("cannot list %s: %v", dir, o.Err)
+		}
+		if id, err := mesh.ParseItemID(path.Base(o.Key)); err == nil {
+			ids = append(ids, id)
 		}
 	}
 	return ids, ctx.Err()

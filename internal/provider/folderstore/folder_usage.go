@@ -61,3 +61,17 @@ func (f *Folder) Fan(ctx context.Context, first byte) (ids []mesh.ItemID, err er
 	})
 	return ids, err
 }
+
+func (f *Folder) Linked(ctx context.Context, ids []mesh.ItemID) (linked []mesh.ItemID, err error) {
+	for i := 0; i < len(ids) && err == nil; i++ {
+		fan := filepath.Dir(f.path(content.ItemPath(ids[i])))
+		err = f.disks.do(ctx, fan, func() error {
+			if linkTarget(f.copyPath(ids[i])) != "" {
+				linked = append(linked, ids[i])
+				return nil
+			}
+			return checkLeads(fan)
+		})
+	}
+	return linked, err
+}

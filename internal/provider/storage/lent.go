@@ -68,5 +68,7 @@ func (Lent) Existing(context.Context, string) iter.Seq2[Original, error] {
 
 func (Lent) Fan(context.Context, byte) ([]mesh.ItemID, error) { return nil, nil }
 
+func (Lent) Linked(context.Context, []mesh.ItemID) ([]mesh.ItemID, error) { return nil, nil }
+
 func (Lent) AddSpare(context.Context, mesh.ItemID, Original) error   { return errors.ErrUnsupported }
 func (Lent) Spares(context.Context, mesh.ItemID) ([]Original, error) { return nil, nil }

@@ -65,6 +65,8 @@ type Store interface {
 	Used(ctx context.Context) (bool, error)
 	// Fan returns the items whose IDs begin with a byte, linked ones included. It may name one twice.
 	Fan(ctx context.Context, first byte) ([]mesh.ItemID, error)
+	// Linked returns those of some items that are served from originals. Their IDs all begin with the same byte.
+	Linked(ctx context.Context, ids []mesh.ItemID) ([]mesh.ItemID, error)
 	// Usage returns the bytes of the store's own items and tree files. It lists them all.
 	Usage(ctx context.Context) (uint64, error)
 	// OwnSize returns the size of the store's own file for an item, or 0 if it finds none.
