@@ -60,6 +60,20 @@ func (b *Bulletin) Reason(p ProviderID) Reason {
 	return b.Entries[i].Reason
 }
 
+// about returns the part of a bulletin, which may be nil, that is about the providers of some attempts.
+func (b *Bulletin) about(attempts []Attempt) *Bulletin {
+	if b == nil {
+		return nil
+	}
+	asked := map[ProviderID]bool{}
+	for _, a := range attempts {
+		asked[a.Provider] = true
+	}
+	part := *b
+	part.Entries = slices.DeleteFunc(slices.Clone(b.Entries), func(e BulletinEntry) bool { return !asked[e.Provider] })
+	return &part
+}
+
 // PrefetchBulletin begins to ask for the newest bulletin, and waits for no server. A new client
 // that calls it before Latest saves its first read or job that wait.
 func (c *Client) PrefetchBulletin() {
@@ -158,6 +172,9 @@ func (c *Client) routing(ctx context.Context, v *Verdict, item *Item) Routing {
 	providers := make([]ProviderID, len(item.Holders))
 	for i, h := range item.Holders {
 		providers[i] = h.Provider.ID
+	}
+	if len(item.Layouts) > 0 {
+		providers = nil // a stripe has too many holders for a proof
 	}
 	b, err := c.bulletinAfter(ctx, v, providers)
 	switch {

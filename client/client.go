@@ -25,6 +25,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -46,7 +47,7 @@ var (
 // A client keeps up to maxKept connections to providers for its next reads, and
 // lets go before a daemon would.
 const (
-	maxKept = 64
+	maxKept = shards.KeptConnections
 	keptFor = 2 * time.Second
 )
 
@@ -91,6 +92,7 @@ type Client struct {
 	pool     *remote.Pool
 	fetcher  *fetch.Fetcher
 	kept     *fetch.Pool
+	stripes  *shards.Reader
 	company  download.Company
 	guarded  *http.Client // for addresses that the mesh lists
 	auditors *http.Client // guarded, unless the caller gave its own
@@ -129,6 +131,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	c.proved, c.names.fetching = newProvedItems(), semaphore.NewWeighted(1)
 	c.names.heads, _ = lru.New[Epoch, publishedHead](keptHeads) // it fails only for a size under 1
 	c.fetcher = fetch.New(fetch.Config{Allow: o.Allow}).Keeping(c.kept)
+	c.stripes = shards.NewReader(c.fetcher)
 	c.guarded = c.fetcher.HTTPClientFor(callsAtOnce)
 	servers := remote.Options{Servers: o.Servers, Only: o.OnlyServers, HTTP: c.fetcher.ChosenClient(http.DefaultTransport), RosterHTTP: c.guarded, Now: o.Now}
 	if o.HTTPClient != nil {

@@ -11,15 +11,27 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A damageReporter makes the reads of one download, and reports each damaged copy as soon as
+// A damageReporter makes the reads of one download, and reports each damaged copy or shard as soon as
 // it is met. The download may take hours, or be cancelled, and the report waits for neither.
 type damageReporter struct {
 	download.Reader
 	verdict *Verdict
-	holders []Holder
 
-	reported sync.Map // a set of ProviderID
+	mu       sync.Mutex
+	holders  map[ItemID][]Holder
+	reported map[heldShard]bool
 	reports  sync.WaitGroup
+}
+
+func newDamageReporter(r download.Reader, v *Verdict) *damageReporter {
+	return &damageReporter{Reader: r, verdict: v, holders: map[ItemID][]Holder{}, reported: map[heldShard]bool{}}
+}
+
+// watch names the holders of an item or shard that is about to be read.
+func (d *damageReporter) watch(id ItemID, holders []Holder) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.holders[id] = holders
 }
 
 func (d *damageReporter) Read(ctx context.Context, w io.Writer, from fetch.Source, id ItemID, size, offset, length uint64) (uint64, error) {
@@ -27,11 +39,14 @@ func (d *damageReporter) Read(ctx context.Context, w io.Writer, from fetch.Sourc
 	if fetch.OutcomeOf(err) != mesh.BadData {
 		return n, err
 	}
-	for _, h := range d.holders {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, h := range d.holders[id] {
 		if h.Provider.URL != from.URL || h.Provider.Key != from.Key || h.Status == CopyLost || h.Status == CopyNotDue && errors.Is(err, fetch.ErrMissing) {
 			continue
 		}
-		if _, again := d.reported.LoadOrStore(h.Provider.ID, true); !again {
+		if key := (heldShard{id, h.Provider.ID}); !d.reported[key] {
+			d.reported[key] = true
 			d.reports.Go(func() {
 				_ = d.verdict.ReportDamage(context.WithoutCancel(ctx), h.Provider.ID, id, offset+n) // challenges find it too, only later
 			})

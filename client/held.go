@@ -20,6 +20,8 @@ type heldItem struct {
 type holding struct {
 	verdict Hash
 	item    *Item
+	// listedBy is the verdict that proved the item. It is an earlier one if the item has been dropped.
+	listedBy *Verdict
 }
 
 // by returns the item's holders by the latest verdict. If that gives none,
@@ -29,29 +31,41 @@ func (h *heldItem) by(ctx context.Context, latest *Verdict) (*Item, error) {
 	if last != nil && last.verdict == latest.Root {
 		return last.item, nil
 	}
-	proved := latest.client.proved
+	proved, listedBy := latest.client.proved, latest
 	item, err := proved.item(ctx, latest, h.id)
-	dropped := errors.Is(err, ErrNotFound) || err == nil && len(item.Holders) == 0
+	dropped := errors.Is(err, ErrNotFound) || err == nil && len(item.Holders)+len(item.Layouts) == 0
 	switch {
 	case dropped && last != nil:
-		item = latest.readdress(ctx, last.item)
+		item, listedBy = latest.readdress(ctx, last.item), last.listedBy
 	case dropped && h.began != nil:
 		if item, err = proved.item(ctx, h.began, h.id); err != nil {
 			return nil, err
 		}
-		item = latest.readdress(ctx, item)
+		item, listedBy = latest.readdress(ctx, item), h.began
 	case err != nil && last != nil: // no server gives a proof just now
 		return last.item, nil
 	case err != nil:
 		return nil, err
 	}
-	h.last.Store(&holding{latest.Root, item})
+	h.last.Store(&holding{latest.Root, item, listedBy})
 	return item, nil
+}
+
+// stripe returns one of the stripes of an item that by has returned. If the latest verdict
+// does not give it, it comes from the one that listed the item.
+func (h *heldItem) stripe(ctx context.Context, latest *Verdict, id StripeID) (*Stripe, error) {
+	s, err := latest.Stripe(ctx, id)
+	if earlier := h.last.Load().listedBy; err != nil && earlier.Root != latest.Root {
+		if s, err := earlier.Stripe(ctx, id); err == nil {
+			return s, nil
+		}
+	}
+	return s, err
 }
 
 // readdress returns an item of an earlier verdict with the providers' rows of this one, where those can be had.
 func (v *Verdict) readdress(ctx context.Context, earlier *Item) *Item {
-	item := &Item{ID: earlier.ID, Size: earlier.Size, Holders: slices.Clone(earlier.Holders)}
+	item := &Item{ID: earlier.ID, Size: earlier.Size, Holders: slices.Clone(earlier.Holders), Layouts: earlier.Layouts}
 	for i, h := range item.Holders {
 		if row, err := v.Provider(ctx, h.Provider.ID); err == nil {
 			item.Holders[i].Provider = *row

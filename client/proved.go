@@ -2,36 +2,80 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
-// maxProvedItems bounds provedItems to some megabytes.
-const maxProvedItems = 4096
+// These bound provedItems to some megabytes each.
+const maxProvedItems, maxProvedStripes = 4096, 256
 
-// provedItems remembers what verdicts have proved of the items that were read last.
-// So many reads of one item, as in ranges, ask the auditors only once a verdict.
-type provedItems struct{ cache *lru.Cache[provedKey, *Item] }
+// provedItems remembers what verdicts have proved of the items and stripes that were read last. So many
+// reads of one item, as in ranges, ask the auditors only once a verdict, and the items of one stripe share its proof.
+// Callers share the results, and must not change them.
+type provedItems struct {
+	items   *lru.Cache[provedKey[ItemID], *Item]
+	stripes *lru.Cache[provedKey[StripeID], *Stripe]
+	// stripesBy is the last verdict that has proved a stripe.
+	stripesBy *atomic.Pointer[Hash]
+}
 
-type provedKey struct {
+type provedKey[ID any] struct {
 	verdict Hash
-	id      ItemID
+	id      ID
 }
 
 func newProvedItems() provedItems {
-	cache, _ := lru.New[provedKey, *Item](maxProvedItems) // it fails only for a size under 1
-	return provedItems{cache}
+	items, _ := lru.New[provedKey[ItemID], *Item](maxProvedItems) // it fails only for a size under 1
+	stripes, _ := lru.New[provedKey[StripeID], *Stripe](maxProvedStripes)
+	return provedItems{items, stripes, new(atomic.Pointer[Hash])}
 }
 
-// item is v.Item. Callers share the result, and must not change it.
+// item is v.Item, without the field Stripes.
 func (p provedItems) item(ctx context.Context, v *Verdict, id ItemID) (*Item, error) {
-	key := provedKey{v.Root, id}
-	if item, known := p.cache.Get(key); known {
+	key := provedKey[ItemID]{v.Root, id}
+	if item, known := p.items.Get(key); known {
 		return item, nil
 	}
-	item, err := v.Item(ctx, id)
+	item, err := p.prove(ctx, v, id)
 	if err == nil {
-		p.cache.Add(key, item)
+		p.items.Add(key, item)
 	}
 	return item, err
+}
+
+// prove is item that always asks. A first coded item takes one question. Later ones are asked for
+// without their stripes, which are most of a proof and may be known.
+func (p provedItems) prove(ctx context.Context, v *Verdict, id ItemID) (*Item, error) {
+	kind := AskLocation
+	if by := p.stripesBy.Load(); by != nil && *by == v.Root {
+		kind = AskLayout
+	}
+	item, err := v.locate(ctx, kind, id)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range item.Stripes {
+		p.keep(v, s)
+	}
+	item.Stripes = nil
+	return item, nil
+}
+
+func (p provedItems) stripe(ctx context.Context, v *Verdict, id StripeID) (*Stripe, error) {
+	if s, known := p.stripes.Get(provedKey[StripeID]{v.Root, id}); known {
+		return s, nil
+	}
+	s, err := find(ctx, v, Question{Kind: AskStripe, Stripe: id}, fmt.Sprint("stripe ", id), func(a *Answer) *Stripe { return a.Stripe })
+	if err == nil {
+		p.keep(v, s)
+	}
+	return s, err
+}
+
+func (p provedItems) keep(v *Verdict, s *Stripe) {
+	root := v.Root
+	p.stripes.Add(provedKey[StripeID]{root, s.ID}, s)
+	p.stripesBy.Store(&root)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
 )
 
 // Holders that are otherwise equal come first by chance, in proportion to a weight. Each
@@ -43,6 +44,12 @@ func (r ranking) order(holders []Holder) []Holder {
 			r.failures.heldSince(p).Compare(r.failures.heldSince(q)), cmp.Compare(doubt(a), doubt(b)), cmp.Compare(wait[p], wait[q]),
 		)
 	})
+}
+
+// source returns a holder as a download needs it.
+func (r ranking) source(h Holder) download.Holder {
+	p := &h.Provider
+	return download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Stock, Key: p.Key}, Name: p.Name, Tier: r.tier(h)}
 }
 
 func (r ranking) tier(h Holder) download.Tier {

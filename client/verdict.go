@@ -128,9 +128,14 @@ func (v *Verdict) AuditorNamed(name string) (AuditorID, error) {
 	return 0, v.notFound(fmt.Sprintf("auditor %q", name))
 }
 
-// Item returns an item's size and the verdict on each copy, or ErrNotFound.
+// Item returns an item's size, and the verdict on each copy and on each shard of its stripes, or ErrNotFound.
+// Callers share those stripes, and must not change them.
 func (v *Verdict) Item(ctx context.Context, id ItemID) (*Item, error) {
-	return find(ctx, v, Question{Kind: AskItem, Item: id}, fmt.Sprint("item ", id), func(a *Answer) *Item { return a.Item })
+	item, err := v.client.proved.prove(ctx, v, id)
+	if err != nil {
+		return nil, err
+	}
+	return v.withStripes(ctx, item)
 }
 
 // Totals returns the sums over all providers, without the whole table.

@@ -76,7 +76,8 @@ func (m *mirror) buildProof(ctx context.Context, h *verdict.Header, q proof.Ques
 		Catalog: func(ref mesh.CatalogRef) (catalog.Prover, error) {
 			return catalog.OpenRemote(ref, func(seq uint64) (io.ReaderAt, error) { return m.open(ctx, layout.Tree(seq)) })
 		},
-		Ahead: func(queries []verdict.Query) { readAhead(table, queries) },
+		Ahead:      func(queries []verdict.Query) { readAhead(table, queries) },
+		AheadItems: proveAhead,
 	}.Build(q)
 }
 
@@ -95,6 +96,16 @@ func readAhead(table *verdict.File, queries []verdict.Query) {
 		readers.Go(func() error { _, err := table.Prove(q); return err })
 	}
 	_ = readers.Wait() // the joint proof meets the same error
+}
+
+// proveAhead does the same for the shards of a stripe.
+func proveAhead(prover catalog.Prover, ids []mesh.ItemID) {
+	var readers errgroup.Group
+	readers.SetLimit(rangesAtOnce)
+	for _, id := range ids {
+		readers.Go(func() error { _, err := prover.ProveItem(id); return err })
+	}
+	_ = readers.Wait()
 }
 
 func openRanged[T any](ctx context.Context, m *mirror, name string, open func(io.ReaderAt, int64) (*T, error)) (*T, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -72,8 +73,17 @@ func providersIn(a *client.Answer) (rows []client.Provider) {
 		for _, h := range a.Item.Holders {
 			rows = append(rows, h.Provider)
 		}
+		rows = append(rows, shardHolders(a.Item.Stripes...)...)
 	}
-	return rows
+	if a.Stripe != nil {
+		rows = append(rows, shardHolders(a.Stripe)...)
+	}
+	seen := map[client.ProviderID]bool{}
+	return slices.DeleteFunc(rows, func(p client.Provider) bool {
+		again := seen[p.ID]
+		seen[p.ID] = true
+		return again
+	})
 }
 
 // newsOn is news for the given providers, and is empty if there are none.

@@ -41,7 +41,8 @@ func NewGetCommand() *cobra.Command {
 		Long: `Read an item from the holders that the latest verdict passes, leaving any that is
 slow or fails. The other holders are tried last, with a warning. Every byte is
 checked against the ID before it is written. If a read into a file is interrupted,
-the same command goes on from where it stopped.
+the same command goes on from where it stopped. An item that lies in a stripe is
+read from the holders of its shards, many at once.
 
 A PATH is one that the archive has published, as 'auditmesh ls' lists them. Where the
 archive's folder is, it is that of an imported file, and the folder must be up to date.
@@ -84,8 +85,17 @@ func (f *getFlags) get(cmd *cobra.Command, args []string) error {
 	return display.Show(cmd, transfer, func(w io.Writer) {
 		written := min(transfer.Size-uint64(f.offset), uint64(f.length))
 		fmt.Fprintf(w, "Wrote %d verified bytes to %s, by the verdict of epoch %d.\n", written, f.out, transfer.Epoch)
+		var shards int
+		var sent uint64
 		for _, a := range transfer.Attempts {
-			fmt.Fprintf(w, "  %s\t%d bytes\n", a.Name, a.Bytes)
+			if a.Shard == nil {
+				fmt.Fprintf(w, "  %s\t%d bytes\n", a.Name, a.Bytes)
+			} else if a.Bytes > 0 {
+				shards, sent = shards+1, sent+a.Bytes
+			}
+		}
+		if shards > 0 {
+			fmt.Fprintf(w, "  %s\t%d bytes\n", counted(shards, "shard"), sent)
 		}
 	})
 }
@@ -186,12 +196,22 @@ func (f *getFlags) read(cmd *cobra.Command, c *client.Client, id client.ItemID) 
 }
 
 func warnOfAttempts(cmd *cobra.Command, attempts []client.Attempt) {
+	var failedShards []string // some holders of a stripe are always away
 	for _, a := range attempts {
+		if a.Shard != nil {
+			if a.Error != "" {
+				failedShards = append(failedShards, a.Name)
+			}
+			continue
+		}
 		if a.Error != "" {
 			cmd.PrintErrf("warning: moved on from %s: %s\n", a.Name, display.Printable(a.Error))
 		}
 		if a.Status != "" && a.Status != client.CopyPassing && a.Status != client.CopySuspect && a.Bytes > 0 {
 			cmd.PrintErrf("warning: no passing holder served it, so %d bytes came from %s (%s); they are verified all the same\n", a.Bytes, a.Name, a.Status)
 		}
+	}
+	if n := len(failedShards); n > 0 {
+		cmd.PrintErrf("warning: moved on from the holders of %s; --json says why: %s\n", counted(n, "shard"), strings.Join(failedShards, ", "))
 	}
 }

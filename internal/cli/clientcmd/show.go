@@ -35,9 +35,17 @@ The exit code is 3 if the entry is proved absent.`,
 			func(cmd *cobra.Command, v *client.Verdict, args []string) (client.Question, error) {
 				return connect.ProviderQuestion(cmd.Context(), v, args[0])
 			}),
-		f.entryCommand("item ID", "Show an item's holders, and which of them pass", "$(b3sum --no-names report.pdf)", connect.ItemArg(0, &item, cobra.ExactArgs(1)),
-			func(*cobra.Command, *client.Verdict, []string) (client.Question, error) {
-				return client.Question{Kind: client.AskItem, Item: item}, nil
+		f.entryCommand("item ID", "Show the holders of an item's copies or shards, and which of them pass", "$(b3sum --no-names report.pdf)", connect.ItemArg(0, &item, cobra.ExactArgs(1)),
+			func(cmd *cobra.Command, v *client.Verdict, _ []string) (client.Question, error) {
+				return itemQuestion(cmd.Context(), v, item)
+			}),
+		f.entryCommand("stripe ID", "Show the holders of a stripe's shards, and which of them pass", "$STRIPE", cobra.ExactArgs(1),
+			func(_ *cobra.Command, _ *client.Verdict, args []string) (client.Question, error) {
+				q := client.Question{Kind: client.AskStripe}
+				if err := q.Stripe.UnmarshalText([]byte(args[0])); err != nil {
+					return q, exit.UsageError(err)
+				}
+				return q, nil
 			}),
 		f.entryCommand("auditor AUDITOR", "Show an auditor's trust, by name or number", "3", cobra.ExactArgs(1),
 			func(_ *cobra.Command, v *client.Verdict, args []string) (client.Question, error) {
@@ -101,7 +109,12 @@ func (f *verdictFlags) entryCommand(use, short, example string, args cobra.Posit
 		if err != nil {
 			return err
 		}
-		if err := saveEvidence(cmd, *evidence, func() ([]byte, error) { return v.Prove(cmd.Context(), q) }); err != nil {
+		further, err := addFurtherStripes(cmd.Context(), v, answer.Item)
+		if err != nil {
+			return err
+		}
+		questions := append([]client.Question{q}, further...)
+		if err := saveEvidence(cmd, *evidence, func() ([]byte, error) { return v.Prove(cmd.Context(), questions...) }); err != nil {
 			return err
 		}
 		providers := providersIn(answer)

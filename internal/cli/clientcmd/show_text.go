@@ -40,6 +40,8 @@ func printAnswer(w io.Writer, epoch client.Epoch, a *client.Answer) {
 		printAuditors(w, nil, []client.Auditor{*a.Auditor})
 	case a.Item != nil:
 		printItem(w, epoch, a.Item)
+	case a.Stripe != nil:
+		printStripe(w, epoch, a.Stripe)
 	case a.Totals != nil:
 		printTotals(w, epoch, a.Totals)
 	case a.Coverage != nil:
@@ -182,11 +184,23 @@ func printFindings(w io.Writer, t *client.Table, rows []client.Finding) {
 
 func printItem(w io.Writer, epoch client.Epoch, item *client.Item) {
 	passing := slices.DeleteFunc(item.Passing(), func(h client.Holder) bool { return h.Status == client.CopyDisputed })
-	fmt.Fprintf(w, "Item %s has %d bytes. In epoch %d, %d of its %d copies pass.\n", item.ID, item.Size, epoch, len(passing), len(item.Holders))
+	if len(item.Layouts) == 0 {
+		fmt.Fprintf(w, "Item %s has %d bytes. In epoch %d, %d of its %d copies pass.\n", item.ID, item.Size, epoch, len(passing), len(item.Holders))
+	} else {
+		printLayouts(w, epoch, item)
+		if len(item.Holders) == 0 {
+			return
+		}
+		fmt.Fprintf(w, "\nIn epoch %d, %d of its %d whole copies pass.\n", epoch, len(passing), len(item.Holders))
+	}
 	fmt.Fprintln(w, "PROVIDER\tCOPY\tSCORE\tURL")
 	for _, h := range item.Holders {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", h.Provider.Name, h.Status, display.PercentOf(uint64(h.Provider.Score), client.Unit), display.Printable(h.Provider.URL))
+		printHolder(w, h)
 	}
+}
+
+func printHolder(w io.Writer, h client.Holder) {
+	fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", h.Provider.Name, h.Status, display.PercentOf(uint64(h.Provider.Score), client.Unit), display.Printable(h.Provider.URL))
 }
 
 func printReport(w io.Writer, epoch client.Epoch, r *client.Report) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -16,6 +17,7 @@ type Answer struct {
 	Provider    *verdict.ProviderRow  `json:"provider,omitempty"`
 	Auditor     *verdict.AuditorRow   `json:"auditor,omitempty"`
 	Item        *ItemVerdict          `json:"item,omitempty"`
+	Stripe      *StripeVerdict        `json:"stripe,omitempty"`
 	WrongJobs   []verdict.WrongJobRow `json:"wrong_jobs,omitempty"`
 	CountedJobs []uint64              `json:"counted_jobs,omitempty"` // the first eight bytes of each ID, rising
 	Totals      *verdict.Totals       `json:"totals,omitempty"`
@@ -34,7 +36,7 @@ func (a *Answer) Absent() bool {
 	if a.Question.Kind == Observation {
 		return a.Provider == nil || a.Report == nil
 	}
-	return a.Provider == nil && a.Auditor == nil && a.Item == nil && a.Totals == nil &&
+	return a.Provider == nil && a.Auditor == nil && a.Item == nil && a.Stripe == nil && a.Totals == nil &&
 		a.Coverage == nil && a.Account == nil && a.Report == nil && len(a.WrongJobs) == 0 && len(a.CountedJobs) == 0 && a.Record == nil
 }
 
@@ -48,7 +50,10 @@ func (v RecordValue) MarshalText() ([]byte, error) { return wire.Hex(v) }
 type ItemVerdict struct {
 	ID      mesh.ItemID `json:"id"`
 	Size    uint64      `json:"size"`
-	Holders []Holder    `json:"holders"` // by provider ID
+	Holders []Holder    `json:"holders"` // of whole copies, by provider ID
+	// Layouts says where the item lies in stripes, and Stripes has those stripes. An Item question proves neither.
+	Layouts []stripe.Layout  `json:"layouts,omitempty"`
+	Stripes []*StripeVerdict `json:"stripes,omitempty"`
 }
 
 // Holder is the verdict on one copy.

@@ -23,10 +23,12 @@ type Files struct {
 	Catalog func(mesh.CatalogRef) (catalog.Prover, error)
 	// Ahead, if not nil, is told what Build is about to ask of Table.
 	Ahead func([]verdict.Query)
+	// AheadItems, if not nil, is told of the shards that Build is about to ask a catalog for.
+	AheadItems func(catalog.Prover, []mesh.ItemID)
 }
 
 // Build returns the proof that answers q: an excerpt of the table, then for an
-// item or a record its proof in the catalog, or for an observation its author's batches.
+// item, a record or a stripe its proofs in the catalog, or for an observation its author's batches.
 func (f Files) Build(q Question) ([]byte, error) { return f.Append(nil, q) }
 
 // Append appends what Build returns.
@@ -59,6 +61,8 @@ func (f Files) gather(q Question) (queries []verdict.Query, attached []byte, err
 		queries = append(queries, verdict.Exact(verdict.Auditors, verdict.AuditorKey(q.Auditor)))
 	case Item:
 		return f.item(q.Item)
+	case Layout, Stripe, Location:
+		return f.located(q)
 	case Record:
 		attached, err = f.record(q.Record)
 	case WrongJobs:
@@ -108,13 +112,18 @@ func (f Files) item(id mesh.ItemID) (queries []verdict.Query, listing []byte, er
 	if !found {
 		return nil, listing, err
 	}
-	queries = verdict.FindingQueries(id[:])
+	return itemQueries(item), listing, nil
+}
+
+// itemQueries returns what the table says of an item's copies.
+func itemQueries(item catalog.Item) []verdict.Query {
+	queries := verdict.FindingQueries(item.ID[:])
 	for _, h := range item.Holders {
 		if queries = append(queries, verdict.ProviderQuery(h.Provider), verdict.LargeLossQuery(h.Provider)); h.Due > 0 {
 			queries = append(queries, verdict.PostponedQuery(h.Due))
 		}
 	}
-	return queries, listing, nil
+	return queries
 }
 
 // record proves under the same version as item.

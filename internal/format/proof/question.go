@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -30,6 +31,9 @@ const (
 	Observation Kind = "observation"  // what Auditor saw of Provider in Slot
 	Run         Kind = "run"          // what Auditor reported at position Run in Slot
 	Record      Kind = "record"       // the value of the catalog's typed Record
+	Layout      Kind = "layout"       // what Item gives, and where the item lies in stripes
+	Stripe      Kind = "stripe"       // Stripe's code and shards, with their holders and verdicts
+	Location    Kind = "location"     // what Layout gives, and what Stripe gives for the first of those stripes
 )
 
 // Question asks about one entry of a verdict. Kind says which fields matter.
@@ -42,6 +46,7 @@ type Question struct {
 	Slot     mesh.Slot
 	Run      uint32
 	Record   catalog.RecordKey
+	Stripe   stripe.ID
 }
 
 // String returns the question as the query of a URL, such as "provider=7".
@@ -54,7 +59,9 @@ func (q Question) String() string {
 		value = url.QueryEscape(q.Name)
 	case Auditor:
 		value = fmt.Sprint(q.Auditor)
-	case Item:
+	case Stripe:
+		value = q.Stripe.String()
+	case Item, Layout, Location:
 		value = q.Item.String()
 	case Record:
 		value = q.Record.String()
@@ -78,7 +85,9 @@ func ParseQuestion(text string) (q Question, err error) {
 		}
 	case Auditor:
 		q.Auditor, err = parseNumber[mesh.AuditorID](value)
-	case Item:
+	case Stripe:
+		err = q.Stripe.UnmarshalText([]byte(value))
+	case Item, Layout, Location:
 		q.Item, err = mesh.ParseItemID(value)
 	case Record:
 		err = q.Record.UnmarshalText([]byte(value))
@@ -91,7 +100,7 @@ func ParseQuestion(text string) (q Question, err error) {
 	case Run:
 		q.Auditor, q.Slot, q.Run, err = parsePosition[uint32](value)
 	default:
-		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, counted-jobs, totals, coverage, account, observation, run and record", kind)
+		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, counted-jobs, totals, coverage, account, observation, run, record, layout, stripe and location", kind)
 	}
 	if err != nil {
 		return Question{}, fmt.Errorf("bad question: %w", err)

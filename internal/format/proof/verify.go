@@ -3,6 +3,7 @@ package proof
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -23,7 +24,7 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 	r := wire.NewReader("proof", proof)
 	r.Version(version)
 	encoded, attached := r.Bytes(MaxBytes), r.Bytes(MaxBytes)
-	if len(attached) > 0 && q.Kind != Item && q.Kind != Observation && q.Kind != Run && q.Kind != Record {
+	if len(attached) > 0 && !slices.Contains([]Kind{Item, Observation, Run, Record, Layout, Stripe, Location}, q.Kind) {
 		r.Failf("it has an attachment that the question does not call for")
 	}
 	if err := r.Close(); err != nil {
@@ -44,6 +45,8 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 	case Item:
 		a.Item, err = v.item(table, q.Item, attached)
 		a.Nearest = catalog.NearestItem(attached)
+	case Layout, Stripe, Location:
+		err = v.located(a, table, attached)
 	case Record:
 		a.Record, err = catalog.VerifyRecord(v.Header.After.Catalog.Root, q.Record, attached)
 		a.RecordProof = attached
@@ -108,11 +111,16 @@ func (v Verifier) item(table verdict.Reader, id mesh.ItemID, listing []byte) (*I
 	if !found {
 		return nil, err
 	}
-	findings, err := findPlacements(table, id)
+	return v.judge(table, item)
+}
+
+// judge returns the verdict on each copy of a listed item.
+func (v Verifier) judge(table verdict.Reader, item catalog.Item) (*ItemVerdict, error) {
+	findings, err := findPlacements(table, item.ID)
 	if err != nil {
 		return nil, err
 	}
-	it := &ItemVerdict{ID: id, Size: item.Size, Holders: make([]Holder, len(item.Holders))}
+	it := &ItemVerdict{ID: item.ID, Size: item.Size, Holders: make([]Holder, len(item.Holders))}
 	for i, placed := range item.Holders {
 		row, err := verdict.FindProvider(table, placed.Provider)
 		if err != nil {

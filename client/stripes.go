@@ -1,0 +1,144 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/access/shards"
+	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
+)
+
+type (
+	// StripeID names a stripe.
+	StripeID = stripe.ID
+	// Stripe is a stripe's code, and the verdict on each of its shards. Its method Margin says how many more may fail.
+	Stripe = proof.StripeVerdict
+)
+
+// Kinds of question about stripes, each with the field of Question that it uses. They need Verdict.HasRecords.
+const (
+	AskLocation = proof.Location // Item
+	AskLayout   = proof.Layout   // Item
+	AskStripe   = proof.Stripe   // Stripe
+)
+
+// ErrTooFewShards means that some part of a stripe could be read from fewer shards than its code needs.
+var ErrTooFewShards = shards.ErrTooFew
+
+// stripesAtOnce bounds the questions for the stripes of one huge item.
+const stripesAtOnce = 4
+
+// Stripe returns a stripe and the verdict on each shard, or ErrNotFound. Callers share the result, and must not change it.
+func (v *Verdict) Stripe(ctx context.Context, id StripeID) (*Stripe, error) {
+	return v.client.proved.stripe(ctx, v, id)
+}
+
+// GetFromStripes is Get that asks no holder of a whole copy. So if it succeeds, the item does not depend on those.
+func (c *Client) GetFromStripes(ctx context.Context, id ItemID, w io.Writer) (*Transfer, error) {
+	return c.read(ctx, &heldItem{id: id}, func(r download.Reader, it download.Item) ([]download.Share, error) {
+		it.Holders = nil
+		return download.Range(ctx, r, it, 0, it.Size, io.MultiWriter(w, c.readProgress()))
+	})
+}
+
+// locate returns an item with its layouts. If kind is AskLocation, it has their first stripes too.
+func (v *Verdict) locate(ctx context.Context, kind QuestionKind, id ItemID) (*Item, error) {
+	ask := func(kind QuestionKind) (*Item, error) {
+		return find(ctx, v, Question{Kind: kind, Item: id}, fmt.Sprint("item ", id), func(a *Answer) *Item { return a.Item })
+	}
+	if tagged, err := v.HasRecords(ctx); err != nil {
+		return nil, err
+	} else if !tagged {
+		return ask(AskItem)
+	}
+	item, err := ask(kind)
+	if refusal, ok := errors.AsType[*remote.StatusError](err); errors.Is(err, merkle.ErrTooLarge) || ok && refusal.Code == http.StatusUnprocessableEntity {
+		// It has thousands of extents, or someone has listed thousands of false layouts.
+		if item, err = ask(AskItem); err == nil {
+			item.Layouts, err = stripe.Layouts(v.Records(ctx), id, item.Size)
+		}
+	}
+	return item, err
+}
+
+// withStripes returns a copy of an item that has all those of its stripes which the verdict lists.
+func (v *Verdict) withStripes(ctx context.Context, item *Item) (*Item, error) {
+	whole, ids := *item, item.StripeIDs()
+	if len(ids) == 0 {
+		return &whole, nil
+	}
+	whole.Stripes = make([]*Stripe, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(stripesAtOnce)
+	for i, id := range ids {
+		group.Go(func() (err error) {
+			if whole.Stripes[i], err = v.Stripe(ctx, id); errors.Is(err, ErrNotFound) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	whole.Stripes = slices.DeleteFunc(whole.Stripes, func(s *Stripe) bool { return s == nil })
+	return &whole, nil
+}
+
+// A stripeRead is one download's use of an item's stripes.
+type stripeRead struct {
+	*shards.Source
+	holders map[heldShard]CopyStatus
+	short   bool // the verdict passes too few shards of a stripe that it came to
+}
+
+type heldShard struct {
+	shard    ItemID
+	provider ProviderID
+}
+
+// readStripes prepares to read an item from its stripes, by the latest verdict.
+func (c *Client) readStripes(held *heldItem, latest *Verdict, item *Item, news *Bulletin, reporter *damageReporter) *stripeRead {
+	read := &stripeRead{holders: map[heldShard]CopyStatus{}}
+	// The record of failures is left out. The stripe reader has its own, and a dead holder costs it little.
+	rank := ranking{bulletin: news}
+	find := func(ctx context.Context, id StripeID) (shards.Stripe, error) {
+		proved, err := held.stripe(ctx, latest, id)
+		if err != nil {
+			return shards.Stripe{}, err
+		}
+		read.short = read.short || proved.Margin() < 0
+		s := shards.Stripe{Stripe: proved.Stripe()}
+		for _, i := range rand.Perm(len(proved.Shards)) {
+			shard := &proved.Shards[i]
+			reporter.watch(shard.ID, shard.Holders)
+			for _, h := range shard.Holders {
+				s.Holders = append(s.Holders, shards.Holder{Holder: rank.source(h), Provider: h.Provider.ID, Shard: i})
+				read.holders[heldShard{shard.ID, h.Provider.ID}] = h.Status
+			}
+		}
+		return s, nil
+	}
+	read.Source = c.stripes.Through(reporter).Source(shards.Item{ID: item.ID, Size: item.Size, Layouts: item.Layouts, Stripe: find})
+	return read
+}
+
+func (r *stripeRead) attempts() (attempts []Attempt) {
+	for _, s := range r.Shares {
+		a := attempt(&Provider{ID: s.Provider, Name: s.Name}, s.Bytes, s.Err)
+		a.Shard, a.Status = &s.Shard, r.holders[heldShard{s.ID, s.Provider}]
+		attempts = append(attempts, a)
+	}
+	return attempts
+}

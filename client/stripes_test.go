@@ -1,0 +1,310 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/provider/storage"
+)
+
+var twoOfFour = stripe.Code{K: 2, N: 4}
+
+// codedWorld is a world in which provider i also holds shard i of every stripe.
+type codedWorld struct {
+	*world
+	stores []*folderstore.Folder
+	dirs   []string
+}
+
+func newCodedWorld(t *testing.T) *codedWorld {
+	w := &codedWorld{world: newWorld(t)}
+	for i := range w.providers {
+		w.dirs = append(w.dirs, t.TempDir())
+		w.stores = append(w.stores, must(folderstore.Open(w.dirs[i])))
+	}
+	w.start(func(*provider.Config) {})
+	return w
+}
+
+func (w *codedWorld) start(edit func(*provider.Config)) {
+	for i, store := range w.stores {
+		w.put(i, w.data)
+		config := provider.Config{
+			Store: store, Secret: catalogtest.ProviderKey(mesh.ProviderID(i)), Authority: provider.NewAuthority(w.Genesis), Jobs: 1, Log: slog.New(slog.DiscardHandler),
+		}
+		edit(&config)
+		w.daemons[i] = provider.NewServer(config)
+		w.providers[i].serve(w.daemons[i])
+	}
+}
+
+func (w *codedWorld) put(provider int, data []byte) {
+	must(0, storage.Put(w.t.Context(), w.stores[provider], content.ID(data), uint64(len(data)), bytes.NewReader(data)))
+}
+
+// list stores stripes, and lists them with the layouts of some items. A new item gets no whole copy.
+func (w *codedWorld) list(stripes []stripetest.Coded, items [][]byte, layoutOf func(i int) stripe.Layout) {
+	var d catalog.Draft
+	var listed []catalog.Item
+	for _, s := range stripes {
+		stripe.Put(&d, s.Stripe)
+		for i, shard := range s.Bytes {
+			w.put(i, shard)
+			listed = append(listed, catalog.Item{ID: s.Shards[i], Size: s.ShardSize(), Holders: []catalog.Holder{{Provider: mesh.ProviderID(i)}}})
+		}
+	}
+	for i, data := range items {
+		stripe.PutLayout(&d, content.ID(data), layoutOf(i))
+		if _, found, _ := w.Version.Item(content.ID(data)); !found {
+			listed = append(listed, catalog.Item{ID: content.ID(data), Size: uint64(len(data))})
+		}
+	}
+	d.Items = catalog.Sorted(listed...)
+	w.Change(w.t, d)
+}
+
+func (w *codedWorld) pack(items ...[]byte) stripetest.Coded {
+	s := stripetest.Pack(w.t, twoOfFour, items...)
+	w.list([]stripetest.Coded{s}, items, s.Layout)
+	return s
+}
+
+func wantItem(t *testing.T, c *client.Client, data []byte) *client.Transfer {
+	t.Helper()
+	var got bytes.Buffer
+	transfer, err := c.Get(t.Context(), content.ID(data), &got)
+	if err != nil || !bytes.Equal(got.Bytes(), data) {
+		t.Fatalf("got %d of %d bytes, and %v", got.Len(), len(data), err)
+	}
+	return transfer
+}
+
+func TestACodedItemIsReadUntilTooFewShardsAreLeft(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 2<<20)
+	w.pack(data)
+	w.pass(3)
+	for down := range 3 {
+		if transfer := wantItem(t, w.open(client.Options{}), data); len(transfer.Attempts) < 2 || transfer.Attempts[0].Shard == nil {
+			t.Errorf("with %d down: %+v", down, transfer.Attempts)
+		}
+		w.providers[down].stop()
+	}
+	_, err := w.open(client.Options{}).Get(t.Context(), content.ID(data), io.Discard)
+	if !errors.Is(err, client.ErrTooFewShards) || errors.Is(err, client.ErrNoHolder) {
+		t.Errorf("before a verdict says so: %v", err)
+	}
+	w.Close(failing(0, 1, 2))
+	_, err = w.open(client.Options{}).Get(t.Context(), content.ID(data), io.Discard)
+	if !errors.Is(err, client.ErrTooFewShards) || !errors.Is(err, client.ErrNoHolder) {
+		t.Errorf("after it: %v", err)
+	}
+}
+
+func TestAnItemWithCopiesAndAStripeIsReadFromEither(t *testing.T) {
+	w := newCodedWorld(t)
+	s := w.pack(w.data)
+	w.pass(3)
+	refusing := func(refused func(path string) bool) {
+		for i, daemon := range w.daemons {
+			w.providers[i].serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if refused(r.URL.Path) {
+					http.Error(out, "busy", http.StatusServiceUnavailable)
+					return
+				}
+				daemon.ServeHTTP(out, r)
+			}))
+		}
+	}
+	whole := func(path string) bool { return strings.Contains(path, content.ID(w.data).String()) }
+	refusing(whole)
+	wantItem(t, w.open(client.Options{}), w.data)
+	must(w.open(client.Options{}).GetFromStripes(t.Context(), content.ID(w.data), io.Discard))
+	refusing(func(path string) bool { return !whole(path) })
+	wantItem(t, w.open(client.Options{}), w.data)
+
+	refusing(func(string) bool { return false })
+	var d catalog.Draft
+	stripe.Delete(&d, s.Stripe)
+	w.Change(t, d)
+	w.pass(1)
+	wantItem(t, w.open(client.Options{}), w.data)
+	if _, err := w.open(client.Options{}).GetFromStripes(t.Context(), content.ID(w.data), io.Discard); err == nil {
+		t.Error("GetFromStripes read a whole copy")
+	}
+}
+
+func TestOneQuestionGivesALayoutAndEveryShardsStanding(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 200_000)
+	s := w.pack(data)
+	w.pass(3)
+	w.Close(failing(1))
+	dir := t.TempDir()
+	must(w.open(client.Options{}).Mirror(t.Context(), dir, client.MirrorOptions{}))
+	for name, c := range map[string]*client.Client{
+		"auditors": w.open(client.Options{}),
+		"a mirror": w.open(client.Options{OnlyServers: true}, newHost(t, http.FileServer(http.Dir(dir)))),
+	} {
+		v := must(c.Latest(t.Context()))
+		item := must(v.Ask(t.Context(), client.Question{Kind: client.AskLocation, Item: content.ID(data)})).Item
+		if len(item.Holders) > 0 || len(item.Layouts) != 1 || !slices.Equal(item.Layouts[0], s.Layout(0)) || len(item.Stripes) != 1 {
+			t.Fatalf("%s: %+v", name, item)
+		}
+		for i, shard := range item.Stripes[0].Shards {
+			if h := shard.Holders[0]; shard.ID != s.Shards[i] || int(h.Provider.ID) != i || h.Status.Passes() == (i == 1) {
+				t.Errorf("%s: shard %d: %+v", name, i, shard)
+			}
+		}
+		if margin, coded := item.Margin(); margin != 1 || !coded {
+			t.Errorf("%s: the margin is %d (%v)", name, margin, coded)
+		}
+		_, errItem := v.Item(t.Context(), client.ItemID{})
+		_, errStripe := v.Stripe(t.Context(), client.StripeID{1})
+		if !errors.Is(errItem, client.ErrNotFound) || !errors.Is(errStripe, client.ErrNotFound) {
+			t.Errorf("%s: for what is not listed: %v, and %v", name, errItem, errStripe)
+		}
+	}
+}
+
+func TestNoChangedProofOfALocationIsBelieved(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 200_000)
+	w.pack(data)
+	w.pass(3)
+	q := client.Question{Kind: client.AskLocation, Item: content.ID(data)}
+	v := w.latest()
+	evidence := must(v.Prove(t.Context(), q))
+	if checked := must(client.CheckEvidence(w.Genesis, evidence)); len(checked.Answers[0].Item.Stripes) != 1 {
+		t.Fatalf("the evidence shows %+v", checked.Answers[0].Item)
+	}
+	verifier := proof.Verifier{Header: &w.Last.Header}
+	_, honest := w.honest(layout.Proof(v.Epoch) + "?" + q.String())
+	must(verifier.Verify(q, honest))
+	for i := range honest {
+		changed := bytes.Clone(honest)
+		changed[i] ^= 1
+		_, errChanged := verifier.Verify(q, changed)
+		if _, errShort := verifier.Verify(q, honest[:i]); errChanged == nil || errShort == nil {
+			t.Fatalf("at byte %d of %d: changed, %v; cut short, %v", i, len(honest), errChanged, errShort)
+		}
+	}
+	// The proof of an item alone must not pass for one that it has no layout.
+	_, bare := w.honest(layout.Proof(v.Epoch) + "?item=" + q.Item.String())
+	if _, err := verifier.Verify(q, bare); err == nil {
+		t.Error("a proof without the layouts was believed")
+	}
+}
+
+func TestTheItemsOfOneStripeShareItsProof(t *testing.T) {
+	w := newCodedWorld(t)
+	var items [][]byte
+	for i := range uint64(20) {
+		items = append(items, stripetest.Bytes(i, 1000))
+	}
+	w.pack(items...)
+	w.pass(3)
+	honest := w.Handler()
+	var withStripe, without atomic.Int32
+	c := w.open(client.Options{OnlyServers: true}, newHost(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if query := r.URL.Query(); query.Has("location") || query.Has("stripe") {
+			withStripe.Add(1)
+		} else if query.Has("layout") {
+			without.Add(1)
+		}
+		honest.ServeHTTP(out, r)
+	})))
+	for _, data := range items {
+		if attempts := wantItem(t, c, data).Attempts; len(attempts) != 1 || attempts[0].Bytes != 1000 {
+			t.Errorf("a tiny item took %+v", attempts)
+		}
+	}
+	if withStripe.Load() != 1 || without.Load() != 19 {
+		t.Errorf("%d questions for the stripe, and %d for layouts alone", withStripe.Load(), without.Load())
+	}
+}
+
+func TestAHugeItemIsReadAcrossMoreStripesThanOneAnswerHas(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 3<<20)
+	stripes, l := stripetest.Split(t, twoOfFour, 512<<10, data)
+	w.list(stripes, [][]byte{data}, func(int) stripe.Layout { return l })
+	w.pass(3)
+	w.providers[0].stop()
+	wantItem(t, w.open(client.Options{}), data)
+	if item := must(w.latest().Item(t.Context(), content.ID(data))); len(item.Stripes) != len(stripes) || len(stripes) <= proof.LocationStripes {
+		t.Errorf("the item has %d of %d stripes", len(item.Stripes), len(stripes))
+	}
+}
+
+func TestAnOpenCodedItemOutlastsItsDrop(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 400_000)
+	s := w.pack(data)
+	w.pass(3)
+	c := w.open(client.Options{})
+	file := must(c.Open(t.Context(), content.ID(data)))
+	defer file.Close()
+	d := catalog.Draft{Drop: append(slices.Clone(s.Shards), content.ID(data))}
+	stripe.Delete(&d, s.Stripe)
+	stripe.DeleteLayout(&d, content.ID(data), s.Layout(0))
+	w.Change(t, d)
+	w.pass(1)
+	must(c.Latest(t.Context()))
+	if got, err := io.ReadAll(file); err != nil || !bytes.Equal(got, data) {
+		t.Errorf("got %d bytes, and %v", len(got), err)
+	}
+}
+
+func TestADamagedShardIsReportedAndStillUsed(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 2<<20)
+	s := w.pack(data)
+	w.pass(3)
+	w.providers[3].stop()
+	for i := range 3 { // each lacks another row, so all three are needed
+		file := must(os.OpenFile(folderstore.CopyPath(w.dirs[i], s.Shards[i]), os.O_WRONLY, 0))
+		must(file.WriteAt([]byte("rot"), int64(stripe.HeaderSize+(2+4*i)*stripe.CellSize)))
+		must(0, file.Close())
+	}
+	var reported sync.Map
+	honest := w.Handler()
+	for _, a := range w.auditors {
+		a.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, batch.DamagePath) {
+				reported.Store(string(must(io.ReadAll(r.Body))), true)
+				return
+			}
+			honest.ServeHTTP(out, r)
+		}))
+	}
+	failed := 0
+	for _, a := range wantItem(t, w.open(client.Options{}), data).Attempts {
+		if a.Error == "" || a.Provider == 3 {
+			continue
+		}
+		failed++
+		at := uint64(stripe.HeaderSize + (2+4**a.Shard)*stripe.CellSize)
+		if _, ok := reported.Load(string(batch.EncodeDamage(a.Provider, s.Shards[*a.Shard], at))); !ok {
+			t.Errorf("no report of %+v", a)
+		}
+	}
+	if failed == 0 {
+		t.Error("the read met no damage")
+	}
+}
