@@ -10,8 +10,8 @@ import (
 
 const module = "github.com/auditmesh/auditmesh/"
 
-// archiveFixture runs provider daemons beside an archive, so only tests may import it.
-const archiveFixture = module + "internal/archive/archivetest"
+// The fixtures run real daemons for the tests of the archive, so they may import any layer, and only tests may import them.
+var fixtures = []string{module + "internal/archive/archivetest", module + "internal/archive/packer/packertest"}
 
 // layers lists the top folders from the bottom up. A package may import its own
 // folder and those of lower layers.
@@ -47,11 +47,11 @@ func TestImportsRunDownwards(t *testing.T) {
 		if layer(pkg) < 0 && pkg != module+"internal" {
 			t.Errorf("%s is in no layer", pkg)
 		}
-		if pkg == archiveFixture {
+		if slices.Contains(fixtures, pkg) {
 			continue
 		}
 		for imported := range strings.FieldsSeq(imports) {
-			if imported == archiveFixture {
+			if slices.Contains(fixtures, imported) {
 				t.Errorf("%s imports a fixture for tests", pkg)
 			}
 			if strings.HasPrefix(imported, module) && folder(imported) != folder(pkg) && layer(imported) >= layer(pkg) {

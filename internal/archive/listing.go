@@ -20,3 +20,9 @@ type Problem struct {
 	What string `json:"what"`
 	Why  string `json:"why"`
 }
+
+// Join adds the entries of another listing.
+func (l *Listing[T]) Join(other Listing[T]) {
+	l.Count += other.Count
+	l.First = append(l.First, other.First[:min(len(other.First), MaxListed-len(l.First))]...)
+}

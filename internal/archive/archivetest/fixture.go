@@ -59,6 +59,8 @@ type host struct {
 	Hung      atomic.Bool
 	Old       atomic.Bool // it answers as a daemon that cannot read a tagged charter does
 	Authority *provider.Authority
+	// Before, if set, sees each request first, and reports whether it has answered that.
+	Before atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 }
 
 // NewFixture has daemons that take only uploads, as those of earlier releases do.
@@ -76,6 +78,9 @@ func NewFetching(t *testing.T, providers int, fetching *fetch.Config) *Fixture {
 			Fetch: fetching, Authority: h.Authority, Log: slog.New(slog.DiscardHandler),
 		})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if before := h.Before.Load(); before != nil && (*before)(w, r) {
+				return
+			}
 			if h.Hung.Load() {
 				_, _ = io.Copy(io.Discard, r.Body)
 				<-r.Context().Done()

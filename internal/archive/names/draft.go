@@ -20,6 +20,7 @@ const (
 	kindInterrupted
 	kindDrop
 	kindCopies
+	kindCode
 )
 
 // A draft is what the folder keeps beside a snapshot of its own, in order to sign it and to make it again.
@@ -27,7 +28,7 @@ type draft struct {
 	// order rises with each edit that the user makes in this folder.
 	order uint64
 	kind  draftKind
-	// names has the root of an import, the folder whose copies were set, or the IDs and absolute paths of a drop.
+	// names has the root of an import, the folder whose copies or code were set, or the IDs and absolute paths of a drop.
 	names     []string
 	recursive bool
 	// drop are the items that the edit's change takes out of the catalog, as decided by one version of it.
@@ -53,7 +54,7 @@ func (d *draft) write(w *wire.Writer) {
 }
 
 func readDraft(r *wire.Reader) *draft {
-	d := &draft{order: r.Uint(), kind: draftKind(r.UintUpTo(uint64(kindCopies))), names: readTexts(r), recursive: r.Bool(), drop: readIDs(r)}
+	d := &draft{order: r.Uint(), kind: draftKind(r.UintUpTo(uint64(kindCode))), names: readTexts(r), recursive: r.Bool(), drop: readIDs(r)}
 	d.topBefore = r.Bytes(maxTop)
 	for _, ref := range []*mesh.CatalogRef{&d.decidedBy, &d.seenIn} {
 		ref.Seq = r.Uint()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -22,8 +23,9 @@ type head struct {
 	revision uint64
 	// top is a copy of the root node of the paths, so that a lost pack does not block them all.
 	top []byte
-	// copies has the wanted numbers of copies by folder.
+	// copies has the wanted numbers of copies by folder, and codes the wanted codes.
 	copies map[string]int
+	codes  map[string]settings.Coding
 	public publication.State
 	// replaces are items that no snapshot needs. They are dropped once providers hold those that it does.
 	replaces []mesh.ItemID
@@ -83,6 +85,7 @@ func (h *head) write(w *wire.Writer) {
 	writeMap(w, h.copies, w.Count)
 	writePublic(w, h.public)
 	writeIDs(w, h.replaces)
+	writeMap(w, h.codes, func(c settings.Coding) { c.Write(w) })
 }
 
 func readHead(r *wire.Reader) *head {
@@ -90,6 +93,7 @@ func readHead(r *wire.Reader) *head {
 	r.Fixed(h.chain[:])
 	h.revision, h.top = r.Uint(), r.Bytes(maxTop)
 	h.copies, h.public, h.replaces = readCopies(r), readPublic(r), readIDs(r)
+	h.codes = readMap(r, func() settings.Coding { return settings.ReadCoding(r) })
 	return h
 }
 

@@ -2,6 +2,7 @@ package names
 
 import (
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -18,6 +19,12 @@ func KeepsNames(a *archive.Archive) (bool, error) {
 		return err == nil, err
 	}
 	return keepsOldNames(a)
+}
+
+// isStored reports whether a file's item has a whole copy or lies in a stripe.
+func isStored(a *archive.Archive, id mesh.ItemID) bool {
+	it, unlisted := a.Listed(id)
+	return unlisted == nil && (len(it.Holders) > 0 || health.CodingOf(a.Version).IsCoded(it))
 }
 
 // Holders counts an item's holders. One that is not listed has none.

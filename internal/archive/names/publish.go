@@ -50,7 +50,7 @@ func (e *Edit) publicFolder(ctx context.Context, folder string) publication.Fold
 	return func(visit func(publication.Entry) error) error {
 		var count uint64
 		return e.View().publishable(folder, func(f File) error {
-			if f.IsRegular() && Holders(e.archive, f.ID) == 0 {
+			if f.IsRegular() && !isStored(e.archive, f.ID) {
 				return fmt.Errorf("no provider holds %q yet, so nobody could read it; run 'auditmesh archive place' first", f.Path)
 			}
 			count++

@@ -109,6 +109,8 @@ func (e *Edit) redo(ctx context.Context, h *head, isOwn bool) (overtaken bool, e
 		overtaken, err = e.redoDrop(h)
 	case kindCopies:
 		e.setCopies(d.names[0], h.copies[d.names[0]])
+	case kindCode:
+		e.setCode(d.names[0], h.codes[d.names[0]])
 	default:
 		overtaken = true
 	}

@@ -167,6 +167,7 @@ func (u *undoing) edit(ctx context.Context) (undone *head, err error) {
 		e.snapshot.paths, e.next.replaces = u.base.newest().paths, slices.Clone(u.base.replaces)
 		e.next.copies = map[string]int{}
 		maps.Copy(e.next.copies, u.base.copies)
+		e.next.codes = u.base.codes
 		e.next.revision = max(e.next.revision, u.base.revision+1)
 		before := u.base
 		for _, h := range u.later {
@@ -198,6 +199,11 @@ func (u *undoing) follow(ctx context.Context, e *Edit, before *head, h laterHead
 		for _, folder := range slices.Concat(slices.Collect(maps.Keys(before.copies)), slices.Collect(maps.Keys(h.copies))) {
 			if before.copies[folder] != h.copies[folder] {
 				e.setCopies(folder, h.copies[folder])
+			}
+		}
+		for _, folder := range slices.Concat(slices.Collect(maps.Keys(before.codes)), slices.Collect(maps.Keys(h.codes))) {
+			if before.codes[folder] != h.codes[folder] {
+				e.setCode(folder, h.codes[folder])
 			}
 		}
 	}
@@ -262,7 +268,7 @@ func (u *undoing) public(ctx context.Context) publication.State {
 	}
 	err := u.packs(ctx, lacked(a, newest.Items()))
 	if err == nil {
-		newest, err = newest.Restore(publicStore{a}, earlier, func(id mesh.ItemID) bool { return Holders(a, id) > 0 })
+		newest, err = newest.Restore(publicStore{a}, earlier, func(id mesh.ItemID) bool { return isStored(a, id) })
 	}
 	if err != nil {
 		u.skip(u.later[len(u.later)-1].seq, fmt.Errorf("its published names: %w", err))

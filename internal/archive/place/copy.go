@@ -10,19 +10,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/pace"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
-	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
-
-// maxPaths is how many local files are tried for one item. Past half of
-// these, only files that look unchanged are.
-const maxPaths = 8
 
 // itemsPerRound bounds the tasks and paths in memory.
 var itemsPerRound = 250_000
@@ -35,6 +29,8 @@ type Copied struct {
 	Released uint64                           `json:"released"` // copies that were given up
 	Deferred uint64                           `json:"deferred"` // items left for later by MaxBytes
 	Failed   archive.Listing[archive.Problem] `json:"failed"`   // items that are not yet as asked
+	// Stripes is what the same command has coded.
+	Stripes Striped `json:"stripes,omitzero"`
 	// Stuck has the items whose recorded moves cannot go on. Later repairs try them again.
 	Stuck archive.Listing[archive.Problem] `json:"stuck,omitzero"`
 	// Restored counts the items whose lost copies at stock servers were read whole, and listed again.
@@ -54,6 +50,19 @@ type Copied struct {
 	NamesFailed string `json:"names_failed,omitempty"`
 	// StruckOut is the providers that were given up on, each with its last error.
 	StruckOut archive.Listing[archive.Problem] `json:"struck_out"`
+}
+
+// Striped says which stripes were signed into the catalog, or in a dry run would be.
+type Striped struct {
+	Count    int    `json:"count"`
+	Items    uint64 `json:"items"`
+	Bytes    uint64 `json:"bytes"`    // of the items
+	Uploaded uint64 `json:"uploaded"` // the bytes of the shards
+	// Whole counts the items that a conversion has left as they are: those served in place, and those that are to have no code.
+	Whole uint64 `json:"left_whole,omitempty"`
+	// Retired counts the stripes that were taken out of the catalog, and Waiting those that are to be once their replacements have been audited.
+	Retired int `json:"retired,omitempty"`
+	Waiting int `json:"waiting,omitempty"`
 }
 
 func (r *Copied) countSpread(s plan.Spread) {
@@ -86,10 +95,7 @@ type copier struct {
 	pool      *pool
 	networks  map[string]string // by host
 	reader    *transfer.Reader
-	files     map[mesh.ItemID][]string          // of this round's items
-	searched  map[mesh.ItemID]bool              // of those, the ones that need no search for secret keys
-	outdated  map[mesh.ItemID]bool              // of those, the ones that are only earlier or deleted versions
-	elsewhere map[mesh.ItemID]bool              // those that Copied.Elsewhere counts, unless they have a source
+	originals Originals                         // of this round's items
 	audited   map[mesh.ItemID][]mesh.ProviderID // see findAudited
 	begun     map[mesh.ItemID][]mesh.ProviderID // see findBegun
 	unlisted  map[mesh.ItemID][]mesh.ProviderID // see findUnlisted
@@ -143,7 +149,7 @@ func (c *copier) work(ctx context.Context, todo *backlog, g goal) error {
 
 // leavesToPlace reports whether a task is the service's, for an item that a running place is to upload.
 func (c *copier) leavesToPlace(t task) bool {
-	return c.unattended && len(t.item.Holders) == 0 && isPlacing(c.archive)
+	return c.unattended && len(t.item.Holders) == 0 && IsPlacing(c.archive)
 }
 
 func (c *copier) stall() time.Duration { return cmp.Or(c.Stall, DefaultStall) }
@@ -177,43 +183,6 @@ func (c *copier) provider(id mesh.ProviderID) *catalog.Provider {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return &c.known[id]
-}
-
-func (c *copier) findFiles(ctx context.Context, tasks []task) error {
-	c.files, c.outdated = make(map[mesh.ItemID][]string, len(tasks)), map[mesh.ItemID]bool{}
-	c.searched = map[mesh.ItemID]bool{}
-	cached, err := names.Cached(c.archive)
-	if err != nil {
-		return err
-	}
-	var ids []mesh.ItemID
-	for _, t := range tasks {
-		if path, holdsNames := cached[t.item.ID]; holdsNames {
-			c.files[t.item.ID] = []string{path}
-		} else {
-			ids = append(ids, t.item.ID)
-		}
-	}
-	c.elsewhere = map[mesh.ItemID]bool{}
-	isOthers := files.ImportedElsewhere(c.archive)
-	return names.FilesOf(c.archive, ids, func(f names.File) error {
-		if f.Searched {
-			c.searched[f.ID] = true
-		}
-		if paths := c.files[f.ID]; f.Earlier || f.Deleted != 0 && !looksUnchanged(ctx, f) {
-			c.outdated[f.ID] = true
-		} else if c.Deposit && isOthers(f) && !looksUnchanged(ctx, f) {
-			c.elsewhere[f.ID] = true
-		} else if len(paths) < maxPaths/2 || len(paths) < maxPaths && looksUnchanged(ctx, f) {
-			c.files[f.ID] = append(paths, f.Path)
-		}
-		return nil
-	})
-}
-
-func looksUnchanged(ctx context.Context, f names.File) bool {
-	info, err := transfer.StatPatiently(ctx, f.Path)
-	return err == nil && uint64(info.Size()) == f.Size && info.ModTime().Equal(f.ModTime())
 }
 
 // newCopier returns a copier that is ready once refresh has run.

@@ -20,5 +20,5 @@ func (c *copier) unpromising(t task) bool {
 	answers := func(h catalog.Holder) bool {
 		return !c.reader.Line.Silent(c.reader.Version.Providers()[h.Provider].URL)
 	}
-	return t.step.Add > 0 && len(t.item.Holders) > 0 && len(c.files[t.item.ID]) == 0 && !slices.ContainsFunc(t.item.Holders, answers)
+	return t.step.Add > 0 && len(t.item.Holders) > 0 && len(c.originals.Paths[t.item.ID]) == 0 && !slices.ContainsFunc(t.item.Holders, answers)
 }

@@ -231,7 +231,7 @@ func (l *launcher) prepare(ctx context.Context, t *task) (goes bool, err error) 
 	} else if err != nil {
 		return false, err
 	}
-	if *t = l.lessenTrimming(l.lessenByNews(*t)); !t.owed && !t.hasWork() || l.leavesToPlace(*t) {
+	if *t = l.lessenTrimming(l.lessenByNews(*t)); !t.owed && !t.hasWork() || l.leavesToPlace(*t) || l.awaitsStripe(*t) {
 		return false, nil
 	}
 	if !l.last && l.unpromising(*t) {
@@ -252,13 +252,13 @@ func (l *launcher) prepare(ctx context.Context, t *task) (goes bool, err error) 
 func (l *launcher) admit(ctx context.Context, t task) (int, error) {
 	size, wanted := t.item.Size, t.step.Add
 	switch {
-	case len(t.item.Holders)+len(l.files[t.item.ID]) == 0 && size > 0 && l.elsewhere[t.item.ID]:
+	case len(t.item.Holders)+len(l.originals.Paths[t.item.ID]) == 0 && size > 0 && l.originals.elsewhere[t.item.ID]:
 		l.edit(func(r *Copied) { r.Elsewhere++ })
 		return 0, nil
-	case len(t.item.Holders)+len(l.files[t.item.ID]) == 0 && size > 0 && l.outdated[t.item.ID]:
+	case len(t.item.Holders)+len(l.originals.Paths[t.item.ID]) == 0 && size > 0 && l.originals.outdated[t.item.ID]:
 		l.edit(func(r *Copied) { r.Outdated++ })
 		return 0, nil
-	case len(t.item.Holders)+len(l.files[t.item.ID]) == 0 && size > 0:
+	case len(t.item.Holders)+len(l.originals.Paths[t.item.ID]) == 0 && size > 0:
 		l.fail(t, "no local file or holder is left to read it from")
 		return 0, nil
 	case l.MaxBytes == 0 || size == 0 || wanted == 0:

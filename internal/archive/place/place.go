@@ -37,7 +37,15 @@ func placeAll(ctx context.Context, a *archive.Archive, copies int, how transfer.
 	}
 	policy.Copies = max(policy.Copies, copies)
 	c := newCopier(a, how)
-	g := goal{prepare: prepare, aim: aim{policy: policy, upTo: copies}, mend: true}
+	g := goal{aim: aim{policy: policy, upTo: copies}, mend: true}
+	g.prepare = func() error {
+		if prepare != nil {
+			if err := prepare(); err != nil {
+				return err
+			}
+		}
+		return c.pack(ctx, policy)
+	}
 	var judge *health.Judge
 	g.each = func(visit func(catalog.Item) error) error {
 		judge = c.health.Load().Judge(c.policy)
@@ -53,6 +61,21 @@ func placeAll(ctx context.Context, a *archive.Archive, copies int, how transfer.
 		err = c.offerTrials(ctx, g, func(mesh.ProviderID) bool { return true })
 	}
 	return &c.report, err
+}
+
+// pack has the command's new items stored in stripes, where they are to be.
+func (c *copier) pack(ctx context.Context, policy health.Policy) error {
+	if c.Pack == nil {
+		return nil
+	}
+	spent, err := c.Pack(ctx, func(visit func(catalog.Item) error) error {
+		policy.Coding = health.CodingOf(c.archive.Version)
+		return eachMaybeShort(c.archive, c.askVerdict().Judge(policy), visit)
+	})
+	if spent > 0 {
+		c.budget.take(spent, 1)
+	}
+	return err
 }
 
 // PlaceWithNames is Place that first stores the names. They go first, since placing may take days, and

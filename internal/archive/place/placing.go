@@ -20,12 +20,12 @@ const (
 	pausedAfter = time.Minute
 )
 
-// announcePlacing makes isPlacing report true, until end is called or the process ends or is paused.
+// announcePlacing makes IsPlacing report true, until end is called or the process ends or is paused.
 func announcePlacing(ctx context.Context, a *archive.Archive) (end func()) {
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	lock := flock.New(a.Path(placingLock))
-	_, _ = lock.TryRLockContext(brief, time.Millisecond) // isPlacing holds it for a moment
+	_, _ = lock.TryRLockContext(brief, time.Millisecond) // IsPlacing holds it for a moment
 	touch := func() { _ = os.Chtimes(lock.Path(), time.Time{}, time.Now()) }
 	touch()
 	ctx, stop := context.WithCancel(ctx)
@@ -42,8 +42,8 @@ func announcePlacing(ctx context.Context, a *archive.Archive) (end func()) {
 	}
 }
 
-// isPlacing reports whether a place is running in the archive's folder.
-func isPlacing(a *archive.Archive) bool {
+// IsPlacing reports whether a place is running in the archive's folder.
+func IsPlacing(a *archive.Archive) bool {
 	if info, err := os.Stat(a.Path(placingLock)); err != nil || time.Since(info.ModTime()).Abs() > pausedAfter {
 		return false
 	}

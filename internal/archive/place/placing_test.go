@@ -95,7 +95,7 @@ func TestAPlaceThatRunsForLongIsNotTakenForPaused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := &archive.Archive{Dir: t.TempDir()}
 		defer announcePlacing(t.Context(), a)()
-		if time.Sleep(10 * pausedAfter); !isPlacing(a) {
+		if time.Sleep(10 * pausedAfter); !IsPlacing(a) {
 			t.Error("the service would upload beside it")
 		}
 	})

@@ -23,6 +23,8 @@ import (
 const (
 	// maxStrikes is how many uploads in a row may fail before a provider is left alone.
 	maxStrikes = 3
+	// leastRoom is how much room a home must have to count towards the choice of a code.
+	leastRoom = 256 << 10
 	// defaultBusy is how long a provider may say that it is busy before it is given up on.
 	defaultBusy = 30 * time.Second
 )
@@ -37,6 +39,7 @@ type pool struct {
 	providers []catalog.Provider
 	offers    []plan.Provider
 	homes     health.Homes
+	openHomes int               // those that take shards
 	holding   []bool            // by provider: whether it has copies that are known to be complete
 	idle      []mesh.ProviderID // open, and holding nothing
 	inUse     []mesh.ProviderID // open, and holding something
@@ -128,6 +131,7 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 		source = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, c.uploader.Basis.Chain, totals.Placements, totals.Bytes)))
 	}
 	p.chooser = plan.NewChooser(offers, h.Epochs(health.Probation), rand.New(source))
+	p.openHomes = p.chooser.Homes(leastRoom)
 	return nil
 }
 

@@ -30,7 +30,10 @@ func Repair(ctx context.Context, a *archive.Archive, h *health.Health, policy he
 	}
 	c := newCopier(a, how)
 	c.looksUpAll = true
-	return &c.report, c.repairAndKeepUp(ctx, goal{each: eachItem(a), aim: aim{policy: policy}}, 0)
+	if err := c.repairAndKeepUp(ctx, goal{each: eachItem(a), aim: aim{policy: policy}}, 0); err != nil {
+		return &c.report, err
+	}
+	return &c.report, c.pack(ctx, policy)
 }
 
 // A Round is one look of the service at some items. Rounds that share Tasks may overlap.

@@ -48,6 +48,20 @@ func (s *Sender) WithChooser(use func(*plan.Chooser)) {
 	use(p.chooser)
 }
 
+// Homes counts the homes that take shards.
+func (s *Sender) Homes() int { return s.c.pool.openHomes }
+
+// ReserveShardAt takes a shard's size off one provider's room. It reports false unless that provider may have a shard beside some others.
+func (s *Sender) ReserveShardAt(id mesh.ProviderID, size uint64, others []mesh.ProviderID) bool {
+	p := s.c.pool
+	return int(id) < len(p.offers) && p.offers[id].Open && !p.struckOut(id) && !p.homes.Shares(id, others) && p.reserveAt(id, size)
+}
+
+// Blame holds a failure against a provider, as that of an upload is.
+func (s *Sender) Blame(ctx context.Context, id mesh.ProviderID, failure error) {
+	s.c.pool.judge(ctx, id, failure)
+}
+
 // GiveBack returns the room that was reserved for an upload which is not used. why is its error, if it had one.
 func (s *Sender) GiveBack(to mesh.ProviderID, size uint64, why error) { s.c.pool.cancel(to, size, why) }
 
@@ -93,6 +107,12 @@ func Signing(a *archive.Archive, sign func() error) error {
 		err = sign()
 	}
 	return errors.Join(err, a.Close())
+}
+
+// HomesOf returns the homes of the providers in the archive's version.
+func HomesOf(a *archive.Archive) (health.Homes, error) {
+	m, err := readMembers(a)
+	return m.homes(a.Version.Providers()), err
 }
 
 // Staying returns a test of whether a provider may be listed for new bytes, by the archive's version: it is in service, and has not asked to leave.

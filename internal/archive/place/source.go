@@ -41,7 +41,7 @@ func (s *source) find(ctx context.Context) error {
 		return err
 	}
 	for !s.ready() && s.err == nil {
-		switch paths := s.copier.files[s.task.item.ID][s.filesTried:]; {
+		switch paths := s.copier.originals.Paths[s.task.item.ID][s.filesTried:]; {
 		case !s.holdersTried && (len(paths) == 0 || transfer.HungReads.Load() > 0 && len(s.task.item.Holders) > 0):
 			s.holdersTried = true
 			if err := s.download(ctx); err != nil {
@@ -62,7 +62,7 @@ func (s *source) find(ctx context.Context) error {
 
 // remedy says what to do about an unreadable item that has no imported file, such as a pack of names whose head was given up.
 func (s *source) remedy() string {
-	if id := s.task.item.ID; len(s.copier.files[id]) == 0 {
+	if id := s.task.item.ID; len(s.copier.originals.Paths[id]) == 0 {
 		return fmt.Sprintf("; if its copies are gone for good and you have no other, give it up with 'auditmesh archive drop %s'", id)
 	}
 	return ""
@@ -70,7 +70,7 @@ func (s *source) remedy() string {
 
 // findOriginal is find without the holders. It reports whether an imported file has the bytes.
 func (s *source) findOriginal(ctx context.Context) bool {
-	for s.original == nil && s.filesTried < len(s.copier.files[s.task.item.ID]) && transfer.HungReads.Load() == 0 {
+	for s.original == nil && s.filesTried < len(s.copier.originals.Paths[s.task.item.ID]) && transfer.HungReads.Load() == 0 {
 		s.tryNextFile(ctx, transfer.OriginalPatience)
 	}
 	return s.original != nil
@@ -78,7 +78,7 @@ func (s *source) findOriginal(ctx context.Context) bool {
 
 func (s *source) tryNextFile(ctx context.Context, patience time.Duration) {
 	id := s.task.item.ID
-	s.original = &transfer.Original{Path: s.copier.files[id][s.filesTried], Item: s.task.item, Patience: patience, Searched: s.copier.searched[id]}
+	s.original = &transfer.Original{Path: s.copier.originals.Paths[id][s.filesTried], Item: s.task.item, Patience: patience, Searched: s.copier.originals.Searched[id]}
 	s.filesTried++
 	s.spoiled(ctx)
 }

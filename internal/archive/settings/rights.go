@@ -15,10 +15,10 @@ func IsAboutProviders(kind uint8) bool {
 		trialRateKinds[SetByArchive].Number(), trialRateKinds[AskedByProvider].Number()}, kind)
 }
 
-// SaysWhatToKeep reports whether the record of a kind says how many copies to keep, or how long to wait for
-// an absent one. Whoever lowers either has the service release copies.
+// SaysWhatToKeep reports whether the record of a kind says how many copies or shards to keep, or how long to wait for
+// an absent one. Whoever lowers those has the service release copies.
 func SaysWhatToKeep(kind uint8) bool {
-	return kind == wantedKind.Number() || kind == giveUpKind.Number()
+	return kind == wantedKind.Number() || kind == giveUpKind.Number() || kind == codingKind.Number()
 }
 
 // IsSchedule reports whether records of a kind are the scheduled parameters, which any key may have to sign again.

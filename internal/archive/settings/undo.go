@@ -14,7 +14,7 @@ import (
 // deposit, unless it is an order that would go on doing harm.
 func Undone(key catalog.RecordKey, trusted, first, now []byte) []byte {
 	switch key.Kind {
-	case wantedKind.Number(), giveUpKind.Number(), policyKind.Number(), relayKind.Number(), unprovedKind.Number(),
+	case wantedKind.Number(), codingKind.Number(), giveUpKind.Number(), policyKind.Number(), relayKind.Number(), unprovedKind.Number(),
 		trialRateKinds[SetByArchive].Number(), trialRateKinds[AskedByProvider].Number():
 		return trusted
 	case moveKind.Number(), owedItemKind.Number(), owedParamsKind.Number():

@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -66,6 +67,12 @@ type Copying struct {
 	ReportDamage func(ctx context.Context, damaged health.Placed, offset uint64)
 	// Unstated means that the number of copies is only the default. An empty catalog does not store it.
 	Unstated bool
+	// Pack, unless nil, stores items in stripes. Place calls it once the names are listed, and before each look at what needs copies.
+	// It returns how much it has used of MaxBytes.
+	Pack func(ctx context.Context, maybeShort EachItem) (spent uint64, err error)
+	// Coded, unless nil, reports whether a new item with some paths belongs in a stripe, in a mesh with so many homes.
+	// It then gets no whole copy before it has a stripe.
+	Coded func(id mesh.ItemID, homes int, paths []string) bool
 	// TrimAll makes a repair release every surplus copy, even where there is room for it.
 	TrimAll bool
 	// SignEvery is how often the copies made so far are signed. The default is ten minutes.
@@ -73,6 +80,9 @@ type Copying struct {
 	// Busy is how long a provider may say that it is busy before it is given up on. The default is 30 seconds.
 	Busy time.Duration
 }
+
+// EachItem visits some items of the archive's newest version, until visit returns an error.
+type EachItem = func(visit func(catalog.Item) error) error
 
 // Copy is one new copy.
 type Copy struct {

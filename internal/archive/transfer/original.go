@@ -29,7 +29,8 @@ const (
 var HungReads atomic.Int64
 
 var (
-	errChanged = errors.New("it has changed since it was imported; import it again, or drop it")
+	// ErrChanged means that a file does not have the bytes that were imported.
+	ErrChanged = errors.New("it has changed since it was imported; import it again, or drop it")
 	errHung    = errors.New("its disk does not answer")
 )
 
@@ -53,14 +54,24 @@ func (o Original) Check(ctx context.Context) error {
 	}
 	id, err := hash(data, o.Item.Size, nil)
 	if err == nil && id != o.Item.ID {
-		err = errChanged
+		err = ErrChanged
 	}
 	return err
 }
 
 // Open returns the file's bytes. A system call on a hung disk cannot be cancelled, so
 // another goroutine makes them all, and is left behind when ctx ends or patience runs out.
-func (o Original) Open(ctx context.Context) io.ReadCloser {
+func (o Original) Open(ctx context.Context) io.ReadCloser { return o.openRange(ctx, 0, o.Item.Size) }
+
+// CopyRange writes some of the file's bytes, unchecked. It does not use Item.
+func (o Original) CopyRange(ctx context.Context, to io.Writer, offset, length uint64) error {
+	data := o.openRange(ctx, offset, length)
+	defer data.Close()
+	_, err := io.CopyBuffer(to, data, make([]byte, min(length+1, originalStep)))
+	return err
+}
+
+func (o Original) openRange(ctx context.Context, offset, length uint64) io.ReadCloser {
 	r, w := io.Pipe()
 	if HungReads.Load() >= maxHungReads {
 		w.CloseWithError(errHung)
@@ -69,23 +80,28 @@ func (o Original) Open(ctx context.Context) io.ReadCloser {
 	stop := context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
 	go func() {
 		defer stop()
-		w.CloseWithError(o.copyTo(w))
+		w.CloseWithError(o.copyTo(w, offset, length))
 	}()
 	return r
 }
 
-func (o Original) copyTo(w *io.PipeWriter) error {
+func (o Original) copyTo(w *io.PipeWriter, offset, length uint64) error {
 	patiently := func(call func() error) error { return watched(o.Patience, func() { w.CloseWithError(errHung) }, call) }
 	var f *os.File
 	if err := patiently(func() (err error) { f, err = openOriginal(o.Path); return err }); err != nil {
 		return err
 	}
 	defer func() { go f.Close() }() // which may hang as well
-	buffer := make([]byte, min(o.Item.Size, originalStep))
-	for left := o.Item.Size; left > 0; {
+	if offset > 0 {
+		if err := patiently(func() error { _, err := f.Seek(int64(offset), io.SeekStart); return err }); err != nil {
+			return err
+		}
+	}
+	buffer := make([]byte, min(length, originalStep))
+	for left := length; left > 0; {
 		step := buffer[:min(left, originalStep)]
 		if err := patiently(func() error { _, err := io.ReadFull(f, step); return err }); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return errChanged
+			return ErrChanged
 		} else if err != nil {
 			return err
 		}
@@ -104,7 +120,7 @@ func openOriginal(path string) (*os.File, error) {
 		return nil, err
 	}
 	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
-		return nil, errors.Join(errChanged, err, f.Close())
+		return nil, errors.Join(ErrChanged, err, f.Close())
 	}
 	return f, nil
 }

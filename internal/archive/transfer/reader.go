@@ -83,6 +83,11 @@ func (r *Reader) Read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(downl
 	return err
 }
 
+// FreshShards returns a reader of stripes whose bytes come from the holders' stores, and not from a cache in front of them.
+func (r *Reader) FreshShards() *shards.Reader {
+	return shards.NewReader(r.plain.Fresh().Keeping(fetch.NewPool(shards.KeptConnections, keptFor)))
+}
+
 // Tier says when to ask the holder of an item or a shard. It is a shards.Ranking.
 func (r *Reader) Tier(id mesh.ItemID, holder catalog.Holder) download.Tier {
 	placed := health.Placed{Item: id, Provider: holder.Provider}

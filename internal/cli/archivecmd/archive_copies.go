@@ -136,6 +136,7 @@ func (f *copyFlags) print(w io.Writer, got *place.Copied) {
 	printProblems(w, "short of copies:", got.Failed)
 	printProblems(w, "stuck:", got.Stuck)
 	printProblems(w, "gave up on provider", got.StruckOut)
+	printStripes(w, got.Stripes, f.DryRun)
 	fmt.Fprintf(w, "%s %d copies (%s) and %s %d.\n", made, got.Copies.Count, humanize.IBytes(got.Bytes), released, got.Released)
 	if got.NamesStored {
 		fmt.Fprintln(w, "Stored the names in the mesh, encrypted.")
@@ -174,9 +175,7 @@ func chooseCopies(cmd *cobra.Command, a *archive.Archive, copies int, folder str
 	switch given := cmd.Flags().Changed("copies"); {
 	case fewer && (!given || dryRun):
 		return 0, exit.UsageError(errors.New("--fewer needs --copies, and cannot be a dry run"))
-	case folder != "" && (!given || dryRun):
-		return 0, exit.UsageError(errors.New("--folder needs --copies, and cannot be a dry run"))
-	case folder != "":
+	case folder != "" && given:
 		if err := setFolderCopies(cmd, a, folder, copies); err != nil {
 			return 0, err
 		}
@@ -208,10 +207,15 @@ func (f *archiveFlags) placeCommand() *cobra.Command {
 	var copies int
 	var fewer bool
 	var folder string
+	var coding codingFlags
 	cmd := &cobra.Command{
 		Use:   "place",
-		Short: "Upload items until each has enough copies",
-		Long: `Each copy goes to a provider daemon that has room, chosen at random, apart from the
+		Short: "Upload items until each has a stripe, or enough copies",
+		Long: `From 50 homes on, new files are packed into erasure-coded stripes, with each shard in
+another home. A stripe is listed only once it has been read back. In a smaller mesh,
+or with --copies and no code, each file gets whole copies.
+
+Each copy goes to a provider daemon that has room, chosen at random, apart from the
 item's other copies. It is listed only once the provider has confirmed it.
 The names are stored too, encrypted, so that 'archive recover' can get them back.
 Copies that the latest verdict knows to be gone do not count. It exits with 0 only
@@ -220,17 +224,24 @@ Run the command again to go on after an interruption.
 
 The archive remembers the highest --copies. 'repair' and 'move' keep every item at
 that number, and only --fewer lowers it. With --folder, --copies is the number for that
-folder alone, and for files that are imported into it later.`,
-		Example: "  auditmesh archive place\n  auditmesh archive place --copies 6 --folder /data/films/masters",
+folder alone, and for files that are imported into it later. If those are coded, they
+keep so many whole copies beside their stripes.
+
+The archive remembers --code too, which applies to new files. --convert gives stripes to
+files that have whole copies. 'repair' releases the copies once the stripes have been audited.`,
+		Example: "  auditmesh archive place\n  auditmesh archive place --code 4-of-8\n  auditmesh archive place --convert --folder /data/films\n  auditmesh archive place --copies 6 --folder /data/films/masters",
 		Args:    cobra.NoArgs,
 		RunE: how.depositing(f, func(cmd *cobra.Command, a *archive.Archive, _ []string) (*place.Copied, error) {
+			if err := coding.check(cmd, folder, how.DryRun); err != nil {
+				return nil, err
+			}
 			copies, err := chooseCopies(cmd, a, copies, folder, fewer, how.DryRun)
 			if err != nil {
 				return nil, err
 			}
 			how.Unstated, how.Deposit = !cmd.Flags().Changed("copies"), true
 			how.followVerdicts(cmd, a)
-			got, err := place.PlaceWithNames(cmd.Context(), a, copies, how.Copying)
+			got, err := coding.place(cmd, a, copies, how.Copying)
 			if err == nil {
 				warnOfSpread(cmd, got)
 			}
@@ -244,8 +255,9 @@ folder alone, and for files that are imported into it later.`,
 		}),
 	}
 	how.add(cmd)
-	cmd.Flags().IntVar(&copies, "copies", 0, "copies of each item (default: the archive's number, or 4; 3 with under four providers)")
-	cmd.Flags().StringVar(&folder, "folder", "", "give --copies to this imported `folder` alone; --copies 0 takes that back")
+	coding.add(cmd)
+	cmd.Flags().IntVar(&copies, "copies", 0, "whole copies of each item that has no stripe (default: the archive's number, or 4; 3 with under four providers)")
+	cmd.Flags().StringVar(&folder, "folder", "", "give --copies, --code or --convert to this imported `folder` alone; --copies 0 and --code auto take those back")
 	cmd.Flags().BoolVar(&fewer, "fewer", false, "lower the archive's number to --copies; 'repair --trim' then releases the extra copies")
 	return cmd
 }

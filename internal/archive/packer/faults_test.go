@@ -1,0 +1,336 @@
+package packer_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/packer"
+	"github.com/auditmesh/auditmesh/internal/archive/packer/packertest"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// later moves the archive's clock past the time for which an unfinished stripe waits.
+func later(w *packertest.World) {
+	w.Now = func() time.Time { return time.Now().Add(packer.ResumeWithin + time.Hour) }
+}
+
+// Whatever a crash leaves listed has been read back, and the next run finishes. With some seeds a file changes in between.
+func TestACrashAtAnyStepListsNothingUnsoundAndLeavesNoStray(t *testing.T) {
+	packer.LimitRounds(t, 100, 2)
+	const lanes = 8
+	stride := lanes
+	if testing.Short() {
+		stride *= 5
+	}
+	t.Run("steps", func(t *testing.T) {
+		for first := 1; first <= lanes; first++ {
+			t.Run(fmt.Sprint(first), func(t *testing.T) {
+				t.Parallel()
+				for step, crashed := first*stride/lanes, true; crashed; step += stride {
+					crashed = t.Run(fmt.Sprint(step), func(t *testing.T) { crashed = crashAndFinish(t, step) }) && crashed
+				}
+			})
+		}
+	})
+}
+
+func crashAndFinish(t *testing.T, step int) (crashed bool) {
+	w, random := packertest.New(t, 5), seeded(uint64(step))
+	ids := w.Add("data", packertest.Sizes(random)...)
+	crashed = w.CrashAt(step, func(ctx context.Context) { _, _ = w.TryPlace(ctx, packertest.Coded()) })
+	if !crashed && step < 50 {
+		t.Errorf("place has fewer than %d steps", step)
+	}
+	w.WantSound()
+	if changed := ids[random.IntN(len(ids))]; random.IntN(2) == 0 && len(w.Layouts(changed)) == 0 {
+		data := stripetest.Bytes(1000, 5000)
+		w.Check(os.WriteFile(w.Paths[changed], data, 0o644))
+		id := w.Write(strings.TrimPrefix(w.Paths[changed], w.Data), data)
+		w.Bytes[id], w.Paths[id] = data, w.Paths[changed]
+		delete(w.Bytes, changed)
+		w.Reimport()
+	}
+	if _, err := w.TryPlace(t.Context(), packertest.Coded()); err != nil {
+		t.Fatal(err)
+	}
+	w.WantCoded(0)
+	later(w)
+	w.Place(packer.Request{})
+	w.WantNoStrays()
+	return crashed
+}
+
+func TestARunThatWasInterruptedBeforeSigningUploadsNothingAgain(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 6)
+	w.Add("data", packertest.Sizes(seeded(3))...)
+	var uploaded atomic.Bool
+	w.Intercept(func(_ mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
+		uploaded.CompareAndSwap(false, r.Method == http.MethodPut)
+		return false
+	})
+	errCut := errors.New("the power is cut")
+	w.Guard = func(mesh.Roster) error {
+		if uploaded.Load() {
+			return errCut
+		}
+		return nil
+	}
+	if _, err := w.TryPlace(t.Context(), packertest.Coded()); !errors.Is(err, errCut) {
+		t.Fatal(err)
+	}
+	w.Guard, w.How.Random = func(mesh.Roster) error { return nil }, nil
+	if got := w.Place(packer.Request{}); got.Stripes.Uploaded > 0 {
+		t.Errorf("%d bytes were uploaded again", got.Stripes.Uploaded)
+	}
+	w.WantCoded(0)
+}
+
+func TestAFileThatHasChangedStopsNoOther(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 4)
+	ids := w.Add("data", 3000, 40_000, 50_000, 3*packertest.Capacity, 2000)
+	twin := w.Write("data/twin", w.Bytes[ids[4]])
+	w.Reimport()
+	for _, i := range []int{1, 3, 4} {
+		data := append([]byte(nil), w.Bytes[ids[i]]...)
+		data[len(data)-1]++
+		w.Check(os.WriteFile(w.Paths[ids[i]], data, 0o644))
+	}
+	w.Check(os.Remove(w.Paths[ids[0]]))
+	got, err := w.TryPlace(t.Context(), packertest.Coded())
+	if w.Check(err); got.Failed.Count != 3 || !strings.Contains(fmt.Sprint(got.Failed), "has changed since it was imported") {
+		t.Errorf("place reports %+v", got.Failed)
+	}
+	for _, i := range []int{0, 1, 3} {
+		if delete(w.Bytes, ids[i]); len(w.Layouts(ids[i])) > 0 {
+			t.Errorf("%s has a stripe", w.Paths[ids[i]])
+		}
+	}
+	if w.WantCoded(0); twin != ids[4] || len(w.Strays()) > 0 {
+		t.Error("bytes that are no item's were uploaded")
+	}
+}
+
+func TestAHugeFileThatChangesBetweenItsPartsIsNotListed(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 4)
+	id := w.Add("data", 12*packertest.Capacity)[0]
+	change := sync.OnceFunc(func() { _ = os.WriteFile(w.Paths[id], stripetest.Bytes(99, len(w.Bytes[id])), 0o644) })
+	w.Intercept(func(_ mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			change()
+		}
+		return false
+	})
+	got, err := w.TryPlace(t.Context(), packertest.Coded())
+	if w.Check(err); got.Failed.Count != 1 || len(w.Stripes()) > 0 {
+		t.Fatalf("place reports %+v", got)
+	}
+	w.Check(os.WriteFile(w.Paths[id], w.Bytes[id], 0o644))
+	w.Place(packer.Request{})
+	w.WantCoded(0)
+	w.WantNoStrays()
+}
+
+func TestAHolderThatFailsIsReplaced(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(w *packertest.World, p mesh.ProviderID, answer http.ResponseWriter, r *http.Request) bool{
+		"it hangs up in the middle": func(_ *packertest.World, _ mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				_, _ = io.CopyN(io.Discard, r.Body, 20_000)
+				panic(http.ErrAbortHandler)
+			}
+			return false
+		},
+		"it confirms and keeps nothing": func(_ *packertest.World, _ mesh.ProviderID, answer http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				_, _ = io.Copy(io.Discard, r.Body)
+				answer.WriteHeader(http.StatusNoContent)
+			}
+			return r.Method == http.MethodPut
+		},
+		"it is full": func(_ *packertest.World, _ mesh.ProviderID, answer http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				answer.WriteHeader(http.StatusInsufficientStorage)
+			}
+			return r.Method == http.MethodPut
+		},
+		"it never answers": func(_ *packertest.World, _ mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				_, _ = io.Copy(io.Discard, r.Body)
+				<-r.Context().Done()
+			}
+			return r.Method == http.MethodPut
+		},
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := packertest.New(t, 6)
+			w.Add("data", packertest.Sizes(seeded(4))...)
+			w.How.Stall = 4 * time.Second
+			w.Intercept(func(p mesh.ProviderID, answer http.ResponseWriter, r *http.Request) bool {
+				return (p == 0 || p == 3) && fault(w, p, answer, r)
+			})
+			w.Place(packertest.Coded())
+			w.WantCoded(0)
+		})
+	}
+}
+
+// The shard is damaged after its upload, in a place that only reading the stripe back meets.
+func TestAStripeThatCannotBeReadBackIsNotListed(t *testing.T) {
+	t.Parallel()
+	for _, providers := range []int{4, 5} {
+		w := packertest.New(t, providers)
+		w.Add("data", 150_000)
+		var damaged sync.Mutex
+		w.Intercept(func(p mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
+			damaged.Lock()
+			defer damaged.Unlock()
+			if id, notID := mesh.ParseItemID(path.Base(r.URL.Path)); notID == nil && p == 3 && packertest.IsRead(r) {
+				file := w.CopyPath(p, id)
+				if data, err := os.ReadFile(file); err == nil && os.Chmod(file, 0o644) == nil {
+					clear(data[20_000:90_000])
+					data[20_000] = 1
+					_ = os.WriteFile(file, data, 0o644)
+				}
+			}
+			return false
+		})
+		got, err := w.TryPlace(t.Context(), packertest.Coded())
+		w.Check(err)
+		if providers == 5 {
+			w.WantCoded(0)
+		} else if got.Failed.Count != 1 || len(w.Stripes()) > 0 {
+			t.Errorf("place reports %+v", got)
+		}
+	}
+}
+
+// meanwhile runs another command in the archive's folder, once the first shard is being uploaded.
+func meanwhile(w *packertest.World, command func(other *archive.Archive) error) {
+	var began atomic.Bool
+	w.Intercept(func(_ mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && began.CompareAndSwap(false, true) {
+			other, err := archive.Open(w.Dir, "")
+			if err == nil {
+				err = errors.Join(command(other), other.Close())
+			}
+			if err != nil {
+				w.T.Error(err)
+			}
+		}
+		return false
+	})
+}
+
+func TestAnItemThatIsTakenDownDuringItsUploadIsInNoListedShard(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 4)
+	ids := w.Add("data", 30_000, 30_000, 30_000)
+	meanwhile(w, func(other *archive.Archive) error {
+		_, err := names.Drop(t.Context(), other, ids[1].String())
+		return err
+	})
+	w.Place(packertest.Coded())
+	secret := w.Bytes[ids[1]]
+	delete(w.Bytes, ids[1])
+	w.WantCoded(0)
+	w.WantNoStrays()
+	w.WantInNoShard(secret)
+}
+
+func TestTwoRunsInOneFolderListEachItemOnce(t *testing.T) {
+	t.Parallel()
+	for _, capacity := range []uint64{packertest.Capacity, 4 * packertest.Capacity} {
+		w := packertest.New(t, 6)
+		w.Add("data", 100_000, 100_000)
+		meanwhile(w, func(other *archive.Archive) error {
+			how := w.How
+			how.Random = nil
+			p, err := packer.New(other, how)
+			if p.Capacity = capacity; err == nil {
+				_, err = p.Place(t.Context(), 2, packer.Request{})
+			}
+			return err
+		})
+		w.Place(packertest.Coded())
+		w.WantCoded(0)
+		w.WantNoStrays()
+	}
+}
+
+// The user was told that the files are stored, and has deleted them. Then another folder's change takes the place of the one that listed them.
+func TestStripesAreListedAgainAfterAnotherFolderHasWon(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 5)
+	_, records := archivetest.NewKeepers(t, 4)
+	w.Check(w.Update(records...))
+	archivetest.FoundMesh(t, w.Archive)
+	_, err := deliver.Submit(t.Context(), w.Archive)
+	w.Check(err)
+	rival := archivetest.BackUp(t, w.Archive)
+
+	w.Add("data", packertest.Sizes(seeded(5))...)
+	w.Place(packertest.Coded())
+	w.RemoveFiles()
+	w.Check(archivetest.Touch(rival, 5))
+	_, err = deliver.Submit(t.Context(), rival)
+	w.Check(err)
+
+	later(w)
+	w.Guard = recovery.Following(t.Context(), w.Archive)
+	if w.Check(w.Ready()); len(w.Stripes()) > 0 {
+		t.Fatal("the stripes were not set aside")
+	}
+	w.Check(w.Packer().Convert(t.Context(), "/")) // which sweeps the notes, while not even the items are listed
+	if got := w.Place(packer.Request{}); got.Stripes.Uploaded > 0 {
+		t.Errorf("%d bytes were uploaded again", got.Stripes.Uploaded)
+	}
+	w.WantCoded(0)
+	w.WantNoStrays()
+}
+
+func TestARecordOfAStrayDropsNothingThatIsWanted(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 4)
+	coded := w.Add("data", 1, 5000)
+	w.Place(packertest.Coded())
+	unplaced := w.Add("data", 1)
+	w.Check(os.Remove(w.Paths[unplaced[0]]))
+	strays := settings.Edits{}
+	for _, id := range append(coded, unplaced...) {
+		strays.PutStray(id)
+	}
+	for _, s := range w.Stripes() {
+		strays.PutStray(s.Shards[0])
+	}
+	w.SignEdits(strays)
+	_, err := w.TryPlace(t.Context(), packer.Request{})
+	w.Check(err)
+	w.Item(unplaced[0])
+	delete(w.Bytes, unplaced[0])
+	w.WantCoded(0)
+	if _, left, _ := settings.Strays(w.Version); len(left) > 0 {
+		t.Errorf("%d records are left", len(left))
+	}
+}

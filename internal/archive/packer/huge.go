@@ -1,0 +1,103 @@
+package packer
+
+import (
+	"context"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+	"lukechampine.com/blake3"
+
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A huge item has several stripes to itself, and may not fit the archive's disk. No part of it can be checked against its
+// ID alone. So it is read twice: once to check the ID and take a digest of each part, and once to encode the parts.
+
+// writeHuge returns the notes of the item's stripes, in order.
+func (w *writer) writeHuge(ctx context.Context, b Batch) ([]*note, error) {
+	it := b.Items[0]
+	parts := stripe.Split(b.Code, b.capacity, it.ID, it.Size)
+	tree, err := w.newSpool()
+	if err != nil {
+		return nil, err
+	}
+	defer tree.file.Close()
+	var digests []mesh.ItemID
+	err = w.fromAny(ctx, it, func(s source) (err error) {
+		digests, err = digestParts(ctx, s, it, parts, tree)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	notes := make([]*note, len(parts))
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(stripesAtOnce)
+	for i, contents := range parts {
+		writers.Go(func() (err error) {
+			e := contents.Entries()[0]
+			notes[i], err = w.writeStripe(ctx, b, e.Length, digests[i], func(to spool) (*stripe.Contents, io.Reader, error) {
+				err := w.fromAny(ctx, it, func(s source) error { return stagePart(ctx, s, e, tree, digests[i], to) })
+				return contents, to.section(0, e.Length), err
+			})
+			return err
+		})
+	}
+	return notes, writers.Wait()
+}
+
+// digestParts checks an item, writes its tree file, and returns the hash of each part of its stored form.
+func digestParts(ctx context.Context, s source, it Item, parts []*stripe.Contents, tree spool) ([]mesh.ItemID, error) {
+	d := &digester{hash: blake3.New(len(mesh.ItemID{}), nil)}
+	for _, p := range parts {
+		d.lengths = append(d.lengths, p.Entries()[0].Length)
+	}
+	err := Piped(
+		func(to io.Writer) error { return s.copy(ctx, to, 0, it.Size) },
+		func(data io.Reader) error { return s.check(it, io.TeeReader(data, d), tree) })
+	if err == nil {
+		_, err = io.Copy(d, tree.section(0, content.TreeSize(it.Size)))
+	}
+	return d.digests, err
+}
+
+// A digester hashes consecutive runs of the bytes that it is given.
+type digester struct {
+	lengths []uint64 // what is left of each run
+	hash    *blake3.Hasher
+	digests []mesh.ItemID
+}
+
+func (d *digester) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0 && len(d.lengths) > 0; {
+		n := min(uint64(len(rest)), d.lengths[0])
+		_, _ = d.hash.Write(rest[:n]) // a hash never fails
+		rest, d.lengths[0] = rest[n:], d.lengths[0]-n
+		if d.lengths[0] == 0 {
+			d.lengths, d.digests = d.lengths[1:], append(d.digests, mesh.ItemID(d.hash.Sum(nil)))
+			d.hash.Reset()
+		}
+	}
+	return len(p), nil
+}
+
+// stagePart copies one part of a stored form to a spool, and checks its digest.
+func stagePart(ctx context.Context, s source, e stripe.Entry, tree spool, digest mesh.ItemID, to spool) error {
+	ofData := min(e.Length, e.Size-min(e.From, e.Size))
+	if ofData > 0 {
+		if err := s.copy(ctx, to.from(0), e.From, ofData); err != nil {
+			return err
+		}
+	}
+	if _, err := io.Copy(to.from(ofData), tree.section(max(e.From, e.Size)-e.Size, e.Length-ofData)); err != nil {
+		return err
+	}
+	got, err := content.Hash(to.section(0, e.Length), e.Length, nil)
+	if err == nil && got != digest {
+		return transfer.ErrChanged
+	}
+	return err
+}

@@ -1,0 +1,212 @@
+package packer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// maxIdleRounds is how often in a row other commands may undo all of a round's work before a run gives up.
+const maxIdleRounds = 10
+
+// A Report says what was signed into the catalog, or in a dry run would be.
+type Report struct {
+	place.Striped
+	// Deferred counts the items that MaxBytes leaves for later, and Failed has those that have no stripe for another reason.
+	Deferred          uint64
+	Failed, StruckOut archive.Listing[archive.Problem]
+}
+
+// AddTo adds the report to that of the whole copies which the same command made.
+func (r Report) AddTo(c *place.Copied) {
+	c.Stripes, c.Deferred = r.Striped, c.Deferred+r.Deferred
+	c.Failed.Join(r.Failed)
+	c.StruckOut.Join(r.StruckOut)
+}
+
+// A Packer is one command's work on stripes. It tries no item again that it has failed at. Its methods must not overlap.
+type Packer struct {
+	Codes Codes
+	// Capacity, unless it is 0, is a lower limit than the code's on the length of a stripe.
+	Capacity uint64
+
+	archive *archive.Archive
+	how     transfer.Copying
+	spent   uint64 // of MaxBytes
+
+	mu     sync.Mutex
+	report Report
+	// passed has the items that are not to be gathered again, though they have no stripe.
+	passed map[mesh.ItemID]bool
+	// whole has those of them that it has left to be copied whole.
+	whole map[mesh.ItemID]bool
+	// The shards and bytes that are uploaded, and that are to be.
+	done, expected struct{ shards, bytes uint64 }
+}
+
+// New returns a Packer that goes by the archive's codes.
+func New(a *archive.Archive, how transfer.Copying) (*Packer, error) {
+	codes, err := ReadCodes(a)
+	return &Packer{Codes: codes, archive: a, how: how, passed: map[mesh.ItemID]bool{}, whole: map[mesh.ItemID]bool{}}, err
+}
+
+// Report returns what it has done so far.
+func (p *Packer) Report() Report {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.report
+}
+
+// Join makes the copying of whole items call Pack, and leave alone the items that Pack answers for.
+func (p *Packer) Join(how *transfer.Copying) {
+	how.Pack = p.Pack
+	how.Coded = func(id mesh.ItemID, homes int, paths []string) bool { // the homes may have changed since Pack counted them
+		return !p.whole[id] && (p.passed[id] || p.Codes.Coded(id, homes, paths))
+	}
+}
+
+// Pack gives stripes to the new items that are to have one. each visits at least the items that have no holder and
+// no layout, in whichever version is then the archive's newest. Pack returns how much it has used of MaxBytes.
+func (p *Packer) Pack(ctx context.Context, each transfer.EachItem) (spent uint64, err error) {
+	before := p.spent
+	err = p.run(ctx, func() (*writer, []Batch, error) { return p.gatherNew(ctx, each) })
+	return p.spent - before, err
+}
+
+// Convert gives stripes to the files under a folder that have only whole copies. It releases none of those; see package repack.
+func (p *Packer) Convert(ctx context.Context, folder string) error {
+	return p.run(ctx, func() (*writer, []Batch, error) { return p.gatherCopied(ctx, folder) })
+}
+
+// A Chooser returns some items that are to get a new stripe of one code, or none. It goes by the archive's version, and is
+// told the longest stripe that can be written now. It must return no item twice.
+type Chooser func(capacity func(stripe.Code) uint64) (stripe.Code, []Item, error)
+
+// Repack packs the items that each call of next returns, in their order, until that returns none.
+func (p *Packer) Repack(ctx context.Context, next Chooser) error {
+	return p.run(ctx, func() (*writer, []Batch, error) {
+		w, err := p.newWriter(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		code, items, err := next(w.capacity)
+		if err != nil || len(items) == 0 {
+			return nil, nil, err
+		}
+		return w, w.cut(Batch{Code: code, Items: items, Repacks: true}, false), nil
+	})
+}
+
+// run writes what gather returns, until that returns no writer. Other commands sign meanwhile, so each round begins with a new look at the catalog.
+func (p *Packer) run(ctx context.Context, gather func() (*writer, []Batch, error)) error {
+	defer p.archive.Expect(0, 0)
+	for idle := 0; ; {
+		if err := cmp.Or(ctx.Err(), p.archive.HoldNewest()); err != nil {
+			return err
+		}
+		before := p.settled()
+		w, batches, err := gather()
+		if err != nil {
+			return err
+		} else if w == nil {
+			break
+		}
+		if err := w.writeAll(ctx, p.admit(batches, idle == maxIdleRounds)); err != nil {
+			return err
+		}
+		if idle++; p.settled() > before {
+			idle = 0
+		} else if idle > maxIdleRounds {
+			return errKeepsChanging
+		}
+	}
+	if p.how.DryRun {
+		return nil
+	}
+	return sweep(p.archive)
+}
+
+var errKeepsChanging = errors.New("other commands keep changing the catalog; run this one again")
+
+// settled counts the items that need no further round.
+func (p *Packer) settled() uint64 { return p.report.Items + uint64(len(p.passed)) }
+
+// admit returns the batches that are to be written now, and reports the others.
+func (p *Packer) admit(batches []Batch, giveUp bool) (admitted []Batch) {
+	for _, b := range batches {
+		cost := uploadBytes(b.Code, b.length()) + uint64(b.stripes-1)*uploadBytes(b.Code, 0)
+		switch {
+		case giveUp:
+			p.fail(b.Items, errKeepsChanging)
+		case p.how.MaxBytes > 0 && p.spent+cost > p.how.MaxBytes:
+			p.report.Deferred += uint64(len(b.Items))
+			p.pass(b.Items)
+		case p.how.DryRun:
+			p.spent, p.report.Uploaded = p.spent+cost, p.report.Uploaded+cost
+			p.count(b, b.stripes)
+			p.pass(b.Items)
+		default:
+			p.spent, admitted = p.spent+cost, append(admitted, b)
+			p.expected.shards += uint64(b.stripes * b.Code.N)
+			p.expected.bytes += cost
+		}
+	}
+	if len(admitted) > 0 {
+		p.archive.Expect(p.expected.shards, p.expected.bytes)
+	}
+	return admitted
+}
+
+func (p *Packer) edit(change func(*Report)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change(&p.report)
+}
+
+func (p *Packer) count(b Batch, stripes int) {
+	p.edit(func(r *Report) {
+		r.Count, r.Items = r.Count+stripes, r.Items+uint64(len(b.Items))
+		for _, it := range b.Items {
+			r.Bytes += it.Size
+		}
+	})
+}
+
+func (p *Packer) pass(items []Item) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, it := range items {
+		p.passed[it.ID] = true
+	}
+}
+
+// fail reports those of some items that have not been reported.
+func (p *Packer) fail(items []Item, why error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	text := why.Error()
+	for _, it := range items {
+		what := it.ID.String()
+		if len(it.Paths) > 0 {
+			what = it.Paths[0]
+		}
+		if !p.passed[it.ID] {
+			p.passed[it.ID] = true
+			p.report.Failed.Add(archive.Problem{What: what, Why: text})
+		}
+	}
+}
+
+func (p *Packer) progress(shards, bytes uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.done.shards, p.done.bytes = p.done.shards+shards, p.done.bytes+bytes
+	p.archive.Progress(p.done.shards, p.done.bytes)
+}

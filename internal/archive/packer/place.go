@@ -1,0 +1,117 @@
+package packer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A Request is what the command place asks of stripes.
+type Request struct {
+	// Coding, unless nil, becomes the code of Folder, or of the archive if that is empty.
+	Coding *settings.Coding
+	// Folder is an absolute path.
+	Folder string
+	// Convert gives stripes to the files under Folder that have whole copies.
+	Convert bool
+	// PreferCopies makes whole copies wherever no code is stated.
+	PreferCopies bool
+}
+
+// Place is place.PlaceWithNames in an archive that may have stripes. If it refuses a request, it has signed nothing.
+func (p *Packer) Place(ctx context.Context, copies int, r Request) (*place.Copied, error) {
+	if r.PreferCopies && !p.Codes.Archive.Stated {
+		p.Codes.Archive = settings.WholeCopies
+	}
+	if r.Coding != nil && r.Folder == "" {
+		p.Codes.Archive = *r.Coding
+	} else if r.Coding != nil {
+		p.Codes.setFolder(r.Folder, *r.Coding)
+	}
+	if err := p.check(ctx, copies, r); err != nil {
+		return nil, err
+	}
+	if err := p.remember(ctx, r); err != nil {
+		return nil, err
+	}
+	how := p.how
+	p.Join(&how)
+	how.Pack = func(ctx context.Context, each transfer.EachItem) (uint64, error) {
+		before := p.spent
+		_, err := p.Pack(ctx, each)
+		if err == nil && r.Convert {
+			err = p.Convert(ctx, cmp.Or(r.Folder, "/"))
+		}
+		return p.spent - before, err
+	}
+	got, err := place.PlaceWithNames(ctx, p.archive, copies, how)
+	if got != nil {
+		p.Report().AddTo(got)
+	}
+	return got, err
+}
+
+// check refuses a request that cannot be met.
+func (p *Packer) check(ctx context.Context, copies int, r Request) error {
+	folder := cmp.Or(r.Folder, "/")
+	if r.Folder != "" && (r.Convert || r.Coding != nil && r.Coding.Stated) { // a mistyped path would change nothing
+		switch err := names.Under(p.archive, folder, func(names.File) error { return errEnough }); {
+		case err == nil:
+			return fmt.Errorf("no imported file is under %q", folder)
+		case !errors.Is(err, errEnough):
+			return err
+		}
+	}
+	if !r.Convert && (r.Coding == nil || r.Coding.Code == stripe.Code{}) {
+		return nil
+	}
+	w, err := p.newWriter(ctx)
+	if err != nil {
+		return err
+	}
+	homes, paths := w.sender.Homes(), []string{folder}
+	for inner := range p.Codes.Folders {
+		if r.Coding == nil && names.Within(inner, folder) {
+			paths = append(paths, inner)
+		}
+	}
+	code := p.Codes.For(homes, paths...)
+	if code == (stripe.Code{}) {
+		return fmt.Errorf("there is no code to convert to: either the archive keeps whole copies, or its %d homes are too few for a default; give one with --code", homes)
+	}
+	if err := checkHomes(code, homes); err != nil || !r.Convert {
+		return err
+	}
+	stored, err := place.StoredCopies(p.archive)
+	return cmp.Or(err, CheckReplaces(code, max(copies, stored.Copies)))
+}
+
+// remember stores the request's code. A depositor's holds only for the run, since that key leaves the archive's settings alone.
+func (p *Packer) remember(ctx context.Context, r Request) error {
+	a := p.archive
+	if r.Coding == nil || p.how.DryRun {
+		return nil
+	}
+	if err := a.Ready(); err != nil {
+		return err
+	}
+	switch {
+	case r.Folder != "":
+		return names.SetFolderCode(ctx, a, r.Folder, *r.Coding)
+	case !a.May(mesh.MayRelease):
+		return nil
+	}
+	return place.Signing(a, func() error {
+		edits := settings.Edits{}
+		edits.PutCoding(*r.Coding)
+		return commitEdits(a, edits)
+	})
+}

@@ -1,0 +1,81 @@
+package place
+
+import (
+	"context"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// maxPaths is how many local files are tried for one item. Past half of
+// these, only files that look unchanged are.
+const maxPaths = 8
+
+// Originals says which local files may have the bytes of some items.
+type Originals struct {
+	Paths map[mesh.ItemID][]string
+	// Searched has the items that need no search for secret keys, and OfNames those that are packs of the names.
+	Searched, OfNames map[mesh.ItemID]bool
+	// outdated has those that are earlier or deleted versions, and elsewhere those that Copied.Elsewhere counts unless they have a source.
+	outdated, elsewhere map[mesh.ItemID]bool
+}
+
+// FindOriginals looks some items up in the names. deposit is that of transfer.Copying.
+func FindOriginals(ctx context.Context, a *archive.Archive, ids []mesh.ItemID, deposit bool) (Originals, error) {
+	o := Originals{
+		Paths: make(map[mesh.ItemID][]string, len(ids)), Searched: map[mesh.ItemID]bool{}, OfNames: map[mesh.ItemID]bool{},
+		outdated: map[mesh.ItemID]bool{}, elsewhere: map[mesh.ItemID]bool{},
+	}
+	cached, err := names.Cached(a)
+	if err != nil {
+		return o, err
+	}
+	var imported []mesh.ItemID
+	for _, id := range ids {
+		if path, holdsNames := cached[id]; holdsNames {
+			o.Paths[id], o.OfNames[id] = []string{path}, true
+		} else {
+			imported = append(imported, id)
+		}
+	}
+	isOthers := files.ImportedElsewhere(a)
+	return o, names.FilesOf(a, imported, func(f names.File) error {
+		if f.Searched {
+			o.Searched[f.ID] = true
+		}
+		if paths := o.Paths[f.ID]; f.Earlier || f.Deleted != 0 && !looksUnchanged(ctx, f) {
+			o.outdated[f.ID] = true
+		} else if deposit && isOthers(f) && !looksUnchanged(ctx, f) {
+			o.elsewhere[f.ID] = true
+		} else if len(paths) < maxPaths/2 || len(paths) < maxPaths && looksUnchanged(ctx, f) {
+			o.Paths[f.ID] = append(paths, f.Path)
+		}
+		return nil
+	})
+}
+
+func looksUnchanged(ctx context.Context, f names.File) bool {
+	info, err := transfer.StatPatiently(ctx, f.Path)
+	return err == nil && uint64(info.Size()) == f.Size && info.ModTime().Equal(f.ModTime())
+}
+
+func (c *copier) findFiles(ctx context.Context, tasks []task) (err error) {
+	ids := make([]mesh.ItemID, len(tasks))
+	for i, t := range tasks {
+		ids[i] = t.item.ID
+	}
+	c.originals, err = FindOriginals(ctx, c.archive, ids, c.Deposit)
+	return err
+}
+
+// awaitsStripe reports whether a task is for a new item that belongs in a stripe, and has none yet. Whoever packs answers for that item.
+func (c *copier) awaitsStripe(t task) bool {
+	it, paths := t.item, c.originals.Paths[t.item.ID]
+	if c.Coded == nil || len(it.Holders) > 0 || it.Size == 0 || len(paths) == 0 || c.originals.OfNames[it.ID] || !c.Coded(it.ID, c.pool.openHomes, paths) {
+		return false
+	}
+	return !t.aim.policy.Coding.IsCoded(it)
+}
