@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -117,6 +118,27 @@ func (u Uploader) Permit(provider keys.SignKey, id mesh.ItemID, size uint64) Per
 // key. It returns nil once the provider says that they hash to id and are on
 // its disk. Any copy that it had is replaced, which repairs a damaged one.
 func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey, id mesh.ItemID, size uint64, data io.Reader) error {
+	return Put(ctx, u.HTTP, url, u.Headers(provider, id, size), id, size, data)
+}
+
+// Headers returns what lets anyone upload one item to one provider, for an hour.
+func (u Uploader) Headers(provider keys.SignKey, id mesh.ItemID, size uint64) http.Header {
+	h := http.Header{}
+	h.Set(Header, u.Permit(provider, id, size).Encode())
+	if u.Basis != (Basis{}) {
+		h.Set(BasisHeader, u.Basis.String())
+	}
+	if u.Capacity > 0 {
+		h.Set(CapacityHeader, strconv.FormatUint(u.Capacity, 10))
+	}
+	if u.Holds {
+		h.Set(HoldsHeader, "1")
+	}
+	return h
+}
+
+// Put is Upload for one who has no key, and was given the Headers.
+func Put(ctx context.Context, client *http.Client, url string, headers http.Header, id mesh.ItemID, size uint64, data io.Reader) error {
 	var body io.Reader = http.NoBody
 	if size > 0 {
 		body = io.LimitReader(data, int64(size))
@@ -125,20 +147,11 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	if err != nil {
 		return err
 	}
-	put.Header.Set(Header, u.Permit(provider, id, size).Encode())
-	if u.Basis != (Basis{}) {
-		put.Header.Set(BasisHeader, u.Basis.String())
-	}
-	if u.Capacity > 0 {
-		put.Header.Set(CapacityHeader, strconv.FormatUint(u.Capacity, 10))
-	}
-	if u.Holds {
-		put.Header.Set(HoldsHeader, "1")
-	}
+	maps.Copy(put.Header, headers)
 	if put.ContentLength = int64(size); size > 64<<10 {
 		put.Header.Set("Expect", "100-continue") // hear a refusal before sending it
 	}
-	resp, err := u.HTTP.Do(put)
+	resp, err := client.Do(put)
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,9 @@ func (c *Counts) Count(j *Judge, it catalog.Item) (good int, counted bool) {
 func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int, counted bool) {
 	wanted := j.Policy.Wanted(it)
 	if wanted == 1 && j.Policy.Coding.IsShard(it) {
+		if slices.ContainsFunc(it.Holders, func(h catalog.Holder) bool { return j.Health.Damaged[Placed{it.ID, h.Provider}] }) {
+			return Waiting, 0, false // for the archive to read it again
+		}
 		return Settled, 0, false
 	} else if wanted == 0 && len(it.Holders) == 0 && j.Policy.Coding.IsCoded(it) {
 		c.Coded += weight

@@ -3,7 +3,6 @@ package health
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
@@ -124,53 +123,80 @@ func (s *Stripes) Each(visit func(*Stripe) error) error {
 	})
 }
 
-// MarkAudited marks the copies that have been audited enough. It reads some days' changes, so call it once for many stripes.
-func (s *Stripes) MarkAudited(stripes []*Stripe) error {
+// audited returns those of some stripes that are listed. It marks the copies that have been audited enough, of the shards that
+// have at least so many. That reads some days' changes, so it is done once for many stripes.
+func (s *Stripes) audited(ids []stripe.ID, leastCopies int) (map[stripe.ID]*Stripe, error) {
+	states := map[stripe.ID]*Stripe{}
 	var items []catalog.Item
-	for _, st := range stripes {
-		items = append(items, st.Items...)
+	for _, id := range ids {
+		if states[id] != nil {
+			continue
+		}
+		st, err := s.Get(id)
+		if err != nil {
+			return nil, err
+		} else if st == nil {
+			continue
+		}
+		states[id] = st
+		for _, it := range st.Items {
+			if len(it.Holders) >= leastCopies {
+				items = append(items, it)
+			}
+		}
 	}
 	if len(items) == 0 {
-		return nil
+		return states, nil
 	}
 	audited, err := s.Judge.Health.Audited(s.Store, items)
-	for _, st := range stripes {
+	for _, st := range states {
 		for i, copies := range st.Shards {
 			for j := range copies {
 				copies[j].Audited = slices.Contains(audited[st.Items[i].ID], copies[j].Provider)
 			}
 		}
 	}
-	return err
+	return states, err
 }
 
 // Unsettled returns those of some stripes that do not pass plan.Stripe.Settled, each with the reason.
 // No whole copy and no other layout of an item may go for a layout that has one of those.
 func (s *Stripes) Unsettled(ids []stripe.ID) (map[stripe.ID]string, error) {
-	why, states := map[stripe.ID]string{}, map[stripe.ID]*Stripe{}
-	for _, id := range ids {
-		if states[id] != nil {
-			continue
-		}
-		switch st, err := s.Get(id); {
-		case err != nil:
-			return nil, err
-		case st == nil:
-			why[id] = "it is not listed"
-		default:
-			states[id] = st
-		}
-	}
-	if err := s.MarkAudited(slices.Collect(maps.Values(states))); err != nil {
+	states, err := s.audited(ids, 1)
+	if err != nil {
 		return nil, err
 	}
-	for id, st := range states {
-		if !st.Settled() {
+	why := map[stripe.ID]string{}
+	for _, id := range ids {
+		if st := states[id]; st == nil {
+			why[id] = "it is not listed"
+		} else if !st.Settled() {
 			why[id] = fmt.Sprintf("%d of its shards have been audited for long enough, and %d pass now; that takes %d and %d",
 				st.Audited(), st.Good(), st.Code.Settled(), st.Code.RebuildAt())
 		}
 	}
 	return why, nil
+}
+
+// Spare returns the shards of some stripes that lose a holder by plan.Stripe.Spare, as they are then to be listed, and counts those holders.
+func (s *Stripes) Spare(ids []stripe.ID) (items []catalog.Item, released int, err error) {
+	states, err := s.audited(ids, 2)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, st := range states {
+		spare := st.Spare()
+		for i, it := range st.Items {
+			before := len(it.Holders)
+			it.Holders = slices.DeleteFunc(it.Holders, func(h catalog.Holder) bool {
+				return slices.Contains(spare, plan.ShardCopy{Shard: i, Provider: h.Provider})
+			})
+			if len(it.Holders) < before {
+				items, released = append(items, it), released+before-len(it.Holders)
+			}
+		}
+	}
+	return items, released, nil
 }
 
 // A StripeNeed sums up one stripe, for lists.

@@ -252,7 +252,7 @@ func (p *pool) struckOut(id mesh.ProviderID) bool {
 }
 
 // blameless has the failures that say nothing against their target.
-var blameless = []error{errSpoiled, errDropped, errCannotFetch, errFetchSlow, errHolderStalls}
+var blameless = []error{errSpoiled, errDropped, errCannotFetch, errFetchSlow, errHolderStalls, ErrCarrier}
 
 // judge records whether a provider stored a copy. It is not blamed if ctx has ended.
 func (p *pool) judge(ctx context.Context, id mesh.ProviderID, failure error) {

@@ -76,7 +76,10 @@ func (s *Sender) StruckOut() archive.Listing[archive.Problem] {
 // Send uploads an item to a provider, and returns nil once that has confirmed it. It waits for a busy one, as long
 // as transfer.Copying.Busy allows. open gives the bytes from their start, once for each try.
 func (s *Sender) Send(ctx context.Context, to mesh.ProviderID, id mesh.ItemID, size uint64, open func() io.Reader) error {
-	p := parcel{id: id, size: size, open: func(context.Context) io.ReadCloser { return io.NopCloser(open()) }}
+	return s.sendPatiently(ctx, to, parcel{id: id, size: size, open: func(context.Context) io.ReadCloser { return io.NopCloser(open()) }})
+}
+
+func (s *Sender) sendPatiently(ctx context.Context, to mesh.ProviderID, p parcel) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		if err := s.try(ctx, to, p); !errors.Is(err, upload.ErrBusy) || s.c.pool.struckOut(to) || !wait.For(ctx, pause) {
 			return err

@@ -180,7 +180,7 @@ func (c *copier) noteCopies(t task, made, uploaded []mesh.ProviderID) {
 		}
 	}
 	c.report.Uploaded += uint64(len(uploaded)) * t.item.Size
-	c.budget.giveBack(uint64(max(t.tries-len(made), 0)) * t.item.Size)
+	c.budget.GiveBack(uint64(max(t.tries-len(made), 0)) * t.item.Size)
 	c.archive.Progress(c.uploads, c.uploaded)
 }
 

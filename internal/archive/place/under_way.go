@@ -144,7 +144,11 @@ func (b *Budget) take(size uint64, copies int) int {
 	return int(fit)
 }
 
-func (b *Budget) giveBack(bytes uint64) {
+// Take sets aside the bytes of one copy, and reports whether they fit.
+func (b *Budget) Take(size uint64) bool { return b.take(size, 1) == 1 }
+
+// GiveBack returns bytes that were set aside and not copied.
+func (b *Budget) GiveBack(bytes uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.left += bytes

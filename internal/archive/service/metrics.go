@@ -28,6 +28,8 @@ type metrics struct {
 	dropped, payees prometheus.Counter
 	wanted          prometheus.Gauge
 
+	stripes stripeMetrics
+
 	requests        *prometheus.CounterVec
 	requestsFailing prometheus.Gauge
 }
@@ -62,6 +64,7 @@ func newMetrics(schedule mesh.Schedule) *metrics {
 		requests:        add.NewCounterVec(prometheus.CounterOpts(gauge("requests_total", "Answers to the requests of providers.")), []string{"outcome"}),
 		requestsFailing: add.NewGauge(gauge("requests_failing", "1 if the service could not fetch or answer the requests of providers at its last try.")),
 	}
+	m.stripes = newStripeMetrics(add)
 	m.epoch.Store(uint64(schedule.First - 1))
 	m.since.Store(new(time.Now()))
 	add.NewGaugeFunc(gauge("verdict_epoch", "The epoch of the verdict that the other figures are from."), func() float64 { return float64(m.epoch.Load()) })

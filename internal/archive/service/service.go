@@ -5,6 +5,7 @@
 // soon as the census has any. The other does all the rest, after each verdict (lanes.go).
 // They share one set of the tasks that are under way, and neither waits for a transfer.
 // The fourth answers the requests of providers (requests.go), and the fifth gives the archive's word after a long outage (vouch.go, clock.go).
+// A further one rebuilds stripes (stripes.go).
 //
 // The service keeps no state that matters. What the archive wants is in the signed catalog, and
 // package place decides every change anew when it signs. So a service may be killed at any moment,
@@ -45,6 +46,8 @@ type Config struct {
 	Asked health.Policy
 	// How says how to copy. With DryRun the service only watches, and needs no key. MaxBytes is for each verdict.
 	How transfer.Copying
+	// Workers has the URLs of machines that rebuild stripes for it.
+	Workers []string
 	// DialBack reaches the addresses that providers ask for. It must have the address guard, and use only IPv4.
 	DialBack *http.Client
 	// Offline means that changes are signed and not sent.
@@ -107,6 +110,7 @@ func (s *Service) Run(ctx context.Context) {
 		loops.Go(func() { s.newRequestLoop().run(ctx) })
 		loops.Go(func() { s.keepVouching(ctx) })
 	}
+	loops.Go(func() { s.keepStripes(ctx) })
 	for _, l := range lanes {
 		l.wake = make(chan struct{}, 1)
 		loops.Go(func() { s.runLane(ctx, l) })
