@@ -1,12 +1,11 @@
 package archivetest
 
 import (
+	"bytes"
 	"errors"
-	"os"
-	"path/filepath"
 
+	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -25,13 +24,13 @@ func (f *Fixture) StoreStripe(code stripe.Code, first mesh.ProviderID, items ...
 			listed = append(listed, catalog.Item{ID: e.Item, Size: e.Size})
 		}
 	}
+	check(f.T, f.LoadKey())
+	uploader := upload.Uploader{HTTP: f.How.Fetcher.HTTPClient(), Secret: f.Secret}
+	defer uploader.HTTP.CloseIdleConnections()
 	for i, id := range c.Shards {
 		p := first + mesh.ProviderID(i)
-		_, tree := content.TreeOf(c.Bytes[i])
-		for path, data := range map[string][]byte{content.ItemPath(id): c.Bytes[i], content.TreePath(id): tree} {
-			path = filepath.Join(f.Hosts[p].dir, path)
-			check(f.T, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644)))
-		}
+		to := f.Version.Providers()[p]
+		check(f.T, uploader.Upload(f.T.Context(), to.URL, to.Key, id, c.ShardSize(), bytes.NewReader(c.Bytes[i])))
 		listed = append(listed, catalog.Item{ID: id, Size: c.ShardSize(), Holders: []catalog.Holder{{Provider: p}}})
 	}
 	d.Items = catalog.Sorted(listed...)

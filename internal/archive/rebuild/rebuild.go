@@ -52,6 +52,15 @@ type Report struct {
 	place.Copied
 }
 
+// AddTo adds the report to that of a repair.
+func (r *Report) AddTo(all *place.Copied) {
+	all.Copies.Join(r.Copies)
+	all.Failed.Join(r.Failed)
+	all.StruckOut.Join(r.StruckOut)
+	all.Bytes, all.Uploaded, all.Released = all.Bytes+r.Bytes, all.Uploaded+r.Uploaded, all.Released+r.Released
+	all.Deferred, all.Restored = all.Deferred+r.Deferred, all.Restored+r.Restored
+}
+
 // A round is the work that one survey calls for.
 type round struct {
 	*Rebuilder

@@ -25,6 +25,7 @@ type repairFlags struct {
 	policy    health.Policy
 	following bool
 	metrics   string
+	workers   []string
 }
 
 // NewRepairCommand returns the command 'auditmesh repair'.
@@ -40,6 +41,9 @@ A lost copy is released once others cover it. An absent provider's copies stay l
 for three weeks, and count again if it returns. The command also finishes moves, and
 trims extra copies where room is short. It is safe to interrupt and to repeat.
 
+A stripe is rebuilt once a third of its spare shards are lost, or have been away for 72
+epochs. This machine, or a --worker, then reads it and uploads the missing shards.
+
 With --follow it is the archive's service, and does all this by itself. Other commands
 can change the archive meanwhile. Given --genesis and the key, it takes over on a machine
 that has no archive folder. With --dry-run it needs no key, and only keeps --metrics.`,
@@ -54,7 +58,11 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 			if f.copies.Verdict, f.copies.ReportDamage = watch.latestOrLate, watch.reportDamage; !f.copies.TrimAll {
 				f.copies.MayRead = place.ReadAllowance()
 			}
-			return place.Repair(cmd.Context(), a, h, f.policy, f.copies.Copying)
+			got, err := place.Repair(cmd.Context(), a, h, f.policy, f.copies.Copying)
+			if err == nil {
+				err = f.rebuildStripes(cmd.Context(), a, got)
+			}
+			return got, err
 		}),
 	}
 	once := cmd.RunE
@@ -66,15 +74,16 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 	}
 	cmd.Flags().BoolVar(&f.following, "follow", false, "keep running as the archive's service; --max-bytes is then for each verdict")
 	cmd.Flags().StringVar(&f.metrics, "metrics", "", "`address` for /metrics, with --follow (default: off)")
+	cmd.Flags().StringSliceVar(&f.workers, "worker", nil, "`URL` of a 'repair work' that rebuilds stripes; may be repeated (default: this machine does)")
 	f.archive.add(cmd.PersistentFlags())
 	f.copies.add(cmd)
 	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, copiesHelp)
 	cmd.PersistentFlags().Uint32Var(&f.policy.Patience, "patience", 0, fmt.Sprintf(
 		"`epochs` in a row that a provider must fail before its copies are replaced (default: %d, or %d while an item has three others)", health.DefaultPatience, health.DefaultLongPatience))
 	cmd.Flags().BoolVar(&f.copies.TrimAll, "trim", false, "release every extra copy, even where there is room for it")
-	cmd.AddCommand(f.statusCommand(), f.riskCommand(), &cobra.Command{
+	cmd.AddCommand(f.statusCommand(), f.riskCommand(), workCommand(), &cobra.Command{
 		Use:     "list",
-		Short:   "List the items that have too few good copies, worst first",
+		Short:   "List the items with too few good copies and the stripes to rebuild, worst first",
 		Long:    "Exits with 3 if there are any.",
 		Example: "  auditmesh repair list --copies 3",
 		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
@@ -87,7 +96,7 @@ func (f *repairFlags) check(cmd *cobra.Command, _ []string) error {
 	if f.policy.Patience == 0 && cmd.Flags().Changed("patience") || f.policy.Copies < 0 || f.policy.Copies > plan.MaxCopies {
 		return fmt.Errorf("--patience must be 1 or more, and --copies at most %d", plan.MaxCopies)
 	}
-	return nil
+	return f.checkWorkers()
 }
 
 func (f *repairFlags) watch(cmd *cobra.Command, a *archive.Archive) *verdictWatch {
@@ -120,18 +129,34 @@ func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	err = display.Show(cmd, map[string]any{"epoch": state.Epoch, "items": needs}, func(w io.Writer) {
-		if len(needs) == 0 {
-			fmt.Fprintf(w, "By the verdict of epoch %d, nothing needs repair.\n", state.Epoch)
-			return
+	stripes, err := statusOfStripes(a, state)
+	if err != nil {
+		return err
+	}
+	result, short := map[string]any{"epoch": state.Epoch, "items": needs}, archive.Listing[health.StripeNeed]{}
+	if stripes != nil {
+		for _, need := range stripes.Needs {
+			if need.Missing > 0 {
+				short.Add(need)
+			}
 		}
-		fmt.Fprintln(w, "ITEM\tSIZE\tGOOD\tMISSING\tWHY")
+		result["stripes"] = short
+	}
+	err = display.Show(cmd, result, func(w io.Writer) {
+		defer printStripeNeeds(w, short)
+		if len(needs) > 0 {
+			fmt.Fprintln(w, "ITEM\tSIZE\tGOOD\tMISSING\tWHY")
+		} else if short.Count == 0 {
+			fmt.Fprintf(w, "By the verdict of epoch %d, nothing needs repair.\n", state.Epoch)
+		}
 		for _, need := range needs {
 			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", need.Item.ID, humanize.IBytes(need.Item.Size), need.Good, need.Missing, whyShort(need, a.Version.Providers()))
 		}
 	})
 	if err == nil && len(needs) > 0 {
 		err = exit.NegativeError(fmt.Errorf("by the verdict of epoch %d, %d items need repair", state.Epoch, len(needs)))
+	} else if err == nil && short.Count > 0 {
+		err = exit.NegativeError(fmt.Errorf("by the verdict of epoch %d, %d stripes need rebuilding", state.Epoch, short.Count))
 	}
 	return err
 }

@@ -78,6 +78,7 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 		},
 		DialBack: fetch.New(fetch.Config{Allow: watch.client.Allowed(), OnlyIPv4: true}).HTTPClient(),
 		Verdicts: &sharedWatch{watch: watch},
+		Workers:  f.workers,
 		Asked:    f.policy, How: f.copies.Copying, Offline: f.archive.noSubmit, Servers: f.copies.mesh.Options.Servers, Log: log,
 	})
 }

@@ -37,6 +37,7 @@ type copiesStatus struct {
 	// Unreadable and LastCopy have the items with no good copy, and with one where more are wanted.
 	Unreadable archive.Listing[itemCopies] `json:"no_good_copy"`
 	LastCopy   archive.Listing[itemCopies] `json:"one_good_copy"`
+	Stripes    *stripesStatus              `json:"stripes,omitempty"`
 }
 
 type itemCopies struct {
@@ -51,7 +52,8 @@ func (f *repairFlags) statusCommand() *cobra.Command {
 		Short: "Count the items by their good copies, and list those that are down to one",
 		Long: `A copy is good here if the latest verdict and bulletin have nothing against it, and the
 archive has met no damage in it. Exits with 3 if an item has none, as a file does that is
-imported and not yet placed, or has one while the archive wants more.`,
+imported and not yet placed, or has one while the archive wants more. It also sums up
+the stripes, and exits with 3 if one cannot be read.`,
 		Example: "  auditmesh repair status",
 		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -65,6 +67,8 @@ imported and not yet placed, or has one while the archive wants more.`,
 			}
 			if err == nil && s.Unreadable.Count+s.LastCopy.Count > 0 {
 				err = exit.NegativeError(fmt.Errorf("%d items have no good copy, and %d are down to one", s.Unreadable.Count, s.LastCopy.Count))
+			} else if err == nil && s.Stripes != nil && s.Stripes.Unreadable > 0 {
+				err = exit.NegativeError(fmt.Errorf("%d stripes have too few shards that are served", s.Stripes.Unreadable))
 			}
 			return err
 		},
@@ -104,6 +108,9 @@ func statusOf(ctx context.Context, a *archive.Archive, judge *health.Judge) (*co
 	if err == nil {
 		s.Stuck, err = outlook.Stuck(short.First)
 	}
+	if err == nil {
+		s.Stripes, err = statusOfStripes(a, judge.Health)
+	}
 	return s, err
 }
 
@@ -128,6 +135,9 @@ func (s *copiesStatus) print(w io.Writer) {
 			states := cmp.Or(strings.Join(sortedLines(it.Copies, "%s is %s"), "; "), "none is listed")
 			return fmt.Sprintf("%s\t%s\t%s", it.ID, humanize.IBytes(it.Size), states)
 		})
+	}
+	if s.Stripes != nil {
+		s.Stripes.print(w, s.Coded)
 	}
 }
 
