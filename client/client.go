@@ -108,6 +108,7 @@ type Client struct {
 	refreshing chan struct{}
 	// fullThrough is the last epoch for which auditors had no room for job records.
 	fullThrough atomic.Uint64
+	jobTakers   jobTakers
 	modules     jobModules
 	// rosterRead reads the recorded verdict before the first request for a bulletin.
 	rosterRead sync.Once

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -87,8 +86,8 @@ type JobRun struct {
 	Routing
 }
 
-// Run sends a job to the best passing holder of its input that takes jobs,
-// moving on if one fails by no fault of the module, and coming back to those that were
+// Run sends a job to the best passing holder of its input that takes jobs, or for an input
+// in stripes to another provider, which fetches it. It moves on if one fails by no fault of the module, and comes back to those that were
 // busy or out of reach. It hands the signed record to auditors, who re-run a secret
 // sample. The archive must have authorized key.
 //
@@ -160,20 +159,16 @@ func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*
 		return nil, ErrFull
 	}
 	run := &JobRun{Epoch: v.Epoch, Routing: routing}
-	holders := slices.DeleteFunc(ranking{c.loadFailures(), routing.Bulletin}.order(item.Passing()), func(h Holder) bool { return !h.Provider.TakesJobs() })
-	if len(holders) == 0 {
-		return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d%s", j.Input, ErrNoHolder, v.Epoch, statuses(item))
+	runners, err := c.runners(ctx, v, item, ranking{c.loadFailures(), routing.Bulletin}, j.Avoid)
+	if err != nil {
+		return nil, err
 	}
-	if holders = slices.DeleteFunc(holders, func(h Holder) bool { return slices.Contains(j.Avoid, h.Provider.ID) }); len(holders) == 0 {
-		return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d, apart from those that the job must avoid%s", j.Input, ErrNoHolder, v.Epoch, statuses(item))
-	}
-	failures := make([]error, len(holders)) // the latest of each
+	failures := make([]error, len(runners)) // the latest of each
 	for round := range jobRounds {
-		for i := range holders {
+		for i, p := range runners {
 			if round > 0 && !errors.Is(failures[i], job.ErrTryAgain) {
 				continue
 			}
-			p := &holders[i].Provider
 			order = order.Program.On(c.epochIn(0), p.ID, item.ID, item.Size, j.Args...) // A provider takes an order once.
 			run.Result, run.Record, err = c.submit(ctx, key, p, order, j.Module, params, output.renew())
 			received, unkept := output.buffer.Contents()
@@ -182,6 +177,9 @@ func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*
 			}
 			run.Attempts = append(run.Attempts, attempt(p, uint64(received.Size()), err))
 			if err == nil {
+				if len(item.Layouts) > 0 {
+					run.Bulletin = run.Bulletin.about(run.Attempts)
+				}
 				return run, c.recordRun(ctx, key, p, run, j.Module, c.renewed(ctx, charters))
 			}
 			if ctx.Err() != nil {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
-	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/shards"
 )
 
 // Holders that are otherwise equal come first by chance, in proportion to a weight. Each
@@ -48,8 +48,9 @@ func (r ranking) order(holders []Holder) []Holder {
 
 // source returns a holder as a download needs it.
 func (r ranking) source(h Holder) download.Holder {
-	p := &h.Provider
-	return download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Stock, Key: p.Key}, Name: p.Name, Tier: r.tier(h)}
+	from := shards.ByVerdict(h)
+	from.Tier = r.tier(h)
+	return from
 }
 
 func (r ranking) tier(h Holder) download.Tier {

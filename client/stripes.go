@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 
@@ -119,16 +118,13 @@ func (c *Client) readStripes(held *heldItem, latest *Verdict, item *Item, news *
 			return shards.Stripe{}, err
 		}
 		read.short = read.short || proved.Margin() < 0
-		s := shards.Stripe{Stripe: proved.Stripe()}
-		for _, i := range rand.Perm(len(proved.Shards)) {
-			shard := &proved.Shards[i]
+		for _, shard := range proved.Shards {
 			reporter.watch(shard.ID, shard.Holders)
 			for _, h := range shard.Holders {
-				s.Holders = append(s.Holders, shards.Holder{Holder: rank.source(h), Provider: h.Provider.ID, Shard: i})
 				read.holders[heldShard{shard.ID, h.Provider.ID}] = h.Status
 			}
 		}
-		return s, nil
+		return shards.Proved(proved, rank.source), nil
 	}
 	read.Source = c.stripes.Through(reporter).Source(shards.Item{ID: item.ID, Size: item.Size, Layouts: item.Layouts, Stripe: find})
 	return read

@@ -15,6 +15,7 @@ import (
 
 // Catalog is the part of a *catalog.Version that auditing reads.
 type Catalog interface {
+	catalog.RecordReader
 	Ref() mesh.CatalogRef
 	Charter() *mesh.Charter
 	Providers() []catalog.Provider

@@ -36,7 +36,12 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.oweInput(w.Header(), asked, params); err != nil {
+	if s.mayFetch(r.Context(), asked.Input) { // auditors do not need it from here
+		err = s.traffic.admit(w.Header(), time.Now())
+	} else {
+		err = s.oweInput(w.Header(), asked, params)
+	}
+	if err != nil {
 		return err
 	}
 	var module []byte
@@ -183,11 +188,11 @@ func checkEpoch(epoch mesh.Epoch, schedule mesh.Schedule, now time.Time) error {
 // run verifies the input as the module reads it. A provider that signed a
 // result from a damaged copy would be convicted of cheating.
 func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, module []byte, output *spool.Buffer) (sandbox.Outcome, error) {
-	input, err := s.openJobInput(ctx, asked)
+	input, release, err := s.openAnyInput(ctx, asked)
 	if err != nil {
 		return sandbox.Outcome{}, err
 	}
-	defer input.close()
+	defer release()
 	result, err := s.sandbox.Run(ctx, params, asked, module, input, output)
 	tooLong := errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack)
 	switch {

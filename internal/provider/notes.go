@@ -44,6 +44,7 @@ func (s *Server) writeNote(name string, value any) error {
 func (s *Server) saveNotes() {
 	s.saveTraffic()
 	s.saveJobInputs()
+	s.expireFetched()
 	s.saveDamage()
 	s.saveUnproved()
 }

@@ -26,11 +26,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/proof"
 	"github.com/auditmesh/auditmesh/internal/format/statement"
 	"github.com/auditmesh/auditmesh/internal/format/storeid"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
+	"github.com/auditmesh/auditmesh/internal/provider/fetched"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
 	"github.com/auditmesh/auditmesh/internal/provider/inspected"
 	"github.com/auditmesh/auditmesh/internal/provider/jobqueue"
@@ -78,6 +81,9 @@ type Config struct {
 	ReceiveRate uint64
 	// Fetch says how to reach other providers. With it and an Authority, the daemon takes assignments.
 	Fetch *fetch.Config
+	// Locate returns an item with its stripes, by a verified verdict, or nil if that does not list it.
+	// With it, Fetch and Notes, the daemon runs jobs on items in stripes, which it fetches.
+	Locate func(context.Context, mesh.ItemID) (*proof.ItemVerdict, error)
 	// ScrubEvery is the time within which Serve reads every byte of the store. Zero means never.
 	ScrubEvery time.Duration
 	// Notes is a folder outside the store for what the daemon must remember
@@ -110,7 +116,8 @@ type Server struct {
 	line      *pace.Line
 	traffic   *traffic
 	jobInputs jobInputs
-	keptJobs  *KeptJobs // nil if it keeps nothing of its jobs
+	fetched   *fetched.Inputs // nil if it fetches no inputs
+	keptJobs  *KeptJobs       // nil if it keeps nothing of its jobs
 	suspects  *suspects
 	unproved  unproved
 	stated    atomic.Pointer[stated]
@@ -160,6 +167,7 @@ func NewServer(config Config) *Server {
 	s.route("in-place", "POST "+inplace.Path, s.sayInPlace)
 	s.route("job", "POST "+job.Path, s.runJob)
 	s.keepJobs()
+	s.openFetched()
 	if config.Secret != nil && config.Authority != nil {
 		s.route("statement", "GET /"+statement.Path, s.giveStatement)
 	}

@@ -8,6 +8,8 @@ import (
 const (
 	// All reads of a Reader together make at most firstWidth requests at once, at first. Each may always make minWidth.
 	minWidth, firstWidth, maxWidth = 2, 160, 2048
+	// backgroundWidth bounds those of a background Reader.
+	backgroundWidth = 16
 	// narrowing is by how much the width is cut when requests starve each other.
 	narrowing = 4
 	// quickCell is a time for one request of one cell that shows the reader's own line to have room.
@@ -18,11 +20,12 @@ const (
 type width struct {
 	mu            sync.Mutex
 	running, most int
+	limit         int // of most
 	// When a cell last came quickly, and when most was last cut.
 	flowing, narrowed time.Time
 }
 
-func newWidth() *width { return &width{most: firstWidth} }
+func newWidth(limit int) *width { return &width{most: min(firstWidth, limit), limit: limit} }
 
 func (w *width) hasRoom() bool {
 	w.mu.Lock()
@@ -47,7 +50,7 @@ func (w *width) noteCell(took time.Duration, now time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if took < quickCell {
-		w.flowing, w.most = now, min(w.most+1, max(2*w.running, firstWidth), maxWidth)
+		w.flowing, w.most = now, min(w.most+1, max(2*w.running, firstWidth), w.limit)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -35,7 +36,7 @@ type jobView struct {
 	View
 	// unproved says why the provider's signature could not be checked, or is nil. Without that, no result is wrong.
 	unproved error
-	// abandoned says that the newest version lists no holder of the input.
+	// abandoned says that the newest version lists no holder of the input, and no stripe.
 	abandoned bool
 }
 
@@ -68,10 +69,19 @@ func (t *jobTerms) viewFor(rec *job.Record) (jobView, error) {
 	if outlasted && own.Check(t.genesis.Schedule, t.genesis.Test) == nil {
 		charter.Params = own
 	}
-	listed, _, err := ordered[0].Item(rec.Input)
-	view.abandoned = err == nil && len(listed.Holders) == 0
+	view.abandoned = isAbandoned(ordered[0], rec.Input)
 	view.View = View{Catalog: t.catalogFor(rec, ordered), Charter: &charter, Listings: t.term.Listings}
 	return view, nil
+}
+
+// isAbandoned reports whether a catalog is known to list no holder of an item, and no stripe. The layouts of a dropped item stay listed for a while.
+func isAbandoned(c challenge.Catalog, id mesh.ItemID) bool {
+	item, listed, err := c.Item(id)
+	if err != nil || !listed {
+		return err == nil
+	}
+	layouts, err := stripe.Layouts(c, id, item.Size)
+	return err == nil && len(item.Holders)+len(layouts) == 0
 }
 
 // catalogFor returns the newest of some versions, which knows where providers are now. It has a job's
@@ -79,11 +89,11 @@ func (t *jobTerms) viewFor(rec *job.Record) (jobView, error) {
 func (t *jobTerms) catalogFor(rec *job.Record, newestFirst []challenge.Catalog) challenge.Catalog {
 	for _, c := range newestFirst {
 		if item, found, _ := c.Item(rec.Input); found {
-			return withItem{newestFirst[0], item}
+			return withItem{newestFirst[0], c, item}
 		}
 	}
 	if t.held {
-		return withItem{newestFirst[0], catalog.Item{ID: rec.Input, Size: rec.InputSize}}
+		return withItem{newestFirst[0], newestFirst[0], catalog.Item{ID: rec.Input, Size: rec.InputSize}}
 	}
 	return newestFirst[0]
 }
@@ -91,14 +101,21 @@ func (t *jobTerms) catalogFor(rec *job.Record, newestFirst []challenge.Catalog) 
 // withItem is a catalog version in which one item is found, even if it has been dropped.
 type withItem struct {
 	challenge.Catalog
-	item catalog.Item
+	lister challenge.Catalog // the version that has the item's stripes and their shards
+	item   catalog.Item
+}
+
+func (c withItem) Record(key catalog.RecordKey) ([]byte, error) { return c.lister.Record(key) }
+
+func (c withItem) Records(kind uint8, prefix []byte, visit func(catalog.RecordID, []byte) error) error {
+	return c.lister.Records(kind, prefix, visit)
 }
 
 func (c withItem) Item(id mesh.ItemID) (catalog.Item, bool, error) {
 	if id == c.item.ID {
 		return c.item, true, nil
 	}
-	return c.Catalog.Item(id)
+	return c.lister.Item(id)
 }
 
 // awaits returns an error if the verdict that came lag epochs before e is not known yet.

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/line"
+	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
@@ -37,7 +38,10 @@ func (n *Network) FetchInput(ctx context.Context, view audit.View, rec *job.Reco
 	case err != nil && (!lacking || !order.Held):
 		return rerun.Outcome{Err: err}
 	}
-	return fetchInput(ctx, n.Inputs, n.Auditors, n.Fetcher(params.AnswerTime()), view, rec, order)
+	kept := fetch.NewPool(shards.KeptConnections, params.AnswerTime())
+	defer kept.CloseIdle()
+	providers := n.Fetcher(params.AnswerTime()).Keeping(kept)
+	return fetchInput(ctx, n.Inputs, n.Auditors, providers, view, rec, order)
 }
 
 func fetchInput(ctx context.Context, inputs *cache.Cache, auditors, providers download.Reader, view audit.View, rec *job.Record, order *rerun.Fetch) (out rerun.Outcome) {
@@ -60,7 +64,8 @@ func fetchInput(ctx context.Context, inputs *cache.Cache, auditors, providers do
 	if crash := from.crash.Load(); crash != nil {
 		panic(crash) // on the caller's goroutine
 	}
-	out.Starved = !slices.ContainsFunc(shares, func(share download.Share) bool { return share.Bytes > 0 })
+	out.Starved = !slices.ContainsFunc(shares, func(share download.Share) bool { return share.Bytes > 0 }) &&
+		!slices.ContainsFunc(from.shardShares(), func(share shards.Share) bool { return share.Bytes > 0 })
 	out.Gone = order.Holders && slices.ContainsFunc(shares, func(share download.Share) bool {
 		return share.Holder == len(from.item.Holders)-1 && fetch.OutcomeOf(share.Err) == mesh.BadData
 	})
@@ -78,6 +83,7 @@ func fetchInput(ctx context.Context, inputs *cache.Cache, auditors, providers do
 type sources struct {
 	item                download.Item // its first holders are the peers
 	peers               []mesh.AuditorID
+	stripes             *shards.Source // nil unless holders are asked
 	auditors, providers download.Reader
 	crash               atomic.Pointer[audit.Crash]
 }
@@ -109,7 +115,7 @@ func sourcesOf(view audit.View, rec *job.Record, order *rerun.Fetch) (*sources, 
 		}
 	}
 	add(download.Holder{Source: source(&view, rec.Provider), Name: "the job's provider", Tier: download.Backup})
-	return s, nil
+	return s, s.addStripes(view, order.Probe)
 }
 
 // Read keeps a panic in one of a download's goroutines for the fetch's own.
@@ -136,12 +142,14 @@ func (s *sources) givers(shares []download.Share) (peers []mesh.AuditorID) {
 }
 
 // blame says why a download has ended short. How peers fail says nothing, since they may lie.
+// An input in a stripe is never refused, only late: its holders are not the job's provider, and many may be away for a while.
 func (s *sources) blame(shares []download.Share, ended error) error {
 	ofHolders := slices.DeleteFunc(slices.Clone(shares), func(share download.Share) bool { return share.Holder < len(s.peers) })
 	switch {
-	case slices.ContainsFunc(ofHolders, func(share download.Share) bool { return fetch.OutcomeOf(share.Err) == mesh.NotAsked }):
+	case slices.ContainsFunc(ofHolders, func(share download.Share) bool { return fetch.OutcomeOf(share.Err) == mesh.NotAsked }),
+		slices.ContainsFunc(s.shardShares(), func(share shards.Share) bool { return fetch.OutcomeOf(share.Err) == mesh.NotAsked }):
 		return rerun.ErrOwnTrouble
-	case len(ofHolders) == 0 || !errors.Is(ended, download.ErrUnreadable),
+	case len(ofHolders) == 0 || len(s.item.Coded) > 0 || !errors.Is(ended, download.ErrUnreadable),
 		slices.ContainsFunc(ofHolders, func(share download.Share) bool { return line.TimedOut(share.Err) }):
 		return rerun.ErrIncomplete
 	}

@@ -35,6 +35,7 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	f.config.Users = append(f.config.Users, meshUsers(c.Genesis())...)
 	f.config.Fetch.Allow = c.Allowed()
 	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret}
+	f.config.Locate = f.verdicts.locate
 	own, notedKey := ownRow{key: f.config.Secret.Public().Sign}, c.Genesis().Charter.Archive
 	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charters, provider.Standing, error) {
 		v, err := c.Poll(ctx)

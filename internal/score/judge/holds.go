@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -45,20 +47,22 @@ func providersOf(lists ...[]docket.Hold) map[mesh.ProviderID]bool {
 	return providers
 }
 
-// heldInputs counts the holders of each held input that the catalog lists. It sets Owed in the new holds.
+// heldInputs counts the holders of each held input that the catalog lists, and a layout in stripes as one more. It sets Owed in the new holds.
 func (d *decider) heldInputs() (holders map[mesh.ItemID]int, err error) {
 	inputs := make([]mesh.ItemID, len(d.next.Holds))
 	for i, h := range d.next.Holds {
 		inputs[i] = h.Record.Input
 	}
 	holders = map[mesh.ItemID]int{}
+	var errLayouts error
 	err = d.Plan.Catalog.Find(inputs, func(i int, item catalog.Item) {
-		holders[item.ID] = len(item.Holders)
+		layouts, err := stripe.Layouts(d.Plan.Catalog, item.ID, item.Size)
+		holders[item.ID], errLayouts = len(item.Holders)+len(layouts), cmp.Or(errLayouts, err)
 		if h := &d.next.Holds[i]; !d.Prev.Holding(&h.Record) {
 			_, h.Owed = item.Holder(h.Record.Provider)
 		}
 	})
-	return holders, err
+	return holders, cmp.Or(err, errLayouts)
 }
 
 // settleHolds ends the holds for which no re-run is needed or possible. Time alone ends none,

@@ -1,4 +1,4 @@
-// Package cache keeps the inputs of jobs on an auditor's disk, and serves them to other auditors.
+// Package cache keeps the inputs of jobs on disk. An auditor serves its own to other auditors.
 //
 // An input is a file that grows as its verified bytes arrive. Once it is whole it gets a
 // tree file, and is served as a stock provider would serve it. Nothing is synced, since
@@ -47,6 +47,9 @@ var (
 
 // Cache is safe for concurrent use.
 type Cache struct {
+	// MinFree is disk space that the cache does not count as free. Set it before any other use.
+	MinFree uint64
+
 	dir     string
 	limit   func() uint64
 	free    func(dir string) (uint64, error)
@@ -179,7 +182,7 @@ func (c *Cache) grow(s *stored, more uint64) error {
 func (c *Cache) makeRoom(more uint64) bool {
 	limit := c.limit()
 	if free, err := c.free(c.dir); err == nil {
-		limit = min(limit, (c.bytes+free)/2)
+		limit = min(limit, (max(c.bytes+free, c.MinFree)-c.MinFree)/2)
 	}
 	for c.bytes+more > limit {
 		idle := c.idle()
@@ -245,13 +248,7 @@ func check(file *os.File, id mesh.ItemID, size uint64, tree io.WriterAt) error {
 
 // Use checks a whole input against its ID, and calls use with it. It deletes one that is damaged.
 func (c *Cache) Use(id mesh.ItemID, size uint64, use func(io.ReaderAt)) error {
-	var s *stored
-	c.update(func() {
-		if found := c.inputs[id]; found != nil && found.whole {
-			s = found
-			s.readers, s.used = s.readers+1, time.Now()
-		}
-	})
+	s := c.beginReading(id)
 	if s == nil {
 		return fs.ErrNotExist
 	}
@@ -262,11 +259,52 @@ func (c *Cache) Use(id mesh.ItemID, size uint64, use func(io.ReaderAt)) error {
 		err = check(file, id, size, nil)
 	}
 	if err != nil {
-		c.update(func() { c.remove(id) })
+		c.Remove(id)
 		return err
 	}
 	use(file)
 	return nil
+}
+
+// beginReading returns nil unless an input is whole.
+func (c *Cache) beginReading(id mesh.ItemID) *stored {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.inputs[id]
+	if s == nil || !s.whole {
+		return nil
+	}
+	s.readers, s.used = s.readers+1, time.Now()
+	return s
+}
+
+// Item opens a whole input with its tree file, for a reader that verifies what it reads. It stays until release is called.
+func (c *Cache) Item(id mesh.ItemID, size uint64) (item content.Item, release func(), err error) {
+	s := c.beginReading(id)
+	if s == nil {
+		return item, nil, fs.ErrNotExist
+	}
+	data, errData := os.Open(c.path(id))
+	tree, errTree := os.Open(c.path(id) + treeSuffix)
+	release = func() {
+		_, _ = data.Close(), tree.Close() // they were only read, and may be nil
+		c.update(func() { s.readers-- })
+	}
+	if err := errors.Join(errData, errTree); err != nil {
+		release()
+		c.Remove(id)
+		return item, nil, err
+	}
+	return content.Item{Size: size, Data: data, Tree: tree}, release, nil
+}
+
+// Remove deletes a whole input that is damaged.
+func (c *Cache) Remove(id mesh.ItemID) {
+	c.update(func() {
+		if s := c.inputs[id]; s != nil && s.whole { // or it has been removed, and is being fetched again
+			c.remove(id)
+		}
+	})
 }
 
 // ServeHTTP serves the inputs that are whole, and their trees, below Path. Being read
