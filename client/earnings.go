@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/auditmesh/auditmesh/internal/format/proof"
@@ -24,6 +25,7 @@ const settlingEpochs = 16
 
 // Earnings returns what a provider earned in a range of epochs, exactly as `auditmesh rewards`
 // counts it. It reads later verdicts for as long as any of that is held, and fails if one is missing.
+// It leaves out what the latest verdict withholds from a convicted provider.
 // It downloads only proofs, of about 1 kB an epoch.
 func (c *Client) Earnings(ctx context.Context, id ProviderID, from, to Epoch) (*Earnings, error) {
 	if first := c.genesis.Schedule.First; from < first || from > to || to-from >= reward.MaxEpochs {
@@ -37,18 +39,20 @@ func (c *Client) Earnings(ctx context.Context, id ProviderID, from, to Epoch) (*
 	if err != nil {
 		return nil, err
 	}
+	latest, err := c.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
 	book := reward.NewBook(id, from, to)
+	if row, err := latest.Provider(ctx, id); err == nil {
+		book.SetConvictions(reward.ConvictionsIn(*row))
+	} else if !errors.Is(err, ErrNotFound) {
+		return nil, err
+	}
 	for next := from; next <= to; next += proof.MaxStatementEpochs {
 		if err := c.enter(ctx, book, payees, id, next, min(next+proof.MaxStatementEpochs-1, to)); err != nil {
 			return nil, err
 		}
-	}
-	if !book.Waiting() {
-		return book.Earnings(), nil
-	}
-	latest, err := c.Latest(ctx)
-	if err != nil {
-		return nil, err
 	}
 	for next := to + 1; next <= latest.Epoch && book.Waiting(); next += settlingEpochs {
 		if err := c.enter(ctx, book, payees, id, next, min(next+settlingEpochs-1, latest.Epoch)); err != nil {

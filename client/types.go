@@ -104,6 +104,10 @@ const (
 	FailedRuns    = verdict.FailedRuns
 	FailedShutOut = verdict.FailedShutOut
 	Retired       = verdict.Retired
+
+	// The archive's inspections give these two, and not the auditors. Provider.Inspection says why.
+	FailedInspection = verdict.FailedInspection
+	FailedDownloads  = verdict.FailedDownloads
 )
 
 // Statuses of a copy.

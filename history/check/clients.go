@@ -70,7 +70,7 @@ func (h *History) matches(c call, v *verdict) bool {
 	case "verdict":
 		return a.Root == v.Root.String() && h.ageIsRight(c)
 	case "show provider":
-		return a.Found == (number(0) < len(providers)) && (!a.Found || a.Provider == providers[number(0)])
+		return a.Found == (number(0) < len(providers)) && (!a.Found || a.Provider == v.table.Published(number(0)))
 	case "show auditor":
 		return a.Found == (v.Seat(number(0)) >= 0) && (!a.Found || a.Auditor.ID == number(0) && slices.Contains(v.table.Auditors, a.Auditor))
 	case "show item":
@@ -107,7 +107,7 @@ func (h *History) ageIsRight(c call) bool {
 func (h *History) holders(v *verdict, item string) (holders []holder) {
 	due := h.catalogs[v.After.Catalog].Items[item].Due
 	for _, id := range slices.Sorted(maps.Keys(due)) {
-		p, status := v.table.Providers[id], "passing"
+		p, status := v.table.Published(id), "passing"
 		switch lost, found := v.table.Lost[format.Copy{Item: item, Provider: id}]; {
 		case lost && v.table.Unavailable[format.Copy{Item: item, Provider: id}]:
 			status = "unavailable"

@@ -128,7 +128,7 @@ func earned(verdicts []*verdict, provider int) (shares int) {
 			continue
 		}
 		p := v.table.Providers[provider]
-		shares, unjudged = shares+p.Share, unjudged+v.table.Held[provider]
+		shares, unjudged = shares+p.Share-penaltyOn(v, verdicts[len(verdicts)-1], provider), unjudged+v.table.Held[provider]
 		if pay := v.table.JobPay[provider]; pay.Share > 0 && jobPayFreed(verdicts[i+1:], provider) {
 			if p.Settled() || v.PaysForSeen() {
 				shares += pay.Share

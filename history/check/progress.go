@@ -58,7 +58,7 @@ func neverPartial(h *History, r *Result) {
 	for _, v := range whole {
 		shares := v.Unallocated
 		for _, p := range v.table.Providers {
-			shares += p.Share
+			shares += v.table.Published(p.ID).Share
 		}
 		providers = max(providers, len(v.table.Providers))
 		r.expect(shares == wholeReward && len(v.table.Auditors) == v.N() && len(v.table.Providers) == providers,

@@ -21,6 +21,7 @@ var rules = []struct {
 	{"recomputes", 3, recomputes},
 	{"rows-follow-inputs", 3, rowsFollowInputs},
 	{"pay-and-weight", 0, payAndWeight},
+	{"penalties-follow-catalog", 3, penaltiesFollowCatalog},
 	{"scores-move-slowly", 0, scoresMoveSlowly},
 	{"few-harm-nobody", 6, fewHarmNobody},
 	{"pay-needs-evidence", 0, payNeedsEvidence},

@@ -83,7 +83,7 @@ func spreadTo(verdicts []*verdict, provider int) float64 {
 	for _, v := range verdicts {
 		budget, unseen = budget+float64(v.table.Seen.Budget), unseen+float64(v.table.Seen.Unseen)
 		if v.PaysForSeen() && provider < len(v.table.Providers) {
-			earned += float64(v.storageShare(v.table.Providers[provider]))
+			earned += float64(v.storageShare(v.table.Providers[provider]) - penaltyOn(v, verdicts[len(verdicts)-1], provider))
 		}
 	}
 	return unseen * earned / math.Max(1, budget)

@@ -26,6 +26,13 @@ func TestTheRecordOfALateReturnShowsPayForWhatWasServed(t *testing.T) {
 }
 
 var ofSeenRules = []doctoring{
+	{"penalties-follow-catalog", "a conviction that the archive never signed", func(h *History) {
+		table := h.verdicts[2].table
+		table.Inspected = map[int]format.Shown{0: {Provider: penalized(table.Providers[0], format.Penalty{Failed: "keeping"}, 0)}}
+	}},
+	{"penalties-follow-catalog", "a convict that is spared", func(h *History) {
+		h.catalogs[h.verdicts[2].After.Catalog].Penalties[0] = format.Penalty{Failed: "serving"}
+	}},
 	{"pay-needs-evidence", "a slot of the split counts as seen", func(h *History) { h.verdicts[2].table.Seen.Slots[0]-- }},
 	{"pay-needs-evidence", "a late return counts as served", func(h *History) { h.editEarned(2, 1, func(e *format.Earned) { e.Served = one }) }},
 	{"pay-needs-evidence", "paid on half of the reports", func(h *History) { h.reading(2, 0).Reporters = 2 }},

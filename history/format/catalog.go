@@ -19,7 +19,8 @@ type Item struct {
 // Catalog is one version of the catalog's items. Its zero value stands before the first change.
 type Catalog struct {
 	Ref
-	Items map[string]Item
+	Items     map[string]Item
+	Penalties map[int]Penalty // by provider
 }
 
 // itemsAt returns where the item records of a change begin.
@@ -59,7 +60,10 @@ func (c *Catalog) Apply(change []byte) (*Catalog, error) {
 		return nil, errors.New("a change does not follow the one before")
 	}
 	digest := Sum("catalog/change", change[:240])
-	next := &Catalog{Ref{c.Seq + 1, Sum("catalog/root", digest[:], change[176:240])}, map[string]Item{}}
+	next := &Catalog{Ref{c.Seq + 1, Sum("catalog/root", digest[:], change[176:240])}, map[string]Item{}, map[int]Penalty{}}
+	maps.Copy(next.Penalties, c.Penalties)
+	addPenalties(next.Penalties, change)
+	maps.DeleteFunc(next.Penalties, func(_ int, p Penalty) bool { return p == Penalty{} })
 	maps.Copy(next.Items, c.Items)
 	maps.Copy(next.Items, items(change[at:]))
 	maps.DeleteFunc(next.Items, func(_ string, item Item) bool { return item.Due == nil })

@@ -5,10 +5,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 )
 
 // Standings names the values of a provider's standing, as clients print them.
-var Standings = []string{"unproven", "passing", "failed-rate", "failed-runs", "failed-shut-out", "retired"}
+var Standings = []string{"unproven", "passing", "failed-rate", "failed-runs", "failed-shut-out", "retired", "failed-inspection", "failed-downloads"}
 
 // Provider is the part of a provider's row that the checks use. The JSON names
 // are those that the client commands print.
@@ -35,11 +37,13 @@ type Provider struct {
 	HarshFailures   int    `json:"harsh_failures"`
 	FirstRun        int    `json:"first_run"`
 	Runs            int    `json:"runs"`
+
+	Inspection Inspection `json:"inspection"` // zero in Table.Providers
 }
 
 // Failed reports whether the verdict fails the provider.
 func (p Provider) Failed() bool {
-	return p.Standing == Standings[2] || p.Standing == Standings[3] || p.Standing == Standings[4]
+	return strings.HasPrefix(p.Standing, "failed")
 }
 
 // Settled reports whether the row rests on enough evidence to settle the provider's pay.
@@ -71,6 +75,7 @@ type JobPay struct {
 // Table is a verdict's rows.
 type Table struct {
 	Providers   []Provider
+	Inspected   map[int]Shown // by provider
 	Auditors    []Trust
 	Lost        map[Copy]bool  // false for a copy that is only suspect
 	LargeLosses map[int]int    // by provider: since when all its copies are suspect
@@ -98,7 +103,7 @@ func OpenTable(h *Head, file []byte) (*Table, error) {
 		return nil, errors.New("the table is of another header")
 	}
 	t := &Table{Lost: map[Copy]bool{}, Unavailable: map[Copy]bool{}, LargeLosses: map[int]int{}, Held: map[int]int{}, Passed: map[int]int{}, JobPay: map[int]JobPay{}, Postponed: map[int]int{}}
-	t.Bytes, t.Earned = map[int]int{}, map[int]Earned{}
+	t.Bytes, t.Earned, t.Inspected = map[int]int{}, map[int]Earned{}, map[int]Shown{}
 	for i, s := range h.sections {
 		rows, err := openMap(parts[1+i], s.commitment)
 		for j := 0; err == nil && j < len(rows); j++ {
@@ -115,7 +120,14 @@ func (t *Table) add(section string, row row) error {
 	r, key := &reader{data: row.value}, &reader{data: row.key}
 	switch section {
 	case "providers":
-		p, bytes := r.provider()
+		p, bytes, inspected := r.provider()
+		if inspected {
+			shown := Shown{p, bytes}
+			p, bytes = r.inspection(&shown)
+			t.Inspected[p.ID] = shown
+		} else if slices.Index(Standings, p.Standing) > 5 {
+			r.refuse("provider %d is %s with no inspection", p.ID, p.Standing)
+		}
 		if p.ID != len(t.Providers) {
 			r.refuse("provider %d is out of place", p.ID)
 		}
@@ -175,12 +187,12 @@ func (r *reader) skip(numbers int) {
 	}
 }
 
-func (r *reader) provider() (p Provider, bytes int) {
+func (r *reader) provider() (p Provider, bytes int, inspected bool) {
 	r.version()
 	p.ID, p.Name = r.int(), r.text()
 	_, _, _ = r.text(), r.text(), r.hash()
-	flags := r.upTo(15)
-	p.RunsJobs, p.Disputed, p.Unverified, p.Standing = flags&2 != 0, flags&4 != 0, flags&8 != 0, Standings[r.upTo(5)]
+	flags := r.upTo(31)
+	p.RunsJobs, p.Disputed, p.Unverified, p.Standing = flags&2 != 0, flags&4 != 0, flags&8 != 0, Standings[r.upTo(7)]
 	p.FailedEpochs, p.BarredUntil, p.Score, p.Share = r.int(), r.int(), r.int(), r.int()
 	bytes, p.Jobs, p.Lost = r.int(), r.int(), r.int()
 	r.skip(1)
@@ -189,5 +201,5 @@ func (r *reader) provider() (p Provider, bytes int) {
 	p.HarshChallenges, p.HarshFailures = r.int(), r.int()
 	r.skip(2)
 	p.FirstRun, p.Runs = r.int(), r.int()
-	return p, bytes
+	return p, bytes, flags&16 != 0
 }

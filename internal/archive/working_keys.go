@@ -38,7 +38,7 @@ var grants = map[Duty]mesh.WorkingKey{
 		DailyBytes: 4 << 30, DailyProviders: 10_000,
 	},
 	Service: {
-		Rights: mesh.MayStore | mesh.MayRelease | mesh.MayEnroll | mesh.MayVouch, Kinds: mesh.KindsWhere(func(kind uint8) bool { return !settings.IsPolicy(kind) }),
+		Rights: mesh.MayStore | mesh.MayRelease | mesh.MayEnroll | mesh.MayInspect | mesh.MayVouch, Kinds: mesh.KindsWhere(func(kind uint8) bool { return !settings.IsPolicy(kind) }),
 		DailyBytes: 2 << 30, DailyProviders: 10_000,
 	},
 	Depositor: {

@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -78,7 +79,11 @@ func (n *node) admitChange(change io.Reader) (io.Reader, error) {
 	if err != nil && !errors.Is(err, io.EOF) { // the catalog refuses a body that is cut short
 		return nil, err
 	}
-	return whole, handover.CheckLimits(key, spent.Plus(amounts))
+	latest, err := n.catalog.Latest()
+	if err != nil {
+		return nil, err
+	}
+	return whole, cmp.Or(handover.CheckLimits(key, spent.Plus(amounts)), handover.CheckPenalties(key, latest.Providers(), spent, amounts))
 }
 
 func (n *node) spentToday(key mesh.WorkingKey) (catalog.Amounts, error) {

@@ -36,6 +36,8 @@ func TestTheStateOfACopy(t *testing.T) {
 		"away for under 3 weeks":    {failed(503), Health{}, 0, plan.Absent},
 		"away for 3 weeks":          {failed(504), Health{}, 0, plan.Abandoned},
 		"as many short epochs":      {failed(504), Health{EpochLength: time.Minute}, 0, plan.Absent},
+		"convicted":                 {row{Standing: verdict.FailedInspection, Inspection: verdict.Inspection{Failed: mesh.Keeping}}, Health{}, 0, plan.Abandoned},
+		"downloads used up":         {row{Standing: verdict.FailedDownloads, Inspection: verdict.Inspection{LimitedSince: 1000, CutPercent: 100}}, Health{}, 0, plan.Absent},
 		"disputed":                  {row{Standing: verdict.FailedRate, FailedEpochs: 999, Disputed: true}, Health{}, 0, plan.Failing},
 		"an unverified failure":     {row{Standing: verdict.FailedRate, FailedEpochs: 999, Unverified: true}, Health{}, 0, plan.Failing},
 		"disputed and unreachable":  {row{Standing: verdict.FailedRate, Disputed: true}, Health{Unreachable: map[mesh.ProviderID]bool{0: true}}, 0, plan.Absent},

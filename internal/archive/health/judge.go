@@ -7,6 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -121,10 +122,12 @@ func (j *Judge) judge(p mesh.ProviderID, f finding, finished bool) plan.Copy {
 	switch {
 	case f.lost:
 		return plan.Copy{State: plan.Lost}
-	case unserved >= j.giveUp:
+	case unserved >= j.giveUp || h.Row(p).Convicted():
 		return plan.Copy{State: plan.Abandoned}
 	case h.Unreachable[p] || f.damaged:
 		return plan.Copy{State: plan.Absent}
+	case h.Row(p).Standing == verdict.FailedDownloads:
+		return plan.Copy{State: plan.Absent, Awaited: missing < j.longPatience}
 	case missing >= j.patience:
 		// An absence explains only a provider that has failed as a whole, and for as long as the copy.
 		announced := h.Away.Until[p] >= h.Epoch && suspected == 0 && missing == h.unserved(p, finding{}) && missing <= h.Epochs(h.Away.Longest)
@@ -153,6 +156,9 @@ func (h *Health) unserved(p mesh.ProviderID, f finding) (epochs uint32) {
 	row := h.Row(p)
 	if row.ProvenFailed() && !row.Unverified {
 		epochs = row.FailedEpochs
+	}
+	if row.Standing == verdict.FailedDownloads {
+		epochs = max(epochs, h.epochsSince(row.Inspection.LimitedSince))
 	}
 	if missed := h.Thin && row.Unverified; !missed && f.unavailableSince != 0 {
 		epochs = max(epochs, h.epochsSince(f.unavailableSince), f.missedEpochs)

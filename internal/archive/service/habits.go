@@ -32,7 +32,8 @@ func observeHabits(a *archive.Archive, h *health.Health, cutoff time.Time) {
 	now := habits{hour, make([]plan.Habit, len(h.Providers))}
 	copy(now.Providers, known.Providers)
 	for p := range now.Providers {
-		now.Providers[p].Observe(hour.Hour(), h.Providers[p].ProvenFailed())
+		audited := h.Providers[p].Audited()
+		now.Providers[p].Observe(hour.Hour(), audited.ProvenFailed())
 	}
 	_ = a.WriteNote(habitsFile, now) // without it, copies are only spread less well
 }

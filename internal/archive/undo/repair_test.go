@@ -171,6 +171,25 @@ func TestAnUndoPutsProvidersBackFieldByField(t *testing.T) {
 	}
 }
 
+func TestAnUndoTakesBackAThiefsConvictionsAndPardons(t *testing.T) {
+	r := newRobbed(t, 0)
+	want := catalogtest.Providers(2)
+	want[1].SetConviction(catalog.Conviction{Failed: mesh.Keeping, Change: r.Store.Head().Seq + 1})
+	r.by(r.honest, catalog.Draft{Providers: want})
+	r.beginTheft()
+	stolen := catalogtest.Providers(2)
+	stolen[0].SetConviction(catalog.Conviction{Failed: mesh.Serving, Change: r.Store.Head().Seq + 1})
+	r.by(r.thief, catalog.Draft{Providers: stolen})
+	stolen[0].SetHome(7) // the service edits another field, and repeats the conviction
+	want[0].SetHome(7)
+	r.by(r.honest, catalog.Draft{Providers: stolen[:1]})
+
+	r.undo()
+	if now := r.Version.Providers(); !slices.Equal(now, want) {
+		t.Errorf("the providers are %+v", now)
+	}
+}
+
 func TestAThiefsSettingsAndGarbageNeitherOutlastNorBlockAnUndo(t *testing.T) {
 	r := newRobbed(t, 1)
 	write := func(signer *keys.Secret, edit func(settings.Edits), garbage ...uint8) {

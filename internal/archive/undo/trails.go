@@ -87,7 +87,7 @@ func (t *providerTrail) edit(p catalog.Provider, stolen bool) {
 		follow(&t.trusted.Kind, t.now.Kind, p.Kind)
 		follow(&t.trusted.RunsJobs, t.now.RunsJobs, p.RunsJobs)
 		follow(&t.trusted.Retired, t.now.Retired, p.Retired)
-		follow(&t.trusted.Fields, t.now.Fields, p.Fields)
+		t.trusted.Fields = t.trusted.Fields.WithEdits(t.now.Fields, p.Fields)
 	}
 	t.now = p
 }

@@ -58,3 +58,21 @@ func CheckLimits(key mesh.WorkingKey, day catalog.Amounts) error {
 	}
 	return nil
 }
+
+// CheckPenalties returns ErrOverLimit if a change's penalties, with those of its key's day so far, are more than a
+// catalog with these providers allows. A change with none passes, even if the catalog has shrunk meanwhile.
+func CheckPenalties(key mesh.WorkingKey, providers []catalog.Provider, spent, change catalog.Amounts) error {
+	if change.Convictions+change.DownloadLimits == 0 {
+		return nil
+	}
+	const remedy = "wait, or have the root sign it"
+	convictions, limits := catalog.DailyPenalties(providers)
+	day := spent.Plus(change)
+	switch {
+	case change.Convictions > 0 && day.Convictions > convictions:
+		return fmt.Errorf("working key %q would be %w of %d convictions; %s", key.Name, ErrOverLimit, convictions, remedy)
+	case change.DownloadLimits > 0 && day.DownloadLimits > limits:
+		return fmt.Errorf("working key %q would be %w of %d limits on downloads; %s", key.Name, ErrOverLimit, limits, remedy)
+	}
+	return nil
+}

@@ -177,5 +177,5 @@ func (w *returns) failedBefore(p mesh.ProviderID) bool {
 	}
 	var row verdict.ProviderRow
 	rows := w.last.Section(verdict.Providers)
-	return int(p) < rows.Len() && row.DecodeNumbers(rows.At(int(p)).Value) == nil && row.Standing.Failed()
+	return int(p) < rows.Len() && row.DecodeNumbers(rows.At(int(p)).Value) == nil && row.Audited().Standing.Failed()
 }

@@ -43,6 +43,9 @@ Pay for jobs is held while the input of one is not served. Under rules 6 and
 earlier, so was all pay of a provider that was unverified or disputed, until the
 next verdict that verifies it. Run the command again later, and pay the difference.
 
+A provider that the latest verdict shows as convicted by inspections gets nothing
+for storage since it last passed one. After a pardon, run the command again.
+
 With --provider it shows only that provider's part, and downloads about 1 kB of
 proofs an epoch. Each amount is rounded down, so the full split may pay one
 smallest unit more.`,
@@ -108,6 +111,7 @@ func (f *rewardsFlags) run(cmd *cobra.Command, _ []string) error {
 		}
 		fmt.Fprintf(w, "nobody earned %s.\n", payout.Unearned())
 		printSpread(w, payout.Spread)
+		printWithheld(w, payout.Withheld)
 	})
 }
 
@@ -133,12 +137,19 @@ func (f *rewardsFlags) showEarnings(cmd *cobra.Command, c *client.Client, last *
 		printPayments(w, slip.Payments)
 		fmt.Fprintf(w, "\nThat is what %s earned in epochs %d to %d, of %s in all.\n", row.Name, slip.From, slip.To, slip.Budget)
 		printSpread(w, slip.Spread)
+		printWithheld(w, slip.Withheld)
 	})
 }
 
 func printSpread(w io.Writer, spread reward.Amount) {
 	if !spread.IsZero() {
 		fmt.Fprintf(w, "Of the payments, %s is for slots that the auditors did not see, and goes by what was earned in the others.\n", spread)
+	}
+}
+
+func printWithheld(w io.Writer, withheld reward.Amount) {
+	if !withheld.IsZero() {
+		fmt.Fprintf(w, "%s is withheld for failed inspections. After a pardon the same range pays it.\n", withheld)
 	}
 }
 
@@ -158,22 +169,22 @@ func printPaymentsCSV(w io.Writer, payments []reward.Payment) {
 
 // count adds up the range, and reads on for as long as any of its pay is held.
 func (f *rewardsFlags) count(ctx context.Context, c *client.Client, last *client.Verdict) (*reward.Ledger, error) {
-	ledger := new(reward.Ledger)
-	err := eachTable(ctx, c, client.Epoch(f.from), last.Epoch, tablesAhead(last.ProviderCount), func(charter *mesh.Charter, table *client.Table) error {
+	latest, err := c.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	table := new(client.Table)
+	if _, err := readTable(ctx, c, latest.Epoch, table, nil); err != nil {
+		return nil, err
+	}
+	ledger := &reward.Ledger{Convictions: reward.ConvictionsIn(table.Providers...)}
+	err = eachTable(ctx, c, client.Epoch(f.from), last.Epoch, tablesAhead(last.ProviderCount), func(charter *mesh.Charter, table *client.Table) error {
 		f.Options.Progress(fmt.Sprintf("epoch %d of %d to %d", table.Epoch, f.from, f.to))
 		return ledger.Add(epochOf(charter, table))
 	})
 	if err != nil {
 		return nil, err
 	}
-	if !ledger.Waiting() {
-		return ledger, nil
-	}
-	latest, err := c.Latest(ctx)
-	if err != nil {
-		return nil, err
-	}
-	table := new(client.Table)
 	for epoch := client.Epoch(f.to) + 1; epoch <= latest.Epoch && ledger.Waiting(); epoch++ {
 		f.Options.Progress(fmt.Sprintf("epoch %d, to settle the pay that is held", epoch))
 		charter, err := readTable(ctx, c, epoch, table, nil)

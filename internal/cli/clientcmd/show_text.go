@@ -71,7 +71,7 @@ func printAccount(w io.Writer, epoch client.Epoch, id client.ProviderID, a *clie
 
 func printTotals(w io.Writer, epoch client.Epoch, t *client.Totals) {
 	fmt.Fprintf(w, "epoch\t%d\n", epoch)
-	for standing, count := range t.Standings {
+	for standing, count := range append(t.Standings[:], t.FailedInspection, t.FailedDownloads) {
 		if count > 0 {
 			fmt.Fprintf(w, "providers %s\t%d\n", client.Standing(standing), count)
 		}

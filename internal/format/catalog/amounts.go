@@ -16,11 +16,26 @@ const leastAmount = 64 << 10
 type Amounts struct {
 	Bytes     uint64
 	Providers uint64 // records that add or edit one
+	// These count the records with a new conviction, and with a new limit on downloads.
+	Convictions, DownloadLimits uint64
+}
+
+// DailyPenalties returns how many providers of a catalog a working key may convict in a day, and for how many it may set a
+// limit on downloads. Those are more, since they take back no pay, release no copy for weeks, and mostly end by themselves.
+func DailyPenalties(providers []Provider) (convictions, limits uint64) {
+	var listed uint64
+	for i := range providers {
+		if !providers[i].Retired {
+			listed++
+		}
+	}
+	convictions = max(3, listed/100)
+	return convictions, 5 * convictions
 }
 
 // Plus returns the sum of two amounts.
 func (a Amounts) Plus(b Amounts) Amounts {
-	return Amounts{a.Bytes + b.Bytes, a.Providers + b.Providers}
+	return Amounts{a.Bytes + b.Bytes, a.Providers + b.Providers, a.Convictions + b.Convictions, a.DownloadLimits + b.DownloadLimits}
 }
 
 // LeastAmounts returns the amounts of a change as far as its header shows them.
@@ -44,6 +59,9 @@ func ReadAmounts(h *Header, body io.Reader, limit uint64) (Amounts, error) {
 			break
 		} else if whole {
 			amounts.Providers++
+			if p, err := decodeProvider(r.Key, r.Value); err == nil { // the import refuses any other
+				amounts = amounts.Plus(p.penalties(h.Seq))
+			}
 			pending.Next(pending.Len() - len(rest))
 			continue
 		}

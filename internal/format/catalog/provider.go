@@ -85,6 +85,10 @@ func providerKey(id mesh.ProviderID) *trie.Key {
 	return &trie.Key{byte(id >> 16), byte(id >> 8), byte(id)}
 }
 
+func providerIDOf(key *trie.Key) mesh.ProviderID {
+	return mesh.ProviderID(key[0])<<16 | mesh.ProviderID(key[1])<<8 | mesh.ProviderID(key[2])
+}
+
 // appendValue appends the provider's value in the trie.
 func (p Provider) appendValue(b []byte) []byte {
 	w := wire.Writer{Buf: b}
@@ -110,7 +114,7 @@ func decodeProvider(key *trie.Key, value []byte) (p Provider, err error) {
 // decode overwrites p, but keeps those of its strings that are right already.
 func (p *Provider) decode(key *trie.Key, value []byte) error {
 	r := wire.NewReader("provider", value)
-	p.ID = mesh.ProviderID(key[0])<<16 | mesh.ProviderID(key[1])<<8 | mesh.ProviderID(key[2])
+	p.ID = providerIDOf(key)
 	p.Name, p.URL, p.Payee = r.TextLike(p.Name, mesh.MaxName), r.TextLike(p.URL, mesh.MaxAddress), r.TextLike(p.Payee, MaxPayee)
 	p.Capacity = r.Uint()
 	r.Fixed(p.Key[:])

@@ -50,6 +50,8 @@ func (s signer) checkMembers(prev *Version, t *transition, part []byte) error {
 			}
 		} else if !s.working.Rights.Has(mesh.MayEnroll) && !s.inspects(prev, r) {
 			return s.refusal("add or edit providers")
+		} else if err := s.checkPenalties(prev, &t.providers[providerIDOf(r.Key)]); err != nil {
+			return err
 		}
 	}
 	return nil

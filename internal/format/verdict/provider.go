@@ -14,22 +14,27 @@ type Standing uint8
 
 // The standings. A provider that fails for several reasons gets the first.
 const (
-	Unproven       Standing = iota // nothing is due from it, or too few auditors have reported on it yet
-	Passing                        // clients may use it
-	FailedRate                     // rule 1: 10% or more of credible challenges failed
-	FailedRuns                     // rule 2: more than 45% of planned runs ended in failure
-	FailedShutOut                  // more than f auditors were served nothing, not even a control item
-	Retired                        // the archive has taken it out of service
-	standingsCount = iota
+	Unproven         Standing = iota // nothing is due from it, or too few auditors have reported on it yet
+	Passing                          // clients may use it
+	FailedRate                       // rule 1: 10% or more of credible challenges failed
+	FailedRuns                       // rule 2: more than 45% of planned runs ended in failure
+	FailedShutOut                    // more than f auditors were served nothing, not even a control item
+	Retired                          // the archive has taken it out of service
+	FailedInspection                 // the archive has convicted it, whatever the auditors saw; see Inspection
+	FailedDownloads                  // its limit on downloads is too low, or it does not serve the archive's test reads just now
+	standingsCount   = iota
 )
 
-var standingNames = []string{"unproven", "passing", "failed-rate", "failed-runs", "failed-shut-out", "retired"}
+var standingNames = []string{"unproven", "passing", "failed-rate", "failed-runs", "failed-shut-out", "retired", "failed-inspection", "failed-downloads"}
 
 // Passes reports whether clients may route to the provider.
 func (s Standing) Passes() bool { return s == Passing }
 
-// Failed reports whether the provider failed its audit, for any reason.
-func (s Standing) Failed() bool { return s >= FailedRate && s <= FailedShutOut }
+// Failed reports whether the provider failed, for any reason.
+func (s Standing) Failed() bool { return s >= FailedRate && s <= FailedShutOut || s.ByArchive() }
+
+// ByArchive reports whether the failure comes from the archive's inspections, and not from the auditors.
+func (s Standing) ByArchive() bool { return s == FailedInspection || s == FailedDownloads }
 
 // String returns the standing's name in JSON and exports.
 func (s Standing) String() string { return enumName(standingNames, s) }
@@ -92,6 +97,8 @@ type ProviderRow struct {
 	// Its positions in a batch that follows the plan most auditors named.
 	FirstRun uint32 `json:"first_run"`
 	Runs     uint32 `json:"runs"`
+
+	Inspection Inspection `json:"inspection,omitzero"` // from rules 7 on
 }
 
 // Verified reports whether the standing rests on this epoch's reports, and on
@@ -125,7 +132,8 @@ func (p *ProviderRow) Append(dst []byte) []byte {
 	w.Text(p.Payee)
 	w.Fixed(p.Key[:])
 	var flags uint64
-	for bit, set := range [...]bool{p.Stock, p.RunsJobs, p.Disputed, p.Unverified} {
+	inspected := p.Inspection != Inspection{}
+	for bit, set := range [...]bool{p.Stock, p.RunsJobs, p.Disputed, p.Unverified, inspected} {
 		if set {
 			flags |= 1 << bit
 		}
@@ -140,6 +148,11 @@ func (p *ProviderRow) Append(dst []byte) []byte {
 		uint64(p.FirstRun), uint64(p.Runs),
 	} {
 		dst = binary.AppendUvarint(dst, v)
+	}
+	if inspected {
+		w.Buf = dst
+		p.Inspection.write(&w)
+		return w.Buf
 	}
 	return dst
 }
@@ -179,7 +192,7 @@ func (p *ProviderRow) readNumbers(r *wire.Reader) {
 	r.Uints(n[:])
 	flags, standing, score, share := n[0], n[1], n[4], n[5]
 	counts := n[2] | n[7] | n[8] | n[9] | n[10] | n[11] | n[12] | n[20] | n[21] // those of 32 bits
-	if flags >= 1<<4 || standing >= standingsCount || score > Unit || share > Whole || counts > math.MaxUint32 {
+	if flags >= 1<<5 || standing >= standingsCount || score > Unit || share > Whole || counts > math.MaxUint32 {
 		r.Failf("a number is over its limit")
 	}
 	p.Stock, p.RunsJobs, p.Disputed, p.Unverified = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
@@ -190,4 +203,10 @@ func (p *ProviderRow) readNumbers(r *wire.Reader) {
 	p.Reporters, p.Accusers, p.Challenges, p.Silences, p.BadData = uint32(n[11]), uint32(n[12]), n[13], n[14], n[15]
 	p.HarshChallenges, p.HarshFailures, p.EndedRuns, p.PlannedRuns = n[16], n[17], n[18], n[19]
 	p.FirstRun, p.Runs = uint32(n[20]), uint32(n[21])
+	p.Inspection = Inspection{}
+	if flags&16 != 0 {
+		p.Inspection.read(r)
+	} else if p.Standing.ByArchive() {
+		r.Failf("standing %s needs an inspection", p.Standing)
+	}
 }

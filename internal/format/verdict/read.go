@@ -86,7 +86,7 @@ func (t *Table) ProviderRowsOver(rows []ProviderRow) ([]ProviderRow, error) {
 	return rows, nil
 }
 
-// ProvenFailures reports, by ID, whether each provider's row is ProvenFailed.
+// ProvenFailures reports, by ID, whether each provider's row is ProvenFailed by the auditors' reports.
 func (t *Table) ProvenFailures() ([]bool, error) {
 	rows := t.Section(Providers)
 	failed := make([]bool, rows.Len())
@@ -95,6 +95,7 @@ func (t *Table) ProvenFailures() ([]bool, error) {
 		if err := row.DecodeNumbers(rows.At(id).Value); err != nil {
 			return nil, err
 		}
+		row.ForgetInspection()
 		failed[id] = row.ProvenFailed()
 	}
 	return failed, nil

@@ -13,8 +13,12 @@ const ScoreBins = 20
 
 // Totals sums up a verdict, so that an overview needs one proof and not the table.
 type Totals struct {
-	Standings [standingsCount]uint64 `json:"standings"` // providers, by Standing
-	Disputed  uint64                 `json:"disputed"`
+	Standings [Retired + 1]uint64 `json:"standings"` // providers, by Standing
+	// These count the providers with the two later standings. They are encoded last, and only if there are any.
+	FailedInspection uint64 `json:"failed_inspection,omitzero"`
+	FailedDownloads  uint64 `json:"failed_downloads,omitzero"`
+
+	Disputed uint64 `json:"disputed"`
 	// Contested is set by decoding, to the same as Disputed.
 	//
 	// Deprecated: Use Disputed.
@@ -35,7 +39,14 @@ type Totals struct {
 
 // Add counts a provider that has the given number of placements due.
 func (t *Totals) Add(p *ProviderRow, copies uint64) {
-	t.Standings[p.Standing]++
+	switch p.Standing {
+	case FailedInspection:
+		t.FailedInspection++
+	case FailedDownloads:
+		t.FailedDownloads++
+	default:
+		t.Standings[p.Standing]++
+	}
 	if p.Disputed {
 		t.Disputed++
 	}
@@ -77,6 +88,10 @@ func (t *Totals) Encode() []byte {
 		w.Uint(*n)
 	}
 	list(t.Scores[:])
+	if t.FailedInspection != 0 || t.FailedDownloads != 0 {
+		w.Uint(t.FailedInspection)
+		w.Uint(t.FailedDownloads)
+	}
 	return w.Buf
 }
 
@@ -97,6 +112,11 @@ func DecodeTotals(value []byte) (t Totals, err error) {
 		*n = r.Uint()
 	}
 	list(t.Scores[:])
+	if r.Left() > 0 {
+		if t.FailedInspection, t.FailedDownloads = r.Uint(), r.Uint(); t.FailedInspection == 0 && t.FailedDownloads == 0 {
+			r.Failf("two counts of 0 must be left out")
+		}
+	}
 	t.Contested = t.Disputed
 	return t, r.Close()
 }

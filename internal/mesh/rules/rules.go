@@ -115,6 +115,8 @@ type Pay struct {
 	ForgetsOutages bool
 	// PaysForSeenSlots makes pay for storage final in its verdict. Otherwise that of an unverified or disputed row is held.
 	PaysForSeenSlots bool
+	// TakesInspections fails the providers that the archive has convicted, and lowers the pay of those that limit downloads.
+	TakesInspections bool
 }
 
 // table has the rows in order. Each starts as a copy of the one before, and its function says what differs.
@@ -181,6 +183,7 @@ var table = build(
 		r.AsksAfterFailures = true
 		r.DisputesByCutOffReads = true
 		r.PaysForSeenSlots = true
+		r.TakesInspections = true
 	},
 )
 

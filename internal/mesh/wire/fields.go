@@ -79,6 +79,26 @@ func (f Fields) entries() []entry {
 	return readEntries(NewReader("fields", []byte(f.encoded)))
 }
 
+// WithEdits returns f with each field that differs between before and after as it is in after.
+func (f Fields) WithEdits(before, after Fields) Fields {
+	find := func(in Fields, number uint32) (e entry, found bool) {
+		entries, at, found := in.search(number)
+		if found {
+			e = entries[at]
+		}
+		return e, found
+	}
+	edited := func(e entry) bool {
+		was, had := find(before, e.number)
+		is, has := find(after, e.number)
+		return had != has || was.required != is.required || !slices.Equal(was.value, is.value)
+	}
+	entries := slices.DeleteFunc(f.entries(), edited)
+	entries = append(entries, slices.DeleteFunc(after.entries(), func(e entry) bool { return !edited(e) })...)
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.number, b.number) })
+	return fieldsOf(entries)
+}
+
 // IsZero reports whether there are no fields.
 func (f Fields) IsZero() bool { return f.encoded == "" }
 

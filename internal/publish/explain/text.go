@@ -56,7 +56,8 @@ func Reasons(row *verdict.ProviderRow, auditors int) []string {
 }
 
 func (x *Explanation) writeReason(w io.Writer) {
-	p, f := &x.Provider, x.faulty()
+	writeInspection(w, &x.Provider)
+	p, f := new(x.Provider.Audited()), x.faulty()
 	switch {
 	case p.Standing == verdict.Retired:
 		fmt.Fprintln(w, "The archive has taken it out of service.")
@@ -88,6 +89,7 @@ func (x *Explanation) writeReason(w io.Writer) {
 		fmt.Fprintf(w, "Copies known to be lost: %d. Copies unavailable or suspect: %d.\n", p.Lost, p.Suspect)
 	}
 	switch {
+	case x.Provider.Standing.ByArchive():
 	case p.Standing.Failed() && p.Runs == 0:
 		fmt.Fprintln(w, "It stays failed for as long as it has no copies to be judged by. Once it answers again, `archive place` or `repair` gives it a few, and one good epoch on those makes it pass.")
 	case p.Standing.Failed() && p.FailedEpochs > 1:

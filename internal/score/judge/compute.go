@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"context"
 	"maps"
 
@@ -53,6 +52,10 @@ func stages(r rules.Row) []func(*scoring) error {
 	}
 	if r.TakesBackJobPay {
 		list = append(list, (*scoring).takeBackJobPay)
+	}
+	list = append(list, (*scoring).writeAuditSections)
+	if r.TakesInspections {
+		list = append(list, (*scoring).applyInspections)
 	}
 	return append(list, (*scoring).writeSections)
 }
@@ -116,13 +119,19 @@ func (e *scoring) grade() error {
 	return nil
 }
 
-// writeSections adds the sections that hold the graded rows and the docket.
-func (e *scoring) writeSections() (err error) {
-	rows, settled, sections := &e.rows, e.settled, e.sections
-	maps.Copy(sections, settled.State.Sections())
-	if sections[verdict.LargeLossSection], err = e.markLargeLosses(rows.Providers, settled); err != nil {
+// writeAuditSections adds the sections that go by the auditors' reports alone.
+func (e *scoring) writeAuditSections() (err error) {
+	maps.Copy(e.sections, e.settled.State.Sections())
+	if e.sections[verdict.LargeLossSection], err = e.markLargeLosses(e.rows.Providers, e.settled); err != nil {
 		return err
 	}
+	e.sections[verdict.PassedSection], err = passedSection(e.Prev, e.rows.Providers)
+	return err
+}
+
+// writeSections adds the sections that hold the finished rows.
+func (e *scoring) writeSections() (err error) {
+	rows, settled, sections := &e.rows, e.settled, e.sections
 	sections[verdict.AwaySection] = awaySection(e.hearing, e.Charter.Roster)
 	sections[verdict.Providers] = verdict.ProviderSection(rows.Providers)
 	sections[verdict.Names] = e.Names
@@ -135,10 +144,8 @@ func (e *scoring) writeSections() (err error) {
 	}
 	rows.Coverage.AddTo(sections)
 
-	var errTotals, errPassed error
-	sections[verdict.TotalsSection], errTotals = e.totals(rows, settled)
-	sections[verdict.PassedSection], errPassed = passedSection(e.Prev, rows.Providers)
-	return cmp.Or(errTotals, errPassed)
+	sections[verdict.TotalsSection], err = e.totals(rows, settled)
+	return err
 }
 
 func (e *scoring) totals(rows *epoch.Rows, settled *docket.Findings) (*merkle.Map, error) {

@@ -21,6 +21,7 @@ func (e *scoring) providerRows(settled *docket.Findings, auditedLost []uint64) (
 			if err := row.DecodeNumbers(last.At(i).Value); err != nil {
 				return nil, nil, err
 			}
+			row.ForgetInspection()
 		}
 		row.ID, row.Name, row.URL, row.Payee, row.Key = p.ID, p.Name, p.URL, p.Payee, p.Key
 		row.Stock, row.RunsJobs = p.Kind == catalog.Stock, p.RunsJobs

@@ -31,7 +31,7 @@ func (e *scoring) stopJobs(rows *epoch.Rows, state *docket.State) (withholding m
 			if err := last.DecodeNumbers(e.Prev.Section(verdict.Providers).At(int(row.ID)).Value); err != nil {
 				return nil, err
 			}
-			row.RunsJobs, withholding[row.ID] = false, last.Standing.Passes()
+			row.RunsJobs, withholding[row.ID] = false, last.Audited().Standing.Passes()
 		}
 	}
 	for _, h := range state.Holds {

@@ -22,6 +22,8 @@ type Earnings struct {
 	Held uint64 `json:"held"`
 	// Spread is the part of Paid that comes from the storage budget of the range's unseen slots.
 	Spread uint64 `json:"spread"`
+	// Withheld is what the provider would have got as well, if it were not convicted.
+	Withheld uint64 `json:"withheld"`
 	// Basis is what Spread goes by, for a caller that joins several ranges.
 	Basis Basis `json:"basis"`
 }
@@ -38,6 +40,9 @@ func NewBook(p mesh.ProviderID, from, to mesh.Epoch) *Book {
 	b.ledger.begin(from)
 	return b
 }
+
+// SetConvictions says how the provider stands in the latest verdict. It must come before the first entry.
+func (b *Book) SetConvictions(c Convictions) { b.ledger.Convictions = c }
 
 // Enter takes the entry of each epoch in turn: those of the range, and then later ones while the book is Waiting.
 // It calls planUnknown, for that verdict's PlanUnknown, only if a retired provider's held pay depends on it.
@@ -60,7 +65,7 @@ func (b *Book) Enter(e *proof.Entry, charter *mesh.Charter, planUnknown func() (
 	b.ledger.settleJobs(own.JobPay)
 	if e.Header.Epoch <= b.earnings.To {
 		b.ledger.count(own)
-		b.earnings.Basis = b.earnings.Basis.Plus(basisOf(e))
+		b.earnings.Basis = b.earnings.Basis.Plus(b.basisOf(own))
 	}
 	b.ledger.settleAccounts(charter, own.Rows, func() (unknown bool) {
 		unknown, err = planUnknown()
@@ -69,14 +74,17 @@ func (b *Book) Enter(e *proof.Entry, charter *mesh.Charter, planUnknown func() (
 	return err
 }
 
-func basisOf(e *proof.Entry) (b Basis) {
-	if e.Seen != nil {
-		b.Budget, b.Unseen = e.Seen.Budget, e.Seen.Unseen
+func (b *Book) basisOf(own *Epoch) (basis Basis) {
+	if own.Seen == nil {
+		return basis
 	}
-	if e.Seen != nil && e.Provider != nil {
-		b.Storage = e.Earned.Storage(e.Provider.Share)
+	basis.Budget, basis.Unseen = own.Seen.Budget, own.Seen.Unseen
+	if len(own.Rows) > 0 {
+		if share, withheld := b.ledger.review(own, 0); withheld == 0 {
+			basis.Storage = own.Earned[0].Storage(share)
+		}
 	}
-	return b
+	return basis
 }
 
 // Waiting reports whether any share is still held.
@@ -86,7 +94,7 @@ func (b *Book) Waiting() bool { return b.ledger.Waiting() }
 func (b *Book) Earnings() *Earnings {
 	e := b.earnings
 	e.Paid, e.Spread = b.ledger.paid()
-	e.Held = b.ledger.unsettled()
+	e.Held, e.Withheld = b.ledger.unsettled(), b.ledger.withheld
 	return &e
 }
 
@@ -99,12 +107,14 @@ type Slip struct {
 	Payments []Payment       `json:"payments"` // by payee
 	Held     Amount          `json:"held"`
 	Spread   Amount          `json:"spread"` // part of the payments
+	Withheld Amount          `json:"withheld"`
 }
 
 // SlipOf rounds each part down. Ledger.Split may add one unit, since it also hands out the remainders.
 func SlipOf(e *Earnings, budget Amount) *Slip {
 	part := func(share uint64) Amount { return partOf(budget, share, e.From, e.To) }
 	s := &Slip{Provider: e.Provider, From: e.From, To: e.To, Budget: budget, Payments: []Payment{}, Held: part(e.Held), Spread: part(e.Spread)}
+	s.Withheld = part(e.Withheld)
 	for _, payee := range slices.Sorted(maps.Keys(e.Paid)) {
 		s.Payments = append(s.Payments, Payment{payee, part(e.Paid[payee])})
 	}

@@ -49,6 +49,8 @@ func (e *Epoch) check() error {
 	total, storage, waiting := bounded(e.Unallocated), uint64(0), uint64(0)
 	for i := range e.Rows {
 		total, storage = total+bounded(e.Rows[i].Share), storage+bounded(e.storageShare(i))
+		forfeit := bounded(e.Rows[i].Inspection.Forfeit)
+		storage, waiting = storage+forfeit, waiting+forfeit
 	}
 	for _, share := range e.Held {
 		waiting += bounded(share)

@@ -25,6 +25,10 @@ var ErrGap = errors.New("the range has a gap")
 
 // A Ledger adds up consecutive verdicts. The zero Ledger is empty.
 type Ledger struct {
+	// Convictions must be set before the first verdict is added.
+	Convictions Convictions
+
+	withheld    uint64 // part of unallocated
 	first, last mesh.Epoch
 	shares      map[string]uint64 // by payee, beside those in direct
 	// direct adds up the shares in each provider's rows while its payee stays the same. A map would cost more than the rest of Add.
@@ -83,9 +87,12 @@ func (l *Ledger) count(e *Epoch) {
 			c.addTo(l.shares, l.spread.storage)
 			*c = credit{payee: to}
 		}
-		c.share += e.Rows[i].Share
-		if e.Seen != nil {
-			c.storage += e.storageShare(i)
+		share, withheld := l.review(e, i)
+		c.share += share
+		l.withheld += withheld
+		l.unallocated += e.Rows[i].Share - share // which may wrap until the epoch's own part is added
+		if e.Seen != nil && withheld == 0 {
+			c.storage += e.Earned[mesh.ProviderID(i)].Storage(share)
 		}
 	}
 	l.payFormerPayees(e)
@@ -195,6 +202,8 @@ type Payout struct {
 	Held Amount `json:"held"`
 	// Spread is the part of the payments that comes from the storage budget of slots that were not seen.
 	Spread Amount `json:"spread"`
+	// Withheld is the part of Unallocated that convicted providers would have got.
+	Withheld Amount `json:"withheld"`
 }
 
 // Payment is one payee's part.
@@ -225,7 +234,7 @@ func (l *Ledger) Split(budget Amount) (*Payout, error) {
 	held := l.unsettled()
 	out.Unallocated = Amount{parts[len(payees)], budget.decimals}
 	out.Held = Amount{score.Apportion(out.Unallocated.units, []uint64{held, unallocated - held})[0], budget.decimals}
-	out.Spread = partOf(budget, spread, l.first, l.last)
+	out.Spread, out.Withheld = partOf(budget, spread, l.first, l.last), partOf(budget, l.withheld, l.first, l.last)
 	return out, nil
 }
 

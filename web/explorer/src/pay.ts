@@ -3,7 +3,7 @@
 
 import type { Earned, JobPay, ProviderRow, Seen } from "../../verifier/src/rows.js";
 
-export type Earning = Pick<ProviderRow, "standing" | "unverified" | "disputed" | "runs" | "share"> & {
+export type Earning = Pick<ProviderRow, "standing" | "unverified" | "disputed" | "runs" | "share" | "inspection"> & {
   /** Before rules 7, the share that waits for a verdict that verifies the provider. */
   held: number;
   jobPay?: JobPay | undefined;
@@ -44,7 +44,13 @@ const WORST_FIRST: Fate[] = ["refused", "unknown", "held", "paid"];
 
 /** Splits each epoch's share by what the later verdicts in `history`, which is oldest first, made of it. */
 export function settle(history: Point[]): EpochPay[] {
-  return history.map(({ epoch, value: { share, held, jobPay, earned } }, i) => {
+  const conviction = history.at(-1)?.value.inspection;
+  return history.map(({ epoch, value: { held, jobPay, earned, ...row } }, i) => {
+    // The newest verdict decides: a conviction withholds the pay for storage since the last pass, and a pardon repays it.
+    const unconvicted = row.share + (row.inspection?.forfeit ?? 0);
+    const withheld =
+      earned && conviction?.failed && epoch > conviction.lastPassed ? Math.max(unconvicted - earned.jobShare, 0) : 0;
+    const share = unconvicted - withheld;
     const from = history.slice(i).filter((point, steps) => point.epoch === epoch + steps);
     const rows = from.map(({ value }) => value);
     // A verdict that the server lacks may have settled what is open here.
@@ -52,10 +58,10 @@ export function settle(history: Point[]): EpochPay[] {
     const [ofShare, ofHold] = [earned ? "paid" : known(fateOfShare(rows)), known(fateOfHold(rows.slice(1)))];
     const pay = {
       epoch,
-      storage: earned ? share - earned.jobShare + earned.deducted : 0,
+      storage: earned && withheld === 0 ? share - earned.jobShare + earned.deducted : 0,
       paid: share,
       held: 0,
-      refused: 0,
+      refused: withheld,
       unknown: 0,
     };
     pay[ofShare] += held;

@@ -1,6 +1,6 @@
 // Why a provider has its standing. `auditmesh explain` says the same, and testdata/reasons.json holds both to that.
 
-import type { ProviderRow } from "../../verifier/src/rows.js";
+import type { Inspection, ProviderRow } from "../../verifier/src/rows.js";
 import { count } from "./format.js";
 
 export type Judged = Pick<
@@ -20,7 +20,23 @@ export type Judged = Pick<
   | "lost"
   | "suspect"
   | "passingBytes"
+  | "inspection"
 >;
+
+const FAULTS = {
+  keeping: "does not show that it keeps its copies itself",
+  serving: "does not serve downloads to everyone",
+  whole: "lacks parts of its copies",
+};
+
+/** What the archive's inspections hold against a provider. */
+function penalty({ failed, lastPassed, cutPercent }: Inspection): string {
+  if (failed)
+    return `The archive has convicted it: inspections found that it ${FAULTS[failed]}. It gets no pay for storage after epoch ${lastPassed}, unless the archive pardons it.`;
+  if (cutPercent === 100)
+    return "It does not serve the archive's test reads, or its limit on downloads is too low or used up. So its copies neither count nor earn until it passes the tests again.";
+  return `Its limit on downloads lowers its pay for storage by ${cutPercent}%.`;
+}
 
 function rule(row: Judged, faulty: number): string {
   const harsh = `${count(row.harshFailures)} of ${count(row.harshChallenges)} challenges failed`;
@@ -42,11 +58,25 @@ function rule(row: Judged, faulty: number): string {
       return `It failed rule 2: ${count(row.endedRuns)} of its ${count(row.plannedRuns)} runs ended in failure. The line is 45%.`;
     case "failed-shut-out":
       return `It shut out ${count(row.shutOutBy)} auditors, more than could be lying: it served them nothing.`;
+    case "failed-inspection":
+    case "failed-downloads":
+      return ""; // only a row with an inspection has these
   }
 }
 
 /** `auditors` is the size of the epoch's roster. */
 export function reason(row: Judged, auditors: number): string {
+  if (row.inspection) {
+    const { inspection: i, ...rest } = row;
+    const audited = {
+      ...rest,
+      standing: i.auditStanding,
+      disputed: i.auditDisputed,
+      unverified: i.auditUnverified,
+      passingBytes: i.auditPassingBytes,
+    };
+    return `${penalty(i)} By the auditors' reports alone: ${reason(audited, auditors)}`;
+  }
   const faulty = Math.floor((auditors - 1) / 3);
   const accusers =
     row.accusers > faulty

@@ -11,11 +11,16 @@ export const UNIT = 1e6;
 /** Shares of the reward are out of this. */
 export const WHOLE = 1e12;
 
-export const STANDINGS = ["unproven", "passing", "failed-rate", "failed-runs", "failed-shut-out", "retired"] as const;
+/** The standings that the auditors' reports can give. */
+const AUDIT_STANDINGS = ["unproven", "passing", "failed-rate", "failed-runs", "failed-shut-out", "retired"] as const;
+/** The last two come from the archive's inspections. */
+export const STANDINGS = [...AUDIT_STANDINGS, "failed-inspection", "failed-downloads"] as const;
+const INSPECTION_KINDS = [undefined, "keeping", "serving", "whole"] as const;
 const DOUBTS = ["none", "over-accuses", "covers", "absent", "idle", "forked"] as const;
 
 export type Standing = (typeof STANDINGS)[number];
 export type ProviderRow = ReturnType<typeof decodeProvider>;
+export type Inspection = ReturnType<typeof readInspection>;
 export type AuditorRow = ReturnType<typeof decodeAuditor>;
 export type Finding = ReturnType<typeof decodeFinding> & { unavailable?: true };
 export type WrongJob = ReturnType<typeof decodeWrongJob>;
@@ -40,7 +45,7 @@ function readID(r: Reader, row: Row): number {
 }
 
 function readFlags(r: Reader) {
-  const flags = r.uint(15);
+  const flags = r.uint(31);
   const disputed = (flags & 4) > 0;
   // `contested` is the earlier name of `disputed`.
   return {
@@ -49,11 +54,39 @@ function readFlags(r: Reader) {
     disputed,
     contested: disputed,
     unverified: (flags & 8) > 0,
+    inspected: (flags & 16) > 0,
   };
 }
 
 export function decodeProvider(row: Row) {
-  return versioned(row, (r) => ({
+  return versioned(row, (r) => {
+    const { inspected, ...provider } = readProvider(r, row);
+    check(inspected || AUDIT_STANDINGS.some((s) => s === provider.standing), "a row's standing needs an inspection");
+    return { ...provider, ...(inspected && { inspection: readInspection(r) }) };
+  });
+}
+
+/** What the archive's conviction, or a limit on downloads, has done to a row. */
+function readInspection(r: Reader) {
+  const failed = INSPECTION_KINDS[r.uint(INSPECTION_KINDS.length - 1)];
+  const inspection = {
+    ...(failed && { failed }),
+    lastPassed: r.uint(),
+    forfeit: r.uint(WHOLE),
+    limitedSince: r.uint(),
+    cutPercent: r.uint(100),
+    cut: r.uint(WHOLE),
+    auditStanding: r.oneOf(AUDIT_STANDINGS, "standing"),
+    auditDisputed: r.bool(),
+    auditUnverified: r.bool(),
+    auditPassingBytes: r.bigint(),
+  };
+  check(failed !== undefined || inspection.cutPercent > 0, "an inspection with no penalty must be left out");
+  return inspection;
+}
+
+function readProvider(r: Reader, row: Row) {
+  return {
     id: readID(r, row),
     name: r.text(MAX_NAME),
     url: r.text(MAX_URL),
@@ -81,7 +114,7 @@ export function decodeProvider(row: Row) {
     plannedRuns: r.uint(),
     firstRun: r.uint32(),
     runs: r.uint32(),
-  }));
+  };
 }
 
 export function decodeAuditor(row: Row) {
@@ -185,9 +218,20 @@ export function decodeTotals(row: Row) {
     return Array.from({ length }, () => r.uint());
   };
   const byStanding = (list: number[]) =>
-    Object.fromEntries(STANDINGS.map((standing, i) => [standing, at(list, i, "standing")])) as Record<Standing, number>;
+    Object.fromEntries(AUDIT_STANDINGS.map((standing, i) => [standing, at(list, i, "standing")])) as Record<
+      (typeof AUDIT_STANDINGS)[number],
+      number
+    >;
+  const byArchive = (r: Reader) => {
+    const [failedInspection, failedDownloads] = [r.uint(), r.uint()];
+    check(failedInspection + failedDownloads > 0, "two counts of 0 must be left out");
+    return {
+      ...(failedInspection > 0 && { failedInspection }),
+      ...(failedDownloads > 0 && { failedDownloads }),
+    };
+  };
   const totals = versioned(row, (r) => ({
-    standings: byStanding(counts(r, STANDINGS.length)),
+    standings: byStanding(counts(r, AUDIT_STANDINGS.length)),
     disputed: r.uint(),
     copies: r.uint(),
     passingCopies: r.uint(),
@@ -201,6 +245,7 @@ export function decodeTotals(row: Row) {
     jobShare: r.uint(WHOLE),
     /** Providers by score, in equal bands from 0 to 1. */
     scores: counts(r, 20),
+    ...(r.left > 0 && byArchive(r)),
   }));
   return { ...totals, contested: totals.disputed };
 }

@@ -11,7 +11,8 @@ import { link } from "../route.js";
 
 const RECENT = 6;
 
-const failed = ({ standings: s }: Totals) => s["failed-rate"] + s["failed-runs"] + s["failed-shut-out"];
+const failed = ({ standings: s, failedInspection = 0, failedDownloads = 0 }: Totals) =>
+  s["failed-rate"] + s["failed-runs"] + s["failed-shut-out"] + failedInspection + failedDownloads;
 const active = (totals: Totals) => totals.standings.passing + totals.standings.unproven + failed(totals);
 
 export function OverviewPage({ mesh, view, isLatest }: Shown & { isLatest: boolean }) {

@@ -146,6 +146,8 @@ const STATUSES: Record<Status, [Tone, string]> = {
   "failed-rate": ["bad", "failed: rate"],
   "failed-runs": ["bad", "failed: runs"],
   "failed-shut-out": ["bad", "failed: shut out"],
+  "failed-inspection": ["bad", "failed: inspection"],
+  "failed-downloads": ["bad", "failed: downloads"],
   down: ["bad", "suspended: down"],
   flaky: ["bad", "suspended: drops reads"],
   answering: ["warn", "answers again"],
