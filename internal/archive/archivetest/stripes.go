@@ -14,7 +14,11 @@ import (
 // StoreStripe packs some bytes into a stripe, puts shard i at provider first+i, and lists it all in one change.
 // Items that are listed already keep their copies.
 func (f *Fixture) StoreStripe(code stripe.Code, first mesh.ProviderID, items ...[]byte) stripetest.Coded {
-	c := stripetest.Pack(f.T, code, items...)
+	return f.StoreCoded(stripetest.Pack(f.T, code, items...), first)
+}
+
+// StoreCoded is StoreStripe for a stripe that the test has made itself.
+func (f *Fixture) StoreCoded(c stripetest.Coded, first mesh.ProviderID) stripetest.Coded {
 	var d catalog.Draft
 	var listed []catalog.Item
 	stripe.Put(&d, c.Stripe)

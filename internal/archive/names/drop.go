@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
@@ -29,6 +30,8 @@ type Dropped struct {
 	Undecided []mesh.ItemID `json:"undecided,omitempty"`
 	// Doubted are all the items that lost their last known name and stay, since they may have one that is lost.
 	Doubted []mesh.ItemID `json:"doubted,omitempty"`
+	// Coded are all the items that were taken out, and whose bytes stay in stripes until those are repacked.
+	Coded []mesh.ItemID `json:"in_stripes,omitempty"`
 	NamesKept
 }
 
@@ -102,6 +105,7 @@ type drop struct {
 	paths  map[string]bool
 	items  map[mesh.ItemID]*candidate
 	packs  map[mesh.ItemID]nametree.Pack // see holdsNames
+	coding *health.Coding
 	report Dropped
 	// takesSigned reports that the signed snapshot has a name that goes.
 	takesSigned bool
@@ -124,6 +128,7 @@ type candidate struct {
 // apply makes the drop in e. It signs nothing.
 func (d *drop) apply(e *Edit, names []string) error {
 	d.Edit, d.signed = e, openPaths(e.archive, e.from.signed())
+	d.coding = health.CodingOf(e.archive.Version)
 	byPath, errNote := d.note(names)
 	if err := cmp.Or(errNote, d.choose(names)); err != nil {
 		return err
@@ -150,6 +155,11 @@ func (d *drop) apply(e *Edit, names []string) error {
 	hasGaps := len(d.View().gaps()) > 0
 	if hasGaps {
 		ids = d.keepDoubted(ids)
+	}
+	for _, id := range ids {
+		if it, _ := d.archive.Listed(id); d.coding.IsCoded(it) {
+			d.report.Coded = append(d.report.Coded, id)
+		}
 	}
 	d.next.draft.drop, d.report.Items, d.changed = ids, len(ids), len(ids)+len(d.snapshot.takenDown) > 0
 	if err := d.remove(concerned); err != nil || !hasGaps && unread == nil || len(d.next.public.Folders) == 0 {
@@ -192,6 +202,8 @@ func (d *drop) choose(names []string) error {
 		d.items[f.ID].byID = true
 		if it, _ := d.archive.Listed(f.ID); d.holdsNames(f.ID) || sealed.IsNote(it) {
 			return fmt.Errorf("item %s is part of the archive's names", f.ID)
+		} else if d.coding.IsShard(it) {
+			return fmt.Errorf("item %s is a shard of a stripe; drop the stripe's items, and it goes with them", f.ID)
 		}
 		return nil
 	}
@@ -270,14 +282,14 @@ func (d *drop) itemsThatGo() (ids []mesh.ItemID, err error) {
 	}
 	var doubtful []mesh.ItemID // only the whole chain says whether an inventory wants these
 	for _, id := range slices.SortedFunc(maps.Keys(d.items), catalog.CompareIDs) {
-		_, listed, err := a.Version.Item(id)
+		it, listed, err := a.Version.Item(id)
 		switch c := d.items[id]; {
 		case err != nil:
 			return nil, err
 		case !listed && !c.losesName && !d.again:
 			_, err := a.Listed(id) // which words the error
 			return nil, err
-		case !listed, c.keepsName, d.holdsNames(id):
+		case !listed, c.keepsName, d.holdsNames(id), d.coding.IsShard(it):
 		case c.byID, c.added && !c.inventoried && !c.inInventory:
 			ids = append(ids, id)
 		case c.inventoried:

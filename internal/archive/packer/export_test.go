@@ -9,7 +9,4 @@ func LimitRounds(t *testing.T, items, stripes int) {
 	t.Cleanup(func() { itemsPerRound, stripesPerRound = wasItems, wasStripes })
 }
 
-const (
-	NotesDir     = notesDir
-	ResumeWithin = resumeWithin
-)
+const NotesDir = notesDir

@@ -26,29 +26,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// later moves the archive's clock past the time for which an unfinished stripe waits.
-func later(w *packertest.World) {
-	w.Now = func() time.Time { return time.Now().Add(packer.ResumeWithin + time.Hour) }
-}
-
 // Whatever a crash leaves listed has been read back, and the next run finishes. With some seeds a file changes in between.
 func TestACrashAtAnyStepListsNothingUnsoundAndLeavesNoStray(t *testing.T) {
 	packer.LimitRounds(t, 100, 2)
-	const lanes = 8
-	stride := lanes
-	if testing.Short() {
-		stride *= 5
-	}
-	t.Run("steps", func(t *testing.T) {
-		for first := 1; first <= lanes; first++ {
-			t.Run(fmt.Sprint(first), func(t *testing.T) {
-				t.Parallel()
-				for step, crashed := first*stride/lanes, true; crashed; step += stride {
-					crashed = t.Run(fmt.Sprint(step), func(t *testing.T) { crashed = crashAndFinish(t, step) }) && crashed
-				}
-			})
-		}
-	})
+	packertest.EachStep(t, crashAndFinish)
 }
 
 func crashAndFinish(t *testing.T, step int) (crashed bool) {
@@ -71,7 +52,7 @@ func crashAndFinish(t *testing.T, step int) (crashed bool) {
 		t.Fatal(err)
 	}
 	w.WantCoded(0)
-	later(w)
+	w.Later()
 	w.Place(packer.Request{})
 	w.WantNoStrays()
 	return crashed
@@ -297,7 +278,7 @@ func TestStripesAreListedAgainAfterAnotherFolderHasWon(t *testing.T) {
 	_, err = deliver.Submit(t.Context(), rival)
 	w.Check(err)
 
-	later(w)
+	w.Later()
 	w.Guard = recovery.Following(t.Context(), w.Archive)
 	if w.Check(w.Ready()); len(w.Stripes()) > 0 {
 		t.Fatal("the stripes were not set aside")

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -26,6 +28,7 @@ type Report struct {
 
 // AddTo adds the report to that of the whole copies which the same command made.
 func (r Report) AddTo(c *place.Copied) {
+	r.Retired, r.Waiting = c.Stripes.Retired, c.Stripes.Waiting
 	c.Stripes, c.Deferred = r.Striped, c.Deferred+r.Deferred
 	c.Failed.Join(r.Failed)
 	c.StruckOut.Join(r.StruckOut)
@@ -36,6 +39,8 @@ type Packer struct {
 	Codes Codes
 	// Capacity, unless it is 0, is a lower limit than the code's on the length of a stripe.
 	Capacity uint64
+	// Budget is what is left of MaxBytes.
+	Budget *place.Budget
 
 	archive *archive.Archive
 	how     transfer.Copying
@@ -54,7 +59,7 @@ type Packer struct {
 // New returns a Packer that goes by the archive's codes.
 func New(a *archive.Archive, how transfer.Copying) (*Packer, error) {
 	codes, err := ReadCodes(a)
-	return &Packer{Codes: codes, archive: a, how: how, passed: map[mesh.ItemID]bool{}, whole: map[mesh.ItemID]bool{}}, err
+	return &Packer{Codes: codes, Budget: place.NewBudget(how.MaxBytes), archive: a, how: how, passed: map[mesh.ItemID]bool{}, whole: map[mesh.ItemID]bool{}}, err
 }
 
 // Report returns what it has done so far.
@@ -64,12 +69,12 @@ func (p *Packer) Report() Report {
 	return p.report
 }
 
-// Join makes the copying of whole items call Pack, and leave alone the items that Pack answers for.
-func (p *Packer) Join(how *transfer.Copying) {
-	how.Pack = p.Pack
-	how.Coded = func(id mesh.ItemID, homes int, paths []string) bool { // the homes may have changed since Pack counted them
-		return !p.whole[id] && (p.passed[id] || p.Codes.Coded(id, homes, paths))
-	}
+// HasWork reports whether Pack may have any, given whether some items are stored nowhere. It asks no provider.
+func HasWork(a *archive.Archive, unplaced bool) (bool, error) {
+	codes, errCodes := ReadCodes(a)
+	_, strays, errStrays := settings.Strays(a.Version)
+	notes, _ := os.ReadDir(a.Path(notesDir))
+	return len(notes)+len(strays) > 0 || unplaced && codes.mayCode(a.Version), cmp.Or(errCodes, errStrays)
 }
 
 // Pack gives stripes to the new items that are to have one. each visits at least the items that have no holder and
@@ -145,7 +150,7 @@ func (p *Packer) admit(batches []Batch, giveUp bool) (admitted []Batch) {
 		switch {
 		case giveUp:
 			p.fail(b.Items, errKeepsChanging)
-		case p.how.MaxBytes > 0 && p.spent+cost > p.how.MaxBytes:
+		case p.how.MaxBytes > 0 && !p.Budget.Take(cost):
 			p.report.Deferred += uint64(len(b.Items))
 			p.pass(b.Items)
 		case p.how.DryRun:

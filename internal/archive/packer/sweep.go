@@ -19,8 +19,8 @@ import (
 // shard of a stripe that is never listed for good. So such shards are listed with no holder, and dropped.
 // Not every key may drop, so they are first recorded in the catalog as strays.
 
-// resumeWithin is for how long an unfinished stripe waits for a run that finishes it.
-const resumeWithin = 3 * 24 * time.Hour
+// ResumeWithin is for how long an unfinished stripe waits for a run that finishes it.
+const ResumeWithin = 3 * 24 * time.Hour
 
 // sweep removes the notes that have served, and gives up the stripes that will not be listed.
 func sweep(a *archive.Archive) error {
@@ -76,7 +76,7 @@ func (n *note) isUseless(a *archive.Archive) (bool, error) {
 	if err != nil || stranded && n.SeenIn.Seq > 0 {
 		return false, err
 	}
-	return outdated || len(dropped) > 0 || a.Now().Sub(n.Saved) > resumeWithin, nil
+	return outdated || len(dropped) > 0 || a.Now().Sub(n.Saved) > ResumeWithin, nil
 }
 
 // giveUp records the shards of some stripes as strays, and then removes their notes.

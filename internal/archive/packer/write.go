@@ -86,6 +86,11 @@ func uploadBytes(code stripe.Code, length uint64) uint64 {
 	return uint64(code.N) * (length/uint64(code.K) + stripe.CellSize + 2*stripe.HeaderSize)
 }
 
+// LongestStripe returns the longest payload for a code, where there is room enough.
+func (p *Packer) LongestStripe(code stripe.Code) uint64 {
+	return min(cmp.Or(p.Capacity, code.Capacity()), code.Capacity())
+}
+
 // capacity returns the longest payload for a code. Two such stripes fit the archive's disk, enough providers have room for a shard, and MaxBytes allows one.
 // Each of those limits is rounded down to a power of two, so that the next run will probably cut the same stripes.
 func (w *writer) capacity(code stripe.Code) uint64 {
@@ -96,7 +101,7 @@ func (w *writer) capacity(code stripe.Code) uint64 {
 		}
 	}
 	slices.Sort(rooms)
-	capacity := cmp.Or(w.Capacity, code.Capacity())
+	capacity := w.LongestStripe(code)
 	fits := func() bool {
 		all := uploadBytes(code, capacity)
 		return 2*spoolBytes(code, capacity) <= w.diskRoom && (len(rooms) < code.N || all/uint64(code.N) <= rooms[len(rooms)-code.N]) && (w.how.MaxBytes == 0 || all <= w.how.MaxBytes)

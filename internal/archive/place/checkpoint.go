@@ -63,11 +63,11 @@ func eachMaybeShort(a *archive.Archive, j *health.Judge, visitAny func(catalog.I
 	if j.Policy.More != nil {
 		ids = slices.AppendSeq(ids, maps.Keys(j.Policy.More.Copies))
 	}
-	return eachOf(v, health.Distinct(ids), visit)
+	return EachOf(v, health.Distinct(ids), visit)
 }
 
-// eachOf visits those of some items that a version lists. An item's Holders are overwritten after each call.
-func eachOf(v *catalog.Version, ids []mesh.ItemID, visit func(catalog.Item) error) (err error) {
+// EachOf visits those of some items that a version lists. An item's Holders are overwritten after each call.
+func EachOf(v *catalog.Version, ids []mesh.ItemID, visit func(catalog.Item) error) (err error) {
 	errFind := v.Find(ids, func(_ int, it catalog.Item) {
 		if err == nil {
 			err = visit(it)

@@ -31,6 +31,8 @@ type Copied struct {
 	Failed   archive.Listing[archive.Problem] `json:"failed"`   // items that are not yet as asked
 	// Stripes is what the same command has coded.
 	Stripes Striped `json:"stripes,omitzero"`
+	// Unfreed has the items and stripes whose room should be free, and is not.
+	Unfreed archive.Listing[archive.Problem] `json:"unfreed,omitzero"`
 	// Stuck has the items whose recorded moves cannot go on. Later repairs try them again.
 	Stuck archive.Listing[archive.Problem] `json:"stuck,omitzero"`
 	// Restored counts the items whose lost copies at stock servers were read whole, and listed again.

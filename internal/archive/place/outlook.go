@@ -71,7 +71,7 @@ func (o Outlook) Stuck(short []mesh.ItemID) (stuck archive.Listing[archive.Probl
 	if err := o.EachMoving(func(_ mesh.ProviderID, id mesh.ItemID) { moving.Add(id) }); err != nil {
 		return stuck, err
 	}
-	err = eachOf(c.archive.Version, health.Distinct(append(moving.First, short...)), func(it catalog.Item) error {
+	err = EachOf(c.archive.Version, health.Distinct(append(moving.First, short...)), func(it catalog.Item) error {
 		t := c.taskFor(goal{aim: aim{policy: c.policy}, tidy: true}, it)
 		why := t.whyBlocked()
 		if t.step.Add -= len(c.rewritable(t)); !room.finds(t) {

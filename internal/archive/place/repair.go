@@ -30,10 +30,7 @@ func Repair(ctx context.Context, a *archive.Archive, h *health.Health, policy he
 	}
 	c := newCopier(a, how)
 	c.looksUpAll = true
-	if err := c.repairAndKeepUp(ctx, goal{each: eachItem(a), aim: aim{policy: policy}}, 0); err != nil {
-		return &c.report, err
-	}
-	return &c.report, c.pack(ctx, policy)
+	return &c.report, c.repairAndKeepUp(ctx, goal{each: eachItem(a), aim: aim{policy: policy}}, 0)
 }
 
 // A Round is one look of the service at some items. Rounds that share Tasks may overlap.
@@ -64,7 +61,7 @@ func RepairSome(ctx context.Context, a *archive.Archive, r Round, how transfer.C
 				return err
 			}
 		}
-		return eachOf(a.Version, health.Distinct(ids), visit)
+		return EachOf(a.Version, health.Distinct(ids), visit)
 	}}
 	if !r.Upkeep {
 		return &c.report, c.reach(ctx, g)

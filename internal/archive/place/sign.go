@@ -179,16 +179,21 @@ func (c *copier) count(edits []edit) {
 
 // askVerdict returns what the newest verdict says of copies, and keeps it for the tasks.
 func (c *copier) askVerdict() *health.Health {
-	var h *health.Health
-	if c.Verdict != nil {
-		h = c.Verdict()
-	}
-	if a := c.archive; h == nil {
-		due := deliver.VerdictIsDue(a)
-		h = &health.Health{Epoch: a.Epoch(), Late: due, Unaudited: !due}
-	}
-	h = WithOwnKnowledge(c.archive, h)
+	h := Newest(c.archive, c.Copying)
 	c.health.Store(h)
 	c.judge.Store(nil)
 	return h
+}
+
+// Newest asks for the newest verdict, and adds what the archive knows itself.
+func Newest(a *archive.Archive, how transfer.Copying) *health.Health {
+	var h *health.Health
+	if how.Verdict != nil {
+		h = how.Verdict()
+	}
+	if h == nil {
+		due := deliver.VerdictIsDue(a)
+		h = &health.Health{Epoch: a.Epoch(), Late: due, Unaudited: !due}
+	}
+	return WithOwnKnowledge(a, h)
 }

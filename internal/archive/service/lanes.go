@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/packer"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -233,8 +234,12 @@ func (s *Service) copy(ctx context.Context, a *archive.Archive, r place.Round, r
 			return err
 		}
 	}
+	codes, err := packer.ReadCodes(a)
+	if err != nil {
+		return err
+	}
 	how := s.How
-	how.Made = s.metrics.count
+	how.Made, how.Coded = s.metrics.count, codes.Coded
 	how.Verdict = func() *health.Health { return s.Verdicts.LatestOrLate(a) }
 	how.Listed = func() { _ = s.submit(ctx, a) } // one that fails goes with the last
 	r.Tasks, r.Budget = &s.tasks, s.budgetOfVerdict()

@@ -5,7 +5,7 @@
 // soon as the census has any. The other does all the rest, after each verdict (lanes.go).
 // They share one set of the tasks that are under way, and neither waits for a transfer.
 // The fourth answers the requests of providers (requests.go), and the fifth gives the archive's word after a long outage (vouch.go, clock.go).
-// A further one rebuilds stripes (stripes.go).
+// Further ones rebuild stripes (stripes.go), and pack and repack them (packing.go).
 //
 // The service keeps no state that matters. What the archive wants is in the signed catalog, and
 // package place decides every change anew when it signs. So a service may be killed at any moment,
@@ -111,6 +111,10 @@ func (s *Service) Run(ctx context.Context) {
 		loops.Go(func() { s.keepVouching(ctx) })
 	}
 	loops.Go(func() { s.keepStripes(ctx) })
+	if !s.How.DryRun {
+		loops.Go(func() { s.keepDoing(ctx, s.packing()) })
+		loops.Go(func() { s.keepDoing(ctx, s.repacking()) })
+	}
 	for _, l := range lanes {
 		l.wake = make(chan struct{}, 1)
 		loops.Go(func() { s.runLane(ctx, l) })

@@ -121,6 +121,9 @@ func (f *copyFlags) copies(af *archiveFlags, run copyFunc) changeFunc {
 		} else if got.Deferred > 0 && f.whole && !f.DryRun && got.NamesFailed == "" {
 			out.shortfall = exit.NegativeError(fmt.Errorf("%d items are still short of copies, because of --max-bytes", got.Deferred))
 		}
+		if got.Unfreed.Count > 0 {
+			out.shortfall = errors.Join(out.shortfall, fmt.Errorf("the room of %d items or stripes could not be freed", got.Unfreed.Count))
+		}
 		if got.NamesFailed != "" {
 			out.shortfall = errors.Join(out.shortfall, fmt.Errorf("the names are not stored in the mesh: %s", display.Printable(got.NamesFailed)))
 		}
@@ -135,6 +138,7 @@ func (f *copyFlags) print(w io.Writer, got *place.Copied) {
 	}
 	printProblems(w, "short of copies:", got.Failed)
 	printProblems(w, "stuck:", got.Stuck)
+	printProblems(w, "not freed:", got.Unfreed)
 	printProblems(w, "gave up on provider", got.StruckOut)
 	printStripes(w, got.Stripes, f.DryRun)
 	fmt.Fprintf(w, "%s %d copies (%s) and %s %d.\n", made, got.Copies.Count, humanize.IBytes(got.Bytes), released, got.Released)

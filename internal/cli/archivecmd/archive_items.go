@@ -191,8 +191,9 @@ unless two have long been audited and their daemons can verify them.
 }
 
 func (f *archiveFlags) dropCommand() *cobra.Command {
-	var recursive bool
+	var recursive, now bool
 	paths := nameKeeper{archive: f}
+	purge := &purge{nameKeeper: &paths}
 	cmd := paths.add(&cobra.Command{
 		Use:   "drop ITEM...",
 		Short: "Give up files or items, releasing all their copies",
@@ -201,14 +202,25 @@ file has the same bytes or an inventory listed it. An ID gives up the item, with
 its names. Older snapshots still list the names, but cannot restore a dropped item.
 A later import leaves out what was dropped, unless it is given --bring-back.
 
-The exit code is 3 if the edit needs providers and none can be reached, or
-if an item stays because an inventory of an earlier release may have listed it.`,
+The bytes of an item in a stripe stay readable in its shards until that is repacked.
+'repair' does so once a quarter of the stripe is dropped, or any item by its ID, and
+--now does so at once. The old stripe goes when the new one has been audited.
+
+The exit code is 3 if the edit needs providers and none can be reached, if an item
+stays because an inventory of an earlier release may have listed it, or if --now has
+left an old stripe listed.`,
 		Example: "  auditmesh archive drop /data/films/draft.mkv\n  auditmesh archive drop --recursive /data/films/scratch",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: paths.editing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			drop := names.Drop
 			if recursive {
 				drop = names.DropFolders
+			}
+			if now {
+				paths.afterwards = func(cmd *cobra.Command, a *archive.Archive) error { return purge.run(cmd, a) }
+				if ids := droppedBefore(a, args); ids != nil {
+					return outcome{details: &purge.got, shortfall: purge.run(cmd, a, ids...), text: purge.print}, nil
+				}
 			}
 			got, err := drop(cmd.Context(), a, args...)
 			if errors.Is(err, names.ErrMissingPack) {
@@ -220,6 +232,9 @@ if an item stays because an inventory of an earlier release may have listed it.`
 			shortfall := paths.shortfall(got.NamesKept)
 			if kept := len(got.Undecided) + len(got.Doubted); kept > 0 {
 				shortfall = errors.Join(shortfall, exit.NegativeError(fmt.Errorf("%d items lost their last name but are still stored and readable; drop their IDs to give them up", kept)))
+			}
+			if now {
+				shortfall = errors.Join(shortfall, purge.run(cmd, a, got.Coded...))
 			}
 			return outcome{details: got, shortfall: shortfall, text: func(w io.Writer) {
 				printFirst(w, got.Names, func(path string) string { return "dropped " + strconv.Quote(path) })
@@ -234,9 +249,15 @@ if an item stays because an inventory of an earlier release may have listed it.`
 					fmt.Fprintf(w, "kept %s, which may have another name among those that were lost\n", id)
 				}
 				fmt.Fprintf(w, "Dropped %d names and %d items.\n", got.Names.Count, got.Items)
+				if now {
+					purge.print(w)
+				} else if len(got.Coded) > 0 {
+					fmt.Fprintf(w, "The bytes of %d of those stay in their stripes until 'repair' repacks them; --now, with their IDs, does that at once.\n", len(got.Coded))
+				}
 			}}, nil
 		}),
 	})
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "give up all that is under a path, earlier versions too")
+	cmd.Flags().BoolVar(&now, "now", false, "repack at once the stripes that have the dropped bytes")
 	return cmd
 }

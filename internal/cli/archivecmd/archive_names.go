@@ -20,6 +20,8 @@ import (
 type nameKeeper struct {
 	archive *archiveFlags
 	copies  copyFlags
+	// afterwards, unless nil, is what the command does once its edit stands. It is repeated if the edit is signed again.
+	afterwards func(*cobra.Command, *archive.Archive) error
 }
 
 func (k *nameKeeper) add(cmd *cobra.Command) *cobra.Command {
@@ -46,7 +48,10 @@ func (k *nameKeeper) editing(edit changeFunc) func(*cobra.Command, []string) err
 		if overtaken, err := names.TakeOvertaken(a, func(other string) bool { return other == a.Edit }); len(overtaken) > 0 || err != nil {
 			return false, err
 		}
-		return true, k.shortfall(k.store(cmd, a))
+		if err := k.shortfall(k.store(cmd, a)); err != nil || k.afterwards == nil {
+			return true, err
+		}
+		return true, k.afterwards(cmd, a)
 	}
 	return k.archive.changing(k.archive.racing(run, resume))
 }

@@ -1,6 +1,7 @@
 package archivecmd
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,13 +10,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/packer"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/repack"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
 
 // codingFlags are those of place that concern stripes.
@@ -65,6 +69,31 @@ func (f *codingFlags) place(cmd *cobra.Command, a *archive.Archive, copies int, 
 	}
 	p.Capacity = f.capacity
 	return p.Place(cmd.Context(), copies, f.asked)
+}
+
+// repair does what is most urgent first: copies and shards that are gone, then new stripes, and then whatever only frees room.
+func (f *repairFlags) repair(ctx context.Context, a *archive.Archive, h *health.Health) (*place.Copied, error) {
+	how := f.copies.Copying
+	p, err := packer.New(a, how)
+	if err != nil {
+		return nil, err
+	}
+	how.Coded = p.Codes.Coded
+	got, err := place.Repair(ctx, a, h, f.policy, how)
+	if err == nil {
+		err = f.rebuildStripes(ctx, a, got)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.Budget = place.NewBudget(how.MaxBytes - min(how.MaxBytes, got.Bytes))
+	var did repack.Report
+	if _, err = p.Pack(ctx, func(visit func(catalog.Item) error) error { return a.Version.Items(visit) }); err == nil {
+		did, err = repack.Tidy(ctx, a, p, how, nil)
+	}
+	p.Report().AddTo(got)
+	did.AddTo(got)
+	return got, err
 }
 
 func printStripes(w io.Writer, s place.Striped, dryRun bool) {

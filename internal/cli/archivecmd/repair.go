@@ -43,6 +43,8 @@ trims extra copies where room is short. It is safe to interrupt and to repeat.
 
 A stripe is rebuilt once a third of its spare shards are lost, or have been away for 72
 epochs. This machine, or a --worker, then reads it and uploads the missing shards.
+The command also releases the copies of converted files, and repacks stripes that are
+short, or of which a quarter is dropped.
 
 With --follow it is the archive's service, and does all this by itself. Other commands
 can change the archive meanwhile. Given --genesis and the key, it takes over on a machine
@@ -58,11 +60,7 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 			if f.copies.Verdict, f.copies.ReportDamage = watch.latestOrLate, watch.reportDamage; !f.copies.TrimAll {
 				f.copies.MayRead = place.ReadAllowance()
 			}
-			got, err := place.Repair(cmd.Context(), a, h, f.policy, f.copies.Copying)
-			if err == nil {
-				err = f.rebuildStripes(cmd.Context(), a, got)
-			}
-			return got, err
+			return f.repair(cmd.Context(), a, h)
 		}),
 	}
 	once := cmd.RunE
@@ -80,7 +78,7 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, copiesHelp)
 	cmd.PersistentFlags().Uint32Var(&f.policy.Patience, "patience", 0, fmt.Sprintf(
 		"`epochs` in a row that a provider must fail before its copies are replaced (default: %d, or %d while an item has three others)", health.DefaultPatience, health.DefaultLongPatience))
-	cmd.Flags().BoolVar(&f.copies.TrimAll, "trim", false, "release every extra copy, even where there is room for it")
+	cmd.Flags().BoolVar(&f.copies.TrimAll, "trim", false, "release every extra copy, even where there is room for it, and repack every stripe that has dropped bytes")
 	cmd.AddCommand(f.statusCommand(), f.riskCommand(), workCommand(), &cobra.Command{
 		Use:     "list",
 		Short:   "List the items with too few good copies and the stripes to rebuild, worst first",

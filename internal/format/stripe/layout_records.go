@@ -101,12 +101,12 @@ func ItemPrefix(key catalog.RecordKey) []byte {
 	return key.ID[:itemBytes]
 }
 
-// EachExtent calls visit for each extent of every layout, in no useful order, until it returns an error.
+// EachExtent calls visit for each extent of every layout, with its key and in the order of the items' IDs, until it returns an error.
 // It is the quick way to add up what the stripes hold. It does not check that the layouts are whole, or their items listed.
-func EachExtent(from catalog.RecordReader, visit func(Extent) error) error {
-	return from.Records(catalog.LayoutKind, nil, func(_ catalog.RecordID, value []byte) error {
+func EachExtent(from catalog.RecordReader, visit func(catalog.RecordKey, Extent) error) error {
+	return from.Records(catalog.LayoutKind, nil, func(record catalog.RecordID, value []byte) error {
 		if e, malformed := extentKind.Decode(value); malformed == nil {
-			return visit(e)
+			return visit(extentKind.Key(record), e)
 		}
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
@@ -275,26 +276,59 @@ func (w *World) CrashAt(step int, command func(context.Context)) (crashed bool) 
 }
 
 // WantInNoShard checks that no listed shard has any part of some random bytes.
-func (w *World) WantInNoShard(secret []byte) {
+func (w *World) WantInNoShard(secrets ...[]byte) {
 	w.T.Helper()
 	for id, s := range w.Stripes() {
 		for _, shard := range s.Shards {
 			for _, p := range archive.HolderIDs(w.Item(shard)) {
 				data, err := os.ReadFile(w.CopyPath(p, shard))
 				w.Check(err)
-				for piece := range slices.Chunk(secret, len(secret)/4) {
-					if len(piece) >= 16 && bytes.Contains(data, piece[:16]) {
-						w.T.Errorf("stripe %s has bytes that were taken down", id)
-						return
-					}
+				if slices.ContainsFunc(secrets, func(secret []byte) bool { return hasPartOf(data, secret) }) {
+					w.T.Errorf("stripe %s has bytes that were taken down", id)
+					return
 				}
 			}
 		}
 	}
 }
 
+func hasPartOf(data, secret []byte) bool {
+	const sample = 8
+	for at := 0; at+sample <= len(secret); at += max(len(secret)/8, sample) {
+		if bytes.Contains(data, secret[at:at+sample]) {
+			return true
+		}
+	}
+	return false
+}
+
 // SignEdits signs a change of some settings.
 func (w *World) SignEdits(edits settings.Edits) {
 	var d catalog.Draft
 	w.Check(errors.Join(w.Begin(), edits.AddTo(&d, w.Version), w.Commit(d), w.Close()))
+}
+
+// EachStep runs a test for each step of a command, until one reports that the command had fewer. A short run takes every fifth.
+func EachStep(t *testing.T, test func(t *testing.T, step int) (crashed bool)) {
+	const lanes = 8
+	gap := 1
+	if testing.Short() {
+		gap = 5
+	}
+	t.Run("steps", func(t *testing.T) {
+		for lane := range lanes {
+			t.Run(fmt.Sprint(lane), func(t *testing.T) {
+				t.Parallel()
+				for step, more := 1+lane*gap, true; more; step += lanes * gap {
+					more = false
+					t.Run(fmt.Sprint(step), func(t *testing.T) { more = test(t, step) })
+				}
+			})
+		}
+	})
+}
+
+// Later moves the archive's clock past the time for which an unfinished stripe waits.
+func (w *World) Later() {
+	w.Now = func() time.Time { return time.Now().Add(packer.ResumeWithin + time.Hour) }
 }

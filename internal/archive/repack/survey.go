@@ -1,0 +1,236 @@
+package repack
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A use says what one stripe's bytes are for.
+type use struct {
+	id   stripe.ID
+	code stripe.Code
+	// all is what the layouts put in it. Of that, live is for listed items, and needed for those whose best layout is here.
+	all, live, needed uint64
+	// items counts the extents that all is the sum of.
+	items int
+	// tainted means that it has bytes which were taken down, and named that it has some which the caller wants gone.
+	tainted, named bool
+	// part means that it has a part of a huge item.
+	part bool
+	// copied means that it is the best for some item that has whole copies too, and that no folder wants those.
+	copied bool
+}
+
+func (u *use) hasDead() bool { return u.live < u.all }
+
+func (u *use) spareShards() int { return u.code.N - u.code.K }
+
+// compare puts first the stripe in which an item had better stay. It is a total order, so no two stripes can each stand in for the other.
+// A stripe that repacking has just written comes before those that it was made from.
+func (u *use) compare(other *use) int {
+	return cmp.Or(
+		other.spareShards()-u.spareShards(), falseFirst(u.tainted, other.tainted), falseFirst(u.hasDead(), other.hasDead()),
+		cmp.Compare(other.live, u.live), u.id.Compare(other.id))
+}
+
+func falseFirst(x, y bool) int {
+	switch {
+	case x == y:
+		return 0
+	case x:
+		return 1
+	}
+	return -1
+}
+
+// A survey has the use of each stripe in one version of the catalog.
+type survey struct {
+	version *catalog.Version
+	uses    map[stripe.ID]*use
+	// more has the items whose folders want whole copies.
+	more *health.Exceptions
+}
+
+// coded is what the layouts say of one item.
+type coded struct {
+	// prefix is the start of the item's ID. The layouts of a dropped item say no more.
+	prefix  []byte
+	records []record
+	// Item is zero unless it is listed, and has a layout. layouts are those whose stripes are all listed.
+	catalog.Item
+	layouts []stripe.Layout
+}
+
+type record struct {
+	key catalog.RecordKey
+	stripe.Extent
+}
+
+// takeSurvey reads every layout of the archive's version. named reports whether the caller wants a dropped item's bytes gone.
+func takeSurvey(a *archive.Archive, named map[mesh.ItemID]bool) (*survey, error) {
+	s := &survey{version: a.Version, uses: map[stripe.ID]*use{}, more: cmp.Or(place.Exceptions(a), new(health.Exceptions))}
+	takenDown, errNames := names.TakenDown(a)
+	err := stripe.Each(s.version, func(id stripe.ID, listed stripe.Stripe) error {
+		s.uses[id] = &use{id: id, code: listed.Code}
+		return nil
+	})
+	if err := cmp.Or(err, errNames); err != nil {
+		return nil, err
+	}
+	isTakenDown, isNamed := byPrefix(takenDown), byPrefix(named)
+	var twice []coded // those with several layouts, whose best is known only once all is added up
+	err = s.each(func(c coded) error {
+		dropped := c.Size == 0
+		for _, r := range c.records {
+			if u := s.uses[r.Stripe]; u != nil {
+				u.all, u.items = u.all+r.Length, u.items+1
+				u.tainted, u.named = u.tainted || dropped && isTakenDown(c.prefix), u.named || dropped && isNamed(c.prefix)
+			}
+		}
+		for _, layout := range c.layouts {
+			for _, e := range layout {
+				u := s.uses[e.Stripe]
+				u.live, u.part = u.live+e.Length, u.part || len(layout) > 1
+			}
+		}
+		if len(c.layouts) > 1 {
+			twice = append(twice, coded{Item: c.Item, layouts: c.layouts})
+		} else {
+			s.addNeed(c)
+		}
+		return nil
+	})
+	for _, c := range twice {
+		s.addNeed(c)
+	}
+	return s, err
+}
+
+// byPrefix returns a test of whether one of some IDs has a prefix.
+func byPrefix(ids map[mesh.ItemID]bool) func([]byte) bool {
+	var sorted []mesh.ItemID
+	for id, is := range ids {
+		if is {
+			sorted = append(sorted, id)
+		}
+	}
+	slices.SortFunc(sorted, catalog.CompareIDs)
+	return func(prefix []byte) bool {
+		_, found := slices.BinarySearchFunc(sorted, prefix, func(id mesh.ItemID, prefix []byte) int { return bytes.Compare(id[:len(prefix)], prefix) })
+		return found
+	}
+}
+
+func (s *survey) addNeed(c coded) {
+	for i, e := range s.best(c) {
+		u := s.uses[e.Stripe]
+		u.needed, u.copied = u.needed+e.Length, u.copied || i == 0 && s.hasSpareCopies(c.Item)
+	}
+}
+
+func (s *survey) hasSpareCopies(it catalog.Item) bool {
+	return len(it.Holders) > 0 && s.more.Copies[it.ID] == 0 && !s.more.Unknown
+}
+
+// best returns the layout that an item is to keep, or nil if it has none.
+func (s *survey) best(c coded) stripe.Layout {
+	if len(c.layouts) == 0 {
+		return nil
+	}
+	return slices.MinFunc(c.layouts, func(x, y stripe.Layout) int { return s.uses[x[0].Stripe].compare(s.uses[y[0].Stripe]) })
+}
+
+// each visits every item that some layout speaks of, whether it is listed or not.
+func (s *survey) each(visit func(coded) error) error {
+	var prefix []byte
+	var records []record
+	flush := func() error {
+		if len(records) == 0 {
+			return nil
+		}
+		// Made-up IDs can share the prefix with a true one. The records go with the first visit.
+		err := eachListed(s.version, prefix, func(it catalog.Item, layouts []stripe.Layout) error {
+			c := coded{prefix, records, it, slices.DeleteFunc(layouts, s.isBroken)}
+			records = nil
+			return visit(c)
+		})
+		if err != nil || records == nil {
+			return err
+		}
+		return visit(coded{prefix: prefix, records: records})
+	}
+	err := stripe.EachExtent(s.version, func(key catalog.RecordKey, e stripe.Extent) error {
+		if next := stripe.ItemPrefix(key); !bytes.Equal(next, prefix) {
+			if err := flush(); err != nil {
+				return err
+			}
+			prefix, records = next, nil
+		}
+		records = append(records, record{key, e})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+func (s *survey) isBroken(l stripe.Layout) bool {
+	return slices.ContainsFunc(l, func(e stripe.Extent) bool { return s.uses[e.Stripe] == nil })
+}
+
+// eachListed visits the items whose IDs have a prefix, and that have layouts.
+func eachListed(v *catalog.Version, prefix []byte, visit func(catalog.Item, []stripe.Layout) error) error {
+	return v.ItemsWithPrefix(prefix, func(it catalog.Item) error {
+		layouts, err := stripe.Layouts(v, it.ID, it.Size)
+		if len(layouts) == 0 || err != nil {
+			return err
+		}
+		it.Holders = slices.Clone(it.Holders)
+		return visit(it, layouts)
+	})
+}
+
+// where returns the uses that suit, by rising ID.
+func (s *survey) where(suits func(*use) bool) (found []*use) {
+	for _, u := range s.uses {
+		if suits(u) {
+			found = append(found, u)
+		}
+	}
+	slices.SortFunc(found, func(x, y *use) int { return x.id.Compare(y.id) })
+	return found
+}
+
+// One round works on at most so many stripes and items.
+const (
+	stripesPerRound = 64
+	itemsPerRound   = 2 * stripe.MaxEntries
+)
+
+// oneRound returns the IDs of as many of some stripes as one round takes.
+func oneRound(uses []*use) map[stripe.ID]bool {
+	ids, items := map[stripe.ID]bool{}, 0
+	for _, u := range uses {
+		if items += u.items; len(ids) == stripesPerRound || items > itemsPerRound && len(ids) > 0 {
+			break
+		}
+		ids[u.id] = true
+	}
+	return ids
+}
+
+// weakest returns the code with fewest spare shards among a layout's stripes.
+func (s *survey) weakest(layout stripe.Layout) stripe.Code {
+	spare := func(e stripe.Extent) int { return s.uses[e.Stripe].spareShards() }
+	return s.uses[slices.MinFunc(layout, func(x, y stripe.Extent) int { return spare(x) - spare(y) }).Stripe].code
+}

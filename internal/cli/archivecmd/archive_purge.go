@@ -1,0 +1,76 @@
+package archivecmd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/packer"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/repack"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A purge is what 'drop --now' does after the drop: it repacks the stripes that have the dropped bytes.
+type purge struct {
+	*nameKeeper
+	items map[mesh.ItemID]bool
+	got   place.Copied
+}
+
+// droppedBefore returns the arguments if all are the IDs of items that have been dropped, so that the command can be repeated.
+func droppedBefore(a *archive.Archive, args []string) (ids []mesh.ItemID) {
+	for _, arg := range args {
+		id, notID := mesh.ParseItemID(arg)
+		if _, listed, err := a.Version.Item(id); notID != nil || listed || err != nil {
+			return nil
+		}
+		ids = append(ids, id)
+	}
+	if dropped, err := a.Store.Dropped(a.Version.Ref().Seq, ids); err != nil || len(dropped) < len(ids) {
+		return nil
+	}
+	return ids
+}
+
+// run returns an error unless no listed stripe has the items' bytes any more.
+func (p *purge) run(cmd *cobra.Command, a *archive.Archive, dropped ...mesh.ItemID) error {
+	if p.items == nil {
+		p.items = map[mesh.ItemID]bool{}
+	}
+	for _, id := range dropped {
+		p.items[id] = true
+	}
+	if p.copies.Listed = p.archive.submitting(cmd, a); p.copies.Listed != nil && a.Signed {
+		p.copies.Listed() // the drop does not wait for the uploads
+	}
+	p.copies.followVerdicts(cmd, a)
+	packing, err := packer.New(a, p.copies.Copying)
+	if err != nil {
+		return err
+	}
+	did, err := repack.Purge(cmd.Context(), a, packing, p.copies.Copying, p.items)
+	p.got = place.Copied{}
+	packing.Report().AddTo(&p.got)
+	did.AddTo(&p.got)
+	const finish = "run 'auditmesh archive drop --now' with the items' IDs, or 'auditmesh repair --trim'"
+	switch {
+	case err != nil:
+		return fmt.Errorf("the items are dropped, but their stripes are not repacked; %s: %w", finish, err)
+	case did.Left > did.Waiting || p.got.Failed.Count+p.got.Unfreed.Count > 0:
+		return fmt.Errorf("%d stripes still have the dropped bytes; %s", did.Left, finish)
+	case did.Left > 0:
+		return exit.NegativeError(errors.New("the dropped bytes are in no new stripe, but the old ones stay listed until the new ones have been audited"))
+	}
+	return nil
+}
+
+func (p *purge) print(w io.Writer) {
+	printProblems(w, "not repacked:", p.got.Failed)
+	printProblems(w, "not freed:", p.got.Unfreed)
+	printStripes(w, p.got.Stripes, false)
+}
