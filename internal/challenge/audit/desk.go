@@ -90,7 +90,8 @@ type term struct {
 	plan    *challenge.Plan
 	others  map[uint64]*challenge.Plan // under other catalog versions; nil if unavailable
 	self    mesh.AuditorID
-	secret  *keys.Secret
+	secret  *keys.Secret // for the next slot; see followKey
+	first   *keys.Secret // for what must stay the same through the epoch
 	clients job.Clients
 
 	runs    *runs
@@ -195,6 +196,7 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 		}
 	}
 	t, schedule := d.now, d.Genesis.Schedule
+	t.followKey(view.Charter, d.Secrets)
 	origin := batch.Origin{Epoch: epoch, Slot: slot, Author: t.self}
 	d.reseed(origin)
 	d.agenda.BeginSlot(epoch)
@@ -236,6 +238,7 @@ func (d *Desk) begin(epoch mesh.Epoch, view View) error {
 	if t.secret == nil {
 		return ErrNoSeat
 	}
+	t.first = t.secret
 	var err error
 	if t.plan, err = challenge.NewPlan(view.Catalog, epoch); err != nil {
 		return err
@@ -250,6 +253,16 @@ func (d *Desk) begin(epoch mesh.Epoch, view View) error {
 		}
 	}
 	return nil
+}
+
+// followKey takes up the auditor's key in a charter. While verdicts are late, an epoch may have begun under an earlier one.
+func (t *term) followKey(charter *mesh.Charter, secrets []*keys.Secret) {
+	seat, seated := charter.Roster.Seat(t.self)
+	for _, secret := range secrets {
+		if seated && secret != t.secret && secret.Public().Sign == charter.Roster[seat].Keys.Sign {
+			t.secret = secret
+		}
+	}
 }
 
 func (d *Desk) reseed(o batch.Origin) {
@@ -396,7 +409,7 @@ func (d *Desk) Sign(s *Sheet, body batch.Body) (*batch.Batch, error) {
 		return nil, fmt.Errorf("epoch %d, slot %d: %w", s.Epoch, s.Slot, ErrSigned)
 	}
 	body.Results = d.shorten(s, body.Results)
-	b := batch.Sign(s.secret, d.mesh, batch.Header{Version: s.plan.Version(), Epoch: s.Epoch, Slot: s.Slot, Author: s.Author, Catalog: s.Catalog.Ref().Seq}, body)
+	b := batch.Sign(s.signer, d.mesh, batch.Header{Version: s.plan.Version(), Epoch: s.Epoch, Slot: s.Slot, Author: s.Author, Catalog: s.Catalog.Ref().Seq}, body)
 	d.signed[s.Origin], d.unheard[s.Origin] = b, true
 	d.stats.Batches++
 	return b, nil

@@ -31,7 +31,7 @@ type draws struct {
 
 func (d *Desk) newDraws(t *term, slot mesh.Slot, seed challenge.Seed) draws {
 	// This VRF output is never revealed, and is the same after a restart.
-	secret, _ := t.secret.Prove(mesh.Sum("private turns", d.mesh[:], binary.AppendUvarint(nil, uint64(t.plan.Epoch))))
+	secret, _ := t.first.Prove(mesh.Sum("private turns", d.mesh[:], binary.AppendUvarint(nil, uint64(t.plan.Epoch))))
 	turns := challenge.ShuffleTurns(secret, slot)
 	drawing, newest := t.plan.NewDrawing(seed, d.newest).Dealt(t.self, turns), d.newest
 	return draws{desk: d, drawing: drawing, turns: turns, redraws: map[[2]int]int{}, laterRedraws: map[int]int{}, gone: func(t batch.Target) bool {

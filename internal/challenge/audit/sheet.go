@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // Sheet is one open slot: what is still to ask, and what has been answered.
@@ -15,6 +16,7 @@ type Sheet struct {
 	batch.Origin
 	*term
 	draws
+	signer   *keys.Secret // that seed is from
 	seed     challenge.Seed
 	window   challenge.Window
 	start    time.Time
@@ -59,7 +61,7 @@ type generator = func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool)
 func (d *Desk) newSheet(origin batch.Origin, quotas []quota) *Sheet {
 	t, schedule := d.now, d.Genesis.Schedule
 	s := &Sheet{
-		Origin: origin, term: t, seed: batch.Seed(t.secret, d.mesh, origin.Epoch, origin.Slot),
+		Origin: origin, term: t, signer: t.secret, seed: batch.Seed(t.secret, d.mesh, origin.Epoch, origin.Slot),
 		window: challenge.NewWindow(schedule, origin.Epoch, origin.Slot), start: schedule.SlotStart(origin.Epoch, origin.Slot),
 		patience: t.Charter.Params.AnswerTime(), marks: make([]mark, len(quotas)),
 	}

@@ -7,15 +7,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // The desk opens slot 0 under the old charter, and slot 1 under the one that has its new key.
-//
-// Known issue (delay): If an auditor's key changes while verdicts are over two epochs late, the auditor signs with the old key
-// for the rest of the epoch in which they catch up. Those batches are refused, so it counts as missing for that epoch.
-// To avoid it: Change one auditor's key at a time, and only while verdicts are on time.
-func TestKnownBugAnAuditorKeepsItsOldKeyAfterLateVerdictsCatchUp(t *testing.T) {
+func TestAnAuditorTakesUpItsNewKeyWhenLateVerdictsCatchUp(t *testing.T) {
 	m := rigMesh(t, 1, 10, 1)
 	newKey := meshtest.Key("new key")
 	charter, changed := m.Genesis.Charter, *m.Genesis.Charter
@@ -45,5 +40,7 @@ func TestKnownBugAnAuditorKeepsItsOldKeyAfterLateVerdictsCatchUp(t *testing.T) {
 	if !accepted(NewDesk(s), 1) {
 		t.Fatal("a desk that begins after the change does not use the new key")
 	}
-	knownbug.Expect(t, !accepted(d, 1), "the new key does not sign the slot after the change")
+	if !accepted(d, 1) {
+		t.Error("the new key does not sign the slot after the change")
+	}
 }
