@@ -23,7 +23,7 @@ groups:
         expr: increase(auditmesh_archive_dropped_items_total[1d]) > 0
         labels: {severity: warning}
         annotations:
-          summary: Items were dropped, as `publish` does with a few that it replaces. `auditmesh archive changes` says by which key. If that was not you, run `auditmesh archive undo` within a week.
+          summary: Items were dropped. `auditmesh archive changes` says by which key. If that was not you, run `auditmesh archive undo` within a week.
       - alert: ArchiveShrank
         expr: sum by (job, instance) (auditmesh_archive_items) < 0.99 * max_over_time(sum by (job, instance) (auditmesh_archive_items)[1d:5m]) - 10
         labels: {severity: critical}

@@ -157,3 +157,14 @@ func (e *Edit) repeatsUnpublish(name string) (bool, error) {
 	_, found := seen[name]
 	return found || e.from.current.newest().Command == "unpublish "+name, err
 }
+
+// PublicItems returns the items of the newest published names that are signed. It reports false if the folder has not read those.
+func PublicItems(a *archive.Archive) (items nametree.Packs, read bool, err error) {
+	err = with(a, func(s *state) error {
+		if read = s.old == nil && !s.isUnread(); read {
+			items = s.signed().public.Items()
+		}
+		return nil
+	})
+	return items, read, err
+}
