@@ -102,7 +102,7 @@ func TestTheLastReleasesEditsOfTheNamesComeThroughTheUpgrade(t *testing.T) {
 	if now := s.history("after"); !slices.Equal(now, before) {
 		t.Errorf("the snapshots were\n%v\nand are\n%v", before, now)
 	}
-	if _, stdout, stderr := s.try("archive", "recover", "--archive", "second", "--archive-secret", "archive/archive.key"); !strings.Contains(stderr, "import "+s.path("unsent")) {
+	if _, stdout, stderr := s.try("archive", "recover", "--archive", "second", "--archive-secret", "archive/archive.key"); !strings.Contains(stderr, "import "+s.path("unsent")) || strings.Contains(stderr, "is kept beside") {
 		t.Errorf("the second folder's import is void, and recover says:\n%s%s", stdout, stderr)
 	}
 

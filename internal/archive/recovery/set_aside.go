@@ -169,6 +169,6 @@ func ReportOvertaken(a *archive.Archive) error {
 	if len(commands) == 0 {
 		return err
 	}
-	return errors.Join(err, fmt.Errorf("another folder signed first, and changed the same names, so these did not stand: %q; "+
-		"run each again if you still want it; what an import had read is kept beside the other folder's files", strings.Join(commands, "; ")))
+	return errors.Join(err, fmt.Errorf("another folder signed first, and changed or converted the same names, so these did not stand: %q; "+
+		"run each again if you still want it", strings.Join(commands, "; ")))
 }
