@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the outside programs that the tests run and that are not on PATH:
-# Debian's packages system-wide, and promtool and SeaweedFS into $1.
+# Debian's packages system-wide, and promtool, s5cmd and SeaweedFS into $1.
 set -euo pipefail
 tools=$1
 
@@ -25,6 +25,12 @@ if ! command -v weed >/dev/null; then
 	micromamba create -y -q -p "$tools/seaweedfs" -c conda-forge seaweedfs=4.18
 	mkdir -p "$tools/bin"
 	ln -sf "$tools/seaweedfs/bin/weed" "$tools/bin/weed"
+fi
+
+if ! command -v s5cmd >/dev/null; then
+	micromamba create -y -q -p "$tools/s5cmd" -c conda-forge s5cmd=2.3.0
+	mkdir -p "$tools/bin"
+	ln -sf "$tools/s5cmd/bin/s5cmd" "$tools/bin/s5cmd"
 fi
 
 # Installing Debian's package would start a Prometheus server, so it is only unpacked.

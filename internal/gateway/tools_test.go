@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // runTool runs another program in a folder, with none of the user's settings.
@@ -16,7 +18,7 @@ func runTool(t *testing.T, dir, program string, args ...string) error {
 		t.Skip("this needs " + program)
 	}
 	cmd := exec.CommandContext(t.Context(), program, args...)
-	cmd.Dir, cmd.Env = dir, []string{"HOME=" + t.TempDir()}
+	cmd.Dir, cmd.Env = dir, []string{"HOME=" + t.TempDir(), "AWS_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true"}
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
 	return err
@@ -68,4 +70,27 @@ func TestWgetMirrorsAPublishedIndexAndLaterFiles(t *testing.T) {
 			}
 		}
 	}
+}
+
+// No other answer helps. With the codes AccessDenied and NoSuchBucket s5cmd exits with 1, but keeps the files only if the error
+// comes before it has listed its own folder. It also deletes them if the connection breaks.
+//
+// Known issue (harm): `s5cmd sync --delete` takes a listing that fails for an empty bucket, and deletes all of the reader's copies.
+// That happens in s5cmd 2.3.0 while the gateway answers 503 or is down.
+// To avoid it: Leave out `--delete`, or use `rclone sync`.
+func TestKnownBugS5cmdDeletesAllCopiesWhenAListingFails(t *testing.T) {
+	source, local := newSource(), t.TempDir()
+	source.publish("data/notes", []byte("notes"))
+	server := httptest.NewServer(newGateway(source, 0).S3())
+	defer server.Close()
+	syncs := func() (files int, _ error) {
+		err := runTool(t, local, "s5cmd", "--no-sign-request", "--endpoint-url", server.URL, "--retry-count", "0", "sync", "--delete", "s3://data/*", local+"/")
+		return len(must(os.ReadDir(local))), err
+	}
+	if files, err := syncs(); files != 1 || err != nil {
+		t.Fatalf("the first sync gives %d files: %v", files, err)
+	}
+	source.change(func() { source.fault = func() error { return errOutage } })
+	files, err := syncs()
+	knownbug.Expect(t, files == 0, "%d files are left, and its error is %v", files, err)
 }

@@ -41,4 +41,4 @@ With 300 auditors such a line already counts every read, since peers that miss l
 
 **Tests.** By row: `TestKnownBugAFirewallThatLooksLikeDeadProvidersFailsThem` for 1 and 2; `TestKnownBugAnAuditorBlamesAProviderForItsOwnBadRoute`;
 `TestKnownBugAResolverThatWasHalfBrokenFromTheStartFailsPrivateNames` and `TestKnownBugAProviderThatServesTheWholeMeshsNamesIsOnlyUnverified`;
-`TestKnownBugASoundProviderWhoseNameHasOnlyIPv6Fails`; `TestLimitPeersThatTakeNoConnectionsVoidEveryRead`.
+`TestKnownBugASoundProviderWhoseNameHasOnlyIPv6Fails`; `TestKnownBugPeersThatTakeNoConnectionsVoidEveryRead`.

@@ -39,17 +39,17 @@ func TestARosterVouchesByMoreThanFSignersBesideKeysThatAreProved(t *testing.T) {
 
 // By today's roster, all of those founders could be lying. See journal/bugs/auditors/gap-hides-tied-history.md.
 //
-// Limit (earlier): Earlier releases deleted a verdict's header with it. Once about half of the roster has been replaced, or it has doubled,
+// Known issue (delay): Earlier releases deleted a verdict's header with it. Once about half of the roster has been replaced, or it has doubled,
 // a copy of a verdict from before such a gap is refused.
 // To avoid it: Keep a mirror with no gap.
-func TestLimitARosterThatHasGrownDoesNotVouchForItsFounders(t *testing.T) {
+func TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders(t *testing.T) {
 	grown := meshtest.New(13).Genesis.Charter.Roster
 	found := &Found{
 		Head: &verdict.Head{Certificate: verdict.Certificate{Signers: []byte{0b1111}}},
 		Path: &verdict.Path{Charters: []*mesh.Charter{{Roster: grown[:4]}}},
 	}
 	if found.vouchedBy(grown) || !found.vouchedBy(grown[:7]) {
-		t.Fatal("the limit did not show")
+		t.Fatal("the bug did not show")
 	}
 	t.Skip("their verdicts need every head up to a later one")
 }

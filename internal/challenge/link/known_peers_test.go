@@ -10,8 +10,8 @@ import (
 
 // The peers still answer pings on the connections that they have. See journal/limits/own-trouble.md.
 //
-// Limit (faults): While a flood keeps most of an auditor's peers from taking new connections, none of its reads counts. If that befalls over two-fifths of the auditors, verdicts are thin, and those slots are unseen.
-func TestLimitPeersThatTakeNoConnectionsVoidEveryRead(t *testing.T) {
+// Known issue (delay): While a flood keeps most of an auditor's peers from taking new connections, none of its reads counts. If that befalls over two-fifths of the auditors, verdicts are thin, and those slots are unseen.
+func TestKnownBugPeersThatTakeNoConnectionsVoidEveryRead(t *testing.T) {
 	counted := func(flooded mesh.AuditorID) float64 {
 		w := newWorld(7, answer, 1)
 		w.run(time.Minute)

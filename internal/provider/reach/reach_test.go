@@ -135,10 +135,10 @@ func TestADaemonWithNoWaySaysWhyAndKeepsLooking(t *testing.T) {
 
 // The daemon learns a new address from the reception, and has no other way to get it listed. See journal/limits/reception-down.md.
 //
-// Limit (way): While the archive's reception is down, nobody can join or change address. A provider whose address changes then fails, if all of
+// Known issue (harm): While the archive's reception is down, nobody can join or change address. A provider whose address changes then fails, if all of
 // its relays fail too, or if it joined with none under an earlier release and the archive suggests none.
 // To avoid it: Have the archive suggest relays, or give `--url` a name in DNS that follows your address.
-func TestLimitAnAddressThatChangesWhileTheReceptionIsDownIsNotFollowed(t *testing.T) {
+func TestKnownBugAnAddressThatChangesWhileTheReceptionIsDownIsNotFollowed(t *testing.T) {
 	var moved string
 	bubble.Test(t, func(t *testing.T) {
 		o := &outside{ip: "203.0.113.1"}

@@ -16,6 +16,6 @@ A client that finds a head missing everywhere reads one server's file. A new aud
 
 **Cost.** About 1 kB an epoch, for good. The soak test now bounds that file at 2 kB an epoch, and compares the rest of the disk as before. A client reads the whole file to cross a gap.
 
-**Left.** Headers that earlier releases deleted are gone (`TestLimitARosterThatHasGrownDoesNotVouchForItsFounders`). An auditor that was down for longer than `--keep` does not fill that gap in its own file.
+**Left.** Headers that earlier releases deleted are gone (`TestKnownBugARosterThatHasGrownDoesNotVouchForItsFounders`). An auditor that was down for longer than `--keep` does not fill that gap in its own file.
 
 **Tests.** `TestAFoundersVerdictIsTiedThroughVerdictsThatHaveExpired`, which is restored, and `TestANewFolderFetchesTheExpiredHeadersOnce`.
