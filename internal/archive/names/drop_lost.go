@@ -3,6 +3,7 @@ package names
 import (
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -25,10 +26,11 @@ func (d *drop) withdrawLost() error {
 		folders = d.next.draft.names
 	}
 	everyFolder := func(string) bool { return true }
-	next, err := d.next.public.Withdraw(publicStore{d.archive}, everyFolder, func(imported string, id mesh.ItemID) (bool, error) {
+	goes := func(imported string, id mesh.ItemID) (bool, error) {
 		c := d.items[id]
 		return c != nil && c.byID || slices.ContainsFunc(folders, func(folder string) bool { return Within(imported, folder) }), nil
-	})
+	}
+	next, err := d.next.public.Withdraw(publicStore{d.archive}, publication.Drop{Concerns: everyFolder, Goes: goes})
 	if err == nil {
 		d.setPublic(next)
 	}

@@ -109,13 +109,23 @@ func (d *drop) withdraw(dropped []File) error {
 	}
 	left := d.View().paths
 	left.Damaged = func(*nametree.NodeError) {} // a path that has gone may have been next to a lost node
-	next, err := d.next.public.Withdraw(publicStore{d.archive}, concerns, func(imported string, id mesh.ItemID) (bool, error) {
+	goes := func(imported string, id mesh.ItemID) (bool, error) {
 		if named[imported] || !ids[id] {
 			return named[imported], nil
 		}
 		versions, err := versionsAt(left, imported)
 		return !slices.ContainsFunc(versions, func(f File) bool { return f.ID == id && !f.Dropped }), err
-	})
+	}
+	links := func(imported string) (targets []string, _ error) {
+		versions, err := versionsAt(left, imported)
+		for _, f := range versions {
+			if f.Link != "" && !f.Dropped && !named[imported] {
+				targets = append(targets, f.Link)
+			}
+		}
+		return targets, err
+	}
+	next, err := d.next.public.Withdraw(publicStore{d.archive}, publication.Drop{Concerns: concerns, Goes: goes, Links: links})
 	if err == nil {
 		d.setPublic(next)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestReadersSeeExactlyWhatWasPublishedAndNotDropped(t *testing.T) {
@@ -114,24 +113,28 @@ func TestBindingsOutlastFoundingAnewAndTheLossOfTheFolder(t *testing.T) {
 	must(names.Publish(ctx, f.Archive, request))
 }
 
-// The published names do not record which file a link led to, so a drop goes by the bytes.
-//
-// Known issue (harm): `drop PATH` also withdraws, without a word, a published link to another file that has the same bytes. No data is lost.
-// To avoid it: Publish the folder again, which brings the link back.
-func TestKnownBugDroppingATwinWithdrawsALinkToTheOther(t *testing.T) {
+func TestALinkIsWithdrawnOnlyWithTheFileThatItLeadsTo(t *testing.T) {
 	t.Parallel()
-	f, ctx := archivetest.NewFounded(t), t.Context()
-	f.Write("open/a", []byte("1"))
-	f.Write("open/twin", []byte("1"))
-	check(t, os.Symlink("a", f.DataPath("open/link")))
-	placeTwoCopies(f)
-	must(names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("open")}))
-	must(names.Drop(ctx, f.Archive, f.DataPath("open/twin")))
-	must(place.StoreNames(ctx, f.Archive, 2, f.How))
-	got, _ := f.ReadPublic()
-	seen := strings.Join(got, " ")
-	if seen != "open/a=1" && seen != "open/a=1 open/link=1" {
-		t.Fatalf("readers see %q", got)
+	for dropped, want := range map[string]string{
+		"twin": "open/a=1 open/far=1 open/link=1",
+		"a":    "open/other=1 open/twin=1",
+		"link": "open/a=1 open/far=1 open/other=1 open/twin=1",
+	} {
+		f, ctx := archivetest.NewFounded(t), t.Context()
+		f.Write("open/a", []byte("1"))
+		f.Write("open/twin", []byte("1"))
+		for link, target := range map[string]string{"link": "a", "far": "link", "other": "twin"} {
+			check(t, os.Symlink(target, f.DataPath("open/"+link)))
+		}
+		placeTwoCopies(f)
+		must(names.Publish(ctx, f.Archive, publication.Request{Folder: f.DataPath("open")}))
+		check(t, os.Remove(f.DataPath("open/far")))
+		check(t, os.Symlink("elsewhere", f.DataPath("open/far")))
+		f.Reimport()
+		must(names.Drop(ctx, f.Archive, f.DataPath("open/"+dropped)))
+		must(place.StoreNames(ctx, f.Archive, 2, f.How))
+		if got, _ := f.ReadPublic(); strings.Join(got, " ") != want {
+			t.Errorf("after the drop of %s readers see %q", dropped, got)
+		}
 	}
-	knownbug.Expect(t, seen == "open/a=1", "readers see %q", got)
 }

@@ -56,7 +56,7 @@ func linkedFiles(folder Folder, root string) (map[string]nametree.PublicFile, er
 	}
 	linksTo := map[string][]string{}
 	for link := range links {
-		if target, ok := resolve(links, root, link); ok {
+		if target, ok := resolve(func(path string) string { return links[path] }, root, link); ok {
 			linksTo[target] = append(linksTo[target], link)
 		}
 	}
@@ -69,20 +69,20 @@ func linkedFiles(folder Folder, root string) (map[string]nametree.PublicFile, er
 	})
 }
 
-// resolve follows a path one part at a time, as the system does, and returns one without links.
+// resolve follows a path one part at a time, as the system does, and returns one without links. linkAt gives "" for a path that is no link.
 // It gives up where the way leaves the folder, since there may be links outside that it does not know.
-func resolve(links map[string]string, root, start string) (reached string, ok bool) {
+func resolve(linkAt func(path string) string, root, start string) (reached string, ok bool) {
 	parts := strings.Split(start, "/")
 	reached = "."
 	for hops := 0; len(parts) > 0; {
 		part := parts[0]
 		parts = parts[1:]
 		next := path.Join(reached, part)
-		target, isLink := links[next]
 		if next == ".." || hops > maxHops {
 			return "", false
 		}
-		if !isLink {
+		target := linkAt(next)
+		if target == "" {
 			reached = next
 			continue
 		}

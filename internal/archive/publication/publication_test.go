@@ -127,7 +127,7 @@ func TestAPathNeverNamesTwoContents(t *testing.T) {
 			case step == 0 && s.state.Folders[name] != "":
 				s.unpublish(name)
 			case step == 1:
-				next, err := s.state.Withdraw(&s.store, func(string) bool { return true }, func(string, mesh.ItemID) (bool, error) { return random.IntN(2) == 0, nil })
+				next, err := s.state.Withdraw(&s.store, publication.Drop{Concerns: func(string) bool { return true }, Goes: func(string, mesh.ItemID) (bool, error) { return random.IntN(2) == 0, nil }})
 				s.check(err)
 				s.state = next
 			default:

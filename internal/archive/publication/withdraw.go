@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -26,19 +27,32 @@ func (s State) Unpublish(store Store, name string) (next State, withdrawn uint64
 	return next, withdrawn, err
 }
 
-// Withdraw takes out the paths that a drop covers. It reads all paths of the published folders that concerns selects,
-// and asks goes about each, by the imported path that it stands for. That path is a link's own if a link was published.
-func (s State) Withdraw(store Store, concerns func(folder string) bool, goes func(imported string, id mesh.ItemID) (bool, error)) (State, error) {
+// A Drop says which published paths go. Its paths are the imported ones that those stand for.
+type Drop struct {
+	// Concerns selects the published folders. All their paths are read.
+	Concerns func(folder string) bool
+	// Goes is asked about each path, which is a link's own if a link was published.
+	Goes func(imported string, id mesh.ItemID) (bool, error)
+	// Links, if not nil, returns where a link that the drop leaves has led, newest first. A link that Goes
+	// stays all the same if it leads to a published file which stays, and which has the link's bytes.
+	Links func(imported string) ([]string, error)
+}
+
+// Withdraw takes out the paths that a drop covers.
+func (s State) Withdraw(store Store, d Drop) (State, error) {
 	concerned := s.Published()
-	maps.DeleteFunc(concerned, func(_, folder string) bool { return !concerns(folder) })
+	maps.DeleteFunc(concerned, func(_, folder string) bool { return !d.Concerns(folder) })
 	if len(concerned) == 0 {
 		return s, nil
 	}
 	return s.edited(store, s.Folders, func(e *edit) error {
 		for _, name := range inPathOrder(concerned) {
 			err := e.scan(name+"/", func(path string, f nametree.PublicFile) error {
-				going, err := goes(inside(concerned[name])+path[len(name+"/"):], f.ID)
-				if err != nil || !going {
+				inFolder := path[len(name+"/"):]
+				if going, err := d.Goes(inside(concerned[name])+inFolder, f.ID); err != nil || !going {
+					return err
+				}
+				if stays, err := d.keepsLink(e, name, concerned[name], inFolder, f.ID); err != nil || stays {
 					return err
 				}
 				return e.withdraw(path, f.ID)
@@ -49,6 +63,39 @@ func (s State) Withdraw(store Store, concerns func(folder string) bool, goes fun
 		}
 		return nil
 	})
+}
+
+// keepsLink reports whether a path in a published folder is a link to a file there that stays published with an item.
+func (d Drop) keepsLink(e *edit, name, folder, link string, id mesh.ItemID) (stays bool, _ error) {
+	if d.Links == nil {
+		return false, nil
+	}
+	targets, err := d.Links(inside(folder) + link)
+	for i := 0; i < len(targets) && err == nil && !stays; i++ { // it may have been imported again since it was published
+		file, found := resolve(func(path string) string {
+			if path == link {
+				return targets[i]
+			}
+			others, unread := d.Links(inside(folder) + path)
+			err = cmp.Or(err, unread)
+			return cmp.Or(others...)
+		}, folder, link)
+		if found && err == nil {
+			stays, err = d.keepsFile(e, name+"/"+file, inside(folder)+file, id)
+		}
+	}
+	return stays, err
+}
+
+func (d Drop) keepsFile(e *edit, path, imported string, id mesh.ItemID) (published bool, _ error) {
+	if going, err := d.Goes(imported, id); err != nil || going {
+		return false, err
+	}
+	err := e.scan(path, func(found string, f nametree.PublicFile) error {
+		published = published || found == path && f.ID == id
+		return nil
+	})
+	return published, err
 }
 
 // AfterLoss returns the state to go on with when s is not the newest, and the newest is lost.
