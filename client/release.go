@@ -49,7 +49,7 @@ type Release struct {
 //
 // A passing copy may never have been read, and its holder may be deleting it
 // too. So before deleting its own, a provider must stop serving it, read the whole
-// item from another and call Release.Recheck, as `auditmesh provider prune` does.
+// item from another or from its stripes, and call Release.Recheck, as `auditmesh provider prune` does.
 func (v *Verdict) Released(ctx context.Context, id ProviderID, stored []ItemID) ([]ItemID, error) {
 	r, err := v.Release(ctx, id, stored)
 	if err != nil {
@@ -60,7 +60,7 @@ func (v *Verdict) Released(ctx context.Context, id ProviderID, stored []ItemID) 
 
 // Release finds those of a provider's stored items that the mesh no longer needs
 // from it. The catalog does not place them on it, in the verdict's epoch or the
-// next two, nor has it for UndoTime, unless the mesh is a test. Each has a passing copy elsewhere or has been dropped. No change that
+// next two, nor has it for UndoTime, unless the mesh is a test. Each has a passing copy elsewhere, has any of SoundLayouts, or has been dropped. No change that
 // the auditors hold beyond the verdict's concerns it. No held job has it
 // as its input, since only a re-run on that input frees the job's pay.
 //

@@ -103,11 +103,10 @@ func (v *Verdict) heldInputs(ctx context.Context) (map[ItemID]bool, error) {
 	return inputs, nil
 }
 
-// itemsInForce returns the items as each catalog lists them that is in force in the verdict's epoch
-// or the next two, newest first. The last is the one that was audited. A verdict proves items
-// under the catalog of two epochs later, so this asks the two verdicts before v as well.
-// It returns nil if those cannot show what was audited: just after the founding, or after a late verdict.
-func (v *Verdict) itemsInForce(ctx context.Context, ids []ItemID) (versions [][]*Item, err error) {
+// proversInForce returns, newest first, a verdict for each catalog that is in force in v's epoch or the next two.
+// The last is for the one that was audited. A verdict proves items under the catalog of two epochs later, so those
+// are v and up to two before it. It returns nil if they cannot show what was audited: just after the founding, or after a late verdict.
+func (v *Verdict) proversInForce(ctx context.Context) (provers []*Verdict, err error) {
 	refs := []mesh.CatalogRef{v.head.After.Catalog, v.head.Next.Catalog, v.head.Terms.Catalog}
 	if v.head.Plan != v.head.Terms.Catalog.Seq {
 		return nil, nil
@@ -125,34 +124,44 @@ func (v *Verdict) itemsInForce(ctx context.Context, ids []ItemID) (versions [][]
 				return nil, err
 			}
 		}
-		items, err := prover.items(ctx, ids)
-		if err != nil {
-			return nil, err
-		}
-		versions = append(versions, items)
+		provers = append(provers, prover)
 	}
-	return versions, nil
+	return provers, nil
 }
 
-// spare sorts the copies that a provider need not hold into those with a passing copy
-// elsewhere and those whose item the catalog does not list. It leaves out the rest.
+// isSound reports whether a copy passes, and was audited in v's epoch. audited is its item under that epoch's catalog, or nil.
+func (v *Verdict) isSound(h Holder, audited *Item) bool {
+	then := holder(audited, h.Provider.ID)
+	return then != nil && then.Due <= v.Epoch && h.Status == CopyPassing && !h.Provider.Unverified
+}
+
+// spare sorts the copies that a provider need not hold into those with a sound copy or
+// layout elsewhere and those whose item the catalog does not list. It leaves out the rest.
 func (v *Verdict) spare(ctx context.Context, p ProviderID, copies []StoredCopy) (spare, unlisted []StoredCopy, err error) {
-	versions, err := v.itemsInForce(ctx, itemsOf(copies))
-	if versions == nil {
+	provers, err := v.proversInForce(ctx)
+	if provers == nil {
 		return nil, nil, err
+	}
+	versions := make([][]*Item, len(provers))
+	for i, prover := range provers {
+		if versions[i], err = prover.items(ctx, itemsOf(copies)); err != nil {
+			return nil, nil, err
+		}
 	}
 	for i, stored := range copies {
 		newest, audited := versions[0][i], versions[len(versions)-1][i]
-		sound := func(other Holder) bool {
-			then := holder(audited, other.Provider.ID)
-			return then != nil && then.Due <= v.Epoch && other.Status == CopyPassing && !other.Provider.Unverified
-		}
 		switch {
 		case slices.ContainsFunc(versions, func(items []*Item) bool { return holder(items[i], p) != nil }):
 		case newest == nil:
 			unlisted = append(unlisted, stored)
-		case slices.ContainsFunc(newest.Holders, sound):
+		case slices.ContainsFunc(newest.Holders, func(h Holder) bool { return v.isSound(h, audited) }):
 			spare = append(spare, stored)
+		default:
+			if coded, err := v.hasSoundLayout(ctx, stored.Item); err != nil {
+				return nil, nil, err
+			} else if coded {
+				spare = append(spare, stored)
+			}
 		}
 	}
 	return spare, unlisted, nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/provider/aside"
@@ -64,6 +65,7 @@ type Run struct {
 	release *client.Release
 	key     keys.SignKey
 	fetcher *fetch.Fetcher
+	shards  *shards.Reader
 	copies  map[client.ItemID]Copy
 
 	mu      sync.Mutex
@@ -91,6 +93,7 @@ func Begin(ctx context.Context, config Config, v *client.Verdict, row *client.Pr
 		client: c, store: store, users: users, key: row.Key, fetcher: config.Fetcher.Fresh(), verdict: v, copies: byItem, release: release,
 		Done: Result{Items: []client.ItemID{}, Kept: []KeptCopy{}},
 	}
+	run.shards = shards.NewReader(run.fetcher)
 	return run, run.checkStore()
 }
 
@@ -177,7 +180,7 @@ func (p *Run) stillReleased(ctx context.Context, id client.ItemID, check release
 }
 
 // readElsewhere returns nil if a released item has been dropped, or if one other
-// holder has just served all of it.
+// holder or its stripes have just served all of it.
 func (p *Run) readElsewhere(ctx context.Context, id client.ItemID) error {
 	v, err := p.latest(ctx)
 	if err != nil {
@@ -202,6 +205,9 @@ func (p *Run) readElsewhere(ctx context.Context, id client.ItemID) error {
 			_ = v.ReportDamage(ctx, holder.Provider.ID, id, right) // the next try reports it again
 		}
 		err = fmt.Errorf("holder %q did not serve it: %w", holder.Provider.Name, err)
+	}
+	if len(item.Layouts) > 0 {
+		return p.readFromStripes(ctx, v, item)
 	}
 	return err
 }
