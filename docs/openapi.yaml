@@ -4,6 +4,7 @@ info:
   version: "1"
   description: |
     The HTTP API of an auditor. Operations tagged `files` are also what a static mirror serves.
+    Those tagged `inspections` are a provider's daemon's, and provider-protocol.md has its other routes.
 
     No server is trusted. Binary formats, and how to check them, are in protocol.md. Errors are
     plain text with `Cache-Control: no-store`. Published files and proofs may be read from any
@@ -14,6 +15,7 @@ tags:
   - {name: files, description: Served by auditors and by static mirrors.}
   - {name: live, description: Served by auditors only.}
   - {name: intake, description: "What the archive, providers and clients send to auditors. Apart from reports of damage, it is signed or named by a hash."}
+  - {name: inspections, description: "Served by a provider's daemon, to the archive."}
 paths:
   /v1/genesis.json:
     get:
@@ -444,6 +446,43 @@ paths:
       responses:
         "200": {description: It has.}
         "503": {$ref: "#/components/responses/Busy"}
+  /v1/inspections:
+    servers: [{url: "http://localhost:7512", description: A provider's daemon.}]
+    post:
+      tags: [inspections]
+      operationId: postInspection
+      summary: A signed order to pause an item, to hash a range, or to download one from another provider. Repeating it is safe.
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses:
+        "200":
+          description: The 32 bytes of a keyed hash's root, or a witness's report in JSON.
+          content: {application/octet-stream: {}}
+        "202": {description: The daemon is working on it. Post it again.}
+        "204": {description: The item is paused.}
+        "400": {description: The body is no order that can be posted.}
+        "403": {description: "No key that may inspect has signed it for this daemon, or its time is wrong."}
+        "409": {description: It was carried out earlier.}
+        "410": {description: The copy to hash is absent or damaged.}
+        "429": {description: The daemon is at one of its caps.}
+        "503": {description: "The daemon's store is unavailable, or it does not know the present charter."}
+        "504": {description: The store did not give the bytes in time.}
+  /v1/limits:
+    servers: [{url: "http://localhost:7512", description: A provider's daemon.}]
+    get:
+      tags: [inspections]
+      operationId: getLimits
+      summary: The limits that the daemon's operator has put on downloads. Zero means none.
+      responses:
+        "200":
+          description: The limits.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  monthly_downloads: {type: integer, description: Bytes in a calendar month.}
+                  used: {type: integer, description: Bytes sent as downloads in this month.}
+                  download_rate: {type: integer, description: Bytes a second.}
 components:
   schemas:
     Number: {type: integer, minimum: 0}

@@ -234,6 +234,9 @@ func (u *user) followOpenAPI() {
 		"suspensions", "suspensions?providers=0,1", "v1/{kind}/{prefix}/{hash}", content.ItemPath(u.mesh.Item))
 	calls := 0
 	for path, operations := range api.Paths {
+		if _, ofDaemon := operations["servers"]; ofDaemon {
+			continue
+		}
 		delete(operations, "parameters")
 		for method, node := range operations {
 			var operation struct{ Responses map[string]any }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
+	"github.com/auditmesh/auditmesh/internal/provider/inspected"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -22,6 +23,8 @@ type Overview struct {
 	Unserved Unserved
 	// Scrub is nil if the daemon does not scrub.
 	Scrub *scrub.Progress
+	// Inspections has the latest of the archive's orders, newest first.
+	Inspections []inspected.Test
 }
 
 // Overview returns in time even if the store hangs.
@@ -29,6 +32,7 @@ func (s *Server) Overview(ctx context.Context) Overview {
 	o := Overview{
 		NotReady: s.health(ctx), Downloads: s.traffic.used(time.Now()), MonthlyDownloads: s.config.MonthlyDownloads,
 		DownloadRate: s.config.DownloadRate, ReceiveRate: s.config.ReceiveRate, Unserved: s.stated.Load().Unserved,
+		Inspections: s.Inspections(),
 	}
 	if s.scrubber != nil {
 		o.Scrub = new(s.scrubber.Progress())

@@ -86,9 +86,13 @@ func reachable(config reach.Config) *reach.Listener {
 func folder(dir string) storage.Store { return must(folderstore.Open(dir)) }
 
 func startDaemon(t testing.TB, store storage.Store, config reach.Config) (*reach.Listener, fetch.Source) {
+	return startDaemonUnder(t, provider.ArchiveOnly(archiveSecret.Public().Sign), store, config)
+}
+
+func startDaemonUnder(t testing.TB, authority *provider.Authority, store storage.Store, config reach.Config) (*reach.Listener, fetch.Source) {
 	server := provider.NewServer(provider.Config{
 		Store: store, Secret: daemonSecret, Log: silent,
-		Authority: provider.ArchiveOnly(archiveSecret.Public().Sign), Fetch: &fetch.Config{Allow: fetch.Loopback},
+		Authority: authority, Fetch: &fetch.Config{Allow: fetch.Loopback},
 	})
 	t.Cleanup(server.Close)
 	l := reachable(config)

@@ -78,7 +78,7 @@ func (s *sampling) unreached() Result {
 // run asks until all chunks are served, or the pause ends.
 func (s *sampling) run(ctx context.Context, end time.Time) {
 	began, answer := time.Now(), s.tester.Answer
-	width, patience := 1, answer
+	width, patience := 1, 2*answer // a read that is given up on still takes its turn at the disk
 	for !s.complete() && s.trouble == nil && time.Now().Before(end) {
 		round, again := s.nextRound(width)
 		start := time.Now()
@@ -91,7 +91,7 @@ func (s *sampling) run(ctx context.Context, end time.Time) {
 			width, patience = min(2*width, widest), min(max(4*took, answer/2), answer)
 		}
 		if !fresh {
-			width, patience = 1, answer
+			width, patience = 1, 2*answer
 		}
 		if !all {
 			wait.For(ctx, min(time.Until(start.Add(answer/10)), time.Until(end)))

@@ -101,14 +101,30 @@ func read(ctx context.Context, f *fetch.Fetcher, c Copy, r content.Range) ([]byt
 	return data, err
 }
 
-// control reads a random chunk as an auditor would. It asks again after a quick failure, within the same time to answer.
+// control reads a random chunk as an auditor would. If that fails or takes half of the time to answer, another may pass in the rest.
 func (t *Tester) control(ctx context.Context, f *fetch.Fetcher, c Copy) error {
-	end := time.Now().Add(t.Answer)
-	_, err := read(ctx, f.Within(t.Answer), c, drawChunk(c.Size))
-	if left := time.Until(end); err != nil && left > t.Answer/2 {
-		_, err = read(ctx, f.Within(left), c, drawChunk(c.Size))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	end, ended := time.Now().Add(t.Answer), make(chan error, 2)
+	ask := func() {
+		_, err := read(ctx, f.Within(time.Until(end)), c, drawChunk(c.Size))
+		ended <- err
 	}
-	return err
+	go ask()
+	select {
+	case err := <-ended:
+		if err == nil {
+			return nil
+		}
+		ended <- err
+	case <-time.After(t.Answer / 2):
+	}
+	go ask()
+	first := <-ended
+	if first == nil || <-ended == nil {
+		return nil
+	}
+	return first
 }
 
 // ownTrouble reports whether a read failed for a reason that no provider can cause.

@@ -2,6 +2,7 @@ package inspected_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 )
 
 // threeQuarters leaves out every fourth group. A test of 300 chunks misses those once in 10^37.
@@ -248,6 +250,20 @@ func TestAStolenKeyPausesAnItemForATenthOfTheTime(t *testing.T) {
 		}
 		if taken > 20 {
 			t.Errorf("it paused %d items at once", taken)
+		}
+	})
+}
+
+func TestAProvidersOwnCheckWaitsAPauseOut(t *testing.T) {
+	withWorld(t, func(w *world) {
+		h := w.host()
+		w.post(h, w.order(h, inspection.Pause, film, nil))
+		report, err := selfcheck.Run(w.t.Context(), selfcheck.Config{Fetcher: w.client, Source: h.at, Slow: time.Second, Progress: func(uint64) {}},
+			func(_ context.Context, visit func(selfcheck.Listed) error) error {
+				return visit(selfcheck.Listed{ID: film.id, Size: film.Size})
+			})
+		if err != nil || report.Checked != 1 || len(report.Findings) > 0 {
+			t.Errorf("got %+v: %v", report, err)
 		}
 	})
 }

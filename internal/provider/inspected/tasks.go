@@ -155,24 +155,34 @@ func checkLength(order *inspection.Order, blocks inspection.Blocks) error {
 // hash returns the task that hashes an order's range, under the order's ID as the key.
 func (d *Desk) hash(id mesh.Hash, order *inspection.Order) (*task, error) {
 	return d.tasks.start(id, d.tasks.hashing, 1, func() (work, error) {
-		return func(ctx context.Context) (root []byte, err error) {
-			defer func() { d.recent.note(order, err, order.Length) }()
-			ctx, cancel := context.WithTimeoutCause(ctx, order.Lasts, errLate)
-			defer cancel()
-			list := inspection.HashBlocks.Under(id)
-			for at, end := order.Offset, order.Offset+order.Length; at < end; at += hashStep {
-				switch err := d.config.Copy(ctx, list, order.Item, content.Range{Offset: at, Length: min(hashStep, end-at), Grouped: true}); {
-				case ctx.Err() != nil:
-					return nil, context.Cause(ctx)
-				case fault.IsLoss(err):
-					return nil, fault.Refuse(http.StatusGone, "the copy is absent or damaged")
-				case err != nil:
-					return nil, err
-				}
+		return func(ctx context.Context) ([]byte, error) {
+			digests, err := d.hashRange(ctx, id, order)
+			d.recent.note(order, err, order.Length)
+			if err != nil {
+				return nil, err
 			}
-			return new(d.tasks.keepList(list.Digests()))[:], nil
+			root := d.tasks.keepList(digests)
+			return root[:], nil
 		}, checkLength(order, inspection.HashBlocks)
 	})
+}
+
+func (d *Desk) hashRange(ctx context.Context, key mesh.Hash, order *inspection.Order) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, order.Lasts, errLate)
+	defer cancel()
+	list := inspection.HashBlocks.Under(key)
+	for at, end := order.Offset, order.Offset+order.Length; at < end; at += hashStep {
+		step := content.Range{Offset: at, Length: min(hashStep, end-at), Grouped: true}
+		switch err := d.config.Copy(ctx, list, order.Item, step); {
+		case ctx.Err() != nil:
+			return nil, context.Cause(ctx)
+		case fault.IsLoss(err):
+			return nil, fault.Refuse(http.StatusGone, "the copy is absent or damaged")
+		case err != nil:
+			return nil, err
+		}
+	}
+	return list.Digests(), nil
 }
 
 var errLate = fault.Refuse(http.StatusGatewayTimeout, "the store did not give the bytes in the time allowed")

@@ -98,6 +98,8 @@ type host struct {
 	wrap  func(http.ResponseWriter) http.ResponseWriter
 	trip  time.Duration // for a connection, and for each request
 	lacks mesh.ItemID
+	// shards are what it holds beside film and other.
+	shards []*blob
 }
 
 func (w *world) host(changes ...func(*provider.Config)) *host {
@@ -134,7 +136,7 @@ func (h *host) serve(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *host) open(id mesh.ItemID) (content.Item, error) {
-	for _, b := range []*blob{film, other} {
+	for _, b := range append([]*blob{film, other}, h.shards...) {
 		if b.id == id && id != h.lacks {
 			return content.Item{Size: b.Size, Tree: b.Tree, Data: diskFile{h, b}}, nil
 		}

@@ -173,7 +173,12 @@ func (c *checker) read(ctx context.Context, item Listed) (slowest time.Duration,
 	}
 	for _, offset := range offsets {
 		start := time.Now()
-		if _, _, err := c.Fetcher.Challenge(ctx, c.Source, item.ID, item.Size, offset, length); err != nil {
+		_, _, err := c.Fetcher.Challenge(ctx, c.Source, item.ID, item.Size, offset, length)
+		if errors.As(err, new(*fetch.Paused)) { // auditors would not count that read; this one waits
+			_, err = c.Fetcher.Read(ctx, io.Discard, c.Source, item.ID, item.Size, offset, length)
+			start = time.Now()
+		}
+		if err != nil {
 			return 0, offset, err
 		}
 		slowest = max(slowest, time.Since(start))

@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/inspected"
 )
 
 const markup = `"><img src=x onerror=alert(1)>`
@@ -34,10 +35,11 @@ type fake struct {
 	space                 provider.Space
 	standing              *Standing
 	unreached             error
+	inspections           []inspected.Test
 }
 
 func (f *fake) Overview(context.Context) provider.Overview {
-	return provider.Overview{NotReady: f.trouble, Unserved: f.unserved}
+	return provider.Overview{NotReady: f.trouble, Unserved: f.unserved, Inspections: f.inspections}
 }
 
 func (f *fake) Space(context.Context) (provider.Space, error) { return f.space, f.trouble }

@@ -12,7 +12,9 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/inspected"
 	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
 
@@ -41,6 +43,21 @@ var formats = template.FuncMap{
 	"untested": func(err error) bool { return errors.Is(err, ErrUntested) },
 	"leaving":  func(s Standing) bool { return s.Stage == Leaving && s.Row.Standing == client.Retired },
 	"word":     shellWord,
+	"deed":     deed,
+}
+
+// deed says what the daemon did for an inspection.
+func deed(t inspected.Test) string {
+	amount := humanize.BytesN(t.Bytes, 3)
+	switch t.Kind {
+	case inspection.Read:
+		return "served " + amount + " of samples"
+	case inspection.Hash:
+		return "hashed " + amount
+	case inspection.Witness:
+		return "fetched " + amount + " to test another provider"
+	}
+	return "paused the item for some seconds"
 }
 
 var plainWord = regexp.MustCompile(`^[\w.-]+$`)
