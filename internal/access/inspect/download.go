@@ -6,18 +6,26 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// DefaultDownload is the length of a long read. It is a client's first request, and begins at a multiple of it as that does.
+// DefaultDownload is the usual length of a long read. It is a client's first request for a whole copy, and
+// begins at a multiple of it as that does.
 const DefaultDownload = 1 << 20
 
-// Download reads so many bytes at a random place of a copy, as a client does. Zero means DefaultDownload.
+// slowestCell keeps a test's requests at four cells or more. On a distant line, shorter ones would time the round trips.
+const slowestCell = 125 * time.Millisecond
+
+// Download reads about so many bytes at a random place of a copy, in a client's requests. Zero means DefaultDownload.
+// One test in eight is three times as long, so that a provider cannot stop where all tests do.
 func (t *Tester) Download(ctx context.Context, c Copy, length uint64) Result {
 	if c.Size == 0 {
 		return Result{}.as(inspection.Void, "an empty item cannot be tested")
@@ -49,8 +57,19 @@ func (t *Tester) Witness(ctx context.Context, c Copy, witness fetch.Source, leng
 }
 
 func (t *Tester) newDownload(c Copy, length uint64) *inspection.Order {
-	length = min(cmp.Or(length, DefaultDownload), inspection.WitnessBlocks.Longest, c.Size)
-	offset := min(draw(c.Size)/DefaultDownload*DefaultDownload, c.Size-length)
+	if length = cmp.Or(length, DefaultDownload); draw(8) == 0 {
+		length *= 3
+	}
+	start, step, end := uint64(0), uint64(DefaultDownload), c.Size
+	if c.Shard && c.Size >= stripe.HeaderSize+stripe.CellSize {
+		start, step = stripe.HeaderSize, stripe.CellSize
+		end, length = end-(end-start)%step, max(length/step, 1)*step
+	}
+	offset := start + draw(end-start)/step*step
+	if offset > start && end-offset < length/2 { // too little is left for a test of speed
+		offset -= min((length+step-1)/step*step, offset-start)
+	}
+	length = min(length, inspection.WitnessBlocks.Longest, end-offset)
 	order := newOrder(inspection.Witness, c, offset, length, inspection.TimeFor(length, inspection.LeastDownloadRate, t.Answer))
 	order.Target = inspection.Target{URL: c.At.URL, Stock: c.At.Stock, Key: c.At.Key}
 	return order
@@ -101,15 +120,13 @@ func Observe(ctx context.Context, f *fetch.Fetcher, order *inspection.Order, key
 	defer cancel()
 	pool := fetch.NewPool(1, order.Lasts)
 	defer pool.CloseIdle()
-	holder := download.Holder{Source: fetch.Source{URL: order.Target.URL, Stock: order.Target.Stock, Key: order.Target.Key}}
-	item := download.Item{ID: order.Item, Size: order.Size, Holders: []download.Holder{holder}}
-	shares, err := download.Range(inTime, f.Keeping(pool).Within(order.Lasts/2).Impatient(), item, order.Offset, order.Length, list)
-	report := inspection.Report{Millis: time.Since(began).Milliseconds()}
-	for _, share := range shares {
-		if report.Bytes = share.Bytes; err != nil && inTime.Err() == nil {
-			err = cmp.Or(share.Err, err)
-		}
+	c := Copy{At: fetch.Source{URL: order.Target.URL, Stock: order.Target.Stock, Key: order.Target.Key}, Item: order.Item, Size: order.Size}
+	asClient := readWholeCopy
+	if order.Offset%stripe.CellSize == stripe.HeaderSize {
+		asClient = readCells
 	}
+	n, err := asClient(inTime, f.Keeping(pool).Within(order.Lasts/2).Impatient(), list, c, order.Offset, order.Length)
+	report := inspection.Report{Bytes: n, Millis: time.Since(began).Milliseconds()}
 	if err == nil {
 		report.Outcome, report.Digests = inspection.Passed, list.Digests()
 		return report
@@ -130,4 +147,32 @@ func Observe(ctx context.Context, f *fetch.Fetcher, order *inspection.Order, key
 		report.Outcome = inspection.Refused
 	}
 	return report
+}
+
+// readWholeCopy reads a range as a client does that has one holder. It returns that holder's error.
+func readWholeCopy(ctx context.Context, f *fetch.Fetcher, w io.Writer, c Copy, offset, length uint64) (uint64, error) {
+	item := download.Item{ID: c.Item, Size: c.Size, Holders: []download.Holder{{Source: c.At}}}
+	shares, err := download.Range(ctx, f, item, offset, length, w)
+	if len(shares) == 0 {
+		return 0, err
+	}
+	if err != nil && ctx.Err() == nil {
+		err = cmp.Or(shares[0].Err, err)
+	}
+	return shares[0].Bytes, err
+}
+
+// readCells reads a range of a shard in the growing requests of a stripe's reader.
+func readCells(ctx context.Context, f *fetch.Fetcher, w io.Writer, c Copy, offset, length uint64) (done uint64, err error) {
+	for run, cellTime := 0, time.Duration(0); done < length && err == nil; {
+		run = shards.NextRun(run, cellTime)
+		began := time.Now()
+		var n uint64
+		n, err = f.Read(ctx, w, c.At, c.Item, c.Size, offset+done, min(uint64(run)*stripe.CellSize, length-done))
+		done, cellTime = done+n, min(max(time.Since(began)/time.Duration(run), 1), slowestCell)
+	}
+	if err != nil {
+		err = cmp.Or(ctx.Err(), err)
+	}
+	return done, err
 }

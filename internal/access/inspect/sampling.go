@@ -42,7 +42,9 @@ type chunk struct {
 	content.Range
 	wanted bool // and not only asked as company for those that failed
 	err    error
-	passed int // rounds in which it failed, and a new chunk was served
+	// late says that its last read took all the time that it had, and quick that it took under a third.
+	late, quick bool
+	passed      int // rounds in which it failed, and a new chunk was served
 }
 
 // newSampling reads the subject's control.
@@ -115,13 +117,16 @@ func (s *sampling) ask(ctx context.Context, round []*chunk, patience time.Durati
 		order := s.order
 		order.Offset, order.Length = round[i].Offset, round[i].Length
 		order.Sign(s.tester.Secret, s.tester.Mesh, s.At.Key)
-		_, round[i].err = read(ctx, s.fetcher.Within(patience).Ordering(&order), s.Copy, round[i].Range)
+		c, began := round[i], time.Now()
+		_, c.err = read(ctx, s.fetcher.Within(patience).Ordering(&order), s.Copy, c.Range)
+		c.late, c.quick = time.Since(began) >= patience, time.Since(began) < patience/3
 	})
 }
 
 // note takes the answers of a round. It reports whether any new chunk was served, and whether all chunks were.
 func (s *sampling) note(round []*chunk, again int) (fresh, all bool) {
 	fresh = slices.ContainsFunc(round[again:], func(c *chunk) bool { return c.err == nil })
+	quick := slices.ContainsFunc(round[again:], func(c *chunk) bool { return c.err == nil && c.quick })
 	s.failed, all = slices.DeleteFunc(s.failed, func(c *chunk) bool { return c.err == nil }), true
 	for i, c := range round {
 		if c.err == nil {
@@ -133,7 +138,7 @@ func (s *sampling) note(round []*chunk, again int) (fresh, all bool) {
 		if all = false; ownTrouble(c.err) {
 			s.trouble = c.err
 		}
-		if fresh {
+		if quick || fresh && !c.late { // on a slow disk, one of two reads may just not have had its turn
 			c.passed++
 		}
 		if i >= again && c.wanted {

@@ -45,6 +45,8 @@ type Copy struct {
 	At   fetch.Source
 	Item mesh.ItemID
 	Size uint64
+	// Shard says that the item is part of a stripe. Clients download those in requests of another shape.
+	Shard bool
 }
 
 // Result is what one test saw of one provider.

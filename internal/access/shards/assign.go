@@ -68,11 +68,20 @@ func (p *plan) start(h *holder, blocks []*block, now time.Time) {
 	p.width.add(1)
 }
 
+// NextRun returns the most cells that a reader asks of a holder at once, after so many
+// that took cellTime each. That time is zero if the holder has sent none.
+func NextRun(last int, cellTime time.Duration) int {
+	if cellTime <= 0 {
+		return firstRun
+	}
+	return max(min(int(requestTime/cellTime), runGrowth*max(last, firstRun)), 1)
+}
+
 // run returns the blocks from the ith on that a holder should send in one request.
 func (p *plan) run(i int, h *holder) []*block {
 	most := firstRun
 	if h.cellTime > 0 {
-		most = min(int(requestTime/h.cellTime), runGrowth*max(h.lastRun, firstRun), p.window/2)
+		most = min(NextRun(h.lastRun, h.cellTime), p.window/2)
 	}
 	end := i + 1
 	for ; end < min(i+most, len(p.blocks)); end++ {

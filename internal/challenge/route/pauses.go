@@ -1,12 +1,10 @@
 package route
 
 import (
-	"maps"
+	"errors"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
@@ -14,56 +12,83 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// An auditor honors so many orders from one provider in an epoch, after a burst. An honest daemon refuses at most a tenth
-// of its reads, which is one of a run's ten. So only a thief of the archive's key could give a provider an order for each.
-const ordersPerEpoch, ordersAtOnce = 3, 4
+// A read that meets a valid order never counts against its provider (promise 6). But a thief of the archive's key could
+// give a friend an order for each read that it fails. So an order must be made up for by passes, and while a provider owes
+// too many, its passes do not count either. An honest daemon refuses at most a tenth of its reads over time.
+const (
+	passesPerOrder = 3
+	// Passes count while the provider owes for at most freeOrders, and it never owes for more than mostOrders.
+	freeOrders, mostOrders = 4, 8
+)
 
-// pauses decides which of the reads that meet an inspection's pause are not asked. It is safe for concurrent use.
+// pauses decides which reads do not count because of inspections' pauses. It is safe for concurrent use.
 type pauses struct {
 	mu     sync.Mutex
 	meshID mesh.Hash
-	shown  map[mesh.ProviderID]*shownOrders
+	debts  map[mesh.ProviderID]*debt
 }
 
-type shownOrders struct {
-	allowance *rate.Limiter
-	latest    []string // an order is counted once, however many reads meet it
+type debt struct {
+	passes int
+	orders []string // the latest; an order is counted once, however many reads meet it
 }
 
-// excuse reports whether the provider has shown an order under which it had to refuse the read.
-func (p *pauses) excuse(network *Network, read *audit.Read, paused *fetch.Paused, now time.Time) bool {
-	if network.Genesis == nil {
-		return false
+// discount reports whether a read that ended with err, which may be nil, is to count as not asked.
+func (p *pauses) discount(genesis *mesh.Genesis, read *audit.Read, err error, now time.Time) bool {
+	if err == nil {
+		return p.repay(read.Provider)
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.shown == nil {
-		p.meshID, p.shown = network.Genesis.ID(), map[mesh.ProviderID]*shownOrders{}
+	paused, ok := errors.AsType[*fetch.Paused](err)
+	if !ok || genesis == nil {
+		return false
 	}
 	charter, daemon := read.View.Charter, read.View.Catalog.Providers()[read.Provider].Key
 	for _, text := range paused.Orders {
 		order, err := inspection.ParseText(text)
-		if err == nil && order.Excuses(read.Item, now, charter.Params.AnswerTime()) && order.Binds(charter, p.meshID, daemon) {
-			return p.count(read.Provider, text, now, network.Genesis.Schedule.EpochLength())
+		if err == nil && order.Excuses(read.Item, now, charter.Params.AnswerTime()) && order.Binds(charter, p.idOf(genesis), daemon) {
+			p.charge(read.Provider, text)
+			return true
 		}
 	}
 	return false
 }
 
-// count reports whether a valid order is within its provider's allowance.
-func (p *pauses) count(provider mesh.ProviderID, order string, now time.Time, epoch time.Duration) bool {
-	shown := p.shown[provider]
-	if shown == nil {
-		maps.DeleteFunc(p.shown, func(_ mesh.ProviderID, s *shownOrders) bool { return s.allowance.TokensAt(now) >= ordersAtOnce })
-		shown = &shownOrders{allowance: rate.NewLimiter(rate.Every(epoch/ordersPerEpoch), ordersAtOnce)}
-		p.shown[provider] = shown
+func (p *pauses) idOf(genesis *mesh.Genesis) mesh.Hash {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.meshID == (mesh.Hash{}) {
+		p.meshID = genesis.ID()
 	}
-	if slices.Contains(shown.latest, order) {
-		return true
+	return p.meshID
+}
+
+func (p *pauses) charge(provider mesh.ProviderID, order string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.debts == nil {
+		p.debts = map[mesh.ProviderID]*debt{}
 	}
-	if !shown.allowance.AllowN(now, 1) {
+	d := p.debts[provider]
+	if d == nil {
+		d = new(debt)
+		p.debts[provider] = d
+	}
+	if !slices.Contains(d.orders, order) {
+		d.orders = append(d.orders[max(len(d.orders)-mostOrders, 0):], order)
+		d.passes = min(d.passes+passesPerOrder, mostOrders*passesPerOrder)
+	}
+}
+
+// repay takes a pass, and reports whether the provider still owed too much for that to count.
+func (p *pauses) repay(provider mesh.ProviderID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	d := p.debts[provider]
+	if d == nil {
 		return false
 	}
-	shown.latest = append(shown.latest[max(len(shown.latest)-ordersAtOnce, 0):], order)
-	return true
+	if d.passes--; d.passes == 0 {
+		delete(p.debts, provider)
+	}
+	return d.passes >= freeOrders*passesPerOrder
 }

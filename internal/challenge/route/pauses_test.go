@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,12 +67,27 @@ func TestNoOtherOrderExcusesARead(t *testing.T) {
 	}
 }
 
-func TestAStolenKeyCannotExcuseEveryRead(t *testing.T) {
+func TestNoNumberOfOrdersFailsAProviderAndTooManyCostItItsPasses(t *testing.T) {
 	withSite(t, func(t *testing.T, s *site) {
-		for slot := range 10 {
-			s.show(func(*showing) {})
-			s.expect(t, audit.Planned, 1, all(map[bool]mesh.Outcome{true: mesh.NotAsked, false: mesh.NoAnswer}[slot < 5 || slot == 7]))
-			time.Sleep(6 * time.Minute)
+		read := func(orders int, then ...mesh.Outcome) {
+			t.Helper()
+			for range orders {
+				s.show(func(*showing) {})
+				s.expect(t, audit.Planned, 1, all(mesh.NotAsked))
+			}
+			s.conduct = func(uint64) (time.Duration, string) { return 0, "" }
+			for _, want := range then {
+				s.expect(t, audit.Planned, 1, all(want))
+			}
 		}
+		read(3)
+		for range 20 {
+			read(1, mesh.Pass, mesh.Pass, mesh.Pass)
+		}
+		read(50)
+		for range 20 { // it fails every other read, and has an order for each
+			read(1, mesh.NotAsked)
+		}
+		read(0, append(slices.Repeat([]mesh.Outcome{mesh.NotAsked}, 11), mesh.Pass)...)
 	})
 }

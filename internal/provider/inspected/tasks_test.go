@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/inspect"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider"
 )
@@ -114,8 +115,11 @@ func TestLongReadsTellEachConductApart(t *testing.T) {
 			withWorld(t, func(w *world) {
 				h, witness := w.host(), w.host()
 				c.conduct(h)
-				w.expect(w.tester.Download(w.t.Context(), h.copyOf(film), 0), c.direct)
-				w.expect(w.tester.Witness(w.t.Context(), h.copyOf(film), witness.at, 0), c.witness)
+				tested := h.copyOf(film)
+				for _, tested.Shard = range []bool{false, true} {
+					w.expect(w.tester.Download(w.t.Context(), tested, 0), c.direct)
+					w.expect(w.tester.Witness(w.t.Context(), tested, witness.at, 0), c.witness)
+				}
 			})
 		})
 	}
@@ -166,6 +170,30 @@ func TestAWitnessSendsWhatAClientDoes(t *testing.T) {
 	})
 }
 
+func TestAProviderThatServesOnlyAConnectionsFirstRequestFailsSomeTests(t *testing.T) {
+	withWorld(t, func(w *world) {
+		h, asked := w.host(), new(atomic.Int32)
+		h.front = func(rw http.ResponseWriter, r *http.Request) bool {
+			_, want, _ := content.ParseRead(r.URL.Path, r.URL.RawQuery)
+			if isLong(r) && want.Offset%stripe.CellSize != 0 && (want.Offset%stripe.CellSize != stripe.HeaderSize || want.Length%stripe.CellSize != 0) {
+				t.Errorf("no client asks for %+v", want)
+			}
+			return isLong(r) && asked.Add(1) > 1 && refuse(rw)
+		}
+		tested := h.copyOf(film)
+		for _, tested.Shard = range []bool{false, true} {
+			failed := false
+			for i := 0; i < 400 && !failed; i++ {
+				asked.Store(0)
+				failed = w.tester.Download(w.t.Context(), tested, 0).Outcome == inspection.Refused
+			}
+			if !failed {
+				t.Errorf("it passed every test of %+v", tested)
+			}
+		}
+	})
+}
+
 func TestAWitnessThatReadsNothingPassesNobody(t *testing.T) {
 	withWorld(t, func(w *world) {
 		h, witness := w.host(), w.host()
@@ -185,10 +213,10 @@ func TestAWitnessKeepsToTheGuardAndItsCaps(t *testing.T) {
 
 		private := inspect.Copy{Item: film.id, Size: film.Size}
 		private.At.URL = "http://10.0.0.1"
-		w.hosts.Store("10.0.0.1:80", dialer(func(context.Context, string, string) (net.Conn, error) {
+		w.hosts.Store("10.0.0.1:80", func(context.Context, string, string) (net.Conn, error) {
 			t.Error("the witness connected to a private address")
 			return nil, errors.ErrUnsupported
-		}))
+		})
 		w.expect(w.tester.Witness(w.t.Context(), private, witness.at, 0), inspection.Void)
 
 		h.lacks = film.id // so that each order ends at once
@@ -202,7 +230,7 @@ func TestAWitnessKeepsToTheGuardAndItsCaps(t *testing.T) {
 			}
 		}
 		if taken != 7 {
-			t.Errorf("it took %d orders of 16 MiB after one of 1 MiB", taken)
+			t.Errorf("it took %d orders of 16 MiB after a small one", taken)
 		}
 	})
 }
