@@ -24,8 +24,10 @@ const (
 	auditors  = 7
 	providers = 8
 	copies    = 3
-	epoch     = 6 * time.Second
-	grace     = 2 * time.Second
+	// The files lie in stripes with a shard at each provider, of which any needed suffice.
+	needed = 4
+	epoch  = 6 * time.Second
+	grace  = 2 * time.Second
 	// runs gives each provider 700 challenges an epoch, which two cores manage.
 	runs = 70
 	// patience is how long any one wait may take before the demo gives up.
@@ -70,9 +72,12 @@ type demo struct {
 	Options
 	*stage
 	auditors, providers []*party
+	from                string // the imported folder
 	files               []names.File
-	client              *client.Client
-	summary             Summary
+	// uploadFlags are a provider's until the mesh is founded.
+	uploadFlags []string
+	client      *client.Client
+	summary     Summary
 }
 
 // Run tells the story. It leaves no process or file behind, however it ends.
@@ -85,7 +90,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	d := &demo{Options: o, stage: newStage(ctx, o.Program, dir, o.Out), summary: Summary{Dir: dir}}
 	defer d.close()
 
-	for _, act := range []func() error{d.enrol, d.store, d.found, d.firstVerdict, d.outage, d.damage, d.secondVerdict, d.use, d.serve} {
+	for _, act := range []func() error{d.enrol, d.store, d.readFromFew, d.addCopies, d.found, d.firstVerdict, d.outage, d.damage, d.secondVerdict, d.use, d.serve} {
 		if err := act(); err != nil {
 			if ctx.Err() != nil {
 				return errors.New("interrupted")

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -56,7 +57,8 @@ func (d *demo) enrol() error {
 	if err := d.runJSON(&made, slices.Concat([]string{"archive", "init"}, records)...); err != nil {
 		return err
 	}
-	return d.startProviders("--archive-key", made.Details.Key)
+	d.uploadFlags = []string{"--archive-key", made.Details.Key}
+	return d.startProviders(d.uploadFlags...)
 }
 
 func (d *demo) newAuditor() (p *party, err error) {
@@ -111,9 +113,9 @@ func (d *demo) startProvider(p *party, flags ...string) error {
 	return d.start(p, append(args, flags...)...)
 }
 
-// store imports the files and uploads their copies.
+// store imports the files and uploads their shards.
 func (d *demo) store() (err error) {
-	d.heading("Store %d copies of each file", copies)
+	d.heading("Store the files as %d shards, of which any %d give every byte", providers, needed)
 	from := "samples"
 	if d.From == "" {
 		err = writeSamples(filepath.Join(d.dir, from))
@@ -123,6 +125,7 @@ func (d *demo) store() (err error) {
 	if err != nil {
 		return err
 	}
+	d.from = from
 	if err := d.show("archive", "import", from); err != nil {
 		return err
 	}
@@ -132,7 +135,7 @@ func (d *demo) store() (err error) {
 	if !slices.ContainsFunc(d.files, func(f names.File) bool { return f.Size > 0 }) {
 		return fmt.Errorf("%s has no file with any bytes in it, so there would be nothing to audit", from)
 	}
-	if err := d.show("archive", "place", "--copies", fmt.Sprint(copies), "--allow", loopback); err != nil {
+	if err := d.show("archive", "place", "--code", stripe.Code{K: needed, N: providers}.String(), "--copies", fmt.Sprint(copies), "--allow", loopback); err != nil {
 		return err
 	}
 	return d.show("archive", "publish", from, "--as", publishedAs, "--allow", loopback)
