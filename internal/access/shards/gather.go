@@ -29,12 +29,12 @@ type gathering struct {
 	reviewed time.Time // zero after a failure
 }
 
-// gather starts to fetch the payload of a checked stripe, from offset to end.
-func (r *Reader) gather(ctx context.Context, s Stripe, offset, end uint64, patience time.Duration) *gathering {
+// gather starts to fetch from a checked stripe.
+func (r *Reader) gather(ctx context.Context, s Stripe, o order) *gathering {
 	now := time.Now()
 	g := &gathering{reader: r, shardSize: s.ShardSize(), news: make(chan struct{}, 1)}
 	g.ctx, g.stop = context.WithCancel(ctx)
-	g.plan = newPlan(s, offset, end, patience, r, now)
+	g.plan = newPlan(s, o, r, now)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.assign(now)

@@ -27,7 +27,7 @@ func (r *Reader) openPayload(ctx context.Context, s Stripe, offset, length uint6
 	if offset > s.Length || length > s.Length-offset {
 		return nil, fmt.Errorf("%d bytes at %d are outside a stripe of %d", length, offset, s.Length)
 	}
-	return &payloadReader{gathering: r.gather(ctx, s, offset, offset+length, patience)}, nil
+	return &payloadReader{gathering: r.gather(ctx, s, order{offset: offset, end: offset + length, patience: patience, dataFirst: true})}, nil
 }
 
 // front returns the next bytes that lie together.

@@ -40,9 +40,17 @@ type plan struct {
 	starting []*transfer
 }
 
-func newPlan(s Stripe, offset, end uint64, patience time.Duration, r *Reader, now time.Time) *plan {
-	p := &plan{code: s.Code, patience: patience, planned: offset, end: end, width: r.width, room: r.room}
-	if p.long = end-offset > leastRows*s.Code.RowSize(); p.long {
+// An order says what to fetch of a stripe.
+type order struct {
+	offset, end uint64 // in the payload
+	patience    time.Duration
+	// dataFirst prefers the data shards, since a row that has all of those needs no decoding.
+	dataFirst bool
+}
+
+func newPlan(s Stripe, o order, r *Reader, now time.Time) *plan {
+	p := &plan{code: s.Code, patience: o.patience, planned: o.offset, end: o.end, width: r.width, room: r.room}
+	if p.long = o.end-o.offset > leastRows*s.Code.RowSize(); p.long {
 		p.room.longReads.Add(1)
 	}
 	all := make([]holder, len(s.Holders))
@@ -50,7 +58,13 @@ func newPlan(s Stripe, offset, end uint64, patience time.Duration, r *Reader, no
 		all[i].Holder, all[i].ID, all[i].record = h, s.Shards[h.Shard], r.memory.recall(h.URL, now)
 		p.holders = append(p.holders, &all[i])
 	}
-	slices.SortStableFunc(p.holders, func(a, b *holder) int { return cmp.Compare(a.Tier, b.Tier) })
+	rank := func(h *holder) int {
+		if o.dataFirst && h.Shard >= s.Code.K {
+			return 2*int(h.Tier) + 1
+		}
+		return 2 * int(h.Tier)
+	}
+	slices.SortStableFunc(p.holders, func(a, b *holder) int { return rank(a) - rank(b) })
 	p.extend()
 	return p
 }

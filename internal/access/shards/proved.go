@@ -14,7 +14,7 @@ import (
 
 // Proved returns a stripe with the holders that a verdict proves, in random order. Source gives each its address and tier.
 func Proved(proved *proof.StripeVerdict, source func(proof.Holder) download.Holder) Stripe {
-	s := Stripe{Stripe: proved.Stripe()}
+	s := Stripe{Stripe: proved.Stripe(), Holders: make([]Holder, 0, len(proved.Shards))}
 	for _, i := range rand.Perm(len(proved.Shards)) {
 		for _, h := range proved.Shards[i].Holders {
 			s.Holders = append(s.Holders, Holder{Holder: source(h), Provider: h.Provider.ID, Shard: i})

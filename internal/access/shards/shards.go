@@ -105,7 +105,7 @@ func (r *Reader) Rows(ctx context.Context, s Stripe, each func(row uint64, cells
 	}
 	rowSize := s.Code.RowSize()
 	rows := (s.Length + rowSize - 1) / rowSize
-	g := r.gather(ctx, s, 0, rows*rowSize, Patience)
+	g := r.gather(ctx, s, order{end: rows * rowSize, patience: Patience})
 	cells := make([][]byte, s.Code.N)
 	for range rows {
 		b, err := g.next()
