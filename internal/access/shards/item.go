@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -64,9 +63,9 @@ func (r *Reader) Source(it Item) *Source { return &Source{reader: r, item: it} }
 func (s *Source) Ways() (ways []download.Way) {
 	for _, layout := range s.item.Layouts {
 		ways = append(ways, func(ctx context.Context, w io.Writer, offset, length uint64, patient bool) error {
-			read := itemRead{Source: s, ctx: ctx, layout: layout}
+			read := itemRead{Source: s, ctx: ctx, layout: layout, order: order{partOf: length}}
 			if patient {
-				read.patience = Patience
+				read.order.patience = Patience
 			}
 			return read.copy(w, offset, offset+length)
 		})
@@ -95,10 +94,10 @@ func (s *Source) add(shares []Share) {
 // An itemRead reads an item through one layout.
 type itemRead struct {
 	*Source
-	ctx      context.Context
-	layout   stripe.Layout
-	patience time.Duration
-	tree     []byte // the whole tree file, if it has been fetched so
+	ctx    context.Context
+	layout stripe.Layout
+	order  order  // without its range
+	tree   []byte // the whole tree file, if it has been fetched so
 }
 
 func (r *itemRead) copy(w io.Writer, offset, end uint64) error {
@@ -185,7 +184,7 @@ func (e *extentReader) openNext() error {
 		return err
 	}
 	e.later = e.later[1:]
-	e.present, err = e.reader.openPayload(e.ctx, s, extent.Offset, extent.Length, e.patience)
+	e.present, err = e.reader.openPayload(e.ctx, s, extent.Offset, extent.Length, e.order)
 	return err
 }
 

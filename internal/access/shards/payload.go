@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 )
@@ -20,14 +19,15 @@ type payloadReader struct {
 	own   [][]byte // room for the list of cells
 }
 
-func (r *Reader) openPayload(ctx context.Context, s Stripe, offset, length uint64, patience time.Duration) (*payloadReader, error) {
+func (r *Reader) openPayload(ctx context.Context, s Stripe, offset, length uint64, o order) (*payloadReader, error) {
 	if err := s.check(); err != nil {
 		return nil, err
 	}
 	if offset > s.Length || length > s.Length-offset {
 		return nil, fmt.Errorf("%d bytes at %d are outside a stripe of %d", length, offset, s.Length)
 	}
-	return &payloadReader{gathering: r.gather(ctx, s, order{offset: offset, end: offset + length, patience: patience, dataFirst: true})}, nil
+	o.offset, o.end, o.dataFirst = offset, offset+length, true
+	return &payloadReader{gathering: r.gather(ctx, s, o)}, nil
 }
 
 // front returns the next bytes that lie together.

@@ -19,6 +19,8 @@ import (
 const (
 	// The window moves in this many steps of its length, so that requests stay long behind a slow reader.
 	windowSteps = 4
+	// In a read of spreadRows or more, fetching a whole row for a few cells costs less than finding that their holder is silent.
+	spreadRows = 8
 	// refusals is how often a holder must refuse a block before it is asked no more.
 	refusals = 2
 )
@@ -27,6 +29,7 @@ const (
 type plan struct {
 	code     stripe.Code
 	patience time.Duration
+	spread   bool      // no block waits for its own data shards
 	holders  []*holder // best first
 	blocks   []*block  // the window, in order
 	window   int       // the most blocks that it may have now
@@ -46,10 +49,12 @@ type order struct {
 	patience    time.Duration
 	// dataFirst prefers the data shards, since a row that has all of those needs no decoding.
 	dataFirst bool
+	// partOf is the length of the whole read that this serves.
+	partOf uint64
 }
 
 func newPlan(s Stripe, o order, r *Reader, now time.Time) *plan {
-	p := &plan{code: s.Code, patience: o.patience, planned: o.offset, end: o.end, width: r.width, room: r.room}
+	p := &plan{code: s.Code, patience: o.patience, spread: o.partOf >= spreadRows*s.Code.RowSize(), planned: o.offset, end: o.end, width: r.width, room: r.room}
 	if p.long = o.end-o.offset > leastRows*s.Code.RowSize(); p.long {
 		p.room.longReads.Add(1)
 	}
@@ -77,6 +82,7 @@ func (p *plan) extend() {
 	}
 	for len(p.blocks) < p.window && p.planned < p.end {
 		b := blockAt(p.code, p.planned, p.end)
+		b.direct = b.direct && !p.spread
 		p.blocks, p.planned = append(p.blocks, b), p.planned+b.length
 		p.room.bytes.Add(int64(b.length))
 	}

@@ -88,7 +88,7 @@ func (r *Reader) Through(from download.Reader) *Reader {
 // Data writes length bytes of a stripe's payload to w, from offset. They are those of the
 // stripe's shards, and whether they are any item's is for the caller to check.
 func (r *Reader) Data(ctx context.Context, s Stripe, offset, length uint64, w io.Writer) ([]Share, error) {
-	payload, err := r.openPayload(ctx, s, offset, length, Patience)
+	payload, err := r.openPayload(ctx, s, offset, length, order{patience: Patience, partOf: length})
 	if err != nil {
 		return nil, err
 	}
