@@ -1,4 +1,4 @@
-// Package year runs the archive's planner through a simulated year of volunteers.
+// Package year runs the archive's planner through a simulated year of volunteers, with whole copies or with stripes.
 //
 // Packages health and plan make every decision, as they do for the service. The rest is a model:
 //
@@ -11,13 +11,11 @@ package year
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -32,6 +30,10 @@ type Scenario struct {
 	Policy           health.Policy
 	Volunteers       Volunteers
 	Seed             uint64
+	// OneMachineEach makes each provider a home of its own.
+	OneMachineEach bool
+	// MostRebuilt, unless it is 0, is the share of the stripes that the archive's line can rebuild in an hour.
+	MostRebuilt float64
 	// These each turn off a part of the design, to show what it gains.
 	NoBulletins, NoHabits, NoSurplus bool
 	// NoUrgency makes even an item that is down to its last copy wait for the patience.
@@ -65,24 +67,11 @@ type item struct {
 	unreadable bool
 }
 
-type machine struct {
-	items    []int32
-	judged   plan.Copy
-	up, left bool
-}
-
-// A world is one run.
+// A world is one run with whole copies.
 type world struct {
-	Scenario
-	random   *rand.Rand
-	hour     int
-	homes    []home // those that have not left, or whose copies may still be listed
-	machines []machine
-	items    []item
-	due      []bool // by item: whether to plan it in this hour
-	health   health.Health
-	judge    *health.Judge
-	chooser  *plan.Chooser
+	*population
+	items []item
+	due   []bool // by item: whether to plan it in this hour
 
 	byExisting               [catalog.MaxHolders + 1]int
 	unreadable, made, closes int
@@ -92,15 +81,11 @@ type world struct {
 func Run(ctx context.Context, s Scenario) (Outcome, error) {
 	w := newWorld(s)
 	var out Outcome
-	items, wanted, dark := float64(s.Items), float64(s.Items*s.Policy.Copies), 0.0
+	items, wanted := float64(s.Items), float64(s.Items*s.Policy.Copies)
 	leaves := -math.Expm1(-s.Volunteers.Leaving / hoursPerMonth)
-	for w.hour = 1; w.hour <= hoursPerYear && ctx.Err() == nil; w.hour++ {
-		if w.hour%hoursPerMonth == 0 {
-			dark = w.random.Float64()
-		}
+	for w.hour < hoursPerYear && ctx.Err() == nil {
 		w.made = 0
-		w.moveVolunteers(dark)
-		w.judgeProviders()
+		w.nextHour(w.markDue)
 		w.planDueItems()
 		for copies := 1; copies < len(w.byExisting); copies++ {
 			out.Lost += float64(w.byExisting[copies]) * math.Pow(leaves, float64(copies)) / items
@@ -116,114 +101,23 @@ func Run(ctx context.Context, s Scenario) (Outcome, error) {
 	return out, ctx.Err()
 }
 
-// newWorld places the items on established providers, whose habits have been watched for three days.
+// newWorld places the items.
 func newWorld(s Scenario) *world {
-	w := &world{Scenario: s, random: rand.New(rand.NewPCG(s.Seed, 1)), items: make([]item, s.Items), due: make([]bool, s.Items)}
-	for len(w.machines) < s.Providers {
-		size := 1
-		if len(w.homes)%largeHomes == largeHomes-1 {
-			size = 3
-		}
-		w.addHome(min(size, s.Providers-len(w.machines)), hoursPerMonth)
-	}
-	for i := range w.homes {
-		for hour, h := 0, &w.homes[i]; h.bedtime >= 0 && hour < len(h.habit)*sleepHours; hour++ {
-			h.habit.Observe((h.bedtime+hour%sleepHours)%24, true)
-		}
-	}
+	w := &world{population: newPopulation(s), items: make([]item, s.Items), due: make([]bool, s.Items)}
 	room := s.Policy.Copies + 2
 	holders := make([]catalog.Holder, s.Items*room)
 	for i := range w.items {
 		w.items[i], w.due[i] = item{holders: holders[i*room : i*room : (i+1)*room]}, true
 	}
 	w.byExisting[0] = s.Items
-	w.judgeProviders()
 	w.planDueItems()
 	w.closes = 0
 	return w
 }
 
-func (w *world) addHome(machines int, passed uint64) {
-	h := w.Volunteers.newHome(len(w.machines), w.hour, w.random)
-	for range machines {
-		h.machines = append(h.machines, mesh.ProviderID(len(w.machines)))
-		w.machines = append(w.machines, machine{up: true})
-		w.health.Providers = append(w.health.Providers, verdict.ProviderRow{Standing: verdict.Passing})
-		w.health.PassedEpochs = append(w.health.PassedEpochs, passed)
-	}
-	w.homes = append(w.homes, h)
-}
-
-// moveVolunteers gives the verdict on the last hour, and the bulletin for this one.
-func (w *world) moveVolunteers(dark float64) {
-	w.health.Epoch, w.health.News = mesh.Epoch(w.hour), make(map[mesh.ProviderID]health.News, len(w.health.News))
-	for i := range w.homes {
-		h := &w.homes[i]
-		up := w.Volunteers.up(h, w.hour, dark, w.random)
-		h.habit.Observe(w.hour%24, !up)
-		for _, p := range h.machines {
-			w.grade(p)
-			m, left := &w.machines[p], w.hour >= h.leaves
-			if m.up != up || m.left != left {
-				m.up, m.left = up, left
-				w.markDue(p)
-			}
-			if !up && !w.NoBulletins {
-				w.health.News[p] = health.News{Suspended: true, Outage: plan.LongOutage}
-			}
-		}
-		if w.hour == h.leaves {
-			w.addHome(len(h.machines), 0)
-		}
-	}
-	if w.hour%24 == 0 {
-		holds := func(p mesh.ProviderID) bool { return len(w.machines[p].items) > 0 }
-		w.homes = slices.DeleteFunc(w.homes, func(h home) bool { return w.hour > h.leaves && !slices.ContainsFunc(h.machines, holds) })
-	}
-}
-
-// grade updates a provider's row as a verdict would.
-func (w *world) grade(p mesh.ProviderID) {
-	row, passed := &w.health.Providers[p], &w.health.PassedEpochs[p]
-	if w.machines[p].up {
-		row.Standing, row.FailedEpochs = verdict.Passing, 0
-		*passed++
-	} else {
-		row.Standing, row.FailedEpochs = verdict.FailedRate, row.FailedEpochs+1
-		*passed = max(*passed, 1) - 1
-	}
-}
-
-func (w *world) markDue(p mesh.ProviderID) {
-	for _, i := range w.machines[p].items {
+func (w *world) markDue(m *machine, _ machine) {
+	for _, i := range m.holds {
 		w.due[i] = true
-	}
-}
-
-// judgeProviders finds the providers whose copies have a new state. To save time, the chooser
-// learns of newcomers and habits only once a day.
-func (w *world) judgeProviders() {
-	w.judge = w.health.Judge(w.Policy)
-	if w.hour%24 == 0 {
-		offers := make([]plan.Provider, len(w.machines))
-		for _, h := range w.homes {
-			for _, p := range h.machines {
-				offers[p] = plan.Provider{Payee: h.name, Network: h.name, Passed: w.health.Passed(p), Open: true, Room: plan.Unlimited}
-				if !w.NoHabits {
-					offers[p].Sleeps = h.habit.Sleeps()
-				}
-			}
-		}
-		w.chooser = plan.NewChooser(offers, w.health.Epochs(health.Probation), rand.New(rand.NewPCG(w.Seed, uint64(2+w.hour))))
-	}
-	for i := range w.homes {
-		for _, p := range w.homes[i].machines {
-			if c := w.judge.Copy(nil, catalog.Holder{Provider: p}); c != w.machines[p].judged {
-				w.machines[p].judged = c
-				w.markDue(p)
-			}
-			w.chooser.SetOpen(p, w.machines[p].up && w.health.Usable(p))
-		}
 	}
 }
 
@@ -249,8 +143,8 @@ func (w *world) finishCopies(index int32) {
 }
 
 func (w *world) unlist(index int32, p mesh.ProviderID) {
-	it, m := &w.items[index], &w.machines[p]
-	m.items = slices.DeleteFunc(m.items, func(i int32) bool { return i == index })
+	it := &w.items[index]
+	w.machines[p].unlist(index)
 	it.holders = slices.DeleteFunc(it.holders, func(h catalog.Holder) bool { return h.Provider == p })
 	it.edited = int32(w.hour)
 }
@@ -320,7 +214,7 @@ func (w *world) addCopies(index int32, copies []plan.Copy, n int) {
 			return
 		}
 		r.Staying, r.Barred = append(r.Staying, p), append(r.Barred, p)
-		w.machines[p].items = append(w.machines[p].items, index)
+		w.machines[p].holds = append(w.machines[p].holds, index)
 		it.holders, it.edited = append(it.holders, catalog.Holder{Provider: p}), int32(w.hour)
 		it.arriving++
 		w.made++
