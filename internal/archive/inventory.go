@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -51,7 +52,8 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	sorter := inventory.NewSorter(a.Dir)
 	defer sorter.Close()
 	listed := new(Listed)
-	copying, err := a.readInventory(ctx, r, how, sorter, listed)
+	var d catalog.Draft
+	copying, err := a.readInventory(ctx, r, how, sorter, &d, listed)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +68,9 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 			return nil, err
 		}
 	}
-	var d catalog.Draft
+	if err := leaveOutListed(&d, a.Version); err != nil {
+		return nil, err
+	}
 	if copying {
 		if d.NotBefore, listed.Due, err = a.copyTime(); err != nil {
 			return listed, err
@@ -106,8 +110,8 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	return listed, added
 }
 
-// readInventory checks and sorts the rows, and reports whether any copy is still to be made.
-func (a *Archive) readInventory(ctx context.Context, r io.Reader, how Inventory, sorter *inventory.Sorter, listed *Listed) (copying bool, err error) {
+// readInventory checks and sorts the rows, and reports whether any copy is still to be made. Stripes and layouts go to d.
+func (a *Archive) readInventory(ctx context.Context, r io.Reader, how Inventory, sorter *inventory.Sorter, d *catalog.Draft, listed *Listed) (copying bool, err error) {
 	from := how.Provider
 	if from != "" {
 		if _, err := a.Provider(from); err != nil {
@@ -127,6 +131,11 @@ func (a *Archive) readInventory(ctx context.Context, r io.Reader, how Inventory,
 			p = named[norm.NFC.String(name)]
 		}
 		switch {
+		case row.Stripes != "" && from != "":
+			return fmt.Errorf("it has a stripe or a layout, which no inventory from provider %q may list", from)
+		case row.Stripes != "":
+			listed.Rows++
+			return cmp.Or(ctx.Err(), readStripesRow(row, d, sorter))
 		case name == "":
 			return errors.New("it names no provider; add one, or give --provider")
 		case p == nil:
@@ -177,7 +186,7 @@ func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.I
 	}
 	if !known {
 		merged = catalog.Item{ID: it.ID, Size: it.Size, Holders: make([]catalog.Holder, 0, len(it.Holders))}
-		listed.NewItems++
+		listed.NewItems, changed = listed.NewItems+1, true
 	} else if merged.Size != it.Size {
 		return merged, false, fmt.Errorf("item %s has %d bytes here, but %d in the catalog; if the catalog is wrong, import the file, or drop the item and give --bring-back", it.ID, it.Size, merged.Size)
 	}
@@ -192,7 +201,7 @@ func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.I
 }
 
 // ExportInventory writes every placement as CSV or JSON Lines, by rising item ID.
-// If any assigned copy is not due yet, a further column says which.
+// If any assigned copy is not due yet, a further column says which. If there are stripes, another has those and the layouts.
 func (a *Archive) ExportInventory(w io.Writer, asJSON bool) error {
 	providers, now, anyCopying := a.Version.Providers(), a.Epoch(), false
 	for _, p := range providers {
@@ -203,17 +212,29 @@ func (a *Archive) ExportInventory(w io.Writer, asJSON bool) error {
 		}
 		anyCopying = anyCopying || due.Placements < all.Placements
 	}
+	coded, err := stripe.Any(a.Version)
+	if err != nil {
+		return err
+	}
 	out := inventory.NewWriter(w, asJSON)
-	if anyCopying {
+	if coded {
+		out = inventory.NewStripesWriter(w, asJSON)
+	} else if anyCopying {
 		out = inventory.NewCopyingWriter(w, asJSON)
 	}
-	err := a.Version.Items(func(it catalog.Item) error {
+	if err := exportStripes(out, a.Version); err != nil {
+		return err
+	}
+	err = a.Version.Items(func(it catalog.Item) error {
 		for _, h := range it.Holders {
 			if err := out.WriteRow(inventory.Row{ID: it.ID, Size: it.Size, Provider: providers[h.Provider].Name, Copying: h.Due > now}); err != nil {
 				return err
 			}
 		}
-		return nil
+		if !coded {
+			return nil
+		}
+		return exportLayouts(out, a.Version, it)
 	})
 	return cmp.Or(err, out.Flush())
 }

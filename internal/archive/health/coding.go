@@ -1,7 +1,6 @@
 package health
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -15,8 +14,7 @@ type Coding struct{ version *catalog.Version }
 
 // CodingOf returns a version's coding, or nil if it has no stripe. The version's items must stay readable.
 func CodingOf(v *catalog.Version) *Coding {
-	errFound := errors.New("there is a stripe")
-	if v.Records(catalog.StripeKind, nil, func(catalog.RecordID, []byte) error { return errFound }) == nil {
+	if coded, err := stripe.Any(v); !coded && err == nil {
 		return nil
 	}
 	return &Coding{v}

@@ -59,7 +59,7 @@ func findLayout(start string) (csvLayout, error) {
 			}
 			// With no header, nothing above is taken for a title: it could be a row with a typo.
 			if isItemID(cells[0]) {
-				return csvLayout{comma, [columns]int{0, 1, 2, -1}, nil, nil, 1}, nil
+				return csvLayout{comma, [columns]int{0, 1, 2, -1, -1}, nil, nil, 1}, nil
 			}
 		}
 	}
@@ -152,7 +152,7 @@ func (p *parser) csvRow(s csvLayout, line int, cells []string) error {
 		}
 		return ""
 	}
-	return p.row(line, cell(hashColumn), cell(sizeColumn), unguard(cell(providerColumn)), cell(copyingColumn))
+	return p.row(line, cell(hashColumn), cell(sizeColumn), unguard(cell(providerColumn)), cell(copyingColumn), cell(stripesColumn))
 }
 
 func blank(cells []string) bool {

@@ -24,7 +24,7 @@ func (p *parser) readJSON(r io.Reader) error {
 		if err != nil {
 			err = p.fail(line, err)
 		} else {
-			err = p.row(line, cells[hashColumn], cells[sizeColumn], cells[providerColumn], cells[copyingColumn])
+			err = p.row(line, cells[hashColumn], cells[sizeColumn], cells[providerColumn], cells[copyingColumn], cells[stripesColumn])
 		}
 		if err != nil {
 			return err

@@ -35,6 +35,8 @@ type Row struct {
 	Size     uint64
 	Provider string // empty if the file does not say
 	Copying  bool   // the copy is still to be made
+	// Stripes, unless it is empty, has a stripe or a layout in place of a copy.
+	Stripes string
 }
 
 // Read calls visit for each row of an inventory, whose format it tells from the
@@ -75,8 +77,8 @@ type parser struct {
 var errTooMany = errors.New("more lines may be wrong too")
 
 // row takes one row's cells. It returns an error only to stop the reading.
-func (p *parser) row(line int, hash, size, provider, copying string) error {
-	row := Row{Line: line, Provider: strings.TrimSpace(provider)}
+func (p *parser) row(line int, hash, size, provider, copying, stripes string) error {
+	row := Row{Line: line, Provider: strings.TrimSpace(provider), Stripes: strings.TrimSpace(stripes)}
 	var err error
 	if row.ID, err = mesh.ParseItemID(strings.TrimSpace(hash)); err != nil {
 		return p.fail(line, fmt.Errorf("hash %.80q is not the 64 hexadecimal digits that b3sum prints", hash))
@@ -104,12 +106,13 @@ func (p *parser) fail(line int, err error) error {
 	return nil
 }
 
-// The columns, in the order that a file with no header has them. Such a file lacks the last.
+// The columns, in the order that a file with no header has them. Such a file lacks the last two.
 const (
 	hashColumn = iota
 	sizeColumn
 	providerColumn
 	copyingColumn
+	stripesColumn
 	columns
 )
 
@@ -118,6 +121,7 @@ var headings = [columns][]string{
 	sizeColumn:     {"size", "sizebytes", "sizeinbytes", "bytes", "length"},
 	providerColumn: {"provider", "providername", "holder"},
 	copyingColumn:  {"copying"},
+	stripesColumn:  {"auditmeshstripes"},
 }
 
 // findColumns returns where each column is among names, or -1. An earlier

@@ -65,6 +65,12 @@ func (s *Sorter) Add(row Row, provider mesh.ProviderID) (err error) {
 	return err
 }
 
+// nobody is the provider of a row that lists no copy.
+const nobody = ^mesh.ProviderID(0)
+
+// AddUnheld takes a row that lists an item, and no copy of it.
+func (s *Sorter) AddUnheld(row Row) error { return s.Add(row, nobody) }
+
 // Items calls visit with each item and the line that first names it, until it
 // returns an error. Repeated rows count once. Holders are reused between calls.
 // One that is still copying is due Eventually.
@@ -98,7 +104,7 @@ func gather(it *catalog.Item, rows []sortedRow) ([]sortedRow, error) {
 		if row.size != first.size {
 			return nil, fmt.Errorf("line %d: item %s has %d bytes here, but %d on line %d", row.line, row.id, row.size, first.size, first.line)
 		}
-		if _, repeated := it.Holder(row.provider); !repeated {
+		if _, repeated := it.Holder(row.provider); !repeated && row.provider != nobody {
 			h := catalog.Holder{Provider: row.provider}
 			if row.copying {
 				h.Due = catalog.Eventually

@@ -17,8 +17,8 @@ type Writer struct {
 	out   *bufio.Writer
 	lines *json.Encoder     // nil for CSV
 	cells map[string]string // each provider's cell, with the comma before it
-	// copying reports that there is a column for Row.Copying.
-	copying bool
+	// copying and stripes report that there are columns for Row.Copying and Row.Stripes.
+	copying, stripes bool
 }
 
 // NewWriter starts an inventory in CSV, or else in JSON Lines.
@@ -28,6 +28,13 @@ func NewWriter(w io.Writer, asJSON bool) *Writer { return newWriter(w, asJSON, "
 func NewCopyingWriter(w io.Writer, asJSON bool) *Writer {
 	out := newWriter(w, asJSON, "hash,size,provider,copying")
 	out.copying = true
+	return out
+}
+
+// NewStripesWriter is NewCopyingWriter for an inventory that has stripes too.
+func NewStripesWriter(w io.Writer, asJSON bool) *Writer {
+	out := newWriter(w, asJSON, "hash,size,provider,copying,auditmesh_stripes")
+	out.copying, out.stripes = true, true
 	return out
 }
 
@@ -53,7 +60,8 @@ func (w *Writer) WriteRow(r Row) error {
 			Size     uint64      `json:"size"`
 			Provider string      `json:"provider"`
 			Copying  bool        `json:"copying,omitempty"`
-		}{r.ID, r.Size, r.Provider, r.Copying})
+			Stripes  string      `json:"auditmesh_stripes,omitempty"`
+		}{r.ID, r.Size, r.Provider, r.Copying, r.Stripes})
 	}
 	cell, known := w.cells[r.Provider]
 	if !known {
@@ -63,6 +71,9 @@ func (w *Writer) WriteRow(r Row) error {
 	row := append(hex.AppendEncode(w.out.AvailableBuffer(), r.ID[:]), ',')
 	if row = append(strconv.AppendUint(row, r.Size, 10), cell...); w.copying {
 		row = strconv.AppendBool(append(row, ','), r.Copying)
+	}
+	if w.stripes {
+		row = append(append(row, ','), r.Stripes...)
 	}
 	_, err := w.out.Write(append(row, '\n'))
 	return err

@@ -32,15 +32,29 @@ func readExtent(r *wire.Reader) (e Extent) {
 	return e
 }
 
-// A layoutName is what the IDs of a layout's records begin with.
-type layoutName [nameBytes]byte
-
-func (l Layout) name(item mesh.ItemID) (name layoutName) {
+// Encode returns the extents' records, joined.
+func (l Layout) Encode() []byte {
 	var w wire.Writer
 	for _, e := range l {
 		e.write(&w)
 	}
-	hash := mesh.Sum("stripe/layout", item[:], w.Buf)
+	return w.Buf
+}
+
+// DecodeLayout is the inverse of Encode.
+func DecodeLayout(data []byte) (l Layout, err error) {
+	r := wire.NewReader("layout", data)
+	for r.Left() > 0 && r.Err() == nil && len(l) < MaxExtents {
+		l = append(l, readExtent(r))
+	}
+	return l, r.Close()
+}
+
+// A layoutName is what the IDs of a layout's records begin with.
+type layoutName [nameBytes]byte
+
+func (l Layout) name(item mesh.ItemID) (name layoutName) {
+	hash := mesh.Sum("stripe/layout", item[:], l.Encode())
 	copy(name[:], item[:itemBytes])
 	copy(name[itemBytes:], hash[:])
 	return name

@@ -3,6 +3,7 @@ package stripe
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -41,7 +42,7 @@ func Delete(d *catalog.Draft, s Stripe) {
 // parts returns the values of the stripe's records. Each ends in whole IDs of shards, as catalog.StripeKind requires.
 func (s Stripe) parts() [][]byte {
 	const shardsInPart, idSize = 60, len(mesh.ItemID{})
-	whole := s.encode()
+	whole := s.Encode()
 	first := len(whole) - idSize*max(len(s.Shards)-shardsInPart, 0)
 	return slices.AppendSeq([][]byte{whole[:first]}, slices.Chunk(whole[first:], shardsInPart*idSize))
 }
@@ -58,6 +59,16 @@ func Get(from catalog.RecordReader, id ID) (s Stripe, found bool, err error) {
 // Each calls visit for each stripe, by rising ID, until it returns an error.
 func Each(from catalog.RecordReader, visit func(ID, Stripe) error) error {
 	return eachWithPrefix(from, nil, nil, visit)
+}
+
+// Any reports whether the catalog has a record of some stripe.
+func Any(from catalog.RecordReader) (bool, error) {
+	errFound := errors.New("there is a stripe")
+	err := from.Records(catalog.StripeKind, nil, func(catalog.RecordID, []byte) error { return errFound })
+	if errors.Is(err, errFound) {
+		return true, nil
+	}
+	return false, err
 }
 
 // IsListed reports whether a stripe has a record. It is quicker than Get, since it does not check the hash.
@@ -78,7 +89,7 @@ func eachWithPrefix(from catalog.RecordReader, prefix, containing []byte, visit 
 		if !slices.ContainsFunc(parts, func(part []byte) bool { return bytes.Contains(part, containing) }) {
 			return nil
 		}
-		if s, malformed := decode(slices.Concat(parts...)); malformed == nil && s.ID() == current && slices.EqualFunc(parts, s.parts(), bytes.Equal) {
+		if s, malformed := Decode(slices.Concat(parts...)); malformed == nil && s.ID() == current && slices.EqualFunc(parts, s.parts(), bytes.Equal) {
 			return visit(current, s)
 		}
 		return nil

@@ -48,7 +48,7 @@ type Stripe struct {
 
 // ID returns the stripe's name.
 func (s Stripe) ID() (id ID) {
-	hash := mesh.Sum("stripe", s.encode())
+	hash := mesh.Sum("stripe", s.Encode())
 	binary.BigEndian.PutUint32(id[:], uint32(s.ShardSize()))
 	copy(id[sizeBytes:], hash[:])
 	return id
@@ -87,7 +87,8 @@ func (s Stripe) writeShape(w *wire.Writer) {
 	w.Fixed(s.Contents[:])
 }
 
-func (s Stripe) encode() []byte {
+// Encode returns what the stripe's ID is the hash of.
+func (s Stripe) Encode() []byte {
 	var w wire.Writer
 	w.Uint(1)
 	s.writeShape(&w)
@@ -97,7 +98,8 @@ func (s Stripe) encode() []byte {
 	return w.Buf
 }
 
-func decode(data []byte) (s Stripe, err error) {
+// Decode is the inverse of Encode.
+func Decode(data []byte) (s Stripe, err error) {
 	r := wire.NewReader("stripe", data)
 	r.Version(1)
 	s.Code = Code{int(r.UintUpTo(MaxShards)), int(r.UintUpTo(MaxShards))}

@@ -1,0 +1,72 @@
+package undo
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/rebuild"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+)
+
+// One stripe is from before the theft, and one is honest work with the stolen key. The thief deletes
+// records, writes garbage in their place, adds false layouts, and drops shards and items.
+func TestAnUndoBringsBackEveryStripeAndLayout(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, random, code := newRobbed(t, 4), rand.New(rand.NewPCG(seed, 0)), stripe.Code{K: 2, N: 4}
+			data := [][]byte{stripetest.Bytes(1, 50_000), stripetest.Bytes(2, 50_000)}
+			before := r.StoreStripe(code, 0, data[0])
+			r.beginTheft()
+			since := r.StoreStripe(code, 0, data[1])
+			var honest catalog.Draft
+			for i, c := range []stripetest.Coded{before, since} {
+				stripe.Put(&honest, c.Stripe)
+				stripe.PutLayout(&honest, content.ID(data[i]), c.Layout(0))
+			}
+			records := slices.SortedFunc(maps.Keys(honest.Records), func(a, b catalog.RecordKey) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+			for range 12 {
+				var d catalog.Draft
+				switch key := records[random.IntN(len(records))]; random.IntN(4) {
+				case 0:
+					listed := slices.SortedFunc(maps.Keys(r.items()), catalog.CompareIDs)
+					d.Drop = listed[random.IntN(len(listed)):][:1]
+				case 1:
+					stripe.PutLayout(&d, content.ID(data[0]), since.Layout(0))
+				default:
+					if d.SetRecord(key, nil); must(r.Version.Record(key)) == nil {
+						d.SetRecord(key, []byte{byte(random.IntN(256))})
+					}
+				}
+				r.by(r.thief, d)
+			}
+			r.undo()
+			reader := must(transfer.NewReader(r.Archive, r.How.Fetcher, nil))
+			for i, want := range data {
+				if got, err := reader.Whole(t.Context(), content.ID(want)); err != nil || !bytes.Equal(got, want) {
+					t.Errorf("item %d cannot be read: %v", i, err)
+				}
+			}
+			h := archivetest.NewHealth(0, 0, 0, 0)
+			if st := must(must(place.Stripes(r.Archive, h)).Get(since.ID())); st.Present() != 0 {
+				t.Errorf("%d shards that the stolen key listed count before they are read", st.Present())
+			}
+			r.How.Verdict = func() *health.Health { return h }
+			got := must(new(rebuild.Rebuilder).Round(t.Context(), r.Archive, must(rebuild.Survey(r.Archive, h)), r.How, nil))
+			if found := must(rebuild.Survey(r.Archive, h)); got.Uploaded > 0 || got.Failed.Count > 0 || found.ToRebuild > 0 {
+				t.Errorf("reading them should do: %+v; %+v", got, found)
+			}
+		})
+	}
+}
