@@ -59,7 +59,7 @@ func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int,
 			return Waiting, 0, false // for the archive to read it again
 		}
 		return Settled, 0, false
-	} else if wanted == 0 && len(it.Holders) == 0 && j.Policy.Coding.IsCoded(it) {
+	} else if wanted == 0 && len(it.Holders) == 0 && !j.Policy.needsNoCopy(it) && j.Policy.Copies > 0 { // only a coded item wants none
 		c.Coded += weight
 		return Settled, 0, false
 	}

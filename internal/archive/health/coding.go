@@ -2,6 +2,8 @@ package health
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
@@ -9,15 +11,34 @@ import (
 )
 
 // Coding tells which items of a catalog version are shards, and which lie in stripes. A nil one knows of neither.
-// It keeps nothing in memory. Whatever reads the items reports a damaged catalog, so it takes an error for a no.
-type Coding struct{ version *catalog.Version }
+// Whatever reads the items reports a damaged catalog, so it takes an error for a no. It is safe for concurrent use.
+type Coding struct {
+	version *catalog.Version
+	// Once the look-ups have cost about as much as an index would, it makes one.
+	lookUps atomic.Int64
+	index   func() (*codingIndex, error)
+}
+
+// itemsPerLookUp is how many items an index takes in the time of one look-up.
+const itemsPerLookUp = 64
+
+// indexed counts a look-up, and returns the index if there is one by now.
+func (c *Coding) indexed() *codingIndex {
+	if uint64(c.lookUps.Add(1)) <= max(c.version.Totals().Items/itemsPerLookUp, 100) {
+		return nil
+	}
+	if x, err := c.index(); err == nil {
+		return x
+	}
+	return nil
+}
 
 // CodingOf returns a version's coding, or nil if it has no stripe. The version's items must stay readable.
 func CodingOf(v *catalog.Version) *Coding {
 	if coded, err := stripe.Any(v); !coded && err == nil {
 		return nil
 	}
-	return &Coding{v}
+	return &Coding{version: v, index: sync.OnceValues(func() (*codingIndex, error) { return newCodingIndex(v) })}
 }
 
 // StripeOf returns the stripe that an item is a shard of, and its index there.
@@ -34,8 +55,16 @@ func (c *Coding) Listed(id mesh.ItemID) (catalog.Item, error) {
 	return it, err
 }
 
-// IsShard reports whether an item is a shard.
+// IsShard reports whether an item of the version is a shard.
 func (c *Coding) IsShard(it catalog.Item) bool {
+	if c == nil || !stripe.MayBeShardSize(it.Size) {
+		return false
+	}
+	if x := c.indexed(); x != nil {
+		if only, some := x.onlyShards[it.Size]; only || !some {
+			return only
+		}
+	}
 	_, _, found := c.StripeOf(it)
 	return found
 }
@@ -45,10 +74,17 @@ func (c *Coding) IsCoded(it catalog.Item) bool {
 	if c == nil {
 		return false
 	}
+	x, from := c.indexed(), catalog.RecordReader(c.version)
+	if x != nil {
+		from = &x.layouts
+	}
 	unlisted := func(e stripe.Extent) bool {
-		listed, _ := stripe.IsListed(c.version, e.Stripe)
+		if x != nil {
+			return !x.listed[e.Stripe]
+		}
+		_, listed, _ := stripe.Get(c.version, e.Stripe)
 		return !listed
 	}
-	layouts, _ := stripe.Layouts(c.version, it.ID, it.Size)
+	layouts, _ := stripe.Layouts(from, it.ID, it.Size)
 	return slices.ContainsFunc(layouts, func(l stripe.Layout) bool { return !slices.ContainsFunc(l, unlisted) })
 }

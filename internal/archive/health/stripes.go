@@ -73,6 +73,8 @@ func (s *Stripes) copy(shard *mesh.ItemID, holder catalog.Holder) plan.Copy {
 	c := s.Judge.Copy(shard, holder)
 	switch {
 	case c.Present() || c.State == plan.Lost:
+	case s.Judge.Health.Row(c.Provider).Convicted(): // it may be pardoned, so its shards go only once they are replaced
+		c.Leaving = true
 	case s.Leaves != nil && s.Leaves(c.Provider, *shard): // it cannot be moved, and nobody waits for it
 		c.State = plan.Abandoned
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -157,29 +158,40 @@ const (
 )
 
 func (f *repairFlags) riskCommand() *cobra.Command {
-	s := year.Scenario{Volunteers: year.Messy}
+	s, code := year.Scenario{Volunteers: year.Messy}, ""
 	cmd := &cobra.Command{
 		Use:   "risk",
 		Short: "Simulate a year of the archive's own settings",
 		Long: `Runs the planner through a year of simulated volunteers, with the archive's number of
 copies, patience, items and providers. --copies and --patience try other settings, and
-store nothing. It assumes that the service runs, and that providers have room.`,
-		Example: "  auditmesh repair risk\n  auditmesh repair risk --copies 3 --leaving 0.1",
+store nothing. It assumes that the service runs, and that providers have room.
+
+An archive with stripes gets the figures for its usual code, unless --copies is given.
+Sleepers are then those that the service has seen, unless --sleeping is given.`,
+		Example: "  auditmesh repair risk\n  auditmesh repair risk --copies 3 --leaving 0.1\n  auditmesh repair risk --code 32-of-84",
 		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
-		RunE:    func(cmd *cobra.Command, _ []string) error { return f.risk(cmd, s) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.risk(cmd, s, code) },
 	}
 	cmd.Flags().Float64Var(&s.Volunteers.Leaving, "leaving", s.Volunteers.Leaving, "`share` of providers that leaves for good each month")
 	cmd.Flags().Float64Var(&s.Volunteers.Sleeping, "sleeping", s.Volunteers.Sleeping, "`share` of providers that is off for eight hours each night")
-	cmd.Flags().IntVar(&s.Items, "sample", 20_000, "`items` to simulate; each thousand takes about a second")
+	cmd.Flags().IntVar(&s.Items, "sample", 20_000, "`items` to simulate, or stripes, of which the default is 5000; each thousand takes about a second")
+	cmd.Flags().StringVar(&code, "code", "", "simulate stripes of this `code`, such as 32-of-80")
 	return cmd
 }
 
-func (f *repairFlags) risk(cmd *cobra.Command, s year.Scenario) error {
+func (f *repairFlags) risk(cmd *cobra.Command, s year.Scenario, asked string) error {
 	isShare := func(x float64) bool { return x >= 0 && x <= 1 }
 	if !isShare(s.Volunteers.Leaving) || !isShare(s.Volunteers.Sleeping) || s.Items < 1 || s.Items > 50_000_000 {
 		return exit.UsageError(errors.New("--leaving and --sleeping must be from 0 to 1, and --sample from 1 to 50,000,000"))
 	}
+	code, err := stripe.ParseCode(asked)
+	if asked != "" && (err != nil || f.policy.Copies > 0) {
+		return exit.UsageError(cmp.Or(err, errors.New("give --code or --copies, and not both")))
+	}
 	a, err := f.archive.open(cmd)
+	if err == nil && asked == "" && f.policy.Copies == 0 {
+		code, err = usualCode(a)
+	}
 	if err != nil {
 		return err
 	}
@@ -196,6 +208,9 @@ func (f *repairFlags) risk(cmd *cobra.Command, s year.Scenario) error {
 		if !p.Retired && s.Providers < mostSimulatedProviders {
 			s.Providers++
 		}
+	}
+	if code != (stripe.Code{}) {
+		return riskOfStripes(cmd, a, s, code)
 	}
 	if s.Providers < s.Policy.Copies {
 		return fmt.Errorf("%d providers cannot hold %d copies of an item", s.Providers, s.Policy.Copies)

@@ -71,12 +71,6 @@ func Any(from catalog.RecordReader) (bool, error) {
 	return false, err
 }
 
-// IsListed reports whether a stripe has a record. It is quicker than Get, since it does not check the hash.
-func IsListed(from catalog.RecordReader, id ID) (bool, error) {
-	part, err := from.Record(stripeKind.Key(partID(id, 0)))
-	return part != nil, err
-}
-
 // eachWithPrefix visits the stripes whose IDs have a prefix, and one of whose records contains some bytes.
 func eachWithPrefix(from catalog.RecordReader, prefix, containing []byte, visit func(ID, Stripe) error) error {
 	var current ID
@@ -99,7 +93,7 @@ func eachWithPrefix(from catalog.RecordReader, prefix, containing []byte, visit 
 // ShardOf returns the stripe that an item is a shard of, and its index there, if there is one.
 // It reads only the stripes whose shards have the item's size.
 func ShardOf(from catalog.RecordReader, item mesh.ItemID, size uint64) (s Stripe, index int, found bool, err error) {
-	if !mayBeShardSize(size) {
+	if !MayBeShardSize(size) {
 		return s, 0, false, nil
 	}
 	err = eachWithPrefix(from, binary.BigEndian.AppendUint32(nil, uint32(size)), item[:], func(_ ID, candidate Stripe) error {

@@ -64,8 +64,8 @@ func (s Stripe) trailerSize() uint64 {
 	return uint64(binary.BigEndian.Uint16(s.Contents[:])) % trailerSizes
 }
 
-// mayBeShardSize reports whether any stripe can have shards of a size.
-func mayBeShardSize(size uint64) bool {
+// MayBeShardSize reports whether any stripe can have shards of a size.
+func MayBeShardSize(size uint64) bool {
 	rows := (size - HeaderSize) / CellSize
 	return size >= HeaderSize && rows >= 1 && rows <= MaxRows && (size-HeaderSize)%CellSize < trailerSizes
 }
@@ -89,7 +89,7 @@ func (s Stripe) writeShape(w *wire.Writer) {
 
 // Encode returns what the stripe's ID is the hash of.
 func (s Stripe) Encode() []byte {
-	var w wire.Writer
+	w := wire.Writer{Buf: make([]byte, 0, (2+len(s.Shards))*len(mesh.ItemID{}))}
 	w.Uint(1)
 	s.writeShape(&w)
 	for _, shard := range s.Shards {
