@@ -76,15 +76,17 @@ func newPlan(s Stripe, o order, r *Reader, now time.Time) *plan {
 
 // extend fills the window, if a step of it is free.
 func (p *plan) extend() {
-	p.window = p.room.window(int64(p.code.RowSize()), len(p.blocks))
+	p.window = p.room.window(int64(p.code.RowSize()))
 	if len(p.blocks) > p.window-p.window/windowSteps {
 		return
 	}
 	for len(p.blocks) < p.window && p.planned < p.end {
 		b := blockAt(p.code, p.planned, p.end)
+		if !p.room.claim(b, len(p.blocks)) {
+			return
+		}
 		b.direct = b.direct && !p.spread
 		p.blocks, p.planned = append(p.blocks, b), p.planned+b.length
-		p.room.bytes.Add(int64(b.length))
 	}
 }
 
@@ -95,7 +97,7 @@ func (p *plan) take() *block {
 		return nil
 	}
 	p.blocks = slices.Delete(p.blocks, 0, 1)
-	p.room.bytes.Add(-int64(b.length))
+	p.room.free(b)
 	p.extend()
 	return b
 }
@@ -104,7 +106,7 @@ func (p *plan) take() *block {
 func (p *plan) close() {
 	for _, b := range p.blocks {
 		b.free()
-		p.room.bytes.Add(-int64(b.length))
+		p.room.free(b)
 	}
 	if p.long {
 		p.room.longReads.Add(-1)

@@ -13,8 +13,19 @@ const (
 // A room shares out memory for windows.
 type room struct{ longReads, bytes atomic.Int64 }
 
-// window returns how many rows of a size a read may hold, if it holds so many now.
-func (r *room) window(rowSize int64, held int) int {
-	share := min(windowBytes, sharedBytes/max(r.longReads.Load(), 1), int64(held)*rowSize+sharedBytes-r.bytes.Load())
+// claim takes a block's bytes, unless the room is full. A read's first leastRows always fit.
+func (r *room) claim(b *block, held int) bool {
+	if r.bytes.Add(int64(b.length)) > sharedBytes && held >= leastRows {
+		r.free(b)
+		return false
+	}
+	return true
+}
+
+func (r *room) free(b *block) { r.bytes.Add(-int64(b.length)) }
+
+// window returns how many rows of a size a read may hold, if there is room for them.
+func (r *room) window(rowSize int64) int {
+	share := min(windowBytes, sharedBytes/max(r.longReads.Load(), 1))
 	return int(min(max(share/rowSize, leastRows), mostRows))
 }
