@@ -135,7 +135,7 @@ func (p *Packer) run(ctx context.Context, gather func() (*writer, []Batch, error
 	if p.how.DryRun {
 		return nil
 	}
-	return sweep(p.archive)
+	return sweep(p.archive, p.how)
 }
 
 var errKeepsChanging = errors.New("other commands keep changing the catalog; run this one again")

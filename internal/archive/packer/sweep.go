@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -23,7 +24,7 @@ import (
 const ResumeWithin = 3 * 24 * time.Hour
 
 // sweep removes the notes that have served, and gives up the stripes that will not be listed.
-func sweep(a *archive.Archive) error {
+func sweep(a *archive.Archive, how transfer.Copying) error {
 	if err := a.HoldNewest(); err != nil {
 		return err
 	}
@@ -52,7 +53,7 @@ func sweep(a *archive.Archive) error {
 	if err := giveUp(a, useless); err != nil {
 		return err
 	}
-	return dropStrays(a)
+	return dropStrays(a, how)
 }
 
 // isUseless reports whether an unlisted stripe is given up. One that was once listed is kept for as long as it may be all that is left of an item.
@@ -100,7 +101,7 @@ func giveUp(a *archive.Archive, notes []*note) error {
 }
 
 // dropStrays lists the recorded strays in one change, and drops them in the next, if the key may.
-func dropStrays(a *archive.Archive) error {
+func dropStrays(a *archive.Archive, how transfer.Copying) error {
 	if _, records, err := settings.Strays(a.Version); len(records) == 0 || !a.May(mesh.MayDrop) {
 		return err
 	}
@@ -122,7 +123,7 @@ func dropStrays(a *archive.Archive) error {
 		if err := deletions.AddTo(&drop, a.Version); err != nil {
 			return err
 		}
-		return a.Commit(drop)
+		return how.Commit(a, drop)
 	})
 }
 

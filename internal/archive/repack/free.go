@@ -81,7 +81,7 @@ func (r *run) signCovered(ctx context.Context, p prover, claims []claim, draft f
 		if err != nil || signed == nil {
 			return err
 		}
-		if err := a.Commit(d); err != nil {
+		if err := r.how.Commit(a, d); err != nil {
 			return err
 		}
 		signed()

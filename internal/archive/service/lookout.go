@@ -84,9 +84,12 @@ func lists(v *catalog.Version, id mesh.ItemID) bool {
 }
 
 func (s *Service) noteDrops(a *archive.Archive, change archive.Summary, replaced map[mesh.ItemID]bool) error {
-	if change.Dropped > 0 && len(replaced) > 0 {
+	if change.Dropped > 0 {
 		err := a.Store.ItemsEditedBy(change.Change, func(it catalog.Item, dropped bool) {
-			if dropped && replaced[it.ID] {
+			if !dropped {
+				return
+			}
+			if _, own := s.needless.LoadAndDelete(it.ID); own || replaced[it.ID] {
 				change.Dropped--
 			}
 		})

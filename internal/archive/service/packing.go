@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/repack"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -100,6 +101,11 @@ func (s *Service) workOn(ctx context.Context, a *archive.Archive, c chore) error
 	how := s.How
 	how.Verdict = func() *health.Health { return s.Verdicts.LatestOrLate(a) }
 	how.Listed = func() { _ = s.submit(ctx, a) } // one that fails goes with the last
+	how.Dropping = func(shards []mesh.ItemID) {
+		for _, id := range shards {
+			s.needless.Store(id, true)
+		}
+	}
 	p, err := packer.New(a, how)
 	if err != nil {
 		return err

@@ -64,6 +64,8 @@ type Service struct {
 	metrics  *metrics
 	standby  standby
 	tasks    place.Tasks
+	// needless is the set of shards that it drops itself, until the lookout has seen each go.
+	needless sync.Map
 
 	mu          sync.Mutex
 	census      health.Census

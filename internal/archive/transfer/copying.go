@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -73,12 +74,22 @@ type Copying struct {
 	// Coded, unless nil, reports whether a new item with some paths belongs in a stripe, in a mesh with so many homes.
 	// It then gets no whole copy before it has a stripe.
 	Coded func(id mesh.ItemID, homes int, paths []string) bool
+	// Dropping, unless nil, hears of shards that no item needs, just before the change that drops them.
+	Dropping func([]mesh.ItemID)
 	// TrimAll makes a repair release every surplus copy, even where there is room for it.
 	TrimAll bool
 	// SignEvery is how often the copies made so far are signed. The default is ten minutes.
 	SignEvery time.Duration
 	// Busy is how long a provider may say that it is busy before it is given up on. The default is 30 seconds.
 	Busy time.Duration
+}
+
+// Commit signs a change whose drops are all shards that no item needs. The caller holds the folder.
+func (how Copying) Commit(a *archive.Archive, d catalog.Draft) error {
+	if how.Dropping != nil && len(d.Drop) > 0 {
+		how.Dropping(d.Drop)
+	}
+	return a.Commit(d)
 }
 
 // EachItem visits some items of the archive's newest version, until visit returns an error.
