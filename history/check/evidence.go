@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -52,9 +51,13 @@ func fewHarmNobody(h *History, r *Result) {
 	}
 }
 
-// holdsNothing reports whether a verdict's catalog, if the record has it, places nothing on a provider. Only then can it be retired.
+// holdsNothing reports whether the record has a verdict's catalog, and that places nothing on a provider. Only then can it be retired.
 func (h *History) holdsNothing(v *verdict, provider int) bool {
-	for _, item := range cmp.Or(h.catalogs[v.After.Catalog], new(format.Catalog)).Items {
+	catalog := h.catalogs[v.After.Catalog]
+	if catalog == nil {
+		return false
+	}
+	for _, item := range catalog.Items {
 		if _, holds := item.Due[provider]; holds {
 			return false
 		}

@@ -37,5 +37,8 @@ func TestALeaverThatNobodyHeardMayOnlyBeRetired(t *testing.T) {
 		if c.edit(row); breaks(h, fewHarmNobody) == c.isRightRow {
 			t.Errorf("%s: the rule holds: %v", what, !c.isRightRow)
 		}
+		if delete(h.catalogs, h.verdicts[epoch].After.Catalog); !breaks(h, fewHarmNobody) {
+			t.Errorf("%s: the rule holds though no catalog shows that it left", what)
+		}
 	}
 }

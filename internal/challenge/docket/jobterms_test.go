@@ -45,7 +45,9 @@ func checkLateRecordOfRemovedClient(t *testing.T, c *court) {
 	c.Genesis.Charter = &next
 	for _, want := range []uint32{1, 0} {
 		c.carryJobs(0, before, after)
-		c.carryJobs(1, before, after)
+		if !c.Genesis.Charter.Rules().EndsFormerClients { // Rules 6 believe no single auditor about a removed client.
+			c.carryJobs(1, before, after)
+		}
 		if found := c.settle().Providers; found[1].Jobs != want || found[2].Jobs > 0 {
 			t.Errorf("verdict %d counts %d jobs from before the removal, and %d from after", c.epoch-1, found[1].Jobs, found[2].Jobs)
 		}
