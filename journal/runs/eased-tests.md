@@ -90,3 +90,20 @@ A run is a single run unless a count is given. The second checker reviewed the f
 | `TestABackupMendsOlderSnapshots`, `TestABackupKeepsADropFromAJoinedHistory`, `TestAnItemWithAFullListOfHoldersIsRepaired` | Each has the setup and checks of its known-bug test, and demands the opposite outcome. A list full of absent holders stays a known bug. | passed | fourth checker |
 | `TestAFoundersVerdictIsTiedThroughVerdictsThatHaveExpired` | **Less is asked:** it was deleted when [its fix was undone](../bugs/auditors/expiry-breaks-the-chain.md). The known-bug test asks only the rule for vouching, with no client and no expiry. | read | fourth checker |
 | every other test and rig that changed from `fa78b264` to `c0df42d6` | They add cases or conditions, or only move code. | their changed lines were read, and not run | fourth checker |
+
+## Under rules 7
+
+A fifth checker, also a model that wrote neither form, went through the rows above that still asked less. Nobody has reviewed its two edits, which only ask more.
+
+| test | outcome | run or read |
+|---|---|---|
+| `TestAFoundersVerdictIsTiedThroughVerdictsThatHaveExpired` | **Restored** earlier, with a client and real expiry. | read |
+| `TestALateRecordCountsIfItWasDueBeforeItsClientWasRemoved` | **Restored** for rules 7: one auditor carries the record. Rules 6 are released, and need two. | passed |
+| the history checker's `few-harm-nobody` | **Restored.** A retired row is no longer believed if the record lacks its verdict's catalog. | three doctored records passed the old rule, and break the new one |
+| `TestAnEditWhoseNamesReachNoProviderExitsWith3UntilPlaceStoresThem` | **Replaced** by `TestAnEditNeedsNoProviderToSurviveTheFolder`, which asks more: the names survive with every provider still down. The race is gone. | read |
+| `rot_test.go`, `swapped_test.go`, `blame_test.go` | **Replaced** as far as the design allows. No daemon calls a copy lost now. `TestACopyWithAnUnreadableBlockIsStatedAndWithheld` and `TestEveryKindOfAbsenceIsStatedAndNoneIsCalledLost` demand that it is listed as not served. A read under a broken resolver still does not count. | read |
+| the auditor's `pending_test.go` and `readiness_test.go` | **Nothing to restore.** The lost case was a known bug of the guess at a peer's release, which is deleted. | names compared |
+| `TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed` | **Nothing to restore.** Its old order can no longer happen. This release imports nothing before the upgrade, and no earlier one opens the folder after it. | run by hand with all five releases |
+| `TestATrackerLearnsEachVerdictInTimeWithFewRequests` | **Still asks less:** 319 requests in place of 27. The old limit would undo a fix. It keeps 27 for all but the one request to each auditor. | read |
+| `TestTheLargestBatchesAreHeldInFiles` | **Still asks less:** first versions stay in memory, which is a fix's cost. | read |
+| the model of `f` liars and a noticed old disk | **Still searches less.** Two rounds with seals found no violation in 144 million states, 20 minutes and 10 GB, and did not finish. Three rounds without seals are searched whole. | run |
