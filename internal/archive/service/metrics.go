@@ -30,6 +30,8 @@ type metrics struct {
 
 	stripes stripeMetrics
 
+	inspections inspectionMetrics
+
 	requests        *prometheus.CounterVec
 	requestsFailing prometheus.Gauge
 }
@@ -65,6 +67,7 @@ func newMetrics(schedule mesh.Schedule) *metrics {
 		requestsFailing: add.NewGauge(gauge("requests_failing", "1 if the service could not fetch or answer the requests of providers at its last try.")),
 	}
 	m.stripes = newStripeMetrics(add)
+	m.inspections = newInspectionMetrics(add)
 	m.epoch.Store(uint64(schedule.First - 1))
 	m.since.Store(new(time.Now()))
 	add.NewGaugeFunc(gauge("verdict_epoch", "The epoch of the verdict that the other figures are from."), func() float64 { return float64(m.epoch.Load()) })

@@ -7,7 +7,8 @@
 // The fourth answers the requests of providers (requests.go), and the fifth gives the archive's word after a long outage (vouch.go, clock.go).
 // Further ones rebuild stripes (stripes.go), and pack and repack them (packing.go).
 //
-// The service keeps no state that matters. What the archive wants is in the signed catalog, and
+// Another inspects providers (inspections.go). Apart from its notes, the service keeps no state that matters.
+// What the archive wants is in the signed catalog, and
 // package place decides every change anew when it signs. So a service may be killed at any moment,
 // and may run beside commands or beside a service in another folder (standby.go).
 package service
@@ -23,6 +24,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -50,6 +52,8 @@ type Config struct {
 	Workers []string
 	// DialBack reaches the addresses that providers ask for. It must have the address guard, and use only IPv4.
 	DialBack *http.Client
+	// Inspections is nil if providers are not to be inspected.
+	Inspections *Inspections
 	// Offline means that changes are signed and not sent.
 	Offline bool
 	// Servers are auditors or mirrors to ask for changes, before the mesh's own list.
@@ -66,6 +70,8 @@ type Service struct {
 	tasks    place.Tasks
 	// needless is the set of shards that it drops itself, until the lookout has seen each go.
 	needless sync.Map
+	// inspector is nil if the service inspects nobody.
+	inspector *inspector.Inspector
 
 	mu          sync.Mutex
 	census      health.Census
@@ -87,6 +93,13 @@ func New(ctx context.Context, config Config) (*Service, error) {
 	s.How.MayRead, s.How.SignEvery, s.How.Lookup = place.ReadAllowance(), s.within(2, signEvery), cachedLookup(s.How.Lookup)
 	if s.How.DryRun {
 		return s, nil
+	}
+	if s.Inspections != nil && !s.Offline {
+		own, err := config.Open()
+		if err != nil {
+			return nil, err
+		}
+		s.inspector = s.newInspector(own)
 	}
 	for tries := 0; ; tries++ {
 		if _, err = place.AdoptPolicy(a, s.Asked, false); !errors.Is(err, deliver.ErrStale) || tries == maxCatchUps {
@@ -116,6 +129,9 @@ func (s *Service) Run(ctx context.Context) {
 	if !s.How.DryRun {
 		loops.Go(func() { s.keepDoing(ctx, s.packing()) })
 		loops.Go(func() { s.keepDoing(ctx, s.repacking()) })
+	}
+	if s.inspector != nil {
+		loops.Go(func() { s.inspector.Run(ctx) })
 	}
 	for _, l := range lanes {
 		l.wake = make(chan struct{}, 1)

@@ -23,7 +23,7 @@ import (
 func (s *Service) keepStripes(ctx context.Context) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
-	rebuilder := &rebuild.Rebuilder{Workers: s.Workers}
+	rebuilder := &rebuild.Rebuilder{Workers: s.Workers, Suspect: s.suspect}
 	var due time.Time // since when there has been work that no round has begun
 	for surveyed := uint64(s.schedule.First - 1); wait.For(ctx, s.within(0.125, lookEvery)); {
 		epoch := s.Epoch()

@@ -76,6 +76,10 @@ func (w *watcher) look(ctx context.Context) error {
 		}
 	}
 	judge := place.WithOwnKnowledge(a, h).Judge(w.policy)
+	if w.inspector != nil {
+		w.inspector.Show(a.Version, judge.Health)
+		w.metrics.inspections.set(w.inspector.Summary())
+	}
 	if err := w.count(a, judge, changed); err != nil || !changed {
 		return err
 	}

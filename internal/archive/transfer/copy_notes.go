@@ -29,6 +29,9 @@ const (
 	// FetchNotes has the copies that a target has fetched in part, with the time of the note in Unix seconds.
 	// Without a note the next task may choose another target, which starts from nothing.
 	FetchNotes CopyNotes = "fetching"
+	// FailedReadNotes has the providers that have failed one of the archive's own reads, each under the zero item.
+	// The service's inspector takes them, and tests those providers sooner.
+	FailedReadNotes CopyNotes = "failed-reads"
 )
 
 func (n CopyNotes) name(c health.Placed) string {
@@ -65,4 +68,9 @@ func (n CopyNotes) List(a *archive.Archive) map[health.Placed]bool {
 		}
 	}
 	return noted
+}
+
+// NoteFailedRead enters a provider in FailedReadNotes.
+func NoteFailedRead(a *archive.Archive, p mesh.ProviderID) {
+	FailedReadNotes.Write(a, health.Placed{Provider: p}, 0)
 }

@@ -34,6 +34,7 @@ type Reader struct {
 	archive *archive.Archive // only for its notes
 	health  *health.Health   // nil if there is no verdict to go by
 	poor    sync.Map         // a set of the names of providers that have failed it, or been slow
+	failed  sync.Map         // the IDs of the providers that are in FailedReadNotes
 }
 
 // NewReader returns a reader of the newest version, which other commands may prune meanwhile.
@@ -114,6 +115,11 @@ func (r *Reader) NoteShares(shares []shards.Share) {
 }
 
 func (r *Reader) noteDamage(id mesh.ItemID, holder catalog.Holder, failure error, at uint64) {
+	if fetch.OutcomeOf(failure) == mesh.NoAnswer && r.Tier(id, holder) != download.LastResort {
+		if _, noted := r.failed.LoadOrStore(holder.Provider, true); !noted {
+			NoteFailedRead(r.archive, holder.Provider)
+		}
+	}
 	if fetch.OutcomeOf(failure) == mesh.BadData && (holder.Due == 0 || r.health != nil && r.health.Finished(holder)) {
 		DamageNotes.Write(r.archive, health.Placed{Item: id, Provider: holder.Provider}, at)
 	}

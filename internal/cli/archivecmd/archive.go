@@ -55,6 +55,7 @@ it, and it takes force two epochs later.`,
 		{"Keys:", []*cobra.Command{f.keysCommand(), f.rotateKeyCommand(), f.changesCommand(), f.undoCommand()}},
 		{"Members:", []*cobra.Command{f.addCommand(), f.updateCommand(), f.removeCommand(), f.editProviderCommand(), f.retireCommand()}},
 		{"Providers that join by themselves:", []*cobra.Command{f.policyCommand(), f.inviteCommand(), f.invitationsCommand(), f.revokeCommand(), f.requestsCommand(), f.approveCommand()}},
+		{"Inspections:", []*cobra.Command{f.inspectionsCommand(), f.inspectCommand(), f.pardonCommand(), f.convictCommand()}},
 		{"Items:", []*cobra.Command{
 			f.importCommand(), f.inventoryCommand(), f.exportCommand(), f.placeCommand(), f.moveCommand(),
 			f.assignCommand(), f.doneCommand(), f.releaseCommand(), f.dropCommand(),

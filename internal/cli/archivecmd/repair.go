@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -26,6 +27,9 @@ type repairFlags struct {
 	following bool
 	metrics   string
 	workers   []string
+
+	inspectEvery  time.Duration
+	noInspections bool
 }
 
 // NewRepairCommand returns the command 'auditmesh repair'.
@@ -46,7 +50,8 @@ epochs. This machine, or a --worker, then reads it and uploads the missing shard
 The command also releases the copies of converted files, and repacks stripes that are
 short, or of which a quarter is dropped.
 
-With --follow it is the archive's service, and does all this by itself. Other commands
+With --follow it is the archive's service, and does all this by itself. It also inspects
+the providers; see 'auditmesh archive inspections'. Other commands
 can change the archive meanwhile. Given --genesis and the key, it takes over on a machine
 that has no archive folder. With --dry-run it needs no key, and only keeps --metrics.`,
 		Example: "  auditmesh repair status\n  auditmesh repair --dry-run\n  auditmesh repair --max-bytes 500GB\n  auditmesh repair --follow --metrics 127.0.0.1:7602",
@@ -73,6 +78,8 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 	cmd.Flags().BoolVar(&f.following, "follow", false, "keep running as the archive's service; --max-bytes is then for each verdict")
 	cmd.Flags().StringVar(&f.metrics, "metrics", "", "`address` for /metrics, with --follow (default: off)")
 	cmd.Flags().StringSliceVar(&f.workers, "worker", nil, "`URL` of a 'repair work' that rebuilds stripes; may be repeated (default: this machine does)")
+	cmd.Flags().DurationVar(&f.inspectEvery, "inspect-every", 0, "mean `time` between two inspections of a provider, with --follow (default: 8m for hourly epochs)")
+	cmd.Flags().BoolVar(&f.noInspections, "no-inspections", false, "do not inspect providers, so that one which borrows its copies or refuses downloads stays paid")
 	f.archive.add(cmd.PersistentFlags())
 	f.copies.add(cmd)
 	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, copiesHelp)

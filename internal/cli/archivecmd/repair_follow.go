@@ -13,9 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/archive/service"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
@@ -67,7 +69,12 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 		return nil, err
 	}
 	f.copies.ReportDamage = watch.reportDamage
+	inspections, err := f.inspections(a, watch.client)
+	if err != nil {
+		return nil, err
+	}
 	return service.New(cmd.Context(), service.Config{
+		Inspections: inspections,
 		Open: func() (*archive.Archive, error) {
 			a, err := f.archive.open(cmd)
 			if err == nil {
@@ -81,6 +88,22 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 		Workers:  f.workers,
 		Asked:    f.policy, How: f.copies.Copying, Offline: f.archive.noSubmit, Servers: f.copies.mesh.Options.Servers, Log: log,
 	})
+}
+
+// inspections returns nil if there are to be none. Outside a test mesh the pace is bounded,
+// since quicker tests would fall into one outage, and cost volunteers more than they were told.
+func (f *repairFlags) inspections(a *archive.Archive, c *client.Client) (*service.Inspections, error) {
+	if f.noInspections || a.Genesis == nil {
+		return nil, nil
+	}
+	least := inspector.DefaultGap(a.Genesis.Schedule, a.Version.Charter().Params) / 2
+	if a.Genesis.Test {
+		least = 100 * time.Millisecond
+	}
+	if f.inspectEvery != 0 && (f.inspectEvery < least || f.inspectEvery > 7*24*time.Hour) {
+		return nil, exit.UsageError(fmt.Errorf("--inspect-every must be from %v to a week in this mesh", least))
+	}
+	return &service.Inspections{Gap: f.inspectEvery, Adopted: adoptedBy(c)}, nil
 }
 
 // listenForMetrics returns nil if no metrics are asked for. A process that holds the archive's key never listens to the public.

@@ -17,8 +17,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/rebuild"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/httpd"
@@ -35,7 +37,7 @@ func (f *repairFlags) rebuildStripes(ctx context.Context, a *archive.Archive, go
 	if err != nil {
 		return err
 	}
-	rebuilder := &rebuild.Rebuilder{Workers: f.workers}
+	rebuilder := &rebuild.Rebuilder{Workers: f.workers, Suspect: func(p mesh.ProviderID) { transfer.NoteFailedRead(a, p) }}
 	did, err := rebuilder.Round(ctx, a, found, how, place.NewBudget(how.MaxBytes-min(got.Bytes, how.MaxBytes)))
 	did.AddTo(got)
 	return err

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/lab/attacks"
+	"github.com/auditmesh/auditmesh/internal/lab/inspectsim"
 )
 
 // Main runs the command line and returns the exit code.
@@ -23,9 +24,11 @@ func Main() int {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	calculations := attacks.Command()
-	calculations.PreRun = func(*cobra.Command, []string) { stop() } // it watches no context, so a signal must end it
-	root.AddCommand(newRunCommand(), newGradeCommand(), newWaitCommand(), newProcessCommand(), calculations)
+	root.AddCommand(newRunCommand(), newGradeCommand(), newWaitCommand(), newProcessCommand())
+	for _, calculation := range []*cobra.Command{attacks.Command(), inspectsim.Command()} {
+		calculation.PreRun = func(*cobra.Command, []string) { stop() } // it watches no context, so a signal must end it
+		root.AddCommand(calculation)
+	}
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "meshlab:", err)
 		return 1

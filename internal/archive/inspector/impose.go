@@ -1,0 +1,131 @@
+package inspector
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// ErrOverLimit means that some penalties were left unsigned, since the auditors would refuse a change with them.
+var ErrOverLimit = errors.New("over the daily limit of a working key")
+
+// Verdicts tells of the mesh's verdicts.
+type Verdicts struct {
+	// Latest is the epoch of the newest.
+	Latest mesh.Epoch
+	// Adopted returns the number of the newest change that an epoch's verdict adopts.
+	Adopted func(mesh.Epoch) (uint64, error)
+}
+
+// Impose signs one change with those of some penalties that the key's daily limits allow, and returns them. It
+// leaves out any whose provider no longer stands as From says. If it leaves some for another day, it also returns ErrOverLimit.
+func Impose(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (signed []Penalty, err error) {
+	if err := a.Begin(); err != nil {
+		return nil, err
+	}
+	left, err := leftToday(a, verdicts, penalties)
+	if err != nil {
+		return nil, err
+	}
+	var d catalog.Draft
+	over, change := 0, a.Version.Ref().Seq+1
+	for _, penalty := range penalties {
+		if int(penalty.Provider) >= len(a.Version.Providers()) { // another chain has displaced the one that listed it
+			continue
+		}
+		p := a.Version.Providers()[penalty.Provider]
+		if SanctionOf(&p) != penalty.From || penalty.From == penalty.To {
+			continue
+		} else if !left.take(penalty) {
+			over++
+			continue
+		}
+		penalty.Change = change
+		penalty.apply(&p, verdicts.Latest+1)
+		d.Providers, signed = append(d.Providers, p), append(signed, penalty)
+	}
+	if len(signed) > 0 {
+		if err := a.Commit(d); err != nil {
+			return nil, err
+		}
+	}
+	if over > 0 {
+		err = fmt.Errorf("%d penalties are %w; they wait, unless the root signs them with 'auditmesh archive convict --root'", over, ErrOverLimit)
+	}
+	return signed, err
+}
+
+func (p Penalty) newConviction() bool { return p.To.Convicts() && p.To.Conviction != p.From.Conviction }
+
+func (p Penalty) newCut() bool {
+	return p.To.CutPercent > 0 && (p.To.CutPercent != p.From.CutPercent || p.To.MonthlyBytes != p.From.MonthlyBytes)
+}
+
+func (p Penalty) apply(to *catalog.Provider, epoch mesh.Epoch) {
+	if p.newConviction() {
+		to.SetConviction(catalog.Conviction{Failed: p.To.Conviction.Failed, LastPassed: p.To.Conviction.LastPassed, Change: p.Change})
+	} else if !p.To.Convicts() {
+		to.SetConviction(catalog.Conviction{})
+	}
+	if p.newCut() {
+		to.SetDownloadLimit(catalog.DownloadLimit{MonthlyBytes: p.To.MonthlyBytes, PayPercent: 100 - p.To.CutPercent, Since: epoch, Change: p.Change})
+	} else if p.To.CutPercent == 0 {
+		to.SetDownloadLimit(catalog.DownloadLimit{})
+	}
+}
+
+// An allowance is how many more penalties a key may sign today.
+type allowance struct {
+	convictions, limits int
+	// reserved of the limits are kept for stops, so that providers cannot use them up by stating one limit after another.
+	reserved int
+}
+
+func (left *allowance) take(p Penalty) bool {
+	after := *left
+	if p.newConviction() {
+		if after.convictions--; after.convictions < 0 {
+			return false
+		}
+	}
+	if p.newCut() {
+		if after.limits--; after.limits < 0 || p.To.MonthlyBytes > 0 && after.limits < after.reserved {
+			return false
+		}
+	}
+	*left = after
+	return true
+}
+
+// leftToday counts as the auditors do, but from a little further back, since some may lack the newest verdict.
+// A change that they refused would hold up all later ones.
+func leftToday(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (allowance, error) {
+	key := a.Secret.Public().Sign
+	if _, working := a.Version.Charter().WorkingKey(key); !working || !slices.ContainsFunc(penalties, func(p Penalty) bool { return p.newConviction() || p.newCut() }) {
+		return allowance{convictions: len(penalties), limits: len(penalties)}, nil
+	}
+	const margin = 3
+	schedule, since := a.Genesis.Schedule, a.Genesis.Catalog.Seq
+	if back := mesh.Epoch(max(24*time.Hour/schedule.EpochLength(), 1)) + margin; verdicts.Latest >= schedule.First+back {
+		var err error
+		if since, err = verdicts.Adopted(verdicts.Latest - back); err != nil {
+			return allowance{}, fmt.Errorf("cannot tell how many penalties this key has signed in a day: %w", err)
+		}
+	}
+	var spent catalog.Amounts
+	for seq := since + 1; seq <= a.Version.Ref().Seq; seq++ {
+		h, amounts, err := a.Store.Amounts(seq)
+		if err != nil {
+			return allowance{}, err
+		} else if h.Signer == key {
+			spent = spent.Plus(amounts)
+		}
+	}
+	convictions, limits := catalog.DailyPenalties(a.Version.Providers())
+	return allowance{int(convictions) - int(spent.Convictions), int(limits) - int(spent.DownloadLimits), int(limits / 2)}, nil
+}

@@ -1,0 +1,45 @@
+package inspector
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+var guilty = Sanction{Conviction: rule.Conviction{Failed: mesh.Keeping, LastPassed: 3}}
+
+func TestTheArchiveSignsNoMoreConvictionsThanAuditorsWouldTake(t *testing.T) {
+	f := archivetest.NewFixture(t, 6)
+	archivetest.FoundMesh(t, f.Archive)
+	impose := func(verdicts Verdicts, from, to Sanction, providers ...mesh.ProviderID) (int, error) {
+		var penalties []Penalty
+		for _, p := range providers {
+			penalties = append(penalties, Penalty{Provider: p, From: from, To: to})
+		}
+		signed, err := Impose(f.Archive, verdicts, penalties)
+		return len(signed), err
+	}
+	if n, err := impose(Verdicts{}, Sanction{}, guilty, 0, 1, 2, 3); n != 3 || !errors.Is(err, ErrOverLimit) {
+		t.Fatalf("%d of 4 are signed: %v", n, err)
+	}
+	if n, err := impose(Verdicts{}, guilty, Sanction{}, 0, 3); n != 1 || err != nil {
+		t.Fatalf("%d pardons are signed, where one provider is convicted: %v", n, err)
+	}
+	if n, _ := impose(Verdicts{}, Sanction{}, guilty, 3); n != 0 {
+		t.Error("a pardon gives the day's allowance back")
+	}
+	if n, err := impose(Verdicts{}, Sanction{}, Sanction{CutPercent: 100}, 3, 4); n != 2 || err != nil {
+		t.Errorf("%d stops are signed: %v", n, err)
+	}
+	unknown := Verdicts{Latest: 1 << 20, Adopted: func(mesh.Epoch) (uint64, error) { return 0, errors.New("no answer") }}
+	if n, err := impose(unknown, Sanction{}, guilty, 5); n != 0 || err == nil {
+		t.Errorf("%d are signed without yesterday's verdict: %v", n, err)
+	}
+	tomorrow := Verdicts{Latest: 1 << 20, Adopted: func(mesh.Epoch) (uint64, error) { return f.Version.Ref().Seq, nil }}
+	if n, err := impose(tomorrow, Sanction{}, guilty, 5); n != 1 || err != nil || SanctionOf(&f.Version.Providers()[5]) != guilty {
+		t.Errorf("%d are signed a day later: %v", n, err)
+	}
+}

@@ -1,0 +1,114 @@
+package inspector
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// notesFile is in the archive's folder. Without it every trial starts afresh, and no pay from before is withheld.
+const notesFile = "inspections.json"
+
+// shownFailures is how many of a provider's latest failures are kept for people to read.
+const shownFailures = 4
+
+// Notes are the inspector's state.
+type Notes struct {
+	Saved time.Time `json:"saved"`
+	// Epoch is that of the last verdict that was entered.
+	Epoch     mesh.Epoch `json:"epoch"`
+	Providers []Entry    `json:"providers"` // by ID
+}
+
+// An Entry is what the inspector knows of one provider.
+type Entry struct {
+	rule.Record
+	// Limits is what its daemon stated last, or nil.
+	Limits     *inspection.Limits `json:"limits,omitzero"`
+	Reputation rule.Reputation    `json:"reputation,omitzero"`
+	// Listed is what the catalog held against it as of change ListedAt. Only a pardon takes that away behind the inspector's back.
+	Listed   Sanction `json:"listed,omitzero"`
+	ListedAt uint64   `json:"listed_at,omitzero"`
+
+	// Latest has the latest of each test, and Failures the latest that failed, oldest first.
+	Latest   [rule.Tests]Seen `json:"latest"`
+	Failures []Seen           `json:"failures,omitzero"`
+	// LateHashes counts the keyed hashes in a row that it was up for and did not pass. That proves nothing, since a slow disk is late too.
+	LateHashes int `json:"late_hashes,omitzero"`
+}
+
+// Seen is one test, for people to read.
+type Seen struct {
+	Test    string             `json:"test,omitzero"`
+	Time    time.Time          `json:"time,omitzero"`
+	Outcome inspection.Outcome `json:"outcome"`
+	Failed  bool               `json:"failed,omitzero"`
+	Item    mesh.ItemID        `json:"item,omitzero"`
+	// Detail may quote the provider or a witness.
+	Detail string `json:"detail,omitzero"`
+}
+
+func seenOf(o rule.Observation, detail string, now time.Time) Seen {
+	return Seen{o.Test.String(), now.UTC().Truncate(time.Second), o.Outcome, o.Failed(), o.Item, detail}
+}
+
+// ReadNotes returns the notes in an archive's folder, which are empty if no service has inspected from it.
+func ReadNotes(a *archive.Archive) (notes Notes, err error) {
+	if _, err := a.ReadNote(notesFile, &notes); err != nil {
+		return Notes{}, err
+	}
+	return notes, nil
+}
+
+func (e *Entry) note(o rule.Observation, detail string, now time.Time) {
+	seen := seenOf(o, detail, now)
+	if seen.Failed && (o.Outcome != inspection.Absent || e.Silences == 0) {
+		e.Failures = append(e.Failures[max(len(e.Failures)+1-shownFailures, 0):], seen)
+	}
+	if o.Outcome == inspection.Passed { // most are, and the notes stay small
+		seen.Item, seen.Detail = mesh.ItemID{}, ""
+	}
+	e.Latest[o.Test] = seen
+	switch {
+	case o.Test != rule.Hash, o.Outcome == inspection.Void, o.Outcome == inspection.Absent:
+	case o.Outcome == inspection.Passed:
+		e.LateHashes = 0
+	default:
+		e.LateHashes++
+	}
+}
+
+// A Summary counts the providers by how they stand with the inspector.
+type Summary struct {
+	OnTrial, Stopped, Convicted int
+	// Unsigned counts the penalties that wait for the daily limit, or for the auditors.
+	Unsigned int
+}
+
+// Summary returns the counts as of the last Show. It is safe for concurrent use.
+func (in *Inspector) Summary() Summary {
+	in.summaryLock.Lock()
+	defer in.summaryLock.Unlock()
+	return in.summary
+}
+
+func (in *Inspector) summarize() {
+	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers()))}
+	for i := range in.view.Providers() {
+		switch e := &in.notes.Providers[i]; {
+		case in.view.Providers()[i].Retired:
+		case e.Conviction != nil:
+			s.Convicted++
+		case e.Stop != nil:
+			s.Stopped++
+		case e.OnTrial():
+			s.OnTrial++
+		}
+	}
+	in.summaryLock.Lock()
+	defer in.summaryLock.Unlock()
+	in.summary = s
+}

@@ -1,0 +1,133 @@
+package inspector
+
+import (
+	"context"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A Sanction is what a provider's record in the catalog holds against it. The zero value is nothing.
+type Sanction struct {
+	Conviction rule.Conviction `json:"conviction,omitzero"`
+	// CutPercent is how much of its pay for storage it loses by a limit on downloads, or by a stop.
+	CutPercent uint8 `json:"cut_percent,omitzero"`
+	// MonthlyBytes is the stated limit that the cut is for, or 0.
+	MonthlyBytes uint64 `json:"monthly_bytes,omitzero"`
+}
+
+// SanctionOf returns what a provider's record holds against it.
+func SanctionOf(p *catalog.Provider) (s Sanction) {
+	if c, convicted := p.Conviction(); convicted {
+		s.Conviction = rule.Conviction{Failed: c.Failed, LastPassed: c.LastPassed}
+	}
+	if l, limited := p.DownloadLimit(); limited {
+		s.CutPercent, s.MonthlyBytes = 100-l.PayPercent, l.MonthlyBytes
+	}
+	return s
+}
+
+// Convicts reports whether it has a conviction.
+func (s Sanction) Convicts() bool { return s.Conviction.Failed != 0 }
+
+// Stops reports whether the provider's copies neither count nor earn, convicted or not.
+func (s Sanction) Stops() bool { return s.CutPercent == 100 }
+
+// A Penalty changes what the catalog holds against a provider, for worse or for better.
+type Penalty struct {
+	Provider mesh.ProviderID
+	From, To Sanction
+	// Change is the number of the change that has it, once it is signed.
+	Change uint64
+}
+
+// Due returns what the catalog should hold against the provider.
+func (e *Entry) Due() Sanction {
+	var due Sanction
+	switch {
+	case e.Conviction != nil: // a pardon is to repay it in full
+		return Sanction{Conviction: *e.Conviction}
+	case e.Stop != nil:
+		if due.CutPercent = 100; e.Limits != nil && rule.UsedUp(*e.Limits) {
+			due.MonthlyBytes = e.Limits.MonthlyDownloads
+		}
+	case e.Limits != nil:
+		if monthly, percent := rule.PayFor(*e.Limits); percent < 100 {
+			due.CutPercent, due.MonthlyBytes = 100-percent, monthly
+		}
+	case e.Listed.MonthlyBytes > 0: // its daemon has yet to be asked
+		due.CutPercent, due.MonthlyBytes = e.Listed.CutPercent, e.Listed.MonthlyBytes
+	}
+	if due.CutPercent == e.Listed.CutPercent {
+		due.MonthlyBytes = e.Listed.MonthlyBytes // which is not worth a change by itself
+	}
+	return due
+}
+
+// followCatalog takes up what a person or another service has signed about a provider.
+func (in *Inspector) followCatalog(p *catalog.Provider, e *Entry, now time.Time) {
+	if p.Fields.IsZero() && e.Listed == (Sanction{}) || in.view.Ref().Seq < e.ListedAt {
+		return
+	}
+	was, is := e.Listed, SanctionOf(p)
+	switch e.Listed = is; {
+	case is == was:
+	case is.Convicts():
+		e.Conviction = new(is.Conviction)
+	case was.Convicts(), was.Stops() && !is.Stops() && e.Stop != nil:
+		in.pardon(p.ID)
+	case is.Stops() && is.MonthlyBytes == 0 && e.Stop == nil:
+		e.AssumeStop(now)
+	}
+}
+
+// pardon forgets all evidence against a provider. No later conviction withholds its pay up to now.
+func (in *Inspector) pardon(p mesh.ProviderID) {
+	in.notes.Providers[p].Record = rule.NewRecord(in.view.health.Epoch + 1)
+}
+
+// PenaltiesDue returns what the inspector has decided about some providers, and has yet to sign.
+func (n *Notes) PenaltiesDue(providers []catalog.Provider) (due []Penalty) {
+	for i := range min(len(providers), len(n.Providers)) {
+		p, e := &providers[i], &n.Providers[i]
+		to := e.Due()
+		if to != e.Listed && (!p.Retired || to.Convicts()) && (!to.Convicts() || !e.Listed.Convicts()) {
+			due = append(due, Penalty{Provider: p.ID, From: e.Listed, To: to})
+		}
+	}
+	return due
+}
+
+// startSigning hands the penalties that are due to the signer, unless it is at work.
+func (in *Inspector) startSigning(ctx context.Context, now time.Time) {
+	if in.signing || now.Before(in.signAt) {
+		return
+	}
+	in.signAt = now.Add(in.Gap / 8)
+	due := in.notes.PenaltiesDue(in.view.Providers())
+	if len(due) == 0 {
+		return
+	}
+	in.signing = true
+	in.save()
+	in.start(ctx, func() func() {
+		signed, err := in.Sign(ctx, due)
+		return func() {
+			in.signing = false
+			for _, p := range signed {
+				e := &in.notes.Providers[p.Provider]
+				e.Listed, e.ListedAt = p.To, p.Change
+			}
+			if len(signed) > 0 {
+				in.save()
+				in.Log.Info("signed the results of inspections", "providers", len(signed), "change", signed[0].Change)
+			}
+			if err != nil {
+				in.signAt = time.Now().Add(in.Gap / 2)
+				in.Log.Error("results of inspections wait", "error", err)
+			}
+		}
+	})
+}

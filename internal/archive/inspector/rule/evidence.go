@@ -1,0 +1,198 @@
+package rule
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A Question is one thing that the tests ask of a provider. Each has a score of its own, so that passing one makes up for no other.
+type Question uint8
+
+// The questions.
+const (
+	HasCopies       Question = iota // it serves something of a copy while nobody can lend it
+	HasAllParts                     // and every part
+	ServesStrangers                 // other volunteers can download from it
+	ServesArchive                   // and the archive can
+	Questions       = iota          // how many there are
+)
+
+// questions has the weights of each. They are about ten times the logarithm of how much likelier an outcome is from
+// a cheat that fails half of its tests than from the worst honest provider that auditors pass. That one fails 5% of
+// pauses for a reason that looks clear, seems to have a hole in 2%, and fails 15% of downloads, lying witnesses included.
+var questions = [Questions]struct {
+	name                 string
+	kind                 mesh.InspectionKind
+	test                 Test
+	clear, unclear, pass int
+	line                 int // at which a score leads to a penalty
+}{
+	HasCopies:       {"has its copies", mesh.Keeping, Pause, 23, 8, 6, 240},
+	HasAllParts:     {"has all parts", mesh.Whole, Pause, 30, 0, 6, 240},
+	ServesStrangers: {"serves strangers", mesh.Serving, Witness, 0, 11, 4, 140},
+	ServesArchive:   {"serves the archive", mesh.Serving, Download, 0, 11, 4, 140},
+}
+
+func (q Question) String() string { return questions[q].name }
+
+// Kind returns what a conviction on the question is for.
+func (q Question) Kind() mesh.InspectionKind { return questions[q].kind }
+
+const (
+	// LeastWitnesses is how many must have seen a provider fail, before their word stops it.
+	LeastWitnesses = 3
+	// leastRate, in bytes a second, tells a slow download from one that is withheld. It is what is left for
+	// one of 60 equal flows on a line of 2 Mbit/s.
+	leastRate = 4000
+	// clearingRun is how many passes in a row show that a provider did not cheat, so that its pay up to then is safe.
+	clearingRun = 8
+)
+
+// A weight says what a test's outcome means for one question.
+type weight uint8
+
+const (
+	pass    weight = iota
+	unclear        // a failure that a line or a route could cause
+	clear          // one that they could not
+)
+
+// Evidence is one outcome's bearing on one question.
+type evidence struct {
+	Question Question   `json:"question"`
+	Weight   weight     `json:"weight,omitzero"`
+	Epoch    mesh.Epoch `json:"epoch"`
+	// Waits means that it counts only if the verdict of its epoch pays the provider.
+	Waits bool `json:"waits,omitzero"`
+	// Source stands for the witness, or for the item with a hole. It is 0 if there is neither.
+	Source uint64 `json:"source,omitzero"`
+}
+
+// Failed reports whether an observation weighs against its provider.
+func (o Observation) Failed() bool {
+	return slices.ContainsFunc(o.weigh(), func(e evidence) bool { return e.Weight != pass })
+}
+
+// Passed reports whether an observation weighs for its provider, and not against it.
+func (o Observation) Passed() bool { return len(o.weigh()) > 0 && !o.Failed() }
+
+func (o Observation) weigh() []evidence {
+	switch o.Test {
+	case Pause:
+		return o.weighPause()
+	case Hash:
+		// A slow disk misses the deadline as a borrower does, and a small item can be borrowed in time.
+		if o.Outcome == inspection.Wrong {
+			return []evidence{o.failure(HasCopies, clear)}
+		}
+		return nil
+	}
+	return o.weighDownload()
+}
+
+func (o Observation) failure(q Question, w weight) evidence {
+	return evidence{Question: q, Weight: w, Epoch: o.Epoch, Waits: true}
+}
+
+func (o Observation) weighPause() []evidence {
+	has, whole := evidence{Question: HasCopies, Epoch: o.Epoch}, evidence{Question: HasAllParts, Epoch: o.Epoch}
+	switch {
+	case o.Outcome == inspection.Holes, o.Outcome == inspection.Borrowed && o.Served > 0:
+		hole := o.failure(HasAllParts, clear)
+		hole.Source = binary.LittleEndian.Uint64(o.Item[:]) | 1
+		return []evidence{has, hole}
+	case o.Outcome == inspection.Borrowed, o.Outcome == inspection.WentDark:
+		return []evidence{o.failure(HasCopies, clear)}
+	// Disowning the copy afterwards excuses nothing, or a borrower would. An unplugged disk leads at most to a short stop.
+	case o.Outcome == inspection.Missing, o.Outcome == inspection.Absent:
+		return []evidence{o.failure(HasCopies, unclear)}
+	// A full answer counts even if there was somebody to borrow from. Otherwise
+	// holders that refuse to pause could leave an honest provider nothing but its failures.
+	case o.Served > 0 && (o.Outcome != inspection.Void || o.Served == o.Asked):
+		return []evidence{has, whole}
+	}
+	return nil
+}
+
+func (o Observation) weighDownload() []evidence {
+	q := ServesArchive
+	if o.Test == Witness {
+		q = ServesStrangers
+	}
+	e := o.failure(q, unclear)
+	switch o.Outcome {
+	case inspection.Void:
+		return nil
+	case inspection.Passed:
+		return []evidence{{Question: q, Epoch: o.Epoch}}
+	case inspection.Slow:
+		if float64(o.Served) >= leastRate*o.Took.Seconds() {
+			return []evidence{{Question: q, Epoch: o.Epoch}}
+		}
+		e.Waits = false
+	case inspection.Refused, inspection.Capped: // it was awake, since it served a short read next
+		e.Waits = false
+	}
+	if o.Test == Witness {
+		e.Source = uint64(o.Witness) + 1
+	}
+	return []evidence{e}
+}
+
+// A Tally sums up the evidence on one question.
+type Tally struct {
+	// Score has all failures, and Proof the clear ones alone.
+	Score int `json:"score,omitzero"`
+	Proof int `json:"proof,omitzero"`
+	// Run counts the passes since the last failure, up to clearingRun.
+	Run int `json:"run,omitzero"`
+	// Sources are those of the failures since the score was last 0.
+	Sources []uint64 `json:"sources,omitzero"`
+	// LastPassed is the last epoch that ended such a run with no score left, or else the one before the first test.
+	LastPassed mesh.Epoch `json:"last_passed"`
+	// Cleared says that there has been one.
+	Cleared bool `json:"cleared,omitzero"`
+}
+
+// with returns the tally after some more evidence.
+func (t Tally) with(e evidence) Tally {
+	q := &questions[e.Question]
+	if e.Weight == pass {
+		t.Score, t.Proof, t.Run = max(t.Score-q.pass, 0), max(t.Proof-q.pass, 0), min(t.Run+1, clearingRun)
+		if t.Score == 0 {
+			t.Sources = nil
+		}
+		if t.Score == 0 && t.Run == clearingRun {
+			t.LastPassed, t.Cleared = max(t.LastPassed, e.Epoch), true
+		}
+		return t
+	}
+	known := slices.Contains(t.Sources, e.Source)
+	if known && e.Question == HasAllParts {
+		return t // one damaged copy is no case against a provider, however often it is drawn
+	}
+	const mostSources = 32
+	if e.Source != 0 && !known && len(t.Sources) < mostSources {
+		t.Sources = append(slices.Clip(t.Sources), e.Source)
+	}
+	added := q.unclear
+	if e.Weight == clear {
+		added, t.Proof = q.clear, min(t.Proof+q.clear, t.most(e.Question))
+	}
+	t.Score, t.Run = min(t.Score+added, t.most(e.Question)), 0
+	return t
+}
+
+// most bounds a score, so that the way back from a long spell is no longer than from a short one.
+func (Tally) most(q Question) int { return questions[q].line * 5 / 4 }
+
+// overLine reports whether the score calls for a stop.
+func (t Tally) overLine(q Question) bool {
+	return t.Score >= questions[q].line && (q != ServesStrangers || len(t.Sources) >= LeastWitnesses)
+}
+
+// Percent says how far the score is on the way to a penalty.
+func (t Tally) Percent(q Question) int { return min(100*t.Score/questions[q].line, 100) }

@@ -1,0 +1,204 @@
+package rule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// These are in gaps.
+const (
+	longestStop  = 540 // three days, after which the provider is convicted
+	longestFirst = 180 // a day, for one that has never passed
+)
+
+const (
+	// failuresToConvict must have been counted during a stop. So a stop does not run out while the service is down.
+	failuresToConvict = 150
+	// mostPending bounds the evidence that waits for verdicts.
+	mostPending = 1024
+)
+
+// A Record is all that the rule remembers of one provider. It can be saved as JSON.
+type Record struct {
+	// Settled has the evidence before Pending.
+	Settled [Questions]Tally `json:"settled"`
+	// Pending begins with a failure that waits for its verdict, and has all evidence since in order.
+	Pending []evidence `json:"pending,omitzero"`
+	// Silences counts the latest tests in a row at which it did not answer.
+	Silences int `json:"silences,omitzero"`
+	// Stop is nil unless its copies neither count nor earn for now.
+	Stop *Stop `json:"stop,omitzero"`
+	// Conviction is nil unless it is convicted. It is then tested no more.
+	Conviction *Conviction `json:"conviction,omitzero"`
+}
+
+// A Stop is the penalty for failures that need not be the provider's fault.
+type Stop struct {
+	Question Question  `json:"question"`
+	Since    time.Time `json:"since"`
+	// Failures counts those on the question since, and Silences the tests at which it did not answer.
+	Failures int `json:"failures"`
+	Silences int `json:"silences"`
+}
+
+// A Conviction says what a provider has failed, and the last epoch for which it is paid.
+type Conviction struct {
+	Failed     mesh.InspectionKind `json:"failed"`
+	LastPassed mesh.Epoch          `json:"last_passed"`
+}
+
+// NewRecord returns the record of a provider whose pay is safe up to an epoch.
+func NewRecord(paidThrough mesh.Epoch) (rec Record) {
+	for q := range rec.Settled {
+		rec.Settled[q].LastPassed = paidThrough
+	}
+	return rec
+}
+
+// Counted returns the tallies without the failures that wait for a verdict.
+func (rec *Record) Counted() [Questions]Tally { return rec.tallies(false) }
+
+// Suspected returns the tallies as they will be if those count.
+func (rec *Record) Suspected() [Questions]Tally { return rec.tallies(true) }
+
+func (rec *Record) tallies(waiting bool) [Questions]Tally {
+	all := rec.Settled
+	for _, e := range rec.Pending {
+		if waiting || !e.Waits {
+			all[e.Question] = all[e.Question].with(e)
+		}
+	}
+	return all
+}
+
+// OnTrial reports whether anything is held against the provider, or may be.
+func (rec *Record) OnTrial() bool {
+	suspected := rec.Suspected()
+	return slices.ContainsFunc(suspected[:], func(t Tally) bool { return t.Score > 0 })
+}
+
+// hurries reports whether a test is to be repeated soon.
+func (rec *Record) hurries(test Test, down bool) bool {
+	if down && rec.Silences > 0 {
+		return false // it is away, and none of that will count
+	}
+	for q, t := range rec.Suspected() {
+		full := t.overLine(Question(q)) && t.Run == 0 && t.Score == t.most(Question(q))
+		if questions[q].test == test && t.Score > 0 && (!full || 0 < t.Proof && t.Proof < t.Score) {
+			return true
+		}
+	}
+	return false
+}
+
+// Observe enters the result of a test.
+func (rec *Record) Observe(o Observation) {
+	if o.Outcome == inspection.Absent {
+		rec.Silences++
+		if rec.Stop != nil {
+			rec.Stop.Silences++
+		}
+	} else if o.Outcome != inspection.Void {
+		rec.Silences = 0
+	}
+	for _, e := range o.weigh() {
+		if len(rec.Pending) < mostPending {
+			rec.Pending = append(rec.Pending, e)
+		}
+	}
+	rec.settleFront()
+}
+
+// Suspect starts a trial of the provider's downloads, as a failed read of the archive's own does. It adds nothing
+// to one that has begun, since such reads are not spread over time, and those that succeed are not reported.
+func (rec *Record) Suspect(epoch mesh.Epoch) {
+	if rec.Suspected()[ServesArchive].Score == 0 {
+		rec.Pending = append(rec.Pending, evidence{Question: ServesArchive, Weight: unclear, Epoch: epoch})
+		rec.settleFront()
+	}
+}
+
+// AssumeStop makes the record that of a provider which the catalog shows as stopped, so that it must pass before that ends.
+func (rec *Record) AssumeStop(now time.Time) {
+	rec.Stop = &Stop{Question: ServesArchive, Since: now}
+	for _, q := range []Question{HasCopies, ServesArchive} {
+		rec.Settled[q].Score = max(rec.Settled[q].Score, questions[q].line/2)
+	}
+}
+
+// Settle takes the verdict of an epoch. The failures of that epoch count if the auditors found the provider
+// up for nearly all of it. Those of earlier epochs, whose verdicts were missed, are dropped.
+func (rec *Record) Settle(epoch mesh.Epoch, up bool) {
+	rec.Pending = slices.DeleteFunc(rec.Pending, func(e evidence) bool {
+		return e.Waits && (e.Epoch < epoch || e.Epoch == epoch && !up)
+	})
+	for i := range rec.Pending {
+		if e := &rec.Pending[i]; e.Epoch == epoch {
+			e.Waits = false
+		}
+	}
+	rec.settleFront()
+}
+
+func (rec *Record) settleFront() {
+	n := 0
+	for ; n < len(rec.Pending) && !rec.Pending[n].Waits; n++ {
+		e := rec.Pending[n]
+		rec.Settled[e.Question] = rec.Settled[e.Question].with(e)
+		if rec.Stop != nil && e.Question == rec.Stop.Question && e.Weight != pass {
+			rec.Stop.Failures++
+		}
+	}
+	rec.Pending = slices.Delete(rec.Pending, 0, n)
+}
+
+// Circumstances are what a decision depends on, besides the record.
+type Circumstances struct {
+	Now time.Time
+	// UsedUp says that the provider states a limit on downloads, and has reached it.
+	UsedUp  bool
+	Retired bool
+}
+
+// Decide stops, frees or convicts the provider, as its record calls for.
+func (r Rule) Decide(rec *Record, c Circumstances) {
+	if rec.Conviction != nil {
+		return
+	}
+	counted, scored := rec.Counted(), false
+	for i, t := range counted {
+		switch q := Question(i); {
+		case t.Proof >= questions[q].line:
+			rec.convict(q, counted)
+			return
+		case t.overLine(q) && (rec.Stop == nil || counted[rec.Stop.Question].Score == 0):
+			rec.Stop = &Stop{Question: q, Since: c.Now}
+		}
+		// The failures that any provider has now and then must not keep it stopped.
+		scored = scored || t.Score > questions[i].line/4
+	}
+	stop := rec.Stop
+	if stop == nil {
+		return
+	}
+	t, lasted := counted[stop.Question], c.Now.Sub(stop.Since)
+	switch {
+	case t.Score == 0 && !scored:
+		rec.Stop = nil
+	case c.UsedUp && stop.Question.Kind() == mesh.Serving:
+		*stop = Stop{Question: stop.Question, Since: c.Now}
+	case !t.overLine(stop.Question):
+	case lasted >= longestStop*r.Gap && stop.Failures >= failuresToConvict,
+		// One that leaves before it has ever passed must not keep what it earned, or it could return under new keys.
+		lasted >= longestFirst*r.Gap && !t.Cleared && (c.Retired || stop.Failures+stop.Silences >= failuresToConvict):
+		rec.convict(stop.Question, counted)
+	}
+}
+
+func (rec *Record) convict(q Question, counted [Questions]Tally) {
+	rec.Settled, rec.Pending = counted, nil
+	rec.Conviction = &Conviction{q.Kind(), counted[q].LastPassed}
+}

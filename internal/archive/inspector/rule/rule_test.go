@@ -1,0 +1,196 @@
+package rule
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A subject is a provider under the default rule. Each test takes a minute, and is of another item and by another witness.
+type subject struct {
+	Record
+	Circumstances
+	epoch mesh.Epoch
+	tests int
+}
+
+func newSubject() *subject { return &subject{Record: NewRecord(0), epoch: 1} }
+
+func (s *subject) see(times int, o Observation) {
+	for range times {
+		s.tests, s.Now = s.tests+1, s.Now.Add(time.Minute)
+		each := o
+		if each.Epoch = s.epoch; o.Item == (mesh.ItemID{}) {
+			each.Item[1], each.Item[2] = byte(s.tests), byte(s.tests>>8)
+		}
+		if o.Witness == 0 {
+			each.Witness = mesh.ProviderID(s.tests)
+		}
+		s.Observe(each)
+		Rule{DefaultGap}.Decide(&s.Record, s.Circumstances)
+	}
+}
+
+func (s *subject) verdict(up bool) {
+	s.Settle(s.epoch, up)
+	s.epoch++
+	Rule{DefaultGap}.Decide(&s.Record, s.Circumstances)
+}
+
+func (s *subject) free() bool { return s.Stop == nil && s.Conviction == nil }
+
+var (
+	served   = Observation{Test: Pause, Outcome: inspection.Passed, Asked: Chunks, Served: Chunks}
+	borrowed = Observation{Test: Pause, Outcome: inspection.Borrowed, Asked: Chunks}
+	sent     = Observation{Test: Witness, Outcome: inspection.Passed}
+	refused  = Observation{Test: Witness, Outcome: inspection.Refused}
+)
+
+func TestABorrowerIsConvictedOnceAVerdictHasPaidItAndKeepsThePayFromBefore(t *testing.T) {
+	s := newSubject()
+	s.see(clearingRun, served)
+	s.verdict(true)
+	s.see(1, borrowed)
+	s.see(1, served) // which is no run
+	s.see(11, borrowed)
+	s.see(50, sent) // which is another question
+	if !s.free() || !s.OnTrial() {
+		t.Fatalf("before the verdict: %+v", s.Record)
+	}
+	s.verdict(true)
+	if s.Conviction == nil || *s.Conviction != (Conviction{mesh.Keeping, 1}) {
+		t.Errorf("the conviction is %+v", s.Conviction)
+	}
+}
+
+func TestNoFailureOfAnEpochThatAuditorsFailedOrThatHasNoVerdictCounts(t *testing.T) {
+	for _, outcome := range []inspection.Outcome{inspection.Borrowed, inspection.Holes, inspection.Missing, inspection.WentDark, inspection.Absent} {
+		s := newSubject()
+		s.see(100, Observation{Test: Pause, Outcome: outcome})
+		s.verdict(false)
+		s.see(100, Observation{Test: Pause, Outcome: outcome})
+		s.epoch++ // the service was down for that verdict
+		s.verdict(true)
+		if !s.free() || s.OnTrial() {
+			t.Errorf("%v: %+v", outcome, s.Record)
+		}
+	}
+}
+
+func TestWhatALineCouldCauseStopsAProviderUntilItPassesAndConvictsOnlyAfterDays(t *testing.T) {
+	for name, c := range map[string]struct{ bad, good Observation }{
+		"refused": {refused, sent},
+		"trickle": {Observation{Test: Witness, Outcome: inspection.Slow, Served: 32 << 10, Took: 20 * time.Second}, sent},
+		"silent":  {Observation{Test: Pause, Outcome: inspection.Absent}, served},
+		"missing": {Observation{Test: Pause, Outcome: inspection.Missing}, served},
+	} {
+		s := newSubject()
+		s.see(clearingRun, c.good)
+		fail := func(hours int) {
+			for range hours {
+				s.see(60, c.bad)
+				s.verdict(true)
+			}
+		}
+		if fail(70); s.Stop == nil || s.Conviction != nil {
+			t.Fatalf("%s, after 70 hours: %+v", name, s.Record)
+		}
+		if s.see(60, c.good); !s.free() {
+			t.Fatalf("%s, after an hour of passes: %+v", name, s.Record)
+		}
+		if fail(74); s.Conviction == nil || s.Conviction.LastPassed != 71 {
+			t.Errorf("%s, after three days: %+v", name, s.Record)
+		}
+	}
+}
+
+func TestAStopDoesNotRunOutWhileTheServiceIsDownNorWhileAStatedLimitIsUsedUp(t *testing.T) {
+	s := newSubject()
+	s.see(20, refused)
+	s.Now = s.Now.Add(30 * 24 * time.Hour)
+	if s.see(20, refused); s.Stop == nil || s.Conviction != nil {
+		t.Fatalf("after a month with no tests: %+v", s.Record)
+	}
+	s.UsedUp = true
+	if s.see(10_000, Observation{Test: Witness, Outcome: inspection.Capped}); s.Stop == nil || s.Conviction != nil {
+		t.Fatalf("after a week at its limit: %+v", s.Record)
+	}
+	s.UsedUp = false
+	if s.see(10_000, Observation{Test: Witness, Outcome: inspection.Capped}); s.Conviction == nil {
+		t.Error("a limit that it does not state excuses it")
+	}
+}
+
+func TestNeitherTwoWitnessesNorOneDamagedCopyNorASlowDiskLeadsToAPenalty(t *testing.T) {
+	for name, all := range map[string][]Observation{
+		"two witnesses":    {{Test: Witness, Outcome: inspection.Refused, Witness: 1}, {Test: Witness, Outcome: inspection.Holes, Witness: 2}},
+		"one damaged copy": {{Test: Pause, Outcome: inspection.Holes, Served: 9, Item: mesh.ItemID{7}}},
+		"a slow disk":      {{Test: Pause, Outcome: inspection.Slow, Asked: Chunks, Served: 1}, {Test: Hash, Outcome: inspection.Slow}},
+		"a slow line":      {{Test: Download, Outcome: inspection.Slow, Served: 100 << 10, Took: 20 * time.Second}},
+		"holders that do not pause, and a stall now and then": {
+			{Test: Pause, Outcome: inspection.Void, Asked: Chunks, Served: Chunks}, {Test: Pause, Outcome: inspection.Void, Asked: Chunks, Served: Chunks},
+			{Test: Pause, Outcome: inspection.Absent},
+		},
+	} {
+		s := newSubject()
+		for range 500 {
+			for _, o := range all {
+				s.see(1, o)
+			}
+			if s.verdict(true); !s.free() {
+				t.Fatalf("%s: %+v", name, s.Record)
+			}
+		}
+	}
+}
+
+func TestFailedReadsOfTheArchiveOnlyStartATrial(t *testing.T) {
+	s := newSubject()
+	for range 100 {
+		s.Suspect(1)
+	}
+	s.verdict(true)
+	if wait := (Rule{DefaultGap}).Wait(&s.Record, Download, Conditions{}, rand.New(rand.NewPCG(1, 1))); !s.free() || wait > time.Minute {
+		t.Errorf("the next download is in %v, with the record %+v", wait, s.Record)
+	}
+}
+
+func TestARecordThatIsSavedAfterEveryStepEndsTheSame(t *testing.T) {
+	for seed := range uint64(30) {
+		random, kept, saved := rand.New(rand.NewPCG(seed, 0)), newSubject(), newSubject()
+		for step := range 300 {
+			o := Observation{Test: Test(random.IntN(Tests)), Outcome: inspection.Passed, Served: random.Uint64N(2)}
+			if random.Uint64N(30) < seed {
+				o.Outcome = inspection.Outcome(random.IntN(int(inspection.Absent) + 1))
+			}
+			for _, s := range []*subject{kept, saved} {
+				if s.see(1, o); step%20 == 0 {
+					s.verdict(step%60 != 0)
+				}
+			}
+			data, err := json.Marshal(saved.Record)
+			if saved.Record = (Record{}); err != nil || json.Unmarshal(data, &saved.Record) != nil {
+				t.Fatal(err, string(data))
+			}
+		}
+		if !reflect.DeepEqual(kept.Suspected(), saved.Suspected()) || !reflect.DeepEqual(kept.Stop, saved.Stop) || !reflect.DeepEqual(kept.Conviction, saved.Conviction) {
+			t.Errorf("seed %d:\n%+v\n%+v", seed, kept.Record, saved.Record)
+		}
+	}
+}
+
+func TestPayRisesWithTheStatedLimit(t *testing.T) {
+	for limits, want := range map[inspection.Limits]uint8{
+		{}: 100, {MonthlyDownloads: 1000}: 0, {MonthlyDownloads: LeastLimit}: 75, {MonthlyDownloads: FullLimit - 1}: 95, {MonthlyDownloads: 1 << 63}: 100,
+		{DownloadRate: 2000}: 0, {DownloadRate: 1 << 63}: 100, {MonthlyDownloads: FullLimit, DownloadRate: 50_000}: 80,
+	} {
+		if _, got := PayFor(limits); got != want {
+			t.Errorf("%+v keeps %d%%, want %d%%", limits, got, want)
+		}
+	}
+}

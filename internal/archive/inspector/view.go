@@ -1,0 +1,114 @@
+package inspector
+
+import (
+	"math/rand/v2"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/inspect"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+// draws is how often a copy or a witness is drawn before the test is put off.
+const draws = 8
+
+// A view is the newest catalog, and what the newest verdict and bulletin say. It does not change once it is sorted.
+type view struct {
+	*catalog.Version
+	health *health.Health
+
+	// controls have nothing against them, so a read from one shows whether the service's own network works.
+	controls []mesh.ProviderID
+	// witnesses can download for the service. The addresses of the hidden ones are in no catalog.
+	witnesses, hidden []mesh.ProviderID
+}
+
+// sort fills in the lists of providers.
+func (v *view) sort(entries []Entry) {
+	var doubted []mesh.ProviderID
+	for i := range v.Providers() {
+		p := &v.Providers()[i]
+		if p.Retired || !v.health.Row(p.ID).Standing.Passes() || v.health.News[p.ID].Suspended {
+			continue
+		}
+		if i < len(entries) && entries[i].OnTrial() {
+			doubted = append(doubted, p.ID)
+		} else {
+			v.controls = append(v.controls, p.ID)
+		}
+		if takesOrders(p) {
+			v.witnesses = append(v.witnesses, p.ID)
+		}
+		if takesOrders(p) && relayed.OwnHost(p.URL) == "" {
+			v.hidden = append(v.hidden, p.ID)
+		}
+	}
+	if len(v.controls) == 0 {
+		v.controls = doubted
+	}
+}
+
+func takesOrders(p *catalog.Provider) bool {
+	return p.Kind == catalog.Daemon && p.Key != keys.SignKey{}
+}
+
+// lacksWitnesses reports whether the mesh has too few for their word to count against one of them.
+func (v *view) lacksWitnesses() bool { return len(v.witnesses) <= rule.LeastWitnesses }
+
+// drawWitness returns a witness for a test of p. It prefers those that p cannot tell from clients.
+func (v *view) drawWitness(p mesh.ProviderID, entries []Entry, random *rand.Rand) (_ mesh.ProviderID, found bool) {
+	for i := 0; i < draws && !v.lacksWitnesses(); i++ {
+		from := v.witnesses
+		if len(v.hidden) > rule.LeastWitnesses && random.IntN(4) > 0 {
+			from = v.hidden
+		}
+		w := from[random.IntN(len(from))]
+		if w != p && (int(w) >= len(entries) || random.Float64() < entries[w].Reputation.Chance()) {
+			return w, true
+		}
+	}
+	return 0, false
+}
+
+// wasUp reports whether the auditors found a provider up for nearly all of the verdict's epoch.
+//
+// That includes a disputed failure, if no more than f auditors saw any. It is paid nearly
+// in full, so a cheat could otherwise escape by shutting out a few auditors.
+func (v *view) wasUp(p mesh.ProviderID) bool {
+	row, roster := v.health.Row(p).Audited(), v.Charter().Roster
+	fewAccuse := row.Disputed && !v.health.Thin && int(row.Accusers) <= roster.Faulty() && int(row.Reporters) >= roster.Quorum()
+	return row.Verified() && row.Standing.Passes() || fewAccuse
+}
+
+func (v *view) conditions(p mesh.ProviderID) rule.Conditions {
+	down := v.health.Row(p).Audited().Standing.Failed() || v.health.News[p].Suspended
+	return rule.Conditions{Down: down, NoWitnesses: v.lacksWitnesses()}
+}
+
+// owes reports whether a holder must serve its copy of an item, as far as the verdict says.
+func (v *view) owes(id mesh.ItemID, holder catalog.Holder) bool {
+	h, c := v.health, health.Placed{Item: id, Provider: holder.Provider}
+	return h.Finished(holder) && !h.Lost[c] && h.Unavailable[c] == 0 && !h.Damaged[c]
+}
+
+func (v *view) source(id mesh.ProviderID) fetch.Source {
+	p := &v.Providers()[id]
+	return fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock, Key: p.Key}
+}
+
+// drawCopy returns a copy that p owes, with a chance in proportion to its size.
+// It finds none if the catalog cannot be read, which the service's other work reports.
+func (v *view) drawCopy(p mesh.ProviderID, random *rand.Rand) (_ inspect.Copy, found bool) {
+	held, err := v.Holdings(p, v.health.Epoch)
+	for i := 0; i < draws && err == nil && held.Bytes > 0; i++ {
+		var at catalog.Placement
+		if at, _, err = v.AtByte(p, v.health.Epoch, random.Uint64N(held.Bytes)); err == nil && v.owes(at.Item, catalog.Holder{Provider: p, Due: at.Due}) {
+			return inspect.Copy{At: v.source(p), Item: at.Item, Size: at.Size}, true
+		}
+	}
+	return inspect.Copy{}, false
+}
