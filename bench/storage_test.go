@@ -48,6 +48,8 @@ type site struct {
 	providerCount int
 	// uplinks, unless nil, puts each provider behind a capped uplink, and counts the bytes that they send.
 	uplinks *atomic.Int64
+	// behind, unless nil, returns the public address of a provider's daemon.
+	behind func(daemon string) string
 }
 
 // TestStorage follows files from a folder to the providers, and back.
@@ -74,6 +76,8 @@ func (s *site) enrol() {
 		public := addr
 		if s.uplinks != nil {
 			public = s.behindUplink(addr)
+		} else if s.behind != nil {
+			public = s.behind(addr)
 		}
 		s.run(nil, "keys", "provider", "--name", name, "--url", "http://"+public, "--runs-jobs", "--out", name)
 		s.providers, records = append(s.providers, addr), append(records, name+".json")

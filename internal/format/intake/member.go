@@ -24,6 +24,9 @@ type format struct {
 
 var formats []format
 
+// words has the signature of each of formats, and then the anchor of each of openFiles.
+var words *sieve
+
 func init() { // unpacking refers to formats, so an initializer would be a cycle
 	formats = []format{
 		{[]byte("\x1f\x8b\x08"), unpackGzip, false},
@@ -35,6 +38,14 @@ func init() { // unpacking refers to formats, so an initializer would be a cycle
 		{[]byte(lz4Signature), unpackLZ4, false},
 		{[]byte(sevenZipSignature), unpack7z, true},
 	}
+	var all [][]byte
+	for _, f := range formats {
+		all = append(all, f.signature)
+	}
+	for _, file := range openFiles {
+		all = append(all, file.anchor)
+	}
+	words = newSieve(all...)
 }
 
 // An inflater has the buffers of one open member.

@@ -14,13 +14,29 @@ import (
 // all the names: a head in the clear and the list of the index, which both hold the key of a tree, and the
 // manifest of earlier releases. Each is recognized by at most keys.SeedSpan bytes near its start.
 
-// containsSecret reports whether a secret key, or a file that opens an archive's names, is anywhere in data.
-func containsSecret(data []byte) bool {
-	return keys.ContainsSeed(data) ||
-		matchesAt(data, []byte{headRemainder % 256}, 7, isOpenHead) ||
-		matchesAt(data, []byte(`-names-3 `), len(`open`), openNames.Match) ||
-		matchesAt(data, []byte(`Root":{"Offset":`), 2, indexList.Match) ||
-		matchesAt(data, []byte(`_version":`), len(`{"manifest`), manifest.Match)
+// openFiles has, for the files of text, a word that lies so many bytes after their start.
+var openFiles = []struct {
+	anchor  []byte
+	before  int
+	pattern *regexp.Regexp
+}{
+	{[]byte(`-names-3 `), len(`open`), openNames},
+	{[]byte(`Root":{"Offset":`), 2, indexList},
+	{[]byte(`_version":`), len(`{"manifest`), manifest},
+}
+
+// containsSecret reports whether a secret key, or a file that opens an archive's names, is anywhere in data. found has the matches of words there.
+func containsSecret(data []byte, found []match) bool {
+	for _, m := range found {
+		if m.word < len(formats) {
+			continue
+		}
+		file := openFiles[m.word-len(formats)]
+		if start := m.at - file.before; start >= 0 && file.pattern.Match(data[start:min(start+keys.SeedSpan, len(data))]) {
+			return true
+		}
+	}
+	return keys.ContainsSeed(data) || containsOpenHead(data)
 }
 
 // OpensNames reports whether a file that has this start is itself one that gives away an archive's names.
@@ -35,14 +51,15 @@ var (
 	manifest  = regexp.MustCompile(`^\{"manifest_version":\d[^\n{}]*\}\n\{"path":"/[^\n]*","(id":"[0-9a-f]{64}"|size":0,"mode":)`)
 )
 
-// matchesAt finds each anchor in data, and tests the bytes that begin so many before it.
-func matchesAt(data, anchor []byte, before int, matches func([]byte) bool) bool {
+// containsOpenHead tests each place at which the last byte of a head's size could lie.
+func containsOpenHead(data []byte) bool {
+	const before = 7
 	for start := 0; start+before < len(data); start++ {
-		next := bytes.Index(data[start+before:], anchor)
+		next := bytes.IndexByte(data[start+before:], headRemainder%256)
 		if next < 0 {
 			break
 		}
-		if start += next; matches(data[start:min(start+keys.SeedSpan, len(data))]) {
+		if start += next; isOpenHead(data[start:min(start+keys.SeedSpan, len(data))]) {
 			return true
 		}
 	}

@@ -72,25 +72,23 @@ func (l *layer) write(p []byte) {
 	}
 	old := len(l.tail)
 	seam := append(l.tail, p[:min(len(p), keys.SeedSpan)]...)
-	if containsSecret(seam) || containsSecret(p) {
+	found := words.find(nil, p)
+	if containsSecret(seam, words.find(nil, seam)) || containsSecret(p, found) {
 		l.finish(ErrSecretKey)
 		return
 	}
 	l.members = slices.DeleteFunc(l.members, func(m *member) bool { return !m.feed(p) })
-	for _, f := range formats {
+	for word, f := range formats {
 		// A signature may begin in the bytes before p.
 		from, to := max(old-len(f.signature)+1, 0), min(old+len(f.signature)-1, len(seam))
 		if i := bytes.Index(seam[from:to], f.signature); i >= 0 {
 			start := seam[from+i : old]
 			l.unpack(f, l.offset-uint64(len(start)), start, p)
 		}
-		for at := 0; l.result == nil; at++ {
-			i := bytes.Index(p[at:], f.signature)
-			if i < 0 {
-				break
+		for _, m := range found {
+			if m.word == word && l.result == nil {
+				l.unpack(f, l.offset+uint64(m.at), p[m.at:])
 			}
-			at += i
-			l.unpack(f, l.offset+uint64(at), p[at:])
 		}
 	}
 	l.findGitObjects(p)
