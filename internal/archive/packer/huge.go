@@ -55,9 +55,7 @@ func digestParts(ctx context.Context, s source, it Item, parts []*stripe.Content
 	for _, p := range parts {
 		d.lengths = append(d.lengths, p.Entries()[0].Length)
 	}
-	err := Piped(
-		func(to io.Writer) error { return s.copy(ctx, to, 0, it.Size) },
-		func(data io.Reader) error { return s.check(it, io.TeeReader(data, d), tree) })
+	err := s.copyChecked(ctx, it, d, tree)
 	if err == nil {
 		_, err = io.Copy(d, tree.section(0, content.TreeSize(it.Size)))
 	}
@@ -88,7 +86,9 @@ func (d *digester) Write(p []byte) (int, error) {
 func stagePart(ctx context.Context, s source, e stripe.Entry, tree spool, digest mesh.ItemID, to spool) error {
 	ofData := min(e.Length, e.Size-min(e.From, e.Size))
 	if ofData > 0 {
-		if err := s.copy(ctx, to.from(0), e.From, ofData); err != nil {
+		data := s.open(ctx, e.From, ofData)
+		defer data.Close()
+		if _, err := io.CopyBuffer(to.from(0), data, make([]byte, 4*stripe.CellSize)); err != nil {
 			return err
 		}
 	}

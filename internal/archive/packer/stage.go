@@ -36,12 +36,23 @@ type Item struct {
 	Searched bool
 }
 
-// A source writes a range of an item's bytes. Whoever uses one checks them.
+// A source gives a range of an item's bytes. Whoever uses one checks them.
 type source struct {
 	name string
-	copy func(ctx context.Context, w io.Writer, offset, length uint64) error
+	open opener
 	// public means that the bytes need no search for secret keys.
 	public bool
+}
+
+type opener func(ctx context.Context, offset, length uint64) io.ReadCloser
+
+// opening makes an opener of a download. Closing its reader ends the download.
+func opening(download func(ctx context.Context, to io.Writer, offset, length uint64) error) opener {
+	return func(ctx context.Context, offset, length uint64) io.ReadCloser {
+		r, w := io.Pipe()
+		go func() { w.CloseWithError(download(ctx, w, offset, length)) }()
+		return r
+	}
 }
 
 // sources returns the ways to an item's bytes: its files, its holders, and the stripes that were uploaded and are not listed.
@@ -54,12 +65,10 @@ func (w *writer) sources(it Item) (all []source) {
 		patience = transfer.OriginalPatience
 	}
 	for _, path := range it.Paths {
-		all = append(all, source{fmt.Sprintf("file %q", path), func(ctx context.Context, to io.Writer, offset, length uint64) error {
-			return transfer.Original{Path: path, Patience: patience}.CopyRange(ctx, to, offset, length)
-		}, it.Searched})
+		all = append(all, source{fmt.Sprintf("file %q", path), transfer.Original{Path: path, Patience: patience}.OpenRange, it.Searched})
 	}
 	if stored {
-		all = append(all, source{"its holders", func(ctx context.Context, to io.Writer, offset, length uint64) error {
+		all = append(all, source{"its holders", opening(func(ctx context.Context, to io.Writer, offset, length uint64) error {
 			var err error
 			for end := offset + length; offset < end && err == nil; offset += readStep {
 				err = reader.Read(it.ID, nil, func(from download.Item) ([]download.Share, error) {
@@ -67,24 +76,26 @@ func (w *writer) sources(it Item) (all []source) {
 				})
 			}
 			return err
-		}, true})
+		}), true})
 	}
 	for _, way := range w.unlisted.ways(it.ID, it.Size) {
-		all = append(all, source{"an earlier upload", func(ctx context.Context, to io.Writer, offset, length uint64) error {
+		all = append(all, source{"an earlier upload", opening(func(ctx context.Context, to io.Writer, offset, length uint64) error {
 			_, err := reader.Shards.Item(ctx, itemIn(reader.Version, it, way), offset, length, to)
 			return err
-		}, true})
+		}), true})
 	}
 	return all
 }
 
-// check reads an item's bytes, and writes its tree file. It fails unless they are the item's, and may be published.
-func (s source) check(it Item, data io.Reader, tree io.WriterAt) error {
+// copyChecked writes an item's bytes and its tree file. It fails unless they are the item's, and may be published.
+func (s source) copyChecked(ctx context.Context, it Item, to io.Writer, tree io.WriterAt) error {
+	data := s.open(ctx, 0, it.Size)
+	defer data.Close()
 	hash := intake.Hash
 	if s.public {
 		hash = content.Hash
 	}
-	id, err := hash(data, it.Size, tree)
+	id, err := hash(io.TeeReader(data, to), it.Size, tree)
 	if err == nil && id != it.ID {
 		return transfer.ErrChanged
 	}
@@ -152,12 +163,7 @@ func (w *writer) stage(ctx context.Context, items []Item, to spool) (staged []It
 		at := starts[i]
 		starts[i+1] = at + stripe.StoredSize(it.Size)
 		readers.Go(func() error {
-			err := w.fromAny(ctx, it, func(s source) error {
-				if err := s.copy(ctx, to.from(at), 0, it.Size); err != nil {
-					return err
-				}
-				return s.check(it, to.section(at, it.Size), to.from(at+it.Size))
-			})
+			err := w.fromAny(ctx, it, func(s source) error { return s.copyChecked(ctx, it, to.from(at), to.from(at+it.Size)) })
 			if !errors.Is(err, errUnreadable) {
 				return err
 			}

@@ -61,17 +61,10 @@ func (o Original) Check(ctx context.Context) error {
 
 // Open returns the file's bytes. A system call on a hung disk cannot be cancelled, so
 // another goroutine makes them all, and is left behind when ctx ends or patience runs out.
-func (o Original) Open(ctx context.Context) io.ReadCloser { return o.openRange(ctx, 0, o.Item.Size) }
+func (o Original) Open(ctx context.Context) io.ReadCloser { return o.OpenRange(ctx, 0, o.Item.Size) }
 
-// CopyRange writes some of the file's bytes, unchecked. It does not use Item.
-func (o Original) CopyRange(ctx context.Context, to io.Writer, offset, length uint64) error {
-	data := o.openRange(ctx, offset, length)
-	defer data.Close()
-	_, err := io.CopyBuffer(to, data, make([]byte, min(length+1, originalStep)))
-	return err
-}
-
-func (o Original) openRange(ctx context.Context, offset, length uint64) io.ReadCloser {
+// OpenRange is Open for some of the file's bytes. It does not use Item.
+func (o Original) OpenRange(ctx context.Context, offset, length uint64) io.ReadCloser {
 	r, w := io.Pipe()
 	if HungReads.Load() >= maxHungReads {
 		w.CloseWithError(errHung)
