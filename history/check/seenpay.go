@@ -24,7 +24,7 @@ func seenPayNeedsEvidence(v *verdict, r *Result) {
 		case p.Settled() && (p.Share > 0 || p.Standing == "passing"):
 			r.expect(read.Thorough >= v.Link() && earned.Served == 0, "epoch %d pays or verifies provider %d on %d thorough reports: %+v", v.Epoch, p.ID, read.Thorough, p)
 		case v.storageShare(p) > 0 || earned.Served > 0:
-			r.expect(2*read.Reporters > v.N() && earned.Served == read.Served && read.Served > 0 && len(v.inputs.Seen) > 0,
+			r.expect(read.Reporters > v.F() && earned.Served == read.Served && read.Served > 0 && len(v.inputs.Seen) > 0,
 				"epoch %d pays provider %d for serving %d, and %d reporters saw it serve %d: %+v", v.Epoch, p.ID, earned.Served, read.Reporters, read.Served, p)
 		}
 		if earned.JobShare > 0 {

@@ -35,7 +35,7 @@ var ofSeenRules = []doctoring{
 	}},
 	{"pay-needs-evidence", "a slot of the split counts as seen", func(h *History) { h.verdicts[2].table.Seen.Slots[0]-- }},
 	{"pay-needs-evidence", "a late return counts as served", func(h *History) { h.editEarned(2, 1, func(e *format.Earned) { e.Served = one }) }},
-	{"pay-needs-evidence", "paid on half of the reports", func(h *History) { h.reading(2, 0).Reporters = 2 }},
+	{"pay-needs-evidence", "paid on the reports of f auditors", func(h *History) { h.reading(2, 0).Reporters = 1 }},
 	{"pay-needs-evidence", "verified by too few under rules 7", func(h *History) { h.reading(6, 0).Thorough = 2 }},
 	{"pay-needs-evidence", "paid for no jobs", func(h *History) {
 		h.row(6, 0).Jobs = 0

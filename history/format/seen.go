@@ -122,6 +122,8 @@ func (in *Inputs) readServed(h *Head, table *Table, unbroken []int, honest []boo
 		}
 		if 2*read.Reporters > h.N() {
 			read.Served = trimmedMean(shares, h.F())
+		} else if read.Reporters > h.F() && len(shares) > h.F() {
+			read.Served = slices.Sorted(slices.Values(shares))[len(shares)-1-h.F()]
 		}
 	}
 }

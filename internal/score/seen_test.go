@@ -192,16 +192,28 @@ func TestProvidersThatReturnLateFromAPowerCutCostTheOthersNothing(t *testing.T) 
 	}
 }
 
-func TestARowOnWhichAtMostHalfOfTheAuditorsReportedEarnsNothing(t *testing.T) {
-	for reporters, want := range map[int]uint64{3: 0, 5: 0, 6: fullPay} {
+// Of ten auditors three may lie. Only the first few report on provider 0, and the last of those may see it fail.
+func TestARowWithFewReportsEarnsWhatMoreThanFAuditorsSaw(t *testing.T) {
+	for name, c := range map[string]struct {
+		reporters, accusers int
+		want                uint64
+	}{
+		"liars alone report":                  {3, 0, 0},
+		"liars say nothing of a sound one":    {4, 0, fullPay},
+		"half report on a sound one":          {5, 0, fullPay},
+		"over half report on a sound one":     {6, 0, fullPay},
+		"liars cover against one honest word": {4, 1, 0},
+		"liars cover against two":             {5, 2, 0},
+		"one liar slanders among five":        {5, 1, fullPay},
+	} {
 		e := newCrowd(t).report(func(a, _, p int) batch.Result {
-			if p == 0 && a >= reporters {
+			if p == 0 && a >= c.reporters {
 				return unasked
 			}
-			return right
+			return wrongIf(p == 0 && a >= c.reporters-c.accusers)
 		})
-		if e.Rows[0].Share != want || e.Rows[1].Share != fullPay {
-			t.Errorf("with %d reporters the rows are %+v", reporters, e.Rows[:2])
+		if e.Rows[0].Share != c.want || e.Rows[1].Share != fullPay {
+			t.Errorf("%s: the rows are %+v", name, e.Rows[:2])
 		}
 	}
 }

@@ -32,7 +32,7 @@ The reviewed design was wrong in six more places. The existing tests found each,
 | Only reads of seen slots count towards the mean. | A provider that was off for the slot in which the auditors restarted got 100%, since that slot is a break. It was one of the bugs to fix. | Every counted read does. It gets 88%. |
 | Cut-off auditors are left out for the whole epoch. | In the attack table, where most providers drop 10.5% and liars cover, every honest auditor counts as cut off. The liars then decided, and those providers got 100%. A power cut with late providers also cuts off every auditor, which left nobody to pay the sound ones. | Only a slot is left out, if most of that auditor's reads failed there and most of those of over `f` others passed. |
 | Standing is exactly that of rules 6. | A provider that drops 2% under 99 slanderers got 24% as one and 99% under 20 names. The table allows a gain of 50 points. Rules 6 had seemed to pass because the table counts no held pay. The liars were cut off, which disputed the pieces, but nearly every honest auditor accuses the whole. | The auditors that were not cut off must bear a failure out by themselves. |
-| More than `f` reporters are enough. | The audit simulation paid a provider on one honest report of four auditors. | It takes over half of the auditors. |
+| More than `f` reporters are enough. | The audit simulation paid a provider on one honest report of four auditors. | The mean takes over half of the auditors. Fewer at first earned nothing, which was [wrong too](../bugs/scoring/silent-liars-cancel-pay.md). |
 | Every failed run goes on. | Under the tightest cap on reads, 16 of 855 lost copies were marked two verdicts late, against none. The extra challenges met more losses and left fewer reads to mark them. Stopping only while the examiner was busy left 2 of 849. | A run that met bad data stops: 0 of 831. |
 | Unseen slots are spread by the storage share as paid. | A provider whose held jobs proved right ended up to 77 thousandths of an epoch short of its twin, since the deduction had lowered its weight. | The verdict states the deduction, and the spread ignores it. |
 

@@ -161,7 +161,7 @@ func (w *world) checkStanding(f *final, row *verdict.ProviderRow, e evidence, n 
 		w.fail("promise 4: verdict %d does not fail provider %d, which failed %d of %d honest challenges", f.Epoch, row.ID, e.failures, e.challenges)
 	case e.reporters == 0 && last != nil && (!row.Unverified || row.Standing != last[row.ID].Standing && !w.lapses(row, &last[row.ID])):
 		w.fail("promise 6: in verdict %d liars alone decide on provider %d", f.Epoch, row.ID)
-	case row.Share > 0 && (row.ProvenFailed() || int(row.Reporters) <= faulty || e.reporters.size()+faulty <= n/2):
+	case row.Share > 0 && (row.ProvenFailed() || int(row.Reporters) <= faulty || e.reporters == 0):
 		w.fail("pay: verdict %d pays provider %d, on which %d honest auditors reported", f.Epoch, row.ID, e.reporters.size())
 	case !row.Verified():
 		w.checkServed(f, row, e, n)
@@ -185,7 +185,11 @@ func (w *world) checkServed(f *final, row *verdict.ProviderRow, e evidence, n in
 	if row.Share > 0 && earned.Served == 0 {
 		w.fail("pay: verdict %d pays provider %d, which served nothing", f.Epoch, row.ID)
 	}
-	if seen.Count() > 0 && counted.size() > (n-1)/3 && int(row.Reporters) > n/2 && !e.mixed && row.PassingBytes > 0 && (earned.Served < slices.Min(e.served) || earned.Served > slices.Max(e.served)) {
+	// However few honest auditors report, liars cannot add to what the best of them saw, unless over half report in all.
+	if e.reporters.size()+(n-1)/3 <= n/2 && earned.Served > slices.Max(append([]uint32{0}, e.served...)) {
+		w.fail("pay: verdict %d says that provider %d served %d, and its few honest reporters saw %v", f.Epoch, row.ID, earned.Served, e.served)
+	}
+	if seen.Count() > 0 && counted.size() > (n-1)/3 && !e.mixed && row.PassingBytes > 0 && (earned.Served < slices.Min(e.served) || earned.Served > slices.Max(e.served)) {
 		w.fail("pay: verdict %d says that provider %d served %d, and honest auditors saw %v", f.Epoch, row.ID, earned.Served, e.served)
 	}
 }

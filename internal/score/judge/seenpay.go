@@ -52,19 +52,19 @@ func payForSeen(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cu
 }
 
 // servedShares returns, by provider, how much of its challenges each unverified pass or disputed failure served. It is 0 for the
-// other rows, and for one on which at most half of the auditors reported: f liars and one other report could decide that.
+// other rows, and for one on which only f auditors reported.
 func servedShares(s *tally.Hearing, providers []verdict.ProviderRow, cutOff []int) []uint32 {
 	served := make([]uint32, len(providers))
 	var answers *tally.Answers // A calm epoch never needs them.
 	for i := range providers {
 		p := &providers[i]
-		if p.Verified() || !p.Standing.Passes() && !p.Disputed || 2*int(p.Reporters) <= s.Seats {
+		if p.Verified() || !p.Standing.Passes() && !p.Disputed || int(p.Reporters) <= mesh.Faulty(s.Seats) {
 			continue
 		}
 		if answers == nil {
 			answers = s.Answers(cutOff)
 		}
-		served[i] = answers.Served(mesh.ProviderID(i))
+		served[i] = answers.Served(mesh.ProviderID(i), int(p.Reporters))
 	}
 	return served
 }

@@ -112,7 +112,10 @@ func (s *Hearing) eachSlot(seat int, visit func(slot mesh.Slot, asked, right []b
 }
 
 // Served returns the trimmed mean of the auditors' shares of right answers at a provider, of verdict.Unit.
-func (a *Answers) Served(p mesh.ProviderID) uint32 {
+//
+// If at most half of the auditors reported on it, f liars and one other could decide that mean. It then returns the
+// f+1-th highest share, which an honest auditor has seen at least. Liars that keep silent cannot make it nothing.
+func (a *Answers) Served(p mesh.ProviderID, reporters int) uint32 {
 	first, runs := a.layout.Span(p)
 	a.shares = a.shares[:0]
 	for seat := range a.asked {
@@ -121,7 +124,12 @@ func (a *Answers) Served(p mesh.ProviderID) uint32 {
 			a.shares = append(a.shares, uint32(arith.MulDiv(uint64(right), verdict.Unit, uint64(asked))))
 		}
 	}
-	return TrimmedMean(a.shares, mesh.Faulty(len(a.asked)))
+	f := mesh.Faulty(len(a.asked))
+	if 2*reporters <= len(a.asked) && len(a.shares) > f {
+		slices.Sort(a.shares)
+		return a.shares[len(a.shares)-f-1]
+	}
+	return TrimmedMean(a.shares, f)
 }
 
 // TrimmedMean returns the mean of some shares without the f highest and the f lowest, rounded down. If that leaves

@@ -21,6 +21,7 @@
 - [New copies were paid for in place of lost ones](paid-for-lost.md)
 - [A new payee got the pay of the present epoch](payee-skips-the-wait.md)
 - [A lead that `rewards` silently drops held pay whose verdicts have expired](rewards-after-keep.md)
+- [Liars cancelled a sound provider's pay by not reporting on it](silent-liars-cancel-pay.md)
 - [A split failed sound providers that more than `f` auditors still had](split-fails-small-side.md)
 - [Wrong answers that no rule can wholly put right](two-worlds.md)
 - [The first import after an upgrade took another share for the imported one](wrong-share-after-upgrade.md)
