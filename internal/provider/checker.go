@@ -153,6 +153,7 @@ func (c *checker) list(ctx context.Context, duty Duty) error {
 	for place, p := range placements {
 		c.placed[p.Item], c.lastDue = placement{p, uint64(place)}, max(c.lastDue, p.Due)
 	}
+	c.server.placedCopies.Store(int64(len(c.placed)))
 	placed := func(id mesh.ItemID) bool { _, listed := c.placed[id]; return listed }
 	c.server.forgetUnplaced(ctx, placed)
 	c.server.unproved.keep(placed)

@@ -33,7 +33,8 @@ func (s *Server) startInspections() {
 	}
 	s.inspections = inspected.New(inspected.Config{
 		Mesh: a.meshID, Key: s.config.Secret.Public().Sign, Epoch: a.genesis.Schedule.EpochLength(),
-		Charter: a.running, Copy: s.copyToHash, Fetcher: s.witnessFetcher(),
+		Charter: a.running, Copies: func() int { return int(s.placedCopies.Load()) },
+		Copy: s.copyToHash, Fetcher: s.witnessFetcher(),
 	})
 	s.route("inspection", "POST "+inspection.Path, s.inspections.Take)
 }

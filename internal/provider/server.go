@@ -111,7 +111,8 @@ type Server struct {
 	modules   modulecache.Cache
 	sending   *semaphore.Weighted // large outputs of jobs whose turns have ended
 
-	inspections *inspected.Desk // nil if it takes no orders
+	inspections  *inspected.Desk // nil if it takes no orders
+	placedCopies atomic.Int64    // as CheckCopies last listed them
 
 	line      *pace.Line
 	traffic   *traffic

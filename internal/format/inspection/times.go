@@ -20,6 +20,10 @@ const (
 	auditorSlack = 3
 )
 
+// PausesAtOnce returns how many items a daemon with so many copies pauses at the same time. Auditors
+// can then still read most of them, so that even a short epoch has reads that count.
+func PausesAtOnce(copies int) int { return max(copies/4, 1) }
+
 // Fresh reports whether a daemon whose clock says now may obey the order.
 func (o *Order) Fresh(now time.Time, answer time.Duration) bool {
 	if o.Kind == Pause {

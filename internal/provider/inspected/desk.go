@@ -26,6 +26,8 @@ type Config struct {
 	Epoch time.Duration
 	// Charter returns the running epoch's charter. If that is not certain, the auditors may be going by another.
 	Charter func() (charter *mesh.Charter, certain bool, err error)
+	// Copies returns how many the catalog places at the daemon, or 0 if that is not known yet.
+	Copies func() int
 	// Copy writes a range of one of the daemon's copies, which it verifies. It lets challenges go first.
 	Copy func(ctx context.Context, w io.Writer, id mesh.ItemID, r content.Range) error
 	// Fetcher returns a reader of other providers, or why the daemon would be a poor witness now.
@@ -97,7 +99,7 @@ func (d *Desk) admit(order *inspection.Order) (time.Duration, error) {
 }
 
 func (d *Desk) pause(w http.ResponseWriter, id mesh.Hash, order *inspection.Order, answer time.Duration) error {
-	begun, err := d.pauses.begin(id, order, time.Now(), answer)
+	begun, err := d.pauses.begin(id, order, time.Now(), answer, inspection.PausesAtOnce(d.config.Copies()))
 	if err != nil {
 		return err
 	}

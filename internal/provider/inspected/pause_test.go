@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
+	"github.com/auditmesh/auditmesh/internal/provider/inspected"
 	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 )
 
@@ -242,16 +244,30 @@ func TestAStolenKeyPausesAnItemForATenthOfTheTime(t *testing.T) {
 		if paused < steps/20 || paused > steps/10+9 {
 			t.Errorf("it was paused in %d of %d steps", paused, steps)
 		}
-		taken := 0
-		for i := range 100 {
-			if w.post(h, w.order(h, inspection.Pause, film, func(o *inspection.Order) { o.Item[0], o.Item[1], o.Lasts = byte(i), 0, 30*time.Second })) == http.StatusNoContent {
-				taken++
-			}
-		}
-		if taken > 20 {
-			t.Errorf("it paused %d items at once", taken)
-		}
 	})
+}
+
+func TestAStolenKeyPausesFewItemsAtOnce(t *testing.T) {
+	for copies, want := range map[int]int{0: 1, 3: 1, 16: 4, 1000: 20} {
+		withWorld(t, func(w *world) {
+			key, taken := meshtest.Key("attic").Public().Sign, 0
+			desk := inspected.New(inspected.Config{
+				Mesh: w.tester.Mesh, Key: key, Epoch: time.Hour, Copies: func() int { return copies },
+				Charter: func() (*mesh.Charter, bool, error) { return w.Genesis.Charter, true, nil },
+			})
+			defer desk.Close()
+			for i := range byte(100) {
+				o := inspection.Order{Kind: inspection.Pause, Item: mesh.ItemID{i}, Issued: time.Now(), Lasts: 30 * time.Second}
+				o.Sign(w.Archive, w.tester.Mesh, key)
+				if desk.Take(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(o.Encode()))) == nil {
+					taken++
+				}
+			}
+			if taken != want {
+				t.Errorf("of %d copies it paused %d at once, want %d", copies, taken, want)
+			}
+		})
+	}
 }
 
 func TestAProvidersOwnCheckWaitsAPauseOut(t *testing.T) {

@@ -45,7 +45,7 @@ func charge(paidBy, now time.Time, lasts, answer, cost, burst time.Duration) (ti
 }
 
 // begin pauses an order's item, and reports whether the order is new. A replay prolongs nothing.
-func (p *pauses) begin(id mesh.Hash, order *inspection.Order, now time.Time, answer time.Duration) (bool, error) {
+func (p *pauses) begin(id mesh.Hash, order *inspection.Order, now time.Time, answer time.Duration, atOnce int) (bool, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if end, seen := p.orders[id]; seen && now.Before(end) {
@@ -59,7 +59,7 @@ func (p *pauses) begin(id mesh.Hash, order *inspection.Order, now time.Time, ans
 	}
 	itemPaidBy, itemMay := charge(item.paidBy, now, order.Lasts, answer, itemCost, itemBurst)
 	paidBy, daemonMay := charge(p.paidBy, now, order.Lasts, answer, daemonCost, daemonBurst)
-	if !itemMay || !daemonMay {
+	if !itemMay || !daemonMay || p.others(order.Item, now.Add(answer/2)) >= atOnce {
 		return false, fault.Refuse(http.StatusTooManyRequests, "this provider has paused as much as it will for now")
 	}
 	if p.items == nil {
@@ -73,6 +73,16 @@ func (p *pauses) begin(id mesh.Hash, order *inspection.Order, now time.Time, ans
 	}
 	p.items[order.Item], p.orders[id], p.paidBy = &item, end, paidBy
 	return true, nil
+}
+
+// others counts the other items that will still be paused at a time.
+func (p *pauses) others(id mesh.ItemID, at time.Time) (n int) {
+	for other, item := range p.items {
+		if other != id && item.until.After(at) {
+			n++
+		}
+	}
+	return n
 }
 
 // find returns the order that pauses an item, and for how much longer, which is not positive if none does.
