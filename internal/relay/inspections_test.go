@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -20,13 +21,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 )
 
-// startInspected runs a daemon with one copy behind two relays. While lie is set, the first answers reads with it.
+// startInspected runs a daemon with one copy behind two relays. While lie is set, the first answers reads and orders with it.
 func startInspected(t *testing.T, lie *atomic.Pointer[http.HandlerFunc]) (*inspect.Tester, inspect.Copy) {
 	m, data := meshtest.New(4), randomBytes(300_000)
 	m.Genesis.Schedule = mesh.NewSchedule(time.Now(), time.Hour)
 	m.Genesis.Charter.Params.AnswerMillis = 60_000
 	liar := startDishonest(t, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-		if answer := lie.Load(); answer != nil && strings.Contains(r.URL.Path, content.ID(data).String()) {
+		if answer := lie.Load(); answer != nil && (r.Method == http.MethodPost || strings.Contains(r.URL.Path, content.ID(data).String())) {
 			honest = answer
 		}
 		honest.ServeHTTP(w, r)
@@ -39,6 +40,23 @@ func startInspected(t *testing.T, lie *atomic.Pointer[http.HandlerFunc]) (*inspe
 	_, at := startDaemonUnder(t, provider.NewAuthority(m.Genesis), store, config)
 	tester := &inspect.Tester{Mesh: m.Genesis.ID(), Secret: m.Archive, Fetcher: reader, Answer: time.Minute}
 	return tester, inspect.Copy{At: at, Item: content.ID(data), Size: uint64(len(data))}
+}
+
+func TestARelayThatSitsOnAnOrderOnlyDelaysIt(t *testing.T) {
+	var lie atomic.Pointer[http.HandlerFunc]
+	tester, c := startInspected(t, &lie)
+	lie.Store(new(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	})))
+	tester.Answer = 10 * time.Second
+	if r := tester.Pause(t.Context(), inspect.Pause{Subjects: []inspect.Subject{{Copy: c}}, Others: []inspect.Copy{c}, Chunks: 1}); r[0].Outcome != inspection.Passed {
+		t.Errorf("got %+v", r)
+	}
+	lie.Store(nil)
+	if _, _, err := reader.Challenge(t.Context(), c.At, c.Item, c.Size, 0, 1); !errors.As(err, new(*fetch.Paused)) {
+		t.Errorf("the order has not reached the daemon: %v", err)
+	}
 }
 
 func TestARelayCannotFailAnInspectionOrHideAPause(t *testing.T) {

@@ -50,6 +50,8 @@ func (s Subject) control() Copy {
 
 // Pause runs one pause, and returns a result for each subject. It takes up to nine times to answer.
 func (t *Tester) Pause(ctx context.Context, p Pause) []Result {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	pool := fetch.NewPool(len(p.Subjects)*widest, pauseLength*t.Answer)
 	defer pool.CloseIdle()
 	tests := make([]*sampling, len(p.Subjects))

@@ -3,7 +3,9 @@ package inspect
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -22,14 +24,15 @@ const (
 // A sampling reads random chunks from one subject of a pause.
 //
 // It asks in rounds. Each has the oldest chunks that failed, and at least one that is new, so that a chunk that is
-// withheld can be told from a disk or a line that has stopped. Rounds grow only while they are quick, so a
-// challenge never finds a long queue at a slow disk.
+// withheld can be told from a disk or a line that has stopped. Rounds grow only while they take little more than
+// the way there and back, so a challenge never finds a long queue at a slow disk.
 type sampling struct {
 	Subject
 	tester  *Tester
 	fetcher *fetch.Fetcher
 	order   inspection.Order // what the orders of its reads share
 	before  error            // of the control
+	travel  atomic.Int64     // the time.Duration of two round trips, or 0 until that is known
 
 	wanted, drawn, served int
 	failed                []*chunk
@@ -50,6 +53,7 @@ type chunk struct {
 // newSampling reads the subject's control.
 func (t *Tester) newSampling(ctx context.Context, subject Subject, f *fetch.Fetcher, chunks int) *sampling {
 	s := &sampling{Subject: subject, tester: t, fetcher: f, wanted: chunks, order: *newOrder(inspection.Read, subject.Copy, 0, 0, 0)}
+	go s.timeTheLine(ctx)
 	if subject.Size == 0 {
 		s.trouble = errors.New("an empty item cannot be tested")
 	} else if s.before = t.control(ctx, f, subject.control()); ownTrouble(s.before) {
@@ -81,15 +85,21 @@ func (s *sampling) unreached() Result {
 func (s *sampling) run(ctx context.Context, end time.Time) {
 	began, answer := time.Now(), s.tester.Answer
 	width, patience := 1, 2*answer // a read that is given up on still takes its turn at the disk
+	opened := 1                    // by the control
 	for !s.complete() && s.trouble == nil && time.Now().Before(end) {
 		round, again := s.nextRound(width)
 		start := time.Now()
 		s.ask(ctx, round, min(patience, time.Until(end)))
 		took := time.Since(start)
 		fresh, all := s.note(round, again)
-		if s.took = time.Since(began); took > 2*answer/5 {
+		travel := time.Duration(s.travel.Load())
+		atDisk := took - travel/2
+		if len(round) > opened { // it took a round trip more, to connect
+			atDisk, opened = took-travel, len(round)
+		}
+		if s.took = time.Since(began); atDisk > 2*answer/5 || !all && took >= patience {
 			width, patience = max(width/2, 1), answer
-		} else if all && took <= 3*answer/10 {
+		} else if all && atDisk <= 3*answer/10 {
 			width, patience = min(2*width, widest), min(max(4*took, answer/2), answer)
 		}
 		if !fresh {
@@ -98,6 +108,15 @@ func (s *sampling) run(ctx context.Context, end time.Time) {
 		if !all {
 			wait.For(ctx, min(time.Until(start.Add(answer/10)), time.Until(end)))
 		}
+	}
+}
+
+// timeTheLine makes a request that needs no disk, on a new connection.
+func (s *sampling) timeTheLine(ctx context.Context) {
+	client, began := s.tester.client(), time.Now()
+	defer client.close()
+	if _, err := client.call(ctx, http.MethodGet, s.At, content.HealthPath, nil); err == nil || errors.As(err, new(refusal)) {
+		s.travel.Store(int64(time.Since(began)))
 	}
 }
 

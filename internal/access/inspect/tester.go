@@ -4,17 +4,14 @@
 package inspect
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
@@ -22,11 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
-
-// maxAnswer bounds the answer to an order, in bytes.
-const maxAnswer = 64 << 10
 
 // Tester runs tests. It keeps no state, and is safe for concurrent use.
 //
@@ -169,77 +162,4 @@ func (t *Tester) explain(ctx context.Context, c Copy, r Result) Result {
 		r.Outcome = inspection.Absent
 	}
 	return r
-}
-
-// A client makes the calls of one test.
-type client struct {
-	http   *http.Client
-	answer time.Duration
-}
-
-func (t *Tester) client() client { return client{t.Fetcher.Within(t.Answer).HTTPClient(), t.Answer} }
-
-func (c client) close() { c.http.CloseIdleConnections() }
-
-type answer struct {
-	status int
-	body   []byte
-}
-
-// refusal is an answer with an error's status.
-type refusal answer
-
-func (r refusal) Error() string {
-	return fmt.Sprintf("status %d: %.200q", r.status, bytes.TrimSpace(r.body))
-}
-
-// call allows two times to answer, since a daemon may hold an order for half of one, and a relay may be dead.
-func (c client) call(ctx context.Context, method string, to fetch.Source, path string, body []byte) (answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*c.answer)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(to.URL, "/")+path, bytes.NewReader(body))
-	if err != nil {
-		return answer{}, err
-	}
-	req.Header["Idempotency-Key"] = nil // lets net/http send it again if a kept connection was closed
-	resp, err := c.http.Do(req)
-	if err != nil {
-		return answer{}, err
-	}
-	defer resp.Body.Close()
-	a := answer{status: resp.StatusCode}
-	if a.body, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer)); err == nil && a.status/100 != 2 {
-		err = refusal(a)
-	}
-	return a, err
-}
-
-func (c client) post(ctx context.Context, to fetch.Source, o *inspection.Order) (answer, error) {
-	return c.call(ctx, http.MethodPost, to, inspection.Path, o.Encode())
-}
-
-// errWorking is the error of an order that the daemon took, and had not finished in time.
-var errWorking = errors.New("the daemon had not finished in time")
-
-// await posts an order again and again, until the daemon has carried it out or refuses it, or the time is up.
-func (c client) await(ctx context.Context, to fetch.Source, o *inspection.Order, within time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
-	for failures, working := 0, false; ; {
-		next := time.Now().Add(c.answer / 10)
-		a, err := c.post(ctx, to, o)
-		switch {
-		case err == nil && a.status == http.StatusOK:
-			return a.body, nil
-		case err == nil:
-			failures, working = 0, true
-		case ctx.Err() != nil && working:
-			return nil, errWorking
-		case ctx.Err() != nil || errors.As(err, new(refusal)) || failures == 2:
-			return nil, err
-		default:
-			failures++
-		}
-		wait.For(ctx, time.Until(next))
-	}
 }

@@ -31,6 +31,7 @@ func TestAPauseTellsEachConductApart(t *testing.T) {
 	}{
 		"honest":        {func(*world, *host, *host) {}, inspection.Passed},
 		"a 600 ms line": {func(_ *world, h, _ *host) { h.trip = 600 * time.Millisecond }, inspection.Passed},
+		"a full uplink": {func(_ *world, h, _ *host) { h.trip = 1550 * time.Millisecond }, inspection.Passed},
 		"a busy disk":   {func(_ *world, h, _ *host) { h.slowDisk(300 * time.Millisecond) }, inspection.Passed},
 		"a disk that only just passes challenges": {func(_ *world, h, _ *host) { h.slowDisk(4 * time.Second) }, inspection.Slow},
 		"a stall of 12 s": {func(_ *world, h, _ *host) {
