@@ -179,9 +179,12 @@ func (h *Health) Epochs(span time.Duration) uint32 {
 // Usable reports whether a provider passes or is new. One that holds nothing has had no chance to pass.
 func (h *Health) Usable(p mesh.ProviderID) bool { return !h.Row(p).Standing.Failed() }
 
-// Untested reports whether a provider's failure is only remembered. One that has been emptied,
-// or has lost everything, cannot be audited, so it would never pass again unless it got copies.
-func (h *Health) Untested(p mesh.ProviderID) bool { return !h.Usable(p) && h.Row(p).Unverified }
+// Untested reports whether a provider's failure is only remembered, or its pass has lapsed. One that has been emptied,
+// or has lost everything, cannot be audited, so it would never pass again unless it got copies. A convict needs a pardon.
+func (h *Health) Untested(p mesh.ProviderID) bool {
+	row := h.Row(p)
+	return !h.Usable(p) && row.Unverified && !row.Convicted() || lapsed(row)
+}
 
 // TakesCopies reports whether a provider may be given copies that an item relies on.
 func (h *Health) TakesCopies(p mesh.ProviderID) bool {

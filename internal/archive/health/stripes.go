@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -36,6 +37,9 @@ type Stripes struct {
 	Homes   Homes
 	// Leaves, unless nil, reports whether a provider is to give up a shard.
 	Leaves func(mesh.ProviderID, mesh.ItemID) bool
+	// Await, unless nil, hears of the stripes that Unsettled finds to have too few shards ever to settle. Awaited then has those.
+	Await   func([]stripe.ID)
+	Awaited map[stripe.ID]time.Time
 }
 
 // A Stripe is one with the states of its shards' copies.
@@ -51,6 +55,7 @@ type Stripe struct {
 func (s *Stripes) State(id stripe.ID, record stripe.Stripe) (*Stripe, error) {
 	n := len(record.Shards)
 	st := &Stripe{id, record, make([]catalog.Item, n), plan.Stripe{Code: record.Code, Shards: make([][]plan.Copy, n)}}
+	_, st.Awaited = s.Awaited[id]
 	holders, copies := make([]catalog.Holder, 0, n+n/4), make([]plan.Copy, 0, n+n/4)
 	for i, shard := range record.Shards {
 		st.Items[i].ID = shard
@@ -169,13 +174,20 @@ func (s *Stripes) Unsettled(ids []stripe.ID) (map[stripe.ID]string, error) {
 		return nil, err
 	}
 	why := map[stripe.ID]string{}
+	var short []stripe.ID
 	for _, id := range ids {
 		if st := states[id]; st == nil {
 			why[id] = "it is not listed"
 		} else if !st.Settled() {
 			why[id] = fmt.Sprintf("%d of its shards have been audited for long enough, and %d pass now; that takes %d and %d",
 				st.Audited(), st.Good(), st.Code.Settled(), st.Code.RebuildAt())
+			if st.Present() < st.Code.Settled() {
+				short = append(short, id)
+			}
 		}
+	}
+	if len(short) > 0 && s.Await != nil {
+		s.Await(short)
 	}
 	return why, nil
 }
@@ -187,6 +199,11 @@ func (s *Stripes) Spare(ids []stripe.ID) (items []catalog.Item, released int, er
 		return nil, 0, err
 	}
 	for _, st := range states {
+		for _, copies := range st.Shards { // the holder that earns least keeps the shard, which may be all that it can be audited for
+			slices.SortStableFunc(copies, func(a, b plan.Copy) int {
+				return cmp.Compare(s.Judge.Health.Row(a.Provider).Share, s.Judge.Health.Row(b.Provider).Share)
+			})
+		}
 		spare := st.Spare()
 		for i, it := range st.Items {
 			before := len(it.Holders)

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/challenge/trial"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -24,7 +25,10 @@ func Stripes(a *archive.Archive, h *health.Health) (*health.Stripes, error) {
 		return nil, err
 	}
 	judge := WithOwnKnowledge(a, h).Judge(health.Policy{Patience: patience})
-	return &health.Stripes{Judge: judge, Store: a.Store, Version: a.Version, Homes: m.homes(a.Version.Providers()), Leaves: wishes.Leaves}, nil
+	return &health.Stripes{
+		Judge: judge, Store: a.Store, Version: a.Version, Homes: m.homes(a.Version.Providers()), Leaves: wishes.Leaves,
+		Await: func(ids []stripe.ID) { noteAwaited(a, ids) }, Awaited: readAwaited(a),
+	}, nil
 }
 
 // homes groups the providers that joined with one personal invitation, share a line, or serve one store.

@@ -31,6 +31,10 @@ func (c *copier) offerTrials(ctx context.Context, g goal, due func(mesh.Provider
 	}
 	failed := slices.DeleteFunc(slices.Clone(c.pool.onTrial), func(p mesh.ProviderID) bool { return !due(p) })
 	err := c.giveExtras(ctx, g, extras{failed, func(mesh.ProviderID, catalog.Item) bool { return true }, enoughForTrial})
+	if err == nil && c.policy.Coding != nil { // refill cannot give back a shard, which has no other holder
+		wiped := slices.DeleteFunc(slices.Clone(c.pool.unserving), func(p mesh.ProviderID) bool { return !due(p) })
+		err = c.giveExtras(ctx, g, extras{wiped, func(_ mesh.ProviderID, it catalog.Item) bool { return c.policy.Coding.IsShard(it) }, enoughForTrial})
+	}
 	if err != nil || c.report.Shared == 0 {
 		return err
 	}
@@ -170,9 +174,11 @@ func (c *copier) giveExtras(ctx context.Context, g goal, e extras) error {
 		if it.Size == 0 || holds || c.tasks.has(t.claim()) || t.step.Add != 1 || !slices.ContainsFunc(t.copies, plan.Copy.CanCover) || got.Bytes > c.pool.offers[p].Room {
 			return nil
 		}
-		// A shard gets a second copy only for a failed provider, which may have no other way to pass again.
-		if t.shard != nil && (!slices.Contains(c.pool.onTrial, p) || c.pool.homes.Shares(p, t.shard.Holders)) {
-			return nil
+		if t.shard != nil { // it gets a second copy only for a provider that may have no other way to pass again
+			ofStripe := func(other task) bool { return other.only[0] == p && other.item.Size == it.Size } // as all its shards have
+			if !c.health.Load().Untested(p) || c.pool.homes.Shares(p, t.shard.Holders) || slices.ContainsFunc(tasks, ofStripe) {
+				return nil
+			}
 		}
 		t.only, given[p] = []mesh.ProviderID{p}, got
 		tasks = append(tasks, t)

@@ -11,6 +11,8 @@ import (
 type Stripe struct {
 	Code   stripe.Code
 	Shards [][]Copy
+	// Awaited means that some release waits for the stripe to pass Settled.
+	Awaited bool
 }
 
 // Present reports whether a copy of a shard counts towards its stripe. One that is away counts for as long as
@@ -37,8 +39,9 @@ func (s Stripe) Served() int { return s.shardsWith(Copy.served) }
 func (s Stripe) Margin() int { return s.Served() - s.Code.K }
 
 // Missing returns the shards to rebuild now. There are none until the stripe is down to its threshold, and then all that do not count.
+// An awaited one is rebuilt as soon as it has too few to settle.
 func (s Stripe) Missing() (missing []int) {
-	if s.Present() > s.Code.RebuildAt() {
+	if present := s.Present(); present >= s.Code.Settled() || present > s.Code.RebuildAt() && !s.Awaited {
 		return nil
 	}
 	for i, copies := range s.Shards {
@@ -85,8 +88,8 @@ type ShardCopy struct {
 // Spare returns the copies that the stripe can give up. It has none unless it is above its threshold
 // without them, and the newest verdict has verified more shards than lie halfway from there to K.
 //
-// A copy that is lost or abandoned then goes, since its shard may not be rebuilt for months. A shard with
-// an audited good copy also gives up any other that is good or Leaving. An absent one stays, as it may return.
+// A copy that is lost or abandoned then goes, since its shard may not be rebuilt for months. A shard keeps its first
+// audited good copy, and gives up any other such, and any that is Leaving. An absent one stays, as it may return.
 func (s Stripe) Spare() (spare []ShardCopy) {
 	if s.Present() <= s.Code.RebuildAt() || 2*s.Good() <= s.Code.K+s.Code.RebuildAt() {
 		return nil
@@ -94,7 +97,7 @@ func (s Stripe) Spare() (spare []ShardCopy) {
 	for i, copies := range s.Shards {
 		kept := slices.IndexFunc(copies, Copy.Counts)
 		for j, c := range copies {
-			if c.State >= Abandoned && !c.Leaving || kept >= 0 && j != kept && (c.State == Good || c.Leaving) {
+			if c.State >= Abandoned && !c.Leaving || kept >= 0 && j != kept && (c.Counts() || c.Leaving) {
 				spare = append(spare, ShardCopy{i, c.Provider})
 			}
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -135,6 +136,54 @@ func TestOldHoldersGoOnlyOnceTheStripeCanSpareThem(t *testing.T) {
 	w.lost[health.Placed{Item: c.Shards[7], Provider: 7}] = true
 	w.wantRound(0, 1) // it is not replaced until another goes
 	w.WantCopies(0, c.Shards[7])
+}
+
+func TestAStripeThatAReleaseWaitsForIsRebuiltAboveItsThreshold(t *testing.T) {
+	w := newWorld(t, 14)
+	c := w.StoreStripe(stripe.Code{K: 2, N: 12}, 0, stripetest.Bytes(1, 1000)) // it is rebuilt at 9, and settles at 11
+	settles := func() bool {
+		w.audited = w.Store.Head().Seq
+		stripes, err := place.Stripes(w.Archive, w.verdict())
+		if err != nil {
+			t.Fatal(err)
+		}
+		why, err := stripes.Unsettled([]stripe.ID{c.ID()})
+		return err == nil && len(why) == 0
+	}
+	w.away(100, 0, 1)
+	w.wantRound(0, 0)
+	if settles() {
+		t.Fatal("it settles with 10 shards")
+	}
+	w.wantRound(2, 0)
+	if !settles() {
+		t.Error("it does not settle once it is rebuilt")
+	}
+}
+
+// It has nothing that auditors can ask for, so no verdict fails it, and none can pass it.
+func TestAWipedProviderGetsAShardToPassWithAndKeepsIt(t *testing.T) {
+	for _, standing := range []verdict.Standing{verdict.Unproven, verdict.FailedRate} {
+		w := newWorld(t, 9)
+		wiped, other := w.StoreStripe(code, 0, stripetest.Bytes(1, 1000)), w.StoreStripe(code, 1, stripetest.Bytes(2, 1000))
+		h := w.verdict()
+		h.Epoch, h.Providers[0] = place.TrialEvery, verdict.ProviderRow{Standing: standing, Unverified: true, Runs: 1, Score: 1}
+		h.Unavailable = map[health.Placed]mesh.Epoch{{Item: wiped.Shards[0], Provider: 0}: 1}
+		w.How.Verdict = func() *health.Health { return h }
+		if got, err := place.Repair(t.Context(), w.Archive, h, health.Policy{Copies: 3}, w.How); err != nil || got.Copies.Count != 1 {
+			t.Fatalf("%v: %+v, %v", standing, got, err)
+		}
+		w.audited = w.Store.Head().Seq
+		h = w.verdict()
+		for p := 1; p < len(h.Providers); p++ {
+			h.Providers[p].Share = 100
+		}
+		w.wantRound(0, 1)
+		w.WantCopies(1, slices.Concat(wiped.Shards, other.Shards)...)
+		if !slices.ContainsFunc(other.Shards, func(id mesh.ItemID) bool { return w.holders(id)[0] == 0 }) {
+			t.Errorf("%v: it has no shard that it serves", standing)
+		}
+	}
 }
 
 func TestTheWorstStripeGetsTheBudget(t *testing.T) {
