@@ -44,6 +44,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Items have no good copy. `auditmesh repair status` names them; import their files again if you have them.
+      - alert: StripesUnreadable
+        expr: auditmesh_archive_stripes_unreadable > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Too few holders serve some stripes. `auditmesh repair status` names them.
+      - alert: StripesWaitForRebuilding
+        expr: auditmesh_archive_stripes_to_rebuild > 0.01 * auditmesh_archive_stripes
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of the stripes have waited a day for new shards. The service's log says why; add homes, room or workers.
       - alert: ItemsDownToOneCopy
         expr: auditmesh_archive_items{good_copies="1"} > 0
         for: 15m

@@ -95,6 +95,7 @@
 - [A published path names one content for good](published-paths.md)
 - [A quick check, and a shorter CI](quick-tests.md)
 - [Reading from several holders](reading-from-several.md): A read uses several holders, and races one that is slow.
+- [Rebuilding stripes](rebuilding-stripes.md)
 - [Rechecks within a tenth of the plan](recheck-budget.md): Rechecks go in waves, within a tenth of the plan. *Its test is superseded by [evidence-of-loss](evidence-of-loss.md), and its waves by [spending-rechecks](spending-rechecks.md).*
 - [An append-only log for the auditor's records](record-log.md): The auditor's records go in an append-only log.
 - [What an auditor believes at start-up, and about its clock](recovery-and-clocks.md)
@@ -132,6 +133,7 @@
 - [What the archive checks before it signs and sends](stale-folders.md): The archive signs freely, but sends only if a quorum answers and is on its chain.
 - [Holders with one store ID count once](store-ids.md)
 - [Bounding what strangers make an auditor hold](strangers.md): Connections take places by their size, and handshakes take turns by source.
+- [Stripes in the catalog](stripes-in-the-catalog.md)
 - [One table of rules, and a scorer in stages](table-of-rules.md)
 - [Tagged fields, typed records and one upgrade command](tagged-formats.md)
 - [Which catalog an epoch runs under](terms.md): Auditors run ahead of late verdicts, so scoring reads the last three catalog versions, and a late mesh adopts one change at a time.

@@ -33,6 +33,8 @@ const (
 
 // A Rebuilder runs rounds. They may overlap: a new one takes over the stripes that an earlier one has not begun.
 type Rebuilder struct {
+	// Patience, unless it is 0, takes the place of the archive's: for how many epochs a holder that is away still counts.
+	Patience uint32
 	// Workers has the URLs of machines that do the reading and sending. This one does that if there are none, or one fails.
 	Workers []string
 	// Suspect, unless nil, hears of each passing provider that failed to send its shard while others sent theirs. It must be safe for concurrent use.
@@ -80,19 +82,23 @@ type round struct {
 }
 
 // Survey looks at every stripe of the archive's version.
-func Survey(a *archive.Archive, h *health.Health) (health.StripeSurvey, error) {
-	stripes, err := judge(a, h)
+func (b *Rebuilder) Survey(a *archive.Archive, h *health.Health) (health.StripeSurvey, error) {
+	stripes, err := b.judge(a, h)
 	if err != nil {
 		return health.StripeSurvey{}, err
 	}
 	return stripes.Survey()
 }
 
-func judge(a *archive.Archive, h *health.Health) (*health.Stripes, error) {
+func (b *Rebuilder) judge(a *archive.Archive, h *health.Health) (*health.Stripes, error) {
 	if h == nil {
 		return nil, errors.New("there is no verdict to judge the stripes by")
 	}
-	return place.Stripes(a, h)
+	stripes, err := place.Stripes(a, h)
+	if err == nil && b.Patience > 0 {
+		stripes.Judge = stripes.Judge.Health.Judge(health.Policy{Patience: b.Patience})
+	}
+	return stripes, err
 }
 
 // Round does the work that a survey has found, as far as the newest version and verdict still call for it. how.Verdict must be set.
@@ -106,7 +112,7 @@ func (b *Rebuilder) Round(ctx context.Context, a *archive.Archive, found health.
 	if r.sender, err = place.NewSender(ctx, a, how); err != nil {
 		return &r.report, err
 	}
-	if r.stripes, err = judge(a, r.sender.Health()); err != nil {
+	if r.stripes, err = b.judge(a, r.sender.Health()); err != nil {
 		return &r.report, err
 	}
 	r.dir, r.warn = a.Dir, a.Warn

@@ -70,7 +70,7 @@ func (w *world) away(epochs uint32, providers ...mesh.ProviderID) {
 
 func (w *world) round() *rebuild.Report {
 	w.T.Helper()
-	found, err := rebuild.Survey(w.Archive, w.verdict())
+	found, err := w.Survey(w.Archive, w.verdict())
 	if err != nil {
 		w.T.Fatal(err)
 	}

@@ -18,7 +18,7 @@ const stripesPerChange = 2000
 // signing takes the folder, and calls edit with a judge of the newest version by the newest verdict. It signs the items that edit returns.
 func (r *round) signing(edit func(*health.Stripes) ([]catalog.Item, error), then func() error) error {
 	do := func() error {
-		stripes, err := judge(r.archive, r.how.Verdict())
+		stripes, err := r.judge(r.archive, r.how.Verdict())
 		if err != nil {
 			return err
 		}
@@ -44,7 +44,7 @@ func (r *round) tidy(ids []stripe.ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	before, err := judge(r.archive, r.how.Verdict())
+	before, err := r.judge(r.archive, r.how.Verdict())
 	if err != nil {
 		return err
 	}

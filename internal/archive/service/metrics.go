@@ -101,6 +101,7 @@ func (m *metrics) setCensus(c *health.Census) {
 	for good, items := range c.ByGood {
 		m.items.WithLabelValues(c.Label(good)).Set(float64(items))
 	}
+	m.items.WithLabelValues("stripes").Set(float64(c.Coded))
 	m.toRepair.Set(float64(c.ToRepair))
 	m.unplaced.Set(float64(c.Unplaced))
 	m.lost.Set(float64(c.Lost))

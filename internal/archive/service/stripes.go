@@ -23,14 +23,14 @@ import (
 func (s *Service) keepStripes(ctx context.Context) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
-	rebuilder := &rebuild.Rebuilder{Workers: s.Workers, Suspect: s.suspect}
+	rebuilder := &rebuild.Rebuilder{Patience: s.Asked.Patience, Workers: s.Workers, Suspect: s.suspect}
 	var due time.Time // since when there has been work that no round has begun
 	for surveyed := uint64(s.schedule.First - 1); wait.For(ctx, s.within(0.125, lookEvery)); {
 		epoch := s.Epoch()
 		if epoch == surveyed {
 			continue
 		}
-		a, found, err := s.surveyStripes()
+		a, found, err := s.surveyStripes(rebuilder)
 		surveyed = epoch
 		if err != nil || found.ToRebuild+len(found.Untidy) == 0 || s.How.DryRun {
 			due = time.Time{}
@@ -53,12 +53,12 @@ func (s *Service) keepStripes(ctx context.Context) {
 	}
 }
 
-func (s *Service) surveyStripes() (a *archive.Archive, found health.StripeSurvey, err error) {
+func (s *Service) surveyStripes(with *rebuild.Rebuilder) (a *archive.Archive, found health.StripeSurvey, err error) {
 	if a, err = s.Open(); err != nil {
 		return nil, found, err
 	}
 	if health.CodingOf(a.Version) != nil {
-		found, err = rebuild.Survey(a, s.Verdicts.LatestOrLate(a))
+		found, err = with.Survey(a, s.Verdicts.LatestOrLate(a))
 	}
 	if err == nil {
 		s.metrics.stripes.set(found)

@@ -63,8 +63,9 @@ func TestAnUndoBringsBackEveryStripeAndLayout(t *testing.T) {
 				t.Errorf("%d shards that the stolen key listed count before they are read", st.Present())
 			}
 			r.How.Verdict = func() *health.Health { return h }
-			got := must(new(rebuild.Rebuilder).Round(t.Context(), r.Archive, must(rebuild.Survey(r.Archive, h)), r.How, nil))
-			if found := must(rebuild.Survey(r.Archive, h)); got.Uploaded > 0 || got.Failed.Count > 0 || found.ToRebuild > 0 {
+			var rebuilder rebuild.Rebuilder
+			got := must(rebuilder.Round(t.Context(), r.Archive, must(rebuilder.Survey(r.Archive, h)), r.How, nil))
+			if found := must(rebuilder.Survey(r.Archive, h)); got.Uploaded > 0 || got.Failed.Count > 0 || found.ToRebuild > 0 {
 				t.Errorf("reading them should do: %+v; %+v", got, found)
 			}
 		})

@@ -134,7 +134,7 @@ func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	stripes, err := statusOfStripes(a, state)
+	stripes, err := statusOfStripes(a, judge)
 	if err != nil {
 		return err
 	}

@@ -110,7 +110,7 @@ func statusOf(ctx context.Context, a *archive.Archive, judge *health.Judge) (*co
 		s.Stuck, err = outlook.Stuck(short.First)
 	}
 	if err == nil {
-		s.Stripes, err = statusOfStripes(a, judge.Health)
+		s.Stripes, err = statusOfStripes(a, judge)
 	}
 	return s, err
 }

@@ -33,11 +33,11 @@ func (f *repairFlags) rebuildStripes(ctx context.Context, a *archive.Archive, go
 		return nil
 	}
 	how := f.copies.Copying
-	found, err := rebuild.Survey(a, how.Verdict())
+	rebuilder := &rebuild.Rebuilder{Patience: f.policy.Patience, Workers: f.workers, Suspect: func(p mesh.ProviderID) { transfer.NoteFailedRead(a, p) }}
+	found, err := rebuilder.Survey(a, how.Verdict())
 	if err != nil {
 		return err
 	}
-	rebuilder := &rebuild.Rebuilder{Workers: f.workers, Suspect: func(p mesh.ProviderID) { transfer.NoteFailedRead(a, p) }}
 	did, err := rebuilder.Round(ctx, a, found, how, place.NewBudget(how.MaxBytes-min(got.Bytes, how.MaxBytes)))
 	did.AddTo(got)
 	return err
@@ -60,11 +60,12 @@ type stripesStatus struct {
 }
 
 // statusOfStripes returns nil if the archive has none.
-func statusOfStripes(a *archive.Archive, h *health.Health) (*stripesStatus, error) {
+func statusOfStripes(a *archive.Archive, j *health.Judge) (*stripesStatus, error) {
 	if health.CodingOf(a.Version) == nil {
 		return nil, nil
 	}
-	found, err := rebuild.Survey(a, h)
+	rebuilder := &rebuild.Rebuilder{Patience: j.Policy.Patience}
+	found, err := rebuilder.Survey(a, j.Health)
 	s := &stripesStatus{StripeSurvey: found}
 	for _, need := range found.Needs {
 		s.Worst.Add(need)

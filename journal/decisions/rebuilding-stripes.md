@@ -1,0 +1,31 @@
+# Rebuilding stripes
+
+**Problem.** A rebuild reads 32 shards however many it makes, and a fifth of the volunteers sleep. Rebuilding each shard as it goes missing would read the whole archive several times a month.
+
+The figures are from the year model with the real planner, with 22,400 stripes on 4,000 providers, one run each. "Dark" is the share that is unreadable in the year's worst hour if 30% of the homes go dark besides.
+
+| design | space | read a month | dark |
+|---|---|---|---|
+| **32-of-80, rebuilt at 64, a shard counts for 72 epochs** | **2.26** | **25%** | **0.70%** |
+| without the cap on holders that sleep at one hour | 2.26 | 25% | 1.5% |
+| a shard counts for 24 epochs | 2.28 | 27% | 0.46% |
+| the first, and 15% leave in one week | 2.26 | 29% | 4.1% |
+| 32-of-84, rebuilt at 67, with the same exodus | 2.37 | 28% | 2.0% |
+
+The cap on sleepers halves the worst hour. 24 epochs are a little better still, but a dark day would then start rebuilds all over the archive.
+
+**A miss.** The aim was under 1% in the worst hour of a year that has an exodus. No code that was tried within 2.4 times the data meets that: for three days the leavers still count, and the backlog then takes days more. Nothing is lost in those runs.
+
+## Choices
+
+- **No urgent lane.** Whole copies get a new one as soon as an item is down to its last. For stripes such a rule would fire for the 0.5% that a dark day takes below 32, when they cannot be read anyway.
+- **Caps, not preferences.** The chooser for copies avoids any shared relay or hour of sleep. With 80 holders that would leave sleepers and relayed providers almost nothing, and would compare all 40,000 providers for each shard. Each group now gets up to 12.
+- **Moves are copies.** A move from provider to provider costs one shard, and the archive's read of it one more. A rebuild costs 32.
+- **Lost shards are released before they are replaced,** while the stripe is healthy. Otherwise a provider that has left would stay listed, and be challenged, for the four months until its last stripe is rebuilt.
+- **Missing shards at holders that are up are read first.** After an undo every shard that the stolen key listed is in doubt, and all 80 would have been rebuilt elsewhere.
+- **Workers spool.** Streaming 16 uploads straight from the decoder would need no disk, but would go at the pace of the slowest, and read the stripe again for each that fails. It was not built.
+
+## What went wrong
+
+- A new stripe that fell to between 65 and 71 shards was neither settled nor due for a rebuild, so a takedown behind it could wait for months. The test for a release now leaves a note, and such a stripe is rebuilt early.
+- At first no shard ever got a second holder. A provider with a new disk then had nothing to be audited for, and could never pass again. It now takes over a few shards.
