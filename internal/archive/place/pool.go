@@ -44,7 +44,7 @@ type pool struct {
 	idle      []mesh.ProviderID // open, and holding nothing
 	inUse     []mesh.ProviderID // open, and holding something
 	onTrial   []mesh.ProviderID // failed, and holding nothing
-	unserving []mesh.ProviderID // failed, and with no copy that auditors ask for
+	unserving []mesh.ProviderID // failed or lapsed, and with no copy that auditors ask for
 	emptied   []mesh.ProviderID // lately, by a move or a release
 	unused    []mesh.ProviderID // idle, and too new to have passed, or back from retirement
 
@@ -118,8 +118,10 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 			}
 		case offer.Open:
 			p.inUse = append(p.inUse, host.ID)
-		case held.Placements == 0 && h.Untested(host.ID):
-			p.onTrial = append(p.onTrial, host.ID)
+		case held.Placements == 0:
+			if h.Untested(host.ID) && !h.Usable(host.ID) { // a pass that has only lapsed ends with the copies
+				p.onTrial = append(p.onTrial, host.ID)
+			}
 		case !emptying && h.Untested(host.ID) && unavailable[host.ID]+uint64(h.Row(host.ID).Lost) >= held.Placements:
 			p.unserving = append(p.unserving, host.ID)
 		}
