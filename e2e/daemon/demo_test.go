@@ -92,6 +92,7 @@ func TestTheDemoShowsTheDamageAndLeavesNothing(t *testing.T) {
 	}
 	got := s.finish(0)
 	s.mustTell(`Packed 160 items .* into 1 stripes`, `Made 0 copies`, `came back from the other 4, and has the right ID`)
+	s.mustTell(`pause +borrowed`, got.Borrower+` +failed-inspection`)
 	s.mustTell(got.Corrupted+` +unavailable`, got.Emptied+` +failed`, got.Killed+` .* absent`,
 		`Wrote \d+ verified bytes`, `It lists the files at http://`, `(?m)^\d+ \d+ \d+$`, `recomputed +`+got.Root.String())
 }

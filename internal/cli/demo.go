@@ -21,7 +21,8 @@ func newDemoCommand() *cobra.Command {
 		Short: "Run a small mesh on this machine, damage it, and show the verdict",
 		Long: `Starts 7 auditors and 8 providers as separate processes on 127.0.0.1, with short
 epochs. It stores files in a stripe, and reads one with half of the providers down.
-It then adds whole copies, corrupts one, empties one provider and kills one auditor,
+It then adds whole copies, and catches a provider that borrows them from others.
+It corrupts one copy, empties one provider and kills one auditor,
 shows the verdict, reads an item and runs a job by it, and recomputes its root.
 
 All files go into a new folder under $TMPDIR, which is deleted at the end. With

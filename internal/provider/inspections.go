@@ -25,6 +25,7 @@ func (s *Server) startInspections() {
 		w.Header().Set("Content-Type", "application/json")
 		return json.NewEncoder(w).Encode(inspection.Limits{
 			MonthlyDownloads: s.config.MonthlyDownloads, Used: s.traffic.used(time.Now()), DownloadRate: s.config.DownloadRate,
+			Unscrubbed: s.config.ScrubEvery == 0,
 		})
 	})
 	a := s.config.Authority

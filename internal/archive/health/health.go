@@ -123,6 +123,8 @@ type Health struct {
 	ArchiveKey keys.SignKey
 	// Damaged has the copies that the archive's own reads have found missing or wrong.
 	Damaged map[Placed]bool
+	// Overdue has the providers that nobody scrubs, and whose copies the archive has not read whole in time.
+	Overdue map[mesh.ProviderID]bool
 	// SharedAddresses is from the archive's newest catalog.
 	SharedAddresses SharedAddresses
 	// Audits shows which copies have been audited enough to count for a release.

@@ -140,7 +140,7 @@ func (j *Judge) judge(p mesh.ProviderID, f finding, finished bool) plan.Copy {
 		return plan.Copy{State: plan.Failing, Outage: max(news.Outage, plan.BriefOutage)}
 	case !h.Usable(p) || news.Suspended || f.unavailableSince != 0:
 		return plan.Copy{State: plan.Failing, Outage: news.Outage}
-	case lapsed(h.Row(p)):
+	case lapsed(h.Row(p)) || h.Overdue[p]:
 		return plan.Copy{State: plan.Lapsed}
 	case h.Vouches(p) && !f.claimed:
 		return plan.Copy{State: plan.Good}

@@ -86,6 +86,8 @@ type Summary struct {
 	OnTrial, Stopped, Convicted int
 	// Unsigned counts the penalties that wait for the daily limit, or for the auditors.
 	Unsigned int
+	// Unscrubbed has the daemons that say that they do not scrub. It is nil before the first Show.
+	Unscrubbed map[mesh.ProviderID]bool
 }
 
 // Summary returns the counts as of the last Show. It is safe for concurrent use.
@@ -96,9 +98,13 @@ func (in *Inspector) Summary() Summary {
 }
 
 func (in *Inspector) summarize() {
-	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers()))}
+	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers())), Unscrubbed: map[mesh.ProviderID]bool{}}
 	for i := range in.view.Providers() {
-		switch e := &in.notes.Providers[i]; {
+		e := &in.notes.Providers[i]
+		if e.Limits != nil && e.Limits.Unscrubbed && e.Conviction == nil {
+			s.Unscrubbed[mesh.ProviderID(i)] = true
+		}
+		switch {
 		case in.view.Providers()[i].Retired:
 		case e.Conviction != nil:
 			s.Convicted++

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/assign"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/reread"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -28,11 +30,12 @@ func forgetUnlistedDamage(a *archive.Archive) {
 }
 
 // WithOwnKnowledge returns what a verdict says of copies, together with what only the archive knows:
-// the damage that its reads have met, and which providers serve one store.
+// the damage that its reads have met, which of those reads are overdue, and which providers serve one store.
 func WithOwnKnowledge(a *archive.Archive, h *health.Health) *health.Health {
 	all := *h
 	all.Damaged, all.SharedAddresses = transfer.DamageNotes.List(a), sharedAddresses(a.Version, readStores(a), readAliases(a))
 	addUnproved(a, all.Damaged)
+	all.Overdue = reread.Overdue(a, time.Now())
 	return &all
 }
 

@@ -35,7 +35,7 @@ const (
 	// Failing means that the copy may not be served just now: its holder has failed or is
 	// suspended, which may be a reboot.
 	Failing
-	// Lapsed means that the holder used to pass, and auditors can no longer ask it.
+	// Lapsed means that the holder used to pass, and auditors can no longer ask it, or that a whole read of the copy is overdue.
 	Lapsed
 	// Absent means that the copy has not been served for longer than a reboot takes. It is replaced.
 	// It also stays listed, and counts again if it returns.

@@ -60,9 +60,9 @@ func (s *Service) impose(ctx context.Context, penalties []inspector.Penalty) (si
 }
 
 type inspectionMetrics struct {
-	tests     *prometheus.CounterVec
-	providers *prometheus.GaugeVec
-	unsigned  prometheus.Gauge
+	tests             *prometheus.CounterVec
+	providers         *prometheus.GaugeVec
+	unsigned, overdue prometheus.Gauge
 }
 
 func newInspectionMetrics(add promauto.Factory) inspectionMetrics {
@@ -70,6 +70,7 @@ func newInspectionMetrics(add promauto.Factory) inspectionMetrics {
 	return inspectionMetrics{
 		tests:     add.NewCounterVec(prometheus.CounterOpts{Name: prefix + "inspections_total", Help: "Tests of providers."}, []string{"test", "outcome"}),
 		providers: add.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "inspected_providers", Help: "Providers that inspections hold something against."}, []string{"state"}),
+		overdue:   add.NewGauge(prometheus.GaugeOpts{Name: prefix + "providers_overdue", Help: "Providers that nobody scrubs, and whose copies have not been read whole in time."}),
 		unsigned:  add.NewGauge(prometheus.GaugeOpts{Name: prefix + "penalties_unsigned", Help: "Results of inspections that wait for the daily limit, or for the auditors."}),
 	}
 }

@@ -54,6 +54,8 @@ type Config struct {
 	DialBack *http.Client
 	// Inspections is nil if providers are not to be inspected.
 	Inspections *Inspections
+	// RereadEvery is the cycle in which copies that nobody scrubs are read whole, or 0 for never.
+	RereadEvery time.Duration
 	// Offline means that changes are signed and not sent.
 	Offline bool
 	// Servers are auditors or mirrors to ask for changes, before the mesh's own list.
@@ -124,6 +126,7 @@ func (s *Service) Run(ctx context.Context) {
 	} else if !s.Offline {
 		loops.Go(func() { s.newRequestLoop().run(ctx) })
 		loops.Go(func() { s.keepVouching(ctx) })
+		loops.Go(func() { s.keepRereading(ctx) })
 	}
 	loops.Go(func() { s.keepStripes(ctx) })
 	if !s.How.DryRun {

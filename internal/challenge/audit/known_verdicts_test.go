@@ -12,9 +12,9 @@ import (
 
 // The copy has a billion chunks, so that no sample meets its one bad byte.
 //
-// Known issue (harm): Auditors only sample a copy, so damage inside it passes and is paid for until a read meets it,
-// as at a stock server, an unscrubbed bucket or a daemon that hides it.
-// To avoid it: Run `provider check --full` from time to time.
+// Known issue (harm): Auditors only sample a copy, so a few wrong bytes pass and are paid for until a whole read meets them. A daemon's scrub or the archive's
+// service makes one within 30 days, except at a daemon that says it scrubs and hides what it finds.
+// To avoid it: Shorten `--scrub-every` and `--reread-every`.
 func TestKnownBugDamageThatNoReadHasMetIsPaidFor(t *testing.T) {
 	const size = 1 << 40
 	var paid uint64

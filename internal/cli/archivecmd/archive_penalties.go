@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -121,10 +122,13 @@ func (f *convictFlags) convict(cmd *cobra.Command, a *archive.Archive, names []s
 	}
 	adopted := func(e mesh.Epoch) (uint64, error) { return adoptedBy(watch.client)(cmd.Context(), e) }
 	signed, err := inspector.Impose(a, inspector.Verdicts{Latest: h.Epoch, Adopted: adopted}, penalties)
-	if errors.Is(err, inspector.ErrOverLimit) && len(signed) > 0 {
-		return outcome{shortfall: err}, nil
+	if len(signed) == 0 || err != nil && !errors.Is(err, inspector.ErrOverLimit) {
+		return outcome{}, err
 	}
-	return outcome{}, err
+	text := func(w io.Writer) {
+		fmt.Fprintf(w, "Penalties: %d. The next verdict shows them, without waiting for the change to take force.\n", len(signed))
+	}
+	return outcome{details: map[string]int{"penalties": len(signed)}, text: text, shortfall: err}, nil
 }
 
 func (f *convictFlags) penalties(a *archive.Archive, names []string) (penalties []inspector.Penalty, err error) {

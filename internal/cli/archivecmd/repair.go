@@ -2,18 +2,21 @@ package archivecmd
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/archive/reread"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -30,6 +33,7 @@ type repairFlags struct {
 
 	inspectEvery  time.Duration
 	noInspections bool
+	rereadEvery   model.Duration
 }
 
 // NewRepairCommand returns the command 'auditmesh repair'.
@@ -80,6 +84,8 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 	cmd.Flags().StringSliceVar(&f.workers, "worker", nil, "`URL` of a 'repair work' that rebuilds stripes; may be repeated (default: this machine does)")
 	cmd.Flags().DurationVar(&f.inspectEvery, "inspect-every", 0, "mean `time` between two inspections of a provider, with --follow (default: 8m for hourly epochs)")
 	cmd.Flags().BoolVar(&f.noInspections, "no-inspections", false, "do not inspect providers, so that one which borrows its copies or refuses downloads stays paid")
+	f.rereadEvery = model.Duration(reread.DefaultCycle)
+	cmd.Flags().Var(&f.rereadEvery, "reread-every", "with --follow, read the copies at stock servers and unscrubbed buckets whole once in this time; 0 turns that off")
 	f.archive.add(cmd.PersistentFlags())
 	f.copies.add(cmd)
 	cmd.PersistentFlags().IntVar(&f.policy.Copies, "copies", 0, copiesHelp)
@@ -100,6 +106,9 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 func (f *repairFlags) check(cmd *cobra.Command, _ []string) error {
 	if f.policy.Patience == 0 && cmd.Flags().Changed("patience") || f.policy.Copies < 0 || f.policy.Copies > plan.MaxCopies {
 		return fmt.Errorf("--patience must be 1 or more, and --copies at most %d", plan.MaxCopies)
+	}
+	if every := time.Duration(f.rereadEvery); every > 0 && every < 10*time.Second {
+		return errors.New("--reread-every must be 0, or 10s or more")
 	}
 	return f.checkWorkers()
 }
@@ -175,7 +184,7 @@ func whyShort(need health.Need, providers []catalog.Provider) string {
 	}
 	say(need.Lost, " lost it")
 	say(need.Failed, " keeps failing")
-	say(need.Lapsed, " is not being audited")
+	say(need.Lapsed, " is not being audited, or its whole reads are overdue")
 	if len(why) < need.Missing {
 		why = append(why, "too few were placed")
 	}

@@ -74,7 +74,7 @@ func (f *repairFlags) newService(cmd *cobra.Command, a *archive.Archive, log *sl
 		return nil, err
 	}
 	return service.New(cmd.Context(), service.Config{
-		Inspections: inspections,
+		Inspections: inspections, RereadEvery: time.Duration(f.rereadEvery),
 		Open: func() (*archive.Archive, error) {
 			a, err := f.archive.open(cmd)
 			if err == nil {

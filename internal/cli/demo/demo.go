@@ -56,6 +56,7 @@ type Summary struct {
 	S3       string   `json:"s3"` // the gateway's endpoint
 
 	Suspended string      `json:"suspended"` // for a while
+	Borrower  string      `json:"borrower"`  // convicted, and then pardoned
 	Item      mesh.ItemID `json:"item"`
 	Corrupted string      `json:"corrupted_at"`
 	Emptied   string      `json:"emptied"`
@@ -90,7 +91,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	d := &demo{Options: o, stage: newStage(ctx, o.Program, dir, o.Out), summary: Summary{Dir: dir}}
 	defer d.close()
 
-	for _, act := range []func() error{d.enrol, d.store, d.readFromFew, d.addCopies, d.found, d.firstVerdict, d.outage, d.damage, d.secondVerdict, d.use, d.serve} {
+	for _, act := range []func() error{d.enrol, d.store, d.readFromFew, d.addCopies, d.found, d.firstVerdict, d.outage, d.borrow, d.damage, d.secondVerdict, d.use, d.serve} {
 		if err := act(); err != nil {
 			if ctx.Err() != nil {
 				return errors.New("interrupted")

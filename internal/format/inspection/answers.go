@@ -17,6 +17,8 @@ type Limits struct {
 	Used             uint64 `json:"used"`
 	// DownloadRate is in bytes a second.
 	DownloadRate uint64 `json:"download_rate"`
+	// Unscrubbed says that the daemon never reads its store whole, so that the archive does.
+	Unscrubbed bool `json:"unscrubbed,omitzero"`
 }
 
 // A Report says how a long read went. A witness answers with it, as JSON.

@@ -2,6 +2,7 @@ package page
 
 import (
 	"context"
+	"maps"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -48,6 +49,8 @@ type history struct {
 	first    client.Epoch
 	provider client.ProviderID
 	known    map[client.Epoch]period // by From
+	// convictions are those that known goes by. A conviction or a pardon changes the pay of past epochs.
+	convictions reward.Convictions
 }
 
 // update returns the latest periods, newest first. It ends at the first that the servers no longer keep.
@@ -56,8 +59,8 @@ func (h *history) update(ctx context.Context) ([]period, error) {
 	if err != nil {
 		return nil, err
 	}
-	if h.known == nil || h.provider != standing.Row.ID {
-		h.provider, h.known = standing.Row.ID, map[client.Epoch]period{}
+	if convictions := reward.ConvictionsIn(standing.Row); h.known == nil || h.provider != standing.Row.ID || !maps.Equal(h.convictions, convictions) {
+		h.provider, h.known, h.convictions = standing.Row.ID, map[client.Epoch]period{}, convictions
 	}
 	all := periods(h.first, standing.Epoch)
 	for i, p := range all {

@@ -58,6 +58,8 @@ type Event struct {
 func (n News) event(was State) Event {
 	state, text := OK, "is no longer "+string(was)
 	switch {
+	case n.Row.Standing.ByArchive():
+		state, text = Failed, fmt.Sprintf("is %s in epoch %d, by the archive's inspections; 'auditmesh explain' says what to do", n.Row.Standing, n.Epoch)
 	case n.Row.Standing.Failed():
 		state = Failed
 		text = fmt.Sprintf("failed epoch %d: of %d challenges, %d got no answer and %d got bad data", n.Epoch, n.Row.Challenges, n.Row.Silences, n.Row.BadData)
