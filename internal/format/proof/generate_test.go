@@ -14,9 +14,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
@@ -47,6 +50,8 @@ type story struct {
 	*publishtest.Mesh
 	items []catalog.Item
 	cheat mesh.ProviderID
+	coded []mesh.ItemID
+	wide  stripe.ID
 }
 
 func newStory(t testing.TB) *story {
@@ -138,7 +143,31 @@ func (s *story) reseat(t testing.TB, first, last mesh.AuditorID) {
 	for n := range uint64(40) {
 		d.SetRecord(recordKey(2*n), fmt.Append(nil, "record ", 2*n))
 	}
+	if s.coded == nil {
+		s.addStripes(t, &d)
+	}
 	s.Change(t, d)
+}
+
+// addStripes lists an item in five stripes, one in a stripe of two records with a false layout beside it, and one with a shard that has no holder.
+func (s *story) addStripes(t testing.TB, d *catalog.Draft) {
+	narrow, data := stripe.Code{K: 2, N: 4}, [][]byte{stripetest.Bytes(1, 600_000), stripetest.Bytes(2, 100), stripetest.Bytes(3, 2_000_000)}
+	all, huge := stripetest.Split(t, narrow, 128<<10, data[0])
+	wide, usual := stripetest.Pack(t, stripe.Code{K: 32, N: 61}, data[1]), stripetest.Pack(t, narrow, data[2])
+	var items []catalog.Item
+	for i, l := range []stripe.Layout{huge, wide.Layout(0), usual.Layout(0)} {
+		id := content.ID(data[i])
+		s.coded, items = append(s.coded, id), append(items, catalog.Item{ID: id, Size: uint64(len(data[i]))})
+		stripe.PutLayout(d, id, l)
+	}
+	stripe.PutLayout(d, s.coded[2], wide.Layout(0)) // it is too short
+	for _, c := range append(all, wide, usual) {
+		stripe.Put(d, c.Stripe)
+		for i, shard := range c.Shards[:3] {
+			items = append(items, catalog.Item{ID: shard, Size: c.ShardSize(), Holders: []catalog.Holder{{Provider: mesh.ProviderID(4 + i)}}})
+		}
+	}
+	d.Items, s.wide = catalog.Sorted(items...), wide.ID()
 }
 
 func (s *story) head(e mesh.Epoch) *verdict.Head { return must(s.Published.Head(e)) }
@@ -245,6 +274,13 @@ func (s *story) validProofs() (cases []proofCase) {
 	add("a record before there are any", 1, "record="+recordKey(6).String())
 	add("a record", lastEpoch, "record="+recordKey(6).String())
 	add("no such record", lastEpoch, "record="+recordKey(7).String())
+	add("the layout of a huge item", lastEpoch, "layout="+s.coded[0].String())
+	add("the location of a huge item", lastEpoch, "location="+s.coded[0].String())
+	add("a location with a disputed shard", slandered, "location="+s.coded[2].String())
+	add("the location of an item in no stripe", lastEpoch, "location="+s.items[20].ID.String())
+	add("the location of no item", lastEpoch, "location="+mesh.ItemID{7}.String())
+	add("a stripe of two records", lastEpoch, "stripe="+s.wide.String())
+	add("no such stripe", lastEpoch, "stripe="+stripe.ID{7}.String())
 	add("full coverage", lastEpoch, "coverage=")
 	add("an account with nothing held", lastEpoch, "account=5")
 	add("the account of no provider", lastEpoch, "account=40")

@@ -30,6 +30,9 @@ test("it finds the emptied provider, the corrupted copy and the killed auditor",
   await page.getByRole("link", { name: "Items", exact: true }).click();
   await page.getByRole("row").filter({ hasText: "unavailable" }).getByRole("link").first().click();
   await card(page, "Holders").getByText("unavailable", { exact: true }).first().waitFor();
+  await sees(page, /^A margin of \d shards?, and/);
+  await sees(page, "Any 4 of its 8 shards give all its bytes.");
+  await shoot(page, "demo-item");
 
   await page.getByRole("link", { name: "Auditors", exact: true }).click();
   await card(page, "Roster").getByText("absent").first().waitFor();

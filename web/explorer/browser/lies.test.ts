@@ -108,7 +108,11 @@ const FORGERIES: Record<string, { lies: Lies; route?: string; hidden: string }> 
     hidden: "auditor-0",
   },
   "an altered report": { lies: { alter: [/inputs/, flipLastBit] }, route: "providers/2", hidden: "Looks like" },
-  "an altered item": { lies: { alter: [/item=/, flipLastBit] }, route: `items/${setting("LOST")}`, hidden: "Holders" },
+  "an altered item": {
+    lies: { alter: [/(item|location)=/, flipLastBit] },
+    route: `items/${setting("LOST")}`,
+    hidden: "Holders",
+  },
 };
 
 for (const [name, { lies, route = "", hidden }] of Object.entries(FORGERIES)) {

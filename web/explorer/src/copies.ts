@@ -1,5 +1,6 @@
 // Items by their number of good copies, as `auditmesh repair status` counts them.
 
+import { mayBeShardSize } from "../../verifier/src/stripes.js";
 import { toHex } from "../../verifier/src/wire.js";
 import { hasFailed, type Item } from "../../verifier/src/index.js";
 
@@ -23,10 +24,15 @@ const LARGEST_ITEM = 2 ** 46 - 2 ** 16;
 const needsNoCopy = ({ id, size, holders }: Item) =>
   holders.length === 0 && (size > LARGEST_ITEM || id.startsWith(POINTER) || (size === 1 && id.startsWith(SETTING)));
 
-/** Leaves out the empty item, which cannot be lost. */
-export function countCopies(items: Item[], epoch: number, suspended: Set<number>) {
-  const counted = items
-    .filter((item) => item.size > 0 && !needsNoCopy(item))
+/** Telling for sure would take a proof for each item. */
+const mayBeOfAStripe = ({ size, holders }: Item) =>
+  holders.length === 0 || (holders.length === 1 && mayBeShardSize(size));
+
+/** Leaves out the empty item, which cannot be lost. If the catalog has stripes, it leaves out what may lie in one or be a shard. */
+export function countCopies(items: Item[], epoch: number, suspended: Set<number>, hasStripes: boolean) {
+  const stored = items.filter((item) => item.size > 0 && !needsNoCopy(item));
+  const counted = stored
+    .filter((item) => !hasStripes || !mayBeOfAStripe(item))
     .map(({ id, size, holders }) => {
       const good = holders.filter((holder) => isGood(holder, epoch) && !suspended.has(holder.provider.id));
       return { id, size, listed: holders.length, good: Math.min(good.length, MOST_GOOD) };
@@ -34,6 +40,7 @@ export function countCopies(items: Item[], epoch: number, suspended: Set<number>
   const having = (good: number) => counted.filter((item) => item.good === good);
   return {
     items: counted.length,
+    ofStripes: stored.length - counted.length,
     byGood: Array.from({ length: MOST_GOOD + 1 }, (_, good) => having(good).length),
     fewest: [...having(0), ...having(1)].slice(0, MOST_LISTED),
   };

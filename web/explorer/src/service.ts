@@ -196,12 +196,12 @@ export async function openService(server: string, onBytes: (count: number) => vo
     },
     async copies(root: string, suspended: { epoch: number; providers: number[] } | undefined) {
       const verdict = under(root);
-      const { items, whole } = await sampleOf(verdict);
+      const [{ items, whole }, hasStripes] = await Promise.all([sampleOf(verdict), verdict.hasStripes()]);
       const byBulletin = suspended !== undefined && suspended.epoch <= verdict.epoch;
       return {
         whole,
         byBulletin,
-        ...countCopies(items, verdict.epoch, new Set(byBulletin ? suspended.providers : [])),
+        ...countCopies(items, verdict.epoch, new Set(byBulletin ? suspended.providers : []), hasStripes),
       };
     },
     item: (root: string, id: string) => under(root).item(id),

@@ -53,7 +53,21 @@ export function verifyRecord(proof: Uint8Array, root: Hex, key: Hex): Uint8Array
   return verify(proof, root, "records", fromHex(key));
 }
 
+/** Where a key leads in a tree: to its own leaf or another's, past forks on these bits. */
+export interface RecordPath {
+  leaf?: { key: Uint8Array; value: Uint8Array };
+  forks: number[];
+}
+
+export const verifyRecordPath = (proof: Uint8Array, root: Hex, key: Hex): RecordPath =>
+  verifyPath(proof, root, "records", fromHex(key));
+
 function verify(proof: Uint8Array, root: Hex, tree: Tree, key: Uint8Array): Uint8Array | undefined {
+  const { leaf } = verifyPath(proof, root, tree, key);
+  return leaf && equal(leaf.key, key) ? leaf.value : undefined;
+}
+
+function verifyPath(proof: Uint8Array, root: Hex, tree: Tree, key: Uint8Array): RecordPath {
   const r = new Reader(proof);
   r.version();
   const [digest, otherTree] = [r.fixed(32), r.fixed(32)];
@@ -69,7 +83,7 @@ function verify(proof: Uint8Array, root: Hex, tree: Tree, key: Uint8Array): Uint
   );
   const trees = tree === "items" ? [otherTree, proved] : [proved, otherTree];
   check(sum("catalog/root", digest, ...trees) === root, "the proof does not match the certified catalog");
-  return leaf && equal(leaf.key, key) ? leaf.value : undefined;
+  return { leaf, forks: steps.map(({ b }) => b) };
 }
 
 /** Reads the head of a version's tree files. Each tree's `top` is the `ref` of its first node, or 0. */

@@ -9,7 +9,17 @@ export type { Header, Terms } from "./head.js";
 export type { Fork, Scope } from "./inputs.js";
 export { type Memory, type Remembered, volatileMemory } from "./memory.js";
 export { verifyEvidence, verifyInputs, verifyProof, verifyTable } from "./proof.js";
-export { type Answer, type CopyStatus, type Item, parseQuestion, type Question, type Report } from "./question.js";
+export {
+  type Answer,
+  type CopyStatus,
+  type Item,
+  marginOf,
+  parseQuestion,
+  passingShards,
+  type Question,
+  type Report,
+  type Stripe,
+} from "./question.js";
 export type { RunResult } from "./results.js";
 export {
   type AuditorRow,
@@ -26,6 +36,7 @@ export {
 } from "./rows.js";
 export { Site, type SiteOptions } from "./site.js";
 export type { PayEntry } from "./statement.js";
+export type { Extent } from "./stripes.js";
 export type { Verdict } from "./verdict.js";
 export { type Certified, Verifier } from "./verifier.js";
 export type { Hex } from "./wire.js";

@@ -1,7 +1,7 @@
 // Proofs that a server built, alone or in an evidence file (protocol.md, "Proofs" and "Evidence files").
 
 import { checkSignature } from "./batch.js";
-import { verifyItem, verifyRecord } from "./catalog.js";
+import { verifyItem, verifyRecord, verifyRecordPath } from "./catalog.js";
 import { decodeCharter } from "./charter.js";
 import { check } from "./errors.js";
 import { Follower } from "./follow.js";
@@ -13,7 +13,7 @@ import { openMapProof } from "./merkle.js";
 import { inMemory } from "./pack.js";
 import { type Answer, answerFrom, type Facts, parseQuestion, type Question } from "./question.js";
 import { Table } from "./table.js";
-import { decode, VERSION } from "./wire.js";
+import { decode, Reader, VERSION } from "./wire.js";
 
 /** An excerpt leaves a section empty to say nothing about it. */
 const orNoRows = (proof: Uint8Array) => (proof.length > 0 ? proof : Uint8Array.of(0));
@@ -34,14 +34,19 @@ export async function verifyProof(proof: Uint8Array, scope: Scope, question: Que
     r.version();
     return { excerpt: r.bytes(), attached: r.bytes() };
   });
+  const ofStripes = ["layout", "location", "stripe"].includes(question.kind);
   check(
-    attached.length === 0 || ["item", "record", "observation", "run"].includes(question.kind),
+    attached.length === 0 || ofStripes || ["item", "record", "observation", "run"].includes(question.kind),
     "the proof has an attachment that is not called for",
   );
+  // A question about stripes has many of the catalog's proofs, in the order in which they are needed.
+  const series = new Reader(attached);
+  const next = () => (ofStripes ? series.bytes() : attached);
   const facts: Facts = {
     query: openExcerpt(excerpt, header),
-    listing: (id) => Promise.resolve(verifyItem(attached, header.after.catalog.root, id)),
+    listing: (id) => Promise.resolve(verifyItem(next(), header.after.catalog.root, id)),
     record: (key) => Promise.resolve(verifyRecord(attached, header.after.catalog.root, key)),
+    recordPath: (key) => Promise.resolve(verifyRecordPath(next(), header.after.catalog.root, key)),
     reports(auditor, last) {
       const proofs = decode(attached, (r) => Array.from({ length: last + 1 }, () => openBatchProof(r.bytes(), header)));
       return Promise.all(
@@ -53,7 +58,9 @@ export async function verifyProof(proof: Uint8Array, scope: Scope, question: Que
       );
     },
   };
-  return answerFrom(facts, header, question);
+  const answer = await answerFrom(facts, header, question);
+  check(!ofStripes || series.left === 0, "the proof has a part of the catalog that is not called for");
+  return answer;
 }
 
 /** Checks every byte of a table's file. */

@@ -7,6 +7,7 @@ import type { Fork, Reported } from "./inputs.js";
 import type { Query, Row } from "./merkle.js";
 import { type RunResult, Series } from "./results.js";
 import * as rows from "./rows.js";
+import { type Extent, layoutsOf, type ProveRecord, stripeOf } from "./stripes.js";
 import type { SectionName } from "./table.js";
 import { encode, fromHex, type Hex, toHex, utf8 } from "./wire.js";
 
@@ -37,13 +38,29 @@ export interface Item {
     finding?: rows.Finding;
     largeLoss?: number;
   }[];
+  /** Where the item lies in stripes, if it does, and those stripes. The question `item` proves neither. */
+  layouts?: Extent[][];
+  stripes?: Stripe[];
 }
+
+/** A stripe, with the verdict on each shard. With the `code` "32-of-80", any 32 of its 80 shards give all of it. */
+export interface Stripe {
+  id: Hex;
+  code: string;
+  length: number;
+  contents: Hex;
+  shards: Item[];
+}
+
+/** How many of an item's stripes the answer to `location` has. */
+const LOCATION_STRIPES = 4;
 
 /** A field that the question asks for is missing only if it is proved absent. */
 export interface Answer {
   provider?: rows.ProviderRow;
   auditor?: rows.AuditorRow;
   item?: Item;
+  stripe?: Stripe;
   /** The value of one of the catalog's typed records. */
   record?: Hex;
   wrongJobs?: rows.WrongJob[];
@@ -58,7 +75,7 @@ export type Question =
   | { kind: "totals" | "coverage" }
   | { kind: "provider" | "auditor" | "wrong-jobs" | "account"; id: number }
   | { kind: "name"; name: string }
-  | { kind: "item" | "record"; id: Hex }
+  | { kind: "item" | "record" | "layout" | "location" | "stripe"; id: Hex }
   | { kind: "observation" | "run"; auditor: number; slot: number; target: number };
 
 /** Proved facts about one verdict. A server's proof supplies them, or else ranges of its files. */
@@ -66,6 +83,7 @@ export interface Facts {
   query(section: SectionName, query: Query): Promise<Row[]>;
   listing(id: Hex): Promise<Listing | undefined>;
   record(key: Hex): Promise<Uint8Array | undefined>;
+  recordPath: ProveRecord;
   /** What an auditor reported for each slot up to `last`. */
   reports(auditor: number, last: number): Promise<Reported[]>;
 }
@@ -99,6 +117,9 @@ export function parseQuestion(text: string): Question {
       return { kind, name: value };
     case "item":
     case "record":
+    case "layout":
+    case "location":
+    case "stripe":
       return { kind, id: value };
     case "observation":
     case "run": {
@@ -153,6 +174,12 @@ export async function answerFrom(facts: Facts, header: Header, q: Question): Pro
     }
     case "item":
       return { item: await item(facts, header, q.id) };
+    case "layout":
+      return { item: await located(facts, header, q.id, 0) };
+    case "location":
+      return { item: await located(facts, header, q.id, LOCATION_STRIPES) };
+    case "stripe":
+      return { stripe: await stripe(facts, header, q.id) };
     case "record": {
       const value = await facts.record(q.id);
       return { record: value && toHex(value) };
@@ -180,9 +207,53 @@ async function listedProvider(facts: Facts, id: number): Promise<rows.ProviderRo
   return row;
 }
 
-async function item(facts: Facts, { epoch }: Header, id: Hex): Promise<Item | undefined> {
+/** Returns an item with its layouts, and with the first `most` of their stripes. */
+async function located(facts: Facts, header: Header, id: Hex, most: number): Promise<Item | undefined> {
+  const found = await item(facts, header, id);
+  const layouts = found ? await layoutsOf(facts.recordPath, id, found.size) : [];
+  if (!found || layouts.length === 0) return found;
+  const stripes = [];
+  for (const named of stripeIDs(layouts).slice(0, most)) {
+    const listed = await stripe(facts, header, named);
+    if (listed) stripes.push(listed);
+  }
+  return { ...found, layouts, ...(stripes.length > 0 && { stripes }) };
+}
+
+export const stripeIDs = (layouts: Extent[][]): Hex[] => [...new Set(layouts.flat().map((extent) => extent.stripe))];
+
+async function stripe(facts: Facts, header: Header, id: Hex): Promise<Stripe | undefined> {
+  const listed = await stripeOf(facts.recordPath, id);
+  if (!listed) return undefined;
+  const { k, n, length, contents, shardSize: size } = listed;
+  const shards = listed.shards.map(async (shard) => {
+    const listing = await facts.listing(shard);
+    return listing?.size === size ? judge(facts, header, shard, listing) : { id: shard, size, holders: [] };
+  });
+  return { id, code: `${k}-of-${n}`, length, contents, shards: await Promise.all(shards) };
+}
+
+/** Counts the shards that have a passing holder. */
+export const passingShards = ({ shards }: Stripe): number =>
+  shards.filter(({ holders }) => holders.some(({ status }) => status === "passing" || status === "suspect")).length;
+
+/**
+ * How many more shards can fail in the weakest stripe of the item's best layout. It is negative if too few pass, and
+ * undefined if the item does not have all the stripes of any layout.
+ */
+export function marginOf({ layouts = [], stripes = [] }: Item): number | undefined {
+  const margins = new Map(stripes.map((each) => [each.id, passingShards(each) - parseInt(each.code)]));
+  const least = (layout: Extent[]) => Math.min(...layout.map((extent) => margins.get(extent.stripe) ?? -Infinity));
+  const best = Math.max(...layouts.map(least));
+  return Number.isFinite(best) ? best : undefined;
+}
+
+async function item(facts: Facts, header: Header, id: Hex): Promise<Item | undefined> {
   const listing = await facts.listing(id);
-  if (!listing) return undefined;
+  return listing && judge(facts, header, id, listing);
+}
+
+async function judge(facts: Facts, { epoch }: Header, id: Hex, listing: Listing): Promise<Item> {
   const copies = { key: fromHex(id), prefix: true };
   const findings = rows.decodeFindings(
     await facts.query("placements", copies),

@@ -1,8 +1,8 @@
 // A certified verdict, and the server that is asked for its contents.
 
 import type { Batch } from "./batch.js";
-import { prove, sampleItems, verifyItem, verifyRecord } from "./catalog.js";
-import type { Charter } from "./charter.js";
+import { prove, sampleItems, verifyItem, verifyRecord, verifyRecordPath } from "./catalog.js";
+import { type Charter, versionUnder } from "./charter.js";
 import { at, isMissing, Unavailable } from "./errors.js";
 import { cutoff, isLate, type Schedule } from "./schedule.js";
 import { type Cell, grid } from "./grid.js";
@@ -19,10 +19,12 @@ import {
   formatQuestion,
   type Item,
   type Question,
+  stripeIDs,
 } from "./question.js";
 import * as rows from "./rows.js";
 import type { Site } from "./site.js";
 import { MAX_STATEMENT_EPOCHS, type PayEntry, verifyStatement } from "./statement.js";
+import { listsStripes } from "./stripes.js";
 import { type SectionName, Table } from "./table.js";
 import { type Hex, Reader } from "./wire.js";
 
@@ -79,9 +81,27 @@ export class Verdict implements Scope {
       .provider;
   }
 
-  /** An item with its holders. Undefined means proved absent. */
+  /** An item with its holders, and with any stripes that it lies in. Undefined means proved absent. */
   async item(id: Hex): Promise<Item | undefined> {
-    return (await this.ask({ kind: "item", id })).item;
+    const { item } = await this.ask({ kind: this.mayHaveStripes ? "location" : "item", id });
+    if (!item?.layouts) return item;
+    const stripes = [];
+    for (const named of stripeIDs(item.layouts)) {
+      const stripe =
+        item.stripes?.find((s) => s.id === named) ?? (await this.ask({ kind: "stripe", id: named })).stripe;
+      if (stripe) stripes.push(stripe);
+    }
+    return { ...item, stripes };
+  }
+
+  /** Whether the catalog lists any stripe. It reads the catalog's tree files. */
+  async hasStripes(): Promise<boolean> {
+    return this.mayHaveStripes && listsStripes(this.fileFacts().recordPath);
+  }
+
+  /** Under earlier rules there are none, and servers may not know the questions for them. */
+  private get mayHaveStripes(): boolean {
+    return versionUnder(this.charter.params.rules) > 1;
   }
 
   async totals(): Promise<rows.Totals | undefined> {
@@ -186,6 +206,7 @@ export class Verdict implements Scope {
       query: async (section, query) => (await Table.open(this.table, this.header)).section(section).query(query),
       listing: async (id) => verifyItem(await prove(tree, catalog, "items", id), catalog.root, id),
       record: async (key) => verifyRecord(await prove(tree, catalog, "records", key), catalog.root, key),
+      recordPath: async (key) => verifyRecordPath(await prove(tree, catalog, "records", key), catalog.root, key),
       reports: async (auditor, last) => {
         const inputs = await InputFile.open(this.inputs, this);
         return Promise.all(Array.from({ length: last + 1 }, (_, slot) => lookUp(inputs, this, auditor, slot)));

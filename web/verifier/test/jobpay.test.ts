@@ -12,6 +12,7 @@ test("an account has the job pay that is held", async () => {
     query: (section) => Promise.resolve(section === "job pay" ? [row] : []),
     listing: () => Promise.resolve(undefined),
     record: () => Promise.resolve(undefined),
+    recordPath: () => Promise.resolve({ forks: [] }),
     reports: () => Promise.resolve([]),
   };
   const { account } = await answerFrom(facts, { sections: [{ name: "coverage" }] } as Header, {

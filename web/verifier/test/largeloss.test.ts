@@ -18,6 +18,7 @@ async function withLargeLossAt(provider: string) {
       Promise.resolve((sections[section] ?? []).filter((row) => Buffer.compare(row.key, key) === 0) as Row[]),
     listing: () => Promise.resolve({ size: 1, holders: [{ provider: 0, due: 0 }] }),
     record: () => Promise.resolve(undefined),
+    recordPath: () => Promise.resolve({ forks: [] }),
     reports: () => Promise.resolve([]),
   };
   const { item } = await answerFrom(facts, { epoch: 5 } as Header, { kind: "item", id: "00".repeat(32) });

@@ -16,6 +16,7 @@ async function copyListedAsDueIn(due: number, epoch: number) {
       Promise.resolve((sections[section] ?? []).filter((row) => Buffer.compare(row.key, key) === 0) as Row[]),
     listing: () => Promise.resolve({ size: 1, holders: [{ provider: 0, due }] }),
     record: () => Promise.resolve(undefined),
+    recordPath: () => Promise.resolve({ forks: [] }),
     reports: () => Promise.resolve([]),
   };
   const { item } = await answerFrom(facts, { epoch } as Header, { kind: "item", id: "00".repeat(32) });

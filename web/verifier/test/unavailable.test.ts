@@ -19,6 +19,7 @@ async function statusWith(unavailable: Pick<Row, "key" | "value">[]) {
     query: (section) => Promise.resolve((sections[section] ?? []) as Row[]),
     listing: () => Promise.resolve({ size: 1, holders: [{ provider: 0, due: 0 }] }),
     record: () => Promise.resolve(undefined),
+    recordPath: () => Promise.resolve({ forks: [] }),
     reports: () => Promise.resolve([]),
   };
   const { item } = await answerFrom(facts, { epoch: 5 } as Header, { kind: "item", id: "00".repeat(32) });

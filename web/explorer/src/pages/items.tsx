@@ -1,14 +1,12 @@
 import { useState } from "preact/hooks";
-import type { Item } from "../../../verifier/src/index.js";
-import { UNIT } from "../../../verifier/src/rows.js";
 import { useCall } from "../client.js";
 import type { Shown } from "../follow.js";
-import { bytes, count, parseHash, percent, plural } from "../format.js";
-import { Suspension } from "../parts/bulletin.js";
+import { parseHash } from "../format.js";
 import { CopiesCard } from "../parts/copies.js";
 import { Findings } from "../parts/findings.js";
 import { HashForm } from "../parts/hashform.js";
-import { Badge, Card, Checked, Heading, Notice, Table } from "../parts/ui.js";
+import { Holders } from "../parts/holders.js";
+import { Card, Checked, Heading, Notice } from "../parts/ui.js";
 import { link } from "../route.js";
 
 export function ItemsPage({ view, subject }: Shown & { subject?: string }) {
@@ -49,42 +47,5 @@ function Lookup({ root, id }: { root: string; id: string }) {
         )
       }
     </Checked>
-  );
-}
-
-function Holders({ item: { size, holders } }: { item: Item }) {
-  const readable = holders.filter(({ status }) => status === "passing" || status === "suspect").length;
-  return (
-    <>
-      <Notice
-        tone={readable === 0 ? "bad" : readable < holders.length ? "warn" : "good"}
-        title={`${readable} of ${plural(holders.length, "copy", "copies")} passing`}
-      >
-        The item has {plural(size, "byte")}
-        {size >= 1000 && ` (${bytes(size)})`}. Its holders are proved under the certified catalog.
-      </Notice>
-      <Card title="Holders">
-        <Table
-          columns={["Provider", "Copy", "Provider's standing", "Score", "Finding"]}
-          rows={holders.map(({ provider, status, finding, due }) => [
-            <a href={link({ page: "providers", subject: String(provider.id) })}>
-              <bdi>{provider.name}</bdi>
-            </a>,
-            <Badge status={status} />,
-            <>
-              <Badge status={provider.standing} /> <Suspension id={provider.id} />
-            </>,
-            percent(provider.score, UNIT),
-            finding && status === "unavailable" && finding.confirmers === 0
-              ? `its provider says that it does not serve it, since epoch ${finding.since}`
-              : finding
-                ? `bytes ${count(finding.offset)} to ${count(finding.offset + finding.length - 1)}, since epoch ${finding.since}, confirmed by ${finding.lost && finding.confirmers === 0 ? "its provider" : finding.confirmers}`
-                : status === "copying"
-                  ? `due in epoch ${due}`
-                  : "–",
-          ])}
-        />
-      </Card>
-    </>
   );
 }

@@ -47,11 +47,16 @@ function Counts({ root }: { root: string }) {
   );
 }
 
-function Scope({ whole, items, byBulletin }: Result<"copies">) {
+function Scope({ whole, items, ofStripes, byBulletin }: Result<"copies">) {
   return (
-    <Notice tone="plain" title={whole ? `All ${plural(items, "item")}` : `A sample of ${plural(items, "item")}`}>
+    <Notice
+      tone="plain"
+      title={whole ? `${ofStripes > 0 ? "" : "All "}${plural(items, "item")}` : `A sample of ${plural(items, "item")}`}
+    >
       A copy is good if the verdict {byBulletin ? "and the bulletin have" : "has"} nothing against it.
       {!byBulletin && " Suspensions are not counted, since the page has no fresh bulletin for this epoch."}
+      {ofStripes > 0 &&
+        ` This leaves out ${plural(ofStripes, "other")} with no whole copy, or that may be shards. Look one up to see its stripe.`}
       {!whole && (
         <>
           {" "}
