@@ -79,6 +79,16 @@ func TestRepairOverwritesAnUnavailableCopyWhenNobodyElseHasRoom(t *testing.T) {
 }
 
 func TestAFailedProviderThatServesNoneOfItsCopiesGetsAFewOfThemAgain(t *testing.T) {
+	wantRefilled(t, func(*verdict.ProviderRow) {})
+}
+
+// Auditors have nothing to ask of a provider that owns up before they fail it, so its pass lapses.
+func TestAProviderThatOwnedUpToServingNoCopyGetsAFewOfThemAgain(t *testing.T) {
+	wantRefilled(t, func(row *verdict.ProviderRow) { row.Standing, row.Runs, row.Score = verdict.Unproven, 1, verdict.Unit })
+}
+
+// wantRefilled empties a failed and unverified provider, whose row edit may change.
+func wantRefilled(t *testing.T, edit func(*verdict.ProviderRow)) {
 	t.Parallel()
 	f := archivetest.NewFixture(t, 4)
 	ids := f.ImportFiles(trialCopies + 4)
@@ -91,6 +101,7 @@ func TestAFailedProviderThatServesNoneOfItsCopiesGetsAFewOfThemAgain(t *testing.
 	for epoch := range mesh.Epoch(TrialEvery) {
 		h := health.NewHealth(10+epoch, archivetest.NewHealth(0, 1, 0, 0).Providers, findings, nil)
 		h.Providers[1].Unverified = true
+		edit(&h.Providers[1])
 		if got := must(Repair(t.Context(), f.Archive, h, health.Policy{Copies: 3}, f.How)); got.Failed.Count > 0 {
 			t.Errorf("repair reports %+v", got)
 		}

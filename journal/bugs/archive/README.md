@@ -43,6 +43,7 @@
 - [`place` gave up on sound providers on a slow uplink](place-slow-line.md)
 - [Four waits of the planner](planner-waits.md)
 - [One lost copy made a disputed provider look unreachable](probe-of-a-lost-copy.md)
+- [A wiped daemon that owned up at once got no copies again](prompt-statement-is-never-refilled.md)
 - [Putting a copy back deleted it in favour of a stub](put-back-deletes-copy.md)
 - [The automatic raise held back every later change](raise-holds-changes.md)
 - [A kill while a raise was signed again left the old rules](raise-lost-in-a-kill.md)
