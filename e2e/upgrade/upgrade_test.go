@@ -73,6 +73,9 @@ func carriesOn(s *site) {
 		switched := s.latest()
 		s.until("every auditor reports under them", func() bool { return s.latest() > switched && s.allReport() })
 	})
+	if hidden := ask[struct{ Moved int }](s, "provider", "hide-uploads", "--dir", "p1"); hidden.Moved == 0 || hidden.Moved > len(s.stored("p1")) {
+		s.Errorf("%d of the release's uploads were moved", hidden.Moved)
+	}
 	s.keepsWhatWasStored(last)
 	s.until("the provider that lost a copy passes on the rest", func() bool {
 		row := ask[struct {

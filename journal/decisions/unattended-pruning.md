@@ -39,7 +39,7 @@ Each new catalog costs a proof for each waiting copy, or the provider's listing 
 
 A stock server, or a daemon with no key, can serve the same folder under another name, and leaves no record. A third holder would serve the whole read, and the sharer's listed copy would go.
 So while a copy is set aside, every holder that passes or has no key must serve a byte. The price is that a dead stock holder delays pruning until its copy is released.
-That was [not enough](../bugs/providers/prune-trusts-open-file.md), and the daemon now prunes unasked only a folder that `join` made.
+That was [not enough](../bugs/providers/prune-trusts-open-file.md), and the daemon now prunes only [uploads that no web server finds](uploads-apart.md).
 
 ## Test
 
@@ -47,3 +47,17 @@ That was [not enough](../bugs/providers/prune-trusts-open-file.md), and the daem
 It caught four of five planted bugs: counting thin verdicts, ignoring a new placement, skipping the whole read, and freeing what was never listed. The fifth, keeping counts across a verdict that is gone, needed a test of its own.
 
 **Left open.** Freeing a copy still downloads it. No limit counts received bytes by the month. A provider that is full waits the whole keep time for room.
+
+## Stripes
+
+A whole copy that a stripe has replaced goes by the same three steps: it is set aside, the item is read through a layout, and only then is it deleted.
+That layout must be one whose stripes each have as many audited, passing shards as those at which the archive rebuilds, at different providers.
+A read through any layout was not enough. With a false layout that passes and a true one at a single provider, it deleted the copy (`TestAWholeCopyGoesOnlyIfAStripeThatPassesHasJustGivenItsItem`).
+
+| a shard that | goes | why not sooner |
+|---|---|---|
+| has a new holder | once that holder has served it | |
+| was released with no new holder | once it is rebuilt elsewhere | Proving it spare takes a read of the whole stripe, which is 32 times its size. |
+| is of a retired stripe | as any dropped item, after the keep time | |
+
+The last row rests on the archive's word. It reads each item from its new stripe before it signs. If each of 80 holders repeated that, a stripe of 8 GiB would cost 640 GiB of downloads.

@@ -30,3 +30,6 @@ func Mount(t *testing.T, folder string, m *Mounted) {
 		return describe(path)
 	}
 }
+
+// ReadMarker is readMarker.
+var ReadMarker = readMarker

@@ -148,13 +148,14 @@ var deviceOf = func(_ string, info os.FileInfo) uint64 {
 }
 
 // readMarker returns a hash of a folder's own marker, or nothing if it has none that is readable and has some text.
+// The kind of white space does not count, since editors and copying programs change the ends of lines.
 func readMarker(folder string) string {
 	path := filepath.Join(folder, MarkerFile)
 	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
 		return ""
 	}
 	text, err := userfile.ReadText(path, maxMarker)
-	if text = bytes.TrimSpace(text); err != nil || len(text) == 0 {
+	if text = bytes.Join(bytes.Fields(text), []byte(" ")); err != nil || len(text) == 0 {
 		return ""
 	}
 	return fmt.Sprintf("%.16x", sha256.Sum256(text))

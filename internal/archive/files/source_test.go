@@ -215,3 +215,17 @@ func TestOneMachineNeverDeletesAnothersNames(t *testing.T) {
 	check(t, os.Remove(f.DataPath("incoming/first")))
 	wantOneDeleted(t, f.Reimport())
 }
+
+func TestAMarkerIsTheSameHoweverItWasSaved(t *testing.T) {
+	read := func(text string) string {
+		folder := t.TempDir()
+		check(t, os.WriteFile(filepath.Join(folder, files.MarkerFile), []byte(text), 0o644))
+		return files.ReadMarker(folder)
+	}
+	want := read("films\nshare 2\n")
+	for text, same := range map[string]bool{"films\r\nshare 2": true, "\xef\xbb\xbffilms \rshare\u00a02\r": true, "films\nshare 3\n": false, " \n": false} {
+		if got := read(text); (got == want) != same {
+			t.Errorf("%q gives the marker %q, beside %q", text, got, want)
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // A lostPack is an archive with the folders a, m and z, of which the middle one has some names in a pack that no provider serves.
@@ -119,14 +120,15 @@ func TestABackupMendsEverySnapshotEvenAfterTheFolderWasImportedAnew(t *testing.T
 	l.wantWhole("a", names.Newest, 2)
 }
 
-func TestRestoreNamesTheSnapshotThatHasALostPacksNeighbourWhole(t *testing.T) {
+// losePackBesideA imports the folders "a" and "m", and loses the pack of the second import.
+func losePackBesideA(t *testing.T) *lostPack {
 	archivetest.LargeNames(t)
 	l := &lostPack{Fixture: archivetest.NewFixture(t, 3)}
 	l.Write("a/old", []byte("old"))
 	placeTwoCopies(l.Fixture)
 	before := len(l.StoredPacks())
 	must(StoreNames(t.Context(), l.Archive, 2, l.How))
-	first := must(names.SnapshotNumbered(l.Archive, 1)).ID
+	l.first = must(names.SnapshotNumbered(l.Archive, 1)).ID
 	for i := range 30 {
 		l.Write(fmt.Sprint("m/", i), []byte{byte(i)})
 	}
@@ -134,6 +136,12 @@ func TestRestoreNamesTheSnapshotThatHasALostPacksNeighbourWhole(t *testing.T) {
 	must(StoreNames(t.Context(), l.Archive, 2, l.How))
 	l.Hide(l.StoredPacks()[before])
 	check(t, fetchNames(l.Fixture))
+	return l
+}
+
+func TestRestoreNamesTheSnapshotThatHasALostPacksNeighbourWhole(t *testing.T) {
+	l := losePackBesideA(t)
+	first := l.first
 	for _, when := range []string{"while it is missing", "after --anew"} {
 		got := must(files.Restore(t.Context(), l.Archive, l.DataPath("a"), t.TempDir(), files.Restoring{Fetcher: l.How.Fetcher}))
 		if got.Failed.Count == 0 || !strings.Contains(got.Failed.First[0].Why, "--at "+first.Short()) {
@@ -142,4 +150,15 @@ func TestRestoreNamesTheSnapshotThatHasALostPacksNeighbourWhole(t *testing.T) {
 		l.wantWhole("a", first, 1)
 		must(files.Import(t.Context(), l.Archive, l.DataPath("m"), files.Importing{Anew: true}))
 	}
+}
+
+// An edit writes whole nodes of the tree, and a snapshot does not record which paths in them it changed.
+//
+// Known issue (delay): A lost pack of names also blocks the paths that sort next to its own, though its edit did not change them.
+// After `import --anew` the newest snapshot lacks them.
+// To avoid it: Restore with the `--at` that `restore` names, and import those folders again.
+func TestKnownBugALostPackBlocksTheFolderBesideItsOwn(t *testing.T) {
+	l := losePackBesideA(t)
+	got := must(files.Restore(t.Context(), l.Archive, l.DataPath("a"), t.TempDir(), files.Restoring{Fetcher: l.How.Fetcher}))
+	knownbug.Expect(t, got.Failed.Count > 0, "restore gives %+v", got.Failed)
 }

@@ -93,7 +93,7 @@ func Begin(ctx context.Context, config Config, v *client.Verdict, row *client.Pr
 		client: c, store: store, users: users, key: row.Key, fetcher: config.Fetcher.Fresh(), verdict: v, copies: byItem, release: release,
 		Done: Result{Items: []client.ItemID{}, Kept: []KeptCopy{}},
 	}
-	run.shards = shards.NewReader(run.fetcher)
+	run.shards = shards.NewBackgroundReader(run.fetcher)
 	return run, run.checkStore()
 }
 

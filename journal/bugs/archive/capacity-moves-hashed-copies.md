@@ -17,6 +17,6 @@ If an old change is damaged, repair goes on, and the shrink is reported as stuck
 
 **Cost.** One reading of the chain after each inventory, and when a daemon with a capacity gets its first copies. Above 200,000 items that is done only for a daemon that seems to be over its capacity. Hashed data below the capacity then leaves that much room unused.
 
-**Left.** An export does not say which copies are hashed, so after starting again they count against the capacity as before. The export of an archive with no stored names errs the other way: a lower capacity moves none of the copies that it lists.
+**Later.** An export does not say which copies are hashed, so this guess erred both ways after starting again. The archive now [asks the daemon](../../decisions/uploads-apart.md).
 
 **Tests.** `TestACapacityMovesNoHashedCopy` and `TestHashedCopiesTakeNoRoomAndOnlyOthersAreMovedForALowerCapacity`.
