@@ -13,8 +13,7 @@
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
 //	damaged/        the copies in which the archive's own reads have met damage
 //	fetching/       the targets of long fetches, so that a later run goes on with them
-//	rewritten/      the copies that a repair has written anew, so that they are no longer served in place
-//	in-place*.json  caches: which copies inventories have brought to each daemon
+//	hashed*.json    what each daemon has said that it serves in place
 //	unlisted-copies-*  the copies that a running or killed command has made, and not signed
 //	aliases.json    the providers whose names lead to another's IP address
 //	stores.json     the ID of the store at each provider's address

@@ -1,6 +1,6 @@
 # A daemon cannot see a web server that serves its folder for another mesh
 
-**The bug.** Pruning deletes a released copy that such a server serves: `TestKnownBugPruningDeletesWhatAWebServerServesForAnotherMesh`.
+**The bug.** Pruning deleted a released copy that such a server served. It was [fixed later](../decisions/uploads-apart.md): the proof below takes for granted that a web server finds the daemon's uploads.
 
 **Claim.** A daemon that ever frees a released copy also frees it in this case.
 

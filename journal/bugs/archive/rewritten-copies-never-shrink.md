@@ -8,6 +8,6 @@
 
 **Cost.** One small file for each rewritten copy until it is released, and one lookup for each in every pass.
 
-**Left.** There is no note of a rewrite by an earlier release or from another folder, or if repair is killed just after it. `TestKnownBugOnlyTheArchivesFolderKnowsOfARewrite` shows that.
+**Later.** There was no note of a rewrite by an earlier release or from another folder, or if repair was killed just after it. The archive now [asks the daemon](../../decisions/uploads-apart.md), and the notes are gone.
 
 **Test.** `TestAHashedCopyTakesRoomOnceTheArchiveHasWrittenIt`.

@@ -22,5 +22,5 @@ No catalog that the daemon reads lists that server, so it cannot be asked. Times
 So the default changed. `join` closes a new store to other accounts, and the daemon prunes unasked only a member's store that is closed. Any other needs `--prune`.
 That includes every store of an earlier release, which never pruned unasked. Turning it off everywhere would fill the disks of volunteers, who are the reason for it.
 
-**Left:** a server that runs as root or as the daemon's user, or on Windows, and an operator who gives `--prune` wrongly: `TestKnownBugPruningDeletesWhatAWebServerServesForAnotherMesh`.
+**Later:** that left a server that runs as root or as the daemon's user, or on Windows, and an operator who gives `--prune` wrongly. [Keeping uploads apart](../../decisions/uploads-apart.md) closed those.
 [No daemon can see such a server.](../../limits/unseen-web-server.md)
