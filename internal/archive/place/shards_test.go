@@ -85,3 +85,22 @@ func TestAShardMovesOnlyToAHomeWithoutAnotherOfItsStripe(t *testing.T) {
 	}
 	f.WantCopies(1, c.Shards...)
 }
+
+func TestTwoShardsThatMoveAtOnceDoNotMeet(t *testing.T) {
+	f := archivetest.NewFixture(t, 5)
+	c := f.StoreStripe(twoOfFour, 0, stripetest.Bytes(1, 50_000))
+	if err := errors.Join(place.MoveLater(f.Archive, "p0", nil), place.MoveLater(f.Archive, "p1", nil)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := place.Repair(t.Context(), f.Archive, archivetest.NewHealth(0, 0, 0, 0, 0), health.Policy{Copies: 3}, f.How); err != nil {
+		t.Fatal(err)
+	}
+	f.WantCopies(1, c.Shards...)
+	holders := map[mesh.ProviderID]bool{}
+	for _, shard := range c.Shards {
+		holders[f.Item(shard).Holders[0].Provider] = true
+	}
+	if len(holders) != 4 || !holders[4] {
+		t.Errorf("the shards are at %v", holders)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -74,6 +75,9 @@ type round struct {
 	stripes *health.Stripes
 	sender  *place.Sender
 	report  Report
+
+	// inherited has the stripes that earlier rounds had under way when it began. Its version may not show what they sign.
+	inherited map[stripe.ID]bool
 
 	results chan *job
 	running int
@@ -185,7 +189,7 @@ func (r *round) startSome(ctx context.Context, queue []health.StripeNeed) (rest 
 		if r.load[worker] >= most {
 			break
 		}
-		if r.busy[queue[0].ID] {
+		if r.inherited[queue[0].ID] {
 			continue
 		}
 		st, err := r.stripes.Get(queue[0].ID)
@@ -231,6 +235,7 @@ func (b *Rebuilder) supersede(r *round) {
 	if b.newest = r; b.busy == nil {
 		b.busy, b.load, b.ended = map[stripe.ID]bool{}, map[string]int{}, make(chan struct{})
 	}
+	r.inherited = maps.Clone(b.busy)
 	b.wakeRounds()
 }
 
