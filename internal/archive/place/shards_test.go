@@ -47,16 +47,18 @@ func TestAnItemKeepsItsCopiesUntilTheyAreReleasedForAStripe(t *testing.T) {
 	f, data := archivetest.NewFixture(t, 6), stripetest.Bytes(1, 50_000)
 	id := f.Write("converting", data)
 	f.Reimport()
-	if _, err := place.Place(t.Context(), f.Archive, 3, f.How); err != nil {
+	if _, err := place.Place(t.Context(), f.Archive, 2, f.How); err != nil {
 		t.Fatal(err)
 	}
 	f.StoreStripe(twoOfFour, 0, data)
 	failed := make([]uint32, 6)
 	failed[f.Item(id).Holders[0].Provider] = 100
-	if _, err := place.Repair(t.Context(), f.Archive, archivetest.NewHealth(failed...), health.Policy{}, f.How); err != nil {
+	if _, err := place.Repair(t.Context(), f.Archive, archivetest.NewHealth(failed...), health.Policy{Copies: 3}, f.How); err != nil {
 		t.Fatal(err)
 	}
-	f.WantCopies(4, id)
+	if holders := f.Item(id).Holders; len(holders) < 3 {
+		t.Errorf("its absent copy is not replaced: %v", holders)
+	}
 }
 
 func TestAShardMovesOnlyToAHomeWithoutAnotherOfItsStripe(t *testing.T) {

@@ -5,7 +5,7 @@
 // the missing ones, and uploads those (job.go). The round then takes the folder, asks for the newest verdict,
 // decides again, and signs (sign.go). A rebuilt shard has its old ID, so a change only adds or releases holders.
 //
-// Nothing is remembered on disk. A crash wastes the uploads that were not signed, and daemons delete those after a week.
+// Nothing is remembered on disk. A crash wastes the uploads that were not signed, and their daemons prune those once another holder serves the shard.
 package rebuild
 
 import (

@@ -278,7 +278,7 @@ func TestSigningGoesByTheNewestCatalogAndVerdict(t *testing.T) {
 				}
 			})
 			w.How.Made = func(transfer.Copy) { interfere() }
-			if got := w.round(); got.Uploaded != 2*c.ShardSize() || got.Copies.Count != 0 {
+			if got := w.round(); got.Uploaded != 2*c.ShardSize() || got.Copies.Count != 0 || (got.Failed.Count == 1) != strings.Contains(name, "move in") {
 				t.Errorf("%+v", got)
 			}
 		})

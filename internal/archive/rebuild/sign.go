@@ -108,6 +108,9 @@ func (r *round) sign() error {
 					items, listed[j] = append(items, *it), append(listed[j], c)
 				}
 			}
+			if len(listed[j]) < len(j.made) && now.Missing() != nil && j.err == nil {
+				r.report.Failed.Add(archive.Problem{What: "stripe " + j.ID.String(), Why: "its new holders have left or moved meanwhile; run the command again"})
+			}
 			for _, c := range j.whole {
 				it := now.Items[c.Shard]
 				if _, holds := it.Holder(c.Provider); holds && stripes.Judge.Health.Lost[health.Placed{Item: it.ID, Provider: c.Provider}] {
