@@ -6,6 +6,7 @@
 - [Addresses stay in the catalog, and a line is slow until it is measured](addresses-and-thin-lines.md): Private names are refused, an address that is found automatically needs a relay, and newcomers begin at the lowest rate of trials.
 - [Tendermint's rules, with no proposer in the first round](agreement.md): Tendermint's rules, with no proposer in the first round. *Its later rounds are superseded by [spread-then-vote](spread-then-vote.md).*
 - [Alarms and trials](alarms-and-trials.md)
+- [Counting served challenges as batches arrive](answers-in-the-draft.md)
 - [Signing, delivering and repairing from the archive](archive-changes.md): The archive applies a change with the auditors' code before it signs, and uploads before it lists.
 - [The archive is several packages](archive-packages.md)
 - [Copies go from provider to provider](assignments.md)

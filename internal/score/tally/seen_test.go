@@ -75,7 +75,7 @@ func TestAnswersAreThoseOfAWalkThroughEveryChallenge(t *testing.T) {
 		answers := hearing.Answers(nil)
 		for seat := range seats {
 			for run := range layout.Total() {
-				if a, b := answers.asked[seat].sumOver(run, run+1), answers.right[seat].sumOver(run, run+1); a != asked[seat][run] || b != right[seat][run] {
+				if a, b := answers.bySeat[seat].over(run, 1); a != asked[seat][run] || b != right[seat][run] {
 					t.Fatalf("seed %d: run %d of seat %d has %d right of %d, and not %d of %d", seed, run, seat, b, a, right[seat][run], asked[seat][run])
 				}
 			}

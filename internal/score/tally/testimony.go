@@ -6,13 +6,13 @@ import (
 )
 
 // A testimony is one auditor's reports so far, added up run by run. It depends on
-// no other auditor's, and takes from 5 to 23 bits a run whatever they say.
+// no other auditor's, and takes from 5 to 32 bits a run whatever they say.
 type testimony struct {
 	reports int
 	next    int // the slot after the last report's
 	usual   int // the passes of a run that has always had the usual result
 
-	// Nothing is added to a run's counters after its first failure.
+	// Nothing is added to these counters after a run's first failure.
 	passes counter
 	missed counter // slots before next in which it was not asked
 
@@ -21,7 +21,8 @@ type testimony struct {
 	badData   plane // of the others, by bad data
 	inContest plane // and by a failure that rule 2 does not count
 
-	planned plannedFailures
+	planned  plannedFailures
+	answered answered
 	absence
 }
 
@@ -36,6 +37,7 @@ type recorder struct {
 	unlisted     []batch.Word
 	slot         slotSum      // of the report in hand
 	silent       []batch.Word // its runs that ended in silence
+	answers      answerReader
 }
 
 // blank returns a seat's testimony before its first report.
@@ -68,6 +70,7 @@ func (c *recorder) add(t *testimony, r *Report) {
 		c.slot.undrawn = r.Undrawn
 	}
 	usual, groups := c.series.Next(r.Catalog, r.Results)
+	c.countAnswers(&t.answered, r, usual, groups)
 	plan := c.translation(r)
 	for _, g := range groups {
 		runs := plan.onHearing(g.Runs)
