@@ -95,3 +95,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The other figures are old, because verdicts are late or the service cannot fetch them.
+      - alert: PenaltiesWait
+        expr: auditmesh_archive_penalties_unsigned > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: More providers fail their inspections than the service may penalize in a day. Read 'auditmesh archive inspections'.
+      - alert: InspectionsTroubled
+        expr: auditmesh_archive_inspections_troubled == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Inspections count no failures, because too many providers do not answer the service. Check its line and load.
+      - alert: WholeReadsOverdue
+        expr: auditmesh_archive_providers_overdue > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Copies that nobody scrubs have not been read whole in time, and do not count as good.

@@ -49,9 +49,21 @@ func (s *site) listedBytes() int64 {
 
 func TestAThirdOfTheProvidersLeaveAndTheServiceOnAThinLineKeepsEveryFile(t *testing.T) {
 	t.Parallel()
+	// The line counts all bytes, and those of inspections would pass for repair.
+	t.Run("repair alone", func(t *testing.T) {
+		if repaired, exchanged := thirdLeaves(t, "--no-inspections"); exchanged*100 >= repaired {
+			t.Error("1% or more of the repair passed through the archive")
+		}
+	})
+	t.Run("with inspections", func(t *testing.T) { thirdLeaves(t) })
+}
+
+// thirdLeaves returns how many bytes were repaired, and how many the service exchanged with providers.
+func thirdLeaves(t *testing.T, flags ...string) (repaired, exchanged int64) {
+	t.Parallel()
 	s := newSiteOf(t, shape{providers: 12, copies: 3, files: 16, size: 8 << 20})
 	s.check(os.Rename(s.path("files"), s.path("originals")))
-	line, before := s.launchBehindThinLine("service", "repair", "--follow"), s.listedBytes()
+	line, before := s.launchBehindThinLine("service", append([]string{"repair", "--follow"}, flags...)...), s.listedBytes()
 
 	// Those that leave include all the holders of one file, which only the service can save.
 	var leaving []string
@@ -68,11 +80,14 @@ func TestAThirdOfTheProvidersLeaveAndTheServiceOnAThinLineKeepsEveryFile(t *test
 		s.untilRunningProvidersHave(3)
 	}
 	s.wantEveryFileToRestore("archive")
-	repaired := s.listedBytes() - before
+	repaired = s.listedBytes() - before
 	t.Logf("%d bytes were repaired; the archive exchanged %d with providers, and %d with auditors", repaired, line.providers.Load(), line.auditors.Load())
-	if line.providers.Load()*100 >= repaired {
-		t.Error("1% or more of the repair passed through the archive")
+	for _, row := range s.until("there is another verdict", func(*client.Verdict, *client.Table) bool { return true }).Providers {
+		if row.Standing.ByArchive() {
+			t.Errorf("%s is %v", row.Name, row.Standing)
+		}
 	}
+	return repaired, line.providers.Load()
 }
 
 func TestServicesInThreeFoldersLoseAndFreezeNothing(t *testing.T) {

@@ -36,6 +36,9 @@ func (s *Server) startInspections() {
 		Mesh: a.meshID, Key: s.config.Secret.Public().Sign, Epoch: a.genesis.Schedule.EpochLength(),
 		Charter: a.running, Copies: func() int { return int(s.placedCopies.Load()) },
 		Copy: s.copyToHash, Fetcher: s.witnessFetcher(),
+		Warned: func(w inspection.Warning) {
+			s.config.Log.Warn("this provider is failing the archive's inspections, which will cost its pay", "failing", w.Failing, "remedy", w.Failing.Remedy())
+		},
 	})
 	s.route("inspection", "POST "+inspection.Path, s.inspections.Take)
 }
@@ -94,4 +97,12 @@ func (s *Server) Inspections() []inspected.Test {
 		return nil
 	}
 	return s.inspections.Recent()
+}
+
+// InspectionWarning returns the archive's warning that a penalty is near, or nil.
+func (s *Server) InspectionWarning() *inspection.Warning {
+	if s.inspections == nil {
+		return nil
+	}
+	return s.inspections.Warning()
 }

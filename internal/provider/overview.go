@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/provider/bucketstore"
 	"github.com/auditmesh/auditmesh/internal/provider/inspected"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
@@ -25,6 +26,8 @@ type Overview struct {
 	Scrub *scrub.Progress
 	// Inspections has the latest of the archive's orders, newest first.
 	Inspections []inspected.Test
+	// Warning is nil unless the archive says that a penalty is near.
+	Warning *inspection.Warning
 }
 
 // Overview returns in time even if the store hangs.
@@ -32,7 +35,7 @@ func (s *Server) Overview(ctx context.Context) Overview {
 	o := Overview{
 		NotReady: s.health(ctx), Downloads: s.traffic.used(time.Now()), MonthlyDownloads: s.config.MonthlyDownloads,
 		DownloadRate: s.config.DownloadRate, ReceiveRate: s.config.ReceiveRate, Unserved: s.stated.Load().Unserved,
-		Inspections: s.Inspections(),
+		Inspections: s.Inspections(), Warning: s.InspectionWarning(),
 	}
 	if s.scrubber != nil {
 		o.Scrub = new(s.scrubber.Progress())

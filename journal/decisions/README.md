@@ -47,6 +47,7 @@
 - [Checking the promises from outside](history-checker.md): Separate code checks the promises from outside.
 - [Winning tickets show that an auditor read what it reports](idle-auditors.md)
 - [Ways to agree on an input set](input-set-survey.md): Survey of ways to agree on an input set. We take the union of seals.
+- [From a test's outcome to a penalty](inspection-rule.md)
 - [A result is wrong only if no engine that a provider may use gives it](job-engines.md): Modules are compiled only on amd64, and a result is wrong only if neither engine gives it.
 - [Input files and large outputs need no new record format](job-files-and-outputs.md)
 - [Job inputs go to disk first, and pass between auditors](job-inputs.md)

@@ -35,6 +35,9 @@ tests:
       - {series: 'auditmesh_archive_new_payees_total{instance="PayeesChanged"}', values: 0x120 50x10}
       - {series: 'auditmesh_archive_wanted_copies{instance="healthy"}', values: 3x120 4x10}
       - {series: 'auditmesh_archive_wanted_copies{instance="FewerCopiesWanted"}', values: 4x120 1x10}
+      - {series: 'auditmesh_archive_penalties_unsigned{instance="PenaltiesWait"}', values: 1x130}
+      - {series: 'auditmesh_archive_inspections_troubled{instance="InspectionsTroubled"}', values: 1x130}
+      - {series: 'auditmesh_archive_providers_overdue{instance="WholeReadsOverdue"}', values: 1x130}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 125m
@@ -52,6 +55,9 @@ tests:
           - {labels: '{alertname="FewerCopiesWanted", instance="FewerCopiesWanted"}', value: 1}
           - {labels: '{alertname="RepairStuck", instance="RepairStuck"}', value: 1}
           - {labels: '{alertname="AnotherFolderSigns", instance="AnotherFolderSigns"}', value: 1}
+          - {labels: '{alertname="PenaltiesWait", instance="PenaltiesWait"}', value: 1}
+          - {labels: '{alertname="InspectionsTroubled", instance="InspectionsTroubled"}', value: 1}
+          - {labels: '{alertname="WholeReadsOverdue", instance="WholeReadsOverdue"}', value: 1}
   - interval: 1m
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

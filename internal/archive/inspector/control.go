@@ -18,40 +18,61 @@ const (
 	// controlReads is how many other providers are read after a failed test.
 	controlReads = 3
 	// controlMemory is about how many such reads the share of failed ones is taken over, and troubled is the share that voids all failures.
-	controlMemory = 16
+	controlMemory = 48
 	troubled      = 0.2
 )
 
-// control keeps the service's own trouble from being held against providers. A failure counts only if other providers
-// answer the service right after it, and nearly all such reads have lately been answered. It is safe for concurrent use.
+// controls keep the service's own trouble from being held against providers. A failure counts only if other providers
+// answer the service right after it, and nearly all such reads have lately been answered. They are safe for concurrent use.
+type controls struct {
+	// routes is for providers that did not answer at all. It reads any that auditors pass, so it sees a
+	// part of the network that is cut off. line is for other failures, and reads only those that are not on trial.
+	routes, line control
+}
+
+// A control has the share of its recent reads that failed.
 type control struct {
 	mu     sync.Mutex
 	failed float64
 }
 
 // discount makes a task's failures void, unless the service's network and processors work.
-func (c *control) discount(ctx context.Context, v *view, tester *inspect.Tester, t *task, results []inspect.Result) {
-	sound := sync.OnceValue(func() bool {
-		random := secretRandom()
-		others := v.drawControls(t.providers, random)
+func (c *controls) discount(ctx context.Context, v *view, tester *inspect.Tester, t *task, results []inspect.Result) {
+	random := secretRandom()
+	routesWork := sync.OnceValue(func() bool { return c.routes.answer(ctx, tester, v.drawControls(v.passing, t, random), random) })
+	lineWorks := sync.OnceValue(func() bool {
+		others := v.drawControls(v.unsuspected, t, random)
 		slow := t.test == rule.Download && results[0].Took >= tester.Answer // the service's own line may be full
-		return c.answer(ctx, tester, others, random) && (!slow || slices.ContainsFunc(others, func(other inspect.Copy) bool {
+		return c.line.answer(ctx, tester, others, random) && (!slow || slices.ContainsFunc(others, func(other inspect.Copy) bool {
 			return t.observation(0, tester.Download(ctx, other, 0)).Passed()
 		}))
 	})
-	for i := range results {
-		if t.observation(i, results[i]).Failed() && !sound() {
-			results[i] = inspect.Result{Outcome: inspection.Void, Detail: "other providers did not serve the archive either: " + results[i].Detail}
+	for i, result := range results {
+		sound := lineWorks
+		if result.Outcome == inspection.Absent {
+			sound = routesWork
+		}
+		if t.observation(i, result).Failed() && !sound() {
+			results[i] = inspect.Result{Outcome: inspection.Void, Detail: "other providers did not serve the archive either: " + result.Detail}
 		}
 	}
 }
 
-// drawControls returns copies of some providers other than a lone subject.
-func (v *view) drawControls(subjects []mesh.ProviderID, random *rand.Rand) (copies []inspect.Copy) {
+// troubled reports whether some failures are not being counted.
+func (c *controls) troubled() bool { return c.routes.troubled() || c.line.troubled() }
+
+func (c *control) troubled() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.failed >= troubled
+}
+
+// drawControls returns copies of a few of some providers, other than a task's lone subject.
+func (v *view) drawControls(from []mesh.ProviderID, t *task, random *rand.Rand) (copies []inspect.Copy) {
 	var drawn []mesh.ProviderID
-	for try := 0; try < 2*draws && len(copies) < controlReads && len(v.controls) > 0; try++ {
-		p := v.controls[random.IntN(len(v.controls))]
-		if slices.Contains(drawn, p) || len(subjects) == 1 && p == subjects[0] {
+	for try := 0; try < 2*draws && len(copies) < controlReads && len(from) > 0; try++ {
+		p := from[random.IntN(len(from))]
+		if slices.Contains(drawn, p) || len(t.providers) == 1 && p == t.providers[0] {
 			continue
 		}
 		drawn = append(drawn, p)

@@ -54,12 +54,12 @@ type Inspector struct {
 	done  chan func()
 	tasks sync.WaitGroup
 
-	view    *view
-	secret  *keys.Secret // nil while no key of the folder may inspect
-	notes   Notes
-	plans   []plan // by provider
-	pauses  pauses
-	control control
+	view     *view
+	secret   *keys.Secret // nil while no key of the folder may inspect
+	notes    Notes
+	plans    []plan // by provider
+	pauses   pauses
+	controls controls
 	// connections is about how many the running tests have open.
 	connections int
 	signing     bool
@@ -202,11 +202,17 @@ func (in *Inspector) loadKey(charter *mesh.Charter) {
 func (in *Inspector) decide(id mesh.ProviderID, now time.Time) {
 	p, e := &in.view.Providers()[id], &in.notes.Providers[id]
 	stopped, convicted := e.Stop != nil, e.Conviction != nil
-	in.rule.Decide(&e.Record, rule.Circumstances{Now: now, UsedUp: e.Limits != nil && rule.UsedUp(*e.Limits), Retired: p.Retired})
+	c := rule.Circumstances{Now: now, UsedUp: e.Limits != nil && rule.UsedUp(*e.Limits), Retired: p.Retired}
+	if stopped {
+		holds, err := in.view.HoldsAny(id)
+		c.Empty = err == nil && !holds
+	}
+	in.rule.Decide(&e.Record, c)
 	switch {
 	case e.Conviction != nil && !convicted:
 		in.Log.Warn("a provider has failed its inspections", "provider", p.Name, "failed", e.Conviction.Failed, "last_passed", e.Conviction.LastPassed)
 	case e.Stop != nil && !stopped:
+		in.hasten(id, now)
 		in.Log.Warn("a provider does not serve its inspections", "provider", p.Name, "question", e.Stop.Question.String())
 	case e.Stop == nil && stopped:
 		in.Log.Info("a provider serves its inspections again", "provider", p.Name)

@@ -86,6 +86,8 @@ type Summary struct {
 	OnTrial, Stopped, Convicted int
 	// Unsigned counts the penalties that wait for the daily limit, or for the auditors.
 	Unsigned int
+	// Troubled says that failures are not counted, since too many providers that auditors pass do not answer the service.
+	Troubled bool
 	// Unscrubbed has the daemons that say that they do not scrub. It is nil before the first Show.
 	Unscrubbed map[mesh.ProviderID]bool
 }
@@ -98,7 +100,7 @@ func (in *Inspector) Summary() Summary {
 }
 
 func (in *Inspector) summarize() {
-	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers())), Unscrubbed: map[mesh.ProviderID]bool{}}
+	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers())), Unscrubbed: map[mesh.ProviderID]bool{}, Troubled: in.controls.troubled()}
 	for i := range in.view.Providers() {
 		e := &in.notes.Providers[i]
 		if e.Limits != nil && e.Limits.Unscrubbed && e.Conviction == nil {
@@ -116,5 +118,8 @@ func (in *Inspector) summarize() {
 	}
 	in.summaryLock.Lock()
 	defer in.summaryLock.Unlock()
+	if s.Troubled && !in.summary.Troubled {
+		in.Log.Warn("inspections count no failures for now, since too many providers do not answer this machine; check its network and load")
+	}
 	in.summary = s
 }

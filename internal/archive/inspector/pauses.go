@@ -9,12 +9,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/inspect"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// These keep a little under what daemons allow, in times to answer. A pause lasts four.
+// These keep a little under what daemons allow, in times to answer.
 const (
+	pauseLasts  = 5   // with the time that its order may take
 	itemRest    = 44  // between two pauses of one item
 	holderRest  = 4.5 // between two at one holder, on average
 	holderBurst = 100
@@ -26,6 +28,37 @@ type pauses struct {
 	itemsFree map[mesh.ItemID]time.Time
 	// holdersFree says until when each holder's pauses would last, if they were taken one after the other.
 	holdersFree map[mesh.ProviderID]time.Time
+	// running has the pauses that may not have ended, oldest first. paused counts them by holder, and copies all that they pause.
+	running []runningPause
+	paused  map[mesh.ProviderID]int
+	copies  uint64
+}
+
+type runningPause struct {
+	ends    time.Time
+	holders []mesh.ProviderID
+}
+
+// crowded is one in how many of the mesh's copies may be paused. If auditors met too many pauses, they would count no read of that slot.
+const crowded = 20
+
+func (ps *pauses) endBy(now time.Time) {
+	for ; len(ps.running) > 0 && ps.running[0].ends.Before(now); ps.running = ps.running[1:] {
+		for _, p := range ps.running[0].holders {
+			ps.paused[p]--
+			ps.copies--
+		}
+	}
+}
+
+// isTired reports whether a holder should get no further order now.
+func (ps *pauses) isTired(v *view, p mesh.ProviderID, now time.Time, burst time.Duration) bool {
+	if ps.paused[p] > 0 {
+		if held, _ := v.Holdings(p, v.health.Epoch); ps.paused[p] >= inspection.PausesAtOnce(int(held.Placements)) {
+			return true
+		}
+	}
+	return ps.holdersFree[p].Sub(now) > burst
 }
 
 func (ps *pauses) forget(now time.Time) {
@@ -84,6 +117,7 @@ type request struct {
 // finds holes, and a borrower that relies on them.
 func (ps *pauses) plan(v *view, r request, now time.Time, random *rand.Rand) (_ *pause, busy bool) {
 	answer := v.Charter().Params.AnswerTime()
+	ps.endBy(now)
 	burst := holderBurst * answer
 	if !r.onTrial {
 		burst /= 4 // the rest is kept for trials
@@ -100,8 +134,8 @@ func (ps *pauses) plan(v *view, r request, now time.Time, random *rand.Rand) (_ 
 			return nil, false
 		}
 		g.leaveOut(r.provider, func(p mesh.ProviderID) bool { return !takesOrders(&v.Providers()[p]) })
-		resting := ps.itemsFree[g.name].After(now)
-		if g.leaveOut(r.provider, func(p mesh.ProviderID) bool { return resting || ps.holdersFree[p].Sub(now) > burst }) {
+		resting := ps.itemsFree[g.name].After(now) || ps.copies > 0 && ps.copies+uint64(len(g.lenders)) > v.Totals().Placements/crowded
+		if g.leaveOut(r.provider, func(p mesh.ProviderID) bool { return resting || ps.isTired(v, p, now, burst) }) {
 			waits = true
 		} else {
 			unhindered = true
@@ -148,8 +182,10 @@ func (ps *pauses) spend(g group, planned *pause, now time.Time, answer time.Dura
 	}
 	if ps.itemsFree == nil {
 		ps.itemsFree, ps.holdersFree = map[mesh.ItemID]time.Time{}, map[mesh.ProviderID]time.Time{}
+		ps.paused = map[mesh.ProviderID]int{}
 	}
 	ps.itemsFree[g.name] = now.Add(itemRest * answer)
+	started := runningPause{ends: now.Add(pauseLasts * answer)}
 	for _, l := range g.lenders {
 		if len(planned.providers) == 1 && planned.providers[0] == l.Provider {
 			continue // a lone subject gets no order
@@ -159,5 +195,8 @@ func (ps *pauses) spend(g group, planned *pause, now time.Time, answer time.Dura
 			free = now
 		}
 		ps.holdersFree[l.Provider] = free.Add(time.Duration(holderRest * float64(answer)))
+		ps.paused[l.Provider]++
+		started.holders = append(started.holders, l.Provider)
 	}
+	ps.running, ps.copies = append(ps.running, started), ps.copies+uint64(len(started.holders))
 }

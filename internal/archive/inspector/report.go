@@ -59,12 +59,8 @@ func (n *Notes) Report(p *catalog.Provider) Report {
 		due = e.Due()
 	}
 	r.Unsigned = due != r.Listed
-	worst := Score{}
 	for q, t := range e.Suspected() {
-		score := Score{rule.Question(q).String(), t.Percent(rule.Question(q)), t.LastPassed}
-		if r.Questions = append(r.Questions, score); score.Percent > worst.Percent {
-			worst = score
-		}
+		r.Questions = append(r.Questions, Score{rule.Question(q).String(), t.Percent(rule.Question(q)), t.LastPassed})
 	}
 	for _, seen := range e.Latest {
 		if seen.Test != "" && !slices.Contains(r.Tests, seen) {
@@ -72,14 +68,14 @@ func (n *Notes) Report(p *catalog.Provider) Report {
 		}
 	}
 	slices.SortStableFunc(r.Tests, func(a, b Seen) int { return a.Time.Compare(b.Time) })
-	if r.State, r.Why = explain(&e, due, worst); r.Unsigned {
+	if r.State, r.Why = explain(&e, due); r.Unsigned {
 		r.Why += " That is not signed yet."
 	}
 	return r
 }
 
-func explain(e *Entry, due Sanction, worst Score) (State, string) {
-	switch {
+func explain(e *Entry, due Sanction) (State, string) {
+	switch worst, percent := e.Worst(); {
 	case due.Convicts():
 		return Convicted, fmt.Sprintf("It %s, and is paid through epoch %d.", due.Conviction.Failed.Fault(), due.Conviction.LastPassed)
 	case due.Stops() && due.MonthlyBytes > 0:
@@ -88,8 +84,8 @@ func explain(e *Entry, due Sanction, worst Score) (State, string) {
 		return Stopped, fmt.Sprintf("Since %s it has not shown that it %s.", e.Stop.Since.UTC().Format("2006-01-02 15:04"), e.Stop.Question)
 	case due.Stops():
 		return Stopped, "It does not serve its inspections."
-	case worst.Percent > 0 && e.Conviction == nil:
-		return OnTrial, fmt.Sprintf("Tests of whether it %s are %d%% of the way to a penalty.", worst.Question, worst.Percent)
+	case percent > 0 && e.Conviction == nil:
+		return OnTrial, fmt.Sprintf("Tests of whether it %s are %d%% of the way to a penalty.", worst, percent)
 	case due.CutPercent > 0:
 		return Clear, fmt.Sprintf("Its limit on downloads, %s a month, lowers its pay by %d%%.", humanize.Bytes(due.MonthlyBytes), due.CutPercent)
 	case e.LateHashes >= lateHashesShown:

@@ -25,7 +25,8 @@ type plan struct {
 	running [rule.Tests]bool
 	// putOff is since when its pause has waited for the other holders, or zero.
 	putOff time.Time
-	limits time.Time
+	// limits is when its daemon is next asked for those, and warned when it was last sent a warning.
+	limits, warned time.Time
 }
 
 func (in *Inspector) firstPlan(now time.Time) (p plan) {
@@ -69,7 +70,11 @@ func (in *Inspector) startTest(ctx context.Context, tester *inspect.Tester, p me
 	if test != rule.Pause {
 		t = in.view.task(tester, p, test, in.notes.Providers, in.random)
 	} else if planned, busy := in.planPause(p, now); busy {
-		in.plans[p].due[test] = now.Add(tester.Answer)
+		retry := 2 * tester.Answer
+		if in.notes.Providers[p].OnTrial() { // so that it comes first
+			retry = tester.Answer / 4
+		}
+		in.plans[p].due[test] = now.Add(retry)
 		return
 	} else if planned != nil {
 		t = planned.task(tester)
@@ -85,11 +90,14 @@ func (in *Inspector) startTest(ctx context.Context, tester *inspect.Tester, p me
 	v := in.view
 	in.start(ctx, func() func() {
 		results := t.run(ctx)
-		in.control.discount(ctx, v, tester, t, results)
+		in.controls.discount(ctx, v, tester, t, results)
 		return func() {
 			in.connections -= t.connections
 			for i, result := range results {
 				in.enter(t.providers[i], t.observation(i, result), result.Detail, now)
+				if result.Awake {
+					in.warn(ctx, tester, t.providers[i])
+				}
 			}
 		}
 	})
@@ -140,6 +148,21 @@ func (in *Inspector) schedule(p mesh.ProviderID, test rule.Test, from time.Time)
 	if plan.due[test] = from.Add(in.rule.Wait(&in.notes.Providers[p].Record, test, in.view.conditions(p), in.random)); test == rule.Pause {
 		plan.putOff = time.Time{}
 	}
+}
+
+// warn tells a daemon that it is halfway to a penalty. A cheat learns nothing by that which the pace of the tests does not show.
+func (in *Inspector) warn(ctx context.Context, tester *inspect.Tester, p mesh.ProviderID) {
+	const halfway = 50
+	q, percent := in.notes.Providers[p].Worst()
+	if percent < halfway || time.Since(in.plans[p].warned) < in.Gap/2 || !takesOrders(&in.view.Providers()[p]) || in.view.conditions(p).Down {
+		return
+	}
+	in.plans[p].warned = time.Now()
+	at, warning := in.view.source(p), inspection.Warning{Failing: q.Kind(), Percent: uint8(percent)}
+	in.start(ctx, func() func() {
+		_ = tester.Warn(ctx, at, warning, 2*in.Gap) // it is sent again while it holds
+		return func() {}
+	})
 }
 
 func (in *Inspector) askLimits(ctx context.Context, tester *inspect.Tester, p mesh.ProviderID, now time.Time) {

@@ -21,24 +21,22 @@ type view struct {
 	*catalog.Version
 	health *health.Health
 
-	// controls have nothing against them, so a read from one shows whether the service's own network works.
-	controls []mesh.ProviderID
+	// passing are the providers that clients use now, and unsuspected those of them that are not on trial, if there are any.
+	passing, unsuspected []mesh.ProviderID
 	// witnesses can download for the service. The addresses of the hidden ones are in no catalog.
 	witnesses, hidden []mesh.ProviderID
 }
 
 // sort fills in the lists of providers.
 func (v *view) sort(entries []Entry) {
-	var doubted []mesh.ProviderID
 	for i := range v.Providers() {
 		p := &v.Providers()[i]
 		if p.Retired || !v.health.Row(p.ID).Standing.Passes() || v.health.News[p.ID].Suspended {
 			continue
 		}
-		if i < len(entries) && entries[i].OnTrial() {
-			doubted = append(doubted, p.ID)
-		} else {
-			v.controls = append(v.controls, p.ID)
+		v.passing = append(v.passing, p.ID)
+		if i >= len(entries) || !entries[i].OnTrial() {
+			v.unsuspected = append(v.unsuspected, p.ID)
 		}
 		if takesOrders(p) {
 			v.witnesses = append(v.witnesses, p.ID)
@@ -47,8 +45,8 @@ func (v *view) sort(entries []Entry) {
 			v.hidden = append(v.hidden, p.ID)
 		}
 	}
-	if len(v.controls) == 0 {
-		v.controls = doubted
+	if len(v.unsuspected) == 0 {
+		v.unsuspected = v.passing
 	}
 }
 

@@ -60,9 +60,9 @@ func (s *Service) impose(ctx context.Context, penalties []inspector.Penalty) (si
 }
 
 type inspectionMetrics struct {
-	tests             *prometheus.CounterVec
-	providers         *prometheus.GaugeVec
-	unsigned, overdue prometheus.Gauge
+	tests                       *prometheus.CounterVec
+	providers                   *prometheus.GaugeVec
+	unsigned, overdue, troubled prometheus.Gauge
 }
 
 func newInspectionMetrics(add promauto.Factory) inspectionMetrics {
@@ -71,6 +71,7 @@ func newInspectionMetrics(add promauto.Factory) inspectionMetrics {
 		tests:     add.NewCounterVec(prometheus.CounterOpts{Name: prefix + "inspections_total", Help: "Tests of providers."}, []string{"test", "outcome"}),
 		providers: add.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "inspected_providers", Help: "Providers that inspections hold something against."}, []string{"state"}),
 		overdue:   add.NewGauge(prometheus.GaugeOpts{Name: prefix + "providers_overdue", Help: "Providers that nobody scrubs, and whose copies have not been read whole in time."}),
+		troubled:  add.NewGauge(prometheus.GaugeOpts{Name: prefix + "inspections_troubled", Help: "1 while failures are not counted, since too many providers do not answer the service."}),
 		unsigned:  add.NewGauge(prometheus.GaugeOpts{Name: prefix + "penalties_unsigned", Help: "Results of inspections that wait for the daily limit, or for the auditors."}),
 	}
 }
@@ -80,4 +81,7 @@ func (m inspectionMetrics) set(s inspector.Summary) {
 	m.providers.WithLabelValues("stopped").Set(float64(s.Stopped))
 	m.providers.WithLabelValues("convicted").Set(float64(s.Convicted))
 	m.unsigned.Set(float64(s.Unsigned))
+	if m.troubled.Set(0); s.Troubled {
+		m.troubled.Set(1)
+	}
 }

@@ -36,10 +36,11 @@ const (
 	Read                    // serve this range in spite of a pause
 	Hash                    // hash the range under a key that the order gives
 	Witness                 // download the range from another provider
+	Warn                    // show the operator a warning
 )
 
 func (k Kind) String() string {
-	return [...]string{"none", "pause", "read", "hash", "witness"}[k]
+	return [...]string{"none", "pause", "read", "hash", "witness", "warn"}[k]
 }
 
 // An Order is the archive's signed request to one daemon.
@@ -55,6 +56,7 @@ type Order struct {
 	Nonce [16]byte
 	// Target is whom a witness reads.
 	Target    Target
+	Warning   Warning // only in an order to warn
 	Key       keys.SignKey
 	Signature keys.Signature
 }
@@ -64,6 +66,12 @@ type Target struct {
 	URL   string
 	Stock bool
 	Key   keys.SignKey
+}
+
+// A Warning says that a provider is failing one kind of inspection, and how far it is on the way to a penalty.
+type Warning struct {
+	Failing mesh.InspectionKind
+	Percent uint8
 }
 
 // Sign makes the order one that the daemon with the given key obeys.
@@ -109,6 +117,10 @@ func (o *Order) signedPart() []byte {
 		w.Bool(o.Target.Stock)
 		w.Fixed(o.Target.Key[:])
 	}
+	if o.Kind == Warn {
+		w.Uint(uint64(o.Warning.Failing))
+		w.Uint(uint64(o.Warning.Percent))
+	}
 	w.Fixed(o.Key[:])
 	return w.Buf
 }
@@ -117,7 +129,7 @@ func (o *Order) signedPart() []byte {
 func Parse(data []byte) (*Order, error) {
 	o, r := new(Order), wire.NewReader("inspection order", data)
 	r.Version(version)
-	if o.Kind = Kind(r.UintUpTo(uint64(Witness))); o.Kind == 0 {
+	if o.Kind = Kind(r.UintUpTo(uint64(Warn))); o.Kind == 0 {
 		r.Failf("it has no kind")
 	}
 	r.Fixed(o.Item[:])
@@ -131,6 +143,9 @@ func Parse(data []byte) (*Order, error) {
 		o.Target.URL = r.Text(maxURL)
 		o.Target.Stock = r.Bool()
 		r.Fixed(o.Target.Key[:])
+	}
+	if o.Kind == Warn {
+		o.Warning = Warning{mesh.InspectionKind(r.UintUpTo(uint64(mesh.LastInspectionKind))), uint8(r.UintUpTo(100))}
 	}
 	r.Fixed(o.Key[:])
 	r.Fixed(o.Signature[:])

@@ -32,14 +32,17 @@ type Config struct {
 	Copy func(ctx context.Context, w io.Writer, id mesh.ItemID, r content.Range) error
 	// Fetcher returns a reader of other providers, or why the daemon would be a poor witness now.
 	Fetcher func() (*fetch.Fetcher, error)
+	// Warned hears when the archive begins to warn this provider.
+	Warned func(inspection.Warning)
 }
 
 // Desk takes a daemon's orders. It is safe for concurrent use.
 type Desk struct {
-	config Config
-	pauses pauses
-	tasks  *tasks
-	recent recent
+	config  Config
+	pauses  pauses
+	tasks   *tasks
+	recent  recent
+	warning warning
 }
 
 // New returns a Desk, which must be closed.
@@ -67,6 +70,12 @@ func (d *Desk) Take(w http.ResponseWriter, r *http.Request) error {
 	switch order.Kind {
 	case inspection.Pause:
 		return d.pause(w, id, order, answer)
+	case inspection.Warn:
+		if d.warning.take(order, time.Now()) {
+			d.config.Warned(order.Warning)
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
 	case inspection.Hash:
 		t, err = d.hash(id, order)
 	case inspection.Witness:

@@ -16,3 +16,8 @@ func TestThePageListsTheLatestInspections(t *testing.T) {
 	}})
 	visit("http://localhost/", "of samples", "<code>ab0000000000</code>", "hashed", "&lt;img")
 }
+
+func TestThePageShowsTheArchivesWarningAndWhatToDo(t *testing.T) {
+	visit := open(t, &fake{latest: 1, warning: &inspection.Warning{Failing: mesh.Serving, Percent: 60}})
+	visit("http://localhost/", "does not serve downloads to everyone", "60% of the way", "0.5 Mbit/s")
+}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
@@ -36,10 +37,11 @@ type fake struct {
 	standing              *Standing
 	unreached             error
 	inspections           []inspected.Test
+	warning               *inspection.Warning
 }
 
 func (f *fake) Overview(context.Context) provider.Overview {
-	return provider.Overview{NotReady: f.trouble, Unserved: f.unserved, Inspections: f.inspections}
+	return provider.Overview{NotReady: f.trouble, Unserved: f.unserved, Inspections: f.inspections, Warning: f.warning}
 }
 
 func (f *fake) Space(context.Context) (provider.Space, error) { return f.space, f.trouble }

@@ -19,7 +19,7 @@ type trouble struct {
 
 // Troubles returns all that the page's figures show.
 func (v view) Troubles() (all []trouble) {
-	for _, find := range []func() *trouble{v.unreachable, v.absentCopies, v.damagedCopies, v.lostCopies, v.noRoom, v.leaving} {
+	for _, find := range []func() *trouble{v.unreachable, v.failingInspections, v.absentCopies, v.damagedCopies, v.lostCopies, v.noRoom, v.leaving} {
 		if found := find(); found != nil {
 			all = append(all, *found)
 		}
@@ -52,6 +52,18 @@ func (v view) unreachable() *trouble {
 func (v view) OnlyRelayed() bool {
 	address, err := relayed.Parse(v.Standing.Value.Row.URL)
 	return err == nil && address.Direct == ""
+}
+
+func (v view) failingInspections() *trouble {
+	w := v.Overview.Value.Warning
+	if w == nil || v.Standing.Value.Row.Convicted() {
+		return nil
+	}
+	return &trouble{
+		Title: "Failing the archive's inspections", Urgent: w.Percent == 100,
+		Cause: fmt.Sprintf("The tests say that this provider %s. They are %d%% of the way to a penalty, which ends its pay. Each test that it passes takes that back a little.", w.Failing.Fault(), w.Percent),
+		Next:  w.Failing.Remedy(),
+	}
 }
 
 func (v view) absentCopies() *trouble {

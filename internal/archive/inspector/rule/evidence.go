@@ -57,7 +57,8 @@ type weight uint8
 const (
 	pass    weight = iota
 	unclear        // a failure that a line or a route could cause
-	clear          // one that they could not
+	lacking        // one that an unplugged disk could, which weighs as a clear one and proves nothing
+	clear          // one that none of those could
 )
 
 // Evidence is one outcome's bearing on one question.
@@ -107,7 +108,9 @@ func (o Observation) weighPause() []evidence {
 	case o.Outcome == inspection.Borrowed, o.Outcome == inspection.WentDark:
 		return []evidence{o.failure(HasCopies, clear)}
 	// Disowning the copy afterwards excuses nothing, or a borrower would. An unplugged disk leads at most to a short stop.
-	case o.Outcome == inspection.Missing, o.Outcome == inspection.Absent:
+	case o.Outcome == inspection.Missing:
+		return []evidence{o.failure(HasCopies, lacking)}
+	case o.Outcome == inspection.Absent:
 		return []evidence{o.failure(HasCopies, unclear)}
 	// A full answer counts even if there was somebody to borrow from. Otherwise
 	// holders that refuse to pause could leave an honest provider nothing but its failures.
@@ -178,9 +181,13 @@ func (t Tally) with(e evidence) Tally {
 	if e.Source != 0 && !known && len(t.Sources) < mostSources {
 		t.Sources = append(slices.Clip(t.Sources), e.Source)
 	}
-	added := q.unclear
-	if e.Weight == clear {
-		added, t.Proof = q.clear, min(t.Proof+q.clear, t.most(e.Question))
+	added := q.clear
+	switch e.Weight {
+	case unclear:
+		added = q.unclear
+	case clear:
+		t.Proof = min(t.Proof+added, t.most(e.Question))
+	default:
 	}
 	t.Score, t.Run = min(t.Score+added, t.most(e.Question)), 0
 	return t
@@ -194,5 +201,10 @@ func (t Tally) overLine(q Question) bool {
 	return t.Score >= questions[q].line && (q != ServesStrangers || len(t.Sources) >= LeastWitnesses)
 }
 
-// Percent says how far the score is on the way to a penalty.
-func (t Tally) Percent(q Question) int { return min(100*t.Score/questions[q].line, 100) }
+// Percent says how far the score is on the way to a penalty. It is 0 only for no score.
+func (t Tally) Percent(q Question) int {
+	if t.Score == 0 {
+		return 0
+	}
+	return min(max(100*t.Score/questions[q].line, 1), 100)
+}

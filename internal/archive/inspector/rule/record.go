@@ -76,8 +76,18 @@ func (rec *Record) tallies(waiting bool) [Questions]Tally {
 
 // OnTrial reports whether anything is held against the provider, or may be.
 func (rec *Record) OnTrial() bool {
-	suspected := rec.Suspected()
-	return slices.ContainsFunc(suspected[:], func(t Tally) bool { return t.Score > 0 })
+	_, percent := rec.Worst()
+	return percent > 0
+}
+
+// Worst returns the question on which the provider is nearest to a penalty, and how near, if the failures that wait count.
+func (rec *Record) Worst() (worst Question, percent int) {
+	for q, t := range rec.Suspected() {
+		if near := t.Percent(Question(q)); near > percent {
+			worst, percent = Question(q), near
+		}
+	}
+	return worst, percent
 }
 
 // hurries reports whether a test is to be repeated soon.
@@ -161,6 +171,8 @@ type Circumstances struct {
 	// UsedUp says that the provider states a limit on downloads, and has reached it.
 	UsedUp  bool
 	Retired bool
+	// Empty says that it holds nothing, and so can pass no test.
+	Empty bool
 }
 
 // Decide stops, frees or convicts the provider, as its record calls for.
@@ -188,6 +200,11 @@ func (r Rule) Decide(rec *Record, c Circumstances) {
 	switch {
 	case t.Score == 0 && !scored:
 		rec.Stop = nil
+	case c.Empty && !c.Retired && lasted >= longestStop*r.Gap: // it gets new copies to be judged by
+		for q, t := range counted {
+			counted[q] = Tally{LastPassed: t.LastPassed, Cleared: t.Cleared}
+		}
+		rec.Settled, rec.Pending, rec.Stop = counted, nil, nil
 	case c.UsedUp && stop.Question.Kind() == mesh.Serving:
 		*stop = Stop{Question: stop.Question, Since: c.Now}
 	case !t.overLine(stop.Question):

@@ -83,7 +83,8 @@ type Conditions struct {
 // The wait is uniform and not exponential, which would leave too many long ones. It can be near 0, so no moment is safe.
 func (r Rule) Wait(rec *Record, test Test, now Conditions, random *rand.Rand) time.Duration {
 	mean := screenings[test]
-	if test == Download && now.NoWitnesses {
+	// A stopped provider must not wait hours for the test that shows it has mended.
+	if test == Download && (now.NoWitnesses || rec.Stop != nil) {
 		mean = screenings[Witness]
 	}
 	if rec.hurries(test, now.Down) {

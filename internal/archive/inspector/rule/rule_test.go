@@ -126,6 +126,26 @@ func TestAStopDoesNotRunOutWhileTheServiceIsDownNorWhileAStatedLimitIsUsedUp(t *
 	}
 }
 
+func TestAStopEndsForAProviderWithNothingLeftToBeTestedOn(t *testing.T) {
+	s := newSubject()
+	s.see(20, refused)
+	s.Now, s.Empty = s.Now.Add(4*24*time.Hour), true
+	if s.verdict(false); !s.free() || s.OnTrial() {
+		t.Errorf("%+v", s.Record)
+	}
+}
+
+func TestSayingThatAThirdOfItsCopiesAreMissingStopsAProvider(t *testing.T) {
+	s := newSubject()
+	for range 40 {
+		s.see(2, served)
+		s.see(1, Observation{Test: Pause, Outcome: inspection.Missing})
+	}
+	if s.verdict(true); s.Stop == nil || s.Conviction != nil {
+		t.Errorf("%+v", s.Record)
+	}
+}
+
 func TestNeitherTwoWitnessesNorOneDamagedCopyNorASlowDiskLeadsToAPenalty(t *testing.T) {
 	for name, all := range map[string][]Observation{
 		"two witnesses":    {{Test: Witness, Outcome: inspection.Refused, Witness: 1}, {Test: Witness, Outcome: inspection.Holes, Witness: 2}},

@@ -1,0 +1,94 @@
+package inspector
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+func TestABorrowerIsWarnedAndConvictedAcrossARestartAndAPardonHolds(t *testing.T) {
+	t.Parallel()
+	inTown(t, func(w *town) {
+		w.borrow(3)
+		time.Sleep(59 * time.Minute)
+		if got, warning := w.sanctions(), w.daemons[3].InspectionWarning(); len(got) > 0 || warning == nil || warning.Failing != mesh.Keeping {
+			t.Fatalf("before the verdict it has the warning %v, and the catalog %v", warning, got)
+		}
+		w.stop()
+		w.start()
+		time.Sleep(3 * time.Minute)
+		got := w.sanctions()
+		if len(got) != 1 || got[3].Conviction.Failed != mesh.Keeping || got[3].Conviction.LastPassed != 0 {
+			t.Fatalf("after the verdict the catalog has %v", got)
+		}
+		w.daemons[3].front.Store(nil)
+		must(w.impose(Penalty{Provider: 3, From: got[3]}))
+		time.Sleep(20 * time.Minute)
+		if got := w.sanctions(); len(got) > 0 {
+			t.Errorf("after the pardon the catalog has %v", got)
+		}
+	})
+}
+
+func TestARefuserIsStoppedUntilItServesAgain(t *testing.T) {
+	t.Parallel()
+	inTown(t, func(w *town) {
+		w.refuse(5)
+		time.Sleep(40 * time.Minute)
+		if got := w.sanctions(); len(got) != 1 || got[5] != (Sanction{CutPercent: 100}) {
+			t.Fatalf("while it refuses the catalog has %v", got)
+		}
+		w.daemons[5].front.Store(nil)
+		time.Sleep(75 * time.Minute)
+		if got := w.sanctions(); len(got) > 0 {
+			t.Errorf("once it serves the catalog has %v", got)
+		}
+	})
+}
+
+func TestAStatedLimitLowersPayAndConvictsNobody(t *testing.T) {
+	t.Parallel()
+	inTown(t, func(w *town) {
+		for p, limits := range map[mesh.ProviderID]string{1: `{"monthly_downloads":1000}`, 2: `{"monthly_downloads":30000000000}`} {
+			w.behave(p, func(rw http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Path == inspection.LimitsPath {
+					_, _ = rw.Write([]byte(limits))
+				}
+				return r.URL.Path == inspection.LimitsPath
+			})
+		}
+		time.Sleep(10 * time.Minute)
+		if got := w.sanctions(); len(got) != 2 || got[1] != (Sanction{CutPercent: 100, MonthlyBytes: 1000}) || got[2] != (Sanction{CutPercent: 25, MonthlyBytes: 30e9}) {
+			t.Errorf("the catalog has %v", got)
+		}
+	})
+}
+
+func TestTheServicesOwnTroubleIsHeldAgainstNobody(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		fails   func(to mesh.ProviderID) bool
+		stopped int
+	}{
+		"cut off":                   {func(mesh.ProviderID) bool { return true }, 0},
+		"four connections in five":  {func(mesh.ProviderID) bool { return rand.IntN(5) > 0 }, 0},
+		"half of the providers":     {func(to mesh.ProviderID) bool { return to%2 == 0 }, 0},
+		"one provider shuts it out": {func(to mesh.ProviderID) bool { return to == 6 }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inTown(t, func(w *town) {
+				w.fails.Store(new(func(from string, to mesh.ProviderID) bool { return from == service && c.fails(to) }))
+				time.Sleep(125 * time.Minute)
+				got := w.sanctions()
+				if len(got) != c.stopped || c.stopped > 0 && got[6] != (Sanction{CutPercent: 100}) {
+					t.Errorf("the catalog has %v", got)
+				}
+			})
+		})
+	}
+}
