@@ -47,7 +47,8 @@ type chunk struct {
 	err    error
 	// late says that its last read took all the time that it had, and quick that it took under a third.
 	late, quick bool
-	passed      int // rounds in which it failed, and a new chunk was served
+	passed      int  // rounds in which it failed, and a new chunk was served
+	skipped     bool // it failed again in such a round
 }
 
 // newSampling reads the subject's control.
@@ -160,6 +161,7 @@ func (s *sampling) note(round []*chunk, again int) (fresh, all bool) {
 		if quick || fresh && !c.late { // on a slow disk, one of two reads may just not have had its turn
 			c.passed++
 		}
+		c.skipped = c.skipped || fresh && i < again
 		if i >= again && c.wanted {
 			s.failed = append(s.failed, c)
 		}
@@ -174,7 +176,9 @@ func (s *sampling) judge(ctx context.Context) Result {
 	case s.trouble != nil:
 		return s.unreached()
 	case len(withheld) == 0 && s.gave:
-		return s.result().as(inspection.Slow, "it served %d of %d chunks before the pause ended", s.served, s.wanted)
+		r := s.result()
+		r.Skipped = slices.ContainsFunc(s.failed, func(c *chunk) bool { return c.skipped })
+		return r.as(inspection.Slow, "it served %d of %d chunks before the pause ended", s.served, s.wanted)
 	case len(withheld) == 0:
 		return s.result().as(inspection.Void, "the pause ended before anything was asked")
 	}

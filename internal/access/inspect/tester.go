@@ -50,6 +50,9 @@ type Result struct {
 	// Asked and Served count chunks in a pause, blocks in a keyed hash, and bytes in a long read.
 	Asked, Served uint64
 	Took          time.Duration
+	// Skipped says that a slow subject of a pause failed a chunk twice, and served a later one. A disk seldom does that,
+	// and a borrower does that keeps some chunks and stalls once it has served one.
+	Skipped bool
 	// Detail is for people. It may quote the provider or the witness.
 	Detail string
 }

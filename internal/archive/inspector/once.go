@@ -16,8 +16,8 @@ import (
 )
 
 // Once runs each test that a provider can be given, one after the other. That proves little either way, so it leads to
-// no penalty. After a failure the folder's service tests the provider sooner.
-func Once(ctx context.Context, a *archive.Archive, h *health.Health, fetcher *fetch.Fetcher, p mesh.ProviderID) (seen []Seen, err error) {
+// no penalty. After a failure the folder's service tests the provider sooner. The tests draw copies at random if item is nil.
+func Once(ctx context.Context, a *archive.Archive, h *health.Health, fetcher *fetch.Fetcher, p mesh.ProviderID, item *mesh.ItemID) (seen []Seen, err error) {
 	if err := errors.Join(a.LoadKey(), a.Version.KeepItems()); err != nil {
 		return nil, err
 	}
@@ -26,6 +26,15 @@ func Once(ctx context.Context, a *archive.Archive, h *health.Health, fetcher *fe
 	}
 	v, random := &view{Version: a.Version, health: h}, secretRandom()
 	v.sort(nil)
+	if item != nil {
+		it, err := archive.ListedIn(a.Version, *item)
+		if err != nil {
+			return nil, err
+		} else if holder, holds := it.Holder(p); !holds || it.Size == 0 || !v.owes(it.ID, holder) {
+			return nil, fmt.Errorf("%s has no copy of that item that is due and passes", v.Providers()[p].Name)
+		}
+		v.chosen = map[mesh.ProviderID]inspect.Copy{p: {At: v.source(p), Item: it.ID, Size: it.Size}}
+	}
 	tester := &inspect.Tester{Mesh: a.Genesis.ID(), Secret: a.Secret, Fetcher: fetcher, Answer: v.Charter().Params.AnswerTime()}
 	var tasks []*task
 	for _, test := range []rule.Test{rule.Witness, rule.Download, rule.Hash} {

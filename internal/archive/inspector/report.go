@@ -84,7 +84,7 @@ func explain(e *Entry, due Sanction) (State, string) {
 		return Stopped, fmt.Sprintf("Since %s it has not shown that it %s.", e.Stop.Since.UTC().Format("2006-01-02 15:04"), e.Stop.Question)
 	case due.Stops():
 		return Stopped, "It does not serve its inspections."
-	case percent > 0 && e.Conviction == nil:
+	case (e.OnTrial() || percent >= halfway) && e.Conviction == nil:
 		return OnTrial, fmt.Sprintf("Tests of whether it %s are %d%% of the way to a penalty.", worst, percent)
 	case due.CutPercent > 0:
 		return Clear, fmt.Sprintf("Its limit on downloads, %s a month, lowers its pay by %d%%.", humanize.Bytes(due.MonthlyBytes), due.CutPercent)

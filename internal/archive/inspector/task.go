@@ -21,7 +21,7 @@ type task struct {
 }
 
 func (t *task) observation(i int, r inspect.Result) rule.Observation {
-	return rule.Observation{Test: t.test, Outcome: r.Outcome, Asked: r.Asked, Served: r.Served, Took: r.Took, Item: t.items[i], Witness: t.witness}
+	return rule.Observation{Test: t.test, Outcome: r.Outcome, Asked: r.Asked, Served: r.Served, Skipped: r.Skipped, Took: r.Took, Item: t.items[i], Witness: t.witness}
 }
 
 func (p *pause) task(tester *inspect.Tester) *task {

@@ -17,6 +17,8 @@ const (
 	leastHashed = 32 << 20
 	// limitsEvery is how many gaps lie between two questions about a daemon's limits.
 	limitsEvery = 8
+	// halfway is how near to a penalty a provider is warned, in percent.
+	halfway = 50
 )
 
 // A plan says when a provider's next tests are due. It is secret, and is drawn anew after a restart.
@@ -152,7 +154,6 @@ func (in *Inspector) schedule(p mesh.ProviderID, test rule.Test, from time.Time)
 
 // warn tells a daemon that it is halfway to a penalty. A cheat learns nothing by that which the pace of the tests does not show.
 func (in *Inspector) warn(ctx context.Context, tester *inspect.Tester, p mesh.ProviderID) {
-	const halfway = 50
 	q, percent := in.notes.Providers[p].Worst()
 	if percent < halfway || time.Since(in.plans[p].warned) < in.Gap/2 || !takesOrders(&in.view.Providers()[p]) || in.view.conditions(p).Down {
 		return

@@ -20,6 +20,8 @@ const draws = 8
 type view struct {
 	*catalog.Version
 	health *health.Health
+	// chosen has the copies that a person has asked to have tested, in place of random ones.
+	chosen map[mesh.ProviderID]inspect.Copy
 
 	// passing are the providers that clients use now, and unsuspected those of them that are not on trial, if there are any.
 	passing, unsuspected []mesh.ProviderID
@@ -101,6 +103,9 @@ func (v *view) source(id mesh.ProviderID) fetch.Source {
 // drawCopy returns a copy that p owes, with a chance in proportion to its size.
 // It finds none if the catalog cannot be read, which the service's other work reports.
 func (v *view) drawCopy(p mesh.ProviderID, random *rand.Rand) (_ inspect.Copy, found bool) {
+	if c, chosen := v.chosen[p]; chosen {
+		return c, true
+	}
 	held, err := v.Holdings(p, v.health.Epoch)
 	for i := 0; i < draws && err == nil && held.Bytes > 0; i++ {
 		var at catalog.Placement

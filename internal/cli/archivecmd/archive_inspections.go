@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func (f *archiveFlags) inspectionsCommand() *cobra.Command {
@@ -90,14 +91,22 @@ func printTests(w io.Writer, tests []inspector.Seen) {
 func (f *archiveFlags) inspectCommand() *cobra.Command {
 	reach := new(connect.ArchiveFlags)
 	cmd := &cobra.Command{
-		Use:   "inspect PROVIDER",
+		Use:   "inspect PROVIDER [ITEM]",
 		Short: "Test one provider now",
-		Long: `Runs each test once, and exits with 3 if one fails. That takes up to two minutes, and the
+		Long: `Runs each test once, on random copies or on that of the item or shard with the given
+ID, and exits with 3 if one fails. That takes up to two minutes, and the
 other holders of one item pause for 20 seconds. One round proves little, so it leads
 to no penalty. After a failure the service in this folder tests the provider sooner.`,
 		Example: "  auditmesh archive inspect attic",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			var item *mesh.ItemID
+			if len(args) == 2 {
+				item = new(mesh.ItemID)
+				if err := item.UnmarshalText([]byte(args[1])); err != nil {
+					return exit.UsageError(err)
+				}
+			}
 			a, err := f.open(cmd)
 			if err != nil {
 				return err
@@ -114,7 +123,7 @@ to no penalty. After a failure the service in this folder tests the provider soo
 			if err != nil {
 				return err
 			}
-			tests, err := inspector.Once(cmd.Context(), a, place.WithOwnKnowledge(a, h), fetcher, p.ID)
+			tests, err := inspector.Once(cmd.Context(), a, place.WithOwnKnowledge(a, h), fetcher, p.ID, item)
 			if err == nil {
 				err = display.Show(cmd, map[string]any{"provider": p.Name, "tests": tests}, func(w io.Writer) { printTests(w, tests) })
 			}

@@ -18,15 +18,16 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// mostInspections is how often the demo inspects the borrower. A test may draw its shard, which it does not borrow.
-const mostInspections = 20
+// mostInspections is how often the demo inspects the borrower. A daemon that has just started may refuse to pause.
+const mostInspections = 5
 
 // borrow has a provider serve other holders' bytes as its own, and shows that challenges miss that and an inspection does not.
 func (d *demo) borrow() error {
 	d.heading("Catch a provider that borrows its copies")
-	_, holders, err := d.victim()
+	victim, holders, err := d.victim()
 	if err != nil {
 		return err
 	}
@@ -41,13 +42,13 @@ func (d *demo) borrow() error {
 	d.say("An inspection asks it for bytes while the other holders pause.")
 	caught := false
 	for try := 0; try < mostInspections && !caught; try++ {
-		err := d.show("archive", "inspect", p.name, "--allow", loopback)
+		err := d.show("archive", "inspect", p.name, victim.ID.String(), "--allow", loopback)
 		if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 3 {
 			caught = true
 		} else if err != nil {
 			return err
 		} else {
-			d.say("That test drew a copy that it keeps.")
+			wait.For(d.ctx, epoch/2)
 		}
 	}
 	if !caught {

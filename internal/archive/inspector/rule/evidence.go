@@ -47,6 +47,8 @@ const (
 	// leastRate, in bytes a second, tells a slow download from one that is withheld. It is what is left for
 	// one of 60 equal flows on a line of 2 Mbit/s.
 	leastRate = 4000
+	// leastChunks is how many a pause leaves time for, at the slowest pace that passes a challenge.
+	leastChunks = 3
 	// clearingRun is how many passes in a row show that a provider did not cheat, so that its pay up to then is safe.
 	clearingRun = 8
 )
@@ -108,9 +110,9 @@ func (o Observation) weighPause() []evidence {
 	case o.Outcome == inspection.Borrowed, o.Outcome == inspection.WentDark:
 		return []evidence{o.failure(HasCopies, clear)}
 	// Disowning the copy afterwards excuses nothing, or a borrower would. An unplugged disk leads at most to a short stop.
-	case o.Outcome == inspection.Missing:
+	case o.Outcome == inspection.Missing, o.Outcome == inspection.Slow && o.Skipped:
 		return []evidence{o.failure(HasCopies, lacking)}
-	case o.Outcome == inspection.Absent:
+	case o.Outcome == inspection.Absent, o.Outcome == inspection.Slow && o.Served < leastChunks:
 		return []evidence{o.failure(HasCopies, unclear)}
 	// A full answer counts even if there was somebody to borrow from. Otherwise
 	// holders that refuse to pause could leave an honest provider nothing but its failures.
@@ -150,9 +152,12 @@ type Tally struct {
 	// Score has all failures, and Proof the clear ones alone.
 	Score int `json:"score,omitzero"`
 	Proof int `json:"proof,omitzero"`
+	// Screenings is a score of the tests that came while Score was 0. The pace gives a trial away, so
+	// a cheat could fail each screening and pass its trial. An honest provider's spell adds only one to this.
+	Screenings int `json:"screenings,omitzero"`
 	// Run counts the passes since the last failure, up to clearingRun.
 	Run int `json:"run,omitzero"`
-	// Sources are those of the failures since the score was last 0.
+	// Sources are those of the failures since both scores were last 0.
 	Sources []uint64 `json:"sources,omitzero"`
 	// LastPassed is the last epoch that ended such a run with no score left, or else the one before the first test.
 	LastPassed mesh.Epoch `json:"last_passed"`
@@ -164,11 +169,14 @@ type Tally struct {
 func (t Tally) with(e evidence) Tally {
 	q := &questions[e.Question]
 	if e.Weight == pass {
-		t.Score, t.Proof, t.Run = max(t.Score-q.pass, 0), max(t.Proof-q.pass, 0), min(t.Run+1, clearingRun)
 		if t.Score == 0 {
+			t.Screenings = max(t.Screenings-q.pass, 0)
+		}
+		t.Score, t.Proof, t.Run = max(t.Score-q.pass, 0), max(t.Proof-q.pass, 0), min(t.Run+1, clearingRun)
+		if t.worst() == 0 {
 			t.Sources = nil
 		}
-		if t.Score == 0 && t.Run == clearingRun {
+		if t.worst() == 0 && t.Run == clearingRun {
 			t.LastPassed, t.Cleared = max(t.LastPassed, e.Epoch), true
 		}
 		return t
@@ -189,22 +197,24 @@ func (t Tally) with(e evidence) Tally {
 		t.Proof = min(t.Proof+added, t.most(e.Question))
 	default:
 	}
+	if t.Score == 0 {
+		t.Screenings = min(t.Screenings+added, t.most(e.Question))
+	}
 	t.Score, t.Run = min(t.Score+added, t.most(e.Question)), 0
 	return t
 }
+
+func (t Tally) worst() int { return max(t.Score, t.Screenings) }
 
 // most bounds a score, so that the way back from a long spell is no longer than from a short one.
 func (Tally) most(q Question) int { return questions[q].line * 5 / 4 }
 
 // overLine reports whether the score calls for a stop.
 func (t Tally) overLine(q Question) bool {
-	return t.Score >= questions[q].line && (q != ServesStrangers || len(t.Sources) >= LeastWitnesses)
+	return t.worst() >= questions[q].line && (q != ServesStrangers || len(t.Sources) >= LeastWitnesses)
 }
 
-// Percent says how far the score is on the way to a penalty. It is 0 only for no score.
+// Percent says how far the score is on the way to a penalty.
 func (t Tally) Percent(q Question) int {
-	if t.Score == 0 {
-		return 0
-	}
-	return min(max(100*t.Score/questions[q].line, 1), 100)
+	return min(100*t.worst()/questions[q].line, 100)
 }

@@ -76,8 +76,8 @@ func (rec *Record) tallies(waiting bool) [Questions]Tally {
 
 // OnTrial reports whether anything is held against the provider, or may be.
 func (rec *Record) OnTrial() bool {
-	_, percent := rec.Worst()
-	return percent > 0
+	suspected := rec.Suspected()
+	return slices.ContainsFunc(suspected[:], func(t Tally) bool { return t.Score > 0 })
 }
 
 // Worst returns the question on which the provider is nearest to a penalty, and how near, if the failures that wait count.
@@ -186,11 +186,11 @@ func (r Rule) Decide(rec *Record, c Circumstances) {
 		case t.Proof >= questions[q].line:
 			rec.convict(q, counted)
 			return
-		case t.overLine(q) && (rec.Stop == nil || counted[rec.Stop.Question].Score == 0):
+		case t.overLine(q) && (rec.Stop == nil || counted[rec.Stop.Question].worst() == 0):
 			rec.Stop = &Stop{Question: q, Since: c.Now}
 		}
 		// The failures that any provider has now and then must not keep it stopped.
-		scored = scored || t.Score > questions[i].line/4
+		scored = scored || t.worst() > questions[i].line/4
 	}
 	stop := rec.Stop
 	if stop == nil {

@@ -57,6 +57,8 @@ type Observation struct {
 	// Asked and Served are chunks or bytes, as the test counts.
 	Asked, Served uint64
 	Took          time.Duration
+	// Skipped says that a slow subject of a pause served chunks only after others that it kept failing.
+	Skipped bool
 	// Epoch is that in which the test ran.
 	Epoch mesh.Epoch
 	Item  mesh.ItemID

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -146,16 +147,34 @@ func TestSayingThatAThirdOfItsCopiesAreMissingStopsAProvider(t *testing.T) {
 	}
 }
 
+func TestFeigningASlowDiskOrPassingOnlyTrialsStopsAProvider(t *testing.T) {
+	for name, round := range map[string][]Observation{
+		"it stalls after one chunk":          {{Test: Pause, Outcome: inspection.Slow, Asked: Chunks, Served: 1}},
+		"it skips to the chunks that it has": {{Test: Pause, Outcome: inspection.Slow, Asked: Chunks, Served: 5, Skipped: true}},
+		"it refuses only screenings":         {refused, sent, sent, sent},
+		"it fetches all when on trial":       {borrowed, served, served, served, served},
+	} {
+		s := newSubject()
+		for range 30 {
+			for _, o := range round {
+				s.see(1, o)
+			}
+		}
+		if s.verdict(true); s.Stop == nil {
+			t.Errorf("%s: %+v", name, s.Record)
+		}
+	}
+}
+
 func TestNeitherTwoWitnessesNorOneDamagedCopyNorASlowDiskLeadsToAPenalty(t *testing.T) {
 	for name, all := range map[string][]Observation{
 		"two witnesses":    {{Test: Witness, Outcome: inspection.Refused, Witness: 1}, {Test: Witness, Outcome: inspection.Holes, Witness: 2}},
 		"one damaged copy": {{Test: Pause, Outcome: inspection.Holes, Served: 9, Item: mesh.ItemID{7}}},
-		"a slow disk":      {{Test: Pause, Outcome: inspection.Slow, Asked: Chunks, Served: 1}, {Test: Hash, Outcome: inspection.Slow}},
+		"a slow disk":      {{Test: Pause, Outcome: inspection.Slow, Asked: Chunks, Served: leastChunks}, {Test: Hash, Outcome: inspection.Slow}},
 		"a slow line":      {{Test: Download, Outcome: inspection.Slow, Served: 100 << 10, Took: 20 * time.Second}},
-		"holders that do not pause, and a stall now and then": {
-			{Test: Pause, Outcome: inspection.Void, Asked: Chunks, Served: Chunks}, {Test: Pause, Outcome: inspection.Void, Asked: Chunks, Served: Chunks},
-			{Test: Pause, Outcome: inspection.Absent},
-		},
+		"holders that do not pause, and a stall in a tenth of the tests": append(
+			slices.Repeat([]Observation{{Test: Pause, Outcome: inspection.Void, Asked: Chunks, Served: Chunks}}, 9), borrowed,
+		),
 	} {
 		s := newSubject()
 		for range 500 {
