@@ -77,7 +77,7 @@ func Piped(write func(io.Writer) error, read func(io.Reader) error) error {
 // parity is what it tests. digest is that of a huge item's part, or zero.
 func (w *writer) readBack(ctx context.Context, n *note, digest mesh.ItemID) ([]shards.Share, error) {
 	code, part := n.Stripe.Code, blake3.New(len(digest), nil)
-	_, shares, err := ReadWhole(ctx, w.fresh, n.readable(w.sender.Reader().Version, min(code.K, code.N-code.K)), io.Discard, part)
+	_, shares, err := ReadWhole(ctx, w.fresh, n.readable(w.sender.Reader().Version, min(code.K, code.N-code.K)), w.moved(), part)
 	if err == nil && digest != (mesh.ItemID{}) && mesh.ItemID(part.Sum(nil)) != digest {
 		err = fmt.Errorf("item %s: %w", n.Entries[0].Item, content.ErrMismatch)
 	}

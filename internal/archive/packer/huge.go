@@ -27,7 +27,7 @@ func (w *writer) writeHuge(ctx context.Context, b Batch) ([]*note, error) {
 	defer tree.file.Close()
 	var digests []mesh.ItemID
 	err = w.fromAny(ctx, it, func(s source) (err error) {
-		digests, err = digestParts(ctx, s, it, parts, tree)
+		digests, err = digestParts(ctx, s, it, parts, tree, w.moved())
 		return err
 	})
 	if err != nil {
@@ -50,12 +50,12 @@ func (w *writer) writeHuge(ctx context.Context, b Batch) ([]*note, error) {
 }
 
 // digestParts checks an item, writes its tree file, and returns the hash of each part of its stored form.
-func digestParts(ctx context.Context, s source, it Item, parts []*stripe.Contents, tree spool) ([]mesh.ItemID, error) {
+func digestParts(ctx context.Context, s source, it Item, parts []*stripe.Contents, tree spool, moved io.Writer) ([]mesh.ItemID, error) {
 	d := &digester{hash: blake3.New(len(mesh.ItemID{}), nil)}
 	for _, p := range parts {
 		d.lengths = append(d.lengths, p.Entries()[0].Length)
 	}
-	err := s.copyChecked(ctx, it, d, tree)
+	err := s.copyChecked(ctx, it, io.MultiWriter(d, moved), tree)
 	if err == nil {
 		_, err = io.Copy(d, tree.section(0, content.TreeSize(it.Size)))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"sync"
 
@@ -52,7 +53,7 @@ type Packer struct {
 	passed map[mesh.ItemID]bool
 	// whole has those of them that it has left to be copied whole.
 	whole map[mesh.ItemID]bool
-	// The shards and bytes that are uploaded, and that are to be.
+	// The shards that are uploaded and the bytes that are moved, and how many are to be.
 	done, expected struct{ shards, bytes uint64 }
 }
 
@@ -160,7 +161,7 @@ func (p *Packer) admit(batches []Batch, giveUp bool) (admitted []Batch) {
 		default:
 			p.spent, admitted = p.spent+cost, append(admitted, b)
 			p.expected.shards += uint64(b.stripes * b.Code.N)
-			p.expected.bytes += cost
+			p.expected.bytes += cost + 2*b.length() // it is read before, and read back
 		}
 	}
 	if len(admitted) > 0 {
@@ -208,6 +209,9 @@ func (p *Packer) fail(items []Item, why error) {
 		}
 	}
 }
+
+// moved returns a writer that counts its bytes as progress.
+func (p *Packer) moved() io.Writer { return transfer.OnWrite(func(n int) { p.progress(0, uint64(n)) }) }
 
 func (p *Packer) progress(shards, bytes uint64) {
 	p.mu.Lock()

@@ -163,7 +163,9 @@ func (w *writer) stage(ctx context.Context, items []Item, to spool) (staged []It
 		at := starts[i]
 		starts[i+1] = at + stripe.StoredSize(it.Size)
 		readers.Go(func() error {
-			err := w.fromAny(ctx, it, func(s source) error { return s.copyChecked(ctx, it, to.from(at), to.from(at+it.Size)) })
+			err := w.fromAny(ctx, it, func(s source) error {
+				return s.copyChecked(ctx, it, io.MultiWriter(to.from(at), w.moved()), to.from(at+it.Size))
+			})
 			if !errors.Is(err, errUnreadable) {
 				return err
 			}
