@@ -1,6 +1,7 @@
 package packer_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/packer/packertest"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -113,8 +116,14 @@ func TestAFileThatHasChangedStopsNoOther(t *testing.T) {
 func TestAHugeFileThatChangesBetweenItsPartsIsNotListed(t *testing.T) {
 	t.Parallel()
 	w := packertest.New(t, 4)
-	id := w.Add("data", 12*packertest.Capacity)[0]
-	change := sync.OnceFunc(func() { _ = os.WriteFile(w.Paths[id], stripetest.Bytes(99, len(w.Bytes[id])), 0o644) })
+	id := w.Add("data", 16*packertest.Capacity)[0]
+	changed := bytes.Repeat([]byte("private!"), len(w.Bytes[id])/8)
+	change := sync.OnceFunc(func() { // in place, so that no read finds the file short
+		if file, err := os.OpenFile(w.Paths[id], os.O_WRONLY, 0); err == nil {
+			_, _ = file.Write(changed)
+			file.Close()
+		}
+	})
 	w.Intercept(func(_ mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
 		if r.Method == http.MethodPut {
 			change()
@@ -124,6 +133,13 @@ func TestAHugeFileThatChangesBetweenItsPartsIsNotListed(t *testing.T) {
 	got, err := w.TryPlace(t.Context(), packertest.Coded())
 	if w.Check(err); got.Failed.Count != 1 || len(w.Stripes()) > 0 {
 		t.Fatalf("place reports %+v", got)
+	}
+	for _, stray := range w.Strays() {
+		for p := range w.Hosts {
+			if data, _ := os.ReadFile(w.CopyPath(mesh.ProviderID(p), stray)); packertest.HasPartOf(data, changed) {
+				t.Fatal("bytes that nobody imported were uploaded")
+			}
+		}
 	}
 	w.Check(os.WriteFile(w.Paths[id], w.Bytes[id], 0o644))
 	w.Place(packer.Request{})
@@ -154,20 +170,12 @@ func TestAHolderThatFailsIsReplaced(t *testing.T) {
 			}
 			return r.Method == http.MethodPut
 		},
-		"it never answers": func(_ *packertest.World, _ mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
-			if r.Method == http.MethodPut {
-				_, _ = io.Copy(io.Discard, r.Body)
-				<-r.Context().Done()
-			}
-			return r.Method == http.MethodPut
-		},
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := packertest.New(t, 6)
 			w.Add("data", packertest.Sizes(seeded(4))...)
-			w.How.Stall = 4 * time.Second
 			w.Intercept(func(p mesh.ProviderID, answer http.ResponseWriter, r *http.Request) bool {
 				return (p == 0 || p == 3) && fault(w, p, answer, r)
 			})
@@ -175,6 +183,23 @@ func TestAHolderThatFailsIsReplaced(t *testing.T) {
 			w.WantCoded(0)
 		})
 	}
+}
+
+func TestAHolderThatIsFarSlowerThanTheOthersIsReplaced(t *testing.T) {
+	packer.SlowAfter(t, 50*time.Millisecond)
+	w := packertest.New(t, 5)
+	w.Add("data", 100_000)
+	w.How.Stall = time.Hour // as if it made some progress all the time
+	w.Intercept(func(p mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
+		slow := p == 1 && r.Method == http.MethodPut
+		if slow {
+			_, _ = io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+		}
+		return slow
+	})
+	w.Place(packertest.Coded())
+	w.WantCoded(0)
 }
 
 // The shard is damaged after its upload, in a place that only reading the stripe back meets.
@@ -240,17 +265,47 @@ func TestAnItemThatIsTakenDownDuringItsUploadIsInNoListedShard(t *testing.T) {
 	w.WantInNoShard(secret)
 }
 
+func TestHoldersAreTestedAgainAtSigning(t *testing.T) {
+	t.Parallel()
+	for name, edit := range map[string]func(first, second *catalog.Provider){
+		"one is retired": func(first, _ *catalog.Provider) { first.Retired = true },
+		"two turn out to share a home": func(first, second *catalog.Provider) {
+			first.SetHome(1)
+			second.SetHome(1)
+		},
+	} {
+		w := packertest.New(t, 5)
+		w.Add("data", 30_000)
+		meanwhile(w, func(other *archive.Archive) error {
+			providers := slices.Clone(other.Version.Providers())
+			edit(&providers[0], &providers[1])
+			return errors.Join(other.Begin(), other.Commit(catalog.Draft{Providers: providers}))
+		})
+		w.Place(packertest.Coded())
+		w.WantCoded(0)
+		for _, s := range w.Stripes() {
+			holds := map[mesh.ProviderID]bool{}
+			for _, shard := range s.Shards {
+				holds[w.Item(shard).Holders[0].Provider] = true
+			}
+			if holds[0] && holds[1] {
+				t.Errorf("%s, and both have a shard", name)
+			}
+		}
+	}
+}
+
 func TestTwoRunsInOneFolderListEachItemOnce(t *testing.T) {
 	t.Parallel()
-	for _, capacity := range []uint64{packertest.Capacity, 4 * packertest.Capacity} {
+	for _, second := range []*settings.Coding{coding(2, 4), coding(2, 5)} { // the same stripes, and others
 		w := packertest.New(t, 6)
-		w.Add("data", 100_000, 100_000)
+		w.Add("data", 150_000, 150_000)
 		meanwhile(w, func(other *archive.Archive) error {
 			how := w.How
 			how.Random = nil
 			p, err := packer.New(other, how)
-			if p.Capacity = capacity; err == nil {
-				_, err = p.Place(t.Context(), 2, packer.Request{})
+			if p.Capacity = packertest.Capacity; err == nil {
+				_, err = p.Place(t.Context(), 2, packer.Request{Coding: second})
 			}
 			return err
 		})

@@ -85,6 +85,11 @@ func (n *note) isListed(v *catalog.Version) (bool, error) {
 	return listed, err
 }
 
+// stands reports whether the folder's chain has the change that listed the stripe. A later one may have retired it.
+func (n *note) stands(a *archive.Archive) bool {
+	return n.SeenIn.Seq > 0 && a.Store.Expect(n.SeenIn) == nil
+}
+
 // readable returns the stripe with the holders of its shards from one index on.
 func (n *note) readable(v *catalog.Version, from int) shards.Stripe {
 	s, providers := shards.Stripe{Stripe: n.Stripe}, v.Providers()
@@ -112,7 +117,7 @@ type part struct {
 func readUnlisted(a *archive.Archive) (unlisted, error) {
 	u := unlisted{map[stripe.ID]*note{}, map[mesh.ItemID][]part{}}
 	return u, eachNote(a, func(n *note) error {
-		if listed, err := n.isListed(a.Version); listed || err != nil {
+		if listed, err := n.isListed(a.Version); listed || n.stands(a) || err != nil {
 			return err
 		}
 		u.notes[n.Stripe.ID()] = n

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 )
 
@@ -127,6 +128,23 @@ func TestAFolderHasItsOwnCodeAndCopies(t *testing.T) {
 	}
 	if _, err := w.TryPlace(t.Context(), packer.Request{Coding: coding(2, 5), Folder: w.DataPath("wdie")}); err == nil {
 		t.Error("a mistyped folder was given a code")
+	}
+}
+
+func TestCopiesBesideAStripeGoToDaemonsThatRunJobs(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 6)
+	for _, name := range []string{"p2", "p5"} {
+		w.Check(errors.Join(w.EditProvider(name, func(p *catalog.Provider) { p.RunsJobs = true }), w.Close()))
+	}
+	ids := w.Add("scanned", 9000, 9000, 9000)
+	w.Check(place.SetFolderCopies(t.Context(), w.Archive, w.DataPath("scanned"), 2))
+	w.Place(packertest.Coded())
+	w.WantCoded(2)
+	for _, id := range ids {
+		if holders := w.Item(id).Holders; holders[0].Provider != 2 || holders[1].Provider != 5 {
+			t.Errorf("the copies are at %v", holders)
+		}
 	}
 }
 

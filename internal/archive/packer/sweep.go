@@ -30,7 +30,7 @@ func sweep(a *archive.Archive, how transfer.Copying) error {
 	}
 	var useless []*note
 	err := eachNote(a, func(n *note) error {
-		if n.SeenIn.Seq > 0 && a.Store.Expect(n.SeenIn) == nil {
+		if n.stands(a) {
 			if a.IsFinal(n.SeenIn) {
 				return n.remove(a)
 			}

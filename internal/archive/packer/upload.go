@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -27,6 +26,9 @@ const (
 	// probeBytes is how much of each shard is read to see that its holder serves it.
 	probeBytes = 1 << 10
 )
+
+// leastSlow is how long an upload takes before it can count as slow.
+var leastSlow = 30 * time.Second
 
 var errSlow = errors.New("its upload is far slower than the others")
 
@@ -166,10 +168,10 @@ func (u *upload) send(ctx context.Context, shard int, to mesh.ProviderID) error 
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()
-	began, least := time.Now(), cmp.Or(u.how.Stall, place.DefaultStall)/4
+	began := time.Now()
 	watcher.Go(func() {
-		for wait.For(ctx, least/8) {
-			if took := time.Since(began); took > least && u.isSlow(took) && u.replace(shard, errSlow) {
+		for wait.For(ctx, leastSlow/8) {
+			if took := time.Since(began); took > leastSlow && u.isSlow(took) && u.replace(shard, errSlow) {
 				cancel()
 				return
 			}

@@ -197,6 +197,7 @@ func (t task) request(have, barred []mesh.ProviderID) plan.Request {
 	}
 	return plan.Request{
 		Size: t.item.Size, Staying: slices.Concat(staying, have), Barred: barred, Shard: t.shard,
+		ForJobs:       !t.aim.mending && t.aim.policy.Coding.IsCoded(t.item),
 		Absent:        plan.Holders(t.copies, func(c plan.Copy) bool { return c.State == plan.Absent && !c.Leaving || c.Leaving && t.aim.recorded }),
 		AllowNewcomer: plan.MayGoToNewcomer(t.copies, len(have) == t.step.Add-1), Mending: t.aim.mending, NoLeaving: t.aim.optional,
 	}

@@ -41,6 +41,8 @@ type Provider struct {
 	Leaving bool
 	// NoMending marks one that no misplaced copy may move to.
 	NoMending bool
+	// RunsJobs marks one that offers to.
+	RunsJobs bool
 }
 
 // A Request asks for the provider of one new copy.
@@ -60,6 +62,8 @@ type Request struct {
 	Mending bool
 	// NoLeaving asks for no provider at all, rather than one that is leaving.
 	NoLeaving bool
+	// ForJobs prefers providers that run jobs, for a whole copy that is kept beside a stripe.
+	ForJobs bool
 	// Shard, unless nil, says that the item is a shard, and has the code and the other holders of its stripe.
 	Shard *ShardRequest
 }
@@ -68,7 +72,7 @@ type Request struct {
 // other providers with room it prefers, in this order:
 //
 //  1. those that share a payee, a network or all relays with the fewest staying copies;
-//  2. those that are not draining;
+//  2. those that are not draining, and then those that run jobs if the copy is for jobs;
 //  3. those that have passed longest, unless the copy is the item's one at a newcomer;
 //  4. those that share no relay and no hour of sleep with the holder of a staying copy.
 //
@@ -95,6 +99,7 @@ type seat struct {
 	Owner, Home, Passed                uint32
 	Sleeps                             Hours
 	Open, Draining, Leaving, NoMending bool
+	RunsJobs                           bool
 	payee, network                     int32
 	relays                             [relayed.MaxRelays]int32
 	relayCount                         int32
@@ -111,7 +116,7 @@ func NewChooser(providers []Provider, probation uint32, random *rand.Rand) *Choo
 	for id, p := range providers {
 		c.seats[id] = seat{
 			Room: p.Room, Held: p.Held, Owner: p.Owner, Home: cmp.Or(p.Home, uint32(id)+1), Passed: p.Passed, Sleeps: p.Sleeps,
-			Open: p.Open, Draining: p.Draining, Leaving: p.Leaving, NoMending: p.NoMending,
+			Open: p.Open, Draining: p.Draining, Leaving: p.Leaving, NoMending: p.NoMending, RunsJobs: p.RunsJobs,
 			payee: number(payees, p.Payee), network: number(networks, p.Network), relayCount: int32(len(p.Relays)),
 		}
 		for i, relay := range p.Relays {
@@ -166,8 +171,9 @@ type flaw uint32
 const (
 	flawOverlaps flaw = 1
 	flawTier     flaw = 1 << 1 // for each
-	flawDraining flaw = 1 << 8 // above any tier
-	flawShared   flaw = 1 << 9 // for each payee, network or set of relays
+	flawNoJobs   flaw = 1 << 8 // above any tier
+	flawDraining flaw = 1 << 9
+	flawShared   flaw = 1 << 10 // for each payee, network or set of relays
 	unfit        flaw = math.MaxUint32
 )
 
@@ -181,6 +187,9 @@ func (c *Chooser) flawOf(id mesh.ProviderID, r *Request) flaw {
 		return unfit
 	}
 	f := flawShared*flaw(c.shared(id, r.Staying)) + flawDraining*flaw(count(s.Draining))
+	if r.ForJobs && !s.RunsJobs {
+		f += flawNoJobs
+	}
 	if !r.AllowNewcomer {
 		f += flawTier * flaw(s.tier)
 	}

@@ -387,6 +387,21 @@ func TestAStripeWhoseLayoutsAStolenKeyHasDeletedStays(t *testing.T) {
 	}
 }
 
+// A depositor's key can list a stripe of any code.
+func TestAStripeIsNotRetiredForOneWithFewerSpareShards(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ids := w.Add("data", 150_000, 2000)
+	w.Place(packertest.Coded())
+	w.drop(false, ids[1]) // so that the other stripe is the cleaner one
+	weak := w.StoreStripe(stripe.Code{K: 2, N: 3}, 0, w.Bytes[ids[0]])
+	w.settle()
+	if _, stays := w.Stripes()[weak.ID()]; stays || len(w.Stripes()) != 1 {
+		t.Errorf("%d stripes are left, and the weak one is among them: %t", len(w.Stripes()), stays)
+	}
+	w.WantCoded(0)
+}
+
 func TestAShardCannotBeDropped(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

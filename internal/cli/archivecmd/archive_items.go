@@ -252,7 +252,7 @@ left an old stripe listed.`,
 				if now {
 					purge.print(w)
 				} else if len(got.Coded) > 0 {
-					fmt.Fprintf(w, "The bytes of %d of those stay in their stripes until 'repair' repacks them; --now, with their IDs, does that at once.\n", len(got.Coded))
+					fmt.Fprintf(w, "The bytes of %d of those, such as %s, stay in stripes until 'repair' repacks them; 'drop --now ID...' does that at once.\n", len(got.Coded), got.Coded[0])
 				}
 			}}, nil
 		}),

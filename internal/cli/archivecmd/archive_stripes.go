@@ -68,7 +68,11 @@ func (f *codingFlags) place(cmd *cobra.Command, a *archive.Archive, copies int, 
 		return nil, err
 	}
 	p.Capacity = f.capacity
-	return p.Place(cmd.Context(), copies, f.asked)
+	got, err := p.Place(cmd.Context(), copies, f.asked)
+	if err == nil && f.convert && got.Stripes.Count > 0 && !how.DryRun {
+		cmd.PrintErrln("The whole copies stay until their stripes have been audited, for about a day. 'repair' or the service then releases them.")
+	}
+	return got, err
 }
 
 // repair does what is most urgent first: copies and shards that are gone, then new stripes, and then whatever only frees room.

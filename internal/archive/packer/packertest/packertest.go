@@ -283,7 +283,7 @@ func (w *World) WantInNoShard(secrets ...[]byte) {
 			for _, p := range archive.HolderIDs(w.Item(shard)) {
 				data, err := os.ReadFile(w.CopyPath(p, shard))
 				w.Check(err)
-				if slices.ContainsFunc(secrets, func(secret []byte) bool { return hasPartOf(data, secret) }) {
+				if slices.ContainsFunc(secrets, func(secret []byte) bool { return HasPartOf(data, secret) }) {
 					w.T.Errorf("stripe %s has bytes that were taken down", id)
 					return
 				}
@@ -292,7 +292,8 @@ func (w *World) WantInNoShard(secrets ...[]byte) {
 	}
 }
 
-func hasPartOf(data, secret []byte) bool {
+// HasPartOf reports whether data has any of a few samples of secret.
+func HasPartOf(data, secret []byte) bool {
 	const sample = 8
 	for at := 0; at+sample <= len(secret); at += max(len(secret)/8, sample) {
 		if bytes.Contains(data, secret[at:at+sample]) {
