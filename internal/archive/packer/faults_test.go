@@ -25,6 +25,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -369,4 +370,45 @@ func TestARecordOfAStrayDropsNothingThatIsWanted(t *testing.T) {
 	if _, left, _ := settings.Strays(w.Version); len(left) > 0 {
 		t.Errorf("%d records are left", len(left))
 	}
+}
+
+// A command catches up with another folder's import at any moment, and fetches its names only for the next pass.
+func TestAnItemWhoseNameComesLaterIsNotCopiedWhole(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 4)
+	w.Place(packertest.Coded())
+	data := stripetest.Bytes(0, 5000)
+	w.Check(errors.Join(w.Begin(), w.Commit(catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: content.ID(data), Size: 5000})}), w.Close()))
+	p := w.Packer()
+	_, err := p.Pack(t.Context(), func(visit func(catalog.Item) error) error { return w.Version.Items(visit) })
+	w.Check(err)
+	w.Add("data", 5000)
+	_, err = p.Place(t.Context(), 2, packer.Request{})
+	w.Check(err)
+	w.WantCoded(0)
+}
+
+// The other command's user is told that the file is stored, and deletes it.
+func TestAFileThatAnotherRunHasStoredMeanwhileIsNoFailure(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 5)
+	w.Add("data", slices.Repeat([]int{150_000}, 10)...) // more stripes than are begun at once
+	var once sync.Once
+	var otherRan atomic.Bool
+	w.Progress = func(_, _ uint64) {
+		once.Do(func() {
+			other, err := archive.Open(w.Dir, "")
+			if err != nil {
+				panic(err)
+			}
+			second := packertest.World{Fixture: &archivetest.Fixture{T: t, Archive: other, How: w.How}, Paths: w.Paths}
+			second.Place(packer.Request{})
+			second.RemoveFiles()
+			otherRan.Store(true)
+		})
+	}
+	if w.Place(packertest.Coded()); !otherRan.Load() {
+		t.Fatal("the other command did not run")
+	}
+	w.WantCoded(0)
 }

@@ -42,7 +42,8 @@ func (p *Packer) selection(wants func(catalog.Item) bool) *selection {
 }
 
 func (s *selection) consider(it catalog.Item, paths ...string) error {
-	if _, has := s.items[it.ID]; has || s.passed[it.ID] || it.Size == 0 || !s.wants(it) || s.coding.IsCoded(it) || s.coding.IsShard(it) {
+	_, isLeft := s.left[it.ID]
+	if _, has := s.items[it.ID]; has || isLeft || s.passed.has(it.ID) || it.Size == 0 || !s.wants(it) || s.coding.IsCoded(it) || s.coding.IsShard(it) {
 		return nil
 	}
 	if s.full = len(s.items) == itemsPerRound; s.full {
@@ -125,7 +126,7 @@ func (p *Packer) gatherCopied(ctx context.Context, folder string) (*writer, []Ba
 			return stripe.Code{}
 		}
 		if err := CheckReplaces(code, copies); err != nil {
-			p.fail([]Item{it}, err)
+			p.fail(Batch{Items: []Item{it}}, err)
 			return stripe.Code{}
 		}
 		return code
@@ -173,7 +174,7 @@ func (s *selection) batches(ctx context.Context, codeOf func(*writer, Item) stri
 			continue
 		}
 		for _, it := range b.Items {
-			s.passed[it.ID], s.whole[it.ID] = true, true
+			s.left[it.ID] = len(it.Paths) > 0 || names.Holders(s.archive, it.ID) > 0
 		}
 	}
 	return w, all, nil
@@ -182,7 +183,7 @@ func (s *selection) batches(ctx context.Context, codeOf func(*writer, Item) stri
 // cut divides some items into batches, in their order. If more items may follow, it leaves a last short batch to the next round.
 func (w *writer) cut(all Batch, moreFollow bool) []Batch {
 	if err := checkHomes(all.Code, w.sender.Homes()); err != nil {
-		w.fail(all.Items, err)
+		w.fail(all, err)
 		return nil
 	}
 	batches, rest := w.unlisted.batchesAmong(all)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"sync"
 
@@ -49,10 +50,10 @@ type Packer struct {
 
 	mu     sync.Mutex
 	report Report
-	// passed has the items that are not to be gathered again, though they have no stripe.
-	passed map[mesh.ItemID]bool
-	// whole has those of them that it has left to be copied whole.
-	whole map[mesh.ItemID]bool
+	passed outcomes
+	// left has those that it has found no code for. It is false for one that has no file and no holder, which
+	// each Pack looks at again: it may be from another folder's import, whose names are still to come.
+	left map[mesh.ItemID]bool
 	// The shards that are uploaded and the bytes that are moved, and how many are to be.
 	done, expected struct{ shards, bytes uint64 }
 }
@@ -60,14 +61,16 @@ type Packer struct {
 // New returns a Packer that goes by the archive's codes.
 func New(a *archive.Archive, how transfer.Copying) (*Packer, error) {
 	codes, err := ReadCodes(a)
-	return &Packer{Codes: codes, Budget: place.NewBudget(how.MaxBytes), archive: a, how: how, passed: map[mesh.ItemID]bool{}, whole: map[mesh.ItemID]bool{}}, err
+	return &Packer{Codes: codes, Budget: place.NewBudget(how.MaxBytes), archive: a, how: how, passed: outcomes{of: map[mesh.ItemID]outcome{}}, left: map[mesh.ItemID]bool{}}, err
 }
 
 // Report returns what it has done so far.
 func (p *Packer) Report() Report {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.report
+	r := p.report
+	r.Failed = p.passed.failures()
+	return r
 }
 
 // HasWork reports whether Pack may have any, given whether some items are stored nowhere. It asks no provider.
@@ -82,6 +85,7 @@ func HasWork(a *archive.Archive, unplaced bool) (bool, error) {
 // no layout, in whichever version is then the archive's newest. Pack returns how much it has used of MaxBytes.
 func (p *Packer) Pack(ctx context.Context, each transfer.EachItem) (spent uint64, err error) {
 	before := p.spent
+	maps.DeleteFunc(p.left, func(_ mesh.ItemID, forGood bool) bool { return !forGood })
 	err = p.run(ctx, func() (*writer, []Batch, error) { return p.gatherNew(ctx, each) })
 	return p.spent - before, err
 }
@@ -136,13 +140,16 @@ func (p *Packer) run(ctx context.Context, gather func() (*writer, []Batch, error
 	if p.how.DryRun {
 		return nil
 	}
+	if err := p.passed.forgiveStored(p.archive); err != nil {
+		return err
+	}
 	return sweep(p.archive, p.how)
 }
 
 var errKeepsChanging = errors.New("other commands keep changing the catalog; run this one again")
 
 // settled counts the items that need no further round.
-func (p *Packer) settled() uint64 { return p.report.Items + uint64(len(p.passed)) }
+func (p *Packer) settled() uint64 { return p.report.Items + uint64(len(p.passed.of)+len(p.left)) }
 
 // admit returns the batches that are to be written now, and reports the others.
 func (p *Packer) admit(batches []Batch, giveUp bool) (admitted []Batch) {
@@ -150,14 +157,14 @@ func (p *Packer) admit(batches []Batch, giveUp bool) (admitted []Batch) {
 		cost := uploadBytes(b.Code, b.length()) + uint64(b.stripes-1)*uploadBytes(b.Code, 0)
 		switch {
 		case giveUp:
-			p.fail(b.Items, errKeepsChanging)
+			p.fail(b, errKeepsChanging)
 		case p.how.MaxBytes > 0 && !p.Budget.Take(cost):
 			p.report.Deferred += uint64(len(b.Items))
-			p.pass(b.Items)
+			p.passed.add(b, putOff, nil)
 		case p.how.DryRun:
 			p.spent, p.report.Uploaded = p.spent+cost, p.report.Uploaded+cost
 			p.count(b, b.stripes)
-			p.pass(b.Items)
+			p.passed.add(b, putOff, nil)
 		default:
 			p.spent, admitted = p.spent+cost, append(admitted, b)
 			p.expected.shards += uint64(b.stripes * b.Code.N)
@@ -185,28 +192,13 @@ func (p *Packer) count(b Batch, stripes int) {
 	})
 }
 
-func (p *Packer) pass(items []Item) {
+func (p *Packer) fail(b Batch, why error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, it := range items {
-		p.passed[it.ID] = true
-	}
-}
-
-// fail reports those of some items that have not been reported.
-func (p *Packer) fail(items []Item, why error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	text := why.Error()
-	for _, it := range items {
-		what := it.ID.String()
-		if len(it.Paths) > 0 {
-			what = it.Paths[0]
-		}
-		if !p.passed[it.ID] {
-			p.passed[it.ID] = true
-			p.report.Failed.Add(archive.Problem{What: what, Why: text})
-		}
+	if b.Repacks {
+		p.passed.add(b, notRepacked, why)
+	} else {
+		p.passed.add(b, notCoded, why)
 	}
 }
 

@@ -44,7 +44,7 @@ func (p *Packer) Place(ctx context.Context, copies int, r Request) (*place.Copie
 	}
 	how := p.how
 	how.Coded = func(id mesh.ItemID, homes int, paths []string) bool { // the homes may have changed since Pack counted them
-		return !p.whole[id] && (p.passed[id] || p.Codes.Coded(id, homes, paths))
+		return !p.left[id] && (p.passed.has(id) || p.Codes.Coded(id, homes, paths))
 	}
 	how.Pack = func(ctx context.Context, each transfer.EachItem) (uint64, error) {
 		before := p.spent

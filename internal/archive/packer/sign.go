@@ -34,7 +34,7 @@ func (w *writer) sign(done []written) error {
 			case errors.Is(err, errOutdated):
 				continue
 			case errors.Is(err, errShardIsItem):
-				w.fail(b.Items, err)
+				w.fail(b.Batch, err)
 				continue
 			case err != nil:
 				return err

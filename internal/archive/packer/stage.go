@@ -151,9 +151,10 @@ func (s spool) section(at, length uint64) *io.SectionReader {
 	return io.NewSectionReader(s, int64(at), int64(length))
 }
 
-// stage copies the stored forms of some items to a spool, so that a file which changes
+// stage copies the stored forms of a batch's items to a spool, so that a file which changes
 // later changes no shard. It returns those that were right, and leaves the others out.
-func (w *writer) stage(ctx context.Context, items []Item, to spool) (staged []Item, forms []io.Reader, err error) {
+func (w *writer) stage(ctx context.Context, b Batch, to spool) (staged []Item, forms []io.Reader, err error) {
+	items := b.Items
 	var mu sync.Mutex
 	failed := map[mesh.ItemID]bool{}
 	readers, ctx := errgroup.WithContext(ctx)
@@ -169,7 +170,7 @@ func (w *writer) stage(ctx context.Context, items []Item, to spool) (staged []It
 			if !errors.Is(err, errUnreadable) {
 				return err
 			}
-			w.fail([]Item{it}, err)
+			w.fail(Batch{Items: []Item{it}, Repacks: b.Repacks}, err)
 			mu.Lock()
 			defer mu.Unlock()
 			failed[it.ID] = true

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // A daemon deletes a file only once the catalog has dropped its item or placed it elsewhere. It would keep the
@@ -28,6 +29,8 @@ func sweep(a *archive.Archive, how transfer.Copying) error {
 	if err := a.HoldNewest(); err != nil {
 		return err
 	}
+	durable.RemoveStale(a.Dir, "auditmesh-*.part", time.Hour) // a spool has a name for a moment, and so has the draft of a note
+	durable.RemoveStale(a.Path(notesDir), ".*", time.Hour)
 	var useless []*note
 	err := eachNote(a, func(n *note) error {
 		if n.stands(a) {

@@ -140,7 +140,7 @@ func (w *writer) writeAll(ctx context.Context, batches []Batch) error {
 				case errors.Is(err, errSpool):
 					stop(err)
 				case err != nil && running.Err() == nil:
-					w.fail(b.Items, err)
+					w.fail(b, err)
 				}
 			})
 		}
@@ -179,7 +179,7 @@ func (w *writer) write(ctx context.Context, b Batch) (written, error) {
 	done := written{Batch: b}
 	n, err := w.writeStripe(ctx, b, b.length(), mesh.ItemID{}, func(to spool) (_ *stripe.Contents, _ io.Reader, err error) {
 		var forms []io.Reader
-		done.Items, forms, err = w.stage(ctx, b.Items, to)
+		done.Items, forms, err = w.stage(ctx, b, to)
 		contents := stripe.NewContents(b.Code, 0)
 		for _, it := range done.Items {
 			if !contents.Add(it.ID, it.Size) {
