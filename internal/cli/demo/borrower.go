@@ -10,7 +10,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -42,12 +41,9 @@ func (d *demo) borrow() error {
 	d.say("An inspection asks it for bytes while the other holders pause.")
 	caught := false
 	for try := 0; try < mostInspections && !caught; try++ {
-		err := d.show("archive", "inspect", p.name, victim.ID.String(), "--allow", loopback)
-		if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 3 {
-			caught = true
-		} else if err != nil {
+		if caught, err = d.failsInspection(p, victim.ID); err != nil {
 			return err
-		} else {
+		} else if !caught {
 			wait.For(d.ctx, epoch/2)
 		}
 	}
@@ -64,6 +60,20 @@ func (d *demo) borrow() error {
 	stop()
 	d.say("\nIt serves from its own disk again, and is pardoned.")
 	return errors.Join(d.startProvider(p, memberFlags...), d.awaitUp([]*party{p}), d.show("archive", "pardon", p.name))
+}
+
+// failsInspection shows one round of tests. It leaves out the error line of a failure, which would look like the demo's own.
+func (d *demo) failsInspection(p *party, item mesh.ItemID) (bool, error) {
+	const failedATest = 3
+	args := []string{"archive", "inspect", p.name, item.String(), "--allow", loopback}
+	d.say("\n$ %s", commandLine(args))
+	var stderr strings.Builder
+	cmd := d.command(d.ctx, args)
+	cmd.Stdout, cmd.Stderr = d.out, &stderr
+	if err := cmd.Run(); err != nil && cmd.ProcessState.ExitCode() != failedATest {
+		return false, fmt.Errorf("%s: %w\n%s", commandLine(args), err, stderr.String())
+	}
+	return !cmd.ProcessState.Success(), nil
 }
 
 func (d *demo) showConviction(p *party) error {
