@@ -112,7 +112,7 @@ func TestRates(t *testing.T) {
 		{"borrows 1%", func(h *host, lends func() bool) { lacking(h, 0.01, 3.9e6, lends) }},
 		{"borrows all, with 10 Gbit/s", func(h *host, lends func() bool) { lacking(h, 1, 39e6, lends) }},
 		{"lacks 1%", func(h *host, _ func() bool) { lacking(h, 0.01, 1, never) }},
-		{"lacks 1%, and is silent there", func(h *host, _ func() bool) { lacking(h, 0.01, 100, always) }},
+		{"lacks 1%, and is silent there", func(h *host, _ func() bool) { lacking(h, 0.01, 1000, always) }},
 		{"reads a mirror at 20 Mbit/s", func(h *host, _ func() bool) { lacking(h, 1, 2.5e6, always) }},
 		{"reads a mirror at 100 Mbit/s", func(h *host, _ func() bool) { lacking(h, 1, 12.5e6, always) }},
 	} {
