@@ -451,14 +451,14 @@ paths:
     post:
       tags: [inspections]
       operationId: postInspection
-      summary: A signed order to pause an item, to hash a range, or to download one from another provider. Repeating it is safe.
+      summary: A signed order to pause an item, to hash a range, to download one from another provider, or to show a warning. Repeating it is safe.
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
         "200":
           description: The 32 bytes of a keyed hash's root, or a witness's report in JSON.
           content: {application/octet-stream: {}}
         "202": {description: The daemon is working on it. Post it again.}
-        "204": {description: The item is paused.}
+        "204": {description: "The item is paused, or the warning is shown."}
         "400": {description: The body is no order that can be posted.}
         "403": {description: "No key that may inspect has signed it for this daemon, or its time is wrong."}
         "409": {description: It was carried out earlier.}
@@ -483,6 +483,7 @@ paths:
                   monthly_downloads: {type: integer, description: Bytes in a calendar month.}
                   used: {type: integer, description: Bytes sent as downloads in this month.}
                   download_rate: {type: integer, description: Bytes a second.}
+                  unscrubbed: {type: boolean, description: The daemon never reads its store whole. Left out if false.}
 components:
   schemas:
     Number: {type: integer, minimum: 0}

@@ -1,5 +1,5 @@
 // Command keeping runs each inspection on the 24 holders of a stripe, of which 8 are needed. The daemons are the
-// product's, in one process, behind the laboratory's fronts and lines. Time is real, and a run takes 8 minutes.
+// product's, in one process, behind the laboratory's fronts and lines. Time is real, and a run takes 14 minutes.
 // All shards have the same bytes, since a borrower's cost is to fetch them.
 package main
 

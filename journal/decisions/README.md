@@ -140,6 +140,7 @@
 - [Tagged fields, typed records and one upgrade command](tagged-formats.md)
 - [Which catalog an epoch runs under](terms.md): Auditors run ahead of late verdicts, so scoring reads the last three catalog versions, and a late mesh adopts one change at a time.
 - [Tests keep their temporary files in memory](tests-in-memory.md): `make quick` takes a quarter less time. The aim was half.
+- [The pause is the test of keeping, and the keyed hash only helps](tests-of-keeping.md)
 - [One service runs the archive](the-archives-service.md)
 - [Tree files hold every sixth level, not a Bao outboard](tree-files.md)
 - [Measuring agreement between auditors](trust-measure.md): Trust is distance from the median auditor, plus a test for herding.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/inspect"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -37,6 +38,7 @@ func (p *pause) task(tester *inspect.Tester) *task {
 // task returns any test but a pause. It returns nil if the provider has no copy for it, or the mesh no witness.
 func (v *view) task(tester *inspect.Tester, p mesh.ProviderID, test rule.Test, entries []Entry, random *rand.Rand) *task {
 	c, found := v.drawCopy(p, random)
+	_, _, c.Shard, _ = stripe.ShardOf(v.Version, c.Item, c.Size) // after an error it is read as a whole copy is
 	t := &task{test: test, providers: []mesh.ProviderID{p}, items: []mesh.ItemID{c.Item}, connections: 1}
 	var run func(context.Context) inspect.Result
 	switch {
