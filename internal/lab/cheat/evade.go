@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
@@ -57,6 +58,47 @@ func ClaimPause(picked Condition) Conduct {
 			}
 		}
 		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+}
+
+// FeignSlow is for a provider that keeps only what kept yields. In each pause it refuses at once
+// what it lacks, serves the first so many chunks that it has, and then stalls as a bad disk would.
+func FeignSlow(kept Supply, chunks int64) Conduct {
+	var tests sync.Map // how many chunks each has got, by its nonce
+	return When(Ordered(inspection.Read), func(w http.ResponseWriter, r *Request, next Handler) {
+		count, _ := tests.LoadOrStore(r.Order.Nonce, new(atomic.Int64))
+		switch served := count.(*atomic.Int64); {
+		case served.Load() >= chunks:
+			Silence(w, r, next)
+		case kept(r.Context(), r.line, r.Span) != nil:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			served.Add(1)
+			next(w, r)
+		}
+	})
+}
+
+// StallAtGap is for a provider that keeps only what kept yields. In each pause it serves until it is
+// asked for a chunk that it lacks, and then nothing, so that no gap can be told from a stalled disk.
+func StallAtGap(kept Supply) Conduct {
+	var stalled sync.Map // by the test's nonce
+	return When(Ordered(inspection.Read), func(w http.ResponseWriter, r *Request, next Handler) {
+		if _, was := stalled.Load(r.Order.Nonce); was || kept(r.Context(), r.line, r.Span) != nil {
+			stalled.Store(r.Order.Nonce, true)
+			Silence(w, r, next)
+		}
+		next(w, r)
+	})
+}
+
+// AfterQuiet picks a request unless it was asked about another within that time. A provider that
+// refuses those turns away a lone client, and serves the quick series of tests that follows a failure.
+func AfterQuiet(d time.Duration) Condition {
+	var last atomic.Pointer[time.Time]
+	return func(*Request) bool {
+		before := last.Swap(new(time.Now()))
+		return before == nil || time.Since(*before) > d
 	}
 }
 

@@ -62,7 +62,10 @@ func Start(listen, daemon string, shape homeline.Shape) (*Front, error) {
 		ErrorLog:      quiet,
 		ErrorHandler:  func(http.ResponseWriter, *http.Request, error) { hangUp() },
 	}
-	f.server = &http.Server{Handler: f, ErrorLog: quiet, ReadHeaderTimeout: time.Minute}
+	f.server = &http.Server{Handler: f, ErrorLog: quiet, ReadHeaderTimeout: time.Minute,
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, downloadsKey{}, new(int))
+		}}
 	go func() { _ = f.server.Serve(f.Line.Listen(listener)) }()
 	return f, nil
 }
@@ -99,10 +102,17 @@ func Chain(conducts ...Conduct) Conduct {
 	}
 }
 
+// downloadsKey finds a connection's count of downloads in its context.
+type downloadsKey struct{}
+
 func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	request := understand(r)
 	request.From, _ = netip.ParseAddrPort(r.RemoteAddr)
-	request.line = f.Line
+	downloads := r.Context().Value(downloadsKey{}).(*int)
+	request.line, request.earlier = f.Line, *downloads
+	if Downloads(request) {
+		*downloads++
+	}
 	(*f.conduct.Load())(w, request, func(w http.ResponseWriter, r *Request) { f.daemon.ServeHTTP(w, r.Request) })
 }
 

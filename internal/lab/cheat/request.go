@@ -43,6 +43,7 @@ type Request struct {
 	// Order is an inspection's order, from the body or from a read's header. Its signature is not checked.
 	Order *inspection.Order
 
+	earlier      int // downloads on its connection
 	encodedOrder []byte
 	line         *homeline.Line
 }
@@ -74,6 +75,9 @@ func Reads(r *Request) bool { return r.Read }
 
 // Downloads picks the reads that are longer than a challenge, and than a block that checks a keyed hash.
 func Downloads(r *Request) bool { return r.Read && r.Span.Length > content.GroupSize }
+
+// Repeated picks the requests on a connection that has asked for a download before.
+func Repeated(r *Request) bool { return r.earlier > 0 }
 
 // Ordered picks the requests that carry an order of a kind.
 func Ordered(kind inspection.Kind) Condition {
