@@ -59,10 +59,15 @@ func newSite(t *testing.T, foundFlags ...string) *site {
 
 type shape struct{ providers, copies, files, size int }
 
-func newSiteOf(t *testing.T, of shape, foundFlags ...string) *site {
+func emptySite(t *testing.T) *site {
 	s := &site{T: t, dir: t.TempDir(), hosts: map[string]string{}, running: map[string]*exec.Cmd{}}
 	s.subnet, s.program = fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)), program
 	t.Cleanup(s.shutDown)
+	return s
+}
+
+func newSiteOf(t *testing.T, of shape, foundFlags ...string) *site {
+	s := emptySite(t)
 	var records []string
 	for i := range 4 {
 		records = append(records, s.auditorKeys(fmt.Sprint("a", i)))
