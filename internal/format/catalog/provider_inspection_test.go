@@ -2,10 +2,14 @@ package catalog_test
 
 import (
 	"errors"
+	"os"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/history/format"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 func TestEveryConvictionNeedsTheRightAndCountsOnce(t *testing.T) {
@@ -29,5 +33,30 @@ func TestEveryConvictionNeedsTheRightAndCountsOnce(t *testing.T) {
 		if _, amounts, err := m.Store.Amounts(seq); err != nil || amounts.Convictions != want {
 			t.Errorf("change %d counts as %+v, %v", seq, amounts, err)
 		}
+	}
+}
+
+func TestTheHistoryCheckerReadsPenaltiesFromChanges(t *testing.T) {
+	providers := catalogtest.Providers(3)
+	m := catalogtest.Found(t, meshtest.New(4), providers, nil)
+	providers[1].SetConviction(catalog.Conviction{Failed: mesh.Whole, LastPassed: 4})
+	providers[2].SetDownloadLimit(catalog.DownloadLimit{MonthlyBytes: 1, PayPercent: 80, Since: 6})
+	m.Change(t, catalog.Draft{Providers: providers[1:]})
+	providers[1].SetConviction(catalog.Conviction{})
+	m.Change(t, catalog.Draft{Providers: providers[1:2]})
+
+	versions := []*format.Catalog{{}}
+	for seq := uint64(1); seq <= m.Store.Head().Seq; seq++ {
+		path, errPath := m.Store.ChangeFile(seq)
+		change, errRead := os.ReadFile(path)
+		next, err := versions[len(versions)-1].Apply(change)
+		if err := errors.Join(errPath, errRead, err); err != nil {
+			t.Fatal(err)
+		}
+		versions = append(versions, next)
+	}
+	convicted, pardoned := versions[len(versions)-2].Penalties, versions[len(versions)-1].Penalties
+	if convicted[1] != (format.Penalty{Failed: "whole", LastPassed: 4}) || len(pardoned) != 1 || pardoned[2] != (format.Penalty{LimitedSince: 6, CutPercent: 20}) {
+		t.Errorf("the penalties are %v, and after the pardon %v", convicted, pardoned)
 	}
 }
