@@ -15,7 +15,7 @@ import (
 // CheckedCopy is the verdict on one copy, with the challenges that last asked for it.
 type CheckedCopy = explain.Copy
 
-// LastChecks says when auditors last read each copy of an item. No verdict records that, so it draws
+// LastChecks says when auditors last read each copy of an item, and each shard of its stripes. No verdict records that, so it draws
 // the challenges again from the published batches, going back at most so many epochs.
 // Subject gives the cost of that, and explains fetchCatalog.
 func (v *Verdict) LastChecks(ctx context.Context, id ItemID, epochs int, fetchCatalog bool) ([]*CheckedCopy, error) {
@@ -23,9 +23,14 @@ func (v *Verdict) LastChecks(ctx context.Context, id ItemID, epochs int, fetchCa
 	if err != nil {
 		return nil, err
 	}
-	copies := make([]*CheckedCopy, len(item.Holders))
-	for i := range item.Holders {
-		copies[i] = &CheckedCopy{Item: id, Listed: true, Holder: &item.Holders[i]}
+	stored, copies := []Item{*item}, []*CheckedCopy{}
+	for _, s := range item.Stripes {
+		stored = append(stored, s.Shards...)
+	}
+	for _, each := range stored {
+		for _, h := range each.Holders {
+			copies = append(copies, &CheckedCopy{Item: each.ID, Listed: true, Holder: &h})
+		}
 	}
 	epoch, err := v.withInputs(ctx)
 	if err != nil {

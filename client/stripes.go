@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
@@ -41,14 +39,6 @@ const stripesAtOnce = 4
 // Stripe returns a stripe and the verdict on each shard, or ErrNotFound. Callers share the result, and must not change it.
 func (v *Verdict) Stripe(ctx context.Context, id StripeID) (*Stripe, error) {
 	return v.client.proved.stripe(ctx, v, id)
-}
-
-// GetFromStripes is Get that asks no holder of a whole copy. So if it succeeds, the item does not depend on those.
-func (c *Client) GetFromStripes(ctx context.Context, id ItemID, w io.Writer) (*Transfer, error) {
-	return c.read(ctx, &heldItem{id: id}, func(r download.Reader, it download.Item) ([]download.Share, error) {
-		it.Holders = nil
-		return download.Range(ctx, r, it, 0, it.Size, io.MultiWriter(w, c.readProgress()))
-	})
 }
 
 // locate returns an item with its layouts. If kind is AskLocation, it has their first stripes too.

@@ -139,7 +139,6 @@ func TestAnItemWithCopiesAndAStripeIsReadFromEither(t *testing.T) {
 	whole := func(path string) bool { return strings.Contains(path, content.ID(w.data).String()) }
 	refusing(whole)
 	wantItem(t, w.open(client.Options{}), w.data)
-	must(w.open(client.Options{}).GetFromStripes(t.Context(), content.ID(w.data), io.Discard))
 	refusing(func(path string) bool { return !whole(path) })
 	wantItem(t, w.open(client.Options{}), w.data)
 
@@ -149,9 +148,6 @@ func TestAnItemWithCopiesAndAStripeIsReadFromEither(t *testing.T) {
 	w.Change(t, d)
 	w.pass(1)
 	wantItem(t, w.open(client.Options{}), w.data)
-	if _, err := w.open(client.Options{}).GetFromStripes(t.Context(), content.ID(w.data), io.Discard); err == nil {
-		t.Error("GetFromStripes read a whole copy")
-	}
 }
 
 func TestOneQuestionGivesALayoutAndEveryShardsStanding(t *testing.T) {
@@ -183,6 +179,16 @@ func TestOneQuestionGivesALayoutAndEveryShardsStanding(t *testing.T) {
 		if !errors.Is(errItem, client.ErrNotFound) || !errors.Is(errStripe, client.ErrNotFound) {
 			t.Errorf("%s: for what is not listed: %v, and %v", name, errItem, errStripe)
 		}
+	}
+}
+
+func TestTheChecksOfACodedItemAreThoseOfItsShards(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 200_000)
+	s := w.pack(data)
+	w.pass(4)
+	copies := must(w.latest().LastChecks(t.Context(), content.ID(data), 1, true))
+	if !slices.EqualFunc(copies, s.Shards, func(c *client.CheckedCopy, shard client.ItemID) bool { return c.Item == shard && len(c.Checks) > 0 }) {
+		t.Errorf("the checks are %+v", copies)
 	}
 }
 

@@ -122,6 +122,9 @@ paths:
         - {name: name, in: query, description: A provider's row by name., schema: {type: string, minLength: 1, maxLength: 128}}
         - {name: auditor, in: query, description: An auditor's row., schema: {$ref: "#/components/schemas/ID"}}
         - {name: item, in: query, description: An item's holders and their verdicts., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: layout, in: query, description: An item's holders and its layouts in stripes., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: location, in: query, description: The same with the first four of those stripes., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: stripe, in: query, description: A stripe's shards with their holders and verdicts., schema: {type: string, pattern: "^[0-9a-f]{60}$"}}
         - {name: counted-jobs, in: query, description: The jobs of a provider that this verdict counts., schema: {$ref: "#/components/schemas/ID"}}
         - {name: wrong-jobs, in: query, description: A provider's results that are confirmed wrong., schema: {$ref: "#/components/schemas/ID"}}
         - {name: totals, in: query, description: The sums over all providers., allowEmptyValue: true, schema: {type: string, maxLength: 0}}

@@ -97,6 +97,7 @@
 - [A published path names one content for good](published-paths.md)
 - [A quick check, and a shorter CI](quick-tests.md)
 - [Reading from several holders](reading-from-several.md): A read uses several holders, and races one that is slow.
+- [Reading stripes](reading-stripes.md)
 - [Rebuilding stripes](rebuilding-stripes.md)
 - [Rechecks within a tenth of the plan](recheck-budget.md): Rechecks go in waves, within a tenth of the plan. *Its test is superseded by [evidence-of-loss](evidence-of-loss.md), and its waves by [spending-rechecks](spending-rechecks.md).*
 - [An append-only log for the auditor's records](record-log.md): The auditor's records go in an append-only log.

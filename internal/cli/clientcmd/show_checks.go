@@ -22,7 +22,7 @@ func (f *verdictFlags) checksCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "checks ID",
 		Short: "Show when auditors last read each copy of an item",
-		Long: `Show when auditors last read each copy of an item, and what they met. Each read is one
+		Long: `Show when auditors last read each copy or shard of an item, and what they met. Each read is one
 auditor's signed word. This downloads the inputs of each epoch that it searches, and
 the catalog. A large catalog is downloaded only with --fetch-catalog.`,
 		Example: "  auditmesh show checks $(b3sum --no-names report.pdf)",
