@@ -69,7 +69,8 @@ func TestStripeReads(t *testing.T) {
 		return c
 	}
 	control := func(query string) float64 {
-		answer := must(http.Get(m.Control + query))
+		answer, err := http.Get(m.Control + query)
+		must(0, err)
 		defer answer.Body.Close()
 		return must(strconv.ParseFloat(string(must(io.ReadAll(answer.Body))), 64))
 	}

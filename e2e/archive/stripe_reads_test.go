@@ -95,7 +95,8 @@ func (s *site) fetch(name, portAndPath, byteRange string) []byte {
 	if byteRange != "" {
 		request.Header.Set("Range", byteRange)
 	}
-	answer := must(http.DefaultClient.Do(request))
+	answer, err := http.DefaultClient.Do(request)
+	s.check(err)
 	defer answer.Body.Close()
 	body := must(io.ReadAll(answer.Body))
 	if answer.StatusCode/100 != 2 {
