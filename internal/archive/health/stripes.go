@@ -71,6 +71,7 @@ func (s *Stripes) State(id stripe.ID, record stripe.Stripe) (*Stripe, error) {
 		st.Items[i].Size, st.Items[i].Holders, st.Shards[i] = it.Size, slices.Clip(holders[first:]), slices.Clip(copies[first:])
 	})
 	s.discountSharedHomes(st)
+	s.discountUnserved(st)
 	return st, err
 }
 
@@ -105,6 +106,27 @@ func (s *Stripes) discountSharedHomes(st *Stripe) {
 			}
 			if worse != nil {
 				*worse = plan.Copy{Provider: worse.Provider, State: plan.Absent, Leaving: true}
+			}
+		}
+	}
+}
+
+// discountUnserved stops waiting for the shards that their holders do not serve, once the stripe has few others.
+// A daemon that says so may have only an unplugged disk, but is no sleeper, and the shard may well be damaged or gone.
+func (s *Stripes) discountUnserved(st *Stripe) {
+	unserved := func(shard int, c plan.Copy) bool {
+		return s.Judge.standing(c.Provider).findings && s.Judge.Health.Unavailable[Placed{st.Items[shard].ID, c.Provider}] != 0
+	}
+	others := 0
+	for shard, copies := range st.Shards {
+		if slices.ContainsFunc(copies, func(c plan.Copy) bool { return c.Present() && !unserved(shard, c) }) {
+			others++
+		}
+	}
+	for shard := 0; shard < len(st.Shards) && others <= st.Halfway(); shard++ {
+		for i, c := range st.Shards[shard] {
+			if c.Present() && unserved(shard, c) {
+				st.Shards[shard][i] = plan.Copy{Provider: c.Provider, State: plan.Absent}
 			}
 		}
 	}

@@ -38,6 +38,9 @@ func (s Stripe) Served() int { return s.shardsWith(Copy.served) }
 // Margin is how many more shards may stop being served before the stripe cannot be read. It is negative if it cannot.
 func (s Stripe) Margin() int { return s.Served() - s.Code.K }
 
+// Halfway is the number of shards that lies halfway from the threshold to K, rounded down.
+func (s Stripe) Halfway() int { return (s.Code.K + s.Code.RebuildAt()) / 2 }
+
 // Missing returns the shards to rebuild now. There are none until the stripe is down to its threshold, and then all that do not count.
 // An awaited one is rebuilt as soon as it has too few to settle.
 func (s Stripe) Missing() (missing []int) {
@@ -86,12 +89,12 @@ type ShardCopy struct {
 }
 
 // Spare returns the copies that the stripe can give up. It has none unless it is above its threshold
-// without them, and the newest verdict has verified more shards than lie halfway from there to K.
+// without them, and the newest verdict has verified more than Halfway.
 //
 // A copy that is lost or abandoned then goes, since its shard may not be rebuilt for months. A shard keeps its first
 // audited good copy, and gives up any other such, and any that is Leaving. An absent one stays, as it may return.
 func (s Stripe) Spare() (spare []ShardCopy) {
-	if s.Present() <= s.Code.RebuildAt() || 2*s.Good() <= s.Code.K+s.Code.RebuildAt() {
+	if s.Present() <= s.Code.RebuildAt() || s.Good() <= s.Halfway() {
 		return nil
 	}
 	for i, copies := range s.Shards {

@@ -70,7 +70,7 @@ func (w *world) away(epochs uint32, providers ...mesh.ProviderID) {
 
 func (w *world) round() *rebuild.Report {
 	w.T.Helper()
-	found, err := w.Survey(w.Archive, w.verdict())
+	found, err := w.Survey(w.Archive, w.How.Verdict())
 	if err != nil {
 		w.T.Fatal(err)
 	}
@@ -184,6 +184,26 @@ func TestAWipedProviderGetsAShardToPassWithAndKeepsIt(t *testing.T) {
 			t.Errorf("%v: it has no shard that it serves", standing)
 		}
 	}
+}
+
+func TestAStripeWhoseDaemonsDisownMostShardsIsRebuiltFromTheirSoundRows(t *testing.T) {
+	w, data := newWorld(t, 16), stripetest.Bytes(1, 1<<20)
+	c, h := w.StoreStripe(code, 0, data), w.verdict()
+	w.How.Verdict, h.Unavailable = func() *health.Health { return h }, map[health.Placed]mesh.Epoch{}
+	for p := range mesh.ProviderID(code.N) {
+		if p == 3 { // five others are enough to wait
+			w.wantRound(0, 0)
+		}
+		damaged := slices.Clone(c.Bytes[p])
+		damaged[stripe.HeaderSize+int(p)*stripe.CellSize]++
+		h.Unavailable[health.Placed{Item: c.Shards[p], Provider: p}] = h.Epoch
+		if err := os.WriteFile(w.CopyPath(p, c.Shards[p]), damaged, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.wantRound(8, 0)
+	w.away(1, 0, 1, 2, 3, 4, 5, 6, 7)
+	w.wantReadable(data)
 }
 
 func TestTheWorstStripeGetsTheBudget(t *testing.T) {

@@ -19,14 +19,19 @@ func CatchUp(ctx context.Context, a *archive.Archive, servers []string) (setAsid
 	if err := a.Exclude(); err != nil {
 		return false, errors.Join(err, a.Close())
 	}
-	if err := a.Resume(); err != nil && !errors.Is(err, catalog.ErrStranded) { // the mesh may have what is missing
-		return false, errors.Join(err, a.Close())
-	}
-	setAside, err = fetchChanges(ctx, a, servers)
+	setAside, err = CatchUpHolding(ctx, a, servers)
 	return setAside, errors.Join(err, a.Close())
 }
 
-// fetchChanges is CatchUp for a caller that holds the folder.
+// CatchUpHolding is CatchUp for a caller that holds the folder.
+func CatchUpHolding(ctx context.Context, a *archive.Archive, servers []string) (setAside bool, err error) {
+	if err := a.Resume(); err != nil && !errors.Is(err, catalog.ErrStranded) { // the mesh may have what is missing
+		return false, err
+	}
+	return fetchChanges(ctx, a, servers)
+}
+
+// fetchChanges is CatchUpHolding for a folder with no unfinished change.
 func fetchChanges(ctx context.Context, a *archive.Archive, servers []string) (setAside bool, err error) {
 	pool := remote.New(a.Genesis, remote.Options{Servers: servers, HTTP: deliver.AuditorClient, RosterHTTP: deliver.AuditorClient, Now: a.Now})
 	pool.SetRoster(slices.Concat(a.Genesis.Charter.Roster, a.Version.Charter().Roster))

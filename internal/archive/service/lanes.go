@@ -151,9 +151,6 @@ func (s *Service) noteOutcome(l *lane, err error) {
 	}
 }
 
-// errOvertaken means that another folder has signed, and that this one has caught up.
-var errOvertaken = errors.New("another folder has signed")
-
 // runRound does a round to its end. It calls ready once it has found that the folder can sign.
 func (s *Service) runRound(ctx context.Context, r place.Round, ready func()) error {
 	a, err := s.Open()
@@ -165,8 +162,10 @@ func (s *Service) runRound(ctx context.Context, r place.Round, ready func()) err
 
 // finish ends a piece of work that gave err. If the folder was out of date, it catches up and returns errOvertaken.
 func (s *Service) finish(ctx context.Context, a *archive.Archive, err error) error {
-	if err = errors.Join(err, a.Close()); errors.Is(err, deliver.ErrStale) {
-		if err := s.catchUp(ctx, a); err != nil {
+	if err = errors.Join(err, a.Close()); errors.Is(err, errOvertaken) {
+		return errOvertaken
+	} else if errors.Is(err, deliver.ErrStale) {
+		if _, err := s.catchUp(ctx, a); err != nil {
 			return err
 		}
 		return errOvertaken
@@ -184,6 +183,14 @@ func (s *Service) checkCurrent(ctx context.Context, a *archive.Archive) error {
 		return nil
 	}
 	confirmed, err := deliver.CanAdopt(ctx, a)
+	for tries := 0; errors.Is(err, deliver.ErrStale) && tries < maxCatchUps; tries++ {
+		if yields, err := s.catchUp(ctx, a); err != nil {
+			return err
+		} else if yields {
+			return errOvertaken
+		}
+		confirmed, err = deliver.CanAdopt(ctx, a)
+	}
 	if err == nil && !confirmed {
 		err = errors.New("too few auditors answer to tell whether this folder is current")
 	}

@@ -10,7 +10,7 @@
 // Another inspects providers (inspections.go). Apart from its notes, the service keeps no state that matters.
 // What the archive wants is in the signed catalog, and
 // package place decides every change anew when it signs. So a service may be killed at any moment,
-// and may run beside commands or beside a service in another folder (standby.go).
+// and may run beside commands or beside a service in another folder (others.go, standby.go).
 package service
 
 import (
@@ -96,6 +96,9 @@ func New(ctx context.Context, config Config) (*Service, error) {
 	if s.How.DryRun {
 		return s, nil
 	}
+	if !s.Offline {
+		s.Open = s.following(ctx, config.Open)
+	}
 	if s.Inspections != nil && !s.Offline {
 		own, err := config.Open()
 		if err != nil {
@@ -107,13 +110,13 @@ func New(ctx context.Context, config Config) (*Service, error) {
 		if _, err = place.AdoptPolicy(a, s.Asked, false); !errors.Is(err, deliver.ErrStale) || tries == maxCatchUps {
 			return s, err
 		}
-		if err := s.catchUp(ctx, a); err != nil {
+		if _, err := s.catchUp(ctx, a); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// maxCatchUps is how often a service that starts catches up with a folder that keeps signing.
+// maxCatchUps is how often the service catches up before one piece of work with a folder that keeps signing.
 const maxCatchUps = 5
 
 // Run works until ctx ends. Trouble is logged and shown in the metrics, and the work is tried again.

@@ -1,32 +1,33 @@
 package service
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/deliver"
-	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 )
 
 // takeOverAfter is about how long a service on standby leaves work undone, while no other folder signs.
 const takeOverAfter = 5 * signEvery
 
+// longestDeferral is for how many epochs it leaves work undone, however busy the other folder is with other repairs.
+const longestDeferral = 12
+
 // standby keeps two services from doing the same work. One that finds that another folder has
-// signed leaves the work to that one, until it stays undone for a while. This only saves work:
+// repaired leaves the work to that one, until it stays undone for a while. This only saves work:
 // nothing is lost if both sign, since the mesh adopts one chain and the other folder catches up.
 type standby struct {
-	mu    sync.Mutex
-	seen  time.Time // when another folder's change was last found; zero while this service is in charge
-	delay time.Duration
+	mu             sync.Mutex
+	seen           time.Time // when another folder's change was last found; zero while this service is in charge
+	delay, longest time.Duration
 }
 
-// defers reports whether work that has been due since some time is still left to the other folder.
+// defers reports whether work that has been due since some time is still left to the other folder. A zero time is for work that is always due.
 func (s *standby) defers(due time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !due.IsZero() && time.Since(due) >= s.longest {
+		return false
+	}
 	return !s.seen.IsZero() && min(time.Since(due), time.Since(s.seen)) < s.delay
 }
 
@@ -36,6 +37,7 @@ func (s *Service) StandBy() {
 	defer s.standby.mu.Unlock()
 	delay := s.within(2, takeOverAfter)
 	s.standby.seen, s.standby.delay = time.Now(), delay+rand.N(delay/2) // so that two on standby do not start together
+	s.standby.longest = longestDeferral * s.schedule.EpochLength()
 	s.metrics.standby.Set(1)
 }
 
@@ -47,22 +49,4 @@ func (s *Service) takeOver() {
 	}
 	s.standby.seen = time.Time{}
 	s.metrics.standby.Set(0)
-}
-
-// catchUp fetches the changes that another folder has signed, and stands by.
-func (s *Service) catchUp(ctx context.Context, a *archive.Archive) error {
-	before := a.Store.Head()
-	setAside, err := recovery.CatchUp(ctx, a, s.Servers)
-	if err != nil {
-		return err
-	} else if a.Store.Head() == before { // auditors are split, until the mesh favours one chain
-		return deliver.ErrStale
-	}
-	s.StandBy()
-	s.metrics.catchUps.Inc()
-	s.Log.Warn("another folder has signed with the archive's key; caught up, and standing by", "after", before.Seq, "change", a.Store.Head().Seq)
-	if setAside {
-		s.Log.Error("this folder had signed changes that no quorum took; they are in catalog/rivals, and a command that failed to deliver one must be run again", "up_to", before.Seq)
-	}
-	return nil
 }

@@ -63,6 +63,9 @@ func (s *Service) surveyStripes(with *rebuild.Rebuilder) (a *archive.Archive, fo
 	if err == nil {
 		s.metrics.stripes.set(found)
 	}
+	if found.Unreadable > 0 {
+		s.Log.Error("too few holders serve some stripes; 'auditmesh repair status' lists them", "stripes", found.Unreadable)
+	}
 	return a, found, err
 }
 

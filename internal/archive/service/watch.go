@@ -55,7 +55,7 @@ func (w *watcher) look(ctx context.Context) error {
 	}
 	h, err := w.Verdicts.Latest(a)
 	if errors.Is(err, deliver.ErrStale) {
-		if err = w.catchUp(ctx, a); err == nil {
+		if _, err = w.catchUp(ctx, a); err == nil {
 			h, err = w.Verdicts.Latest(a)
 		}
 	}
