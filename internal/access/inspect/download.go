@@ -70,7 +70,7 @@ func (t *Tester) newDownload(c Copy, length uint64) *inspection.Order {
 		offset -= min((length+step-1)/step*step, offset-start)
 	}
 	length = min(length, inspection.WitnessBlocks.Longest, end-offset)
-	order := newOrder(inspection.Witness, c, offset, length, inspection.TimeFor(length, inspection.LeastDownloadRate, t.Answer))
+	order := newOrder(inspection.Witness, c, offset, length, inspection.TimeFor(length, inspection.LeastDownloadRate, 2*t.Answer)) // Observe waits half of it for a byte
 	order.Target = inspection.Target{URL: c.At.URL, Stock: c.At.Stock, Key: c.At.Key}
 	return order
 }

@@ -234,3 +234,15 @@ func TestAWitnessKeepsToTheGuardAndItsCaps(t *testing.T) {
 		}
 	})
 }
+
+func TestALongReadOfASmallItemAllowsTheTimeThatAChallengeDoes(t *testing.T) {
+	withWorld(t, func(w *world) {
+		h, witness := w.host(), w.host()
+		h.trip = 2400 * time.Millisecond
+		if err := w.challenge(w.client, h, other, 0); err != nil {
+			w.t.Fatal(err)
+		}
+		w.expect(w.tester.Download(w.t.Context(), h.copyOf(other), 0), inspection.Passed)
+		w.expect(w.tester.Witness(w.t.Context(), h.copyOf(other), witness.at, 0), inspection.Passed)
+	})
+}
