@@ -47,7 +47,7 @@ func TestADaemonReportsItsTroubleShowsItsPayAndFreesItsSpace(t *testing.T) {
 	invitation, page := s.invite(), s.host("page")+":7950"
 	s.hosts["home"] = "127.0.0.1"
 	s.start("home", freePort(), "provider", "join", invitation, "--dir", "home", "--capacity", "1MB", "--name", "attic", "--payee", payee,
-		"--keep", "4s", "--page", page, "--webhook", hook.URL, "--monthly-downloads", "10MB")
+		"--keep", "4s", "--page", page, "--webhook", hook.URL, "--monthly-downloads", "500GB")
 	until := func(what string, satisfied func(row client.Provider, stored int) bool) {
 		t.Helper()
 		s.until(what, func(_ *client.Verdict, table *client.Table) bool {

@@ -45,6 +45,7 @@ Simulated, with 10 to 20 honest providers of each kind and 4,000 cheats. The row
 - "I lack that copy" first weighed as silence does. By calculation a provider could then borrow a third of its items for good. It now weighs as a clear failure, towards a stop.
 - A slow pause with any chunk served counted as a pass. A real daemon behind a front that kept a tenth of each item refused what it lacked, served one chunk and stalled, and was paid in full. A skipped chunk, or under three served, is now a failure.
 - The pace gives a trial away. A front that refused each download unless another had come within two minutes failed every screening and passed every trial. Screenings now have a score of their own.
+- Every stop ended as soon as the provider passed. A front that served only while it was stopped kept 32% of its pay, and spent four of the day's 15 stops in five minutes. Repeated stops now last longer.
 
 ## Scale
 

@@ -83,7 +83,7 @@ func TestTheServicesOwnTroubleIsHeldAgainstNobody(t *testing.T) {
 			t.Parallel()
 			inTown(t, func(w *town) {
 				w.fails.Store(new(func(from string, to mesh.ProviderID) bool { return from == service && c.fails(to) }))
-				time.Sleep(125 * time.Minute)
+				time.Sleep(65 * time.Minute)
 				got := w.sanctions()
 				if len(got) != c.stopped || c.stopped > 0 && got[6] != (Sanction{CutPercent: 100}) {
 					t.Errorf("the catalog has %v", got)

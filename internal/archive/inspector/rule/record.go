@@ -10,8 +10,11 @@ import (
 
 // These are in gaps.
 const (
-	longestStop  = 540 // three days, after which the provider is convicted
-	longestFirst = 180 // a day, for one that has never passed
+	longestStop    = 540  // three days, after which the provider is convicted
+	longestFirst   = 180  // a day, for one that has never passed
+	firstRelapse   = 15   // two hours, the least that a second stop lasts; each further one doubles that
+	longestRelapse = 180  // up to a day
+	relapsesEnd    = 1260 // a week with no stop, after which the next is a first one
 )
 
 const (
@@ -31,6 +34,9 @@ type Record struct {
 	Silences int `json:"silences,omitzero"`
 	// Stop is nil unless its copies neither count nor earn for now.
 	Stop *Stop `json:"stop,omitzero"`
+	// Freed is when its last stop ended, and Relapses how many had come shortly before that one.
+	Freed    time.Time `json:"freed,omitzero"`
+	Relapses int       `json:"relapses,omitzero"`
 	// Conviction is nil unless it is convicted. It is then tested no more.
 	Conviction *Conviction `json:"conviction,omitzero"`
 }
@@ -187,7 +193,7 @@ func (r Rule) Decide(rec *Record, c Circumstances) {
 			rec.convict(q, counted)
 			return
 		case t.overLine(q) && (rec.Stop == nil || counted[rec.Stop.Question].worst() == 0):
-			rec.Stop = &Stop{Question: q, Since: c.Now}
+			r.stop(rec, q, c.Now)
 		}
 		// The failures that any provider has now and then must not keep it stopped.
 		scored = scored || t.worst() > questions[i].line/4
@@ -198,8 +204,8 @@ func (r Rule) Decide(rec *Record, c Circumstances) {
 	}
 	t, lasted := counted[stop.Question], c.Now.Sub(stop.Since)
 	switch {
-	case t.Score == 0 && !scored:
-		rec.Stop = nil
+	case t.Score == 0 && !scored && lasted >= r.leastStop(rec.Relapses):
+		rec.Stop, rec.Freed = nil, c.Now
 	case c.Empty && !c.Retired && lasted >= longestStop*r.Gap: // it gets new copies to be judged by
 		for q, t := range counted {
 			counted[q] = Tally{LastPassed: t.LastPassed, Cleared: t.Cleared}
@@ -213,6 +219,25 @@ func (r Rule) Decide(rec *Record, c Circumstances) {
 		lasted >= longestFirst*r.Gap && !t.Cleared && (c.Retired || stop.Failures+stop.Silences >= failuresToConvict):
 		rec.convict(stop.Question, counted)
 	}
+}
+
+func (r Rule) stop(rec *Record, q Question, now time.Time) {
+	switch {
+	case rec.Stop != nil:
+	case !rec.Freed.IsZero() && now.Sub(rec.Freed) < relapsesEnd*r.Gap:
+		rec.Relapses++
+	default:
+		rec.Relapses = 0
+	}
+	rec.Stop = &Stop{Question: q, Since: now}
+}
+
+// leastStop keeps a provider that serves only while it is stopped from earning much, and from using up the day's penalties.
+func (r Rule) leastStop(relapses int) time.Duration {
+	if relapses == 0 {
+		return 0
+	}
+	return time.Duration(min(firstRelapse<<min(relapses-1, 8), longestRelapse)) * r.Gap
 }
 
 func (rec *Record) convict(q Question, counted [Questions]Tally) {

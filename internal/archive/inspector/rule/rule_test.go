@@ -166,6 +166,24 @@ func TestFeigningASlowDiskOrPassingOnlyTrialsStopsAProvider(t *testing.T) {
 	}
 }
 
+func TestOneThatServesOnlyWhileItIsStoppedIsSeldomFree(t *testing.T) {
+	const minutes = 7 * 24 * 60
+	s, free, stops := newSubject(), 0, 0
+	for range minutes {
+		if s.Stop != nil {
+			s.see(1, sent)
+			continue
+		}
+		if s.see(1, refused); s.Stop != nil {
+			stops++
+		}
+		free++
+	}
+	if stops > 12 || free > minutes/20 {
+		t.Errorf("in a week it is stopped %d times, and free for %d minutes", stops, free)
+	}
+}
+
 func TestNeitherTwoWitnessesNorOneDamagedCopyNorASlowDiskLeadsToAPenalty(t *testing.T) {
 	for name, all := range map[string][]Observation{
 		"two witnesses":    {{Test: Witness, Outcome: inspection.Refused, Witness: 1}, {Test: Witness, Outcome: inspection.Holes, Witness: 2}},
