@@ -36,33 +36,59 @@ func (r *run) retire(ctx context.Context, s *survey, ids map[stripe.ID]bool) err
 	if err != nil {
 		return err
 	}
-	byItem := map[mesh.ItemID]claim{}
 	olds = slices.DeleteFunc(olds, func(o *old) bool {
 		var unread error
 		if o.table, unread = p.table(ctx, o.id); unread != nil && !r.how.TrimAll {
 			r.fail("stripe "+o.id.String(), fmt.Errorf("no layout needs it, but its own table cannot be read to confirm that; 'auditmesh repair --trim' gives it up all the same: %w", unread))
 			return true
 		}
+		return false
+	})
+	claims, err := s.claimsOf(olds)
+	if err != nil {
+		return err
+	}
+	return r.signCovered(ctx, p, claims, func(covered cover, d *catalog.Draft) (func(), error) {
+		retired := map[stripe.ID]bool{}
+		for _, o := range olds {
+			free, err := r.isCovered(s, o, covered)
+			if free {
+				err = o.takeOut(r.archive.Version, d, retired)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if len(retired) == 0 {
+			return nil, nil
+		}
+		return func() { r.report.Retired += len(retired) }, r.keepNamed(d)
+	})
+}
+
+// claimsOf returns the best layouts of the listed items that lie in some old stripes, by the catalog or by the stripes' own tables.
+func (s *survey) claimsOf(olds []*old) ([]claim, error) {
+	byItem := map[mesh.ItemID]claim{}
+	for _, o := range olds {
 		for _, c := range o.claims {
 			byItem[c.item] = c
 		}
-		return false
-	})
-	return r.signCovered(ctx, p, slices.Collect(maps.Values(byItem)), func(covered cover, d *catalog.Draft) (func(), error) {
-		retired := 0
-		for _, o := range olds {
-			switch done, err := r.retireIfCovered(s, o, covered, d); {
-			case err != nil:
+		for _, e := range o.table {
+			if _, has := byItem[e.Item]; has {
+				continue
+			}
+			err := eachListed(s.version, e.Item[:], func(it catalog.Item, layouts []stripe.Layout) error {
+				if best := s.best(coded{layouts: slices.DeleteFunc(layouts, s.isBroken)}); best != nil {
+					byItem[it.ID] = claim{it.ID, it.Size, best}
+				}
+				return nil
+			})
+			if err != nil {
 				return nil, err
-			case done:
-				retired++
 			}
 		}
-		if retired == 0 {
-			return nil, nil
-		}
-		return func() { r.report.Retired += retired }, r.keepNamed(d)
-	})
+	}
+	return slices.Collect(maps.Values(byItem)), nil
 }
 
 // readyToRetire leaves out the stripes that wait for audits, so that nothing is read for them.
@@ -94,42 +120,63 @@ func (r *run) readyToRetire(s *survey, ids map[stripe.ID]bool) ([]*old, error) {
 	}), err
 }
 
-// retireIfCovered makes a draft retire a stripe, unless some item of the newest version would lose by that.
-// An item may have been brought back since the survey, and a stolen key may have deleted its layout.
-func (r *run) retireIfCovered(s *survey, o *old, covered cover, d *catalog.Draft) (bool, error) {
+// isCovered reports whether no item of the newest version would lose by a stripe's retirement. An item may have been brought
+// back since the survey. A stolen key may have deleted its layout, and listed a false one or false holders, so neither counts.
+func (r *run) isCovered(s *survey, o *old, covered cover) (bool, error) {
 	v := r.archive.Version
-	record, listed, err := stripe.Get(v, o.id)
-	if !listed {
-		return false, err
-	}
 	isHere := func(e stripe.Extent) bool { return e.Stripe == o.id }
+	needs := func(id mesh.ItemID) bool {
+		other := covered[id]
+		return other == nil || slices.ContainsFunc(other, isHere) || !isAsSafe(s.weakest(other), o.code)
+	}
 	needed := false
 	for _, key := range o.records {
 		err := eachListed(v, stripe.ItemPrefix(key), func(it catalog.Item, layouts []stripe.Layout) error {
-			if other := covered[it.ID]; slices.ContainsFunc(slices.Concat(layouts...), isHere) {
-				needed = needed || other == nil || slices.ContainsFunc(other, isHere) || !isAsSafe(s.weakest(other), o.code)
-			}
+			needed = needed || slices.ContainsFunc(slices.Concat(layouts...), isHere) && needs(it.ID)
 			return nil
 		})
 		if err != nil || needed {
 			return false, err
 		}
 	}
-	coding := health.CodingOf(v)
 	for _, e := range o.table {
-		it, listed, err := v.Item(e.Item)
-		if err != nil {
+		if _, listed, err := v.Item(e.Item); err != nil {
 			return false, err
-		} else if listed && len(it.Holders) == 0 && e.Length == stripe.StoredSize(it.Size) && !coding.IsCoded(it) {
-			r.fail("stripe "+o.id.String(), fmt.Errorf("it has the only bytes of item %s, whose layout has been deleted; 'auditmesh archive undo' brings that back", it.ID))
+		} else if listed && needs(e.Item) {
+			r.fail("stripe "+o.id.String(), fmt.Errorf("it may have the only bytes of item %s, whose layout has been deleted; 'auditmesh archive undo' brings that back", e.Item))
 			return false, nil
 		}
 	}
+	return true, nil
+}
+
+// takeOut makes a draft retire the stripe if it is listed, and adds it to retired. Any key that may store can list a stripe
+// that names other items as its shards. So an item of another size stays, and so does a shard of a stripe that stays.
+func (o *old) takeOut(v *catalog.Version, d *catalog.Draft, retired map[stripe.ID]bool) error {
+	record, listed, err := stripe.Get(v, o.id)
+	if !listed {
+		return err
+	}
+	retired[o.id] = true
 	for _, key := range o.records {
 		d.SetRecord(key, nil)
 	}
 	stripe.Delete(d, record)
-	return true, v.Find(record.Shards, func(_ int, shard catalog.Item) { d.Drop = append(d.Drop, shard.ID) })
+	own := slices.Clone(record.Shards)
+	err = stripe.EachOfShardSize(v, o.id.ShardSize(), func(id stripe.ID, other stripe.Stripe) error {
+		if !retired[id] {
+			own = slices.DeleteFunc(own, func(shard mesh.ItemID) bool { return slices.Contains(other.Shards, shard) })
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return v.Find(own, func(_ int, shard catalog.Item) {
+		if shard.Size == o.id.ShardSize() {
+			d.Drop = append(d.Drop, shard.ID)
+		}
+	})
 }
 
 func isAsSafe(code, as stripe.Code) bool { return code.N-code.K >= as.N-as.K }

@@ -39,7 +39,7 @@ func (u *use) spareShards() int { return u.code.N - u.code.K }
 func (u *use) compare(other *use) int {
 	return cmp.Or(
 		other.spareShards()-u.spareShards(), falseFirst(u.tainted, other.tainted), falseFirst(u.hasDead(), other.hasDead()),
-		cmp.Compare(other.live, u.live), u.id.Compare(other.id))
+		cmp.Compare(other.live, u.live), cmp.Compare(u.all, other.all), u.id.Compare(other.id))
 }
 
 func falseFirst(x, y bool) int {
@@ -89,11 +89,10 @@ func takeSurvey(a *archive.Archive, named map[mesh.ItemID]bool) (*survey, error)
 	isTakenDown, isNamed := byPrefix(takenDown), byPrefix(named)
 	var twice []coded // those with several layouts, whose best is known only once all is added up
 	err = s.each(func(c coded) error {
-		dropped := c.Size == 0
 		for _, r := range c.records {
 			if u := s.uses[r.Stripe]; u != nil {
 				u.all, u.items = u.all+r.Length, u.items+1
-				u.tainted, u.named = u.tainted || dropped && isTakenDown(c.prefix), u.named || dropped && isNamed(c.prefix)
+				u.tainted, u.named = u.tainted || isTakenDown(c), u.named || isNamed(c)
 			}
 		}
 		for _, layout := range c.layouts {
@@ -115,8 +114,9 @@ func takeSurvey(a *archive.Archive, named map[mesh.ItemID]bool) (*survey, error)
 	return s, err
 }
 
-// byPrefix returns a test of whether one of some IDs has a prefix.
-func byPrefix(ids map[mesh.ItemID]bool) func([]byte) bool {
+// byPrefix returns a test of whether some records may be those of a dropped item that has one of some IDs.
+// They may be even if a listed item has their prefix, since anyone who may store can make up such an ID.
+func byPrefix(ids map[mesh.ItemID]bool) func(coded) bool {
 	var sorted []mesh.ItemID
 	for id, is := range ids {
 		if is {
@@ -124,9 +124,9 @@ func byPrefix(ids map[mesh.ItemID]bool) func([]byte) bool {
 		}
 	}
 	slices.SortFunc(sorted, catalog.CompareIDs)
-	return func(prefix []byte) bool {
-		_, found := slices.BinarySearchFunc(sorted, prefix, func(id mesh.ItemID, prefix []byte) int { return bytes.Compare(id[:len(prefix)], prefix) })
-		return found
+	return func(c coded) bool {
+		_, found := slices.BinarySearchFunc(sorted, c.prefix, func(id mesh.ItemID, prefix []byte) int { return bytes.Compare(id[:len(prefix)], prefix) })
+		return found && !ids[c.ID]
 	}
 }
 

@@ -61,6 +61,13 @@ func Each(from catalog.RecordReader, visit func(ID, Stripe) error) error {
 	return eachWithPrefix(from, nil, nil, visit)
 }
 
+// EachOfShardSize is Each for the stripes whose shards have a size.
+func EachOfShardSize(from catalog.RecordReader, size uint64, visit func(ID, Stripe) error) error {
+	return eachWithPrefix(from, sizePrefix(size), nil, visit)
+}
+
+func sizePrefix(size uint64) []byte { return binary.BigEndian.AppendUint32(nil, uint32(size)) }
+
 // Any reports whether the catalog has a record of some stripe.
 func Any(from catalog.RecordReader) (bool, error) {
 	errFound := errors.New("there is a stripe")
@@ -96,7 +103,7 @@ func ShardOf(from catalog.RecordReader, item mesh.ItemID, size uint64) (s Stripe
 	if !MayBeShardSize(size) {
 		return s, 0, false, nil
 	}
-	err = eachWithPrefix(from, binary.BigEndian.AppendUint32(nil, uint32(size)), item[:], func(_ ID, candidate Stripe) error {
+	err = eachWithPrefix(from, sizePrefix(size), item[:], func(_ ID, candidate Stripe) error {
 		if i := slices.Index(candidate.Shards, item); i >= 0 && !found {
 			s, index, found = candidate, i, true
 		}
