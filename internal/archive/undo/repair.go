@@ -60,24 +60,35 @@ type history struct {
 	records   map[catalog.RecordKey]*recordTrail
 }
 
+// watch gives a trail to each entry that a change edits.
+func (h *history) watch(store *catalog.Store, seq uint64) error {
+	return store.Replay(seq, catalog.Visitor{
+		Provider: func(p catalog.Provider) { h.providers[p.ID] = new(providerTrail) },
+		Record:   func(key catalog.RecordKey, _ []byte) { h.records[key] = new(recordTrail) },
+	}, func(it catalog.Item, _ bool) { h.items[it.ID] = new(itemTrail) })
+}
+
 // trace reads the stolen keys' changes to find what they edited, and then the whole chain for those entries.
 // So it needs no old version of the catalog, and its memory depends only on the theft.
 func trace(ctx context.Context, store *catalog.Store, theft Theft) (*history, error) {
 	h := &history{items: map[mesh.ItemID]*itemTrail{}, providers: map[mesh.ProviderID]*providerTrail{}, records: map[catalog.RecordKey]*recordTrail{}}
-	err := eachHeader(ctx, store, theft.After, func(header *catalog.Header) error {
-		if !theft.covers(header) {
-			return nil
+	undone, taken := map[uint64]bool{}, takings{dropped: map[string]bool{}}
+	err := eachHeader(ctx, store, theft.After, func(header *catalog.Header) (err error) {
+		if theft.covers(header) {
+			h.changes++
+			undone[header.Seq], err = true, taken.add(store, header.Seq)
+		} else {
+			undone[header.Seq], err = taken.misled(store, header.Seq)
 		}
-		h.changes++
-		return store.Replay(header.Seq, catalog.Visitor{
-			Provider: func(p catalog.Provider) { h.providers[p.ID] = new(providerTrail) },
-			Record:   func(key catalog.RecordKey, _ []byte) { h.records[key] = new(recordTrail) },
-		}, func(it catalog.Item, _ bool) { h.items[it.ID] = new(itemTrail) })
+		if err != nil || !undone[header.Seq] {
+			return err
+		}
+		return h.watch(store, header.Seq)
 	})
 	if err != nil || h.changes == 0 {
 		return h, err
 	}
-	return h, eachHeader(ctx, store, 0, func(header *catalog.Header) error { return h.follow(store, header.Seq, theft.covers(header)) })
+	return h, eachHeader(ctx, store, 0, func(header *catalog.Header) error { return h.follow(store, header.Seq, undone[header.Seq]) })
 }
 
 func eachHeader(ctx context.Context, store *catalog.Store, after uint64, visit func(*catalog.Header) error) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // One stripe is from before the theft, and one is honest work with the stolen key. The thief deletes
@@ -67,6 +68,51 @@ func TestAnUndoBringsBackEveryStripeAndLayout(t *testing.T) {
 			got := must(rebuilder.Round(t.Context(), r.Archive, must(rebuilder.Survey(r.Archive, h)), r.How, nil))
 			if found := must(rebuilder.Survey(r.Archive, h)); got.Uploaded > 0 || got.Failed.Count > 0 || found.ToRebuild > 0 {
 				t.Errorf("reading them should do: %+v; %+v", got, found)
+			}
+		})
+	}
+}
+
+// The service cannot tell a thief's drop from the operator's, and within days it has retired the stripes.
+func TestAnUndoBringsBackTheStripesThatAnotherKeyRetiredAfterTheTheft(t *testing.T) {
+	for name, steal := range map[string]func(*catalog.Draft, stripetest.Coded){
+		"an item": func(d *catalog.Draft, c stripetest.Coded) { d.Drop = []mesh.ItemID{c.Entries[0].Item} },
+		"a layout": func(d *catalog.Draft, c stripetest.Coded) {
+			stripe.DeleteLayout(d, c.Entries[0].Item, c.Layout(0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, code, want := newRobbed(t, 4), stripe.Code{K: 2, N: 4}, stripetest.Bytes(1, 50_000)
+			robbed, unwanted := r.StoreStripe(code, 0, want), r.StoreStripe(code, 0, stripetest.Bytes(2, 50_000))
+			retire := func(c stripetest.Coded) {
+				d := catalog.Draft{Drop: c.Shards}
+				stripe.Delete(&d, c.Stripe)
+				if len(must(stripe.Layouts(r.Version, c.Entries[0].Item, 50_000))) > 0 {
+					stripe.DeleteLayout(&d, c.Entries[0].Item, c.Layout(0))
+				}
+				r.by(r.honest, d)
+			}
+			r.beginTheft()
+			var d catalog.Draft
+			steal(&d, robbed)
+			r.by(r.honest, catalog.Draft{Drop: []mesh.ItemID{unwanted.Entries[0].Item}})
+			if d.Drop == nil { // a deleted layout does not say which stripe it was of
+				retire(unwanted)
+			}
+			r.by(r.thief, d)
+			if retire(robbed); d.Drop != nil {
+				retire(unwanted)
+			}
+			if got := r.undo(); got.Changes != 1 {
+				t.Errorf("%d changes count as the thief's", got.Changes)
+			}
+			reader := must(transfer.NewReader(r.Archive, r.How.Fetcher, nil))
+			if got, err := reader.Whole(t.Context(), content.ID(want)); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("the item cannot be read: %v", err)
+			}
+			if _, listed, _ := stripe.Get(r.Version, unwanted.ID()); listed {
+				t.Error("a stripe is back that the theft had nothing to do with")
 			}
 		})
 	}

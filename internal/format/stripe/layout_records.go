@@ -115,6 +115,9 @@ func ItemPrefix(key catalog.RecordKey) []byte {
 	return key.ID[:itemBytes]
 }
 
+// PrefixOf returns what ItemPrefix does for the records of an item's layouts.
+func PrefixOf(item mesh.ItemID) []byte { return item[:itemBytes] }
+
 // EachExtent calls visit for each extent of every layout, with its key and in the order of the items' IDs, until it returns an error.
 // It is the quick way to add up what the stripes hold. It does not check that the layouts are whole, or their items listed.
 func EachExtent(from catalog.RecordReader, visit func(catalog.RecordKey, Extent) error) error {
