@@ -29,3 +29,5 @@ The cap on sleepers halves the worst hour. 24 epochs are a little better still, 
 
 - A new stripe that fell to between 65 and 71 shards was neither settled nor due for a rebuild, so a takedown behind it could wait for months. The test for a release now leaves a note, and such a stripe is rebuilt early.
 - At first no shard ever got a second holder. A provider with a new disk then had nothing to be audited for, and could never pass again. It now takes over a few shards.
+- Shards that their daemons disowned counted for 72 epochs, as sleepers' do. With one flipped bit in each of eight shards, a real mesh left an unserved stripe alone, though its sound rows would have done. They now stop counting once the stripe has few others.
+- The service stood by for any other folder that signed. A depositor that placed a file in each epoch kept a stripe at 5 of 8 shards for 20 epochs. A rebuild also takes minutes, and any such change made its signing fail. The service now catches up before each change, and stands by only for a folder that repairs.
