@@ -49,6 +49,7 @@ func (c *Chooser) ChooseShards(r ShardRequest) (chosen []mesh.ProviderID, err er
 	for _, p := range r.Holders {
 		t.add(p)
 	}
+	counting := len(t.homes)
 	for _, p := range r.Absent {
 		if int(p) < len(c.seats) {
 			t.homes[c.seats[p].Home] = true
@@ -60,7 +61,7 @@ func (c *Chooser) ChooseShards(r ShardRequest) (chosen []mesh.ProviderID, err er
 		var id mesh.ProviderID
 		if id, least = c.pick(r.Size, least, unfit-1, t.flawOf); least == unfit {
 			return chosen, fmt.Errorf("%w: a stripe of %s needs %d, and only %d can take or have a shard; providers with one owner, line or store are one home",
-				ErrTooFewHomes, r.Code, r.Code.N, len(t.homes))
+				ErrTooFewHomes, r.Code, r.Code.N, counting+len(chosen))
 		}
 		chosen = append(chosen, id)
 		t.add(id)

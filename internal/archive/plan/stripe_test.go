@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
@@ -99,6 +100,9 @@ func TestNoHomeGetsTwoShardsOfAStripe(t *testing.T) {
 		chosen, err := plan.NewChooser(providers, 168, rng).ChooseShards(r)
 		if len(chosen) != min(len(fit), 79) || errors.Is(err, plan.ErrTooFewHomes) != (len(fit) < 79) {
 			t.Fatalf("seed %d: %d were chosen from %d homes: %v", seed, len(chosen), len(fit), err)
+		}
+		if err != nil && !strings.Contains(err.Error(), fmt.Sprintf("only %d can", 1+len(chosen))) {
+			t.Fatalf("seed %d: with %d chosen and one holder: %v", seed, len(chosen), err)
 		}
 		for _, id := range chosen {
 			if p := providers[id]; !fit[p.Home] || !p.Open || p.Room < 10 || id == 0 {
