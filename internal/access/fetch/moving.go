@@ -109,7 +109,7 @@ func doubt(err error) int {
 		return 4
 	case outcome == mesh.BadData && !Hearsay(err):
 		return 0
-	case outcome == mesh.BadData:
+	case outcome == mesh.BadData, Declined(err):
 		return 1
 	case unreached(err):
 		return 2

@@ -55,6 +55,17 @@ func (e hearsayError) Unwrap() error { return e.error }
 // but they can forge such an answer together, so it proves no loss.
 func Hearsay(err error) bool { return errors.As(err, new(hearsayError)) }
 
+// loneRelayError marks an answer that one relay could have forged by itself.
+type loneRelayError struct{ error }
+
+func (e loneRelayError) Unwrap() error { return e.error }
+
+// Declined reports whether a daemon answered that it does not serve the copy, directly or through all of its relays.
+// That proves no loss. But unlike silence, it cannot come from a slow disk or a dropped packet.
+func Declined(err error) bool {
+	return errors.Is(err, ErrUnnamedMissing) && !errors.As(err, new(loneRelayError))
+}
+
 // Denied reports whether a read was refused as if the item were missing, but not provably by its provider.
 func Denied(err error) bool { return errors.Is(err, errDenied) }
 

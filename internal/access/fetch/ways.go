@@ -161,13 +161,18 @@ func (ps paths) cause() error {
 			return all[0]
 		}
 	}
-	if slices.ContainsFunc(all, hasOutcome(mesh.BadData)) {
-		return ErrUnnamedMissing // it can confirm only what the provider has signed
-	}
-	for _, told := range []error{ErrUnnamedMissing, ErrCapped} {
-		if i := slices.IndexFunc(all, is(told)); i >= 0 {
-			return all[i]
+	if i := slices.IndexFunc(all, unserved); i >= 0 {
+		told := all[i]
+		if slices.ContainsFunc(all, hasOutcome(mesh.BadData)) {
+			told = ErrUnnamedMissing // it can confirm only what the provider has signed
 		}
+		if len(direct) > 0 && unserved(direct[0]) || len(indirect) > 1 && every(indirect, unserved) {
+			return told
+		}
+		return loneRelayError{told}
+	}
+	if i := slices.IndexFunc(all, is(ErrCapped)); i >= 0 {
+		return all[i]
 	}
 	cause := errUnanswered
 	if slices.ContainsFunc(all, timedOut) {
@@ -180,6 +185,11 @@ func (ps paths) cause() error {
 }
 
 var errUnanswered = errors.New("no way led to an answer")
+
+// unserved reports whether a way answered that the copy is missing, or gave wrong bytes.
+func unserved(err error) bool {
+	return OutcomeOf(err) == mesh.BadData || errors.Is(err, ErrUnnamedMissing)
+}
 
 func hasOutcome(want mesh.Outcome) func(error) bool {
 	return func(err error) bool { return OutcomeOf(err) == want }

@@ -103,6 +103,8 @@ func (w *fakeWays) answer(conn net.Conn, does string) {
 		<-open.Done()
 	case saysMissing:
 		head = fmt.Sprintf("HTTP/1.1 404 x\r\n%s: %v\r\n%s: %x\r\n\r\n", content.MissingHeader, relayedID, content.KeyHeader, relayedKey[:])
+	case declines:
+		head, body = declines, nil
 	case saysNoStore:
 		head = "HTTP/1.1 503 x\r\n" + content.NoStoreHeader + ": 1\r\n\r\n"
 	case saysNoTunnel:

@@ -31,9 +31,9 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	for run, result := range results {
 		m := &s.marks[run]
 		d.stats.count(result, m.challenges > 0 && s.runs.state[run] == clean)
-		// Bad data is nobody's network fault, so it is pursued even if it does not count.
-		if !m.pursued && (result.End.Failed() && m.end.Failed() || m.end == mesh.BadData && s.runs.state[run] != ended) {
-			d.pursue(s, s.failure(run), m.end)
+		// A refusal is nobody's network fault, so it is pursued even if it does not count.
+		if met := m.met(); !m.pursued && (result.End.Failed() && met.Failed() || met == mesh.BadData && s.runs.state[run] != ended) {
+			d.pursue(s, s.failure(run), met)
 			m.refused &^= 1 << m.failedAt
 		}
 		if m.refused != 0 {

@@ -31,7 +31,11 @@ func (d *Desk) NextRead(now time.Time) (Read, bool) {
 
 // FinishRead takes what a read from NextRead met.
 func (d *Desk) FinishRead(r Read, a Answer) {
-	if a.Hearsay = r.hearsay; d.exams.Finish(r.exam, a) {
+	if r.declined {
+		a.Outcome = mesh.BadData
+	}
+	a.Unproven = r.hearsay || r.declined
+	if d.exams.Finish(r.exam, a) {
 		d.stats.Inquiries++
 	}
 }
@@ -44,7 +48,7 @@ func (d *Desk) pursue(s *Sheet, a Ask, outcome mesh.Outcome) {
 	}
 }
 
-// refusedBeside tells the examiner of the bad data that a run met after its first failure.
+// refusedBeside tells the examiner of the refusals that a run met after its first failure.
 func (d *Desk) refusedBeside(s *Sheet, run int) {
 	for attempt := range docket.Members(uint32(s.marks[run].refused)) {
 		target, err := s.asked(Ask{Run: run, Attempt: attempt, Provider: s.plan.Provider(run)})
@@ -82,7 +86,8 @@ func (d *Desk) offerWitness(run int) {
 // this epoch's verdict or prevent a false claim. Call it after Sheet.Record, while the link is up.
 func (d *Desk) Hasten(s *Sheet, a Ask) {
 	m := &s.marks[a.Run]
-	if a.Attempt > 0 || s.runs.state[a.Run] == ended || m.end != mesh.BadData && (m.end != mesh.NoAnswer || !d.exams.Urgent(s.Origin)) {
+	met := m.met()
+	if a.Attempt > 0 || s.runs.state[a.Run] == ended || met != mesh.BadData && (met != mesh.NoAnswer || !d.exams.Urgent(s.Origin)) {
 		return
 	}
 	target, err := s.asked(a)
@@ -90,7 +95,7 @@ func (d *Desk) Hasten(s *Sheet, a Ask) {
 		return
 	}
 	m.pursued, m.refused = true, m.refused&^1
-	if d.exams.Failed(s.Origin, target, m.end, a.Moment); m.end == mesh.BadData {
+	if d.exams.Failed(s.Origin, target, met, a.Moment); met == mesh.BadData {
 		d.exams.Compare(target, a.Moment)
 	} else if d.closed.plan == s.plan {
 		d.offerWitness(a.Run)

@@ -30,7 +30,7 @@ type patrol struct {
 	term     *term     // the one that the trials follow
 	yielded  *openSlot // the last that yieldPatrol has seen
 	failures []flight  // until the link around them is judged
-	// refused has the copies that gave bad data in this epoch. Trials ask for others, since
+	// refused has the copies that were refused in this epoch. Trials ask for others, since
 	// it takes slots to confirm a loss, and the provider may be sound apart from it.
 	refused  map[copyID]bool
 	homeOf   func(mesh.ProviderID) uint64                       // Seams.Home
@@ -204,7 +204,7 @@ func (m *Machine) tellTrials(now time.Time, f *flight, outcome mesh.Outcome) {
 	}
 	f.outcome = outcome
 	p.failures = append(p.failures, *f)
-	if outcome == mesh.BadData && len(p.refused) < maxRefused {
+	if f.refused(outcome) && len(p.refused) < maxRefused {
 		p.refused[copyID{f.Provider, f.Item}] = true
 	}
 }
@@ -216,7 +216,7 @@ func (m *Machine) settleFailures(now time.Time) {
 		if finding == link.Pending && !now.Before(f.began) {
 			return false
 		}
-		if finding != link.Counts || f.outcome == mesh.BadData && (m.agenda.Lost(f.Target) || m.spared(f.Target)) {
+		if finding != link.Counts || f.refused(f.outcome) && (m.agenda.Lost(f.Target) || m.spared(f.Target)) {
 			f.outcome = mesh.NotAsked
 		}
 		m.patrol.Ended(now, f.watched, f.outcome)

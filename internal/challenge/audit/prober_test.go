@@ -21,6 +21,8 @@ type prober struct {
 	noStore bool
 	// relayed makes all bad data come only through relays.
 	relayed bool
+	// declines makes bad data a daemon's word that it does not serve the copy.
+	declines bool
 	// passive has an admission tested by a plain read, as if another machine had made it. Otherwise an address that answers confirms it.
 	passive bool
 	// confirmsSilent has the address confirm one even of a copy whose other reads it leaves unanswered.
@@ -50,6 +52,7 @@ type probed struct {
 	id      ReadID
 	outcome mesh.Outcome
 	data    []byte
+	ways    Ways
 }
 
 func (p *prober) Begin(ctx context.Context, reads []Read) {
@@ -71,8 +74,12 @@ func (p *prober) read(ctx context.Context, r Read) {
 	if p.noStore && outcome == mesh.BadData && !r.Kind.Challenge() {
 		outcome = mesh.NoAnswer
 	}
+	ways := Ways{Hearsay: p.relayed}
+	if p.declines && outcome == mesh.BadData {
+		outcome, ways.Declined = mesh.NoAnswer, true
+	}
 	select {
-	case p.done <- probed{r.ID, outcome, data}:
+	case p.done <- probed{r.ID, outcome, data, ways}:
 	case <-ctx.Done():
 	}
 }
@@ -83,11 +90,11 @@ func (p *prober) Wait(ctx context.Context, d time.Duration, answer func(ReadID, 
 	for {
 		select {
 		case r := <-p.done:
-			answer(r.id, r.outcome, r.data, Ways{Hearsay: p.relayed})
+			answer(r.id, r.outcome, r.data, r.ways)
 		case <-timer.C:
 			for range len(p.done) {
 				r := <-p.done
-				answer(r.id, r.outcome, r.data, Ways{Hearsay: p.relayed})
+				answer(r.id, r.outcome, r.data, r.ways)
 			}
 			return
 		case <-ctx.Done():

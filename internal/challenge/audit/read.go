@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // Kind is why a read is made.
@@ -47,9 +48,12 @@ type Read struct {
 	// is the one that it expects only if the address does.
 	Admission *batch.Admission
 
-	exam    *exam.Exam // nil for a challenge
-	hearsay bool       // see Ways
+	exam              *exam.Exam // nil for a challenge
+	hearsay, declined bool       // see Ways
 }
+
+// refused reports whether a read with that outcome was answered, and not with the right bytes.
+func (r *Read) refused(outcome mesh.Outcome) bool { return outcome == mesh.BadData || r.declined }
 
 // Answer is what a read met.
 type Answer = exam.Answer
@@ -59,7 +63,7 @@ const LoadFactor = exam.LoadFactor
 
 // NoteWays takes how a read went. Call it before Answer.
 func (m *Machine) NoteWays(id ReadID, ways Ways) {
-	m.flights[id].hearsay = ways.Hearsay
+	m.flights[id].hearsay, m.flights[id].declined = ways.Hearsay, ways.Declined
 	m.Charge(id, ways.ExtraTries)
 }
 

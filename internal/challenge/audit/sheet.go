@@ -35,7 +35,7 @@ type mark struct {
 	made      uint8 // a bit for each attempt that has begun
 	passed    uint8 // likewise
 	voided    uint8 // likewise
-	refused   uint8 // likewise, for bad data
+	refused   uint8 // likewise, for bad data and for a copy that the daemon declined
 	failedAt  uint8 // the least attempt that failed, if end says that one did
 	end       mesh.Outcome
 	ticket    challenge.Ticket
@@ -45,6 +45,14 @@ type mark struct {
 	generated bool              // by Seams.Generate, so with no lookup
 	undrawn   bool              // the planned challenge had nothing to ask for
 	_         [5]byte           // so that each mark is one cache line
+}
+
+// met returns the run's first failure as the examiner is to take it.
+func (m *mark) met() mesh.Outcome {
+	if m.end.Failed() && m.refused&(1<<m.failedAt) != 0 {
+		return mesh.BadData
+	}
+	return m.end
 }
 
 // Ask is one challenge to make.

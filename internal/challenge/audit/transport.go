@@ -19,10 +19,13 @@ type Transport interface {
 	Reset()
 }
 
-// Ways says how a read of a relayed provider went. It is zero for any other provider.
+// Ways says how a read went, beyond its outcome.
 type Ways struct {
 	// ExtraTries counts the requests beyond the first.
 	ExtraTries int
 	// Hearsay says that the bad data came only through relays.
 	Hearsay bool
+	// Declined says that the outcome is NoAnswer, but that the daemon answered that it does not serve the copy.
+	// Batches report that as silence, and so do votes. It is followed up and rechecked as quickly as bad data.
+	Declined bool
 }

@@ -154,6 +154,23 @@ func TestNoStoreIsBadDataOnlyForAChallenge(t *testing.T) {
 	})
 }
 
+func TestOnlyADaemonsOwnTextDeclinesACopy(t *testing.T) {
+	for text, want := range map[string]bool{content.MissingText: true, "Not Found": false} {
+		withSite(t, func(t *testing.T, s *site) {
+			s.conduct = func(uint64) (time.Duration, string) {
+				return 0, fmt.Sprintf("HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%s\n", len(text)+1, text)
+			}
+			var outcome mesh.Outcome
+			var ways audit.Ways
+			s.Begin(t.Context(), []audit.Read{s.readOf(0, audit.Planned)})
+			s.Wait(t.Context(), sitePatience, func(_ audit.ReadID, o mesh.Outcome, _ []byte, w audit.Ways) { outcome, ways = o, w })
+			if outcome != mesh.NoAnswer || ways.Declined != want {
+				t.Errorf("%q gave %v, %+v", text, outcome, ways)
+			}
+		})
+	}
+}
+
 func TestAWorkersPanicReachesTheRunnerAndResetMendsTheRouter(t *testing.T) {
 	withSite(t, func(t *testing.T, s *site) {
 		s.conduct = func(uint64) (time.Duration, string) { return 0, "" }

@@ -68,8 +68,9 @@ type Answer struct {
 	Outcome mesh.Outcome
 	Data    []byte // of a pass; valid only during the call that takes it
 	Took    time.Duration
-	// Hearsay says that bad data came only through relays, which can forge it together.
-	Hearsay bool
+	// Unproven says that bad data shows no loss. It came only through relays, which can forge it together,
+	// or it is a daemon's word that it does not serve the copy, which may be on a disk that is away.
+	Unproven bool
 }
 
 // Exam is one exam, and the read that it is at.
@@ -116,7 +117,7 @@ func (e *Exam) Ask(t batch.Target, patience time.Duration, then func(Answer)) {
 
 // noteFailure takes the answer with which the range in doubt has failed.
 func (e *Exam) noteFailure(a Answer) {
-	e.silent, e.refused = a.Outcome == mesh.NoAnswer, a.Outcome == mesh.BadData && !a.Hearsay
+	e.silent, e.refused = a.Outcome == mesh.NoAnswer, a.Outcome == mesh.BadData && !a.Unproven
 }
 
 // Due returns when the exam is to begin.
