@@ -17,7 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
-func TestAnUnseenEpochIsSpreadOverThePayeesOfTheSeenOnes(t *testing.T) {
+func TestAnUnseenEpochIsPaidToItsOwnPayee(t *testing.T) {
 	w := newWorld(t)
 	changed := w.Version.Providers()[1]
 	changed.Payee = "another"
@@ -28,8 +28,9 @@ func TestAnUnseenEpochIsSpreadOverThePayeesOfTheSeenOnes(t *testing.T) {
 	w.pass(1)
 	for _, s := range []*host{w.auditors[0], newHost(t, http.FileServer(http.Dir(w.Root)))} {
 		got := must(w.open(client.Options{OnlyServers: true}, s).Earnings(t.Context(), 1, 1, 3))
-		if want := share + share/2; got.Paid["provider-1"] != want || got.Paid["another"] != want || got.Spread != share/2*2 || got.Basis.Spread() != share || got.Held != 0 {
-			t.Errorf("got %+v, want %d for each payee", got, want)
+		roundedDown := got.Spread == share || got.Spread == share-1
+		if got.Paid["provider-1"] != share || got.Paid["another"] != share+got.Spread || !roundedDown || got.Basis.Spread() != got.Spread || got.Held != 0 {
+			t.Errorf("got %+v, want %d for each epoch", got, share)
 		}
 	}
 }

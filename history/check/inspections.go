@@ -34,9 +34,14 @@ func penalized(p format.Provider, penalty format.Penalty, jobShare int) format.P
 
 // penaltyOn returns how much of a provider's audited share in a verdict is not paid, if the latest verdict is last.
 func penaltyOn(v, last *verdict, provider int) int {
-	shown := v.table.Published(provider)
-	if now := last.table.Published(provider).Inspection; now.Failed != "" && v.Epoch > now.LastPassed && v.PaysForSeen() {
+	if withheld(v, last, provider) {
 		return max(v.table.Providers[provider].Share-v.table.Earned[provider].JobShare, 0)
 	}
-	return shown.Inspection.Cut
+	return v.table.Published(provider).Inspection.Cut
+}
+
+// withheld reports whether a conviction in the verdict last takes a provider's pay for storage in v.
+func withheld(v, last *verdict, provider int) bool {
+	now := last.table.Published(provider).Inspection
+	return now.Failed != "" && v.Epoch > now.LastPassed && v.PaysForSeen()
 }

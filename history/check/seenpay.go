@@ -15,7 +15,7 @@ func (v *verdict) storageShare(p format.Provider) int {
 }
 
 // seenPayNeedsEvidence is payNeedsEvidence under those rules. A verified pass takes a link's worth of thorough auditors.
-// Any other pay for storage takes reports from over half of the auditors, right answers, and a slot that a link's worth of auditors saw.
+// Any other pay for storage takes reports from more than f auditors, right answers, and a slot that a link's worth of auditors saw.
 func seenPayNeedsEvidence(v *verdict, r *Result) {
 	r.expect(slices.Equal(v.table.Seen.Slots, v.inputs.Seen), "epoch %d pays for the slots %v, and its inputs show %v", v.Epoch, v.table.Seen.Slots, v.inputs.Seen)
 	for _, p := range v.table.Providers {
@@ -39,20 +39,17 @@ func (h *History) payIsFinal(v *verdict, r *Result) {
 	seen, forStorage := v.table.Seen, wholeReward/100*(100-v.Params["job_reward_percent"])
 	r.expect(len(v.table.Held) == 0 && seen.Budget == forStorage*len(seen.Slots)/h.g.Schedule.Slots && seen.Budget+seen.Unseen == forStorage && seen.Unseen <= v.Unallocated,
 		"epoch %d holds %v, or divides the budget for storage wrongly: %+v", v.Epoch, v.table.Held, seen)
-	least, most := h.priceOfAByte(v)
+	slicesMakeUpTheBudget(v, r)
 	for _, p := range v.table.Providers {
 		rate := p.Score
 		if !p.Settled() {
 			rate = v.inputs.Readings[p.ID].Served
 		}
+		price := float64(seen.Budget) / math.Max(1, float64(seen.Bytes))
 		paidFor, share := float64(v.table.Bytes[p.ID])*float64(rate)/one, float64(v.storageShare(p))
-		r.expect(share <= paidFor*most+2, "epoch %d pays provider %d %.0f for %.0f bytes, which is over the price that others get: %+v", v.Epoch, p.ID, share, paidFor, p)
+		r.expect(math.Abs(share-paidFor*price) <= 2, "epoch %d pays provider %d %.0f for %.0f bytes, which is not the price that others get: %+v", v.Epoch, p.ID, share, paidFor, p)
 		if deducted := v.table.Earned[p.ID].Deducted; deducted > 0 {
 			r.expect(p.BarredUntil != 0 || v.table.JobPay[p.ID].Share >= deducted, "epoch %d deducts %d from provider %d, which is not barred and gets none of it held", v.Epoch, deducted, p.ID)
-		}
-		if paidFor > 0 {
-			r.expect(share >= paidFor*least-2, "epoch %d pays provider %d %.0f for %.0f bytes, which is under the price that others get: %+v", v.Epoch, p.ID, share, paidFor, p)
-			least, most = max(least, (share-2)/paidFor), min(most, (share+2)/paidFor)
 		}
 		was, _ := h.before(v, p.ID)
 		_, noCopyLeft := h.undrawn(v, p.ID)
@@ -62,31 +59,36 @@ func (h *History) payIsFinal(v *verdict, r *Result) {
 	}
 }
 
-// priceOfAByte bounds what a verdict may pay for one byte. A row that does not pass states
-// no bytes, but keeps its part of the budget, so the price is exact only if there is none.
-func (h *History) priceOfAByte(v *verdict) (least, most float64) {
-	bytes, exact := 0, true
-	for _, p := range v.table.Providers {
-		bytes += v.table.Bytes[p.ID]
-		exact = exact && (p.Runs == 0 || v.table.Bytes[p.ID] > 0)
-	}
-	most = float64(v.table.Seen.Budget) / math.Max(1, float64(bytes))
-	if exact {
-		least = most
-	}
-	return least, most
+// slice returns the part of the budget for storage that a provider's bytes make up.
+func (v *verdict) slice(provider int) float64 {
+	return float64(v.table.Bytes[provider]+v.table.Earned[provider].FailedBytes) / math.Max(1, float64(v.table.Seen.Bytes))
 }
 
-// spreadTo returns a provider's part of the storage budget of all the unseen slots. It goes by what it earned for storage in the others.
+// slicesMakeUpTheBudget wants the stated sum of bytes to be that of the rows, and no row to have both kinds.
+func slicesMakeUpTheBudget(v *verdict, r *Result) {
+	bytes := 0
+	for _, p := range v.table.Providers {
+		passing, failed := v.table.Bytes[p.ID], v.table.Earned[p.ID].FailedBytes
+		r.expect(failed == 0 || passing == 0 && p.Standing != "passing" && !p.Disputed, "epoch %d gives provider %d a slice for %d failed bytes: %+v", v.Epoch, p.ID, failed, p)
+		bytes += passing + failed
+	}
+	r.expect(bytes == v.table.Seen.Bytes, "epoch %d divides its budget by %d bytes, and its rows have %d", v.Epoch, v.table.Seen.Bytes, bytes)
+}
+
+// spreadTo returns a provider's pay for all the unseen slots. Of its slices in those it gets the part that it earned in the others.
 func spreadTo(verdicts []*verdict, provider int) float64 {
-	var earned, budget, unseen float64
+	var earned, seen, unseen float64
 	for _, v := range verdicts {
-		budget, unseen = budget+float64(v.table.Seen.Budget), unseen+float64(v.table.Seen.Unseen)
-		if v.PaysForSeen() && provider < len(v.table.Providers) {
-			earned += float64(v.storageShare(v.table.Providers[provider]) - penaltyOn(v, verdicts[len(verdicts)-1], provider))
+		if !v.PaysForSeen() || provider >= len(v.table.Providers) {
+			continue
+		}
+		earned += float64(v.storageShare(v.table.Providers[provider]))
+		seen += float64(v.table.Seen.Budget) * v.slice(provider)
+		if !withheld(v, verdicts[len(verdicts)-1], provider) {
+			unseen += float64(v.table.Seen.Unseen) * v.slice(provider) * float64(100-v.table.Published(provider).Inspection.CutPercent) / 100
 		}
 	}
-	return unseen * earned / math.Max(1, budget)
+	return unseen * earned / math.Max(1, seen)
 }
 
 // deadEarnNoStorage wants no pay for the storage of a provider that served nobody in an epoch, whatever

@@ -53,6 +53,7 @@ var ofSeenRules = []doctoring{
 		h.row(6, 0).Share--
 		h.editEarned(6, 0, func(e *format.Earned) { e.Deducted = 1 })
 	}},
+	{"pay-is-held", "a failed provider has no slice", func(h *History) { h.editEarned(4, 2, func(e *format.Earned) { e.FailedBytes = 0 }) }},
 	{"pay-is-settled", "unseen slots are not spread", func(h *History) { h.verdicts[2].table.Seen.Unseen = 0 }},
 	{"pay-and-weight", "an undisputed failure is paid", func(h *History) { h.row(4, 2).Share = 1 }},
 	{"dead-are-not-paid", "a disputed provider that served nobody is paid", func(h *History) {

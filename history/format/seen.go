@@ -12,10 +12,11 @@ func (c *Charter) PaysForSeen() bool { return c.Params["rules"] >= 7 }
 type Seen struct {
 	Slots          []int // that were seen, in order
 	Budget, Unseen int   // for those, and for the others
+	Bytes          int   // by which both are cut into slices
 }
 
 // Earned is what a verdict says of how a provider's share came about.
-type Earned struct{ Served, JobShare, Deducted int }
+type Earned struct{ Served, JobShare, Deducted, FailedBytes int }
 
 func (r *reader) seen() (s Seen) {
 	r.version()
@@ -24,7 +25,7 @@ func (r *reader) seen() (s Seen) {
 			s.Slots = append(s.Slots, slot)
 		}
 	}
-	s.Budget, s.Unseen = r.int(), r.int()
+	s.Budget, s.Unseen, s.Bytes = r.int(), r.int(), r.int()
 	return s
 }
 

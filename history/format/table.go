@@ -153,7 +153,7 @@ func (t *Table) add(section string, row row) error {
 		t.Seen = r.seen()
 	case "earned":
 		r.version()
-		t.Earned[key.be32()] = Earned{r.int(), r.int(), r.int()}
+		t.Earned[key.be32()] = Earned{r.int(), r.int(), r.int(), r.int()}
 	case "passed":
 		r.version()
 		for id := key.be32(); r.left() > 0 && r.err == nil; id++ {

@@ -26,7 +26,7 @@ The daemon says "I do not serve these now", which is true in all of those cases.
 - **Item IDs or places.** 128 IDs took 4 kB, so a dead disk filled an epoch's room. A set of places in one catalog version takes under 700 bytes for 4,096 copies. Every auditor can then carry all of it, and no confirmations are needed.
 - **A new kind of row, or `unavailable`.** A skipped copy is an unavailable one with no confirmers. Clients, both verifiers and the planner already treat that rightly.
 - **18 passes in a row, or in all.** The record keeps the provider's count of passed epochs, less those that it failed. That needs no row to change in each epoch, and it is the count that releases already use.
-- **A new daemon under rules 6.** It says nothing, and never gives a challenge the header that proves a loss. Votes then mark what it lacks as unavailable. That is slower and can fail it for an epoch, but it needs no code and never has an intact copy marked lost.
+- **A new daemon under rules 6.** It says nothing, and never gives a challenge the header that proves a loss. Votes then mark what it lacks as unavailable. That never has an intact copy marked lost. At first it was also [slower, and could fail the provider](../bugs/auditing/declined-copy-found-slowly.md).
 
 ## Wrong guesses
 

@@ -143,7 +143,7 @@ func (f *rewardsFlags) showEarnings(cmd *cobra.Command, c *client.Client, last *
 
 func printSpread(w io.Writer, spread reward.Amount) {
 	if !spread.IsZero() {
-		fmt.Fprintf(w, "Of the payments, %s is for slots that the auditors did not see, and goes by what was earned in the others.\n", spread)
+		fmt.Fprintf(w, "Of the payments, %s is for slots that the auditors did not see, and goes by the bytes held then and by what those earned in the others.\n", spread)
 	}
 }
 

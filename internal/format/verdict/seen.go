@@ -26,8 +26,10 @@ type Seen struct {
 	// Budget is the part of Whole that is for storage in the slots that were seen.
 	Budget uint64 `json:"budget"`
 	// Unseen is the part that is for storage in the other slots. The header's Unallocated
-	// includes it, and a range of epochs spreads it over the storage that was seen.
+	// includes it, and a range of epochs pays each provider a part of its slice of it.
 	Unseen uint64 `json:"unseen"`
+	// Bytes is the sum of all rows' SliceBytes, by which Budget and Unseen are cut into slices.
+	Bytes uint64 `json:"bytes"`
 }
 
 // Count returns how many slots were seen.
@@ -39,7 +41,7 @@ func (s *Seen) Has(slot mesh.Slot) bool { return s.Slots>>slot&1 != 0 }
 // Section returns s as a SeenSection.
 func (s *Seen) Section() *merkle.Map {
 	var w wire.Writer
-	for _, v := range [...]uint64{rowVersion, s.Slots, s.Budget, s.Unseen} {
+	for _, v := range [...]uint64{rowVersion, s.Slots, s.Budget, s.Unseen, s.Bytes} {
 		w.Uint(v)
 	}
 	return SeenSection.only(w.Buf)
@@ -49,7 +51,7 @@ func decodeSeen(value []byte) (Seen, error) {
 	r := wire.NewReader("seen slots", value)
 	r.Version(rowVersion)
 	s := Seen{Slots: r.UintUpTo(1<<mesh.MaxSlots - 1), Budget: r.UintUpTo(Whole)}
-	s.Unseen = r.UintUpTo(Whole - s.Budget)
+	s.Unseen, s.Bytes = r.UintUpTo(Whole-s.Budget), r.Uint()
 	return s, r.Close()
 }
 
@@ -68,6 +70,13 @@ type Earned struct {
 	JobShare uint64 `json:"job_share"`
 	// Deducted is earlier pay for jobs that was taken back out of its pay for storage. The Share lacks it.
 	Deducted uint64 `json:"deducted"`
+	// FailedBytes is what a row that the auditors give no PassingBytes has its slice for all the same.
+	FailedBytes uint64 `json:"failed_bytes"`
+}
+
+// SliceBytes returns the bytes by which a row with this Earned has its slice of the storage budget.
+func (e Earned) SliceBytes(row *ProviderRow) uint64 {
+	return max(e.FailedBytes, row.PassingBytes, row.Inspection.AuditPassingBytes)
 }
 
 // Storage returns what a row with this Earned and the given Share earned for storage, before any deduction.
@@ -87,6 +96,7 @@ func (all Earnings) Section() *merkle.Map {
 			w.Uint(uint64(e.Served))
 			w.Uint(e.JobShare)
 			w.Uint(e.Deducted)
+			w.Uint(e.FailedBytes)
 			b.Add(ProviderKey(id), w.Buf)
 		}
 	}
@@ -96,7 +106,7 @@ func (all Earnings) Section() *merkle.Map {
 func decodeEarned(value []byte) (Earned, error) {
 	r := wire.NewReader("earned pay", value)
 	r.Version(rowVersion)
-	e := Earned{Served: uint32(r.UintUpTo(Unit)), JobShare: r.UintUpTo(Whole), Deducted: r.UintUpTo(Whole)}
+	e := Earned{Served: uint32(r.UintUpTo(Unit)), JobShare: r.UintUpTo(Whole), Deducted: r.UintUpTo(Whole), FailedBytes: r.Uint()}
 	return e, r.Close()
 }
 

@@ -22,14 +22,17 @@ func (x *Explanation) writePay(w io.Writer) {
 	}
 	switch {
 	case !inDoubt || x.Seen.Count() == 0:
+	case int(p.Reporters) <= x.faulty():
+		fmt.Fprintln(w, "Too few auditors reported on it, so it earns nothing for storage in this epoch.")
 	case 2*int(p.Reporters) <= len(x.Auditors):
-		fmt.Fprintln(w, "At most half of the auditors reported on it, so it earns nothing for storage in this epoch.")
+		fmt.Fprintf(w, "It earns %.1f%% of its full pay for storage. At most half of the auditors reported on it, and more than %d of them had that share of right answers.\n",
+			percent(uint64(x.Earned.Served), verdict.Unit), x.faulty())
 	default:
 		fmt.Fprintf(w, "It earns %.1f%% of its full pay for storage. That is the share of right answers that the auditors had, without the %d highest and lowest.\n",
 			percent(uint64(x.Earned.Served), verdict.Unit), x.faulty())
 	}
 	if unseen := x.unseenSlots(); len(unseen) > 0 {
-		fmt.Fprintf(w, "Too few auditors saw %d of the %d slots (%s). The storage budget of those is spread over the period that is paid, by what each provider earned in the rest.\n",
+		fmt.Fprintf(w, "Too few auditors saw %d of the %d slots (%s). For those, each provider gets the part of its full pay that it earned in the rest of the period that is paid.\n",
 			len(unseen), len(x.Slots), strings.Join(unseen, ", "))
 	}
 }

@@ -25,6 +25,7 @@ func payForSeen(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cu
 		jobs[i] = jobClaim(&rows.Providers[i])
 		if !findings[i].Retired {
 			bytes[i] = findings[i].IntactBytes
+			seen.Bytes += bytes[i]
 		}
 	}
 	slices, served := arith.Apportion(seen.Budget, bytes), make([]uint32, len(findings))
@@ -44,7 +45,8 @@ func payForSeen(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cu
 		storage := arith.MulDiv(slices[i], uint64(rate), unit)
 		p.Share = storage + rows.JobShares[i]
 		rows.StorageShare, rows.JobShare = rows.StorageShare+storage, rows.JobShare+rows.JobShares[i]
-		if earned := (verdict.Earned{Served: served[i], JobShare: rows.JobShares[i]}); earned != (verdict.Earned{}) {
+		earned := verdict.Earned{Served: served[i], JobShare: rows.JobShares[i], FailedBytes: less(bytes[i], p.PassingBytes)}
+		if earned != (verdict.Earned{}) {
 			rows.Earned[mesh.ProviderID(i)] = earned
 		}
 	}

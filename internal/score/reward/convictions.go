@@ -22,14 +22,20 @@ func ConvictionsIn(rows ...verdict.ProviderRow) Convictions {
 	return all
 }
 
+// withhold reports whether a provider's storage in an epoch is not paid.
+func (c Convictions) withhold(id mesh.ProviderID, epoch mesh.Epoch) bool {
+	last, convicted := c[id]
+	return convicted && epoch > last
+}
+
+// allWithheld returns what pardons would pay, for seen and unseen slots.
+func (l *Ledger) allWithheld() uint64 { return l.withheld + l.spread.withheld() }
+
 // review returns the share of row i in an epoch under the ledger's convictions, and how much of it those withhold.
 func (l *Ledger) review(e *Epoch, i int) (share, withheld uint64) {
 	row := &e.Rows[i]
 	share = row.Share + row.Inspection.Forfeit
-	if len(l.Convictions) == 0 || e.Seen == nil {
-		return share, 0
-	}
-	if last, convicted := l.Convictions[row.ID]; convicted && e.Number > last {
+	if e.Seen != nil && l.Convictions.withhold(row.ID, e.Number) {
 		withheld = share - min(e.Earned[mesh.ProviderID(i)].JobShare, share)
 	}
 	return share - withheld, withheld

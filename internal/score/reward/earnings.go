@@ -65,26 +65,12 @@ func (b *Book) Enter(e *proof.Entry, charter *mesh.Charter, planUnknown func() (
 	b.ledger.settleJobs(own.JobPay)
 	if e.Header.Epoch <= b.earnings.To {
 		b.ledger.count(own)
-		b.earnings.Basis = b.earnings.Basis.Plus(b.basisOf(own))
 	}
 	b.ledger.settleAccounts(charter, own.Rows, func() (unknown bool) {
 		unknown, err = planUnknown()
 		return unknown
 	})
 	return err
-}
-
-func (b *Book) basisOf(own *Epoch) (basis Basis) {
-	if own.Seen == nil {
-		return basis
-	}
-	basis.Budget, basis.Unseen = own.Seen.Budget, own.Seen.Unseen
-	if len(own.Rows) > 0 {
-		if share, withheld := b.ledger.review(own, 0); withheld == 0 {
-			basis.Storage = own.Earned[0].Storage(share)
-		}
-	}
-	return basis
 }
 
 // Waiting reports whether any share is still held.
@@ -94,7 +80,10 @@ func (b *Book) Waiting() bool { return b.ledger.Waiting() }
 func (b *Book) Earnings() *Earnings {
 	e := b.earnings
 	e.Paid, e.Spread = b.ledger.paid()
-	e.Held, e.Withheld = b.ledger.unsettled(), b.ledger.withheld
+	e.Held, e.Withheld = b.ledger.unsettled(), b.ledger.allWithheld()
+	if own := b.ledger.spread.providers; len(own) > 0 {
+		e.Basis = own[0].basis()
+	}
 	return &e
 }
 

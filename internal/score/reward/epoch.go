@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/score/arith"
 )
 
 // An Epoch is what one verdict says about pay.
@@ -43,6 +44,32 @@ func (e *Epoch) storageShare(id int) uint64 {
 	return e.Earned[mesh.ProviderID(id)].Storage(e.Rows[id].Share)
 }
 
+// sliceBytes returns the bytes by which a provider has its slice of the storage budget, from rules 7 on.
+func (e *Epoch) sliceBytes(id int) uint64 {
+	return e.Earned[mesh.ProviderID(id)].SliceBytes(&e.Rows[id])
+}
+
+// slice returns a provider's part of a budget for storage, rounded down.
+func (e *Epoch) slice(id int, budget uint64) uint64 {
+	if budget == 0 || e.Seen.Bytes == 0 {
+		return 0
+	}
+	return arith.MulDiv(budget, min(e.sliceBytes(id), e.Seen.Bytes), e.Seen.Bytes)
+}
+
+// checkSlices refuses rows that have more bytes together than the budget is divided by.
+func (e *Epoch) checkSlices() error {
+	left := e.Seen.Bytes
+	for i := range e.Rows {
+		bytes := e.sliceBytes(i)
+		if bytes > left {
+			return fmt.Errorf("the providers of epoch %d have over the %d bytes that it pays for", e.Number, e.Seen.Bytes)
+		}
+		left -= bytes
+	}
+	return nil
+}
+
 // check refuses shares that do not sum to one whole. No sum in it can overflow.
 func (e *Epoch) check() error {
 	bounded := func(share uint64) uint64 { return min(share, verdict.Whole+1) }
@@ -67,6 +94,11 @@ func (e *Epoch) check() error {
 	overBudget := e.Seen != nil && (storage > e.Seen.Budget || e.Seen.Budget > verdict.Whole)
 	if total != verdict.Whole || waiting > e.Unallocated || len(e.Held) > len(e.Rows) || overBudget {
 		return fmt.Errorf("the shares of epoch %d do not sum to one whole", e.Number)
+	}
+	if e.Seen != nil {
+		if err := e.checkSlices(); err != nil {
+			return err
+		}
 	}
 	return e.checkFormerPayees()
 }

@@ -40,9 +40,8 @@ type Ledger struct {
 }
 
 type credit struct {
-	payee   string
-	share   uint64
-	storage uint64 // what it earned for storage from rules 7 on, which the spread goes by
+	payee string
+	share uint64
 }
 
 // A debt is whom a held share is for.
@@ -74,7 +73,6 @@ func (l *Ledger) Add(e *Epoch) error {
 
 func (l *Ledger) begin(epoch mesh.Epoch) {
 	l.first, l.shares, l.held, l.jobs = epoch, map[string]uint64{}, map[mesh.ProviderID]*account{}, map[mesh.ProviderID]*jobHold{}
-	l.spread.storage = map[string]uint64{}
 }
 
 // count enters the shares of one epoch.
@@ -84,22 +82,18 @@ func (l *Ledger) count(e *Epoch) {
 	for i := range e.Rows {
 		c := &l.direct[i]
 		if to := payee(&e.Rows[i]); to != c.payee {
-			c.addTo(l.shares, l.spread.storage)
+			c.addTo(l.shares)
 			*c = credit{payee: to}
 		}
 		share, withheld := l.review(e, i)
 		c.share += share
 		l.withheld += withheld
 		l.unallocated += e.Rows[i].Share - share // which may wrap until the epoch's own part is added
-		if e.Seen != nil && withheld == 0 {
-			c.storage += e.Earned[mesh.ProviderID(i)].Storage(share)
-		}
 	}
 	l.payFormerPayees(e)
 	l.unallocated += e.Unallocated
 	if e.Seen != nil {
-		l.spread.budget += e.Seen.Budget
-		l.spread.unseen += e.Seen.Unseen
+		l.spread.count(e, l.Convictions)
 	}
 }
 
@@ -122,24 +116,19 @@ func (l *Ledger) countHeld(e *Epoch) {
 	}
 }
 
-func (c credit) addTo(shares, storage map[string]uint64) {
-	if c.share > 0 || c.storage > 0 {
+func (c credit) addTo(shares map[string]uint64) {
+	if c.share > 0 {
 		shares[c.payee] += c.share
-		storage[c.payee] += c.storage
 	}
 }
 
 // paid returns the settled shares by payee, and how much of them in all was spread from unseen slots.
 func (l *Ledger) paid() (shares map[string]uint64, spread uint64) {
-	shares, storage := maps.Clone(l.shares), maps.Clone(l.spread.storage)
+	shares = maps.Clone(l.shares)
 	for _, c := range l.direct {
-		c.addTo(shares, storage)
+		c.addTo(shares)
 	}
-	for payee, earned := range storage {
-		bonus := l.spread.bonus(earned)
-		shares[payee] += bonus
-		spread += bonus
-	}
+	spread = l.spread.addTo(shares)
 	maps.DeleteFunc(shares, func(_ string, share uint64) bool { return share == 0 })
 	return shares, spread
 }
@@ -234,7 +223,7 @@ func (l *Ledger) Split(budget Amount) (*Payout, error) {
 	held := l.unsettled()
 	out.Unallocated = Amount{parts[len(payees)], budget.decimals}
 	out.Held = Amount{score.Apportion(out.Unallocated.units, []uint64{held, unallocated - held})[0], budget.decimals}
-	out.Spread, out.Withheld = partOf(budget, spread, l.first, l.last), partOf(budget, l.withheld, l.first, l.last)
+	out.Spread, out.Withheld = partOf(budget, spread, l.first, l.last), partOf(budget, l.allWithheld(), l.first, l.last)
 	return out, nil
 }
 

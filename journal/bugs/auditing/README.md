@@ -13,6 +13,7 @@
 - [A damaged charter in a client's state blocked every command](damaged-charter-on-record.md)
 - [Small damage, or a restore from a live backup, kept an auditor out](damaged-stops.md)
 - [`place` waited for dead providers one after another](dead-providers-in-turn.md)
+- [One missing copy failed a daemon that makes no statement](declined-copy-found-slowly.md)
 - [Liars got intact copies marked as their provider began to drop reads](drops-that-begin.md)
 - [The simulated year counted fewer losses than it expected](expected-losses-unconfirmed.md)
 - [Half of a resolver's answer was taken for all of it](half-an-answer.md)

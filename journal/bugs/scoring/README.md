@@ -13,6 +13,7 @@
 - [Retiring a provider took the pay of its last epoch](last-epoch-unpaid.md)
 - [Providers that returned from a break later than others failed, undisputed](late-return.md)
 - [A provider that was retired in a split lost its held pay](leaver-loses-held-pay.md)
+- [A provider that left or joined lost the unseen epochs that it had served](leaver-loses-unseen-slots.md)
 - [A sound leaver lost held pay across an epoch with too few reports](leaver-unheard-epoch.md)
 - [One liar picked the plan while the honest auditors were down](liar-picks-plan.md)
 - [Missing auditors failed providers that drop a few requests](missing-auditors-fail-providers.md)

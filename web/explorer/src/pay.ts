@@ -3,7 +3,10 @@
 
 import type { Earned, JobPay, ProviderRow, Seen } from "../../verifier/src/rows.js";
 
-export type Earning = Pick<ProviderRow, "standing" | "unverified" | "disputed" | "runs" | "share" | "inspection"> & {
+export type Earning = Pick<
+  ProviderRow,
+  "standing" | "unverified" | "disputed" | "runs" | "share" | "passingBytes" | "inspection"
+> & {
   /** Before rules 7, the share that waits for a verdict that verifies the provider. */
   held: number;
   jobPay?: JobPay | undefined;
@@ -21,8 +24,32 @@ export type Fate = "paid" | "held" | "refused" | "unknown";
 
 export type Pay = Record<Fate, number>;
 
-/** `storage` is what it earned for storage, which unseen slots are spread by. */
-export type EpochPay = Pay & { epoch: number; storage: number };
+/** What pay for unseen slots goes by. */
+interface Slices {
+  /** The provider's slice of the storage budget in the seen slots, and what it earned of that before any penalty. */
+  seen: number;
+  storage: number;
+  /** Its slice in the other slots, less what a limit on downloads cuts. A conviction makes that `withheld`. */
+  unseen: number;
+  withheld: number;
+}
+
+export type EpochPay = Pay & Slices & { epoch: number };
+
+const partOf = (whole: number, part: number | bigint, of: number | bigint) =>
+  of > 0 ? Number((BigInt(whole) * BigInt(part < of ? part : of)) / BigInt(of)) : 0;
+
+function slicesOf({ seen, earned, inspection, share, passingBytes }: Earning, convicted: boolean): Slices {
+  if (!seen || !earned) return { seen: 0, storage: 0, unseen: 0, withheld: 0 };
+  const bytes = earned.failedBytes + (inspection?.auditPassingBytes ?? passingBytes);
+  const unseen = partOf(partOf(seen.unseen, bytes, seen.bytes), 100 - (inspection?.cutPercent ?? 0), 100);
+  return {
+    seen: partOf(seen.budget, bytes, seen.bytes),
+    storage: share - earned.jobShare + earned.deducted + (inspection?.forfeit ?? 0) + (inspection?.cut ?? 0),
+    unseen: convicted ? 0 : unseen,
+    withheld: convicted ? unseen : 0,
+  };
+}
 
 /** A held share is settled by the first verified row. For a provider with nothing to audit, the whole table decides. */
 function fateOfShare(from: Earning[]): Fate {
@@ -45,11 +72,12 @@ const WORST_FIRST: Fate[] = ["refused", "unknown", "held", "paid"];
 /** Splits each epoch's share by what the later verdicts in `history`, which is oldest first, made of it. */
 export function settle(history: Point[]): EpochPay[] {
   const conviction = history.at(-1)?.value.inspection;
-  return history.map(({ epoch, value: { held, jobPay, earned, ...row } }, i) => {
+  return history.map(({ epoch, value: row }, i) => {
+    const { held, jobPay, earned } = row;
     // The newest verdict decides: a conviction withholds the pay for storage since the last pass, and a pardon repays it.
     const unconvicted = row.share + (row.inspection?.forfeit ?? 0);
-    const withheld =
-      earned && conviction?.failed && epoch > conviction.lastPassed ? Math.max(unconvicted - earned.jobShare, 0) : 0;
+    const convicted = !!conviction?.failed && epoch > conviction.lastPassed;
+    const withheld = earned && convicted ? Math.max(unconvicted - earned.jobShare, 0) : 0;
     const share = unconvicted - withheld;
     const from = history.slice(i).filter((point, steps) => point.epoch === epoch + steps);
     const rows = from.map(({ value }) => value);
@@ -58,7 +86,7 @@ export function settle(history: Point[]): EpochPay[] {
     const [ofShare, ofHold] = [earned ? "paid" : known(fateOfShare(rows)), known(fateOfHold(rows.slice(1)))];
     const pay = {
       epoch,
-      storage: earned && withheld === 0 ? share - earned.jobShare + earned.deducted : 0,
+      ...slicesOf(row, convicted),
       paid: share,
       held: 0,
       refused: withheld,
@@ -93,19 +121,17 @@ export function periodsOf(first: number, latest: number): Range[] {
   return ranges;
 }
 
-/** Adds up a range, and spreads the storage budget of its unseen slots by what was earned for storage in the others. */
-export function sumOver({ from, to }: Range, pays: EpochPay[], seen: (Seen & { epoch: number })[]): Period {
-  const within = ({ epoch }: { epoch: number }) => epoch >= from && epoch <= to;
-  const sum = <K extends string>(all: (Record<K, number> & { epoch: number })[], key: K) =>
-    all.filter(within).reduce((sum, each) => sum + each[key], 0);
-  const budget = BigInt(sum(seen, "budget"));
-  const spread = budget > 0 ? Number((BigInt(sum(pays, "storage")) * BigInt(sum(seen, "unseen"))) / budget) : 0;
+/** Adds up a range. Of its slices in the unseen slots, the provider gets the part that it earned in the others. */
+export function sumOver({ from, to }: Range, pays: EpochPay[]): Period {
+  const within = pays.filter(({ epoch }) => epoch >= from && epoch <= to);
+  const sum = (key: keyof EpochPay) => within.reduce((sum, pay) => sum + pay[key], 0);
+  const worth = (slices: number) => partOf(slices, sum("storage"), sum("seen"));
   return {
     from,
     to,
-    paid: sum(pays, "paid") + spread,
-    held: sum(pays, "held"),
-    refused: sum(pays, "refused"),
-    unknown: sum(pays, "unknown"),
+    paid: sum("paid") + worth(sum("unseen")),
+    held: sum("held"),
+    refused: sum("refused") + worth(sum("withheld")),
+    unknown: sum("unknown"),
   };
 }

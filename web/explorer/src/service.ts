@@ -72,8 +72,7 @@ async function payBackTo(verdict: Verdict, id: number, from: number) {
   const history = entries.flatMap(({ header: { epoch }, provider, ...pay }) =>
     provider ? [{ epoch, value: { ...provider, ...pay } }] : [],
   );
-  const seen = entries.flatMap(({ header: { epoch }, seen }) => (seen ? [{ epoch, ...seen }] : []));
-  return { history: history.reverse(), seen, first: verdict.epoch - entries.length + 1 };
+  return { history: history.reverse(), first: verdict.epoch - entries.length + 1 };
 }
 
 export type Service = Awaited<ReturnType<typeof openService>>;
@@ -186,13 +185,13 @@ export async function openService(server: string, onBytes: (count: number) => vo
     async earnings(root: string, id: number) {
       const verdict = under(root);
       const ranges = periodsOf(genesis.schedule.firstEpoch, verdict.epoch);
-      const { history, seen, first } = await payBackTo(verdict, id, ranges[0]?.from ?? verdict.epoch);
+      const { history, first } = await payBackTo(verdict, id, ranges[0]?.from ?? verdict.epoch);
       const last = total(settle(history), "held") > 0 && (await newest);
       if (last) history.push(...(await payBackTo(last, id, verdict.epoch + 1)).history);
       const pays = settle(history);
-      const periods = ranges.filter(({ from }) => from >= first).map((range) => sumOver(range, pays, seen));
+      const periods = ranges.filter(({ from }) => from >= first).map((range) => sumOver(range, pays));
       // Each range spreads its own unseen slots, so the periods need not add up to the whole.
-      return { periods, whole: sumOver({ from: periods[0]?.from ?? first, to: verdict.epoch }, pays, seen) };
+      return { periods, whole: sumOver({ from: periods[0]?.from ?? first, to: verdict.epoch }, pays) };
     },
     async copies(root: string, suspended: { epoch: number; providers: number[] } | undefined) {
       const verdict = under(root);

@@ -8,7 +8,15 @@ const cases = JSON.parse(readFileSync(new URL("../../../testdata/pay.json", impo
   epochs: Partial<Earning>[];
 }[];
 
-const NOTHING: Earning = { standing: "passing", unverified: false, disputed: false, runs: 1, share: 0, held: 0 };
+const NOTHING: Earning = {
+  standing: "passing",
+  unverified: false,
+  disputed: false,
+  runs: 1,
+  share: 0,
+  passingBytes: 0n,
+  held: 0,
+};
 
 test("held pay is settled as the rewards command settles it", () => {
   let exact = 0;
@@ -29,17 +37,51 @@ test("a verdict after a gap settles nothing from before it", () => {
     { epoch: 1, value: { ...NOTHING, unverified: true, held: 5 } },
     { epoch: 3, value: NOTHING },
   ]);
-  assert.deepEqual(first, { epoch: 1, storage: 0, paid: 0, held: 0, refused: 0, unknown: 5 });
+  assert.deepEqual(first, {
+    epoch: 1,
+    seen: 0,
+    storage: 0,
+    unseen: 0,
+    withheld: 0,
+    paid: 0,
+    held: 0,
+    refused: 0,
+    unknown: 5,
+  });
+});
+
+const EARNED = { served: 0, jobShare: 0, deducted: 0, failedBytes: 0n };
+
+/** An epoch of a provider that has an eighth of the bytes, unless `row` says otherwise. */
+const epochOf = (epoch: number, budget: number, row: Partial<Earning>) => ({
+  epoch,
+  value: {
+    ...NOTHING,
+    passingBytes: 1n,
+    earned: EARNED,
+    seen: { slots: 0, budget, unseen: 800 - budget, bytes: 8n },
+    ...row,
+  },
 });
 
 test("unseen slots are spread by what was earned for storage, and held job pay needs no verified row", () => {
-  const earned = { served: 0, jobShare: 0, deducted: 0 };
   const pays = settle([
-    { epoch: 1, value: { ...NOTHING, share: 130, earned: { ...earned, jobShare: 30 } } },
-    { epoch: 2, value: { ...NOTHING, unverified: true, earned, jobPay: { share: 7, jobs: 1, forfeits: false } } },
-    { epoch: 3, value: { ...NOTHING, standing: "failed-rate", earned } },
+    epochOf(1, 800, { share: 130, earned: { ...EARNED, jobShare: 30 } }),
+    epochOf(2, 0, { unverified: true, jobPay: { share: 7, jobs: 1, forfeits: false } }),
+    epochOf(3, 800, { standing: "failed-rate", passingBytes: 0n, earned: { ...EARNED, failedBytes: 1n } }),
   ]);
-  const seen = [800, 0, 800].map((budget, i) => ({ epoch: i + 1, slots: 0, budget, unseen: 800 - budget }));
-  assert.equal(sumOver({ from: 1, to: 3 }, pays, seen).paid, 130 + 7 + 50);
-  assert.equal(sumOver({ from: 2, to: 2 }, pays, seen).paid, 7);
+  assert.equal(sumOver({ from: 1, to: 3 }, pays).paid, 130 + 7 + 50);
+  assert.equal(sumOver({ from: 2, to: 2 }, pays).paid, 7);
+});
+
+test("a leaver is paid for the unseen epoch in which it held its bytes, and for no later one", () => {
+  const gone = { standing: "retired", passingBytes: 0n } as const;
+  const pays = settle([
+    epochOf(1, 800, { share: 100 }),
+    epochOf(2, 0, {}),
+    epochOf(3, 800, gone),
+    epochOf(4, 0, gone),
+    epochOf(5, 800, gone),
+  ]);
+  assert.equal(sumOver({ from: 1, to: 5 }, pays).paid, 200);
 });

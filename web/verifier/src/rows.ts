@@ -281,14 +281,16 @@ export interface Seen {
   slots: number;
   /** The part of WHOLE that is for storage in those slots. */
   budget: number;
-  /** The part for the other slots, which a range of epochs spreads over the storage that was seen. */
+  /** The part for the other slots, of which a range of epochs pays each provider some of its slice. */
   unseen: number;
+  /** The bytes of all providers, by which both parts are cut into slices. */
+  bytes: bigint;
 }
 
 export const decodeSeen = (row: Row): Seen =>
   versioned(row, (r) => {
     const [slots, budget] = [r.uint(0xffff), r.uint(WHOLE)];
-    return { slots, budget, unseen: r.uint(WHOLE - budget) };
+    return { slots, budget, unseen: r.uint(WHOLE - budget), bytes: r.bigint() };
   });
 
 /** How a provider's share came about, from rules 7 on. */
@@ -299,13 +301,20 @@ export interface Earned {
   jobShare: number;
   /** Earlier pay for jobs that was taken back out of its pay for storage. */
   deducted: number;
+  /** The bytes that it has a slice for, if the auditors give it no passing bytes. */
+  failedBytes: bigint;
 }
 
 /** The section "earned" has no row where all numbers are 0. */
 export const decodeEarned = (row?: Row): Earned =>
   row
-    ? versioned(row, (r) => ({ served: r.uint(UNIT), jobShare: r.uint(WHOLE), deducted: r.uint(WHOLE) }))
-    : { served: 0, jobShare: 0, deducted: 0 };
+    ? versioned(row, (r) => ({
+        served: r.uint(UNIT),
+        jobShare: r.uint(WHOLE),
+        deducted: r.uint(WHOLE),
+        failedBytes: r.bigint(),
+      }))
+    : { served: 0, jobShare: 0, deducted: 0, failedBytes: 0n };
 
 /** An earlier payee of a provider, from rules 7 on. */
 export interface FormerPayee {
