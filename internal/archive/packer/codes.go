@@ -1,6 +1,7 @@
 package packer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -55,7 +56,7 @@ func (c *Codes) setFolder(folder string, coding settings.Coding) {
 }
 
 // For returns the code of an item with some paths, which is zero for whole copies.
-// Each path goes by its nearest folder that has a code. The item gets the one with most spare shards.
+// Each path goes by its nearest folder that has a code. The item stays whole if one of those wants that, and otherwise gets the code with most spare shards.
 func (c Codes) For(homes int, paths ...string) (best stripe.Code) {
 	for _, path := range paths {
 		coding, nearest := c.Archive, ""
@@ -65,6 +66,9 @@ func (c Codes) For(homes int, paths ...string) (best stripe.Code) {
 			}
 		}
 		code := coding.Code
+		if nearest != "" && coding == settings.WholeCopies {
+			return code
+		}
 		if !coding.Stated {
 			code, _ = stripe.ForHomes(homes)
 		}
@@ -82,11 +86,18 @@ func (c Codes) Coded(_ mesh.ItemID, homes int, paths []string) bool {
 
 // mayCode reports whether any item could get a stripe. It asks no provider.
 func (c Codes) mayCode(v *catalog.Version) bool {
-	paths := []string{"/"}
-	for folder := range c.Folders {
-		paths = append(paths, folder)
+	return c.under(len(v.Providers()), "/") != stripe.Code{}
+}
+
+// under returns the code of a folder, or if that has none, of some folder within it.
+func (c Codes) under(homes int, folder string) stripe.Code {
+	code := c.For(homes, folder)
+	for _, inner := range slices.Sorted(maps.Keys(c.Folders)) {
+		if names.Within(inner, folder) {
+			code = cmp.Or(code, c.For(homes, inner))
+		}
 	}
-	return c.For(len(v.Providers()), paths...) != stripe.Code{}
+	return code
 }
 
 // CheckReplaces returns an error unless a stripe that has just settled survives as many losses as some whole copies do.

@@ -35,6 +35,8 @@ type selection struct {
 	items  map[mesh.ItemID]Item
 	// full means that more items are left for a later round.
 	full bool
+	// again means that the items have stripes, which are lost.
+	again bool
 }
 
 func (p *Packer) selection(wants func(catalog.Item) bool) *selection {
@@ -46,10 +48,14 @@ func (s *selection) consider(it catalog.Item, paths ...string) error {
 	if _, has := s.items[it.ID]; has || isLeft || s.passed.has(it.ID) || it.Size == 0 || !s.wants(it) || s.coding.IsCoded(it) || s.coding.IsShard(it) {
 		return nil
 	}
+	return s.add(Item{ID: it.ID, Size: it.Size, Paths: paths})
+}
+
+func (s *selection) add(it Item) error {
 	if s.full = len(s.items) == itemsPerRound; s.full {
 		return errEnough
 	}
-	s.items[it.ID] = Item{ID: it.ID, Size: it.Size, Paths: paths}
+	s.items[it.ID] = it
 	return nil
 }
 
@@ -159,12 +165,12 @@ func (s *selection) batches(ctx context.Context, codeOf func(*writer, Item) stri
 	for _, it := range ordered {
 		it.Paths, it.Searched = originals.Paths[it.ID], originals.Searched[it.ID]
 		var code stripe.Code
-		if !originals.OfNames[it.ID] {
+		if !originals.OfNames[it.ID] || s.again {
 			code = codeOf(w, it)
 		}
 		i := slices.IndexFunc(byCode, func(b Batch) bool { return b.Code == code })
 		if i < 0 {
-			i, byCode = len(byCode), append(byCode, Batch{Code: code})
+			i, byCode = len(byCode), append(byCode, Batch{Code: code, Repacks: s.again})
 		}
 		byCode[i].Items = append(byCode[i].Items, it)
 	}

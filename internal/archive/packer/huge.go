@@ -20,6 +20,9 @@ import (
 func (w *writer) writeHuge(ctx context.Context, b Batch) ([]*note, error) {
 	it := b.Items[0]
 	parts := stripe.Split(b.Code, b.capacity, it.ID, it.Size)
+	if err := w.setApart(parts...); err != nil {
+		return nil, err
+	}
 	tree, err := w.newSpool()
 	if err != nil {
 		return nil, err

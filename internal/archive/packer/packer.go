@@ -47,6 +47,8 @@ type Packer struct {
 	archive *archive.Archive
 	how     transfer.Copying
 	spent   uint64 // of MaxBytes
+	placing bool   // it works for the command place
+	lost    map[stripe.ID]stripe.Code
 
 	mu     sync.Mutex
 	report Report
@@ -73,20 +75,24 @@ func (p *Packer) Report() Report {
 	return r
 }
 
-// HasWork reports whether Pack may have any, given whether some items are stored nowhere. It asks no provider.
-func HasWork(a *archive.Archive, unplaced bool) (bool, error) {
+// HasWork reports whether Pack may have any, given whether some items are stored nowhere or some stripes are lost. It asks no provider.
+func HasWork(a *archive.Archive, unplaced, lost bool) (bool, error) {
 	codes, errCodes := ReadCodes(a)
 	_, strays, errStrays := settings.Strays(a.Version)
 	notes, _ := os.ReadDir(a.Path(notesDir))
-	return len(notes)+len(strays) > 0 || unplaced && codes.mayCode(a.Version), cmp.Or(errCodes, errStrays)
+	return lost || len(notes)+len(strays) > 0 || unplaced && codes.mayCode(a.Version), cmp.Or(errCodes, errStrays)
 }
 
-// Pack gives stripes to the new items that are to have one. each visits at least the items that have no holder and
+// Pack gives stripes to the new items that are to have one, and to those whose stripes are lost.
+// each visits at least the items that have no holder and
 // no layout, in whichever version is then the archive's newest. Pack returns how much it has used of MaxBytes.
 func (p *Packer) Pack(ctx context.Context, each transfer.EachItem) (spent uint64, err error) {
 	before := p.spent
 	maps.DeleteFunc(p.left, func(_ mesh.ItemID, forGood bool) bool { return !forGood })
 	err = p.run(ctx, func() (*writer, []Batch, error) { return p.gatherNew(ctx, each) })
+	if err == nil {
+		err = p.run(ctx, func() (*writer, []Batch, error) { return p.gatherLost(ctx) })
+	}
 	return p.spent - before, err
 }
 

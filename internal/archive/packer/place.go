@@ -28,6 +28,7 @@ type Request struct {
 
 // Place is place.PlaceWithNames in an archive that may have stripes. If it refuses a request, it has signed nothing.
 func (p *Packer) Place(ctx context.Context, copies int, r Request) (*place.Copied, error) {
+	p.placing = true
 	if r.PreferCopies && !p.Codes.Archive.Stated {
 		p.Codes.Archive = settings.WholeCopies
 	}
@@ -79,13 +80,8 @@ func (p *Packer) check(ctx context.Context, copies int, r Request) error {
 	if err != nil {
 		return err
 	}
-	homes, paths := w.sender.Homes(), []string{folder}
-	for inner := range p.Codes.Folders {
-		if r.Coding == nil && names.Within(inner, folder) {
-			paths = append(paths, inner)
-		}
-	}
-	code := p.Codes.For(homes, paths...)
+	homes := w.sender.Homes()
+	code := p.Codes.under(homes, folder)
 	if code == (stripe.Code{}) {
 		return fmt.Errorf("there is no code to convert to: either the archive keeps whole copies, or its %d homes are too few for a default; give one with --code", homes)
 	}

@@ -34,6 +34,8 @@ type Item struct {
 	// Paths are files that may have its bytes. Searched means that those need no search for secret keys.
 	Paths    []string
 	Searched bool
+	// lost means that its stripes are.
+	lost bool
 }
 
 // A source gives a range of an item's bytes. Whoever uses one checks them.
@@ -60,7 +62,7 @@ func (w *writer) sources(it Item) (all []source) {
 	reader := w.sender.Reader()
 	listed, _, _ := reader.Version.Item(it.ID) // reading from it meets the same error
 	layouts, _ := stripe.Layouts(reader.Version, it.ID, it.Size)
-	stored, patience := len(listed.Holders)+len(layouts) > 0, transfer.LastPatience
+	stored, patience := len(listed.Holders)+len(layouts) > 0 && !it.lost, transfer.LastPatience
 	if stored {
 		patience = transfer.OriginalPatience
 	}
@@ -110,6 +112,9 @@ func (w *writer) fromAny(ctx context.Context, it Item, use func(source) error) e
 	}
 	defer w.reading.Release(weight)
 	var why error
+	if it.lost {
+		why = errors.New("too few shards of its stripe are left; import the file again if you have it, or else drop it")
+	}
 	for _, s := range w.sources(it) {
 		err := use(s)
 		if err == nil || errors.Is(err, errSpool) || ctx.Err() != nil {

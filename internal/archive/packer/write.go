@@ -88,7 +88,7 @@ func uploadBytes(code stripe.Code, length uint64) uint64 {
 
 // LongestStripe returns the longest payload for a code, where there is room enough.
 func (p *Packer) LongestStripe(code stripe.Code) uint64 {
-	return min(cmp.Or(p.Capacity, code.Capacity()), code.Capacity())
+	return min(cmp.Or(p.Capacity, code.Capacity()), code.Capacity()-shiftRoom)
 }
 
 // capacity returns the longest payload for a code. Two such stripes fit the archive's disk, enough providers have room for a shard, and MaxBytes allows one.
@@ -185,6 +185,9 @@ func (w *writer) write(ctx context.Context, b Batch) (written, error) {
 			if !contents.Add(it.ID, it.Size) {
 				return nil, nil, errors.New("its batch does not fit a stripe")
 			}
+		}
+		if err == nil && contents.Count() > 0 {
+			err = w.setApart(contents)
 		}
 		return contents, io.MultiReader(forms...), err
 	})

@@ -23,8 +23,10 @@ type Report struct {
 	// Retired counts the stripes that were taken out of the catalog, and Waiting those that no item needs and that are still listed.
 	Retired, Waiting int
 	// Left counts the listed stripes that still have bytes of the items which Purge was given.
-	Left   int
-	Failed archive.Listing[archive.Problem]
+	Left int
+	// NeedOperator counts the stripes that are due to be repacked or retired, which the key may not do.
+	NeedOperator int
+	Failed       archive.Listing[archive.Problem]
 }
 
 // AddTo adds the report to that of the same command's copies.
@@ -98,9 +100,17 @@ func (r *run) all(ctx context.Context) (Report, error) {
 		if u.named {
 			r.report.Left++
 		}
+		if !may(mesh.MayDrop) && (u.needed == 0 || u.isWasteful(r.how.TrimAll)) {
+			r.report.NeedOperator++
+		}
 		if u.tainted && !may(mesh.MayDrop) {
 			r.fail("stripe "+u.id.String(), errNeedsOperator)
 		}
+	}
+	if !may(mesh.MayDrop) {
+		short, err := r.choose(s, nil, r.packer.LongestStripe)
+		r.report.NeedOperator = max(r.report.NeedOperator, len(short))
+		return r.report, err
 	}
 	return r.report, nil
 }
@@ -113,7 +123,7 @@ func (r *run) survey() (_ *survey, err error) {
 		return nil, err
 	}
 	if r.last == nil || r.last.version.Ref() != r.archive.Version.Ref() {
-		r.last, err = takeSurvey(r.archive, r.named)
+		r.last, err = takeSurvey(r.archive, r.how, r.named)
 	}
 	return r.last, err
 }

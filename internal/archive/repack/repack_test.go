@@ -35,25 +35,23 @@ import (
 type world struct {
 	*packertest.World
 	audited atomic.Uint64 // the last change whose copies have been audited enough
-	failed  atomic.Int32  // a provider that fails, plus one
 	late    atomic.Bool
 }
 
 func newWorld(t *testing.T) *world {
 	w := &world{World: packertest.New(t, 5)}
-	w.How.Verdict = func() *health.Health {
-		failed := make([]uint32, len(w.Hosts))
-		if p := w.failed.Load(); p > 0 {
-			failed[p-1] = 1
-		}
-		h := archivetest.NewHealth(failed...)
-		h.Late, h.PassedEpochs = w.late.Load(), slices.Repeat([]uint64{100}, len(failed))
-		if seq := w.audited.Load(); seq > 0 {
-			h.Audits = health.Audits{{Epoch: 1, Change: seq, Passed: make([]uint64, len(failed)), Needed: 18}}
-		}
-		return h
-	}
+	w.How.Verdict = w.verdict
 	return w
+}
+
+func (w *world) verdict() *health.Health {
+	failed := make([]uint32, len(w.Hosts))
+	h := archivetest.NewHealth(failed...)
+	h.Late, h.PassedEpochs = w.late.Load(), slices.Repeat([]uint64{100}, len(failed))
+	if seq := w.audited.Load(); seq > 0 {
+		h.Audits = health.Audits{{Epoch: 1, Change: seq, Passed: make([]uint64, len(failed)), Needed: 18}}
+	}
+	return h
 }
 
 // audit lets a day pass in which every listed copy is audited.
@@ -192,6 +190,11 @@ func TestCopiesGoOnlyOnceTheirStripesPassTheTestAtSigning(t *testing.T) {
 func TestCopiesThatTheArchiveWantsStay(t *testing.T) {
 	t.Parallel()
 	wishes := map[string]func(w *world) error{
+		"it has a twin in a folder with no code": func(w *world) error {
+			w.Write("pinned/twin", slices.Collect(maps.Values(w.Bytes))[0])
+			w.Reimport()
+			return names.SetFolderCode(w.T.Context(), w.Archive, w.DataPath("pinned"), settings.WholeCopies)
+		},
 		"its folder has a number": func(w *world) error { return place.SetFolderCopies(w.T.Context(), w.Archive, w.DataPath("data"), 2) },
 		"its folder has no code": func(w *world) error {
 			return names.SetFolderCode(w.T.Context(), w.Archive, w.DataPath("data"), settings.WholeCopies)
@@ -485,4 +488,53 @@ func TestACrashAtAnyStepOfConversionAndTakedownLosesNothing(t *testing.T) {
 		w.wantEveryChangeSafe()
 		return crashed
 	})
+}
+
+// kill has some providers gone for good, and failed for so many epochs.
+func (w *world) kill(epochs uint32, providers ...mesh.ProviderID) {
+	w.SetDown(true, providers...)
+	before := w.How.Verdict
+	w.How.Verdict = func() *health.Health {
+		h := before()
+		for _, p := range providers {
+			h.Providers[p] = archivetest.NewHealth(epochs).Providers[0]
+		}
+		return h
+	}
+}
+
+func TestTheFilesOfALostStripeAreStoredAgainOrReported(t *testing.T) {
+	t.Parallel()
+	w := &world{World: packertest.New(t, 8)}
+	w.How.Verdict = w.verdict
+	w.How.Targets = func(p mesh.ProviderID) bool { return p < 4 }
+	ids := w.Add("data", 150_000, 2*packertest.Capacity, 150_000, 2000)
+	w.Place(packertest.Coded())
+	old := w.Stripes()
+	w.Check(os.Remove(w.Paths[ids[3]]))
+	w.How.Targets = nil
+	w.kill(5, 0, 1, 2)
+
+	unattended := w.Packer()
+	if _, err := unattended.Pack(t.Context(), func(func(catalog.Item) error) error { return nil }); err != nil || len(w.Stripes()) != len(old) {
+		t.Fatalf("repair did not wait for holders that may return: %v", err)
+	}
+	got, err := w.TryPlace(t.Context(), packer.Request{})
+	if w.Check(err); got.Stripes.Items != 3 || got.Failed.Count != 1 {
+		t.Fatalf("place reports %+v, and the failures %v", got.Stripes, got.Failed)
+	}
+	w.drop(false, ids[3])
+	if got := w.Place(packer.Request{}); got.Stripes.Count > 0 {
+		t.Errorf("the next run wrote %d more stripes", got.Stripes.Count)
+	}
+
+	w.kill(100, 0, 1, 2)
+	w.How.TrimAll = true
+	w.settle()
+	for id := range w.Stripes() {
+		if _, wasLost := old[id]; wasLost {
+			t.Errorf("the lost stripe %s is still listed", id)
+		}
+	}
+	w.WantCoded(0)
 }

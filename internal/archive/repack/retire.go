@@ -2,6 +2,7 @@ package repack
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,8 +38,11 @@ func (r *run) retire(ctx context.Context, s *survey, ids map[stripe.ID]bool) err
 		return err
 	}
 	olds = slices.DeleteFunc(olds, func(o *old) bool {
-		var unread error
-		if o.table, unread = p.table(ctx, o.id); unread != nil && !r.how.TrimAll {
+		unread := errors.New("too few of its shards are left")
+		if !o.lost {
+			o.table, unread = p.table(ctx, o.id)
+		}
+		if unread != nil && !r.how.TrimAll {
 			r.fail("stripe "+o.id.String(), fmt.Errorf("no layout needs it, but its own table cannot be read to confirm that; 'auditmesh repair --trim' gives it up all the same: %w", unread))
 			return true
 		}
@@ -127,7 +131,7 @@ func (r *run) isCovered(s *survey, o *old, covered cover) (bool, error) {
 	isHere := func(e stripe.Extent) bool { return e.Stripe == o.id }
 	needs := func(id mesh.ItemID) bool {
 		other := covered[id]
-		return other == nil || slices.ContainsFunc(other, isHere) || !isAsSafe(s.weakest(other), o.code)
+		return other == nil || slices.ContainsFunc(other, isHere) || !o.lost && !isAsSafe(s.weakest(other), o.code)
 	}
 	needed := false
 	for _, key := range o.records {

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -24,6 +25,8 @@ type use struct {
 	items int
 	// tainted means that it has bytes which were taken down, and named that it has some which the caller wants gone.
 	tainted, named bool
+	// lost means that it has under K shards. That is known only for one that shares an item with another stripe.
+	lost bool
 	// part means that it has a part of a huge item.
 	part bool
 	// copied means that it is the best for some item that has whole copies too, and that no folder wants those.
@@ -38,7 +41,7 @@ func (u *use) spareShards() int { return u.code.N - u.code.K }
 // A stripe that repacking has just written comes before those that it was made from.
 func (u *use) compare(other *use) int {
 	return cmp.Or(
-		other.spareShards()-u.spareShards(), falseFirst(u.tainted, other.tainted), falseFirst(u.hasDead(), other.hasDead()),
+		falseFirst(u.lost, other.lost), other.spareShards()-u.spareShards(), falseFirst(u.tainted, other.tainted), falseFirst(u.hasDead(), other.hasDead()),
 		cmp.Compare(other.live, u.live), cmp.Compare(u.all, other.all), u.id.Compare(other.id))
 }
 
@@ -76,7 +79,7 @@ type record struct {
 }
 
 // takeSurvey reads every layout of the archive's version. named reports whether the caller wants a dropped item's bytes gone.
-func takeSurvey(a *archive.Archive, named map[mesh.ItemID]bool) (*survey, error) {
+func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]bool) (*survey, error) {
 	s := &survey{version: a.Version, uses: map[stripe.ID]*use{}, more: cmp.Or(place.Exceptions(a), new(health.Exceptions))}
 	takenDown, errNames := names.TakenDown(a)
 	err := stripe.Each(s.version, func(id stripe.ID, listed stripe.Stripe) error {
@@ -108,10 +111,35 @@ func takeSurvey(a *archive.Archive, named map[mesh.ItemID]bool) (*survey, error)
 		}
 		return nil
 	})
+	if err == nil && len(twice) > 0 {
+		err = s.markLost(a, how, twice)
+	}
 	for _, c := range twice {
 		s.addNeed(c)
 	}
 	return s, err
+}
+
+func (s *survey) markLost(a *archive.Archive, how transfer.Copying, items []coded) error {
+	stripes, err := place.Stripes(a, place.Newest(a, how))
+	if err != nil {
+		return err
+	}
+	seen := map[stripe.ID]bool{}
+	for _, c := range items {
+		for _, e := range slices.Concat(c.layouts...) {
+			if seen[e.Stripe] {
+				continue
+			}
+			seen[e.Stripe] = true
+			state, err := stripes.Get(e.Stripe)
+			if err != nil {
+				return err
+			}
+			s.uses[e.Stripe].lost = state == nil || state.Present() < state.Code.K
+		}
+	}
+	return nil
 }
 
 // byPrefix returns a test of whether some records may be those of a dropped item that has one of some IDs.
@@ -146,7 +174,10 @@ func (s *survey) best(c coded) stripe.Layout {
 	if len(c.layouts) == 0 {
 		return nil
 	}
-	return slices.MinFunc(c.layouts, func(x, y stripe.Layout) int { return s.uses[x[0].Stripe].compare(s.uses[y[0].Stripe]) })
+	worst := func(l stripe.Layout) *use {
+		return s.uses[slices.MaxFunc(l, func(x, y stripe.Extent) int { return s.uses[x.Stripe].compare(s.uses[y.Stripe]) }).Stripe]
+	}
+	return slices.MinFunc(c.layouts, func(x, y stripe.Layout) int { return worst(x).compare(worst(y)) })
 }
 
 // each visits every item that some layout speaks of, whether it is listed or not.

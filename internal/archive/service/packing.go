@@ -35,7 +35,7 @@ func (s *Service) packing() chore {
 		s.mu.Lock()
 		unplaced := s.census.Unplaced > 0
 		s.mu.Unlock()
-		return packer.HasWork(a, unplaced)
+		return packer.HasWork(a, unplaced, s.unreadable.Load())
 	}, func(ctx context.Context, a *archive.Archive, p *packer.Packer, _ transfer.Copying, _ *place.Copied) error {
 		s.mu.Lock()
 		short := health.Distinct(s.census.Open(health.Short, health.LastCopy))
@@ -47,11 +47,15 @@ func (s *Service) packing() chore {
 
 // repacking releases converted copies, repacks stripes and retires the old ones. A long conversion gives way at each verdict, so that no takedown waits for it.
 func (s *Service) repacking() chore {
+	var warned time.Time
 	return chore{"repacking", func(a *archive.Archive) (bool, error) { return health.CodingOf(a.Version) != nil, nil },
 		func(ctx context.Context, a *archive.Archive, p *packer.Packer, how transfer.Copying, got *place.Copied) error {
 			began := s.Epoch()
 			did, err := repack.Tidy(ctx, a, p, how, func() bool { return s.Epoch() != began })
-			did.AddTo(got)
+			if did.AddTo(got); did.NeedOperator > 0 && time.Since(warned) > 24*time.Hour {
+				warned = time.Now()
+				s.Log.Warn("this key may not drop items, so it cannot repack; run 'auditmesh repair' with the archive's main key now and then", "stripes", did.NeedOperator)
+			}
 			return err
 		}}
 }

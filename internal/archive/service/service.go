@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -72,6 +73,8 @@ type Service struct {
 	tasks    place.Tasks
 	// needless is the set of shards that it drops itself, until the lookout has seen each go.
 	needless sync.Map
+	// unreadable reports whether the last survey found a stripe with too few shards.
+	unreadable atomic.Bool
 	// inspector is nil if the service inspects nobody.
 	inspector *inspector.Inspector
 

@@ -62,6 +62,7 @@ func (s *Service) surveyStripes(with *rebuild.Rebuilder) (a *archive.Archive, fo
 	}
 	if err == nil {
 		s.metrics.stripes.set(found)
+		s.unreadable.Store(found.Unreadable > 0)
 	}
 	if found.Unreadable > 0 {
 		s.Log.Error("too few holders serve some stripes; 'auditmesh repair status' lists them", "stripes", found.Unreadable)

@@ -68,9 +68,13 @@ func (f *codingFlags) place(cmd *cobra.Command, a *archive.Archive, copies int, 
 		return nil, err
 	}
 	p.Capacity = f.capacity
+	hadStripes := health.CodingOf(a.Version) != nil
 	got, err := p.Place(cmd.Context(), copies, f.asked)
 	if err == nil && f.convert && got.Stripes.Count > 0 && !how.DryRun {
 		cmd.PrintErrln("The whole copies stay until their stripes have been audited, for about a day. 'repair' or the service then releases them.")
+	}
+	if err == nil && f.asked.Coding != nil && *f.asked.Coding == settings.WholeCopies && hadStripes {
+		cmd.PrintErrln("The code is for files that have no stripe yet. Those that have one keep it; --copies with --folder gives them whole copies too.")
 	}
 	return got, err
 }
@@ -96,7 +100,9 @@ func (f *repairFlags) repair(ctx context.Context, a *archive.Archive, h *health.
 		did, err = repack.Tidy(ctx, a, p, how, nil)
 	}
 	p.Report().AddTo(got)
-	did.AddTo(got)
+	if did.AddTo(got); did.NeedOperator > 0 {
+		a.Warn(fmt.Sprintf("%d stripes are due to be repacked, which takes a key that may drop items", did.NeedOperator))
+	}
 	return got, err
 }
 

@@ -65,6 +65,18 @@ func (c *Contents) add(e Entry) bool {
 	return true
 }
 
+// Shift moves every entry one cell further on, so that the same items give another stripe. It reports whether the code has room for that.
+func (c *Contents) Shift() bool {
+	if c.Length()+CellSize > c.code.Capacity() {
+		return false
+	}
+	for i := range c.entries {
+		c.entries[i].Offset += CellSize
+	}
+	c.used += CellSize
+	return true
+}
+
 // Split returns the contents of the fewest stripes that hold one item and nothing else. They are about equally long.
 func Split(code Code, capacity uint64, id mesh.ItemID, size uint64) []*Contents {
 	stored, room := StoredSize(size), NewContents(code, capacity).capacity-tableCells(1)

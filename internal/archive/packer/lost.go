@@ -1,0 +1,108 @@
+package packer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A stripe with under K shards cannot be rebuilt, but its items' files may still be there, or be imported again.
+// Those get a new stripe. Package repack retires the lost one once no item is left in it.
+
+// lostStripes returns the codes of the stripes that have under K shards. It looks only once.
+//
+// Whoever runs place may delete the files afterwards, so that counts no shard whose holder has failed for longer than
+// a reboot takes. The service waits as long as it does for a rebuild, so that a dark day starts no uploads.
+func (p *Packer) lostStripes() (map[stripe.ID]stripe.Code, error) {
+	if p.lost != nil || health.CodingOf(p.archive.Version) == nil {
+		return p.lost, nil
+	}
+	stripes, err := place.Stripes(p.archive, place.Newest(p.archive, p.how))
+	if err != nil {
+		return nil, err
+	}
+	counts := func(c plan.Copy) bool { return !c.State.Gone() || !p.placing && c.Present() }
+	p.lost = map[stripe.ID]stripe.Code{}
+	return p.lost, stripes.Each(func(s *health.Stripe) error {
+		left := 0
+		for _, copies := range s.Shards {
+			if slices.ContainsFunc(copies, counts) {
+				left++
+			}
+		}
+		if left < s.Code.K {
+			p.lost[s.ID] = s.Code
+		}
+		return nil
+	})
+}
+
+// gatherLost returns the batches of the items that have no whole copy, and a lost stripe in each of their layouts.
+func (p *Packer) gatherLost(ctx context.Context) (*writer, []Batch, error) {
+	lost, err := p.lostStripes()
+	if len(lost) == 0 || err != nil {
+		return nil, nil, err
+	}
+	v, s := p.archive.Version, p.selection(nil)
+	s.again = true
+	isLost := func(e stripe.Extent) bool { _, is := lost[e.Stripe]; return is }
+	isGone := func(e stripe.Extent) bool {
+		if isLost(e) {
+			return true
+		}
+		_, listed, _ := stripe.Get(v, e.Stripe) // at worst an item gets a stripe too many
+		return !listed
+	}
+	had := map[mesh.ItemID]stripe.Code{}
+	var last []byte
+	err = unlessEnough(stripe.EachExtent(v, func(key catalog.RecordKey, e stripe.Extent) error {
+		prefix := stripe.ItemPrefix(key)
+		if !isLost(e) || bytes.Equal(prefix, last) {
+			return nil
+		}
+		last = prefix
+		return v.ItemsWithPrefix(prefix, func(it catalog.Item) error {
+			layouts, err := stripe.Layouts(v, it.ID, it.Size)
+			isSound := func(l stripe.Layout) bool { return !slices.ContainsFunc(l, isGone) }
+			if err != nil || len(it.Holders) > 0 || len(layouts) == 0 || slices.ContainsFunc(layouts, isSound) || p.passed.has(it.ID) {
+				return err
+			}
+			had[it.ID] = lost[e.Stripe]
+			return s.add(Item{ID: it.ID, Size: it.Size, lost: true})
+		})
+	}))
+	if err != nil || len(s.items) == 0 {
+		return nil, nil, err
+	}
+	return s.batches(ctx, func(w *writer, it Item) stripe.Code {
+		return cmp.Or(p.Codes.For(w.sender.Homes(), it.Paths...), had[it.ID])
+	})
+}
+
+// setApart moves the contents of an item's new stripes, if the first could come out the same as one that it has.
+// That one may be lost, and a stripe that is listed gets no holders from this package.
+func (w *writer) setApart(parts ...*stripe.Contents) error {
+	first := parts[0].Entries()[0]
+	layouts, err := stripe.Layouts(w.sender.Reader().Version, first.Item, first.Size)
+	for slices.ContainsFunc(layouts, func(l stripe.Layout) bool { return l[0].Offset == first.Offset }) && err == nil {
+		first.Offset += stripe.CellSize
+		for _, contents := range parts {
+			if !contents.Shift() {
+				err = errors.New("it has too many stripes already; run 'auditmesh repair --trim'")
+			}
+		}
+	}
+	return err
+}
+
+// shiftRoom is kept free in the longest stripes, for setApart.
+const shiftRoom = 8 * stripe.CellSize
