@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/inspect"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -42,9 +43,10 @@ func (c *controls) discount(ctx context.Context, v *view, tester *inspect.Tester
 	routesWork := sync.OnceValue(func() bool { return c.routes.answer(ctx, tester, v.drawControls(v.passing, t, random), random) })
 	lineWorks := sync.OnceValue(func() bool {
 		others := v.drawControls(v.unsuspected, t, random)
-		slow := t.test == rule.Download && results[0].Took >= tester.Answer // the service's own line may be full
-		return c.line.answer(ctx, tester, others, random) && (!slow || slices.ContainsFunc(others, func(other inspect.Copy) bool {
-			return t.observation(0, tester.Download(ctx, other, 0)).Passed()
+		return c.line.answer(ctx, tester, others, random) && (t.test != rule.Download || slices.ContainsFunc(others, func(other inspect.Copy) bool {
+			// The service's own line may be full, or cut long answers off. So another's download must get further.
+			got, failed := tester.Download(ctx, other, 0), results[0]
+			return t.observation(0, got).Passed() && got.Served >= min(failed.Asked, failed.Served+2*content.GroupSize)
 		}))
 	})
 	for i, result := range results {
@@ -107,3 +109,36 @@ func (c *control) answer(ctx context.Context, tester *inspect.Tester, copies []i
 	}
 	return 2*good > len(copies) && c.failed < troubled
 }
+
+// failuresToAPass is how many failures of one provider count before anybody must pass that test again.
+const failuresToAPass = 4
+
+// A breaker notices that one kind of test is itself broken, perhaps by a proxy or a faulty release.
+type breaker struct {
+	// failed is the share of recent screenings that providers failed while they were awake. Most providers are honest.
+	failed float64
+	// sincePass counts each provider's failures since anybody passed. A small mesh has too few screenings to go by alone.
+	sincePass map[mesh.ProviderID]int
+}
+
+// admits takes a result, and reports whether it counts. Failures on trial are left out of the share, since a few cheats have many.
+func (b *breaker) admits(p mesh.ProviderID, o rule.Observation, onTrial bool, providers int) bool {
+	memory := float64(min(max(providers/2, 8), 64))
+	if o.Passed() {
+		b.failed, b.sincePass = b.failed-b.failed/memory, nil
+	}
+	if !o.Failed() {
+		return true
+	}
+	if o.Outcome != inspection.Absent && !onTrial {
+		b.failed += (1 - b.failed) / memory
+	}
+	if b.sincePass == nil {
+		b.sincePass = map[mesh.ProviderID]int{}
+	}
+	b.sincePass[p]++
+	// The service's own downloads are rare, and each that fails has had one from another provider beside it.
+	return !b.tripped() && (b.sincePass[p] <= failuresToAPass || o.Test == rule.Download)
+}
+
+func (b breaker) tripped() bool { return b.failed > 0.5 }

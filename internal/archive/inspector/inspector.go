@@ -60,6 +60,7 @@ type Inspector struct {
 	plans    []plan // by provider
 	pauses   pauses
 	controls controls
+	breakers [rule.Tests]breaker
 	// connections is about how many the running tests have open.
 	connections int
 	signing     bool

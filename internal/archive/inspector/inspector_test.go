@@ -92,3 +92,32 @@ func TestTheServicesOwnTroubleIsHeldAgainstNobody(t *testing.T) {
 		})
 	}
 }
+
+func TestAProxyThatSpoilsOneTestForEverybodyIsHeldAgainstNobody(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*town, mesh.ProviderID){
+		"downloads": (*town).refuse,
+		"reads in a pause": func(w *town, p mesh.ProviderID) {
+			w.behave(p, func(rw http.ResponseWriter, r *http.Request) bool {
+				ordered := r.Header.Get(inspection.OrderHeader) != ""
+				if ordered {
+					http.Error(rw, "blocked", http.StatusForbidden)
+				}
+				return ordered
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inTown(t, func(w *town) {
+				for p := range mesh.ProviderID(townDaemons) {
+					spoil(w, p)
+				}
+				time.Sleep(65 * time.Minute)
+				if got := w.sanctions(); len(got) > 0 {
+					t.Errorf("the catalog has %v", got)
+				}
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package inspector
 
 import (
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -86,7 +87,7 @@ type Summary struct {
 	OnTrial, Stopped, Convicted int
 	// Unsigned counts the penalties that wait for the daily limit, or for the auditors.
 	Unsigned int
-	// Troubled says that failures are not counted, since too many providers that auditors pass do not answer the service.
+	// Troubled says that failures are not counted, since too many providers that auditors pass do not answer the service, or fail one test.
 	Troubled bool
 	// Unscrubbed has the daemons that say that they do not scrub. It is nil before the first Show.
 	Unscrubbed map[mesh.ProviderID]bool
@@ -100,7 +101,7 @@ func (in *Inspector) Summary() Summary {
 }
 
 func (in *Inspector) summarize() {
-	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers())), Unscrubbed: map[mesh.ProviderID]bool{}, Troubled: in.controls.troubled()}
+	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers())), Unscrubbed: map[mesh.ProviderID]bool{}, Troubled: in.controls.troubled() || slices.ContainsFunc(in.breakers[:], breaker.tripped)}
 	for i := range in.view.Providers() {
 		e := &in.notes.Providers[i]
 		if e.Limits != nil && e.Limits.Unscrubbed && e.Conviction == nil {
@@ -119,7 +120,7 @@ func (in *Inspector) summarize() {
 	in.summaryLock.Lock()
 	defer in.summaryLock.Unlock()
 	if s.Troubled && !in.summary.Troubled {
-		in.Log.Warn("inspections count no failures for now, since too many providers do not answer this machine; check its network and load")
+		in.Log.Warn("inspections count no failures for now, since too many providers fail them or do not answer this machine; check its network and load")
 	}
 	in.summary = s
 }

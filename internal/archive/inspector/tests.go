@@ -128,6 +128,9 @@ func (in *Inspector) enter(p mesh.ProviderID, o rule.Observation, detail string,
 	now, e := time.Now(), &in.notes.Providers[p]
 	in.plans[p].running[o.Test] = false
 	o.Epoch, _, _ = in.Archive.Genesis.Schedule.At(now)
+	if !in.breakers[o.Test].admits(p, o, e.OnTrial(), len(in.view.passing)) {
+		o.Outcome, o.Served, detail = inspection.Void, 0, "other providers have not passed this test lately: "+detail
+	}
 	if in.Count != nil {
 		in.Count(o)
 	}
