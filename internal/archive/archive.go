@@ -15,6 +15,7 @@
 //	fetching/       the targets of long fetches, so that a later run goes on with them
 //	hashed*.json    what each daemon has said that it serves in place
 //	unlisted-copies-*  the copies that a running or killed command has made, and not signed
+//	stripes-begun/  where the shards of each new stripe were sent, until a verdict has adopted its change
 //	aliases.json    the providers whose names lead to another's IP address
 //	stores.json     the ID of the store at each provider's address
 //	networks.json   a cache: the network of each provider's name
