@@ -161,4 +161,5 @@
 - [Where copies go](where-copies-go.md)
 - [One rule for asking more sources](widening.md): Every search asks more sources by one rule.
 - [The port to Windows](windows.md)
+- [Writing stripes](writing-stripes.md)
 - [Auditing makes way for a slow close](yielding-to-the-close.md)
