@@ -17,14 +17,14 @@ The draft counts challenges that were not made or that failed, and not those tha
 
 ## Figures
 
-`go test ./internal/score -run xx -cpu 1 -bench 'Day/^(calm|bad)$'`, with generated outcomes of 300 auditors, once on a busy machine:
+`go test ./internal/score -run xx -cpu 1 -bench 'Day/^bad$'`, with generated outcomes of 300 auditors. The two commits ran in turn on an idle machine, three times each.
 
 | | before | after |
 |---|---|---|
-| bad day: scoring after cutoff | 1.19 s | 0.53 s |
+| scoring after cutoff, s | 0.75, 0.82, 0.89 | 0.34, 0.36, 0.53 |
 | what that allocates | 247 MB | 92 MB |
-| bad day: drafting, over the epoch | 0.67 s | 0.77 s |
+| drafting, over the epoch, s | 0.41, 0.42, 0.59 | 0.48, 0.50, 0.59 |
 | what the draft holds | 28 MB | **43 MB** |
-| calm: drafting, over the epoch | 0.05 s | 0.11 s |
 
+A calm epoch's drafting went from 0.05 to 0.11 s, in one run on a busy machine.
 Those batches have no results for runs that have ended, so real ones gain more. No verdict changes.

@@ -77,3 +77,8 @@ These are the profiles of twelve auditors, from 2 s before to 5 s after both bad
 | the next epoch's challenges | 9% |
 
 The second reading is new in rules 7. It ran for all 40,000 providers, twice if an auditor was cut off, although only 59 and 99 rows were disputed.
+
+## The second question
+
+What does [counting in the draft](../decisions/answers-in-the-draft.md) gain on the clock, now that the scorer also knows inspections and stripes? And what would collecting less garbage gain, and cost in memory?
+Only the same cluster can be compared with the first run. Ten of its machines run their auditors with `GOGC=100`.
