@@ -81,4 +81,51 @@ The second reading is new in rules 7. It ran for all 40,000 providers, twice if 
 ## The second question
 
 What does [counting in the draft](../decisions/answers-in-the-draft.md) gain on the clock, now that the scorer also knows inspections and stripes? And what would collecting less garbage gain, and cost in memory?
-Only the same cluster can be compared with the first run. Ten of its machines run their auditors with `GOGC=100`.
+It took a cluster of the same shape, and the same scenario, at `106be53b`. Ten of its machines ran their auditors with `GOGC=100`. No promise broke, and no good provider failed.
+
+| day | phase ends when an auditor has | half | 90% | last | computing | sending | no core | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| calm | sealed | 0.12 | 0.13 | 0.15 | 0.01 | 0.00 | 0.01 | 0.00 | 0.10 |
+| | offered | 0.26 | 0.28 | 0.29 | 0.03 | 0.01 | 0.03 | 0.00 | 0.08 |
+| | decided, and signed the root | 0.54 | 0.55 | 0.56 | 0.06 | 0.02 | 0.06 | 0.00 | 0.14 |
+| | the certificate | 0.69 | 0.70 | 0.73 | 0.02 | 0.01 | 0.03 | 0.00 | 0.08 |
+| | **clients: half, 99%; limit 0.5** | **0.97** | | **1.16** | | | | | |
+| 99 frozen at cutoff | sealed | 0.12 | 0.13 | 0.16 | 0.02 | 0.01 | 0.02 | 0.00 | 0.07 |
+| | offered | 0.26 | 0.28 | 0.31 | 0.03 | 0.01 | 0.03 | 0.00 | 0.07 |
+| | decided, and signed the root | 0.58 | 0.59 | 0.63 | 0.06 | 0.02 | 0.08 | 0.00 | 0.15 |
+| | the certificate | 0.77 | 0.78 | 0.80 | 0.03 | 0.02 | 0.04 | 0.00 | 0.11 |
+| | **clients: half, 99%; limit 0.5** | **0.98** | | **2.21** | | | | | |
+| bad, first epoch | sealed | 0.12 | 0.14 | 0.20 | 0.03 | 0.01 | 0.03 | 0.00 | 0.05 |
+| | offered | 0.61 | 0.69 | 0.98 | 0.17 | 0.04 | 0.15 | 0.01 | 0.13 |
+| | decided | 1.40 | 1.46 | 1.57 | 0.28 | 0.21 | 0.23 | 0.00 | 0.05 |
+| | signed the root | 2.22 | 2.67 | 3.21 | 0.45 | 0.20 | 0.14 | 0.00 | 0.04 |
+| | the certificate | 2.86 | 2.90 | 3.22 | 0.25 | 0.04 | 0.11 | 0.01 | 0.21 |
+| | **clients: half, 99%; limit 0.7** | **3.12** | | **3.30** | | | | | |
+| bad, second epoch | sealed | 0.25 | 0.28 | 0.35 | 0.07 | 0.02 | 0.05 | 0.01 | 0.09 |
+| | offered | 1.25 | 1.36 | 1.96 | 0.28 | 0.07 | 0.25 | 0.02 | 0.38 |
+| | decided, in a second round | 3.10 | 3.18 | 3.27 | 0.82 | 0.36 | 0.46 | 0.01 | 0.18 |
+| | signed the root | 3.47 | 4.09 | 4.72 | 0.19 | 0.07 | 0.08 | 0.00 | 0.03 |
+| | the certificate | 4.28 | 4.33 | 4.72 | 0.19 | 0.06 | 0.17 | 0.01 | 0.37 |
+| | **clients: half, 99%; limit 0.7** | **4.54** | | **4.66** | | | | | |
+
+A proved row or item took 0.20 s at the median and 0.83 s at 99%, a read 0.81 and 1.92 s, a new client's read 3.05 and 4.41 s, and a job 1.42 and 2.77 s. Of 84,084 reads, 36 failed, about as before. We did not trace those.
+
+**The two runs do not show what the change gained alone.** This time the hosts withheld under 4% of the median machine's time, and the long tail went with that. The epoch with 99 frozen, which the change does not touch, got faster too.
+What does compare is the profiles: scoring fell from 30% of the processor time to 19%, and drafting now takes 5%. The last auditors of a bad close had computed and waited for a core somewhat longer than the mean; we found no single cause.
+
+| bad day, medians of the two epochs, in this one run | 270 auditors as shipped | 30 with `GOGC=100` |
+|---|---|---|
+| scoring took, s | 1.40, 1.76 | 1.17, 1.21 |
+| signed the root, s | 2.24, 3.51 | 1.97, 3.15 |
+| memory, MB | 283, 312 | 412, 468 |
+
+That is 0.3 s for half as much memory again, so the collector stays as it is.
+
+## What stands in the way
+
+A calm close is 2.3 times the limit, and a bad one 4.7 to 6.7 times.
+
+- **Calm.** Auditors wait 0.12 s for the clocks, and each of the four steps takes 0.13 to 0.15 s for 0.1 s of network. Clients then need 0.3 to 0.5 s, since they fetch the certificate first and a row after it.
+- **Round 0 failed in the second bad epoch of both runs,** which costs about 1.5 s. We have not traced why. It is the next thing to try.
+- **Scoring starts after the offers, and shares its one thread.** It needs about 0.6 s of processor time, and takes 1.4 to 1.8 s beside liars' floods of 120 MB an epoch, late batches and the next epoch's challenges. No other part is over a fifth of the profile.
+- **A new client's read takes 3 s,** against a target of 0.8. Readers notice that more than any close.
