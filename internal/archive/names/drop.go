@@ -307,7 +307,7 @@ func (d *drop) itemsThatGo() (ids []mesh.ItemID, err error) {
 		switch {
 		case inventoried[i]:
 			d.report.Inventoried.Add(id)
-		case unmarked[id] && Holders(a, id) > 0:
+		case unmarked[id] && isStored(a, id):
 			d.report.Undecided = append(d.report.Undecided, id)
 		default:
 			ids = append(ids, id)

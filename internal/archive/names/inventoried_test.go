@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -73,6 +74,17 @@ func TestADropKeepsAnItemThatAnUnmarkedInventoryMayHaveListed(t *testing.T) {
 		if got := must(names.Drop(t.Context(), f.Archive, f.DataPath("0"))); got.Items != 1 {
 			t.Errorf("after a new import, dropping the path gave %+v", got)
 		}
+	}
+}
+
+func TestADropKeepsSuchAnItemOnceItLiesOnlyInAStripe(t *testing.T) {
+	t.Parallel()
+	f, it := importedByTheThirdRelease(t, catalog.Holder{Provider: 0})
+	f.Reimport()
+	f.StoreStripe(stripe.Code{K: 1, N: 2}, 0, []byte("0"))
+	check(t, errors.Join(f.Begin(), f.Commit(catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: it.ID, Size: it.Size})}), f.Close()))
+	if got := must(names.Drop(t.Context(), f.Archive, f.DataPath("0"))); got.Items != 0 || !slices.Equal(got.Undecided, []mesh.ItemID{it.ID}) {
+		t.Errorf("dropping the path gave %+v", got)
 	}
 }
 
