@@ -2,6 +2,7 @@ package undo
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -60,11 +61,19 @@ type history struct {
 	records   map[catalog.RecordKey]*recordTrail
 }
 
-// watch gives a trail to each entry that a change edits.
-func (h *history) watch(store *catalog.Store, seq uint64) error {
+// watch gives a trail to each entry that a change edits. Of another key's change it takes only the items, stripes and layouts.
+func (h *history) watch(store *catalog.Store, seq uint64, stolen bool) error {
 	return store.Replay(seq, catalog.Visitor{
-		Provider: func(p catalog.Provider) { h.providers[p.ID] = new(providerTrail) },
-		Record:   func(key catalog.RecordKey, _ []byte) { h.records[key] = new(recordTrail) },
+		Provider: func(p catalog.Provider) {
+			if stolen {
+				h.providers[p.ID] = new(providerTrail)
+			}
+		},
+		Record: func(key catalog.RecordKey, _ []byte) {
+			if stolen || isOfStripes(key) {
+				h.records[key] = new(recordTrail)
+			}
+		},
 	}, func(it catalog.Item, _ bool) { h.items[it.ID] = new(itemTrail) })
 }
 
@@ -72,23 +81,23 @@ func (h *history) watch(store *catalog.Store, seq uint64) error {
 // So it needs no old version of the catalog, and its memory depends only on the theft.
 func trace(ctx context.Context, store *catalog.Store, theft Theft) (*history, error) {
 	h := &history{items: map[mesh.ItemID]*itemTrail{}, providers: map[mesh.ProviderID]*providerTrail{}, records: map[catalog.RecordKey]*recordTrail{}}
-	undone, taken := map[uint64]bool{}, takings{dropped: map[string]bool{}}
+	misled, taken := map[uint64]bool{}, takings{items: map[string]bool{}}
 	err := eachHeader(ctx, store, theft.After, func(header *catalog.Header) (err error) {
 		if theft.covers(header) {
 			h.changes++
-			undone[header.Seq], err = true, taken.add(store, header.Seq)
-		} else {
-			undone[header.Seq], err = taken.misled(store, header.Seq)
+			return cmp.Or(taken.add(store, header.Seq), h.watch(store, header.Seq, true))
 		}
-		if err != nil || !undone[header.Seq] {
+		if misled[header.Seq], err = taken.misled(store, header.Seq); err != nil || !misled[header.Seq] {
 			return err
 		}
-		return h.watch(store, header.Seq)
+		return h.watch(store, header.Seq, false)
 	})
 	if err != nil || h.changes == 0 {
 		return h, err
 	}
-	return h, eachHeader(ctx, store, 0, func(header *catalog.Header) error { return h.follow(store, header.Seq, undone[header.Seq]) })
+	return h, eachHeader(ctx, store, 0, func(header *catalog.Header) error {
+		return h.follow(store, header.Seq, theft.covers(header), misled[header.Seq])
+	})
 }
 
 func eachHeader(ctx context.Context, store *catalog.Store, after uint64, visit func(*catalog.Header) error) error {
@@ -104,7 +113,8 @@ func eachHeader(ctx context.Context, store *catalog.Store, after uint64, visit f
 	return ctx.Err()
 }
 
-func (h *history) follow(store *catalog.Store, seq uint64, stolen bool) error {
+// follow takes in a change. What one that was misled has given up counts as taken by the thief.
+func (h *history) follow(store *catalog.Store, seq uint64, stolen, misled bool) error {
 	return store.Replay(seq, catalog.Visitor{
 		Provider: func(p catalog.Provider) {
 			if t := h.providers[p.ID]; t != nil {
@@ -113,12 +123,12 @@ func (h *history) follow(store *catalog.Store, seq uint64, stolen bool) error {
 		},
 		Record: func(key catalog.RecordKey, value []byte) {
 			if t := h.records[key]; t != nil {
-				t.edit(value, stolen)
+				t.edit(value, stolen || misled && isOfStripes(key))
 			}
 		},
 	}, func(it catalog.Item, dropped bool) {
 		if t := h.items[it.ID]; t != nil {
-			t.edit(it, dropped, stolen)
+			t.edit(it, dropped, stolen || misled && (dropped || t.listed))
 		}
 	})
 }

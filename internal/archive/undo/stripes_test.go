@@ -117,3 +117,34 @@ func TestAnUndoBringsBackTheStripesThatAnotherKeyRetiredAfterTheTheft(t *testing
 		})
 	}
 }
+
+// The thief stores an item truly, at providers of its own. It ends those once the archive has given up what the item had.
+func TestAnUndoBringsBackWhatAnotherKeyGaveUpForAThiefsStripe(t *testing.T) {
+	for _, coded := range []bool{false, true} {
+		t.Run(fmt.Sprint(coded), func(t *testing.T) {
+			t.Parallel()
+			r, want := newRobbed(t, 5), stripetest.Bytes(1, 50_000)
+			it := catalog.Item{ID: r.Write("file", want), Size: 50_000}
+			giveUp := catalog.Draft{Items: catalog.Sorted(it)}
+			if coded {
+				old := r.StoreStripe(stripe.Code{K: 1, N: 2}, 0, want)
+				giveUp = catalog.Draft{Drop: old.Shards}
+				stripe.Delete(&giveUp, old.Stripe)
+				stripe.DeleteLayout(&giveUp, it.ID, old.Layout(0))
+			} else {
+				r.Reimport()
+				r.How.Targets = func(p mesh.ProviderID) bool { return p < 2 }
+				must(place.PlaceWithNames(t.Context(), r.Archive, 2, r.How))
+			}
+			r.beginTheft()
+			r.StoreStripe(stripe.Code{K: 1, N: 3}, 2, want)
+			r.by(r.honest, giveUp)
+			r.SetDown(true, 2, 3, 4)
+			r.undo()
+			reader := must(transfer.NewReader(r.Archive, r.How.Fetcher, nil))
+			if got, err := reader.Whole(t.Context(), it.ID); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("the item cannot be read: %v", err)
+			}
+		})
+	}
+}
