@@ -22,7 +22,8 @@ func everybody() []role {
 	return slices.Concat(plainProviders(12),
 		[]role{thinLine2, farAway, fullUplink, slowDisk, busyDisk, sleeper, rateLimit, monthlyCap, behindNAT, falseWitness},
 		[]role{plainBorrower, darkBorrower, deafBorrower, disowner, pauseClaimer, hidingBorrower, halfOfEach, halfOfItems, feigner, staller, withHoles, mirrored},
-		[]role{plainRefuser, truncator, trickler, fastTrickler, falseCap, halfRefuser, auditorsOnly, serviceOnly, firstKnock, firstOnly, relapser})
+		[]role{plainRefuser, truncator, trickler, fastTrickler, falseCap, halfRefuser, auditorsOnly, serviceOnly, firstKnock, firstOnly, relapser},
+		[]role{anew(thinLine2), anew(plainBorrower), anew(plainRefuser)})
 }
 
 func TestEveryCheatOnWholeCopies(t *testing.T) {
@@ -49,7 +50,7 @@ func watchEverybody(t *town) {
 		switch pay := rec.pay / epochs; {
 		case r.cheats && !r.remains && rec.caught == 0:
 			t.Errorf("%s was never caught, and has %.0f%% of the pay", r.name, 100*pay)
-		case !r.cheats && !r.sleeps && pay < 0.9:
+		case !r.cheats && !r.sleeps && !r.newcomer && pay < 0.9:
 			t.Errorf("the honest %s has %.0f%% of the pay", r.name, 100*pay)
 		}
 	}

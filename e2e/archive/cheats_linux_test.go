@@ -62,7 +62,7 @@ func (w *watch) wantNoPayForConvicts() {
 	paid := w.paid(w.first, w.last)
 	for _, r := range w.residents {
 		row := w.row(r.name)
-		if row.Convicted() && r.borrows && paid[r.name] > 0 || !r.cheats && paid[r.name] == 0 {
+		if row.Convicted() && r.borrows && paid[r.name] > 0 || !r.cheats && !r.newcomer && paid[r.name] == 0 {
 			w.Errorf("%s is %v, and gets %.2f for epochs %d to %d", r.name, row.Standing, paid[r.name], w.first, w.last)
 		}
 	}

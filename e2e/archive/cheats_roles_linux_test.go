@@ -23,6 +23,8 @@ type role struct {
 	cheats, borrows bool
 	// remains marks a cheat that docs/inspections.md says is not caught.
 	remains bool
+	// newcomer is listed only when the cheating begins, as one is that comes back under a new key.
+	newcomer bool
 	// sleeps says that auditors may fail it while it is off.
 	sleeps bool
 	// inRing makes it lie as a witness, for the others in the ring and against everyone else.
@@ -68,6 +70,11 @@ var (
 
 func remaining(r role) role {
 	r.remains = true
+	return r
+}
+
+func anew(r role) role {
+	r.name, r.newcomer = r.name+"-anew", true
 	return r
 }
 

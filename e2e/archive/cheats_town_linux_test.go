@@ -61,6 +61,8 @@ type resident struct {
 	url   string // in the catalog
 	// listed says that the newest verdict has no penalty of the archive's for it.
 	listed atomic.Bool
+	// framed says that a thief has convicted it.
+	framed bool
 }
 
 // listing is the public catalog, as a borrower reads it.
@@ -78,7 +80,9 @@ func newTown(s *site, l layout, roles []role) *town {
 		records = append(records, s.auditorKeys(name))
 	}
 	for _, r := range roles {
-		records = append(records, s.providerKeys(r.name))
+		if record := s.providerKeys(r.name); !r.newcomer {
+			records = append(records, record)
+		}
 	}
 	s.phrase = regexp.MustCompile(`auditmesh_root\S+`).FindString(s.run(append([]string{"archive", "init"}, records...)...))
 	s.check(os.WriteFile(s.path("phrase"), []byte(s.phrase), 0o600))
@@ -199,6 +203,9 @@ func (t *town) begin() {
 	}
 	for _, r := range t.residents {
 		r.takeRole()
+		if r.newcomer {
+			t.run("archive", "add", r.name+".json")
+		}
 	}
 	if t.ownedRelay != nil {
 		// It says that each pause has begun, and holds back every test and download.

@@ -126,7 +126,7 @@ func (w *watch) note() {
 			if row.Share > 0 {
 				w.Errorf("epoch %d: %s is %v, and has a share", w.newest, row.Name, row.Standing)
 			}
-			if !r.cheats && (row.Convicted() || !r.sleeps) {
+			if !r.cheats && !r.framed && (row.Convicted() || !r.sleeps) {
 				w.Errorf("epoch %d: the honest %s is %v", w.newest, row.Name, row.Standing)
 			}
 		}
