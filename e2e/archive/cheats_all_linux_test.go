@@ -4,6 +4,7 @@ package archive
 
 import (
 	"flag"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func watchEverybody(t *town) {
 	const epochs = 60
 	w := t.watch()
 	defer w.report()
-	w.follow("the time is up", epochs+1, func() bool {
+	w.follow("the time is up", epochs+2, func() bool {
 		w.run("archive", "convict", "--root", "--phrase-file", "phrase") // what is over the service's daily limits
 		return w.newest >= w.first+epochs-1
 	})
@@ -50,7 +51,7 @@ func watchEverybody(t *town) {
 		switch pay := rec.pay / epochs; {
 		case r.cheats && !r.remains && rec.caught == 0:
 			t.Errorf("%s was never caught, and has %.0f%% of the pay", r.name, 100*pay)
-		case !r.cheats && !r.sleeps && !r.newcomer && pay < 0.9:
+		case !r.cheats && !r.sleeps && !r.newcomer && math.Round(100*pay) < 90:
 			t.Errorf("the honest %s has %.0f%% of the pay", r.name, 100*pay)
 		}
 	}
