@@ -3,12 +3,16 @@
 package archive
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -17,6 +21,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -171,7 +177,7 @@ func (t *town) fill() {
 	t.run("archive", "import", "files")
 	how := []string{"--copies", fmt.Sprint(t.copies)}
 	if t.code != "" {
-		how = []string{"--code", t.code, "--stripe-size", "512KiB"}
+		how = []string{"--code", t.code, "--stripe-size", "1MiB"}
 	}
 	t.run(append([]string{"archive", "place", "--allow", "127.0.0.0/8"}, how...)...)
 	t.check(os.RemoveAll(t.path("files")))
@@ -285,19 +291,40 @@ func (t *town) fromAuditor() cheat.Condition {
 // fromService stands for knowing the service's address. On loopback it shares that with clients
 // and daemons, so this asks the kernel whose connection it is.
 func (t *town) fromService(r *cheat.Request) bool {
-	sockets, _ := os.ReadFile("/proc/net/tcp")
+	to := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).AddrPort()
+	socket := fmt.Sprintf("socket:[%d]", inodeOf(r.From, to))
 	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", t.service.Load()))
-	own := map[string]bool{}
-	for _, file := range files {
+	return slices.ContainsFunc(files, func(file string) bool {
 		target, _ := os.Readlink(file)
-		own[target] = true
+		return target == socket
+	})
+}
+
+// inodeOf returns the inode of a TCP connection's socket, or 0. It uses sock_diag(7), since
+// reading /proc/net/tcp walks the connections of the whole machine.
+func inodeOf(from, to netip.AddrPort) uint32 {
+	const sockDiagByFamily, inodeAt = 20, unix.SizeofNlMsghdr + 68
+	var request struct {
+		unix.NlMsghdr
+		Family, Protocol, _, _ uint8
+		States                 uint32
+		FromPort, ToPort       [2]byte
+		From, To               [16]byte
+		Interface              uint32
+		Cookie                 uint64
 	}
-	local := fmt.Appendf(nil, ": 0100007F:%04X ", r.From.Port())
-	for line := range bytes.Lines(sockets) {
-		const inode = 9
-		if bytes.Contains(line, local) && own["socket:["+string(bytes.Fields(line)[inode])+"]"] {
-			return true
-		}
+	request.Len, request.Type, request.Flags = uint32(binary.Size(request)), sockDiagByFamily, unix.NLM_F_REQUEST
+	request.Family, request.Protocol, request.States, request.Cookie = unix.AF_INET, unix.IPPROTO_TCP, math.MaxUint32, math.MaxUint64
+	binary.BigEndian.PutUint16(request.FromPort[:], from.Port())
+	binary.BigEndian.PutUint16(request.ToPort[:], to.Port())
+	copy(request.From[:], from.Addr().Unmap().AsSlice())
+	copy(request.To[:], to.Addr().Unmap().AsSlice())
+	kernel := must(unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG))
+	defer unix.Close(kernel)
+	must(unix.Write(kernel, must(binary.Append(nil, binary.NativeEndian, request))))
+	answer := make([]byte, 1024)
+	if n, _ := unix.Read(kernel, answer); n < inodeAt+4 || binary.NativeEndian.Uint16(answer[4:]) != sockDiagByFamily {
+		return 0
 	}
-	return false
+	return binary.NativeEndian.Uint32(answer[inodeAt:])
 }
