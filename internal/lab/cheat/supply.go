@@ -97,12 +97,16 @@ func (s *supplied) read(w http.ResponseWriter, r *Request, next Handler) {
 	next(meter(w, readAhead, func(sent uint64) bool { return sent == 0 || get(sent) }), r)
 }
 
-// checksHash reports whether a span is a block of the range that was just hashed, which is still in memory.
+// checksHash reports whether a span is a block of the range that was just hashed, or one of
+// the digests. Both are still in memory.
 func (s *supplied) checksHash(span Span) bool {
 	s.mu.Lock()
 	h := s.newest
 	s.mu.Unlock()
-	if h == nil || h.ctx.Err() != nil || !h.span.contains(span) || span.Length != content.GroupSize {
+	if h == nil || h.ctx.Err() != nil {
+		return false
+	}
+	if isBlock := h.span.contains(span) && span.Length == content.GroupSize; !isBlock && span.Length != inspection.HashBlocks.Digest {
 		return false
 	}
 	select {
