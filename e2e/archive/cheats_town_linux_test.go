@@ -188,8 +188,10 @@ func (t *town) readCatalog(v *client.Verdict) {
 	rows := must(csv.NewReader(strings.NewReader(t.run("archive", "export"))).ReadAll())
 	hash, provider := slices.Index(rows[0], "hash"), slices.Index(rows[0], "provider")
 	for _, row := range rows[1:] {
-		id := must(client.ParseItemID(row[hash]))
-		l.holders[id] = append(l.holders[id], row[provider])
+		if row[provider] != "" { // an item in a stripe has none
+			id := must(client.ParseItemID(row[hash]))
+			l.holders[id] = append(l.holders[id], row[provider])
+		}
 	}
 	t.check(stripe.Each(v.Records(t.Context()), func(_ stripe.ID, s stripe.Stripe) error {
 		for _, shard := range s.Shards {
