@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
@@ -23,6 +24,8 @@ type Version struct {
 	directory holdings.Directory
 
 	trees, indexes *pack.Mapped
+	// These are nil while they are in use.
+	itemSeeker, recordSeeker atomic.Pointer[trie.Seeker]
 }
 
 // Holdings is how much a provider must hold in some epoch.
@@ -130,17 +133,34 @@ func (v *Version) Item(id mesh.ItemID) (it Item, found bool, err error) {
 // Items calls visit for each item by rising ID, until it returns an error. The
 // item's Holders are overwritten after each call.
 func (v *Version) Items(visit func(Item) error) error {
-	return scanItems(v.trees, v.tree.Items, func(it Item, _ trie.Loc) error { return visit(it) })
+	var fresh atomic.Pointer[trie.Seeker] // so that it reads every node, and finds any damage
+	return v.seekItems(&fresh, nil, visit)
 }
 
-// ItemsWithPrefix is Items for those whose IDs begin with some bytes. It reads hardly any others.
+// ItemsWithPrefix is Items for those whose IDs begin with some bytes. It reads hardly any
+// others, and calls with rising prefixes cost together about as much as Items.
 func (v *Version) ItemsWithPrefix(prefix []byte, visit func(Item) error) error {
-	return visitItems(trie.ScanNear(v.trees, v.tree.Items, prefix), func(it Item, _ trie.Loc) error {
-		if !bytes.HasPrefix(it.ID[:], prefix) {
-			return nil
+	return v.seekItems(&v.itemSeeker, prefix, visit)
+}
+
+func (v *Version) seekItems(idle *atomic.Pointer[trie.Seeker], prefix []byte, visit func(Item) error) error {
+	var it Item
+	return v.seek(idle, v.tree.Items, prefix, func(r trie.Record) error {
+		if err := it.decode(*r.Key, r.Value); err != nil {
+			return damaged(err)
 		}
 		return visit(it)
 	})
+}
+
+// seek visits a tree's records with a prefix. It goes on from where the last call ended, unless another has that seeker now.
+func (v *Version) seek(idle *atomic.Pointer[trie.Seeker], t trie.Tree, prefix []byte, visit func(trie.Record) error) error {
+	s := idle.Swap(nil)
+	if s == nil {
+		s = trie.NewSeeker(v.trees, t)
+	}
+	defer idle.Store(s)
+	return s.Each(prefix, visit)
 }
 
 // Record implements RecordReader.
@@ -154,19 +174,15 @@ func (v *Version) Record(key RecordKey) ([]byte, error) {
 	return bytes.Clone(value), err
 }
 
-// Records implements RecordReader. It reads hardly any records but those that it visits.
+// Records implements RecordReader. It costs as ItemsWithPrefix does.
 func (v *Version) Records(kind uint8, prefix []byte, visit func(RecordID, []byte) error) error {
-	whole := append([]byte{kind}, prefix...)
-	cursor := trie.ScanNear(v.trees, v.tree.Providers, whole)
-	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
-		if !isRecord(r.Key) || !bytes.HasPrefix(r.Key[:], whole) {
-			continue
-		}
-		if err := visit(recordKeyOf(r.Key).ID, bytes.Clone(r.Value)); err != nil {
-			return err
-		}
+	if kind < FirstRecordKind || len(prefix) > len(RecordID{}) {
+		return nil
 	}
-	return cursor.Err()
+	whole := trie.Key{kind}
+	return v.seek(&v.recordSeeker, v.tree.Providers, whole[:1+copy(whole[1:], prefix)], func(r trie.Record) error {
+		return visit(recordKeyOf(r.Key).ID, bytes.Clone(r.Value))
+	})
 }
 
 // HeldBy calls visit for each item placed on p, due or not, until it returns an error.
@@ -192,11 +208,8 @@ func (v *Version) HeldBy(p mesh.ProviderID, visit func(Placement) error) error {
 }
 
 func scanItems(src pack.Source, t trie.Tree, visit func(Item, trie.Loc) error) error {
-	return visitItems(trie.Scan(src, t), visit)
-}
-
-func visitItems(cursor *trie.Cursor, visit func(Item, trie.Loc) error) error {
 	var it Item
+	cursor := trie.Scan(src, t)
 	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
 		if err := it.decode(*r.Key, r.Value); err != nil {
 			return damaged(err)

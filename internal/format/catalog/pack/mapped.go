@@ -48,6 +48,15 @@ func (m *Mapped) Load(pack int) error {
 // Node implements Source.
 func (m *Mapped) Node(r Ref) ([]byte, error) { return m.read(nil, r) }
 
+// NodeIn is Node for a caller that has room for the copy. It replaces room that is too small.
+func (m *Mapped) NodeIn(room *[]byte, r Ref) ([]byte, error) {
+	node, err := m.read(*room, r)
+	if need := framing + len(node); need > cap(*room) {
+		*room = make([]byte, 0, need+need/2)
+	}
+	return node, err
+}
+
 func (m *Mapped) read(buf []byte, r Ref) ([]byte, error) {
 	defer runtime.KeepAlive(m)
 	if err := m.Load(r.Pack()); err != nil {

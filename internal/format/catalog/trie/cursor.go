@@ -25,21 +25,6 @@ func Scan(src pack.Source, t Tree) *Cursor {
 	return c
 }
 
-// ScanNear returns a cursor over the smallest subtree that has all the keys with a prefix. It may have a few others.
-func ScanNear(src pack.Source, t Tree, prefix []byte) *Cursor {
-	var key Key
-	c, depth, depths := &Cursor{src: src}, 0, 2*copy(key[:], prefix)
-	for ; depth < depths && t.Ref != 0; depth++ {
-		n, err := load(src, t.Ref, depth)
-		if err != nil || !n.inner { // Next meets the error again
-			break
-		}
-		t = n.child(nibble(&key, depth))
-	}
-	c.push(t, depth)
-	return c
-}
-
 // Next returns the next record. After it reports false, check Err.
 func (c *Cursor) Next() (Record, bool) {
 	for c.next == len(c.records) {

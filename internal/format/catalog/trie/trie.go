@@ -106,6 +106,14 @@ func (n node) child(nibble int) Tree {
 	return Tree{pack.ReadRef(b), mesh.Hash(b[pack.RefSize:])}
 }
 
+// childRef is child without the hash.
+func (n *node) childRef(nibble int) pack.Ref {
+	if n.mask&(1<<nibble) == 0 {
+		return 0
+	}
+	return pack.ReadRef(n.body[bits.OnesCount16(n.mask&(1<<nibble-1))*childSize:])
+}
+
 func (n node) children() (all [16]Tree) {
 	for i := range all {
 		all[i] = n.child(i)
@@ -164,13 +172,18 @@ func (s *Search) Step(src pack.Source) error {
 		s.depth++
 		return nil
 	}
-	records, err := n.records(new([bucketSize]Record))
-	for i, r := range records {
+	for i, rest := 0, n.body; len(rest) > 0; i++ {
+		r, after, ok := CutRecord(rest)
+		if !ok || i == bucketSize {
+			return pack.Damaged(n.ref, "malformed bucket")
+		}
 		if *r.Key == *s.Key {
 			s.Value, s.Loc = r.Value, locate(n.ref, i)
+			break
 		}
+		rest = after
 	}
-	return err
+	return nil
 }
 
 // KeyAt returns the key of the record stored at loc.
