@@ -24,11 +24,32 @@ const namesInFolder = 1000
 
 // TestEverydayCommands times the commands that touch one file of a large archive, against real auditors.
 func TestEverydayCommands(t *testing.T) {
-	s, count := &site{desk: newDesk(t)}, sized(20_000, 12_000_000)
+	count, daemons := sized(20_000, 12_000_000), sized(500, 40_000)
+	s := newEverydaySite(t)
+	s.listMadeUpFiles(count, daemons, catalog.Draft{Items: func(yield func(catalog.Item) bool) {
+		for it := range catalogtest.Uneven(count, daemons, 3) {
+			it.Holders = slices.Clone(it.Holders)
+			for i, h := range it.Holders {
+				it.Holders[i] = catalog.Holder{Provider: h.Provider + siteProviders, Due: neverDue}
+			}
+			if !yield(it) {
+				return
+			}
+		}
+	}})
+	s.everyday(count, "none", func() { s.expectCopies(0) })
+}
+
+func newEverydaySite(t *testing.T) *site {
+	s := &site{desk: newDesk(t)}
 	s.enrol()
 	s.run(nil, "archive", "params", fmt.Sprint("copy_epochs=", neverDue))
-	s.listMadeUpFiles(count, sized(500, 40_000))
-	s.run(nil, "archive", "place", "--copies", 3, "--allow", loopback).print("archive place, all the names")
+	return s
+}
+
+// everyday founds the mesh, and stores, reads and drops five files in a code. stored checks the newest file's bytes at the providers.
+func (s *site) everyday(count int, code string, stored func()) {
+	s.run(nil, "archive", "place", "--copies", 3, "--code", code, "--allow", loopback).print("archive place, all the names")
 	for i := range s.auditors {
 		linkTree(s.path("archive/"+archive.CatalogDir), s.path(fmt.Sprintf("auditor-%d/%s", i, auditor.CatalogDir)))
 	}
@@ -47,7 +68,7 @@ func TestEverydayCommands(t *testing.T) {
 		timed("place", nil, "archive", "place")
 		s.run(&s.files, "archive", "files", path)
 		s.expect(len(s.files) == 1, "%s is listed as %v", path, s.files)
-		s.expectCopies(0)
+		stored()
 		s.awaitHolders(s.files[0].ID)
 
 		var got bytes.Buffer
@@ -79,16 +100,16 @@ func (s *site) listedItems() int {
 func (s *site) awaitHolders(id client.ItemID) {
 	s.await("a verdict that lists the new copies", func() bool {
 		it, err := must(s.client.Latest(s.Context())).Item(s.Context(), id)
-		return err == nil && it != nil && len(it.Holders) > 0
+		return err == nil && it != nil && len(it.Holders)+len(it.Layouts) > 0
 	})
 }
 
 // neverDue is an epoch that no benchmark reaches.
 const neverDue = 100_000
 
-// listMadeUpFiles lists items with a name each, and three copies at full daemons that do not exist. The copies are
-// never due, so nobody audits or repairs them. A twelfth of the names are in one flat folder.
-func (s *site) listMadeUpFiles(count, daemons int) {
+// listMadeUpFiles signs a draft whose copies are at full daemons that do not exist, and names each of its items but the shards.
+// The copies must be never due, so that nobody audits or repairs them. A twelfth of the names are in one flat folder.
+func (s *site) listMadeUpFiles(count, daemons int, d catalog.Draft) {
 	nobody := httptest.NewServer(http.NotFoundHandler())
 	s.Cleanup(nobody.Close)
 	providers := catalogtest.Providers(siteProviders + daemons)[siteProviders:]
@@ -101,8 +122,10 @@ func (s *site) listMadeUpFiles(count, daemons int) {
 		size uint64
 	}
 	files := make([]file, 0, count)
-	for it := range catalogtest.Uneven(count, daemons, 3) {
-		files = append(files, file{it.ID, it.Size})
+	for it := range d.Items {
+		if len(it.Holders) != 1 {
+			files = append(files, file{it.ID, it.Size})
+		}
 	}
 	s.rand.Shuffle(count, func(i, j int) { files[i], files[j] = files[j], files[i] })
 
@@ -125,15 +148,6 @@ func (s *site) listMadeUpFiles(count, daemons int) {
 		_, err := e.Commit(s.Context(), "bench")
 		return err
 	}))
-	must(0, a.Commit(catalog.Draft{Providers: providers, Items: func(yield func(catalog.Item) bool) {
-		for it := range catalogtest.Uneven(count, daemons, 3) {
-			it.Holders = slices.Clone(it.Holders)
-			for i, h := range it.Holders {
-				it.Holders[i] = catalog.Holder{Provider: h.Provider + siteProviders, Due: neverDue}
-			}
-			if !yield(it) {
-				return
-			}
-		}
-	}}))
+	d.Providers = providers
+	must(0, a.Commit(d))
 }

@@ -97,7 +97,12 @@ type exchange struct {
 // load asks over 16 connections, each waiting for its last answer. It verifies
 // every proof afterwards, so that the server is kept busy.
 func (h *history) load(name string, epoch mesh.Epoch, next func() query) {
-	exchanges := make([]exchange, 16*sized(200, 6000))
+	h.loadWith(name, epoch, sized(200, 6000), next)
+}
+
+// loadWith is load with so many questions on each connection.
+func (h *history) loadWith(name string, epoch mesh.Epoch, each int, next func() query) {
+	exchanges := make([]exchange, 16*each)
 	inShares := func(work func([]exchange)) {
 		var running sync.WaitGroup
 		for share := range slices.Chunk(exchanges, len(exchanges)/16) {
