@@ -31,6 +31,18 @@ type Pause struct {
 	Need int
 	// Chunks is how many each subject is asked for. Zero means DefaultChunks.
 	Chunks int
+	// Closed, unless nil, hears of those of its Connections that the pause needs no longer, until it has heard of all.
+	// It must be safe for concurrent use.
+	Closed func(connections int)
+}
+
+// Connections returns about how many the pause has open at most.
+func (p Pause) Connections() int { return widest*len(p.Subjects) + len(p.Others) }
+
+func (p Pause) closed(connections int) {
+	if p.Closed != nil {
+		p.Closed(connections)
+	}
 }
 
 // Subject is a copy to test.
@@ -49,22 +61,34 @@ func (s Subject) control() Copy {
 }
 
 // Pause runs one pause, and returns a result for each subject. It takes up to nine times to answer.
+//
+// Among a stripe's holders some subject is nearly always off, and takes seven. The others close their connections once they have served.
 func (t *Tester) Pause(ctx context.Context, p Pause) []Result {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pool := fetch.NewPool(len(p.Subjects)*widest, pauseLength*t.Answer)
-	defer pool.CloseIdle()
-	tests := make([]*sampling, len(p.Subjects))
+	tests, ends := make([]*sampling, len(p.Subjects)), make([]func(), len(p.Subjects))
 	each(tests, func(i int) {
+		pool, needs := fetch.NewPool(widest, pauseLength*t.Answer), widest
 		tests[i] = t.newSampling(ctx, p.Subjects[i], t.Fetcher.Keeping(pool), cmp.Or(p.Chunks, DefaultChunks))
+		if !tests[i].answers() {
+			needs = narrowest
+			p.closed(widest - narrowest)
+		}
+		ends[i] = func() { pool.CloseIdle(); p.closed(needs) }
 	})
 	results := make([]Result, len(tests))
 	if !slices.ContainsFunc(tests, (*sampling).answers) {
-		each(tests, func(i int) { results[i] = tests[i].unreached() })
+		for i, s := range tests {
+			results[i] = s.unreached()
+			ends[i]()
+		}
+		p.closed(len(p.Others))
 		return results
 	}
 	held := t.hold(ctx, p)
+	p.closed(len(p.Others))
 	each(tests, func(i int) {
+		defer ends[i]()
 		s := tests[i]
 		s.run(ctx, held.allUntil)
 		switch open := held.open(s.Copy); {

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// widest is the most reads in a round.
-	widest = 4
+	// widest is the most reads in a round, and narrowest the most for a subject that serves none.
+	widest, narrowest = 4, 2
 	// A chunk is withheld if it failed in so many rounds in which a new chunk was served. A stall fails both alike.
 	singledOut = 3
 )

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/access/inspect"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
@@ -53,6 +54,8 @@ type Inspector struct {
 	// done takes what a finished task leaves for the main goroutine to do.
 	done  chan func()
 	tasks sync.WaitGroup
+	// runTask is replaced by a benchmark that has no providers.
+	runTask func(context.Context, *task) []inspect.Result
 
 	view     *view
 	secret   *keys.Secret // nil while no key of the folder may inspect
@@ -61,9 +64,9 @@ type Inspector struct {
 	pauses   pauses
 	controls controls
 	breakers [rule.Tests]breaker
-	// connections is about how many the running tests have open.
-	connections int
-	signing     bool
+	// Pauses have their own budget of connections. Each takes up to 320, so they would leave the other tests none.
+	ofPauses, ofOthers budget
+	signing            bool
 	// These are the times at which some periodic work is due.
 	signAt, saveAt, requestsAt time.Time
 
@@ -78,6 +81,8 @@ func New(config Config) *Inspector {
 		config.Gap = DefaultGap(a.Genesis.Schedule, a.Version.Charter().Params)
 	}
 	in := &Inspector{Config: config, rule: rule.Rule{Gap: config.Gap}, random: secretRandom(), shown: make(chan *view, 1), done: make(chan func())}
+	in.ofPauses.most, in.ofOthers.most = pauseConnections, otherConnections
+	in.runTask = func(ctx context.Context, t *task) []inspect.Result { return t.run(ctx) }
 	var err error
 	if in.notes, err = ReadNotes(a); err != nil {
 		in.Log.Warn("the inspections start afresh", "error", err)
@@ -147,7 +152,7 @@ func (in *Inspector) work(ctx context.Context, now time.Time) {
 	}
 	if now.After(in.saveAt) {
 		in.save()
-		in.saveAt = now.Add(max(in.Gap/16, 100*time.Since(now)))
+		in.saveAt = now.Add(max(in.Gap/16, 100*time.Since(now), time.Duration(len(in.plans))*savePerProvider))
 	}
 }
 

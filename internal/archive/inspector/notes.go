@@ -13,6 +13,9 @@ import (
 // notesFile is in the archive's folder. Without it every trial starts afresh, and no pay from before is withheld.
 const notesFile = "inspections.json"
 
+// savePerProvider is how long each provider adds to the time between two saves. Its entry takes 500 bytes, so the disk gets 100 kB a second at most.
+const savePerProvider = 5 * time.Millisecond
+
 // shownFailures is how many of a provider's latest failures are kept for people to read.
 const shownFailures = 4
 

@@ -16,8 +16,9 @@ type task struct {
 	providers []mesh.ProviderID
 	items     []mesh.ItemID
 	witness   mesh.ProviderID
-	// connections is about how many it opens.
+	// connections is about how many it opens. A pause tells closed, unless that is nil, of those that it needs no longer.
 	connections int
+	closed      func(connections int)
 	run         func(context.Context) []inspect.Result
 }
 
@@ -26,12 +27,14 @@ func (t *task) observation(i int, r inspect.Result) rule.Observation {
 }
 
 func (p *pause) task(tester *inspect.Tester) *task {
-	const readsAtOnce = 4
-	t := &task{test: rule.Pause, providers: p.providers, connections: readsAtOnce*len(p.Subjects) + len(p.Others)}
+	t := &task{test: rule.Pause, providers: p.providers, connections: p.Connections()}
 	for _, subject := range p.Subjects {
 		t.items = append(t.items, subject.Item)
 	}
-	t.run = func(ctx context.Context) []inspect.Result { return tester.Pause(ctx, p.Pause) }
+	t.run = func(ctx context.Context) []inspect.Result {
+		p.Closed = t.closed
+		return tester.Pause(ctx, p.Pause)
+	}
 	return t
 }
 

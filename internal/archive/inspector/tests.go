@@ -2,6 +2,8 @@ package inspector
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/inspect"
@@ -11,8 +13,8 @@ import (
 )
 
 const (
-	// mostConnections bounds what the tests have open at once. 40,000 providers need about 3,000.
-	mostConnections = 8000
+	// These bound what pauses, and the other tests, have open at once. They suffice for 40,000 providers of which half are off.
+	pauseConnections, otherConnections = 9000, 3000
 	// leastHashed is the smallest copy that a keyed hash is asked of. A borrower can fetch a smaller one in time.
 	leastHashed = 32 << 20
 	// limitsEvery is how many gaps lie between two questions about a daemon's limits.
@@ -20,6 +22,34 @@ const (
 	// halfway is how near to a penalty a provider is warned, in percent.
 	halfway = 50
 )
+
+// A budget counts the connections that some tests have open, or are about to. It is safe for concurrent use.
+type budget struct {
+	most int64
+	open atomic.Int64
+}
+
+func (a *budget) hasRoom() bool { return a.open.Load() < a.most }
+
+// take counts some connections. giveBack returns so many of them, or as many as are left.
+func (a *budget) take(connections int) (giveBack func(int)) {
+	var mu sync.Mutex
+	a.open.Add(int64(connections))
+	return func(n int) {
+		mu.Lock()
+		defer mu.Unlock()
+		n = min(n, connections)
+		connections -= n
+		a.open.Add(-int64(n))
+	}
+}
+
+func (in *Inspector) budgetOf(test rule.Test) *budget {
+	if test == rule.Pause {
+		return &in.ofPauses
+	}
+	return &in.ofOthers
+}
 
 // A plan says when a provider's next tests are due. It is secret, and is drawn anew after a restart.
 type plan struct {
@@ -51,17 +81,17 @@ func (in *Inspector) isTested(p mesh.ProviderID) bool {
 // startTests starts what is due. It begins at a random provider, so that none always waits for the others.
 func (in *Inspector) startTests(ctx context.Context, now time.Time) {
 	tester, n := in.tester(), len(in.view.Providers())
-	for i, first := 0, in.random.IntN(n+1); i < n && in.connections < mostConnections; i++ {
+	for i, first := 0, in.random.IntN(n+1); i < n; i++ {
 		p := mesh.ProviderID((first + i) % n)
 		if !in.isTested(p) {
 			continue
 		}
 		for test := range rule.Test(rule.Tests) {
-			if plan := &in.plans[p]; !plan.running[test] && plan.due[test].Before(now) {
+			if plan := &in.plans[p]; !plan.running[test] && plan.due[test].Before(now) && in.budgetOf(test).hasRoom() {
 				in.startTest(ctx, tester, p, test, now)
 			}
 		}
-		if in.plans[p].limits.Before(now) {
+		if in.plans[p].limits.Before(now) && in.ofOthers.hasRoom() {
 			in.askLimits(ctx, tester, p, now)
 		}
 	}
@@ -88,13 +118,13 @@ func (in *Inspector) startTest(ctx context.Context, tester *inspect.Tester, p me
 	for _, subject := range t.providers {
 		in.plans[subject].running[test] = true
 	}
-	in.connections += t.connections
+	t.closed = in.budgetOf(test).take(t.connections)
 	v := in.view
 	in.start(ctx, func() func() {
-		results := t.run(ctx)
+		results := in.runTask(ctx, t)
 		in.controls.discount(ctx, v, tester, t, results)
+		t.closed(t.connections)
 		return func() {
-			in.connections -= t.connections
 			for i, result := range results {
 				in.enter(t.providers[i], t.observation(i, result), result.Detail, now)
 				if result.Awake {
@@ -175,11 +205,12 @@ func (in *Inspector) askLimits(ctx context.Context, tester *inspect.Tester, p me
 	if at.Stock {
 		return
 	}
-	in.connections++
+	giveBack := in.ofOthers.take(1)
 	in.start(ctx, func() func() {
 		limits, err := tester.Limits(ctx, at)
+		giveBack(1)
 		return func() {
-			if in.connections--; err == nil { // one that does not say keeps what it said last
+			if err == nil { // one that does not say keeps what it said last
 				in.notes.Providers[p].Limits = &limits
 			}
 		}
