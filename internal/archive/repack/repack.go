@@ -55,7 +55,9 @@ type run struct {
 	onlyNamed bool
 	enough    func() bool
 
-	last   *survey
+	last *survey
+	// worked means that the run may have changed the catalog since that survey.
+	worked bool
 	report Report
 }
 
@@ -89,7 +91,7 @@ func (r *run) all(ctx context.Context) (Report, error) {
 	if err != nil {
 		return r.report, err
 	}
-	s, err := r.survey()
+	s, err := r.lastSurvey()
 	if err != nil {
 		return r.report, err
 	}
@@ -125,25 +127,36 @@ func (r *run) survey() (_ *survey, err error) {
 	if r.last == nil || r.last.version.Ref() != r.archive.Version.Ref() {
 		r.last, err = takeSurvey(r.archive, r.how, r.named)
 	}
+	r.worked = false
 	return r.last, err
+}
+
+// lastSurvey is survey for a look at whether there is work. It passes over what others have signed during the run.
+// In a large archive they do so every minute, which is about as long as a survey takes.
+func (r *run) lastSurvey() (*survey, error) {
+	if r.last != nil && !r.worked {
+		return r.last, nil
+	}
+	return r.survey()
 }
 
 // inRounds calls work once for each stripe that suits, a round's worth at a time.
 func (r *run) inRounds(ctx context.Context, suits func(*use) bool, work func(context.Context, *survey, map[stripe.ID]bool) error) error {
 	tried := map[stripe.ID]bool{}
 	for {
-		s, err := r.survey()
+		s, err := r.lastSurvey()
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
-		uses := s.where(func(u *use) bool { return r.concerns(u) && suits(u) && !tried[u.id] })
-		if uses, err = r.withoutWaiting(uses); err != nil || len(uses) == 0 {
+		uses, err := r.withoutWaiting(s.where(func(u *use) bool { return r.concerns(u) && suits(u) && !tried[u.id] }), stripesPerRound)
+		if err != nil || len(uses) == 0 {
 			return err
 		}
 		ids := oneRound(uses)
 		for id := range ids {
 			tried[id] = true
 		}
+		r.worked = true
 		if err := work(ctx, s, ids); err != nil {
 			return err
 		}
@@ -151,27 +164,38 @@ func (r *run) inRounds(ctx context.Context, suits func(*use) bool, work func(con
 }
 
 // withoutWaiting leaves out the stripes that some item needs, and that have not been audited enough.
-func (r *run) withoutWaiting(uses []*use) ([]*use, error) {
-	var layouts []stripe.Layout
-	for _, u := range uses {
-		if u.needed > 0 {
-			layouts = append(layouts, stripe.Layout{{Stripe: u.id}})
+// It judges a few thousand at a time, to bound the memory, and leaves out the rest once it has enough.
+func (r *run) withoutWaiting(uses []*use, enough int) (ready []*use, _ error) {
+	for some := range slices.Chunk(uses, stripesJudgedAtOnce) {
+		var layouts []stripe.Layout
+		for _, u := range some {
+			if u.needed > 0 {
+				layouts = append(layouts, stripe.Layout{{Stripe: u.id}})
+			}
+		}
+		unsettled, err := r.unsettled(layouts)
+		if err != nil {
+			return nil, err
+		}
+		ready = append(ready, slices.DeleteFunc(some, func(u *use) bool { _, waits := unsettled[u.id]; return waits })...)
+		if len(ready) >= enough {
+			break
 		}
 	}
-	unsettled, err := r.unsettled(layouts)
-	return slices.DeleteFunc(uses, func(u *use) bool { _, waits := unsettled[u.id]; return waits }), err
+	return ready, nil
 }
 
 // repack has the wasteful and the short stripes written anew, with the codes that they have.
 func (r *run) repack(ctx context.Context) error {
 	tried := map[stripe.ID]bool{}
-	s, err := r.survey()
+	s, err := r.lastSurvey()
 	if err != nil {
 		return err
 	}
 	if due, err := r.choose(s, tried, r.packer.LongestStripe); len(due) == 0 || err != nil {
 		return err // without asking any provider
 	}
+	defer func() { r.worked = true }()
 	return r.packer.Repack(ctx, func(capacity func(stripe.Code) uint64) (code stripe.Code, items []packer.Item, err error) {
 		s, err := r.survey()
 		if err != nil {
@@ -204,7 +228,7 @@ func (r *run) choose(s *survey, tried map[stripe.ID]bool, capacity func(stripe.C
 			capacities[u.code] = capacity(u.code)
 		}
 		return !r.onlyNamed && !tried[u.id] && u.isShort(capacities[u.code])
-	}))
+	}), stripesJudgedAtOnce)
 	for len(short) > 0 && err == nil {
 		code := short[0].code
 		if join := toJoin(slices.DeleteFunc(slices.Clone(short), func(u *use) bool { return u.code != code }), capacities[code]); join != nil {

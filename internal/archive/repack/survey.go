@@ -248,6 +248,9 @@ const (
 	itemsPerRound   = 2 * stripe.MaxEntries
 )
 
+// stripesJudgedAtOnce take about 150 MB while their shards' audits are looked up.
+const stripesJudgedAtOnce = 4096
+
 // oneRound returns the IDs of as many of some stripes as one round takes.
 func oneRound(uses []*use) map[stripe.ID]bool {
 	ids, items := map[stripe.ID]bool{}, 0
