@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -118,10 +119,15 @@ type Census struct {
 	Judge   *Judge
 	// Examined counts the items that all updates have looked at.
 	Examined uint64
+	// WholeHolders has at least the providers that hold whole copies.
+	WholeHolders WholeHolders
 
 	open [LastCopy + 1]map[mesh.ItemID]bool
 	// overflowed means that open lacks some items, so that only a scan finds them.
 	overflowed bool
+	// stripeGone means that a stripe has been deleted since the last scan. Only a scan finds any layouts and
+	// shards that it has left behind, so there is one at the next verdict.
+	stripeGone bool
 }
 
 // Update takes up a version of the store's catalog, which may be newer than the verdict, and a judge.
@@ -153,7 +159,13 @@ func (c *Census) touched(store *catalog.Store, v *catalog.Version, j *Judge) (id
 	if was != is || c.overflowed && !onlyNews {
 		return nil, false, nil
 	}
-	ids, few, err = Touched(store, c.Version.Ref().Seq, v, j.changedSince(old, len(v.Providers())))
+	ids, few, err = Touched(store, c.Version.Ref().Seq, v, c.WholeHolders.Among(j.changedSince(old, len(v.Providers()))))
+	if few && err == nil {
+		ids, err = c.appendRestriped(ids, store, v)
+	}
+	if c.stripeGone && old.Health.Epoch != j.Health.Epoch {
+		return nil, false, err
+	}
 	if !onlyNews || !maps.Equal(old.Health.Damaged, j.Health.Damaged) {
 		ids = slices.Concat(ids, old.Health.WithFindings(), j.Health.WithFindings())
 	}
@@ -164,6 +176,22 @@ func (c *Census) touched(store *catalog.Store, v *catalog.Version, j *Judge) (id
 		ids = slices.Concat(ids, old.Policy.More.differing(j.Policy.More), j.Policy.More.differing(old.Policy.More))
 	}
 	return ids, few, err
+}
+
+// appendRestriped appends the items that may have become shards or coded, by stripes that are new in v. It notes if one has gone.
+func (c *Census) appendRestriped(ids []mesh.ItemID, store *catalog.Store, v *catalog.Version) ([]mesh.ItemID, error) {
+	edited, err := stripesEditedSince(store, c.Version.Ref().Seq)
+	if err != nil || len(edited) == 0 {
+		return ids, err
+	}
+	for id := range edited {
+		s, listed, err := stripe.Get(v, id)
+		if err != nil {
+			return nil, err
+		}
+		ids, c.stripeGone = append(ids, s.Shards...), c.stripeGone || !listed
+	}
+	return append(ids, c.Open(Waiting, Short, LastCopy)...), nil
 }
 
 // differing returns those of e's items that may have another number, or none, in other. Either may be nil.
@@ -180,7 +208,8 @@ func (e *Exceptions) differing(other *Exceptions) (ids []mesh.ItemID) {
 }
 
 func (c *Census) scan(v *catalog.Version, j *Judge) error {
-	c.Counts, c.overflowed = Counts{}, false
+	c.Counts, c.overflowed, c.stripeGone, c.WholeHolders = Counts{}, false, false, WholeHolders{}
+	j.Policy.Coding.ExpectScan()
 	for i := range c.open {
 		c.open[i] = map[mesh.ItemID]bool{}
 	}
@@ -200,6 +229,7 @@ func (c *Census) recount(v *catalog.Version, j *Judge, ids []mesh.ItemID) error 
 
 func (c *Census) count(j *Judge, it catalog.Item) {
 	c.Examined++
+	c.WholeHolders.Note(j.Policy.Coding, it)
 	switch urgency, _, _ := c.add(j, it, 1); {
 	case urgency == Settled:
 	case len(c.open[urgency]) < maxOpen:

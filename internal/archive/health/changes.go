@@ -61,6 +61,19 @@ func eachRecoded(store *catalog.Store, since uint64, v *catalog.Version, visit f
 	return err
 }
 
+// stripesEditedSince returns the stripes whose records the changes after number since write or delete.
+func stripesEditedSince(store *catalog.Store, since uint64) (ids map[stripe.ID]bool, err error) {
+	ids = map[stripe.ID]bool{}
+	for seq := since + 1; seq <= store.Head().Seq && err == nil; seq++ {
+		err = store.RecordsEditedBy(seq, func(key catalog.RecordKey, _ []byte) {
+			if key.Kind == catalog.StripeKind {
+				ids[stripe.ID(key.ID[:])] = true
+			}
+		})
+	}
+	return ids, err
+}
+
 // Distinct sorts IDs in place, and removes repeats.
 func Distinct(ids []mesh.ItemID) []mesh.ItemID {
 	slices.SortFunc(ids, catalog.CompareIDs)

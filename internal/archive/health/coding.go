@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,14 +18,30 @@ type Coding struct {
 	// Once the look-ups have cost about as much as an index would, it makes one.
 	lookUps atomic.Int64
 	index   func() (*codingIndex, error)
+
+	// Until then it remembers the stripes that look-ups have found, and their shards. One change lists a stripe's items and shards together.
+	mu      sync.Mutex
+	stripes map[stripe.ID]bool
+	shards  map[mesh.ItemID]uint32 // their sizes
 }
 
-// itemsPerLookUp is how many items an index takes in the time of one look-up.
-const itemsPerLookUp = 64
+const (
+	// itemsPerLookUp is how many items an index takes in the time of one look-up.
+	itemsPerLookUp = 256
+	// mostRemembered bounds the shards that a Coding remembers. They take 20 MB.
+	mostRemembered = 1 << 18
+)
 
-// indexed counts a look-up, and returns the index if there is one by now.
+// ExpectScan says that most of the version's items are about to be asked about.
+func (c *Coding) ExpectScan() {
+	if c != nil {
+		c.lookUps.Store(math.MaxInt32)
+	}
+}
+
+// indexed returns the index if there is one by now.
 func (c *Coding) indexed() *codingIndex {
-	if uint64(c.lookUps.Add(1)) <= max(c.version.Totals().Items/itemsPerLookUp, 100) {
+	if uint64(c.lookUps.Load()) <= max(c.version.Totals().Items/itemsPerLookUp, 100) {
 		return nil
 	}
 	if x, err := c.index(); err == nil {
@@ -38,7 +55,10 @@ func CodingOf(v *catalog.Version) *Coding {
 	if coded, err := stripe.Any(v); !coded && err == nil {
 		return nil
 	}
-	return &Coding{version: v, index: sync.OnceValues(func() (*codingIndex, error) { return newCodingIndex(v) })}
+	return &Coding{
+		version: v, index: sync.OnceValues(func() (*codingIndex, error) { return newCodingIndex(v) }),
+		stripes: map[stripe.ID]bool{}, shards: map[mesh.ItemID]uint32{},
+	}
 }
 
 // StripeOf returns the stripe that an item is a shard of, and its index there.
@@ -65,8 +85,34 @@ func (c *Coding) IsShard(it catalog.Item) bool {
 			return only
 		}
 	}
-	_, _, found := c.StripeOf(it)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if uint64(c.shards[it.ID]) == it.Size {
+		return true
+	}
+	c.lookUps.Add(1)
+	s, _, found := c.StripeOf(it)
+	if len(c.shards) >= mostRemembered {
+		clear(c.shards)
+	}
+	for _, id := range s.Shards {
+		c.shards[id] = uint32(it.Size)
+	}
 	return found
+}
+
+// lists reports whether the version has a stripe.
+func (c *Coding) lists(id stripe.ID) bool {
+	if x := c.indexed(); x != nil {
+		return x.listed[id]
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.stripes[id] {
+		c.lookUps.Add(1)
+		_, c.stripes[id], _ = stripe.Get(c.version, id)
+	}
+	return c.stripes[id]
 }
 
 // IsCoded reports whether an item has a layout whose stripes are all listed.
@@ -74,17 +120,7 @@ func (c *Coding) IsCoded(it catalog.Item) bool {
 	if c == nil {
 		return false
 	}
-	x, from := c.indexed(), catalog.RecordReader(c.version)
-	if x != nil {
-		from = &x.layouts
-	}
-	unlisted := func(e stripe.Extent) bool {
-		if x != nil {
-			return !x.listed[e.Stripe]
-		}
-		_, listed, _ := stripe.Get(c.version, e.Stripe)
-		return !listed
-	}
-	layouts, _ := stripe.Layouts(from, it.ID, it.Size)
+	unlisted := func(e stripe.Extent) bool { return !c.lists(e.Stripe) }
+	layouts, _ := stripe.Layouts(c.version, it.ID, it.Size)
 	return slices.ContainsFunc(layouts, func(l stripe.Layout) bool { return !slices.ContainsFunc(l, unlisted) })
 }

@@ -76,6 +76,7 @@ func (n Need) Rank() Rank { return Rank{n.Readable, n.Good, -n.Missing} }
 // than the verdict, so that what has been repaired is not listed again.
 func RepairList(v *catalog.Version, h *Health, policy Policy) ([]Need, error) {
 	needs, judge := []Need{}, h.Judge(policy)
+	policy.Coding.ExpectScan()
 	err := v.Items(func(it catalog.Item) error {
 		if need := judge.Assess(it); need.Missing > 0 {
 			need.Item.Holders = slices.Clone(it.Holders)

@@ -2,9 +2,14 @@ package health
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -35,7 +40,7 @@ type Stripes struct {
 	Store   *catalog.Store // which has Version
 	Version *catalog.Version
 	Homes   Homes
-	// Leaves, unless nil, reports whether a provider is to give up a shard.
+	// Leaves, unless nil, reports whether a provider is to give up a shard. It must be safe for concurrent use.
 	Leaves func(mesh.ProviderID, mesh.ItemID) bool
 	// Await, unless nil, hears of the stripes that Unsettled finds to have too few shards ever to settle. Awaited then has those.
 	Await   func([]stripe.ID)
@@ -141,15 +146,45 @@ func (s *Stripes) Get(id stripe.ID) (*Stripe, error) {
 	return s.State(id, record)
 }
 
-// Each calls visit with the state of every stripe, until it returns an error.
+// Each calls visit with the state of every stripe, one at a time and in no order, until it returns an error.
+// Looking up the shards takes nearly all of the time, so it does that on up to eight cores.
 func (s *Stripes) Each(visit func(*Stripe) error) error {
-	return stripe.Each(s.Version, func(id stripe.ID, record stripe.Stripe) error {
-		st, err := s.State(id, record)
-		if err != nil {
-			return err
+	const perTask = 64
+	var mu sync.Mutex
+	var stopped error // by visit
+	judges, failed := errgroup.WithContext(context.Background())
+	judges.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	judge := func(some []stripe.Stripe, ids []stripe.ID) error {
+		states := make([]*Stripe, len(some))
+		for i, record := range some {
+			var err error
+			if states[i], err = s.State(ids[i], record); err != nil {
+				return err
+			}
 		}
-		return visit(st)
+		mu.Lock()
+		defer mu.Unlock()
+		for i := 0; i < len(states) && stopped == nil; i++ {
+			stopped = visit(states[i])
+		}
+		return stopped
+	}
+	var records []stripe.Stripe
+	var ids []stripe.ID
+	start := func() {
+		some, their := records, ids
+		judges.Go(func() error { return judge(some, their) })
+		records, ids = nil, nil
+	}
+	err := stripe.Each(s.Version, func(id stripe.ID, record stripe.Stripe) error {
+		records, ids = append(records, record), append(ids, id)
+		if len(ids) == perTask {
+			start()
+		}
+		return failed.Err()
 	})
+	start()
+	return cmp.Or(judges.Wait(), err)
 }
 
 // audited returns those of some stripes that are listed. It marks the copies that have been audited enough, of the shards that
@@ -283,6 +318,7 @@ func (s *Stripes) Survey() (survey StripeSurvey, err error) {
 		survey.add(st)
 		return nil
 	})
+	slices.SortFunc(survey.Untidy, stripe.ID.Compare)
 	slices.SortFunc(survey.Needs, StripeNeed.Compare)
 	return survey, err
 }

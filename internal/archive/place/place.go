@@ -47,13 +47,15 @@ func placeAll(ctx context.Context, a *archive.Archive, copies int, how transfer.
 		return c.pack(ctx, policy)
 	}
 	var judge *health.Judge
-	g.each = func(visit func(catalog.Item) error) error {
+	var holders health.WholeHolders
+	g.each = func(visit func(catalog.Item) error) (err error) {
 		judge = c.health.Load().Judge(c.policy)
-		return eachMaybeShort(a, judge, visit)
+		holders, err = eachMaybeShort(a, judge, visit)
+		return err
 	}
 	g.checked = func(short []mesh.ItemID) {
 		if copies >= c.policy.Copies && !how.DryRun {
-			NoteChecked(a, a.Version, judge, short)
+			NoteChecked(a, a.Version, judge, short, holders)
 		}
 	}
 	if err = c.reach(ctx, g); err == nil {
@@ -70,7 +72,8 @@ func (c *copier) pack(ctx context.Context, policy health.Policy) error {
 	}
 	spent, err := c.Pack(ctx, func(visit func(catalog.Item) error) error {
 		policy.Coding = health.CodingOf(c.archive.Version)
-		return eachMaybeShort(c.archive, c.askVerdict().Judge(policy), visit)
+		_, err := eachMaybeShort(c.archive, c.askVerdict().Judge(policy), visit)
+		return err
 	})
 	if spent > 0 {
 		c.budget.take(spent, 1)

@@ -160,8 +160,13 @@ func (c *copier) giveExtras(ctx context.Context, g goal, e extras) error {
 		if len(waiting) == 0 {
 			return errEnough
 		}
+		if len(it.Holders) == 0 { // there is no copy to fetch
+			return nil
+		}
+		// A shard gets a second copy only for a provider that may have no other way to pass again.
+		isShard := c.policy.Coding.IsShard(it)
 		turn := slices.IndexFunc(waiting[:min(len(waiting), trialsInView)], func(p mesh.ProviderID) bool {
-			return e.suits(p, it) && !c.members.shareOwner(p, archive.HolderIDs(it))
+			return (!isShard || c.health.Load().Untested(p)) && e.suits(p, it) && !c.members.shareOwner(p, archive.HolderIDs(it))
 		})
 		if turn < 0 {
 			return nil
@@ -174,9 +179,9 @@ func (c *copier) giveExtras(ctx context.Context, g goal, e extras) error {
 		if it.Size == 0 || holds || c.tasks.has(t.claim()) || t.step.Add != 1 || !slices.ContainsFunc(t.copies, plan.Copy.CanCover) || got.Bytes > c.pool.offers[p].Room {
 			return nil
 		}
-		if t.shard != nil { // it gets a second copy only for a provider that may have no other way to pass again
+		if t.shard != nil {
 			ofStripe := func(other task) bool { return other.only[0] == p && other.item.Size == it.Size } // as all its shards have
-			if !c.health.Load().Untested(p) || c.pool.homes.Shares(p, t.shard.Holders) || slices.ContainsFunc(tasks, ofStripe) {
+			if c.pool.homes.Shares(p, t.shard.Holders) || slices.ContainsFunc(tasks, ofStripe) {
 				return nil
 			}
 		}

@@ -152,7 +152,7 @@ func TestPlaceFindsEveryShortItemFromItsCheckpointAndReadsFarLess(t *testing.T) 
 		}
 		judge := h.Judge(health.Policy{Copies: 4})
 		var got, want []mesh.ItemID
-		check(t, eachMaybeShort(f.Archive, judge, func(it catalog.Item) error {
+		holders := must(eachMaybeShort(f.Archive, judge, func(it catalog.Item) error {
 			if visited++; judge.Assess(it).Missing > 0 {
 				got = append(got, it.ID)
 			}
@@ -164,7 +164,7 @@ func TestPlaceFindsEveryShortItemFromItsCheckpointAndReadsFarLess(t *testing.T) 
 		if !slices.Equal(got, health.Distinct(want)) {
 			t.Fatalf("step %d: it finds %d of %d", step, len(got), len(want))
 		}
-		NoteChecked(f.Archive, f.Version, judge, got)
+		NoteChecked(f.Archive, f.Version, judge, got, holders)
 	}
 	if visited > steps*len(items)/8 {
 		t.Errorf("it visited %d items", visited)

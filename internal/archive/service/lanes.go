@@ -237,7 +237,10 @@ func (s *Service) copy(ctx context.Context, a *archive.Archive, r place.Round, r
 		return err
 	}
 	if r.Upkeep {
-		if r.Items, err = appendSweep(r.Items, a.Version); err != nil {
+		s.mu.Lock()
+		holders := slices.Clone(s.census.WholeHolders)
+		s.mu.Unlock()
+		if r.Items, err = appendSweep(r.Items, a.Version, holders); err != nil {
 			return err
 		}
 	}
@@ -276,12 +279,20 @@ func (s *Service) budgetOfVerdict() *place.Budget {
 
 // appendSweep appends the items of some providers that are drawn at random. No verdict shows that
 // an item could lie better or can spare a copy, so upkeep finds those by looking at a few in each round.
-func appendSweep(ids []mesh.ItemID, v *catalog.Version) ([]mesh.ItemID, error) {
-	enough := len(ids) + max(int(v.Totals().Items/sweepEpochs), leastSweep)
+// A shard is of use there only as a trial copy, so providers that have nothing else give at most leastSweep.
+func appendSweep(ids []mesh.ItemID, v *catalog.Version, holders health.WholeHolders) ([]mesh.ItemID, error) {
+	enough, shards := len(ids)+max(int(v.Totals().Items/sweepEpochs), leastSweep), 0
 	for _, p := range rand.Perm(len(v.Providers())) {
+		before, onlyShards := len(ids), !holders.Has(mesh.ProviderID(p))
+		if onlyShards && shards >= leastSweep {
+			continue
+		}
 		err := v.HeldBy(mesh.ProviderID(p), func(held catalog.Placement) error { ids = append(ids, held.Item); return nil })
 		if err != nil || len(ids) >= enough {
 			return ids, err
+		}
+		if onlyShards {
+			shards += len(ids) - before
 		}
 	}
 	return ids, nil

@@ -99,7 +99,7 @@ func (s *Service) count(a *archive.Archive, judge *health.Judge, note bool) erro
 	}
 	s.metrics.setCensus(&s.census)
 	if note && !s.How.DryRun {
-		place.NoteChecked(a, a.Version, judge, s.census.Open(health.Short, health.LastCopy))
+		place.NoteChecked(a, a.Version, judge, s.census.Open(health.Short, health.LastCopy), s.census.WholeHolders)
 	}
 	return nil
 }

@@ -87,6 +87,7 @@ func statusOf(ctx context.Context, a *archive.Archive, judge *health.Judge) (*co
 		return nil, err
 	}
 	var short archive.Listing[mesh.ItemID]
+	judge.Policy.Coding.ExpectScan()
 	err = a.Version.Items(func(it catalog.Item) error {
 		good, counted := s.Count(judge, it)
 		if s.ToRepair > int64(short.Count) {
