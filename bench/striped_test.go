@@ -229,10 +229,10 @@ func (s *stripedArchive) upkeep() {
 	}
 }
 
-// placeLater is what a depositor's place does before it stores anything, an hour after its last. Other providers are asleep by then.
+// placeLater is what a depositor's place does before it stores anything, an hour after its last. A sixth of the providers are asleep by then.
 func (s *stripedArchive) placeLater() {
 	how := s.dryRun()
-	how.Verdict = func() *health.Health { return s.verdict(101, 20, 1) }
+	how.Verdict = func() *health.Health { return s.verdict(101, 6, 4) }
 	measure(func() {
 		s.expect(must(must(packer.New(s.Archive, how)).Place(s.Context(), place.DefaultCopies, packer.Request{})).Copies.Count == 0, "it would make copies")
 	}).print("place, looking for work after those changes")
@@ -263,6 +263,10 @@ func (s *stripedArchive) choose() {
 func (s *stripedArchive) changes() {
 	holder := stripetest.AtRandom(s.rand, 0, mesh.ProviderID(s.providers), 0)
 	place.NoteChecked(s.Archive, s.Version, s.verdict(100, 20, 1).Judge(health.Policy{Copies: place.DefaultCopies}), nil, health.WholeHolders{})
+	measure(func() {
+		stripes := must(place.Stripes(s.Archive, s.verdict(100, 20, 1)))
+		must(0, place.EachMaybeLost(s.Archive, stripes, false, func(*health.Stripe) error { return nil }))
+	}).print("making the table of holders")
 	commit := func(name string, count int, draft func() catalog.Draft) {
 		var sum cost
 		var counted uint64

@@ -11,6 +11,7 @@
 //	imports-seen.json, overtaken.json, adopted.json  what its own imports have found, which did not stand, and which change is final
 //	names-index/    which paths each item has; it is made anew if it is missing
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
+//	holders.cache   a cache of the shards' holders
 //	damaged/        the copies in which the archive's own reads have met damage
 //	fetching/       the targets of long fetches, so that a later run goes on with them
 //	hashed*.json    what each daemon has said that it serves in place

@@ -32,7 +32,7 @@ func (p *Packer) lostStripes() (map[stripe.ID]stripe.Code, error) {
 	}
 	counts := func(c plan.Copy) bool { return !c.State.Gone() || !p.placing && c.Present() }
 	p.lost = map[stripe.ID]stripe.Code{}
-	return p.lost, stripes.Each(func(s *health.Stripe) error {
+	return p.lost, place.EachMaybeLost(p.archive, stripes, p.how.DryRun, func(s *health.Stripe) error {
 		left := 0
 		for _, copies := range s.Shards {
 			if slices.ContainsFunc(copies, counts) {
