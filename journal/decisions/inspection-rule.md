@@ -39,7 +39,7 @@ Simulated, with 10 to 20 honest providers of each kind and 4,000 cheats. The row
 ## Wrong guesses
 
 - The reads that check the service's own network first left out providers on trial. With half of the providers cut off from the service, those were all on trial, the check passed, and all were stopped. Silence is now checked against any provider that auditors pass.
-- The service checked its own line by a download only after a slow failure. Behind a proxy that cut long answers off at once, 10 of 11 honest providers were stopped. It now checks after every failed download, and counts no failure of a test that most providers fail.
+- The service checked its own line by a download only after a slow failure. Behind a proxy that cut long answers off at once, 10 of 11 honest providers were stopped. It now checks after every failed download, and counts no failure of a test that most providers fail. That check first asked three providers and took any success, so one provider behind a relay, which the proxy spared, still let three be stopped. It now asks one, and keeps the share that fail.
 - A stopped provider was tested by the service only once an hour, so it stayed stopped for up to two hours after it had mended.
 - Pauses were skipped where a stock server held a copy, since a borrower could use that. Two real borrowers that used a daemon were then never tested. The service now pauses whoever can pause.
 - In a mesh of five providers, screenings used up the daemons' allowance for pauses, and two borrowers were not convicted in 16 epochs. With three-quarters of it kept for trials, both were within 12.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/inspect"
@@ -29,12 +30,15 @@ type controls struct {
 	// routes is for providers that did not answer at all. It reads any that auditors pass, so it sees a
 	// part of the network that is cut off. line is for other failures, and reads only those that are not on trial.
 	routes, line control
+	// downloads is for the service's own, which a full line or a proxy may spoil while short reads work.
+	downloads control
 }
 
 // A control has the share of its recent reads that failed.
 type control struct {
 	mu     sync.Mutex
 	failed float64
+	noted  time.Time
 }
 
 // discount makes a task's failures void, unless the service's network and processors work.
@@ -43,11 +47,7 @@ func (c *controls) discount(ctx context.Context, v *view, tester *inspect.Tester
 	routesWork := sync.OnceValue(func() bool { return c.routes.answer(ctx, tester, v.drawControls(v.passing, t, random), random) })
 	lineWorks := sync.OnceValue(func() bool {
 		others := v.drawControls(v.unsuspected, t, random)
-		return c.line.answer(ctx, tester, others, random) && (t.test != rule.Download || slices.ContainsFunc(others, func(other inspect.Copy) bool {
-			// The service's own line may be full, or cut long answers off. So another's download must get further.
-			got, failed := tester.Download(ctx, other, 0), results[0]
-			return t.observation(0, got).Passed() && got.Served >= min(failed.Asked, failed.Served+2*content.GroupSize)
-		}))
+		return c.line.answer(ctx, tester, others, random) && (t.test != rule.Download || c.downloads.download(ctx, tester, others, results[0]))
 	})
 	for i, result := range results {
 		sound := lineWorks
@@ -60,13 +60,13 @@ func (c *controls) discount(ctx context.Context, v *view, tester *inspect.Tester
 	}
 }
 
-// troubled reports whether some failures are not being counted.
-func (c *controls) troubled() bool { return c.routes.troubled() || c.line.troubled() }
-
-func (c *control) troubled() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.failed >= troubled
+// troubledSince reports whether some failures have gone uncounted since a time, because too many of these reads failed.
+func (c *controls) troubledSince(since time.Time) bool {
+	return slices.ContainsFunc([]*control{&c.routes, &c.line, &c.downloads}, func(c *control) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.failed >= troubled && c.noted.After(since)
+	})
 }
 
 // drawControls returns copies of a few of some providers, other than a task's lone subject.
@@ -97,17 +97,40 @@ func (c *control) answer(ctx context.Context, tester *inspect.Tester, copies []i
 		})
 	}
 	reads.Wait()
+	return c.note(answered...)
+}
+
+// download reads from the first copy that is large enough, and reports whether the service's downloads get further than one that failed.
+func (c *control) download(ctx context.Context, tester *inspect.Tester, copies []inspect.Copy, failed inspect.Result) bool {
+	enough := min(failed.Asked, failed.Served+2*content.GroupSize)
+	for _, from := range copies {
+		if from.Size < enough {
+			continue
+		}
+		got := tester.Download(ctx, from, 0)
+		if o := (&task{test: rule.Download, items: []mesh.ItemID{from.Item}}).observation(0, got); o.Failed() {
+			return c.note(false)
+		} else if o.Passed() && got.Served >= enough {
+			return c.note(true)
+		}
+	}
+	return false
+}
+
+// note takes some reads, and reports whether most of them worked, and nearly all before them.
+func (c *control) note(worked ...bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	good := 0
-	for _, ok := range answered {
+	c.noted = time.Now()
+	for _, ok := range worked {
 		if c.failed -= c.failed / controlMemory; ok {
 			good++
 		} else {
 			c.failed += 1.0 / controlMemory
 		}
 	}
-	return 2*good > len(copies) && c.failed < troubled
+	return 2*good > len(worked) && c.failed < troubled
 }
 
 // failuresToAPass is how many failures of one provider count before anybody must pass that test again.

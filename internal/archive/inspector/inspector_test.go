@@ -93,6 +93,19 @@ func TestTheServicesOwnTroubleIsHeldAgainstNobody(t *testing.T) {
 	}
 }
 
+func TestTheServicesOwnDownloadsCountForNothingIfFewOfThemWork(t *testing.T) {
+	t.Parallel()
+	inTown(t, func(w *town) {
+		for p := range mesh.ProviderID(townDaemons - 1) {
+			w.refuseService(p)
+		}
+		time.Sleep(2 * time.Hour)
+		if got := w.sanctions(); len(got) > 0 {
+			t.Errorf("the catalog has %v", got)
+		}
+	})
+}
+
 func TestAProxyThatSpoilsOneTestForEverybodyIsHeldAgainstNobody(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*town, mesh.ProviderID){

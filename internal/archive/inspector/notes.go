@@ -104,7 +104,7 @@ func (in *Inspector) Summary() Summary {
 }
 
 func (in *Inspector) summarize() {
-	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers())), Unscrubbed: map[mesh.ProviderID]bool{}, Troubled: in.controls.troubled() || slices.ContainsFunc(in.breakers[:], breaker.tripped)}
+	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers())), Unscrubbed: map[mesh.ProviderID]bool{}, Troubled: in.controls.troubledSince(time.Now().Add(-8*in.Gap)) || slices.ContainsFunc(in.breakers[:], breaker.tripped)}
 	for i := range in.view.Providers() {
 		e := &in.notes.Providers[i]
 		if e.Limits != nil && e.Limits.Unscrubbed && e.Conviction == nil {

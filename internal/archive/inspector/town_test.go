@@ -63,8 +63,8 @@ type town struct {
 
 type daemon struct {
 	*provider.Server
-	address string
-	dial    func(context.Context, string, string) (net.Conn, error)
+	address             string
+	dial, dialAsService func(context.Context, string, string) (net.Conn, error)
 	// front, unless nil, reports whether it has dealt with a request in the daemon's place.
 	front atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 }
@@ -121,10 +121,15 @@ func (w *town) serve(d *daemon, genesis *mesh.Genesis) {
 		Fetch: new(w.network(d.address)), Log: slog.New(slog.DiscardHandler),
 	})
 	w.t.Cleanup(d.Close)
-	d.dial = bubble.Serve(w.t, func(rw http.ResponseWriter, r *http.Request) {
+	handle := func(rw http.ResponseWriter, r *http.Request) {
 		if front := d.front.Load(); front == nil || !(*front)(rw, r) {
 			d.ServeHTTP(rw, r)
 		}
+	}
+	d.dial = bubble.Serve(w.t, handle)
+	d.dialAsService = bubble.Serve(w.t, func(rw http.ResponseWriter, r *http.Request) {
+		r.Header.Set("From", service)
+		handle(rw, r)
 	})
 }
 
@@ -132,6 +137,9 @@ func (w *town) network(from string) fetch.Config {
 	return fetch.Config{Allow: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		for p, d := range w.daemons {
 			if fails := w.fails.Load(); d.address == address && wait.For(ctx, 50*time.Millisecond) && (fails == nil || !(*fails)(from, mesh.ProviderID(p))) {
+				if from == service {
+					return d.dialAsService(ctx, network, address)
+				}
 				return d.dial(ctx, network, address)
 			}
 		}
@@ -210,12 +218,19 @@ func (w *town) borrow(p mesh.ProviderID) {
 }
 
 // refuse has a provider refuse every read that is longer than a challenge can be.
-func (w *town) refuse(p mesh.ProviderID) {
+func (w *town) refuse(p mesh.ProviderID) { w.behave(p, refuseLong) }
+
+// refuseService is refuse for the service's reads alone.
+func (w *town) refuseService(p mesh.ProviderID) {
 	w.behave(p, func(rw http.ResponseWriter, r *http.Request) bool {
-		length, _ := strconv.Atoi(r.URL.Query().Get("length"))
-		if length > 4<<10 {
-			http.Error(rw, "no", http.StatusForbidden)
-		}
-		return length > 4<<10
+		return r.Header.Get("From") == service && refuseLong(rw, r)
 	})
+}
+
+func refuseLong(rw http.ResponseWriter, r *http.Request) bool {
+	length, _ := strconv.Atoi(r.URL.Query().Get("length"))
+	if length > 4<<10 {
+		http.Error(rw, "no", http.StatusForbidden)
+	}
+	return length > 4<<10
 }

@@ -57,10 +57,11 @@ const (
 type weight uint8
 
 const (
-	pass    weight = iota
-	unclear        // a failure that a line or a route could cause
-	lacking        // one that an unplugged disk could, which weighs as a clear one and proves nothing
-	clear          // one that none of those could
+	pass     weight = iota
+	unclear         // a failure that a line or a route could cause
+	reported        // one that no test saw, which only starts a trial
+	lacking         // one that an unplugged disk could, which weighs as a clear one and proves nothing
+	clear           // one that none of those could
 )
 
 // Evidence is one outcome's bearing on one question.
@@ -191,13 +192,13 @@ func (t Tally) with(e evidence) Tally {
 	}
 	added := q.clear
 	switch e.Weight {
-	case unclear:
+	case unclear, reported:
 		added = q.unclear
 	case clear:
 		t.Proof = min(t.Proof+added, t.most(e.Question))
 	default:
 	}
-	if t.Score == 0 {
+	if t.Score == 0 && e.Weight != reported {
 		t.Screenings = min(t.Screenings+added, t.most(e.Question))
 	}
 	t.Score, t.Run = min(t.Score+added, t.most(e.Question)), 0

@@ -132,7 +132,7 @@ func (rec *Record) Observe(o Observation) {
 // to one that has begun, since such reads are not spread over time, and those that succeed are not reported.
 func (rec *Record) Suspect(epoch mesh.Epoch) {
 	if rec.Suspected()[ServesArchive].Score == 0 {
-		rec.Pending = append(rec.Pending, evidence{Question: ServesArchive, Weight: unclear, Epoch: epoch})
+		rec.Pending = append(rec.Pending, evidence{Question: ServesArchive, Weight: reported, Epoch: epoch})
 		rec.settleFront()
 	}
 }

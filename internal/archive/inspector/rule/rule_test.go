@@ -209,6 +209,8 @@ func TestNeitherTwoWitnessesNorOneDamagedCopyNorASlowDiskLeadsToAPenalty(t *test
 func TestFailedReadsOfTheArchiveOnlyStartATrial(t *testing.T) {
 	s := newSubject()
 	for range 100 {
+		s.see(3, Observation{Test: Download, Outcome: inspection.Passed})
+		s.Suspect(1)
 		s.Suspect(1)
 	}
 	s.verdict(true)
