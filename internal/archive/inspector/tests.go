@@ -113,6 +113,10 @@ func (in *Inspector) startTest(ctx context.Context, tester *inspect.Tester, p me
 	}
 	if t == nil {
 		in.schedule(p, test, now)
+		// The service's own download takes a witness's place, and may have been planned while there were some.
+		if download := &in.plans[p].due[rule.Download]; test == rule.Witness && in.view.lacksWitnesses() && download.Sub(now) > 2*in.Gap {
+			*download = now
+		}
 		return
 	}
 	for _, subject := range t.providers {
