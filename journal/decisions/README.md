@@ -40,6 +40,7 @@
 - [A copy is asked for until chance cannot explain its failures](evidence-of-loss.md)
 - [The explorer's first view needs one certificate and one row](explorer-first-view.md)
 - [Liars could fail rounds that they lose](failed-rounds.md): Rounds start with a quorum, and proposers repeat what a quorum sought, so liars cannot keep failing rounds. *Superseded by [spread-then-vote](spread-then-vote.md).*
+- [Which layouts a folder believes](false-layouts.md): A folder believes a layout only if it has read the item through it. `import` lists the items that `place` must see stored, and the folder keeps 16 bytes for each layout that it has read.
 - [Fetching a missing batch once, when liars claim to have it](fetching-past-liars.md): A missing batch is asked of one more peer for each that lets it down.
 - [A daemon follows one signed head](following-one-head.md)
 - [A gateway for HTTP and S3](gateway.md)

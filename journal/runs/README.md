@@ -27,7 +27,7 @@
 - [Three hundred auditors on one machine](one-machine.md): 300 auditors fit on 32 threads once timers stop talking to everyone and closing comes first.
 - [What pings and probes cost](ping-cost.md)
 - [Reviewing where rules 7 left their design](review-of-rules-7.md): The change to standing is sound. Two rules of pay are not, a daemon's missing copy is found too slowly, and an emptied daemon can be left idle.
-- [Reviewing stripes for ways to lose bytes](review-of-stripes.md): Two faults that need no theft are fixed. With a stolen working key, the archive's own repair could be led to give up an item's only bytes in five ways, past `archive undo`. Those are fixed, and three bugs stay open.
+- [Reviewing stripes for ways to lose bytes](review-of-stripes.md): Two faults that need no theft are fixed. With a stolen working key, the archive's own repair could be led to give up an item's only bytes in five ways, past `archive undo`. Those are fixed, and three more were fixed afterwards.
 - [The fault scenarios outside CI, under rules 6](scenario-runs.md)
 - [Reading scoring again, after the work on speed](scoring-review.md): The fast paths match slow ones. The faults were in reading a batch under terms that its author had not known.
 - [Reading across the seams](seams-review.md): Faults found where the parts meet.

@@ -1,6 +1,6 @@
 # Reviewing stripes for ways to lose bytes
 
-> Two faults that need no theft are fixed. With a stolen working key, the archive's own repair could be led to give up an item's only bytes in five ways, past `archive undo`. Those are fixed, and three bugs stay open.
+> Two faults that need no theft are fixed. With a stolen working key, the archive's own repair could be led to give up an item's only bytes in five ways, past `archive undo`. Those are fixed, and three more were fixed afterwards.
 
 A model that wrote none of the stripes' code read each path that lets something go, from `3075900a` on. The tests have real daemons and catalogs in one process, and made-up verdicts. None ran on a mesh with auditors.
 
@@ -23,7 +23,7 @@ Each test failed without its fix. The wider undo has a cost: it also lists again
 
 ## Open
 
-Each has a test in `internal/archive/repack/known_test.go`.
+The review left these three open. They have [since been fixed](../decisions/false-layouts.md).
 
 - `place` takes a false layout for proof that a new file is stored. A false holder is found by the next verdict, but nothing tests a layout. Reading one random range through each layout that another folder has listed would find it.
 - A false layout can hold up a takedown for good. The commands fail, so it is seen. Nothing deletes a layout that a read has shown to be false, and a fault in the reader would then delete true ones.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
 )
 
 // importAhead is how many files an import may get past one that is still being hashed.
@@ -134,6 +135,8 @@ type importer struct {
 	goneFolder names.File
 	// nowLinks are the folders of a manifest of version 2 that have become links.
 	nowLinks []names.File
+	// toConfirm has the items that place must see stored.
+	toConfirm unconfirmed.Import
 
 	mu     sync.Mutex
 	report Imported
@@ -174,6 +177,7 @@ type entry struct {
 	found   *names.File  // by this import, if it did
 	failure error        // why found could not be hashed
 	gone    []names.File // those of old that were deleted
+	read    bool         // found was hashed, and not recalled
 	hashing sync.WaitGroup
 }
 
@@ -194,6 +198,9 @@ func (im *importer) merge(ctx context.Context, files lister, put func(string, []
 		if writeErr != nil {
 			cancel()
 		}
+	}
+	if writeErr == nil {
+		writeErr = im.toConfirm.Save(im.archive)
 	}
 	if errors.Is(readErr, ctx.Err()) {
 		return writeErr
@@ -227,6 +234,11 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 	}
 	if f.IsRegular() {
 		if lists, err = im.edit.Lacks(f); err != nil {
+			return err
+		}
+	}
+	if f.IsRegular() && f.Size > 0 && (e.read || lists) {
+		if err := im.toConfirm.Add(im.archive, f.ID); err != nil {
 			return err
 		}
 	}
@@ -277,7 +289,7 @@ func (im *importer) pair(ctx context.Context, files lister, entries chan<- *entr
 		case recall(old, &found[0]):
 			e.found = im.count(&found[0])
 		default:
-			e.found = &found[0]
+			e.found, e.read = &found[0], true
 			e.hashing.Add(1)
 			hashers.Go(func() error { defer e.hashing.Done(); e.failure = im.hash(ctx, e.found); return nil })
 		}

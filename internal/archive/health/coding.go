@@ -116,11 +116,14 @@ func (c *Coding) lists(id stripe.ID) bool {
 }
 
 // IsCoded reports whether an item has a layout whose stripes are all listed.
-func (c *Coding) IsCoded(it catalog.Item) bool {
+func (c *Coding) IsCoded(it catalog.Item) bool { return len(c.Layouts(it)) > 0 }
+
+// Layouts returns those of an item whose stripes are all listed.
+func (c *Coding) Layouts(it catalog.Item) []stripe.Layout {
 	if c == nil {
-		return false
+		return nil
 	}
 	unlisted := func(e stripe.Extent) bool { return !c.lists(e.Stripe) }
 	layouts, _ := stripe.Layouts(c.version, it.ID, it.Size)
-	return slices.ContainsFunc(layouts, func(l stripe.Layout) bool { return !slices.ContainsFunc(l, unlisted) })
+	return slices.DeleteFunc(layouts, func(l stripe.Layout) bool { return slices.ContainsFunc(l, unlisted) })
 }

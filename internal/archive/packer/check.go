@@ -2,6 +2,7 @@ package packer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,11 +11,21 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/auditmesh/auditmesh/internal/access/shards"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+// Listed returns a stripe of a reader's version, with its holders.
+func Listed(r *transfer.Reader, id stripe.ID) (shards.Stripe, error) {
+	record, listed, err := stripe.Get(r.Version, id)
+	if err != nil || !listed {
+		return shards.Stripe{}, cmp.Or(err, fmt.Errorf("stripe %s is not listed", id))
+	}
+	return shards.StripeIn(r.Version, record, r.Tier)
+}
 
 // ReadWhole reads a stripe from its holders, writes its payload to all, and returns its entries. It checks each whole item in it,
 // and the item's tree file, against the item's ID. A part of a huge item cannot be checked alone, and is written to parts.

@@ -35,7 +35,7 @@ type selection struct {
 	items  map[mesh.ItemID]Item
 	// full means that more items are left for a later round.
 	full bool
-	// again means that the items have stripes, which are lost.
+	// again means that the items have stripes, which are lost or do not give them.
 	again bool
 }
 
@@ -100,14 +100,17 @@ func (p *Packer) gatherNew(ctx context.Context, each transfer.EachItem) (*writer
 	if err != nil || len(s.items) == 0 {
 		return nil, nil, err
 	}
-	return s.batches(ctx, func(w *writer, it Item) stripe.Code {
-		for _, way := range w.unlisted.ways(it.ID, it.Size) {
-			if way[0].SeenIn.Seq > 0 { // its file may be gone by now, and whole copies are not made from an unlisted stripe
-				return way[0].Stripe.Code
-			}
+	return s.batches(ctx, (*writer).codeOfNew)
+}
+
+// codeOfNew returns the code for an item that is stored nowhere, or zero for whole copies.
+func (w *writer) codeOfNew(it Item) stripe.Code {
+	for _, way := range w.unlisted.ways(it.ID, it.Size) {
+		if way[0].SeenIn.Seq > 0 { // its file may be gone by now, and whole copies are not made from an unlisted stripe
+			return way[0].Stripe.Code
 		}
-		return p.Codes.For(w.sender.Homes(), it.Paths...)
-	})
+	}
+	return w.Codes.For(w.sender.Homes(), it.Paths...)
 }
 
 // gatherCopied returns the batches of the files under a folder that have whole copies and no stripe. Data that is served in place stays as it is.

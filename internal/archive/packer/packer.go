@@ -89,7 +89,9 @@ func HasWork(a *archive.Archive, unplaced, lost bool) (bool, error) {
 func (p *Packer) Pack(ctx context.Context, each transfer.EachItem) (spent uint64, err error) {
 	before := p.spent
 	maps.DeleteFunc(p.left, func(_ mesh.ItemID, forGood bool) bool { return !forGood })
-	err = p.run(ctx, func() (*writer, []Batch, error) { return p.gatherNew(ctx, each) })
+	if err = p.confirmUnlisted(ctx); err == nil {
+		err = p.run(ctx, func() (*writer, []Batch, error) { return p.gatherNew(ctx, each) })
+	}
 	if err == nil {
 		err = p.run(ctx, func() (*writer, []Batch, error) { return p.gatherLost(ctx) })
 	}

@@ -56,6 +56,9 @@ func (p *Packer) Place(ctx context.Context, copies int, r Request) (*place.Copie
 		return p.spent - before, err
 	}
 	got, err := place.PlaceWithNames(ctx, p.archive, copies, how)
+	if err == nil { // last, since the steps before take any layout for true
+		err = p.confirm(ctx)
+	}
 	if got != nil {
 		p.Report().AddTo(got)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -28,6 +29,7 @@ func (w *writer) sign(done []written) error {
 		var d catalog.Draft
 		var shards []catalog.Item
 		var listed []written
+		var read []unconfirmed.Mark
 		for _, b := range done {
 			own, err := w.shardsToList(b, stays, homes)
 			switch {
@@ -39,7 +41,7 @@ func (w *writer) sign(done []written) error {
 			case err != nil:
 				return err
 			}
-			b.put(&d)
+			read = append(read, b.put(&d)...)
 			shards, listed = append(shards, own...), append(listed, b)
 		}
 		if len(listed) == 0 {
@@ -47,6 +49,9 @@ func (w *writer) sign(done []written) error {
 		}
 		if len(shards) > 0 {
 			d.Items = catalog.Sorted(shards...)
+		}
+		if err := unconfirmed.NoteRead(a, read); err != nil {
+			return err
 		}
 		if err := a.Commit(d); err != nil {
 			return err
@@ -102,8 +107,8 @@ func (b written) checkWanted(v *catalog.Version) error {
 }
 
 // put makes a draft list the batch's stripes, and a layout for each of its items. One that has another gets this one too:
-// layouts are how the archive finds the stripes that have a dropped item's bytes.
-func (b written) put(d *catalog.Draft) {
+// layouts are how the archive finds the stripes that have a dropped item's bytes. It returns their marks.
+func (b written) put(d *catalog.Draft) (marks []unconfirmed.Mark) {
 	layouts := make(map[mesh.ItemID]stripe.Layout, len(b.Items))
 	for _, n := range b.notes {
 		stripe.Put(d, n.Stripe)
@@ -114,7 +119,9 @@ func (b written) put(d *catalog.Draft) {
 	}
 	for item, layout := range layouts {
 		stripe.PutLayout(d, item, layout)
+		marks = append(marks, unconfirmed.MarkOf(item, layout))
 	}
+	return marks
 }
 
 // noteListed reports batches that the newest change lists.

@@ -72,7 +72,7 @@ func (r *run) signCovered(ctx context.Context, p prover, claims []claim, draft f
 			if err != nil {
 				return err
 			}
-			if proved[c.item] != nil && passes(c.layout, unsettled) && slices.ContainsFunc(now, func(l stripe.Layout) bool { return slices.Equal(l, c.layout) }) {
+			if proved[c.item] != nil && passes(c.layout, unsettled) && hasLayout(now, c.layout) {
 				covered[c.item] = c.layout
 			}
 		}

@@ -108,7 +108,7 @@ func (p prover) proveHuge(ctx context.Context, c claim) error {
 
 // read is packer.ReadWhole that also encodes the payload again. If that gives every shard's ID, any K shards give the same payload.
 func (p prover) read(ctx context.Context, id stripe.ID, parts io.Writer) ([]stripe.Entry, error) {
-	s, err := p.stripe(id)
+	s, err := packer.Listed(p.Reader, id)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (p prover) read(ctx context.Context, id stripe.ID, parts io.Writer) ([]stri
 
 // table reads only a stripe's table of contents.
 func (p prover) table(ctx context.Context, id stripe.ID) ([]stripe.Entry, error) {
-	s, err := p.stripe(id)
+	s, err := packer.Listed(p.Reader, id)
 	if err != nil {
 		return nil, err
 	}
@@ -147,14 +147,6 @@ func (p prover) table(ctx context.Context, id stripe.ID) ([]stripe.Entry, error)
 type readFunc func([]byte) (int, error)
 
 func (f readFunc) Read(p []byte) (int, error) { return f(p) }
-
-func (p prover) stripe(id stripe.ID) (shards.Stripe, error) {
-	record, listed, err := stripe.Get(p.Version, id)
-	if err != nil || !listed {
-		return shards.Stripe{}, cmp.Or(err, fmt.Errorf("stripe %s is not listed", id))
-	}
-	return shards.StripeIn(p.Version, record, p.Tier)
-}
 
 // A rowWriter deals a payload into rows.
 type rowWriter struct {

@@ -74,7 +74,9 @@ func (r *run) all(ctx context.Context) (Report, error) {
 	may := func(rights mesh.Rights) bool { return r.how.DryRun || a.May(rights) }
 	var err error
 	if may(mesh.MayDrop) { // first, since a takedown may be waiting
-		err = r.inRounds(ctx, func(u *use) bool { return u.needed == 0 }, r.retire)
+		if err = r.deleteFalseLayouts(ctx); err == nil {
+			err = r.inRounds(ctx, func(u *use) bool { return u.needed == 0 }, r.retire)
+		}
 		if err == nil {
 			err = r.repack(ctx)
 		}

@@ -61,6 +61,8 @@ type survey struct {
 	uses    map[stripe.ID]*use
 	// more has the items whose folders want whole copies.
 	more *health.Exceptions
+	// twice has those with several layouts, whose best is known only once all is added up.
+	twice []coded
 }
 
 // coded is what the layouts say of one item.
@@ -90,7 +92,6 @@ func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]
 		return nil, err
 	}
 	isTakenDown, isNamed := byPrefix(takenDown), byPrefix(named)
-	var twice []coded // those with several layouts, whose best is known only once all is added up
 	err = s.each(func(c coded) error {
 		for _, r := range c.records {
 			if u := s.uses[r.Stripe]; u != nil {
@@ -105,16 +106,16 @@ func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]
 			}
 		}
 		if len(c.layouts) > 1 {
-			twice = append(twice, coded{Item: c.Item, layouts: c.layouts})
+			s.twice = append(s.twice, coded{Item: c.Item, layouts: c.layouts})
 		} else {
 			s.addNeed(c)
 		}
 		return nil
 	})
-	if err == nil && len(twice) > 0 {
-		err = s.markLost(a, how, twice)
+	if err == nil && len(s.twice) > 0 {
+		err = s.markLost(a, how, s.twice)
 	}
-	for _, c := range twice {
+	for _, c := range s.twice {
 		s.addNeed(c)
 	}
 	return s, err
