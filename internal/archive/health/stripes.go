@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -82,6 +83,9 @@ func (s *Stripes) State(id stripe.ID, record stripe.Stripe) (*Stripe, error) {
 
 func (s *Stripes) copy(shard *mesh.ItemID, holder catalog.Holder) plan.Copy {
 	c := s.Judge.Copy(shard, holder)
+	if s.Judge.Health.Row(c.Provider).Standing == verdict.FailedDownloads {
+		c.Awaited = false // unlike a holder that is away, it may have no shard to come back with
+	}
 	switch {
 	case c.Present() || c.State == plan.Lost:
 	case s.Judge.Health.Row(c.Provider).Convicted(): // it may be pardoned, so its shards go only once they are replaced

@@ -60,6 +60,9 @@ func TestOnlyTheNewestVerdictSettlesAStripe(t *testing.T) {
 		"a conviction": {func(h *health.Health, _ *health.Stripes) {
 			h.Providers[3] = verdict.ProviderRow{Standing: verdict.FailedInspection, Inspection: verdict.Inspection{Failed: mesh.Keeping}}
 		}, 7},
+		"a stop": {func(h *health.Health, _ *health.Stripes) {
+			h.Providers[3] = verdict.ProviderRow{Standing: verdict.FailedDownloads, Inspection: verdict.Inspection{LimitedSince: h.Epoch, CutPercent: 100}}
+		}, 7},
 		"a shared home": {func(_ *health.Health, s *health.Stripes) { s.Homes = health.Homes{1, 2, 3, 1} }, 7},
 		"two suspensions": {func(h *health.Health, _ *health.Stripes) {
 			h.News = map[mesh.ProviderID]health.News{1: {Suspended: true}, 2: {Suspended: true}}

@@ -99,6 +99,9 @@ func (v *view) groupOf(c inspect.Copy) (group, error) {
 type pause struct {
 	inspect.Pause
 	providers []mesh.ProviderID
+	// name and ordered are those of its group, and of the holders whose allowance it has spent.
+	name    mesh.ItemID
+	ordered []mesh.ProviderID
 }
 
 // A request asks for a pause that tests one provider.
@@ -199,4 +202,18 @@ func (ps *pauses) spend(g group, planned *pause, now time.Time, answer time.Dura
 		started.holders = append(started.holders, l.Provider)
 	}
 	ps.running, ps.copies = append(ps.running, started), ps.copies+uint64(len(started.holders))
+	planned.name, planned.ordered = g.name, started.holders
+}
+
+// refund gives back the allowance of a pause that sent no order, since no subject answered. A
+// borrower that ignores the service would otherwise use up its lenders' allowance, and so slow its own trial.
+func (ps *pauses) refund(unsent *pause, answer time.Duration) {
+	if len(unsent.ordered) > 0 {
+		delete(ps.itemsFree, unsent.name)
+	}
+	for _, p := range unsent.ordered {
+		if free, spent := ps.holdersFree[p]; spent {
+			ps.holdersFree[p] = free.Add(-time.Duration(holderRest * float64(answer)))
+		}
+	}
 }

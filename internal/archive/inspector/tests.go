@@ -2,6 +2,7 @@ package inspector
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,9 +100,11 @@ func (in *Inspector) startTests(ctx context.Context, now time.Time) {
 
 func (in *Inspector) startTest(ctx context.Context, tester *inspect.Tester, p mesh.ProviderID, test rule.Test, now time.Time) {
 	var t *task
+	var planned *pause
+	var busy bool
 	if test != rule.Pause {
 		t = in.view.task(tester, p, test, in.notes.Providers, in.random)
-	} else if planned, busy := in.planPause(p, now); busy {
+	} else if planned, busy = in.planPause(p, now); busy {
 		retry := 2 * tester.Answer
 		if in.notes.Providers[p].OnTrial() { // so that it comes first
 			retry = tester.Answer / 4
@@ -126,9 +129,13 @@ func (in *Inspector) startTest(ctx context.Context, tester *inspect.Tester, p me
 	v := in.view
 	in.start(ctx, func() func() {
 		results := in.runTask(ctx, t)
+		reached := slices.ContainsFunc(results, func(r inspect.Result) bool { return r.Outcome != inspection.Absent || r.Took > 0 })
 		in.controls.discount(ctx, v, tester, t, results)
 		t.closed(t.connections)
 		return func() {
+			if planned != nil && !reached {
+				in.pauses.refund(planned, tester.Answer)
+			}
 			for i, result := range results {
 				in.enter(t.providers[i], t.observation(i, result), result.Detail, now)
 				if result.Awake {
