@@ -38,3 +38,7 @@ A large edit is uploaded again if the names move during its upload. Two machines
 An archive that starts again shows that by its names, and no longer by a head in its export.
 
 **Seen.** The seeded test of three depositors, crashes, backups and lost packs is `internal/archive/files/model_test.go`. `e2e/archive/depositors_test.go` runs three machines beside the service.
+
+**A lost pack's neighbours stay blocked.** An edit rewrites whole nodes, so its pack also has paths that it did not change. Each snapshot could record the stretches of paths that it changed, and the others could then be read from the snapshot before.
+We did not build that. A drop made while the pack is lost changes no path in it, so those names would come back unless scopes and takedowns were applied again. And `import --anew` would put them in as new entries, whose items its change lists.
+Either mistake brings back what was dropped, while today's bug costs a `restore --at` and an import.

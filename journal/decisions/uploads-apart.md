@@ -37,3 +37,5 @@ The archive sends the IDs of a daemon's copies, and gets a signed bit for each.
 The reading of the whole chain went, and so did the notes of rewritten copies. A copy that repair writes anew counts against the capacity up to a day late. The daemon refuses uploads that do not fit meanwhile.
 
 **Left.** A store that gives no ID still counts twice under two host names, and `aliases.json` stays for such stores: see [store IDs](store-ids.md).
+
+**Seen to fail.** A model that had not written this code broke it in 17 ways, one at a time: the signature, the permit, the look at the disk, the archive's doubts, the moves of `hide-uploads` and pruning's guards. Each failed one or two of the twelve new tests, and each test failed for some change.
