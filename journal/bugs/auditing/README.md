@@ -22,6 +22,7 @@
 - [Marking stalled at a provider with a hole in every copy](holes-stall-the-marking.md)
 - [A kill just after damaged records were set aside hid the loss](kill-hides-loss.md)
 - [In a large loss, missing copies that auditors had met stayed unmarked](large-loss-marked-late.md)
+- [Silence that an ended run met was never followed up](later-silence-not-followed-up.md)
 - [Liars could keep one provider's losses from being marked](liars-fill-one-providers-rechecks.md)
 - [More than three times a provider's plan could arrive in one slot](load-on-arrival.md)
 - [After a break of the auditors, their make-ups failed a faultless provider](make-ups-overload.md)

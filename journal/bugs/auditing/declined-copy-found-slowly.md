@@ -13,5 +13,6 @@ It counts so only if it came directly or through all of two or more relays, and 
 |---|---|---|
 | challenges that met 12 missing copies, in virtual time; about 50 meet copies with bad data | 124 | 48 |
 | real runs in which the provider failed | 6 of 10 | 0 of 12 |
+| verdicts by which a liar that claims the loss and forks delays it, on a real mesh | 2, in 3 runs of 3 | 1, in 6 runs of 6 |
 
 **Test.** `TestADeclinedCopyLeavesTheDrawAsSoonAsOneThatGivesBadData`, which fails without the fix. `TestOneRelayCannotDeclineACopyForItsProvider` and the test of a move fail without their guards.
