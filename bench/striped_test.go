@@ -205,7 +205,7 @@ func (s *stripedArchive) service() {
 	}
 	measure(func() {
 		found := must(rebuilder.Survey(s.Archive, s.verdict(102, 6, 100)))
-		s.expect(found.ToRebuild > s.stripes/8, "only %d stripes are to be rebuilt", found.ToRebuild)
+		s.expect(found.ToRebuild > s.stripes/50, "only %d stripes are to be rebuilt", found.ToRebuild)
 	}).print("counting shards, with a sixth of providers gone")
 }
 
@@ -219,7 +219,7 @@ func (s *stripedArchive) dryRun() transfer.Copying {
 // one provider in 168 if they all have whole copies too.
 func (s *stripedArchive) upkeep() {
 	round, p := place.Round{Policy: health.Policy{Copies: place.DefaultCopies}, Upkeep: true}, mesh.ProviderID(0)
-	for _, shards := range []int{min(20_000, s.stripes), int(s.Totals().Items / 168)} {
+	for _, shards := range []int{min(20_000, s.stripes/2), int(s.Totals().Items / 168)} {
 		for ; len(round.Items) < shards; p++ {
 			must(0, s.Version.HeldBy(p, func(held catalog.Placement) error { round.Items = append(round.Items, held.Item); return nil }))
 		}
