@@ -60,7 +60,7 @@ func findInPlace(a *archive.Archive, readOnly bool) (*inPlace, error) {
 		return nil, err
 	}
 	s := &inPlace{archive: a, inventory: slices.Max(slices.AppendSeq([]uint64{0}, maps.Keys(inventories)))}
-	if found, _ := a.ReadNote(inPlaceFile, &s.answers); !found || s.answers == nil { // the next answers mend a damaged note
+	if s.answers = inPlaceNote.read(a, inPlaceFile); s.answers == nil { // the next answers mend a damaged note
 		s.answers = map[mesh.ProviderID]inPlaceAnswer{}
 	}
 	maps.DeleteFunc(s.answers, func(p mesh.ProviderID, _ inPlaceAnswer) bool { return int(p) >= len(a.Version.Providers()) })

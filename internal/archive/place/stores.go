@@ -51,9 +51,8 @@ func (s notedStore) due(now time.Time, holds bool) bool {
 	return age > storeAnswerLasts || s.Silent && age > storeSilenceLasts || holds && !s.Held
 }
 
-func readStores(a *archive.Archive) (noted notedStores) {
-	_, _ = a.ReadNote(storesFile, &noted) // the next answers mend a damaged note
-	return noted
+func readStores(a *archive.Archive) notedStores {
+	return storesNote.read(a, storesFile) // the next answers mend a damaged note
 }
 
 // sharedAddresses finds the providers that serve one store: those that have given one ID, and those that
@@ -64,12 +63,13 @@ func sharedAddresses(v *catalog.Version, noted notedStores, known aliases) healt
 	for name, literal := range known {
 		idAt[literal] = max(idAt[literal], noted[name].ID)
 	}
-	at, shared := map[store][]mesh.ProviderID{}, health.SharedAddresses{}
-	for _, p := range v.Providers() {
+	addresses := lastListed.of(v.Providers())
+	at, shared := make(map[store][]mesh.ProviderID, len(addresses)), health.SharedAddresses{}
+	for i, p := range v.Providers() {
 		if p.Retired {
 			continue
 		}
-		address := archive.AddressOf(p.URL)
+		address := addresses[i]
 		key := store{address: cmp.Or(known[address], address)}
 		if id := cmp.Or(noted[address].ID, noted[key.address].ID, idAt[key.address]); id != "" {
 			key = store{id: id}
@@ -94,7 +94,8 @@ func (c *copier) identifyStores(ctx context.Context, afresh map[mesh.ProviderID]
 	}
 	h, now, before := c.health.Load(), c.archive.Now(), readStores(c.archive)
 	noted, urls, holds := notedStores{}, map[string]string{}, map[string]bool{}
-	for _, p := range c.known {
+	addresses := lastListed.of(c.known)
+	for i, p := range c.known {
 		if p.Retired {
 			continue
 		}
@@ -102,7 +103,7 @@ func (c *copier) identifyStores(ctx context.Context, afresh map[mesh.ProviderID]
 		if err != nil {
 			return err
 		}
-		address := archive.AddressOf(p.URL)
+		address := addresses[i]
 		noted[address], holds[address] = before[address], holds[address] || held.Placements > 0
 		if afresh[p.ID] || before[address].due(now, held.Placements > 0) && (h.Usable(p.ID) || h.Untested(p.ID)) {
 			urls[address] = p.URL
