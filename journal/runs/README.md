@@ -33,6 +33,7 @@
 - [Reading across the seams](seams-review.md): Faults found where the parts meet.
 - [Figures of the second and third versions](second-and-third-version-runs.md)
 - [Twenty-one minutes with sixteen auditors](sixteen-auditors.md): 21 one-minute epochs at each auditor's full rate, and the leak that only a long run showed.
+- [Stripes and inspections at full size](stripes-at-full-size.md)
 - [Ten times the providers, with the same signed rows](tenfold.md)
 - [Checking the tests that were replaced for rules 7](tests-replaced-for-rules-7.md)
 - [What 1,000 machines and the rehearsals showed](thousand-machines.md)

@@ -31,7 +31,9 @@ Copying the 3 GB once, at an assumed 5 GB/s, would take 0.6 s. Each job runs on 
 | getting ready to choose; choosing 80 holders | 0.6 s; 50 µs | | | | |
 | **commands** | | | | | |
 | `place` looks for work, an hour after its last run | 225 s | **2.0 s** | 198 | | |
-EVERYDAY
+| `import`; `drop`; `get PATH` of one file, as commands against four real auditors, medians of five | | 0.13; 0.15; 0.07 s | | | 1.0; 0.7; 0.14 s of wall time |
+| `place` of one file, the same way, before the last change below | | **6.0 s, in 7.3 s** | | | 1.2 s of wall time |
+| the first `place`, which stores 12 million names | | 192 s | 1,456 | | |
 | **the inspector,** with 18% of the providers off | | | | | |
 | pauses; witnesses' tests, of the plan | 68%; **3%** | 131%; 101% | 113 | | |
 | its loop, without the tests themselves | | 3.1% of a core | | | |
@@ -49,6 +51,7 @@ From a tenth of the size, the scans grew 7 to 14 times. Finding a shard's stripe
 | Upkeep takes at most 20,000 shards from providers that have nothing else. | 23 to 2.7 s |
 | A search stops at its key within a bucket, and stripes are judged on several cores. | together: 60 to 48 s, and 66 to 19 s of wall time |
 | `place` keeps a table of the shards' holders, of 61 MB. | its look for work from 49 to 2.0 s |
+| A command parses the providers' notes and URLs once, and not at each of a dozen looks. | `place` of one file, with 40,000 providers and 4,000 stripes: from 4.8 to 2.3 s |
 | Repacking surveys again only after its own work, and judges 4,096 stripes at a time. | not measured. By the code it took four surveys an hour while others signed, and held all of a conversion's stripes in memory. |
 
 **The table of holders** came from a fix that was right: `place` must not call a file stored whose stripe is lost, so it counted every stripe's shards. The table is never updated, and stays true.
@@ -80,6 +83,7 @@ An item costs about 110 bytes, so a depositor can list at most 9 million a day. 
 - **A whole version takes about a minute,** about daily during ingest, and the command whose change causes it waits for that.
 - **Nothing leads from a stripe to its items** but a scan of all layouts. So `drop --now`, and each round of 64 stripes in repacking or conversion, takes two or three scans of about 50 s. A round of conversion also reads the whole chain, to find items that are served in place.
 - **`repair status` does both counts:** 96 s of processor time, in about 70 s, by their sum. The first `place` in a folder, or after about half a day of others' ingest with no service in that folder, counts the items twice.
+- **`place` of one file misses its 2 s.** What is left grows with the providers, and not the catalog: it judges all of them anew for the names, for the stripe and for the whole copies.
 - A retired stripe costs one full count of the items at the next verdict, since only a scan shows what a stolen key may have left behind.
 - A proof of a stripe is 82 separate proofs, of 112 kB.
 
