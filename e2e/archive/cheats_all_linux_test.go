@@ -23,13 +23,14 @@ func everybody() []role {
 	return slices.Concat(plainProviders(12),
 		[]role{thinLine2, farAway, fullUplink, slowDisk, busyDisk, sleeper, rateLimit, monthlyCap, behindNAT, falseWitness},
 		[]role{plainBorrower, darkBorrower, deafBorrower, disowner, pauseClaimer, hidingBorrower, halfOfEach, halfOfItems, feigner, staller, withHoles, mirrored},
-		[]role{plainRefuser, truncator, trickler, fastTrickler, falseCap, halfRefuser, auditorsOnly, serviceOnly, firstKnock, firstOnly, relapser},
-		[]role{anew(thinLine2), anew(plainBorrower), anew(plainRefuser)})
+		[]role{plainRefuser, truncator, trickler, fastTrickler, falseCap, halfRefuser, auditorsOnly, serviceOnly, firstKnock, firstOnly, relapser})
 }
 
 func TestEveryCheatOnWholeCopies(t *testing.T) {
 	needAllCheats(t)
-	watchEverybody(newTown(emptySite(t), layout{files: 600, size: 128 << 10, copies: 4, answer: 2 * time.Second, gap: 12 * time.Second}, append(everybody(), cached)))
+	// With stripes a newcomer gets nothing until one is rebuilt, so there would be nothing to test.
+	roles := append(everybody(), cached, anew(thinLine2), anew(plainBorrower), anew(plainRefuser))
+	watchEverybody(newTown(emptySite(t), layout{files: 600, size: 128 << 10, copies: 4, answer: 2 * time.Second, gap: 12 * time.Second}, roles))
 }
 
 func TestEveryCheatOnStripes(t *testing.T) {
