@@ -7,6 +7,7 @@
 - [The baseline](baseline.md): Commit `a74802c`, which later versions are measured against.
 - [What bulletins cost an auditor's processor](bulletin-table-cost.md)
 - [Time listed and verdict wait with 300 auditors on real machines](bulletins-on-real-machines.md)
+- [Cheats on real daemons](cheats-on-real-daemons.md): 24 kinds of cheat and ten honest look-alikes under inspection: who was caught, who was not, and six faults of the rule and its tests.
 - [Which arguments for a limit hold](checks-of-the-limits.md)
 - [The close of one real auditor, beside its challenges](close-beside-challenges.md): One real auditor among 299 played ones, and what its close spent.
 - [What a challenge on a new connection costs](connection-cost.md)
