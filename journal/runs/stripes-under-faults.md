@@ -1,0 +1,89 @@
+# Stripes under faults
+
+> A mesh of 100 daemons on shaped lines went from copies to stripes while every party was killed. No byte was wrong or lost. A takedown was late, which is open. Smaller meshes found four faults, which are fixed.
+
+The runs were written from the manual and the study's invariants, by somebody who wrote none of the code.
+
+## The large run
+
+Four auditors, 100 daemons, the service, a worker and a gateway with no cache ran as processes on four cores of a busy machine. Epochs took 10 s.
+Each daemon stood behind a line of `internal/lab/homeline`: seven in ten on cable, two on DSL and one on fibre. The archive had 315 files of 0 bytes to 20 MiB, 114 MiB in all, with four copies each. The originals were deleted.
+
+**One thing was patched.** A copy counted as audited after 4 epochs of 28 runs, in place of 18 epochs of 300. The real rule takes 5.4 million challenges for each round of releases, which four cores cannot make in the time.
+`--patience` was 7 epochs, `--keep` 2, and `--inspect-every` 8.
+
+| step | what happened |
+|---|---|
+| convert | Six folders went to 32-of-80, and the rest to 8-of-24. `place` was killed at its start, after a stripe's note, after its first shard, half and all of them, and after signing. It was then run again. |
+| drop | 40 files were dropped, four of them by ID. |
+| churn | 18 daemons died for good, three were wiped, three had a bit flipped in each large file, and 20 joined. |
+| dark | 30 more were off for four epochs. |
+| calm | The faults ended. All folders were restored, the archive's folder was recovered from the phrase, and the first two were restored again. |
+
+Until the calm, a daemon was killed about every 3 s, and the service every 20 s, mostly as it signed or uploaded. The worker was killed while it worked. A depositor placed a new folder every 50 s, was killed in each, and deleted its files once `place` exited with 0.
+Four clients read ranges through the gateway, ran `get` and ran jobs throughout, half of the reads from a few hot files. Every answer was compared with the original. Every 3 s a checker decoded the exported catalog, and looked on the disks for what it listed.
+
+| promise | checks at `82875400` | at `273d6090` | broken |
+|---|---|---|---|
+| no wrong byte or job result | 4,582 | 4,361 | |
+| a read or job succeeds while enough holders are up | 4,582 | 4,360 | 4 jobs in the second |
+| every placed file is on the listed disks | 233 | 247 | |
+| a new stripe is listed with all its shards stored | 52 | 47 | |
+| no provider has two shards of a stripe | 6,066 | 6,380 | |
+| copies and old stripes go only for a stripe that is old enough, and lists enough shards | 992 | 964 | |
+| `place` finishes after a crash | 21 | 21 | |
+| stripes at the threshold are rebuilt | 1 | 1 | |
+| a dark spell starts no rebuild | 408 | 432 | |
+| converted copies are released within 24 epochs | 1 | 1 | in the first |
+| within 26 calm epochs, no listed shard has bytes that were taken down | 1 | 1 | in the second |
+| all that is unlisted is pruned | 1 | 1 | |
+| `recover` finds every layout, and `restore` gives every byte | 13 | 13 | |
+| no honest provider is convicted | 1 | 1 | |
+
+Each run killed `place` 22 times, the service 30 times, the worker twice and a daemon about 180 times. They retired 38 and 34 stripes. Three checks broke:
+
+- **A takedown waited, and that is open.** Two stripes with such bytes were still listed about 50 epochs after the drop. An old stripe goes only when the best layouts of all its items are settled at once.
+  Those lay in two later stripes, and each joining of short stripes made a new best one that had yet to settle. That cause is read from the catalog and the code.
+- Eleven files kept their copies until the calm. Pauses of some seconds left a fifth to a third of the providers unverified in these short epochs, so a stripe seldom had 64 verified shards.
+- Two verdicts failed all 100 providers for silence, and four jobs found no runner. Two other meshes shared the cores then, and one process carries all the lines. The cause is not proved.
+
+The median read from stripes took 0.07 s through the gateway. About 3% of the small ones took 2 to 13 s, as did 2% of those from copies. That fits the inspections' pauses, which were far more frequent than in a real mesh.
+
+An earlier run, with epochs of 8 s, shared its cores with three other meshes. For 14 epochs all 100 providers then answered too late, and were failed. `place`, `drop` and jobs failed meanwhile, and releasing and pruning missed the run's deadlines.
+All 2,503 reads were right, and nothing was lost. Its check of takedowns was empty, by a mistake in the script.
+
+## Smaller meshes
+
+These had 8 to 40 daemons, no shaped lines, and the same patch.
+
+| fault found | now |
+|---|---|
+| `place` exited with 0 for a file whose stripe was lost, though the file was on disk. Whole copies were uploaded again in that case. | It gets a new stripe, or is named. That held also for wiped holders, holders that return, and one stripe of three. |
+| A depositor that signed once an epoch kept the service on standby, so nothing was rebuilt in 20 epochs. | The stripe has all its shards again. |
+| A stripe with one flipped bit in each shard had none served, and was left for 72 epochs with no line in the log. | It is rebuilt from the sound rows. |
+| `--patience` of 3 or less was ignored for stripes. | It was fixed before it was reported, and not run again. |
+
+A file in a folder with the code `none` also lost its copies to a coded twin, and one depositor made whole copies of another's files. Both were changed; only the second was run again.
+
+These held at the first try:
+
+- conversion and pruning; takedowns by `drop --now` and by the service, checked by searching the listed shards for the bytes; 14 rounds of dropping and bringing back;
+- `undo` after a thief dropped, trimmed or released by force; two depositors at once; `recover`; founding anew; older snapshots; a mirror;
+- reads with N−K holders frozen or dead, and a clear error with one more; ranges, rclone and jobs; empty, tiny and multi-stripe files; a `get` that was killed and went on;
+- 30% dark for 24 epochs with the default patience, which started no rebuild and no release;
+- holders behind two relays, one of which died; convictions and a pardon; moving, leaving and a lower capacity; three daemons of one owner as one home;
+- an archive of `581b1067`, upgraded with three daemons left behind and then converted, of which an old client gave an error;
+- full disks at daemons and at the archive; files that changed between `import` and `place`.
+
+With no patch, eight daemons and no inspections, copies were released 21 epochs after the conversion, and then pruned. With inspections they had not been after 38, when the run ended.
+Audits are counted from 18, 36 or 72 epochs back, so a holder that misses one epoch counts only after 36.
+
+| once each, with 40 daemons on loopback and 32-of-40 | peak memory | time |
+|---|---|---|
+| `place` of one file of 900 MB | 182 MiB | 4.8 s |
+| `get` of it, with eight holders dead | 181 MiB | 2.4 s |
+| `import` and `place` of 20,000 files of up to 9 kB | 197 MiB | 3.5 s |
+
+## Not tried
+
+Full stripes of 8 GiB, 160 homes or more, power cuts, lying workers, false layouts, Windows, and faults of auditors during this work.
