@@ -32,7 +32,7 @@ Copying the 3 GB once, at an assumed 5 GB/s, would take 0.6 s. Each job runs on 
 | **commands** | | | | | |
 | `place` looks for work, an hour after its last run | 225 s | **2.0 s** | 198 | | |
 | `import`; `drop`; `get PATH` of one file, as commands against four real auditors, medians of five | | 0.13; 0.15; 0.07 s | | | 1.0; 0.7; 0.14 s of wall time |
-| `place` of one file, the same way, before the last change below | | **6.0 s, in 7.3 s** | | | 1.2 s of wall time |
+| `place` of one file, the same way; *before* lacks only the change to parsing below, and the machine was busier | 6.0 s, in 7.3 s | 2.0 s, in 1.7 s | | | 1.2 s of wall time |
 | the first `place`, which stores 12 million names | | 192 s | 1,456 | | |
 | **the inspector,** with 18% of the providers off | | | | | |
 | pauses; witnesses' tests, of the plan | 68%; **3%** | 131%; 101% | 113 | | |
@@ -83,7 +83,7 @@ An item costs about 110 bytes, so a depositor can list at most 9 million a day. 
 - **A whole version takes about a minute,** about daily during ingest, and the command whose change causes it waits for that.
 - **Nothing leads from a stripe to its items** but a scan of all layouts. So `drop --now`, and each round of 64 stripes in repacking or conversion, takes two or three scans of about 50 s. A round of conversion also reads the whole chain, to find items that are served in place.
 - **`repair status` does both counts:** 96 s of processor time, in about 70 s, by their sum. The first `place` in a folder, or after about half a day of others' ingest with no service in that folder, counts the items twice.
-- **`place` of one file misses its 2 s.** What is left grows with the providers, and not the catalog: it judges all of them anew for the names, for the stripe and for the whole copies.
+- **`place` of one file barely meets its 2 s,** at worst 1.8 s of five, and took 2.4 s on a busier machine. What is left grows with the providers, and not the catalog: it judges all of them anew for the names, for the stripe and for the whole copies.
 - A retired stripe costs one full count of the items at the next verdict, since only a scan shows what a stolen key may have left behind.
 - A proof of a stripe is 82 separate proofs, of 112 kB.
 
