@@ -38,8 +38,6 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 		}
 		if m.refused != 0 {
 			d.refusedBeside(s, run)
-		} else if m.end == mesh.NoAnswer && s.asksOnlyForPay(run) {
-			d.noteLaterSilence(s, run)
 		}
 		s.runs.report(run, m.challenges, result)
 		if result.Passes > 0 {

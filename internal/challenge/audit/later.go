@@ -6,7 +6,7 @@ import (
 )
 
 // From rules 7 on, a run makes its planned challenge in every slot, also once it has met silence. What it meets
-// then is reported apart from the results, and bears on no standing. See docs/scoring.md.
+// then is reported apart from the results, and bears only on pay. See docs/scoring.md.
 
 // leastLaterBytes is enough for later results that list no run.
 const leastLaterBytes = 16
@@ -21,18 +21,6 @@ func (d *Desk) goesOn(run int) bool {
 // asksOnlyForPay reports whether a run has ended, and makes its planned challenge all the same.
 func (s *Sheet) asksOnlyForPay(run int) bool {
 	return s.runs.state[run] == ended && s.Charter.Rules().AsksAfterFailures
-}
-
-// noteLaterSilence has the examiner test a range that an ended run was not served, if its provider serves others.
-// No other challenge may meet that copy for epochs. A provider that is down costs no read.
-func (d *Desk) noteLaterSilence(s *Sheet, run int) {
-	if s.marks[run].voided != 0 || !d.exams.Serving(s.plan.Provider(run)) {
-		return
-	}
-	target, err := s.asked(s.failure(run))
-	if d.note(err); err == nil {
-		d.exams.Refused(target)
-	}
 }
 
 // laterResults returns what the planned challenge met in each run that failed in an earlier slot.

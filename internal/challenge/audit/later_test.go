@@ -102,33 +102,3 @@ func TestARunGoesOnAfterSilenceOnlyUnderRulesThatReadThat(t *testing.T) {
 		}
 	}
 }
-
-// Only one challenge meets the hung copy, and its run has ended on a dropped read of another.
-func TestSilenceAfterARunHasEndedIsFollowedUp(t *testing.T) {
-	for _, dead := range []bool{false, true} {
-		m := tightMesh(t)
-		d := NewDesk(setup(m.Mesh, 0))
-		var hung batch.Target
-		claimed, lateReads := false, 0
-		for slot := range mesh.Slot(m.Genesis.Schedule.Slots) {
-			sheet := must(d.Open(1, slot))
-			end, outcome := m.Genesis.Schedule.SlotStart(1, slot+1).Add(-1), outcomeIf(slot == 1 || slot == 4 || dead && slot > 1, mesh.NoAnswer)
-			if slot == 4 {
-				hung = must(sheet.Target(Ask{}))
-			}
-			sheet.Record(Ask{}, outcome, sheet.plan.Ticket(sheet.Lot(Ask{}), nil))
-			for r, ok := d.NextRead(end); ok; r, ok = d.NextRead(end) {
-				if slot > 4 {
-					lateReads++
-				}
-				d.FinishRead(r, Answer{Outcome: outcomeIf(dead || r.Item == hung.Item, mesh.NoAnswer)})
-			}
-			for _, c := range d.Close(sheet).Claims {
-				claimed = claimed || c.Item == hung.Item
-			}
-		}
-		if claimed == dead || dead && lateReads > 0 {
-			t.Errorf("dead: %v; claimed: %v, after %d reads", dead, claimed, lateReads)
-		}
-	}
-}

@@ -6,7 +6,7 @@
 
 **Cause.** From rules 7 on a run goes on after silence, for pay. The examiner heard of the bad data that it met then, and not of silence.
 
-**Fix.** The examiner also keeps such a range and tests it, if the provider has served a read since its last failure. So a provider that is down costs no further read.
+**Tried, and taken out again.** The examiner also kept such a range and tested it, if the provider has served a read since its last failure. So a provider that was down cost no further read.
 
 | `meshlab attacks`, 60 liars, seeds 1 to 5 | before | after |
 |---|---|---|
@@ -19,4 +19,6 @@ At seed 1 we compared every row, with 60 and 99 liars, and none that met its tar
 **Still missed.** The target is none. We logged the reads of the four copies that are left. Each was silent, at a provider with one run that had lost 27 copies at once, and each was followed up and rechecked by many auditors.
 They appear to wait for [the cap on that provider's load](../../limits/votes-under-the-cap.md).
 
-**Test.** `TestSilenceAfterARunHasEndedIsFollowedUp`, which fails without the fix.
+**Why it went.** Those follow-ups come out of the budget that confirms losses. In `TestReadsBesideChallengesStayWithinATenthOfThePlan`, which wants 80 confirmed, the mean of 24 runs fell from 85 to 81, and six runs failed against one.
+So it delayed a twentieth of the marks when many providers lose copies, to hasten nine in 7,000 otherwise, and still missed the target. Following up only with budget to spare might keep the gain.
+The change and its test are in `experiments/latersilence`.

@@ -10,7 +10,7 @@ const PAID: Earning = {
   runs: 1,
   share: 100,
   held: 0,
-  earned: { served: 0, jobShare: 0, deducted: 0 },
+  earned: { served: 0, jobShare: 0, deducted: 0, failedBytes: 0n },
 };
 const inspection: Inspection = {
   failed: "keeping",

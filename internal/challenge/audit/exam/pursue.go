@@ -126,12 +126,7 @@ func (x *Examiner) rank(p mesh.ProviderID) int {
 	return min(1, x.Agenda.Losses(p)+x.Agenda.Backlog(p))
 }
 
-// Serving reports whether p has served a read since the last failure that was followed up, and may yet pass.
-func (x *Examiner) Serving(p mesh.ProviderID) bool {
-	return x.conduct.servedLast(p) && !x.unreachable(p)
-}
-
-// Refused takes a range that was not served, and that no claim is on its way for.
+// Refused takes a range that was refused, and that no claim is on its way for.
 func (x *Examiner) Refused(t batch.Target) {
 	kept := x.refused[t.Provider]
 	if len(kept) < maxRefused && !slices.ContainsFunc(kept, func(k batch.Target) bool { return k.Item == t.Item }) {
