@@ -10,6 +10,7 @@ const PAID: Earning = {
   runs: 1,
   share: 100,
   held: 0,
+  passingBytes: 0n,
   earned: { served: 0, jobShare: 0, deducted: 0, failedBytes: 0n },
 };
 const inspection: Inspection = {
