@@ -16,7 +16,7 @@ var fixtures = []string{module + "internal/archive/archivetest", module + "inter
 // layers lists the top folders from the bottom up. A package may import its own
 // folder and those of lower layers.
 var layers = [][]string{
-	{"system", "history"}, {"mesh"}, {"format"}, {"access"},
+	{"system", "history"}, {"mesh"}, {"format"}, {"access"}, {"job"},
 	{"challenge"}, {"exchange"}, {"agree"}, {"score"}, {"publish"},
 	{"archive", "auditor", "provider", "relay", "client"},
 	{"gateway", "upkeep"},
@@ -72,7 +72,7 @@ func TestTheJudgeSharesNoCodeWithTheProduct(t *testing.T) {
 }
 
 func TestTheClientImportsNoServer(t *testing.T) {
-	servers := []string{"publish/serve", "system/crowd", "exchange/peer", "challenge/audit", "challenge/sandbox"}
+	servers := []string{"publish/serve", "system/crowd", "exchange/peer", "challenge/audit", "job/sandbox"}
 	for _, pkg := range list(t, "-deps", "../client") {
 		if slices.Contains(servers, strings.TrimPrefix(pkg, module+"internal/")) {
 			t.Errorf("the client depends on %s", pkg)

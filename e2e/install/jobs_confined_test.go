@@ -10,7 +10,7 @@ import (
 
 // Released programs are not linked with C, and confine a job in another way than those built with -race.
 func TestJobsAreConfinedInAProgramWithoutC(t *testing.T) {
-	cmd := exec.Command("go", "test", "-count=1", "-run", "Confined", "../../internal/challenge/sandbox")
+	cmd := exec.Command("go", "test", "-count=1", "-run", "Confined", "../../internal/job/sandbox")
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

@@ -15,7 +15,7 @@ func TestJobsGiveTheSameResultsOnARM(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs qemu's user-mode emulation")
 	}
-	cmd := exec.Command("go", "test", "-count=1", "-exec", "qemu-aarch64", "-run", "Generated|NaNs|Traps|WordCount|DependOnTheMachine", "../../internal/challenge/sandbox")
+	cmd := exec.Command("go", "test", "-count=1", "-exec", "qemu-aarch64", "-run", "Generated|NaNs|Traps|WordCount|DependOnTheMachine", "../../internal/job/sandbox")
 	cmd.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

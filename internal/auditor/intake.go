@@ -12,14 +12,14 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/agree/vouch"
 	"github.com/auditmesh/auditmesh/internal/auditor/handover"
-	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
-	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/revocation"
 	"github.com/auditmesh/auditmesh/internal/format/statement"
+	"github.com/auditmesh/auditmesh/internal/job/cache"
+	"github.com/auditmesh/auditmesh/internal/job/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
-	"github.com/auditmesh/auditmesh/internal/challenge/rerun/cache"
+	"github.com/auditmesh/auditmesh/internal/job/cache"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
-	"github.com/auditmesh/auditmesh/internal/auditor/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/job/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
 	"github.com/auditmesh/auditmesh/internal/system/wait"

@@ -13,7 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/job/jobtest"
-	"github.com/auditmesh/auditmesh/internal/provider/modulecache"
+	"github.com/auditmesh/auditmesh/internal/job/modulecache"
 	"github.com/auditmesh/auditmesh/internal/provider/selfcheck"
 	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )

@@ -15,12 +15,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/challenge/sandbox"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/job/modulecache"
+	"github.com/auditmesh/auditmesh/internal/job/sandbox"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/jobqueue"
-	"github.com/auditmesh/auditmesh/internal/provider/modulecache"
 	"github.com/auditmesh/auditmesh/internal/system/spool"
 )
 
