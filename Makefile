@@ -85,7 +85,7 @@ bench:
 soak:
 	go test -tags e2e -count 1 -v -timeout 30m -run FiveHundredEpochs ./e2e/daemon
 
-# The tests of the known issues and of the limits in docs/guarantees.md. Each is skipped while its bug or limit shows.
+# The tests of the known issues and of the limits in docs/concepts/guarantees.md. Each is skipped while its bug or limit shows.
 known-bugs: tools
 	$(GO_TEST) -tags e2e -v -run '^Test(KnownBug|Limit)' ./...
 

@@ -21,7 +21,7 @@ func TestLimitTheKeysOfARetiredQuorumCanMisleadANewClient(t *testing.T) {
 	w.reseat()
 	v := must(w.open(client.Options{}, newHost(t, forged.Handler())).Latest(t.Context()))
 	if v.Epoch <= w.Last.Epoch || !must(v.Provider(t.Context(), 0)).Standing.Failed() {
-		t.Fatal("the client was not misled, so docs/guarantees.md is out of date")
+		t.Fatal("the client was not misled, so docs/concepts/guarantees.md is out of date")
 	}
 	t.Skip("the client takes the forged verdict")
 }

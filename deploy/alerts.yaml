@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md and docs/provider.md say what to do about each.
+# Prometheus alert rules. docs/operating/operations.md and docs/guides/provider.md say what to do about each.
 groups:
   - name: auditmesh
     rules:

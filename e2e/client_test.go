@@ -223,7 +223,7 @@ func (u *user) followOpenAPI() {
 	var api struct {
 		Paths map[string]map[string]yaml.Node
 	}
-	data, err := os.ReadFile("../docs/openapi.yaml")
+	data, err := os.ReadFile("../docs/reference/openapi.yaml")
 	u.check(err)
 	u.check(yaml.Unmarshal(data, &api))
 	genesis, err := client.ParseGenesis(u.read("genesis.json"))

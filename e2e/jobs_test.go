@@ -79,9 +79,9 @@ func (u *user) awaitVerdicts(count client.Epoch) {
 	}
 }
 
-// followWorkedExample runs the example of docs/client.md as it is written, and checks each row of its table.
+// followWorkedExample runs the example of docs/guides/client.md as it is written, and checks each row of its table.
 func (u *user) followWorkedExample() {
-	page, err := os.ReadFile("../docs/client.md")
+	page, err := os.ReadFile("../docs/guides/client.md")
 	u.check(err)
 	blocks := regexp.MustCompile("(?s)## From a data set.*?```go\n(.*?)```.*?```sh\n(.*?)```").FindSubmatch(page)
 	writeTestFile(u.T, filepath.Join(u.dir, "count.go"), blocks[1])

@@ -1,7 +1,7 @@
 # Journal
 
 Why the system is as it is. An entry gives the problem, the options with their numbers, and the wrong guesses. Its figures are as measured
-at the time, and [performance](../docs/performance.md) has the current ones. An entry that was superseded stays, for its options and numbers.
+at the time, and [performance](../docs/reference/performance.md) has the current ones. An entry that was superseded stays, for its options and numbers.
 
 | folder | one entry for each |
 |---|---|

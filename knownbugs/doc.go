@@ -1,4 +1,4 @@
-// Package knownbugs writes docs/known-issues.md, and the limits in docs/guarantees.md, from the tests that show them.
+// Package knownbugs writes docs/reference/known-issues.md, and the limits in docs/concepts/guarantees.md, from the tests that show them.
 //
 // An open bug has a test named TestKnownBug..., which is expected to fail: it calls t.Skip while its
 // bug shows, and t.Fatal once the bug is gone. Its comment ends with the text for users:
@@ -14,5 +14,5 @@
 //
 //	// Limit (faults): What happens, and when.
 //
-// The assumptions are those that docs/guarantees.md has a place for. `go test ./knownbugs -update` rewrites both pages.
+// The assumptions are those that docs/concepts/guarantees.md has a place for. `go test ./knownbugs -update` rewrites both pages.
 package knownbugs

@@ -17,7 +17,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the known issues and the limits in docs/")
 
-const issuesPath, guaranteesPath = "../docs/known-issues.md", "../docs/guarantees.md"
+const issuesPath, guaranteesPath = "../docs/reference/known-issues.md", "../docs/concepts/guarantees.md"
 
 var severities = []struct{ name, title string }{
 	{"harm", "Can lose data, leak a secret, give a wrong answer or crash"},
@@ -105,7 +105,7 @@ func take(all *[]entry, limit bool, group string) string {
 
 func knownIssues(all *[]entry) string {
 	page := "# Known issues\n\nThese bugs are open. Each has a test that is expected to fail, and `make known-bugs` runs those.\n" +
-		"What lies outside the promises is in the [guarantees](guarantees.md#limits).\n\n" +
+		"What lies outside the promises is in the [guarantees](../concepts/guarantees.md#limits).\n\n" +
 		"<!-- Written by `go test ./knownbugs -update`, from the comments of the tests. -->\n"
 	for _, severity := range severities {
 		if table := take(all, false, severity.name); table != "" {

@@ -21,7 +21,7 @@ type role struct {
 	line homeline.Shape
 	// cheats says that it must be caught, and borrows that it has nothing to lend.
 	cheats, borrows bool
-	// remains marks a cheat that docs/inspections.md says is not caught.
+	// remains marks a cheat that docs/concepts/inspections.md says is not caught.
 	remains bool
 	// newcomer is listed only when the cheating begins, as one is that comes back under a new key.
 	newcomer bool

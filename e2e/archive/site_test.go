@@ -52,7 +52,7 @@ type site struct {
 }
 
 // newSite goes from nothing to a mesh of auditors a0 to a3 and providers p0 to
-// p3, with two copies of each file, by the steps of docs/archive.md.
+// p3, with two copies of each file, by the steps of docs/guides/archive.md.
 func newSite(t *testing.T, foundFlags ...string) *site {
 	return newSiteOf(t, shape{providers: 4, copies: 2, files: 8, size: 50_000}, foundFlags...)
 }

@@ -14,7 +14,7 @@ import (
 // Limit (faults): With `f` liars, one more auditor whose disk was rolled back unnoticed can give an epoch two roots, or lose an acknowledged report.
 func TestLimitFLiarsAndAnUnnoticedOldDiskCanBreakPromise1Or2(t *testing.T) {
 	if out := search(t, "-DLIARS=1 -DROUNDS=2 -DLOSS"); !strings.Contains(out, "assertion violated") {
-		t.Fatalf("the model finds no such run, so docs/guarantees.md is out of date:\n%s", out)
+		t.Fatalf("the model finds no such run, so docs/concepts/guarantees.md is out of date:\n%s", out)
 	}
 	t.Skip("the model finds such a run")
 }

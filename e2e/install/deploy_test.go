@@ -40,7 +40,7 @@ func TestTheProvidersUnitServesTheFolderThatTheManualFills(t *testing.T) {
 	}
 	const unit = "deploy/auditmesh-provider.service"
 	store, user := find("deploy/provider.yaml", `(?m)^dir: (.*)`), find(unit, `(?m)^User=(.*)`)
-	if filled, owned := find("docs/provider.md", `provider serve --dir (\S+)`), find("docs/provider.md", `chown -R `+user+`: (\S+)`); filled != store || owned != store {
+	if filled, owned := find("docs/guides/provider.md", `provider serve --dir (\S+)`), find("docs/guides/provider.md", `chown -R `+user+`: (\S+)`); filled != store || owned != store {
 		t.Errorf("the unit serves %s, and the manual fills %s and gives its user %s", store, filled, owned)
 	}
 	if state := "/var/lib" + find(unit, `--state %S(\S+)`); strings.HasPrefix(state, store+"/") || find(unit, `(?m)^ProtectHome=(.*)`) != "read-only" {

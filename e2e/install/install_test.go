@@ -94,7 +94,7 @@ func TestAReleaseRunsTheDemoAndItsARMBuildRecomputesTheRoot(t *testing.T) {
 	unpack := func(platform string) (program string) {
 		name := "auditmesh-" + version + "-" + platform
 		run(t, dist, nil, "tar", "-xzf", name+".tar.gz")
-		run(t, filepath.Join(dist, name), nil, "ls", "LICENSE", "docs/auditor.md", "deploy/auditmesh-auditor.service")
+		run(t, filepath.Join(dist, name), nil, "ls", "LICENSE", "docs/guides/auditor.md", "deploy/auditmesh-auditor.service")
 		return filepath.Join(dist, name, "auditmesh")
 	}
 	for platform, cpu := range map[string]macho.Cpu{"darwin-amd64": macho.CpuAmd64, "darwin-arm64": macho.CpuArm64} {
@@ -108,7 +108,7 @@ func TestAReleaseRunsTheDemoAndItsARMBuildRecomputesTheRoot(t *testing.T) {
 	zipped, err := zip.OpenReader(filepath.Join(dist, windows+".zip"))
 	check(t, err)
 	defer zipped.Close()
-	for _, name := range []string{"auditmesh.exe", "docs/windows.md"} {
+	for _, name := range []string{"auditmesh.exe", "docs/guides/windows.md"} {
 		_, err := fs.Stat(zipped, windows+"/"+name)
 		check(t, err)
 	}

@@ -79,7 +79,7 @@ var rules = []struct {
 // Result is the outcome of one rule. With no cases, the run did not put it to the test.
 type Result struct {
 	Rule       string
-	Promise    int // as numbered in docs/guarantees.md, or 0
+	Promise    int // as numbered in docs/concepts/guarantees.md, or 0
 	Cases      int
 	Violations []string
 }

@@ -26,7 +26,7 @@ func (s Serial) Before(other Serial) bool {
 	return s.Epoch < other.Epoch || s.Epoch == other.Epoch && s.Millis < other.Millis
 }
 
-// Bulletin is a list of suspended providers, as docs/bulletins.md describes it.
+// Bulletin is a list of suspended providers, as docs/concepts/bulletins.md describes it.
 type Bulletin struct {
 	Serial
 	Charter   *Charter // whose roster signed it

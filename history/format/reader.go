@@ -1,5 +1,5 @@
 // Package format reads and verifies what a mesh publishes. It is written from
-// docs/protocol.md alone, and uses other cryptographic libraries than the
+// docs/reference/protocol.md alone, and uses other cryptographic libraries than the
 // product, so that the two cannot share a mistake.
 //
 // It does not check seed proofs, or read a batch's evidence.

@@ -45,7 +45,7 @@ type Reading struct {
 	TenPercent          bool // for some choice of up to f auditors to disbelieve, the rest saw a tenth fail
 }
 
-// Tallies adds up each provider's runs as docs/scoring.md says, by provider and seat.
+// Tallies adds up each provider's runs as docs/concepts/scoring.md says, by provider and seat.
 // It needs an input set that is Countable.
 func (g *Genesis) Tallies(h *Head, table *Table, in *Inputs) [][]Tally {
 	return g.tallies(h, table, in, func(int, []*Batch, []Results) {})

@@ -81,7 +81,7 @@ func TestACopyIsNotAskedForBeforeItIsDue(t *testing.T) {
 	}
 }
 
-// slowDraw follows docs/challenges.md word for word.
+// slowDraw follows docs/concepts/challenges.md word for word.
 func slowDraw(v batch.Version, items []catalog.Item, seed challenge.Seed, run, attempt int) batch.Target {
 	lot := sha256.Sum256(slices.Concat([]byte("auditmesh/challenge\x00"), seed[:],
 		[]byte{byte(run >> 24), byte(run >> 16), byte(run >> 8), byte(run), byte(attempt)}))

@@ -15,7 +15,7 @@ import (
 // Only a run's even turns ask for dealt copies. Its odd turns draw a byte at random, by the
 // secret seed. The deal is public, since liars would reveal it anyway. If every turn followed it,
 // a provider could refuse the copies that no honest auditor has yet to read, and fail no challenge.
-// See docs/challenges.md, and journal/decisions/dealing-copies.md for the measurements.
+// See docs/concepts/challenges.md, and journal/decisions/dealing-copies.md for the measurements.
 
 // dealtPerRun is how many of a run's turns ask for a dealt copy.
 const dealtPerRun = batch.TurnsPerEpoch / 2

@@ -142,7 +142,7 @@ func TestASmallRosterReadsEachCopyAsOftenAsALargeOne(t *testing.T) {
 	}
 }
 
-// This follows "The deal" in docs/challenges.md word for word.
+// This follows "The deal" in docs/concepts/challenges.md word for word.
 func TestAnyoneCanTellWhichCopyWasDealt(t *testing.T) {
 	const auditors, prime, epoch, copies = 8, 11, 2000, 1700
 	m, items := found(t, auditors, copies)

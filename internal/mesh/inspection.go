@@ -8,7 +8,7 @@ import (
 // InspectionKind says what an inspection tests. Zero is no kind.
 type InspectionKind uint8
 
-// The kinds of inspection. docs/inspections.md describes them.
+// The kinds of inspection. docs/concepts/inspections.md describes them.
 const (
 	Keeping InspectionKind = iota + 1 // the provider has the bytes itself, and does not borrow them
 	Serving                           // it serves downloads to anyone

@@ -1,5 +1,5 @@
 // Package relay forwards requests to providers that cannot be dialled, through tunnels that their daemons open.
-// Nobody trusts a relay: readers verify what it forwards, and try a provider's other relays. See docs/relays.md.
+// Nobody trusts a relay: readers verify what it forwards, and try a provider's other relays. See docs/guides/relays.md.
 package relay
 
 import (

@@ -1,5 +1,5 @@
 // Package score turns an epoch's input set into its verdict: who passes, how far each
-// auditor is trusted, scores and reward shares. docs/scoring.md gives the formulas.
+// auditor is trusted, scores and reward shares. docs/concepts/scoring.md gives the formulas.
 //
 // This package only picks the version of the rules that the epoch's charter names:
 //

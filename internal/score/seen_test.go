@@ -79,7 +79,7 @@ func split(t *testing.T, epochs ...*reward.Epoch) (paid map[string]int) {
 	return paid
 }
 
-// This is the first example of docs/scoring.md.
+// This is the first example of docs/concepts/scoring.md.
 func TestALateReturnIsDisputedAndLosesOnlyTheSlotsThatItMissed(t *testing.T) {
 	e := newCrowd(t).report(func(_, slot, p int) batch.Result {
 		if slot < 2 {

@@ -3,7 +3,7 @@
 **Superseded in part** by [A sample confirms an alarm](sampled-trials.md), which has today's trials and rations.
 
 A dead provider stayed listed until the next hourly verdict: 34 minutes at the median. The target was 20 s, and 30 s at 99%, with 99 of 300 auditors lying and at most 20% more reads.
-[Bulletins](../../docs/bulletins.md#alarms-and-trials) describes the result. This entry is about what one auditor says, not how they agree.
+[Bulletins](../../docs/concepts/bulletins.md#alarms-and-trials) describes the result. This entry is about what one auditor says, not how they agree.
 
 Figures are simulated by `internal/lab/trialsim` unless said. It runs the real `trial.Machine`s in virtual time. Providers, the patrol and the link's proof are models, and every failure is a silence.
 

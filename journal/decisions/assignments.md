@@ -2,7 +2,7 @@
 
 **Problem.** Every repaired byte passed through the archive's machine, so one uplink bounded all repair.
 
-**Design.** The archive posts a signed order, and the target's daemon downloads the item as a client would. [The protocol](../../docs/provider-protocol.md#assignments) has the details.
+**Design.** The archive posts a signed order, and the target's daemon downloads the item as a client would. [The protocol](../../docs/reference/provider-protocol.md#assignments) has the details.
 `provider/pull` has the queue. The copy then passes the same checks as an upload, by the same code: the store's identity, the room, the basis for `prune`, the hash and the sync.
 
 | choice | instead of | why |

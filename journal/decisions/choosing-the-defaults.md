@@ -2,7 +2,7 @@
 
 **Problem.** The defaults were three copies and three epochs of patience, for every item alike. Nobody knew what they lost or cost with volunteers who leave, fail and sleep. The targets for 12 million items were under 0.2 lost a year, and under 25% of the bytes copied a month.
 
-**Method.** Package `year` runs the real `health.Judge`, `plan.Item` and `plan.Chooser` through 8,760 simulated hours. Its comments and [service.md](../../docs/service.md#what-the-settings-risk) list what the model assumes.
+**Method.** Package `year` runs the real `health.Judge`, `plan.Item` and `plan.Chooser` through 8,760 simulated hours. Its comments and [service.md](../../docs/operating/service.md#what-the-settings-risk) list what the model assumes.
 Each row is one run of `BenchmarkAYear` with seed 1, 200,000 items and 4,000 providers, scaled to 12 million items. No run had 12 million.
 
 No item was in fact lost in any run. The figure is an expectation: for each item and hour, the chance that all its remaining holders leave in the next. Where losses are common, a test holds it to within 20% of the count.

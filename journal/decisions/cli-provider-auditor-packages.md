@@ -2,7 +2,7 @@
 
 **Problem.** Each of the three was one package. Any command could use any other's flags, the daemon's `Server` could reach
 every field of a store, and the auditor's `node` every lock. It was the last day before a release, so only moves that change
-no behaviour were allowed. [The architecture](../../docs/architecture.md#code) lists the packages.
+no behaviour were allowed. [The architecture](../../docs/concepts/architecture.md#code) lists the packages.
 
 | lines, without tests | before | after | what moved out |
 |---|---|---|---|

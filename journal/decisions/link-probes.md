@@ -11,7 +11,7 @@ On a line a sixth too slow, ten auditors failed good providers 40 times of 40, u
 ## The design
 
 Probes of a panel of peers are a second condition of each round of pings. While they fail, a throttle skips challenges by a coin.
-[Challenges](../../docs/challenges.md#probes) has the rules. Neither sees what a read met.
+[Challenges](../../docs/concepts/challenges.md#probes) has the rules. Neither sees what a read met.
 
 | choice | the other option | why |
 |---|---|---|

@@ -13,7 +13,7 @@ sample, so each mechanism corrected the one before. A provider that dropped 3,13
 ## The rule
 
 A challenge counts only if the link was proven around it. The link never sees an outcome.
-[Challenges](../../docs/challenges.md#the-auditors-own-trouble) has the paragraph. It is `audit/link.go`, about 150 lines, and
+[Challenges](../../docs/concepts/challenges.md#the-auditors-own-trouble) has the paragraph. It is `audit/link.go`, about 150 lines, and
 80 for pings. They replace about 900.
 
 | choice | the other option | why |

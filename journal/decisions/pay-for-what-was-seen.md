@@ -8,7 +8,7 @@ Each fix had added an excuse or a rule for leavers, and left the next case.
 
 ## What was chosen
 
-[The manual](../../docs/scoring.md#pay) has the rule. Pay for storage is final in its verdict. A verified pass earns by its score, as before, and an undisputed failure nothing. Any other row earns a trimmed mean of what the auditors saw.
+[The manual](../../docs/concepts/scoring.md#pay) has the rule. Pay for storage is final in its verdict. A verified pass earns by its score, as before, and an undisputed failure nothing. Any other row earns a trimmed mean of what the auditors saw.
 
 ## Designs that lost
 

@@ -24,7 +24,7 @@ Otherwise one operator's providers could take every other epoch off, and be paid
 
 An auditor is cut off if, while away after a break, it met silence from over a tenth of the providers that others reached.
 If no provider was reached by a whole quorum, those that had not failed before stand in.
-[Scoring](../../docs/scoring.md#standing) has the exact words. No read is voided, and the consequence is the one that *cut off* already had.
+[Scoring](../../docs/concepts/scoring.md#standing) has the exact words. No read is voided, and the consequence is the one that *cut off* already had.
 
 | choice | the other option | why |
 |---|---|---|

@@ -25,7 +25,7 @@ The figures are from `TestALargeItemComesQuicklyFromHomeUplinks`, in virtual tim
 The window looked like the limit, and was not. The item's tree file takes five cells, which were read from their own data shards. One of those five holders was usually silent, which took a second to find, and meanwhile the window filled and stood still.
 With that fixed, 96 MiB gains only 0.06 s more, and eager races 0.11 s. Neither was taken.
 
-With real daemons and TCP, shaped by `tc`, that change took the median from 5.25 s (5 reads) to about 4.2 s (100 reads). [Stripes](../../docs/stripes.md#speed) has the method.
+With real daemons and TCP, shaped by `tc`, that change took the median from 5.25 s (5 reads) to about 4.2 s (100 reads). [Stripes](../../docs/concepts/stripes.md#speed) has the method.
 
 ## A narrow line
 

@@ -1,6 +1,6 @@
 # A sample confirms an alarm before all auditors read
 
-This replaces the trials and rations of [Alarms and trials](alarms-and-trials.md). [Bulletins](../../docs/bulletins.md#alarms-and-trials) describes the result.
+This replaces the trials and rations of [Alarms and trials](alarms-and-trials.md). [Bulletins](../../docs/concepts/bulletins.md#alarms-and-trials) describes the result.
 Figures are simulated by `internal/lab/trialsim` with 300 auditors, once each, unless said.
 
 ## Problem

@@ -4,8 +4,8 @@
 
 ## Problem
 
-Tests that share a decoder with the product cannot show that [protocol.md](../../docs/protocol.md) is enough to write another.
-So the TypeScript verifier was written from that page and [catalog-format.md](../../docs/catalog-format.md), without the Go
+Tests that share a decoder with the product cannot show that [protocol.md](../../docs/reference/protocol.md) is enough to write another.
+So the TypeScript verifier was written from that page and [catalog-format.md](../../docs/reference/catalog-format.md), without the Go
 encoders. The only other sources were the JSON of the vectors, and the Go fixtures with their type comments.
 
 ## What happened

@@ -79,4 +79,4 @@ The keyed hash gives a borrower and a busy disk the same outcome, and the pause 
 ## What it costs elsewhere
 
 The archive's key can now stop reads, for a tenth of the time for each item. A client that meets a pause waits up to 20 s.
-Auditors excuse failures that they are shown an order for, and keep passes of the same time. That bends promise 4 for a provider with very few items: see the [limits](../../docs/provider-protocol.md#inspections).
+Auditors excuse failures that they are shown an order for, and keep passes of the same time. That bends promise 4 for a provider with very few items: see the [limits](../../docs/reference/provider-protocol.md#inspections).

@@ -73,7 +73,7 @@ Other work on the machine varied, which the first column of figures shows.
 
 In virtual time, `Close/open-forks` is the attack with the forks proved in mid-epoch. At 100 auditors it went from 3.4 to 2.8 s, before the last
 two changes. With 31 auditors of which two fetch 2 s late, `TestARoundWaitsForAStragglerToFetchTheLead` took 4 to 6.5 s and three or four more
-rounds after the first, and now takes under 3.5 s and one. [Performance](../../docs/performance.md) has the figures from separate machines.
+rounds after the first, and now takes under 3.5 s and one. [Performance](../../docs/reference/performance.md) has the figures from separate machines.
 
 ## Wrong guesses
 

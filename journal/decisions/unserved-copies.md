@@ -9,7 +9,7 @@ A withdrawal let a daemon clear damage that auditors had confirmed, on its word.
 
 ## Decision
 
-The daemon says "I do not serve these now", which is true in all of those cases. [losses.md](../../docs/losses.md#statements) has the rules.
+The daemon says "I do not serve these now", which is true in all of those cases. [losses.md](../../docs/concepts/losses.md#statements) has the rules.
 
 | a cheat could | so |
 |---|---|

@@ -1,7 +1,7 @@
 # The port to Windows
 
 Most home volunteers run Windows, and the program did not compile for it: 109 type errors. Those were the small part.
-Much code compiled and would have been wrong. Everything below was run under Wine 8 only; [docs/windows.md](../../docs/windows.md) lists what that cannot show.
+Much code compiled and would have been wrong. Everything below was run under Wine 8 only; [docs/windows.md](../../docs/guides/windows.md) lists what that cannot show.
 
 ## What compiled and was wrong
 

@@ -2,7 +2,7 @@
 
 > Rules 3 beside the mean, the median, EigenTrust and Yuma, under attack.
 
-From [`meshlab attacks`](../../docs/scoring.md#under-attack), with 300 auditors and generated reports.
+From [`meshlab attacks`](../../docs/concepts/scoring.md#under-attack), with 300 auditors and generated reports.
 
     meshlab attacks --allow-limits           # every table, with 60 and 99 liars, on a fresh seed
     meshlab attacks --case-epochs 0          # without items and jobs, which take most of the time
@@ -25,5 +25,5 @@ With `--case-epochs 0 --seed 850681828`, 99 liars and 50 epochs:
 | weight of broad liars, from their second epoch | under 5% | 0.8% |
 | score or reward lost by a good provider; with 99 honest auditors framed | 5%; 10% | 4.7%; 8.8% |
 
-![Other methods when 99 auditors cover](../../docs/scoring/rivals-cover.svg)
-![Other methods when 99 auditors slander](../../docs/scoring/rivals-slander.svg)
+![Other methods when 99 auditors cover](../../docs/concepts/scoring/rivals-cover.svg)
+![Other methods when 99 auditors slander](../../docs/concepts/scoring/rivals-slander.svg)

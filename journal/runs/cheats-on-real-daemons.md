@@ -10,7 +10,7 @@ The rule was set with a simulation, in which each test's outcome comes from a mo
 
     go test -tags e2e -v ./e2e/archive -run EveryCheat -all-cheats -timeout 1h
 
-Each run had four auditors, the service, two relays, a client that read once a second, and 46 to 49 daemons behind [fronts](../../docs/meshlab.md#cheats). It stored 600 files of 128 KiB, as four whole copies or in stripes of 2 of 8.
+Each run had four auditors, the service, two relays, a client that read once a second, and 46 to 49 daemons behind [fronts](../../docs/internals/meshlab.md#cheats). It stored 600 files of 128 KiB, as four whole copies or in stripes of 2 of 8.
 The time to answer was 2 s, an epoch 8 s, and the gap between screenings 12 s. A run lasted 60 epochs, and the first 59. The root signed whatever was over the daily limits.
 All processes shared four cores with other work, which overloaded the machine during the second run on whole copies. Each column is one run, and the rule was amended between them.
 
@@ -46,7 +46,7 @@ Each cell has the first epoch whose verdict failed the provider for its inspecti
 | refuses, under a new key | joins when the cheating begins | not run | got no shard | 15; 0% |
 | borrower, under a new key | the same | not run | got no shard | **12, and freed again; 72%** |
 
-The five rows from `first-only` on are [cheats that are known to remain](../../docs/inspections.md#cheats-that-remain). Those in bold should have been caught, so the last two runs failed.
+The five rows from `first-only` on are [cheats that are known to remain](../../docs/concepts/inspections.md#cheats-that-remain). Those in bold should have been caught, so the last two runs failed.
 On stripes the trial of `hides` got a pause only every 50 to 120 s, since each spent the holders' allowance although no order went out. Such a pause is now refunded.
 Why two borrowers ended the overloaded run with nothing against them is not known. In a mesh of eleven with no other cheat, both were convicted within 30 epochs.
 

@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-This was the performance page of the first release, `55149a8`. It is kept as the record of those runs. [performance.md](../../docs/performance.md) has the current figures.
+This was the performance page of the first release, `55149a8`. It is kept as the record of those runs. [performance.md](../../docs/reference/performance.md) has the current figures.
 
 **At full scale, with every challenge real, the mesh sustained epochs of 6.5 minutes, and clients had each verdict 1.2 s after
 cutoff.** The target of 5 minutes was missed. Machines are AMD EPYC virtual machines throughout.
@@ -17,7 +17,7 @@ proof comes with the verdict; any other question takes one more round trip.
 Three sites were 80, 130 and 200 ms apart. Each auditor ran on one thread. 26 had a one-core machine each, and the rest
 shared four-core machines: 282 cores on 90 machines in all, or 222 on 75 for `full-faults.yaml`. Traffic passed through tunnels
 that use the machines' own cores, and processors differ by up to a factor of 2. Each table is from single runs.
-The [history checker](../../docs/history-checker.md) recorded them.
+The [history checker](../../docs/internals/history-checker.md) recorded them.
 
 ### Real challenges
 
@@ -68,7 +68,7 @@ The 21.5 s came when a third of the roster was returning from a pause as the for
 [Agreement changed for that case](../decisions/unlike-seals.md) before the last column, but `full-attacks.yaml` has no pause.
 **So the worst case has not been repeated on separate machines.** With 211 processes on one machine it fell from 13 to 26 s to 7.1 s,
 and with 300 auditors in [virtual time](#the-wait-under-attack-in-virtual-time) it takes 5.6 to 7.6 s.
-Liars that reach every limit at once could also take an auditor [past 200 MB](../../docs/exchange.md).
+Liars that reach every limit at once could also take an auditor [past 200 MB](../../docs/internals/exchange.md).
 
 ## The wait under attack, in virtual time
 
@@ -100,7 +100,7 @@ A liar wins one round in three, so the worst grows with the number of runs. The 
 
     go run ./internal/lab/sim/simcheck test ./internal/lab/sim -run xxx -bench Wait -benchtime 200x -auditors 31
 
-From cutoff until every honest auditor has the verdict, against each of the [simulation's liars](../../docs/guarantees.md) and a mix of them.
+From cutoff until every honest auditor has the verdict, against each of the [simulation's liars](../../docs/concepts/guarantees.md) and a mix of them.
 Processor time is free here, but for up to 0.3 s of scoring. With 31 auditors and 200 runs of each, the medians were 0.3 to 1.6 s and the worst was 3.7 s.
 With 100 and 10 runs of each, they were 0.6 to 1.6 s and 2.6 s.
 

@@ -47,7 +47,7 @@ The programs were rebuilt at `0b38061a` during the overloaded runs of `real-timi
 
 ## `loss-costs-once` contradicted another rule
 
-A provider lost every copy, and failed in the epoch in which it owned up. Nothing was left to ask of it, so it kept that standing, unverified, as [scoring](../../docs/scoring.md#standing) and `few-harm-nobody` require.
+A provider lost every copy, and failed in the epoch in which it owned up. Nothing was left to ask of it, so it kept that standing, unverified, as [scoring](../../docs/concepts/scoring.md#standing) and `few-harm-nobody` require.
 `loss-costs-once` called that a new charge. It now allows such a row only if no copy is left, nothing was asked, and the standing, the failed epochs and the score are unchanged.
 The same record then passes that rule. `TestAFailureOutlastsKnownLossesOnlyIfNothingIsLeftToAsk` breaks each condition.
 
@@ -80,7 +80,7 @@ A model then ran it unchanged on nine cores, and stopped processes with SIGSTOP.
 In the run with 9,155, the kernel's counters were read at each failure. Of 17,659 failed reads of prompt providers, every one had sent its request at least 4.5 s earlier, and 93% had received no byte.
 A farm takes about 3,000 requests a second (calculated) and two-thirds of a core. Many short stalls leave it seconds behind, while requests wait in the kernel's queues. It logs a request only when it reads one, and takes that for its arrival, so the checker calls those providers good.
 
-That is a limit of the laboratory, which [its page](../../docs/meshlab.md#separate-machines) states, and the checker was given no allowance for it.
+That is a limit of the laboratory, which [its page](../../docs/internals/meshlab.md#separate-machines) states, and the checker was given no allowance for it.
 The logs of the original run were not kept, so its cause is inferred from the likeness: thousands of prompt providers, with one or two accusers. Our farms showed longer stalls than its did, of up to 2.8 s, and its three missing batches were not reproduced.
 
 **`slander-fails-nobody`** breaks whenever one read of a slow provider fails, as the scenario's own comment foresees. With three slots, one auditor's failure is over a tenth of the challenges that count.
@@ -110,7 +110,7 @@ It broke `clients-right` twice in 717 cases, so `meshlab` reported a broken prom
 Both were a `get` of one item, which wrote the right bytes. Its only passing holder had begun to drop requests, and a fresh bulletin had suspended it as flaky.
 The client asked that holder first, was kept waiting, and let a failed provider race it, which won.
 
-[The manual](../../docs/client.md) puts suspended holders and those that do not pass in one group, so the client did as it says.
+[The manual](../../docs/guides/client.md) puts suspended holders and those that do not pass in one group, so the client did as it says.
 The checker's `routed` knows nothing of bulletins. It allows a holder that does not pass only after an error from each that does, and a lost race is no error.
 This was traced from the record and the code. **The checker has not been changed**, so the scenario can break again in this way.
 

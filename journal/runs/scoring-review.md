@@ -37,7 +37,7 @@ name it and get two failures each, while those on the older bring ten passes and
 slanderers and 26 such auditors fail a perfect provider: 198 failures in 1,978 challenges.
 
 The same reports arise if the accusers are honest and 99 of the clean auditors lie, so promise 4 requires that failure. Counting
-only the fewest runs of any version would let one liar choose the plan. We left the rule, and [state the limit](../../docs/scoring.md#limits).
+only the fewest runs of any version would let one liar choose the plan. We left the rule, and [state the limit](../../docs/concepts/scoring.md#limits).
 
 ## The fuzz run that failed at its deadline
 

@@ -1,6 +1,6 @@
 # Figures of the second and third versions
 
-These were on the performance page. "Now" and "the present build" mean the builds of those runs. [performance.md](../../docs/performance.md) has the current figures.
+These were on the performance page. "Now" and "the present build" mean the builds of those runs. [performance.md](../../docs/reference/performance.md) has the current figures.
 
 ## Time listed with 100 auditors, before trials began with a sample
 
@@ -41,7 +41,7 @@ Traffic passed through tunnels that use the machines' own cores, and processors 
 | most requests that reached a provider in a slot, times its plan | 2.0 | **3.1** | 3 |
 | an honest auditor's memory, most, MB, before a leak was fixed | 120 | **207** | 150; 200 |
 
-No rule of the [history checker](../../docs/history-checker.md) broke. No look-up or job failed, and 1 of 6,054 reads did.
+No rule of the [history checker](../../docs/internals/history-checker.md) broke. No look-up or job failed, and 1 of 6,054 reads did.
 
 ## 1,000 machines, with an earlier build
 

@@ -27,7 +27,7 @@ Five auditors and eight provider machines, one run each. The machines differed, 
 
 ## Result
 
-[performance.md](../../docs/performance.md) has the figures, at `94a23d9`. Auditors' machines were 46 to 66% busy at the median and 84% at most, and providers' 45 to 55% and 85%. An auditor's tunnel took more processor than it did.
+[performance.md](../../docs/reference/performance.md) has the figures, at `94a23d9`. Auditors' machines were 46 to 66% busy at the median and 84% at most, and providers' 45 to 55% and 85%. An auditor's tunnel took more processor than it did.
 The 800 providers that were silent on a tenth of their copies had 16,394 marked lost after ten epochs, and those that failed fell from 705 to 279.
 
 ## The leak

@@ -10,7 +10,7 @@ does, with a new random seed each time, and checks every answer.
     go test -tags e2e ./bench -v -timeout 1h -large    # -program times another build
 
 The figures here are single runs on a 32-thread AMD EPYC machine at a load of 90 to 300 from other work. So we compared
-processor time, memory and counts of requests, not the clock. [performance.md](../../docs/performance.md) has the current ones.
+processor time, memory and counts of requests, not the clock. [performance.md](../../docs/reference/performance.md) has the current ones.
 
 ## The worst gaps, in order
 

@@ -20,7 +20,7 @@ Traffic passed through tunnels that use the machines' own cores, and the hosts w
 **The limit** is calculated. A message takes 0.1 s one way. A calm close needs four in a row: seals, two votes and signatures. A fifth takes the certificate to a client, so the limit is 0.5 s.
 When offers differ, a proposal adds one more. The verdict can then not be computed ahead, which takes 0.3 s of an idle core, and two votes hide 0.2 s of that. So the limit is 0.7 s.
 
-Times are seconds after cutoff, for honest auditors. The five uses add up to the mean auditor's time in that phase, until 90% had ended it. [The manual](../../docs/meshlab.md#where-a-close-spends-its-time) says how they are measured.
+Times are seconds after cutoff, for honest auditors. The five uses add up to the mean auditor's time in that phase, until 90% had ended it. [The manual](../../docs/internals/meshlab.md#where-a-close-spends-its-time) says how they are measured.
 
 | day | phase ends when an auditor has | half | 90% | last | computing | sending | no core | disk | waiting | for |
 |---|---|---|---|---|---|---|---|---|---|---|

@@ -1,5 +1,5 @@
 // Package datagram reads one proved chunk from a daemon over UDP: one packet
-// out, and one or two back. docs/provider-protocol.md has the format.
+// out, and one or two back. docs/reference/provider-protocol.md has the format.
 //
 // It keeps what a connection gives a challenge. A lost packet is sent again, but
 // a request that reached the daemon gets no second chance. Only the daemon that

@@ -11,7 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/history/record"
 )
 
-// The layout of the datagrams in docs/provider-protocol.md.
+// The layout of the datagrams in docs/reference/provider-protocol.md.
 const (
 	tagAt, tagEnd   = 1, 9
 	itemAt, itemEnd = 19, 51

@@ -1,6 +1,6 @@
 // Package assign asks a provider's daemon to copy an item from other providers.
 // It has the signed orders, the status that answers them, and the archive's client.
-// docs/provider-protocol.md, "Assignments", is the specification.
+// docs/reference/provider-protocol.md, "Assignments", is the specification.
 package assign
 
 import (

@@ -1,6 +1,6 @@
 // Package inspect runs single tests of what a challenge cannot show: that a provider keeps its bytes, and serves
 // downloads to anyone. Each test says what it saw. Whom to test, and what follows, is for the caller to decide.
-// docs/provider-protocol.md, "Inspections", is the specification.
+// docs/reference/provider-protocol.md, "Inspections", is the specification.
 package inspect
 
 import (

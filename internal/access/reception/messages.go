@@ -2,7 +2,7 @@
 //
 // The service holds the archive's key, so it listens to nobody. It polls a [Server], which has
 // no key and stores nothing. Providers repeat a request until the archive has answered it.
-// docs/requests.md describes the exchange.
+// docs/reference/requests.md describes the exchange.
 package reception
 
 import (

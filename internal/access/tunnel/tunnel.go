@@ -1,4 +1,4 @@
-// Package tunnel is the protocol between a provider's daemon and a relay. docs/relays.md specifies it.
+// Package tunnel is the protocol between a provider's daemon and a relay. docs/guides/relays.md specifies it.
 //
 // The daemon dials the relay, proves its key, and keeps the connection open. The relay
 // sends each short request in a stream of that connection. For a long transfer it asks the

@@ -7,7 +7,7 @@
 // others sign any list that the reports permit (turns.go, sign.go). Two bulletins
 // need not agree with each other, so there are no rounds, locks or logs.
 //
-// docs/bulletins.md gives the argument.
+// docs/concepts/bulletins.md gives the argument.
 package suspend
 
 import (

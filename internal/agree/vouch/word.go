@@ -3,7 +3,7 @@
 // Any start of an auditor may be from a backup. A quorum of restored auditors that hear only
 // each other see exactly what a mesh sees after a long outage, so they cannot decide alone
 // whether to go on. They wait for running peers or for this word. See "Restarts and backups"
-// in docs/exchange.md.
+// in docs/internals/exchange.md.
 //
 // The package has the word's format, and the rule for when the archive gives it. It uses no
 // sockets, disks or clocks, so the simulation runs the same code as the archive.

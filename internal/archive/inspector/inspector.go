@@ -1,6 +1,6 @@
 // Package inspector tests whether providers keep their bytes and serve downloads, and signs the penalties
 // that follow. Package access/inspect runs each test, and package rule decides what the outcomes mean.
-// docs/inspections.md describes it for users.
+// docs/concepts/inspections.md describes it for users.
 //
 // One goroutine owns all state. It starts the tests that are due, takes their results, and hands penalties to a
 // signer. It learns of verdicts and changes only through Show, so it stops testing when the service is cut off.

@@ -14,7 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// The names have four kinds of record in the catalog. docs/names-format.md has their layout.
+// The names have four kinds of record in the catalog. docs/reference/names-format.md has their layout.
 var (
 	// headRecords have the newest snapshot's ID, and then the head, encrypted. Their name is zero.
 	headRecords = newLongKind(64, "head of the names")

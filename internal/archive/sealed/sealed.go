@@ -4,7 +4,7 @@
 // in the catalog lets the new key read what the old one sealed. The package also reads the form
 // in which earlier releases stored their manifest: a head that lists parts.
 //
-// All encryption is AES-256-GCM, under keys from HKDF-SHA-256. docs/names-format.md has the layout.
+// All encryption is AES-256-GCM, under keys from HKDF-SHA-256. docs/reference/names-format.md has the layout.
 package sealed
 
 import (

@@ -62,7 +62,7 @@ func TestTheChanceOfTooFewShards(t *testing.T) {
 	}
 }
 
-// BenchmarkAYearOfStripes gives the table in docs/stripes.md. Losses are scaled to 12 million items.
+// BenchmarkAYearOfStripes gives the table in docs/concepts/stripes.md. Losses are scaled to 12 million items.
 func BenchmarkAYearOfStripes(b *testing.B) {
 	const tenGbit = 10e9 / 8 * 3600 / 1.92e15 // of the data, each hour
 	for _, c := range []struct {

@@ -39,7 +39,7 @@ func TestSleepersAndADarkRegionStartNoStormOfRepairs(t *testing.T) {
 	}
 }
 
-// BenchmarkAYear gives the table in docs/service.md. Losses are scaled to 12 million items.
+// BenchmarkAYear gives the table in docs/operating/service.md. Losses are scaled to 12 million items.
 func BenchmarkAYear(b *testing.B) {
 	with := func(copies int, patience, long uint32) Scenario {
 		return Scenario{Items: *items, Providers: *providers, Volunteers: Messy, Seed: *seed, Policy: health.Policy{Copies: copies, Patience: patience, LongPatience: long}}

@@ -6,7 +6,7 @@ import (
 )
 
 // From rules 7 on, a run makes its planned challenge in every slot, also once it has met silence. What it meets
-// then is reported apart from the results, and bears only on pay. See docs/scoring.md.
+// then is reported apart from the results, and bears only on pay. See docs/concepts/scoring.md.
 
 // leastLaterBytes is enough for later results that list no run.
 const leastLaterBytes = 16

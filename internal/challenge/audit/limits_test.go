@@ -8,7 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
-// These tests show what the reports cannot tell apart. docs/scoring.md gives the reasons.
+// These tests show what the reports cannot tell apart. docs/concepts/scoring.md gives the reasons.
 
 // A sound provider that is cut off with f auditors looks like a dead one with f silent liars. See journal/limits/splits-and-the-dead.md.
 //

@@ -16,7 +16,7 @@ const returnSlots = 2
 //
 // Scoring spares a provider that was silent just after a break, since the same fault may have
 // cut it off for longer. So a run that meets such silence is awaited: it goes on, and reports a
-// second failure once a late return no longer explains it. See docs/scoring.md.
+// second failure once a late return no longer explains it. See docs/concepts/scoring.md.
 type returns struct {
 	next uint64 // the slot after the last that was closed, counted from the mesh's first
 	calm int    // slots with a pass since the break

@@ -8,7 +8,7 @@
 // a false alarm costs a few reads and nothing else. A ration for each peer bounds that cost.
 //
 // A Machine has no clock, socket or goroutine, and is not safe for concurrent use.
-// See "Alarms and trials" in docs/bulletins.md.
+// See "Alarms and trials" in docs/concepts/bulletins.md.
 package trial
 
 import (

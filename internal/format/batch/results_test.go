@@ -10,7 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// slowNumbers reads Rice-coded numbers a bit at a time, as docs/protocol.md says.
+// slowNumbers reads Rice-coded numbers a bit at a time, as docs/reference/protocol.md says.
 func slowNumbers(r *wire.Reader, most int) (numbers []int) {
 	count, shift, data, at := int(r.UintUpTo(uint64(most))), int(r.UintUpTo(22)), r.Bytes(MaxBytes), 0
 	bit := func() int {

@@ -8,7 +8,7 @@
 // index pack holds each provider's placements in order, for drawing challenges.
 // A small change writes only the paths it touches. Now and then a version is
 // written out whole, which starts a new generation and lets Prune delete the
-// ones before. docs/catalog-format.md gives the formats.
+// ones before. docs/reference/catalog-format.md gives the formats.
 package catalog
 
 import (

@@ -16,7 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// specRoot is the item root exactly as docs/catalog-format.md defines it.
+// specRoot is the item root exactly as docs/reference/catalog-format.md defines it.
 func specRoot(items []catalog.Item, bit int) [32]byte {
 	if len(items) == 1 {
 		b := append([]byte("auditmesh/catalog/leaf\x00"), items[0].ID[:]...)

@@ -1,5 +1,5 @@
 // Package inspection has what both ends of an inspection agree on: the signed orders, their limits in time,
-// and the answers. docs/provider-protocol.md, "Inspections", is the specification.
+// and the answers. docs/reference/provider-protocol.md, "Inspections", is the specification.
 package inspection
 
 import (

@@ -66,7 +66,7 @@ func containsOpenHead(data []byte) bool {
 	return false
 }
 
-// The size of an encrypted head is headRemainder more than a multiple of headBlock; see docs/names-format.md.
+// The size of an encrypted head is headRemainder more than a multiple of headBlock; see docs/reference/names-format.md.
 const (
 	headBlock     = 1024
 	headRemainder = 677

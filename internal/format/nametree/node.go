@@ -5,7 +5,7 @@
 // only its parent holds. So a root opens and authenticates its own tree, and nothing else in the log.
 // The log is cut into packs, which are ordinary items.
 //
-// docs/names-format.md gives the bytes.
+// docs/reference/names-format.md gives the bytes.
 package nametree
 
 import (

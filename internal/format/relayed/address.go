@@ -1,5 +1,5 @@
 // Package relayed defines the URL of a provider that is reached through relays, and
-// what such a provider signs. docs/provider-protocol.md is the specification.
+// what such a provider signs. docs/reference/provider-protocol.md is the specification.
 //
 // One URL lists every way to the provider:
 //

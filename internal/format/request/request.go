@@ -1,5 +1,5 @@
 // Package request is the format of what a provider asks of the archive, and of the archive's
-// answers. docs/requests.md describes the exchange.
+// answers. docs/reference/requests.md describes the exchange.
 package request
 
 import (

@@ -5,7 +5,7 @@
 // and N-K parity shards are computed from those, so that any K of the N give all of it.
 // Each shard is an ordinary item with one holder.
 //
-// The package opens no file and no socket. docs/stripes.md gives the formats.
+// The package opens no file and no socket. docs/concepts/stripes.md gives the formats.
 package stripe
 
 import (

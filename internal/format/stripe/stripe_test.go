@@ -214,7 +214,7 @@ func TestFixedVectors(t *testing.T) {
 	}
 }
 
-// This is the code as docs/stripes.md defines it, with no library.
+// This is the code as docs/concepts/stripes.md defines it, with no library.
 func TestParityIsByTheCauchyMatrix(t *testing.T) {
 	times := func(a, b byte) (product byte) {
 		for ; b > 0; b >>= 1 {

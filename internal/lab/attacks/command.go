@@ -75,8 +75,8 @@ func Command() *cobra.Command {
 		Short: "Measure how far liars can bend a verdict",
 		Long: "Grades generated reports from 300 auditors with the product's scoring code, compares the\n" +
 			"result with other methods, and searches for worse attacks. It fails if any target is missed,\n" +
-			"even one that docs/scoring.md states as a limit, unless --allow-limits is given.",
-		Example: "  meshlab attacks\n  meshlab attacks --liars 99 --epochs 10 --seed 7\n  meshlab attacks --plots docs/scoring",
+			"even one that docs/concepts/scoring.md states as a limit, unless --allow-limits is given.",
+		Example: "  meshlab attacks\n  meshlab attacks --liars 99 --epochs 10 --seed 7\n  meshlab attacks --plots docs/concepts/scoring",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if o.Seed == 0 {
@@ -113,7 +113,7 @@ func Command() *cobra.Command {
 	f.IntVar(&o.Tries, "tries", 90, "attacks that the search tries for each aim")
 	f.Uint64Var(&o.Seed, "seed", 0, "seed to repeat a run with (default: a fresh one)")
 	f.StringVar(&plots, "plots", "", "only draw the charts, as SVG files in this `folder`")
-	f.BoolVar(&allowLimits, "allow-limits", false, "succeed if the only misses are the limits that docs/scoring.md states")
+	f.BoolVar(&allowLimits, "allow-limits", false, "succeed if the only misses are the limits that docs/concepts/scoring.md states")
 	f.BoolVar(&asJSON, "json", false, "print one line of JSON for each number of liars")
 	return cmd
 }

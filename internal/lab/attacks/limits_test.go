@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// These tests show what the reports cannot tell apart at this load. docs/scoring.md gives the reasons.
+// These tests show what the reports cannot tell apart at this load. docs/concepts/scoring.md gives the reasons.
 
 // A slandered provider that drops 2% is reported as one that drops 10% is when liars cover for it.
 //

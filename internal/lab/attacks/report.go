@@ -74,7 +74,7 @@ func (r *Report) Missed() (all, limits int) {
 
 // Print writes the tables, and then the checks.
 func (r *Report) Print(w io.Writer) error {
-	summary := Table{Title: "Targets (* a limit that docs/scoring.md states)", Columns: []string{"", "", "target", "measured"}}
+	summary := Table{Title: "Targets (* a limit that docs/concepts/scoring.md states)", Columns: []string{"", "", "target", "measured"}}
 	for _, c := range r.Checks {
 		outcome := "MISSED"
 		if c.Met {

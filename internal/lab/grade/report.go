@@ -17,7 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// Report is the result of a run. docs/meshlab.md describes its fields.
+// Report is the result of a run. docs/internals/meshlab.md describes its fields.
 type Report struct {
 	Auditors          int     `json:"auditors"`
 	Providers         int     `json:"providers"`
@@ -59,7 +59,7 @@ type Report struct {
 // maxViolations bounds how many breaches of one rule a report spells out.
 const maxViolations = 10
 
-// Violation is one breach of a rule. Its promise is numbered as in docs/guarantees.md, or is 0 if it has none.
+// Violation is one breach of a rule. Its promise is numbered as in docs/concepts/guarantees.md, or is 0 if it has none.
 type Violation struct {
 	Promise int    `json:"promise"`
 	Rule    string `json:"rule"`

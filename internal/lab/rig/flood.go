@@ -20,7 +20,7 @@ import (
 )
 
 // flooder is a stranger at the router, inside the sandbox, that goes past each
-// of an auditor's limits in docs/defaults.md.
+// of an auditor's limits in docs/reference/defaults.md.
 type flooder struct {
 	host                                    string
 	stranger                                *tls.Config

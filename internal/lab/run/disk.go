@@ -56,7 +56,7 @@ func (p *process) spoil(how string) error {
 	return nil
 }
 
-// damage flips a bit in each file of the kinds that docs/operations.md says
+// damage flips a bit in each file of the kinds that docs/operating/operations.md says
 // the daemon repairs: its records, its catalog and its latest verdict.
 func (p *process) damage() error {
 	latest := 0

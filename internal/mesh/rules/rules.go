@@ -2,7 +2,7 @@
 // version for its epochs. Other code reads a field of that version's row, and never compares versions.
 //
 // A released row never changes, or published verdicts would no longer recompute. To change the rules, add
-// a field that is false in the released rows and set it in the last row. docs/old-rules.md describes the released ones.
+// a field that is false in the released rows and set it in the last row. docs/reference/old-rules.md describes the released ones.
 package rules
 
 // Newest is the version that new meshes get, and that auditors offer to the archive.

@@ -1,6 +1,6 @@
 // Package inspected is a daemon's side of inspections. It checks the archive's orders, keeps them within
 // caps that bound what a stolen key can do, and carries them out.
-// docs/provider-protocol.md, "Inspections", is the specification.
+// docs/reference/provider-protocol.md, "Inspections", is the specification.
 package inspected
 
 import (

@@ -10,7 +10,7 @@ import (
 // Votes can mark under 1% of a provider's copies in an epoch, so they take many epochs over a
 // lost disk. Nobody knows which other copies were on it. So while losses are confirmed at about
 // that pace, all of the provider's copies are suspect. That takes no further reads, and one row.
-// Only confirmed losses can begin it, so liars alone cannot. See docs/losses.md.
+// Only confirmed losses can begin it, so liars alone cannot. See docs/concepts/losses.md.
 const (
 	// recentEpochs is for how many verdicts a confirmed loss counts as recent.
 	recentEpochs = 3

@@ -1,4 +1,4 @@
-// Package judge computes verdicts under rules 5 and later, which docs/scoring.md and docs/losses.md describe.
+// Package judge computes verdicts under rules 5 and later, which docs/concepts/scoring.md and docs/concepts/losses.md describe.
 //
 // [Compute] runs a list of stages, and the rules' row in package rules picks them. Released rules are frozen
 // under pinned roots. So a changed stage is a new function that a new field picks, and the old one stays.

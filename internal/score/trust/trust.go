@@ -1,5 +1,5 @@
 // Package trust compares the auditors' reports, and gives each auditor a trust and a
-// weight. docs/scoring.md has the formulas. Every version of the rules uses it with
+// weight. docs/concepts/scoring.md has the formulas. Every version of the rules uses it with
 // its own Params, so its results must never change.
 package trust
 

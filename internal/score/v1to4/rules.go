@@ -1,6 +1,6 @@
 // Package v1to4 is rules 1 to 4, which released programs used. It is frozen: published
 // verdicts must recompute for good, and pinned roots in package score test that.
-// docs/old-rules.md describes them. Changes belong in the newest rules.
+// docs/reference/old-rules.md describes them. Changes belong in the newest rules.
 package v1to4
 
 import (

@@ -28,5 +28,5 @@ The sender has the same flaw, which is open: while a forgery counts for it, it p
 The test is `TestKnownBugARetiredQuorumsForgeryIsPassedOnInPlaceOfATrueHead`. Both flaws were shown only in unit tests.
 
 **A head without its handover (a limit).** Seven real auditors were all restored to verdict 1, and a mirror served head 4 and nothing else. `submit` gave the word, and epochs 2 to 4 got second roots.
-This is the [documented risk](../../../docs/operations.md#restoring-from-a-backup) of `submit` after restoring every auditor. Anyone can make up a roster and its head, so waiting for such a head would let one server stop the mesh.
+This is the [documented risk](../../../docs/operating/operations.md#restoring-from-a-backup) of `submit` after restoring every auditor. Anyone can make up a roster and its head, so waiting for such a head would let one server stop the mesh.
 `TestAHeadOfAnUnknownRosterDoesNotOverruleTheArchivesWord` pins that. Checking the head against the catalog's rosters would narrow the limit, and was not tried.

@@ -5,7 +5,7 @@
   One that served datagrams and refused connections, which is all that clients use, passed for up to three epochs.
 - **Cause:** a standing was to say how clients' reads fare, and rested on reads of another kind. Resends, and connections that stood in late, also had less time than a client's read.
 - **Fix:** every read opens a connection, as at hourly epochs it always did. The datagram and kept paths, the samples and the suspicion are gone from the auditor. Daemons still answer datagrams, since their protocol is published.
-- **Cost:** [several times the processor time](../../../docs/performance.md#one-challenge) above that rate, for auditors and providers. A provider that could serve its plan only by datagram now fails, as it does for clients that ask as often.
+- **Cost:** [several times the processor time](../../../docs/reference/performance.md#one-challenge) above that rate, for auditors and providers. A provider that could serve its plan only by datagram now fails, as it does for clients that ask as often.
 - **Tests:** `TestDatagramsHideNobodyAndHarmNobody`, on real processes, now wants those that refuse connections failed in the first epoch. In virtual time, `TestAProviderWithoutUDPPassesEveryReadThatItAnswersInTime`,
   `TestAStallOfThreeSecondsBehindABusyUplinkFailsNoRead` and `TestEveryReadThatAProviderIgnoresOverAConnectionFails`. The tests of resends, debts and suspicion went with their code.
   So at first did those of a busy machine with short queues, as an independent check noticed. `TestAShortStallOfABusyMachineFailsNoRead` and `TestAnOverloadEnds` are back, on connections, where what is dropped comes again each second.

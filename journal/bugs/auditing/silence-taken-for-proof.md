@@ -16,7 +16,7 @@ Two earlier fixes had each refined the guess. But a restored quorum that hears o
 
 ## The design
 
-[Restarts and backups](../../../docs/exchange.md#restarts-and-backups) has the rules. The decisions are pure code in `agree/replica` and `agree/vouch`, which the simulation runs. The daemon only asks servers and checks a signature.
+[Restarts and backups](../../../docs/internals/exchange.md#restarts-and-backups) has the rules. The decisions are pure code in `agree/replica` and `agree/vouch`, which the simulation runs. The daemon only asks servers and checks a signature.
 The timed search, `hearHistory` and `settledClock` are deleted.
 
 | choice | other options, and why not |

@@ -10,7 +10,7 @@
 
 **Cause.** A folder could not show that it was old. Earlier fixes each got one more certificate through, which cannot help when nobody in reach has one.
 
-**Fix.** The stamp and the mark, as [the exchange](../../../docs/exchange.md#marked-folders) describes them. A verdict that is computed under a certificate now also starts a new search, as a fetched one did.
+**Fix.** The stamp and the mark, as [the exchange](../../../docs/internals/exchange.md#marked-folders) describes them. A verdict that is computed under a certificate now also starts a new search, as a fetched one did.
 
 | option | outcome |
 |---|---|
@@ -38,6 +38,6 @@ It also found that a mark outlasts a return to the earlier release, which stays 
 - A marked auditor signs one trip later, for two epochs.
 - Each epoch replaces the stamp twice, with two syncs each. One replacement lies between the decision and the signature. This was not timed.
 
-**What remains** is [a limit](../../../docs/guarantees.md#limits): a quorum whose disks are rolled back whole. For such disks, a head that is unverified or crowded out is still not passed on.
+**What remains** is [a limit](../../../docs/concepts/guarantees.md#limits): a quorum whose disks are rolled back whole. For such disks, a head that is unverified or crowded out is still not passed on.
 
 **Tests.** `stamp_test.go` in `replica`, `TestAQuorumOfRecentBackupsThatReachNobodySignsNothing`, the simulation's disasters, and the model. Four planted bugs put the old logic back.

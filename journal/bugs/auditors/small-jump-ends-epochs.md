@@ -6,7 +6,7 @@
 
 **Cause.** Any clock was believed by which the last verdict was recent. That bound rules out an unknown roster, and says nothing about the time.
 
-**Fix.** An auditor audits and seals by a [steady clock](../../../docs/exchange.md#clocks), which leaves out a jump ahead until somebody who did not jump confirms it.
+**Fix.** An auditor audits and seals by a [steady clock](../../../docs/internals/exchange.md#clocks), which leaves out a jump ahead until somebody who did not jump confirms it.
 It asks peers with the existing request for a voucher, so no message changed. Reports could not serve: they carry the system's clock, and the last clocks to jump would find a quorum there before them.
 
 | other option, by reasoning only | why not |

@@ -6,7 +6,7 @@
 
 **How it showed.** In a test with real daemons and stand-ins for the auditors, the clocks of the client and the providers are two epochs ahead of the verdicts. `Run` gives `ErrFull`. With one epoch it works.
 
-**Cause.** Auditors go by their [steady clock](../../../docs/exchange.md#clocks), which follows a large step only on the archive's word. Clients and providers go by the system's.
+**Cause.** Auditors go by their [steady clock](../../../docs/internals/exchange.md#clocks), which follows a large step only on the archive's word. Clients and providers go by the system's.
 A record cannot be due before its job's epoch, nor after the two epochs whose charters are fixed, so no epoch is left.
 
 | tried | what happened |

@@ -7,7 +7,7 @@ With a break in every epoch, a dead provider stayed disputed for good. This also
 
 **Cause.** Silence just after a break is taken for [a late return](late-return.md). A run ended at its first failure, so nothing later could show that the provider never returned.
 
-**Fix,** in rules 6. Such a run goes on, and its auditor reports a second failure once a late return cannot explain it. [Scoring](../../../docs/scoring.md#standing) says when. Batches could already hold a second failure, so no format changes.
+**Fix,** in rules 6. Such a run goes on, and its auditor reports a second failure once a late return cannot explain it. [Scoring](../../../docs/concepts/scoring.md#standing) says when. Batches could already hold a second failure, so no format changes.
 
 | option | why not |
 |---|---|

@@ -4,6 +4,6 @@
 
 Pay was held for three epochs and then settled. Verdicts were then removed, by `--keep` or from the middle. With and without `--provider`, `rewards` paid the hold in full whenever all verdicts from its epoch on were there. Otherwise it named the gap and exited with 1.
 
-Held pay belongs to the epoch that earned it, so a later range never pays it. A hold that outlasts `--keep` therefore needs a mirror that keeps more, as the [manual](../../../docs/archive.md) says of all pay. Holds on jobs are read by the same loop, and were not tested here.
+Held pay belongs to the epoch that earned it, so a later range never pays it. A hold that outlasts `--keep` therefore needs a mirror that keeps more, as the [manual](../../../docs/guides/archive.md) says of all pay. Holds on jobs are read by the same loop, and were not tested here.
 
 **Test.** `TestRewardsPaysAHoldInFullOrFailsOnceVerdictsAreGone`.

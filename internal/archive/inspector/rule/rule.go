@@ -1,5 +1,5 @@
 // Package rule decides when a provider is inspected, and what the outcomes lead to. It has no sockets,
-// disks or clocks, so a simulation can run it for a year. docs/inspections.md describes it for users.
+// disks or clocks, so a simulation can run it for a year. docs/concepts/inspections.md describes it for users.
 //
 // Each provider is screened at secret moments. Its failures add to a score and its passes take from it, as in
 // Page's CUSUM test. While a score is above 0 the provider is on trial, and is tested often. Three things keep an
