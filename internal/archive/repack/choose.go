@@ -19,7 +19,7 @@ const (
 
 // isWasteful reports whether a stripe is to be written anew without its dead bytes. With every, any are too many.
 func (u *use) isWasteful(every bool) bool {
-	return u.needed > 0 && !u.part && u.hasDead() && (every || u.tainted || u.named || (u.all-u.needed)*deadShare >= u.all)
+	return u.needed > 0 && !u.part && u.hasDead() && (every || u.tainted() || u.named || (u.all-u.needed)*deadShare >= u.all)
 }
 
 func (u *use) isShort(capacity uint64) bool {

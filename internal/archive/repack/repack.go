@@ -107,7 +107,7 @@ func (r *run) all(ctx context.Context) (Report, error) {
 		if !may(mesh.MayDrop) && (u.needed == 0 || u.isWasteful(r.how.TrimAll)) {
 			r.report.NeedOperator++
 		}
-		if u.tainted && !may(mesh.MayDrop) {
+		if u.tainted() && !may(mesh.MayDrop) {
 			r.fail("stripe "+u.id.String(), errNeedsOperator)
 		}
 	}
@@ -220,7 +220,7 @@ func (r *run) repack(ctx context.Context) error {
 func (r *run) choose(s *survey, tried map[stripe.ID]bool, capacity func(stripe.Code) uint64) ([]*use, error) {
 	wasteful := s.where(func(u *use) bool { return r.concerns(u) && !tried[u.id] && u.isWasteful(r.how.TrimAll) })
 	if len(wasteful) > 0 {
-		slices.SortStableFunc(wasteful, func(x, y *use) int { return falseFirst(!x.tainted, !y.tainted) })
+		slices.SortStableFunc(wasteful, func(x, y *use) int { return falseFirst(!x.tainted(), !y.tainted()) })
 		code := wasteful[0].code
 		return slices.DeleteFunc(wasteful, func(u *use) bool { return u.code != code }), nil
 	}

@@ -17,11 +17,13 @@ import (
 // An old stripe is one that is no item's best.
 type old struct {
 	*use
-	// records are the layouts' records that name it, and claims the best layouts of its listed items.
+	// records are the layouts' records that name it, and claims the layouts that its listed items are to be left with.
 	records []catalog.RecordKey
 	claims  []claim
 	table   []stripe.Entry
 }
+
+func (o *old) has(e stripe.Extent) bool { return e.Stripe == o.id }
 
 // retire takes out of the catalog those of some old stripes whose items are covered without them.
 func (r *run) retire(ctx context.Context, s *survey, ids map[stripe.ID]bool) error {
@@ -70,7 +72,7 @@ func (r *run) retire(ctx context.Context, s *survey, ids map[stripe.ID]bool) err
 	})
 }
 
-// claimsOf returns the best layouts of the listed items that lie in some old stripes, by the catalog or by the stripes' own tables.
+// claimsOf returns the claims of some old stripes, and the best layouts of any other listed items that their own tables have.
 func (s *survey) claimsOf(olds []*old) ([]claim, error) {
 	byItem := map[mesh.ItemID]claim{}
 	for _, o := range olds {
@@ -96,11 +98,15 @@ func (s *survey) claimsOf(olds []*old) ([]claim, error) {
 }
 
 // readyToRetire leaves out the stripes that wait for audits, so that nothing is read for them.
+//
+// An item's claim is the best of its settled layouts, which need not be its best: a newer stripe, as from a join, delays nothing.
+// It stands in only for worse layouts, so no two stripes stand in for each other.
 func (r *run) readyToRetire(s *survey, ids map[stripe.ID]bool) ([]*old, error) {
 	olds := map[stripe.ID]*old{}
 	for id := range ids {
 		olds[id] = &old{use: s.uses[id]}
 	}
+	var items []coded
 	var layouts []stripe.Layout
 	err := s.each(func(c coded) error {
 		for _, record := range c.records {
@@ -108,10 +114,8 @@ func (r *run) readyToRetire(s *survey, ids map[stripe.ID]bool) ([]*old, error) {
 				o.records = append(o.records, record.key)
 			}
 		}
-		for _, e := range slices.Concat(c.layouts...) {
-			if o := olds[e.Stripe]; o != nil {
-				o.claims, layouts = append(o.claims, claim{c.ID, c.Size, s.best(c)}), append(layouts, s.best(c))
-			}
+		if slices.ContainsFunc(slices.Concat(c.layouts...), func(e stripe.Extent) bool { return ids[e.Stripe] }) {
+			items, layouts = append(items, coded{Item: c.Item, layouts: c.layouts}), append(layouts, c.layouts...)
 		}
 		return nil
 	})
@@ -119,24 +123,36 @@ func (r *run) readyToRetire(s *survey, ids map[stripe.ID]bool) ([]*old, error) {
 		return nil, err
 	}
 	unsettled, err := r.unsettled(layouts)
-	return slices.DeleteFunc(slices.Collect(maps.Values(olds)), func(o *old) bool {
-		return slices.ContainsFunc(o.claims, func(c claim) bool { return !passes(c.layout, unsettled) })
-	}), err
+	for _, c := range items {
+		var stays stripe.Layout
+		for _, layout := range slices.SortedFunc(slices.Values(c.layouts), s.compare) {
+			for _, e := range layout {
+				if o := olds[e.Stripe]; o != nil && stays != nil {
+					o.claims = append(o.claims, claim{c.ID, c.Size, stays})
+				} else {
+					delete(olds, e.Stripe)
+				}
+			}
+			if stays == nil && passes(layout, unsettled) {
+				stays = layout
+			}
+		}
+	}
+	return slices.Collect(maps.Values(olds)), err
 }
 
 // isCovered reports whether no item of the newest version would lose by a stripe's retirement. An item may have been brought
 // back since the survey. A stolen key may have deleted its layout, and listed a false one or false holders, so neither counts.
 func (r *run) isCovered(s *survey, o *old, covered cover) (bool, error) {
 	v := r.archive.Version
-	isHere := func(e stripe.Extent) bool { return e.Stripe == o.id }
 	needs := func(id mesh.ItemID) bool {
 		other := covered[id]
-		return other == nil || slices.ContainsFunc(other, isHere) || !o.lost && !isAsSafe(s.weakest(other), o.code)
+		return other == nil || slices.ContainsFunc(other, o.has) || !o.lost && !isAsSafe(s.weakest(other), o.code)
 	}
 	needed := false
 	for _, key := range o.records {
 		err := eachListed(v, stripe.ItemPrefix(key), func(it catalog.Item, layouts []stripe.Layout) error {
-			needed = needed || slices.ContainsFunc(slices.Concat(layouts...), isHere) && needs(it.ID)
+			needed = needed || slices.ContainsFunc(slices.Concat(layouts...), o.has) && needs(it.ID)
 			return nil
 		})
 		if err != nil || needed {

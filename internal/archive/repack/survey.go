@@ -23,8 +23,10 @@ type use struct {
 	all, live, needed uint64
 	// items counts the extents that all is the sum of.
 	items int
-	// tainted means that it has bytes which were taken down, and named that it has some which the caller wants gone.
-	tainted, named bool
+	// takenDown counts those of items that were taken down.
+	takenDown int
+	// named means that it has bytes which the caller wants gone.
+	named bool
 	// lost means that it has under K shards. That is known only for one that shares an item with another stripe.
 	lost bool
 	// part means that it has a part of a huge item.
@@ -32,6 +34,8 @@ type use struct {
 	// copied means that it is the best for some item that has whole copies too, and that no folder wants those.
 	copied bool
 }
+
+func (u *use) tainted() bool { return u.takenDown > 0 }
 
 func (u *use) hasDead() bool { return u.live < u.all }
 
@@ -41,7 +45,7 @@ func (u *use) spareShards() int { return u.code.N - u.code.K }
 // A stripe that repacking has just written comes before those that it was made from.
 func (u *use) compare(other *use) int {
 	return cmp.Or(
-		falseFirst(u.lost, other.lost), other.spareShards()-u.spareShards(), falseFirst(u.tainted, other.tainted), falseFirst(u.hasDead(), other.hasDead()),
+		falseFirst(u.lost, other.lost), other.spareShards()-u.spareShards(), cmp.Compare(u.takenDown, other.takenDown), falseFirst(u.hasDead(), other.hasDead()),
 		cmp.Compare(other.live, u.live), cmp.Compare(u.all, other.all), u.id.Compare(other.id))
 }
 
@@ -95,8 +99,10 @@ func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]
 	err = s.each(func(c coded) error {
 		for _, r := range c.records {
 			if u := s.uses[r.Stripe]; u != nil {
-				u.all, u.items = u.all+r.Length, u.items+1
-				u.tainted, u.named = u.tainted || isTakenDown(c), u.named || isNamed(c)
+				u.all, u.items, u.named = u.all+r.Length, u.items+1, u.named || isNamed(c)
+				if isTakenDown(c) {
+					u.takenDown++
+				}
 			}
 		}
 		for _, layout := range c.layouts {
@@ -175,10 +181,15 @@ func (s *survey) best(c coded) stripe.Layout {
 	if len(c.layouts) == 0 {
 		return nil
 	}
+	return slices.MinFunc(c.layouts, s.compare)
+}
+
+// compare puts first the better of an item's layouts, each of which is as good as its worst stripe.
+func (s *survey) compare(x, y stripe.Layout) int {
 	worst := func(l stripe.Layout) *use {
 		return s.uses[slices.MaxFunc(l, func(x, y stripe.Extent) int { return s.uses[x.Stripe].compare(s.uses[y.Stripe]) }).Stripe]
 	}
-	return slices.MinFunc(c.layouts, func(x, y stripe.Layout) int { return worst(x).compare(worst(y)) })
+	return worst(x).compare(worst(y))
 }
 
 // each visits every item that some layout speaks of, whether it is listed or not.
