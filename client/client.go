@@ -27,6 +27,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/job/patience"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -110,6 +111,8 @@ type Client struct {
 	fullThrough atomic.Uint64
 	jobTakers   jobTakers
 	modules     jobModules
+	jobTimes    patience.Times
+	stragglers  stragglers
 	// rosterRead reads the recorded verdict before the first request for a bulletin.
 	rosterRead sync.Once
 
@@ -179,9 +182,10 @@ func (o *Options) complete(g *Genesis) (err error) {
 // StateDir returns the state folder in use.
 func (c *Client) StateDir() string { return c.options.StateDir }
 
-// Close ends requests for bulletins, and releases idle connections. The client remains usable.
+// Close ends requests for bulletins and for jobs whose results came from elsewhere, and releases idle connections. The client remains usable.
 func (c *Client) Close() {
 	c.bulletins.Cancel()
+	c.stragglers.cancel()
 	c.guarded.CloseIdleConnections()
 	c.kept.CloseIdle()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 func TestAJobOutlastsARelayThatStops(t *testing.T) {
@@ -129,5 +130,59 @@ func TestAJobStaysWithAHolderThatAnswersWhileItWorks(t *testing.T) {
 	run, err := w.open(client.Options{}).Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.small)})
 	if err != nil || !slices.Equal(tried(run.Attempts), []client.ProviderID{0}) {
 		t.Errorf("got %+v, %v", run, err)
+	}
+}
+
+// stalling returns a daemon that answers for its health, and holds each job until release is closed.
+func (w *world) stalling(p client.ProviderID, release <-chan struct{}) http.Handler {
+	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == job.Path {
+			select {
+			case <-release:
+			case <-w.t.Context().Done():
+			}
+		}
+		w.daemons[p].ServeHTTP(out, r)
+	})
+}
+
+func TestAJobPassesAHolderThatStallsWhichIsStillPaidIfItFinishes(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	in := w.taking()
+	client.CallJobsLateAfter(t, 300*time.Millisecond)
+	c, order := w.open(client.Options{}), client.Job{Module: job.WordCount, Input: content.ID(w.small)}
+	others := order
+	others.Avoid = []client.ProviderID{0}
+	for range 3 { // so that the client knows what is usual
+		must(c.Run(t.Context(), w.Archive, others))
+	}
+	release := make(chan struct{})
+	w.providers[0].serve(w.stalling(0, release))
+	// The other holder is busy at first, and the job must come back to it.
+	var refusals atomic.Int32
+	w.providers[3].serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == job.Path && refusals.Add(1) <= 2 {
+			out.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.daemons[3].ServeHTTP(out, r)
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, want := range [][]client.ProviderID{{3, 3, 0, 3}, {3}} {
+		run, err := c.Run(ctx, w.Archive, order)
+		if err != nil || !slices.Equal(tried(run.Attempts), want) {
+			t.Fatalf("got %+v, %v; want tries at %v", run, err, want)
+		}
+	}
+	close(release)
+	for recorded := false; !recorded; {
+		if !wait.For(ctx, 10*time.Millisecond) {
+			t.Fatal("no auditor got the slow holder's record")
+		}
+		in.mu.Lock()
+		recorded = slices.ContainsFunc(in.records, func(rec job.Record) bool { return rec.Provider == 0 })
+		in.mu.Unlock()
 	}
 }

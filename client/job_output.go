@@ -1,8 +1,9 @@
 package client
 
 import (
+	"fmt"
 	"io"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/system/spool"
@@ -14,11 +15,10 @@ const leastOutputRate = 32 << 10
 // jobOutput holds the output of a job's latest attempt, until that is known to be the one that counts.
 type jobOutput struct{ buffer *spool.Buffer }
 
-// renew returns an empty buffer for the next attempt.
-func (o *jobOutput) renew() *spool.Buffer {
+// take replaces the output with another.
+func (o *jobOutput) take(buffer *spool.Buffer) {
 	o.discard()
-	o.buffer = new(spool.Buffer)
-	return o.buffer
+	o.buffer = buffer
 }
 
 func (o *jobOutput) discard() {
@@ -41,6 +41,56 @@ func (o *jobOutput) deliver(w io.Writer, result *JobResult) error {
 	return err
 }
 
+// tryOutput keeps what one provider sends, until the job no longer needs it. It is safe for concurrent use.
+type tryOutput struct {
+	mu     sync.Mutex
+	buffer *spool.Buffer // nil once it is detached
+	size   uint64
+}
+
+func (o *tryOutput) Write(p []byte) (int, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.buffer == nil {
+		return len(p), nil
+	}
+	o.size += uint64(len(p))
+	return o.buffer.Write(p)
+}
+
+// received returns how many bytes were kept.
+func (o *tryOutput) received() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.size
+}
+
+// check discards an output that could not be kept, as on a full disk, and says why.
+func (o *tryOutput) check() error {
+	o.mu.Lock()
+	_, err := o.buffer.Contents()
+	o.mu.Unlock()
+	if err != nil {
+		o.discard()
+		return fmt.Errorf("keeping the job's output: %w", err)
+	}
+	return nil
+}
+
+// detach hands the buffer to the caller. Later writes are dropped.
+func (o *tryOutput) detach() (buffer *spool.Buffer) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	buffer, o.buffer = o.buffer, nil
+	return buffer
+}
+
+func (o *tryOutput) discard() {
+	if buffer := o.detach(); buffer != nil {
+		buffer.Close()
+	}
+}
+
 // timedOutput runs the timer of one attempt. Output that arrives earns more time, though
 // there is never more left than its patience. So a slow line can finish, and a stalled one cannot.
 type timedOutput struct {
@@ -48,7 +98,6 @@ type timedOutput struct {
 	timer    *time.Timer
 	patience time.Duration
 	deadline time.Time
-	arrived  atomic.Bool // some output has, since watchHolder last looked
 }
 
 // newTimedOutput allows for a job that is queued for so long before it begins.
@@ -60,6 +109,5 @@ func (t *timedOutput) Write(p []byte) (int, error) {
 	left := min(time.Until(t.deadline)+time.Duration(len(p))*time.Second/leastOutputRate, t.patience)
 	t.deadline = time.Now().Add(left)
 	t.timer.Reset(left)
-	t.arrived.Store(true)
 	return t.output.Write(p)
 }

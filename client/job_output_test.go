@@ -51,9 +51,10 @@ func TestAJobWhoseReplyARelayDripsIsTriedAgainOnTheNextWay(t *testing.T) {
 			}
 		})).ServeHTTP)}).HTTPClient()
 		for _, want := range []error{job.ErrTryAgain, ErrUnrunnable} {
-			_, _, err := c.submit(t.Context(), secret, &Provider{URL: address.String(), Key: address.Key}, job.Job{}, nil, genesis.Charter.Params, io.Discard)
-			if !errors.Is(err, want) {
-				t.Errorf("got %v, want %v", err, want)
+			race := c.newRace(&preparedJob{key: secret, item: new(Item), params: genesis.Charter.Params})
+			try := race.start(t.Context(), &Provider{URL: address.String(), Key: address.Key})
+			if <-try.done; !errors.Is(try.err, want) {
+				t.Errorf("got %v, want %v", try.err, want)
 			}
 		}
 	})

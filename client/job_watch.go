@@ -9,33 +9,53 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/job/patience"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// holderSilence is how long a job's holder may give no sign of life. It may rightly send nothing
-// for minutes, while the job waits and runs, so the client asks for its health meanwhile. Tests shorten it.
-var holderSilence = 30 * time.Second
+// jobLimits says how long the client waits for a provider. Tests shorten them.
+var jobLimits = patience.Default
 
-// probesInSilence is how often the client may ask within that time.
-const probesInSilence = 6
+// looksInSilence is how often the client asks for a provider's health within jobLimits.Silence.
+const looksInSilence = 3
 
 var (
 	errHolderHangs    = errors.New("the holder answers neither the job nor a request for its health")
 	errNoResultInTime = fmt.Errorf("the holder gave no result in time: %w", context.DeadlineExceeded)
+	errOvertaken      = errors.New("the holder was silent or slow, and another gave the result first")
 )
 
-// watchHolder calls leave if a job's holder is silent for so long. It returns then, or when ctx ends.
-func (c *Client) watchHolder(ctx context.Context, p *Provider, output *timedOutput, silence time.Duration, leave func()) {
-	pause := silence / probesInSilence
-	for heard := time.Now(); time.Since(heard) < silence; {
-		if !wait.For(ctx, pause) {
-			return
-		}
-		if c.answers(ctx, p, 2*pause) || output.arrived.Swap(false) { // A large output can fill a thin line.
-			heard = time.Now()
+// A silenceWatch acts when a provider has given no sign of life for the times that its limits name.
+// As a writer, it takes the job's output for such a sign, since a large output can fill a thin line.
+type silenceWatch struct {
+	limits     patience.Limits
+	soon, last *time.Timer
+}
+
+func newSilenceWatch(limits patience.Limits, silent, giveUp func()) *silenceWatch {
+	return &silenceWatch{limits, time.AfterFunc(limits.Silence, silent), time.AfterFunc(limits.GiveUp, giveUp)}
+}
+
+func (w *silenceWatch) heard() {
+	w.soon.Reset(w.limits.Silence)
+	w.last.Reset(w.limits.GiveUp)
+}
+
+func (w *silenceWatch) Write(p []byte) (int, error) {
+	w.heard()
+	return len(p), nil
+}
+
+// probe asks for a provider's health until ctx ends, and then stops the watch.
+// A provider may rightly send nothing else for minutes, while the job waits and runs.
+func (c *Client) probe(ctx context.Context, p *Provider, w *silenceWatch) {
+	defer w.soon.Stop()
+	defer w.last.Stop()
+	for wait.For(ctx, w.limits.Silence/looksInSilence) {
+		if c.answers(ctx, p, w.limits.GiveUp/2) {
+			w.heard()
 		}
 	}
-	leave()
 }
 
 // answers reports whether a provider gives any answer in time to a request for its health.

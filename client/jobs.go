@@ -88,7 +88,7 @@ type JobRun struct {
 
 // Run sends a job to the best passing holder of its input that takes jobs, or for an input
 // in stripes to another provider, which fetches it. It moves on if one fails by no fault of the module, and comes back to those that were
-// busy or out of reach. It hands the signed record to auditors, who re-run a secret
+// busy or out of reach. If one is silent or takes far longer than is usual, the job goes to the next as well. It hands the signed record to auditors, who re-run a secret
 // sample. The archive must have authorized key.
 //
 // The result is signed, not verified, and its provider may be caught cheating later. Verdict.Convictions
@@ -132,7 +132,20 @@ func (c *Client) hasRoom(charters *Charters) bool {
 	return max(c.epochIn(1), Epoch(c.fullThrough.Load())+1) <= charters.LastFixed()
 }
 
-func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*JobRun, error) {
+// A preparedJob is a job that the mesh allows, with all that is needed to send it to any provider.
+type preparedJob struct {
+	Job
+	key      *Key
+	verdict  *Verdict
+	item     *Item
+	routing  Routing
+	charters *Charters
+	params   mesh.Params
+	order    job.Job // send gives it a provider, an epoch and a nonce
+}
+
+// prepareJob looks up a job's input, and checks that auditors would take its record.
+func (c *Client) prepareJob(ctx context.Context, key *Key, j Job) (*preparedJob, error) {
 	v, item, routing, err := c.route(ctx, j.Input)
 	if err != nil {
 		return nil, err
@@ -158,45 +171,17 @@ func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*
 	if !c.hasRoom(charters) {
 		return nil, ErrFull
 	}
-	run := &JobRun{Epoch: v.Epoch, Routing: routing}
-	runners, err := c.runners(ctx, v, item, ranking{c.loadFailures(), routing.Bulletin}, j.Avoid)
-	if err != nil {
-		return nil, err
+	return &preparedJob{Job: j, key: key, verdict: v, item: item, routing: routing, charters: charters, params: params, order: order}, nil
+}
+
+// send runs a job at one provider, and waits as long as ctx allows. If it fails, what it wrote to output must not be used.
+func (c *Client) send(ctx context.Context, j *preparedJob, p *Provider, output io.Writer) (JobResult, JobRecord, error) {
+	order := j.order.Program.On(c.epochIn(0), p.ID, j.item.ID, j.item.Size, j.Args...) // A provider takes an order once.
+	result, record, err := job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: j.key}.Submit(ctx, p.URL, p.Key, order, j.Module, output)
+	if errors.Is(err, fetch.ErrWayFailed) && !errors.Is(err, job.ErrTryAgain) { // a relay may have used up the time
+		err = fmt.Errorf("%w: %w", job.ErrTryAgain, err)
 	}
-	failures := make([]error, len(runners)) // the latest of each
-	for round := range jobRounds {
-		for i, p := range runners {
-			if round > 0 && !errors.Is(failures[i], job.ErrTryAgain) {
-				continue
-			}
-			order = order.Program.On(c.epochIn(0), p.ID, item.ID, item.Size, j.Args...) // A provider takes an order once.
-			run.Result, run.Record, err = c.submit(ctx, key, p, order, j.Module, params, output.renew())
-			received, unkept := output.buffer.Contents()
-			if unkept != nil {
-				return nil, fmt.Errorf("keeping the job's output: %w", unkept)
-			}
-			run.Attempts = append(run.Attempts, attempt(p, uint64(received.Size()), err))
-			if err == nil {
-				if len(item.Layouts) > 0 {
-					run.Bulletin = run.Bulletin.about(run.Attempts)
-				}
-				return run, c.recordRun(ctx, key, p, run, j.Module, c.renewed(ctx, charters))
-			}
-			if ctx.Err() != nil {
-				return nil, ctx.Err()
-			}
-			if failures[i] = fmt.Errorf("%s: %w", p.Name, err); errors.Is(err, ErrUnrunnable) {
-				return nil, errors.Join(failures...)
-			}
-		}
-		if round == jobRounds-1 || !errors.Is(errors.Join(failures...), job.ErrTryAgain) {
-			break
-		}
-		if !wait.For(ctx, firstJobPause<<round) {
-			return nil, ctx.Err()
-		}
-	}
-	return nil, fmt.Errorf("no passing holder ran the job:\n%w", errors.Join(failures...))
+	return result, record, err
 }
 
 // epochIn returns the epoch that will be running so many slots from now. However slow the
@@ -210,22 +195,6 @@ func (c *Client) epochIn(slots time.Duration) Epoch {
 		e = max(e, c.newest.Epoch+1)
 	}
 	return max(e, s.First)
-}
-
-func (c *Client) submit(ctx context.Context, key *Key, p *Provider, order job.Job, module []byte, params mesh.Params, output io.Writer) (JobResult, JobRecord, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timed := newTimedOutput(output, job.LongestWait(params), order.Patience(params), func() { cancel(errNoResultInTime) })
-	defer timed.timer.Stop()
-	go c.watchHolder(ctx, p, timed, holderSilence, func() { cancel(errHolderHangs) })
-	result, record, err := job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: key}.Submit(ctx, p.URL, p.Key, order, module, timed)
-	if cause := context.Cause(ctx); err != nil && (errors.Is(cause, errHolderHangs) || errors.Is(cause, errNoResultInTime)) {
-		c.noteSlowness(p.ID)
-	}
-	if errors.Is(err, fetch.ErrWayFailed) && !errors.Is(err, job.ErrTryAgain) { // a relay may have used up the time
-		err = fmt.Errorf("%w: %w", job.ErrTryAgain, err)
-	}
-	return result, record, err
 }
 
 // dueEpoch returns the epoch that is to count a record that is handed over now. Its charter is
