@@ -116,6 +116,9 @@ func baseURL(a mesh.Auditor) string { return strings.TrimRight(a.URL, "/") }
 // CatalogVersion returns the number of the newest catalog version that the verdict adopts.
 func (v *Verdict) CatalogVersion() uint64 { return v.head.After.Catalog.Seq }
 
+// NextVersion returns the version of the catalog that is in force in the epoch after the verdict's.
+func (v *Verdict) NextVersion() uint64 { return v.head.Next.Catalog.Seq }
+
 // AuditedVersion returns the version of the catalog under which most auditors challenged in the verdict's epoch.
 func (v *Verdict) AuditedVersion() uint64 { return v.head.Plan }
 

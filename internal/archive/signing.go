@@ -98,13 +98,22 @@ func (a *Archive) needsRoot(d catalog.Draft) bool {
 	return !a.Version.Charter().AllowsWorkingKeyToSet(d.Charter, providers)
 }
 
+func editsRootsRecords(d catalog.Draft) bool {
+	for key := range d.Records {
+		if catalog.OnlyRootEdits(key.Kind) {
+			return true
+		}
+	}
+	return false
+}
+
 // Sign commits the next change, with the root key if no working key may sign it. Old versions are of no use to the archive.
 //
 // A commit that fails may be on disk all the same. The folder is then given up, so
 // that the next change reads it afresh.
 func (a *Archive) Sign(d catalog.Draft) error {
 	signer := a.Secret
-	if a.needsRoot(d) {
+	if a.needsRoot(d) || editsRootsRecords(d) {
 		var err error
 		if signer, err = a.Root(); err != nil {
 			return err

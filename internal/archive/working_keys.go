@@ -23,7 +23,7 @@ type Duty string
 const (
 	// Operator is that of the archive's main key, which may do all but what only the root may.
 	Operator Duty = "operator"
-	// Service makes and releases copies, and answers providers. It cannot drop items, invite or set the policy.
+	// Service makes and releases copies, repacks stripes, and answers providers. It cannot drop files, invite or set the policy.
 	Service Duty = "service"
 	// Depositor imports, places and publishes. It can take no item or copy away, and edit no provider.
 	Depositor Duty = "depositor"
@@ -38,7 +38,7 @@ var grants = map[Duty]mesh.WorkingKey{
 		DailyBytes: 4 << 30, DailyProviders: 10_000,
 	},
 	Service: {
-		Rights: mesh.MayStore | mesh.MayRelease | mesh.MayEnroll | mesh.MayInspect | mesh.MayVouch, Kinds: mesh.KindsWhere(func(kind uint8) bool { return !settings.IsPolicy(kind) }),
+		Rights: mesh.MayStore | mesh.MayRelease | mesh.MayRetire | mesh.MayEnroll | mesh.MayInspect | mesh.MayVouch, Kinds: mesh.KindsWhere(func(kind uint8) bool { return !settings.IsPolicy(kind) }),
 		DailyBytes: 2 << 30, DailyProviders: 10_000,
 	},
 	Depositor: {

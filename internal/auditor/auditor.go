@@ -249,7 +249,7 @@ func (n *node) run(ctx context.Context) error {
 	wait.Signal(n.gaps)
 	for _, task := range []func(context.Context){
 		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepRetention, n.keepShrinking,
-		n.keepReceipts, n.expireJobInputs, n.probeAuditors, n.keepBulletins, n.keepSavingBulletins, n.keepHearingAlarms, n.keepSteady,
+		n.keepReceipts, n.expireJobInputs, n.removeWithdrawnInputs, n.probeAuditors, n.keepBulletins, n.keepSavingBulletins, n.keepHearingAlarms, n.keepSteady,
 		n.spreadRevocations,
 	} {
 		start(task)

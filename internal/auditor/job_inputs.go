@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/job/cache"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -28,6 +31,22 @@ func (n *node) openJobInputs() {
 		latest := n.latest.Load()
 		return max(leastCacheBytes, cachedInputs*max(latest.next.Params.JobInputBytes, latest.after.Params.JobInputBytes))
 	})
+}
+
+// removeWithdrawnInputs deletes, once in each slot, the inputs that the archive has taken down. Anyone can read them from here.
+func (n *node) removeWithdrawnInputs(ctx context.Context) {
+	for wait.For(ctx, n.schedule.SlotLength()) {
+		var newest *catalog.Version
+		n.jobInputs.RemoveWhere(func(id mesh.ItemID) (withdrawn bool) {
+			if newest == nil {
+				newest, _ = n.catalog.Latest() // auditing reports a catalog that cannot be read
+			}
+			if newest != nil {
+				withdrawn, _ = withdrawal.Has(newest, id)
+			}
+			return withdrawn
+		})
+	}
 }
 
 // expireJobInputs deletes old inputs once in each epoch, so that an auditor does not keep what the archive has dropped.

@@ -62,6 +62,7 @@ const (
 	MayEnroll                     // add and edit providers, and answer their requests
 	MayInspect                    // edit the tagged fields of providers, and give daemons orders
 	MayVouch                      // give the archive's word to auditors whose folders are not marked
+	MayRetire                     // delete a stripe, and drop its shards in the same change
 
 	// AllRights includes those that a later release may define.
 	AllRights = ^Rights(0)

@@ -36,6 +36,9 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if s.withdrawn.Refuses(asked.Input, false) {
+		return errWithdrawn
+	}
 	if s.mayFetch(r.Context(), asked.Input) { // auditors do not need it from here
 		err = s.traffic.admit(w.Header(), time.Now())
 	} else {

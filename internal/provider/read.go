@@ -34,6 +34,9 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if r.Header.Get(batch.SubjectHeader) != "" { // an earlier release on a forgotten machine has made it
 		return fault.Refuse(http.StatusConflict, "this daemon has made no such admission")
 	}
+	if s.withdrawn.Refuses(id, !storage.GivesWay(want)) {
+		return errWithdrawn
+	}
 	if s.inspections != nil {
 		err = s.inspections.Read(w, r, id, want, func() error { return s.writeSlice(w, r, id, want) })
 	} else {

@@ -42,6 +42,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
 	"github.com/auditmesh/auditmesh/internal/provider/scrub"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
+	"github.com/auditmesh/auditmesh/internal/provider/withdrawn"
 	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
@@ -121,6 +122,7 @@ type Server struct {
 	keptJobs  *KeptJobs       // nil if it keeps nothing of its jobs
 	suspects  *suspects
 	unproved  unproved
+	withdrawn withdrawn.List
 	stated    atomic.Pointer[stated]
 	rebuilds  *rebuilds
 	checking  singleflight.Group // of health
@@ -160,6 +162,7 @@ func NewServer(config Config) *Server {
 	s.recallRequests()
 	s.recallDamage()
 	s.recallUnproved()
+	s.recallWithdrawals()
 	s.stated.Store(new(stated))
 	s.metrics.gauge("unserved_copies", "Copies that the daemon should serve and does not.", func() float64 { return float64(s.stated.Load().Total()) })
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)

@@ -140,6 +140,7 @@
 - [Stripes in the catalog](stripes-in-the-catalog.md)
 - [One table of rules, and a scorer in stages](table-of-rules.md)
 - [Tagged fields, typed records and one upgrade command](tagged-formats.md)
+- [Takedown](takedown.md)
 - [Which catalog an epoch runs under](terms.md): Auditors run ahead of late verdicts, so scoring reads the last three catalog versions, and a late mesh adopts one change at a time.
 - [Tests keep their temporary files in memory](tests-in-memory.md): `make quick` takes a quarter less time. The aim was half.
 - [The pause is the test of keeping, and the keyed hash only helps](tests-of-keeping.md)

@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 )
 
 // importAhead is how many files an import may get past one that is still being hashed.
@@ -52,6 +53,8 @@ type Imported struct {
 	// Refused are files that hold or may hold a secret key beside other data, and key files
 	// that an earlier import listed.
 	Refused archive.Listing[archive.Problem] `json:"refused"`
+	// Withdrawn are files with bytes that the root has taken down.
+	Withdrawn archive.Listing[archive.Problem] `json:"withdrawn"`
 	// Unreadable are files and folders that should have been imported.
 	Unreadable archive.Listing[archive.Problem] `json:"unreadable"`
 	// AttributesLeft are imported files with extended attributes that are not kept.
@@ -221,6 +224,12 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 		return im.markDeleted(e.old, e.gone, put)
 	}
 	f, lists := e.found, false
+	if err := im.edit.CheckNotWithdrawn(f.ID); errors.Is(err, withdrawal.ErrWithdrawn) {
+		im.note(&im.report.Withdrawn, f.Path, err.Error())
+		return im.leaveOut(e, put)
+	} else if err != nil {
+		return err
+	}
 	if dropped, err := im.edit.WasDropped(*f, e.old); err != nil {
 		return err
 	} else if dropped && !im.bringBack {

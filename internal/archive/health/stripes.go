@@ -253,6 +253,19 @@ func (s *Stripes) Unsettled(ids []stripe.ID) (map[stripe.ID]string, error) {
 	return why, nil
 }
 
+// NotPassing is Unsettled for plan.Stripe.Passing.
+func (s *Stripes) NotPassing(ids []stripe.ID) (map[stripe.ID]string, error) {
+	why := map[stripe.ID]string{}
+	for _, id := range ids {
+		if st, err := s.Get(id); err != nil {
+			return nil, err
+		} else if st == nil || !st.Passing() {
+			why[id] = "too few of its shards pass now"
+		}
+	}
+	return why, nil
+}
+
 // Spare returns the shards of some stripes that lose a holder by plan.Stripe.Spare, as they are then to be listed, and counts those holders.
 func (s *Stripes) Spare(ids []stripe.ID) (items []catalog.Item, released int, err error) {
 	states, err := s.audited(ids, 2)

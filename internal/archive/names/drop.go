@@ -71,10 +71,13 @@ func dropNames(ctx context.Context, a *archive.Archive, names []string, recursiv
 // dropCommand describes a drop of IDs and absolute paths. Different drops get different texts, since a command
 // with the same text passes for a repeat. A digest stands for a list, which may be long.
 func dropCommand(names []string, recursive bool) string {
-	command := "drop "
 	if recursive {
-		command += "--recursive "
+		return describe("drop --recursive ", names)
 	}
+	return describe("drop ", names)
+}
+
+func describe(command string, names []string) string {
 	command += strings.Join(names[:min(len(names), 1)], "")
 	if len(names) > 1 {
 		digest := mesh.Sum("dropped names", []byte(strings.Join(names, "\x00")))
@@ -200,12 +203,7 @@ func (d *drop) choose(names []string) error {
 			return nil
 		}
 		d.items[f.ID].byID = true
-		if it, _ := d.archive.Listed(f.ID); d.holdsNames(f.ID) || sealed.IsNote(it) {
-			return fmt.Errorf("item %s is part of the archive's names", f.ID)
-		} else if d.coding.IsShard(it) {
-			return fmt.Errorf("item %s is a shard of a stripe; drop the stripe's items, and it goes with them", f.ID)
-		}
-		return nil
+		return d.checkMayGo(f.ID)
 	}
 	if d.recursive {
 		return d.View().lookUpFolders(names, add)
@@ -215,6 +213,15 @@ func (d *drop) choose(names []string) error {
 		err = cmp.Or(err, add(f))
 	}
 	return err
+}
+
+func (d *drop) checkMayGo(id mesh.ItemID) error {
+	if it, _ := d.archive.Listed(id); d.holdsNames(id) || sealed.IsNote(it) {
+		return fmt.Errorf("item %s is part of the archive's names", id)
+	} else if d.coding.IsShard(it) {
+		return fmt.Errorf("item %s is a shard of a stripe; drop the stripe's items, and it goes with them", id)
+	}
+	return nil
 }
 
 // holdsNames reports whether an item is a pack of the names. One that the folder lacks may be dropped, so that repair stops asking for it.

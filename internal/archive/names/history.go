@@ -3,11 +3,13 @@ package names
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -98,13 +100,15 @@ func (h *head) snapshot(id mesh.Hash) (Snapshot, error) {
 	return Snapshot{}, errSnapshotGone
 }
 
-// TakenDown returns the items that were dropped by their IDs, and that no import has brought back. It needs no provider.
+// TakenDown returns the items that were withdrawn, and those that were dropped by their IDs and that no import has brought back. It needs no provider.
 func TakenDown(a *archive.Archive) (map[mesh.ItemID]bool, error) {
 	s, err := loadOpened(a)
 	if err != nil {
 		return nil, err
 	}
-	return s.current.takenDown(), nil
+	log, err := withdrawal.ReadLog(a.Version)
+	maps.Copy(log.Items, s.current.takenDown())
+	return log.Items, err
 }
 
 // CheckMayBringBack fails unless the key may undo a drop, which takes the right to drop.

@@ -136,7 +136,7 @@ func (e *Edit) redoImport(ctx context.Context, h *head) (overtaken bool, err err
 	if err == nil && same {
 		err = diffVersions(before, after, func(_ string, _, is []File) error {
 			same = same && !slices.ContainsFunc(is, func(f File) bool {
-				return e.takenDown[f.ID] && !takenBefore[f.ID] && !slices.Contains(was.broughtBack, f.ID)
+				return e.takenDown[f.ID] && !takenBefore[f.ID] && !slices.Contains(was.broughtBack, f.ID) || f.Revision == h.revision && isWithdrawn(e.archive, f.ID)
 			})
 			return ctx.Err()
 		})
@@ -176,7 +176,7 @@ func (e *Edit) keepAdditions(ctx context.Context, h *head, before, after nametre
 		return diffVersions(before, after, func(path string, was, is []File) error {
 			now, err := versionsAt(ours, path)
 			i := slices.IndexFunc(is, func(f File) bool { return f.Revision == h.revision })
-			if err := cmp.Or(err, ctx.Err()); err != nil || i < 0 || e.takenDown[is[i].ID] {
+			if err := cmp.Or(err, ctx.Err()); err != nil || i < 0 || e.takenDown[is[i].ID] || isWithdrawn(e.archive, is[i].ID) {
 				return err
 			}
 			lostName := len(was) > 0 && len(now) == 0 || slices.ContainsFunc(now, func(f File) bool { return f.Dropped && !slices.Contains(was, f) })

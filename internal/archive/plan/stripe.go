@@ -82,6 +82,11 @@ func (s Stripe) Settled() bool {
 	return s.Audited() >= s.Code.Settled() && s.Good() >= s.Code.RebuildAt()
 }
 
+// Passing is Settled without the wait for audits. It is the test for taking the place of a stripe that the root has withdrawn bytes from.
+func (s Stripe) Passing() bool {
+	return s.shardsWith(func(c Copy) bool { return c.Present() && !c.Leaving }) >= s.Code.Settled() && s.Good() >= s.Code.RebuildAt()
+}
+
 // A ShardCopy names one copy of a shard.
 type ShardCopy struct {
 	Shard    int

@@ -8,4 +8,6 @@
 //
 //  1. that layout, or for an old stripe the best one that has settled, has just been read, and checked against the item's ID and the IDs of all its shards (prove.go); and
 //  2. its stripes pass plan.Stripe.Settled, by the newest verdict, at the moment of signing (free.go).
+//
+// A stripe that the root has withdrawn bytes from does not wait for audits: plan.Stripe.Passing is then the test.
 package repack

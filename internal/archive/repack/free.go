@@ -27,6 +27,9 @@ func (r *run) unsettled(layouts []stripe.Layout) (map[stripe.ID]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.hurried {
+		return stripes.NotPassing(slices.Compact(ids))
+	}
 	return stripes.Unsettled(slices.Compact(ids))
 }
 

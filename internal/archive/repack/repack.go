@@ -15,7 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-var errNeedsOperator = errors.New("it has bytes that were taken down, and only a key that may drop items can repack it; run 'auditmesh repair' with the archive's main key")
+var errNeedsOperator = errors.New("it has bytes that were taken down, and this key may not repack it; run 'auditmesh repair' with the archive's main key, or that of a service")
 
 // A Report says what was given up, or in a dry run would be. The packer's report has the new stripes.
 type Report struct {
@@ -55,6 +55,9 @@ type run struct {
 	onlyNamed bool
 	enough    func() bool
 
+	// hurried is set while withdrawn stripes are retired. Their items' new stripes need not have been audited.
+	hurried bool
+
 	last *survey
 	// worked means that the run may have changed the catalog since that survey.
 	worked bool
@@ -73,12 +76,18 @@ func (r *run) all(ctx context.Context) (Report, error) {
 	}
 	may := func(rights mesh.Rights) bool { return r.how.DryRun || a.May(rights) }
 	var err error
-	if may(mesh.MayDrop) { // first, since a takedown may be waiting
+	mayRetire := may(mesh.MayDrop) || may(mesh.MayRetire|mesh.MayRelease)
+	if mayRetire { // first, since a takedown may be waiting
 		if err = r.deleteFalseLayouts(ctx); err == nil {
 			err = r.inRounds(ctx, func(u *use) bool { return u.needed == 0 }, r.retire)
 		}
 		if err == nil {
 			err = r.repack(ctx)
+		}
+		if err == nil {
+			r.hurried = true
+			err = r.inRounds(ctx, func(u *use) bool { return u.needed == 0 && u.withdrawn }, r.retire)
+			r.hurried = false
 		}
 	}
 	if err == nil && may(mesh.MayRelease) {
@@ -104,14 +113,14 @@ func (r *run) all(ctx context.Context) (Report, error) {
 		if u.named {
 			r.report.Left++
 		}
-		if !may(mesh.MayDrop) && (u.needed == 0 || u.isWasteful(r.how.TrimAll)) {
+		if !mayRetire && (u.needed == 0 || u.isWasteful(r.how.TrimAll)) {
 			r.report.NeedOperator++
 		}
-		if u.tainted() && !may(mesh.MayDrop) {
+		if u.tainted() && !mayRetire {
 			r.fail("stripe "+u.id.String(), errNeedsOperator)
 		}
 	}
-	if !may(mesh.MayDrop) {
+	if !mayRetire {
 		short, err := r.choose(s, nil, r.packer.LongestStripe)
 		r.report.NeedOperator = max(r.report.NeedOperator, len(short))
 		return r.report, err

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -25,8 +26,8 @@ type use struct {
 	items int
 	// takenDown counts those of items that were taken down.
 	takenDown int
-	// named means that it has bytes which the caller wants gone.
-	named bool
+	// named means that it has bytes which the caller wants gone, and withdrawn that a notice of the root's names its shards.
+	named, withdrawn bool
 	// lost means that it has under K shards. That is known only for one that shares an item with another stripe.
 	lost bool
 	// part means that it has a part of a huge item.
@@ -35,9 +36,9 @@ type use struct {
 	copied bool
 }
 
-func (u *use) tainted() bool { return u.takenDown > 0 }
+func (u *use) tainted() bool { return u.takenDown > 0 || u.withdrawn }
 
-func (u *use) hasDead() bool { return u.live < u.all }
+func (u *use) hasDead() bool { return u.live < u.all || u.withdrawn }
 
 func (u *use) spareShards() int { return u.code.N - u.code.K }
 
@@ -45,7 +46,8 @@ func (u *use) spareShards() int { return u.code.N - u.code.K }
 // A stripe that repacking has just written comes before those that it was made from.
 func (u *use) compare(other *use) int {
 	return cmp.Or(
-		falseFirst(u.lost, other.lost), other.spareShards()-u.spareShards(), cmp.Compare(u.takenDown, other.takenDown), falseFirst(u.hasDead(), other.hasDead()),
+		falseFirst(u.lost, other.lost), other.spareShards()-u.spareShards(), falseFirst(u.withdrawn, other.withdrawn),
+		cmp.Compare(u.takenDown, other.takenDown), falseFirst(u.hasDead(), other.hasDead()),
 		cmp.Compare(other.live, u.live), cmp.Compare(u.all, other.all), u.id.Compare(other.id))
 }
 
@@ -88,11 +90,12 @@ type record struct {
 func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]bool) (*survey, error) {
 	s := &survey{version: a.Version, uses: map[stripe.ID]*use{}, more: cmp.Or(place.Exceptions(a), new(health.Exceptions))}
 	takenDown, errNames := names.TakenDown(a)
+	log, errLog := withdrawal.ReadLog(s.version)
 	err := stripe.Each(s.version, func(id stripe.ID, listed stripe.Stripe) error {
-		s.uses[id] = &use{id: id, code: listed.Code}
+		s.uses[id] = &use{id: id, code: listed.Code, withdrawn: log.Shards[listed.Shards[0]]}
 		return nil
 	})
-	if err := cmp.Or(err, errNames); err != nil {
+	if err := cmp.Or(err, errNames, errLog); err != nil {
 		return nil, err
 	}
 	isTakenDown, isNamed := byPrefix(takenDown), byPrefix(named)

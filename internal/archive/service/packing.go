@@ -54,7 +54,7 @@ func (s *Service) repacking() chore {
 			did, err := repack.Tidy(ctx, a, p, how, func() bool { return s.Epoch() != began })
 			if did.AddTo(got); did.NeedOperator > 0 && time.Since(warned) > 24*time.Hour {
 				warned = time.Now()
-				s.Log.Warn("this key may not drop items, so it cannot repack; run 'auditmesh repair' with the archive's main key now and then", "stripes", did.NeedOperator)
+				s.Log.Warn("this key may not repack stripes; run 'auditmesh repair' with the archive's main key now and then", "stripes", did.NeedOperator)
 			}
 			return err
 		}}

@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
@@ -151,6 +152,11 @@ func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, erro
 	for id, t := range h.items {
 		if !t.listed && !t.dropped {
 			continue // another key has dropped it
+		}
+		if withdrawn, err := withdrawal.Has(v, id); err != nil {
+			return nil, err
+		} else if withdrawn {
+			continue
 		}
 		it := catalog.Item{ID: id, Size: t.size, Holders: t.restored(providers)}
 		if r.restoreItem(it, t, earliest, earliest+mesh.Epoch(v.Charter().Params.CopyEpochs)) {

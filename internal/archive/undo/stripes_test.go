@@ -12,11 +12,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/rebuild"
+	"github.com/auditmesh/auditmesh/internal/archive/takedown"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -146,5 +148,19 @@ func TestAnUndoBringsBackWhatAnotherKeyGaveUpForAThiefsStripe(t *testing.T) {
 				t.Errorf("the item cannot be read: %v", err)
 			}
 		})
+	}
+}
+
+func TestAnUndoLeavesOutWhatTheRootHasWithdrawn(t *testing.T) {
+	t.Parallel()
+	r := newRobbed(t, 4)
+	c := r.StoreStripe(stripe.Code{K: 2, N: 4}, 0, stripetest.Bytes(1, 5000), stripetest.Bytes(2, 5000))
+	gone, back := c.Entries[0].Item, c.Entries[1].Item
+	r.beginTheft()
+	r.by(r.thief, catalog.Draft{Drop: []mesh.ItemID{gone, back}})
+	must(0, takedown.Withdraw(t.Context(), r.Archive, []mesh.ItemID{gone}, "why"))
+	r.undo()
+	if items := r.items(); items[gone].Size > 0 || items[back].Size == 0 || !must(withdrawal.Has(r.Version, gone)) {
+		t.Errorf("after the undo the items are %+v and %+v", items[gone], items[back])
 	}
 }

@@ -58,7 +58,7 @@ it, and it takes force two epochs later.`,
 		{"Inspections:", []*cobra.Command{f.inspectionsCommand(), f.inspectCommand(), f.pardonCommand(), f.convictCommand()}},
 		{"Items:", []*cobra.Command{
 			f.importCommand(), f.inventoryCommand(), f.exportCommand(), f.placeCommand(), f.moveCommand(),
-			f.assignCommand(), f.doneCommand(), f.releaseCommand(), f.dropCommand(),
+			f.assignCommand(), f.doneCommand(), f.releaseCommand(), f.dropCommand(), f.withdrawCommand(), f.withdrawalsCommand(),
 		}},
 		{"Names:", []*cobra.Command{f.filesCommand(), f.snapshotsCommand(), f.confirmCommand(), f.publishCommand(), f.unpublishCommand(), f.publishedCommand()}},
 	} {

@@ -37,6 +37,8 @@ The names of very many files go to providers first; if that fails, the exit code
 			switch {
 			case got.Refused.Count > 0:
 				out.shortfall = fmt.Errorf("%d files hold or may hold a secret key, and are not imported", got.Refused.Count)
+			case got.Withdrawn.Count > 0:
+				out.shortfall = fmt.Errorf("%d files have been withdrawn, and are not imported; delete them, or move them out of the folder", got.Withdrawn.Count)
 			case got.Unreadable.Count > 0:
 				out.shortfall = fmt.Errorf("%d files or folders are not imported", got.Unreadable.Count)
 			default:
@@ -55,6 +57,7 @@ The names of very many files go to providers first; if that fails, the exit code
 func printImported(w io.Writer, got *files.Imported) {
 	printProblems(w, "skipped", got.Skipped)
 	printProblems(w, "refused", got.Refused)
+	printProblems(w, "refused", got.Withdrawn)
 	printProblems(w, "left out", got.Unreadable)
 	printProblems(w, "cannot keep some extended attributes of", got.AttributesLeft)
 	fmt.Fprintf(w, "%d files (%s) gave %d new items.\n", got.Files, humanize.IBytes(got.Bytes), got.NewItems)

@@ -193,7 +193,7 @@ unless two have long been audited and their daemons can verify them.
 func (f *archiveFlags) dropCommand() *cobra.Command {
 	var recursive, now bool
 	paths := nameKeeper{archive: f}
-	purge := &purge{nameKeeper: &paths}
+	purge := &purge{nameKeeper: &paths, finish: "run 'auditmesh archive drop --now' with the items' IDs, or 'auditmesh repair --trim'"}
 	cmd := paths.add(&cobra.Command{
 		Use:   "drop ITEM...",
 		Short: "Give up files or items, releasing all their copies",

@@ -15,11 +15,13 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A purge is what 'drop --now' does after the drop: it repacks the stripes that have the dropped bytes.
+// A purge is what 'drop --now' and 'withdraw' do after the drop: it repacks the stripes that have the dropped bytes.
 type purge struct {
 	*nameKeeper
-	items map[mesh.ItemID]bool
-	got   place.Copied
+	// finish says how to go on after a failure.
+	finish string
+	items  map[mesh.ItemID]bool
+	got    place.Copied
 }
 
 // droppedBefore returns the arguments if all are the IDs of items that have been dropped, so that the command can be repeated.
@@ -57,12 +59,11 @@ func (p *purge) run(cmd *cobra.Command, a *archive.Archive, dropped ...mesh.Item
 	p.got = place.Copied{}
 	packing.Report().AddTo(&p.got)
 	did.AddTo(&p.got)
-	const finish = "run 'auditmesh archive drop --now' with the items' IDs, or 'auditmesh repair --trim'"
 	switch {
 	case err != nil:
-		return fmt.Errorf("the items are dropped, but their stripes are not repacked; %s: %w", finish, err)
+		return fmt.Errorf("the items are dropped, but their stripes are not repacked; %s: %w", p.finish, err)
 	case did.Left > did.Waiting || p.got.Failed.Count+p.got.Unfreed.Count > 0:
-		return fmt.Errorf("%d stripes still have the dropped bytes; %s", did.Left, finish)
+		return fmt.Errorf("%d stripes still have the dropped bytes; %s", did.Left, p.finish)
 	case did.Left > 0:
 		return exit.NegativeError(errors.New("the dropped bytes are in no new stripe, but the old ones stay listed until the new ones have been audited"))
 	}

@@ -101,7 +101,7 @@ func (f *repairFlags) repair(ctx context.Context, a *archive.Archive, h *health.
 	}
 	p.Report().AddTo(got)
 	if did.AddTo(got); did.NeedOperator > 0 {
-		a.Warn(fmt.Sprintf("%d stripes are due to be repacked, which takes a key that may drop items", did.NeedOperator))
+		a.Warn(fmt.Sprintf("%d stripes are due to be repacked, which takes the main key or that of a service", did.NeedOperator))
 	}
 	return got, err
 }

@@ -64,6 +64,7 @@ func (f *providerServeFlags) startCare(cmd *cobra.Command, server *provider.Serv
 	var tasks sync.WaitGroup
 	ctx, cancel := context.WithCancel(cmd.Context())
 	tasks.Go(func() { f.keepTrialsBearable(ctx, server.Breadth) })
+	tasks.Go(func() { f.keepWithdrawing(ctx, server) })
 	keeper := f.newKeeper(cmd, server)
 	if keeper != nil {
 		tasks.Go(func() { f.keepPruning(ctx, keeper) })

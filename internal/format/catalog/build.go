@@ -33,6 +33,8 @@ type build struct {
 	number  int // of the new packs in their generation
 	tree    treeHead
 	moves   moves
+	// withdrawals reports whether prev has any.
+	withdrawals bool
 	// Scratch space for the two sides of an edit.
 	before, after Item
 }
@@ -84,6 +86,11 @@ func (b *build) writeTrees(st *staging) (*pack.Writer, error) {
 	if err := b.signer.checkMembers(b.prev, &b.transition, providers); err != nil {
 		return nil, err
 	}
+	first, err := b.prev.Record(RecordKey{NoticeKind, NumberID[uint64](1)})
+	if err != nil {
+		return nil, err
+	}
+	b.withdrawals = first != nil
 	b.chooseLayout(edits)
 	if !b.whole {
 		if err := b.moves.keepEdits(b.tempDir, edits); err != nil {
@@ -140,6 +147,13 @@ func (b *build) observe(edit trie.Record, replaced []byte) error {
 	}
 	if err := b.signer.checkItem(old, next); err != nil {
 		return err
+	}
+	if old == nil && next != nil && b.withdrawals {
+		if record, err := b.prev.Record(RecordKey{WithdrawnKind, HashID(id)}); err != nil {
+			return err
+		} else if record != nil {
+			return refuse("item %s has been withdrawn, and can never be listed again", id)
+		}
 	}
 	b.moves.note(old, next)
 	return nil

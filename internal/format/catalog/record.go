@@ -19,7 +19,12 @@ const (
 	// StripeKind and LayoutKind are the kinds of package stripe. They say where coded items lie, so working keys need rights to delete them.
 	// The value of a stripe's record ends in IDs of its shards.
 	StripeKind, LayoutKind = 40, 41
+	// WithdrawnKind and NoticeKind are the kinds of package withdrawal. No change may list an item whose HashID has a record of the first.
+	WithdrawnKind, NoticeKind = 110, 111
 )
+
+// OnlyRootEdits reports whether no working key may edit the records of a kind, whatever its own set of kinds.
+func OnlyRootEdits(kind uint8) bool { return kind == WithdrawnKind || kind == NoticeKind }
 
 // A RecordID tells the records of one kind apart. A kind with one record uses the zero ID.
 type RecordID [len(trie.Key{}) - 1]byte

@@ -17,12 +17,14 @@ var ErrNoRight = errors.New("it has no right to")
 type signer struct {
 	// working is nil for the root, and for the signer of the first change.
 	working *mesh.WorkingKey
+	// retired has the shards of the stripes that the change deletes.
+	retired map[mesh.ItemID]bool
 }
 
 func signerOf(h *Header, prev *Version) signer {
 	if prev.charter != nil {
 		if key, found := prev.charter.WorkingKey(h.Signer); found {
-			return signer{&key}
+			return signer{&key, map[mesh.ItemID]bool{}}
 		}
 	}
 	return signer{}
@@ -42,7 +44,7 @@ func (s signer) checkMembers(prev *Version, t *transition, part []byte) error {
 	}
 	for r, rest, ok := trie.CutRecord(part); ok; r, rest, ok = trie.CutRecord(rest) {
 		if isRecord(r.Key) {
-			if kind := recordKeyOf(r.Key).Kind; !s.working.Kinds.Has(kind) {
+			if kind := recordKeyOf(r.Key).Kind; !s.working.Kinds.Has(kind) || OnlyRootEdits(kind) {
 				return s.refusal("edit " + kindName(kind))
 			}
 			if err := s.checkStored(prev, recordKeyOf(r.Key), r.Value); err != nil {
@@ -58,7 +60,7 @@ func (s signer) checkMembers(prev *Version, t *transition, part []byte) error {
 }
 
 // checkStored checks the edit of a record that says where coded items lie. Deleting a layout is
-// like releasing a copy, and deleting a stripe like dropping an item. Neither is ever changed.
+// like releasing a copy, and a stripe goes with its shards. Neither is ever changed.
 func (s signer) checkStored(prev *Version, key RecordKey, value []byte) error {
 	if key.Kind != StripeKind && key.Kind != LayoutKind {
 		return nil
@@ -76,6 +78,11 @@ func (s signer) checkStored(prev *Version, key RecordKey, value []byte) error {
 		return s.refusal("change " + kindName(key.Kind))
 	case rights.Has(mesh.MayDrop) || key.Kind == LayoutKind && rights.Has(mesh.MayRelease):
 		return nil
+	case key.Kind == StripeKind && rights.Has(mesh.MayRetire):
+		for _, id := range shardsIn(old) {
+			s.retired[id] = true
+		}
+		return nil
 	}
 	return s.refusal("delete " + kindName(key.Kind))
 }
@@ -83,15 +90,23 @@ func (s signer) checkStored(prev *Version, key RecordKey, value []byte) error {
 // checkNewShards refuses a stripe that names a listed item as its shard. Repair would keep only one copy
 // of that item, and drop it with the stripe.
 func (s signer) checkNewShards(prev *Version, stripe []byte) error {
-	const size = len(mesh.ItemID{})
-	for id := range slices.Chunk(stripe[len(stripe)%size:], size) {
-		if _, listed, err := prev.Item(mesh.ItemID(id)); err != nil {
+	for _, id := range shardsIn(stripe) {
+		if _, listed, err := prev.Item(id); err != nil {
 			return err
 		} else if listed {
-			return s.refusal(fmt.Sprintf("make a shard of item %x, which is listed already", id))
+			return s.refusal(fmt.Sprintf("make a shard of item %s, which is listed already", id))
 		}
 	}
 	return nil
+}
+
+// shardsIn returns the IDs that a stripe's record ends in. The first one or two may be its other fields.
+func shardsIn(stripe []byte) (ids []mesh.ItemID) {
+	const size = len(mesh.ItemID{})
+	for id := range slices.Chunk(stripe[len(stripe)%size:], size) {
+		ids = append(ids, mesh.ItemID(id))
+	}
+	return ids
 }
 
 // inspects reports whether the signer may inspect, and a provider's new record differs only in its tagged fields.
@@ -112,7 +127,7 @@ func (s signer) checkItem(old, next *Item) error {
 	}
 	rights := s.working.Rights
 	if next == nil {
-		if !rights.Has(mesh.MayDrop) {
+		if !rights.Has(mesh.MayDrop) && (old == nil || !s.retired[old.ID]) {
 			return s.refusal("drop items")
 		}
 		return nil

@@ -32,6 +32,12 @@ func readExtent(r *wire.Reader) (e Extent) {
 	return e
 }
 
+// DecodeExtent returns the extent in the value of a layout's record, and whether there is one.
+func DecodeExtent(value []byte) (Extent, bool) {
+	e, malformed := extentKind.Decode(value)
+	return e, malformed == nil
+}
+
 // Encode returns the extents' records, joined.
 func (l Layout) Encode() []byte {
 	var w wire.Writer
@@ -122,7 +128,7 @@ func PrefixOf(item mesh.ItemID) []byte { return item[:itemBytes] }
 // It is the quick way to add up what the stripes hold. It does not check that the layouts are whole, or their items listed.
 func EachExtent(from catalog.RecordReader, visit func(catalog.RecordKey, Extent) error) error {
 	return from.Records(catalog.LayoutKind, nil, func(record catalog.RecordID, value []byte) error {
-		if e, malformed := extentKind.Decode(value); malformed == nil {
+		if e, is := DecodeExtent(value); is {
 			return visit(extentKind.Key(record), e)
 		}
 		return nil

@@ -117,3 +117,33 @@ func TestAWorkingKeyNeedsRightsToTakeStripesAndLayoutsAway(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRightToRetireDropsOnlyTheShardsOfAStripeThatGoesWithThem(t *testing.T) {
+	data := stripetest.Bytes(1, 1000)
+	c, other := stripetest.Pack(t, stripe.Code{K: 32, N: 80}, data), stripetest.Pack(t, stripe.Code{K: 2, N: 4}, data)
+	founders := meshtest.New(4)
+	key := mesh.WorkingKey{Name: "working", Key: founders.Archive.Public().Sign, Rights: mesh.MayStore | mesh.MayRetire, Kinds: mesh.KindsWhere(func(uint8) bool { return true })}
+	founders.Genesis.Charter.SetAuthority(mesh.Authority{Root: meshtest.Key("root").Public().Sign, Working: []mesh.WorkingKey{key}})
+	m := catalogtest.Found(t, founders, catalogtest.Providers(1), []catalog.Item{{ID: content.ID(data), Size: 1000}})
+	var listing catalog.Draft
+	var shards []catalog.Item
+	for _, s := range []stripe.Stripe{c.Stripe, other.Stripe} {
+		stripe.Put(&listing, s)
+		for _, id := range s.Shards {
+			shards = append(shards, catalog.Item{ID: id, Size: s.ShardSize()})
+		}
+	}
+	listing.Items = catalog.Sorted(shards...)
+	m.Change(t, listing)
+	retiring := func(more ...mesh.ItemID) catalog.Draft {
+		d := catalog.Draft{Drop: append(more, c.Shards...)}
+		stripe.Delete(&d, c.Stripe)
+		return d
+	}
+	for name, d := range map[string]catalog.Draft{"a file": retiring(content.ID(data)), "another's shard": retiring(other.Shards[0]), "a shard alone": {Drop: c.Shards[:1]}} {
+		if _, err := m.Store.Commit(m.Archive, d); !errors.Is(err, catalog.ErrNoRight) {
+			t.Errorf("dropping %s: %v", name, err)
+		}
+	}
+	m.Change(t, retiring())
+}

@@ -307,6 +307,17 @@ func (c *Cache) Remove(id mesh.ItemID) {
 	})
 }
 
+// RemoveWhere deletes the inputs that pass a test, but for those that are being written. Whoever has one open can read on.
+func (c *Cache) RemoveWhere(test func(mesh.ItemID) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, s := range c.inputs {
+		if !s.writing && test(id) {
+			c.remove(id)
+		}
+	}
+}
+
 // ServeHTTP serves the inputs that are whole, and their trees, below Path. Being read
 // does not keep an input here, or strangers could choose what the cache drops.
 func (c *Cache) ServeHTTP(w http.ResponseWriter, r *http.Request) {

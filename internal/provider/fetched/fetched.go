@@ -109,5 +109,8 @@ func (in *Inputs) Discard(id mesh.ItemID, cause error) error {
 	return fault.Unavailable("reading the fetched input %v: %v", id, cause)
 }
 
+// RemoveWhere deletes the inputs that pass a test.
+func (in *Inputs) RemoveWhere(test func(mesh.ItemID) bool) { in.cache.RemoveWhere(test) }
+
 // Expire deletes the inputs that no job has used of late.
 func (in *Inputs) Expire(now time.Time) { in.cache.Expire(now.Add(-keptFor)) }

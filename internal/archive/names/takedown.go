@@ -1,0 +1,122 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// This file is the names' part in a takedown; see package takedown.
+
+// EveryVersion returns, by rising ID, the items that some IDs and paths stand for. A path stands for all the bytes that it
+// has ever had, dropped ones too, and with recursive for those of every path under it. It leaves out the empty item, which all empty files share.
+func EveryVersion(a *archive.Archive, recursive bool, targets ...string) ([]mesh.ItemID, error) {
+	all := map[mesh.ItemID]bool{}
+	err := with(a, func(s *state) error {
+		for _, target := range targets {
+			found, err := s.everyVersion(recursive, target)
+			if err != nil {
+				return err
+			} else if delete(found, catalog.EmptyItem); len(found) == 0 {
+				return fmt.Errorf("%q has no bytes to withdraw; give the path of an imported file that is not empty, a folder with --recursive, or an item's ID", target)
+			}
+			maps.Copy(all, found)
+		}
+		return nil
+	})
+	ids := slices.SortedFunc(maps.Keys(all), catalog.CompareIDs)
+	return ids, cmp.Or(err, CheckMayGo(a, ids))
+}
+
+func (s *state) everyVersion(recursive bool, target string) (map[mesh.ItemID]bool, error) {
+	if id, notID := mesh.ParseItemID(target); notID == nil {
+		return map[mesh.ItemID]bool{id: true}, nil
+	}
+	path, err := Absolute(target)
+	if err != nil {
+		return nil, err
+	}
+	found := map[mesh.ItemID]bool{}
+	add := func(versions []File) error {
+		for _, f := range versions {
+			if f.IsRegular() {
+				found[f.ID] = true
+			}
+		}
+		return nil
+	}
+	// Only a drop takes a version away, so the newest snapshot and those before drops have them all.
+	for i, snapshot := range s.current.snapshots {
+		v := View{paths: s.paths.At(snapshot.paths)}
+		if later := s.current.snapshots[i+1:]; len(later) > 0 {
+			if !later[0].isDrop() {
+				continue
+			}
+			v.paths.Damaged = func(*nametree.NodeError) {
+				s.archive.Warn(fmt.Sprintf("a part of snapshot %d cannot be read, so versions of %q that were dropped after it may be missed", snapshot.Number, path))
+			}
+		}
+		if recursive {
+			err = v.PathsUnder(path, add)
+		} else {
+			err = v.each([]string{path}, add)
+		}
+		if err != nil {
+			return nil, withAdvice(err)
+		}
+	}
+	return found, nil
+}
+
+func (s Snapshot) isDrop() bool {
+	return len(s.takenDown) > 0 || slices.ContainsFunc(s.scopes, func(s scope) bool { return s.kind == scopeDrop })
+}
+
+// CheckMayGo fails if one of some items is a shard, or a part of the names.
+func CheckMayGo(a *archive.Archive, ids []mesh.ItemID) error {
+	return with(a, func(s *state) (err error) {
+		d := newDrop(false)
+		d.Edit, d.coding = &Edit{archive: a, from: s}, health.CodingOf(a.Version)
+		for _, id := range ids {
+			err = cmp.Or(err, d.checkMayGo(id))
+		}
+		return err
+	})
+}
+
+// Forget takes away every name of some items that have been withdrawn, the published ones too. It needs no right to drop, since they are not listed.
+func Forget(ctx context.Context, a *archive.Archive, withdrawn []mesh.ItemID) error {
+	d := newDrop(false)
+	d.again = true
+	var ids []string
+	for _, id := range withdrawn {
+		ids = append(ids, id.String())
+	}
+	return Change(ctx, a, func(e *Edit) error {
+		if err := d.apply(e, ids); err != nil {
+			return err
+		}
+		_, err := e.Commit(ctx, describe("withdraw ", ids))
+		return err
+	})
+}
+
+// CheckNotWithdrawn returns an error that wraps withdrawal.ErrWithdrawn if an item may never be listed again.
+func (e *Edit) CheckNotWithdrawn(id mesh.ItemID) error {
+	return withdrawal.Check(e.archive.Version, id)
+}
+
+// isWithdrawn leaves a catalog that cannot be read for the next step to report.
+func isWithdrawn(a *archive.Archive, id mesh.ItemID) bool {
+	is, _ := withdrawal.Has(a.Version, id)
+	return is
+}

@@ -1,0 +1,123 @@
+package archivecmd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/takedown"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
+)
+
+// A withdrawing is one run of 'archive withdraw'.
+type withdrawing struct {
+	purge
+	reason            string
+	recursive, dryRun bool
+	plan              *takedown.Plan
+}
+
+func (f *archiveFlags) withdrawCommand() *cobra.Command {
+	w := &withdrawing{purge: purge{nameKeeper: &nameKeeper{archive: f}, finish: "run the command again, or 'auditmesh repair'"}}
+	cmd := w.add(&cobra.Command{
+		Use:   "withdraw PATH|ID... --reason TEXT",
+		Short: "Take files down for good, with the root key",
+		Long: `It takes all the bytes that a path has ever had, and every other file with those bytes.
+Nothing brings them back, so look at --dry-run first. The catalog keeps a public
+record of their IDs, the date and the reason, which 'archive withdrawals' lists.
+
+Gateways and daemons stop serving them at the next verdict, and import refuses them.
+Their stripes are repacked at once, and the old ones go once the new are read back.
+
+The exit code is 3 if an old stripe is still listed, or a stock server has a copy.
+Repeat the command to finish it; 'repair' and the service do so too.`,
+		Example: `  auditmesh archive withdraw /data/study/patients.csv --dry-run
+  auditmesh archive withdraw /data/study/patients.csv --reason "consent revoked, case 2027-14"`,
+		Args: cobra.MinimumNArgs(1),
+		PreRunE: func(*cobra.Command, []string) error {
+			if err := withdrawal.CheckReason(w.reason); err != nil && !w.dryRun {
+				return exit.UsageError(fmt.Errorf("--reason: %w", err))
+			}
+			return nil
+		},
+		RunE: w.editing(w.run),
+	})
+	cmd.Flags().StringVar(&w.reason, "reason", "", "why, for the record that anyone can read")
+	cmd.Flags().BoolVarP(&w.recursive, "recursive", "r", false, "take all that has ever been under a path")
+	cmd.Flags().BoolVar(&w.dryRun, "dry-run", false, "only list the files that would go")
+	return cmd
+}
+
+func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string) (out outcome, err error) {
+	if w.plan == nil { // after a lost race it takes no more than it has set out to
+		if w.plan, err = takedown.Find(a, w.recursive, args...); err != nil {
+			return out, err
+		}
+	}
+	out = outcome{details: w.plan, text: w.print}
+	if w.dryRun {
+		return out, nil
+	}
+	if err := takedown.Withdraw(cmd.Context(), a, w.plan.Items, w.reason); err != nil {
+		return out, err
+	}
+	w.afterwards = func(cmd *cobra.Command, a *archive.Archive) error {
+		out, err := w.run(cmd, a, args)
+		return errors.Join(err, out.shortfall)
+	}
+	out.shortfall = errors.Join(w.shortfall(w.store(cmd, a)), w.purge.run(cmd, a, w.plan.Items...))
+	if n := len(w.plan.Stock); n > 0 {
+		out.shortfall = errors.Join(out.shortfall, exit.NegativeError(fmt.Errorf("stock servers go on serving %d copies, until their operators delete the files", n)))
+	}
+	return out, nil
+}
+
+func (w *withdrawing) print(to io.Writer) {
+	each, sum := "withdrew", "Withdrew"
+	if w.dryRun {
+		each, sum = "would withdraw", "Would withdraw"
+	}
+	printFirst(to, w.plan.Files, func(f names.File) string { return each + " " + describeFile(f.Line()) })
+	for _, c := range w.plan.Stock { // all of them, since the catalog will no longer say
+		fmt.Fprintf(to, "stock server %q has %s\n", c.Provider, c.Item)
+	}
+	fmt.Fprintf(to, "%s %d items, with %d names.\n", sum, len(w.plan.Items), w.plan.Files.Count)
+	w.purge.print(to)
+}
+
+func (f *archiveFlags) withdrawalsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "withdrawals",
+		Short:   "List the items that the root has taken down, with dates and reasons",
+		Example: "  auditmesh archive withdrawals --json",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			a, err := f.open(cmd)
+			if err != nil {
+				return err
+			}
+			defer a.Close()
+			if err := checkCurrent(cmd, a, false); err != nil {
+				return err
+			}
+			notices := []withdrawal.Notice{}
+			if err := withdrawal.Each(a.Version, func(_ uint64, n withdrawal.Notice) error { notices = append(notices, n); return nil }); err != nil {
+				return err
+			}
+			return display.Show(cmd, notices, func(w io.Writer) {
+				for _, n := range notices {
+					for _, id := range n.Items {
+						fmt.Fprintf(w, "%s  %s  %s\n", n.Time.Format(time.RFC3339), id, display.Printable(n.Reason))
+					}
+				}
+			})
+		},
+	}
+}
