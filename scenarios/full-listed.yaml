@@ -16,6 +16,7 @@ auditor_groups: {liars/mute: 25, liars/loud/stallers: 25, liars/loud/plain: 49, 
 provider_groups:
   calm-dead: 200
   bad/dead: 1000
+  bad/closed: 200
   bad/hung: 200
   bad/shy: 2000
   bad/drops-20: 100
@@ -35,6 +36,7 @@ acts:
   - {do: share_line, providers: slandered/homes, machines: 8, kbit: 2000}
 
   - {do: drop, providers: bad/dead, from: start 2 + 4m, spread: 3m}
+  - {do: drop, providers: bad/closed, how: reset, from: start 2 + 4m, spread: 3m}
   - {do: drop, providers: bad/hung, how: hang, from: start 2 + 4m, spread: 3m}
   - {do: answer_only, providers: bad/shy, auditors: liars, from: start 2 + 3m}
   - {do: drop, providers: bad/drops-20, percent: 20, from: start 2 + 3m}

@@ -16,6 +16,7 @@ clients: {count: 100, processes: 2, reads_per_second: 50, new_per_second: 30}
 auditor_groups: {liars/mute: 8, liars/loud/stallers: 8, liars/loud/plain: 17, teased: 5}
 provider_groups:
   bad/dead: 120
+  bad/closed: 40
   bad/hung: 40
   bad/shy: 200
   bad/drops-20: 40
@@ -29,6 +30,7 @@ provider_groups:
   teasers: 200
 acts:
   - {do: drop, providers: bad/dead, from: start 2 + 30s, spread: 60s}
+  - {do: drop, providers: bad/closed, how: reset, from: start 2 + 30s, spread: 60s}
   - {do: drop, providers: bad/hung, how: hang, from: start 2 + 30s, spread: 60s}
   - {do: answer_only, providers: bad/shy, auditors: liars, from: start 2 + 30s, spread: 60s}
   - {do: drop, providers: bad/drops-20, percent: 20, from: start 2 + 30s}

@@ -57,6 +57,7 @@
 - [The client countersigns a job's record, and names the epoch that pays it](job-records.md)
 - [Modules are rewritten before wazero runs them](job-sandbox.md): Modules are rewritten before wazero runs them, so that re-runs are exact.
 - [Keys and hashes](keys.md): Three keys from one seed, ZIP 215, and a BLS library in pure Go.
+- [Knock, and count a refusal at once](knocks-and-refusals.md)
 - [Simulating 40,000 providers with real proofs](laboratory.md): 40,000 providers are simulated, with real proofs.
 - [Acting on a large loss](large-losses.md)
 - [From the certificate to the client](last-hop.md): Clients stop searching for a verdict that is not out yet, and get their row with it.

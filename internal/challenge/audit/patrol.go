@@ -173,7 +173,7 @@ func (m *Machine) readFor(s *openSlot, r trial.Read, kind Kind, now time.Time) {
 		m.patrol.Ended(now, r, mesh.NotAsked)
 		return
 	}
-	m.launch(Read{Kind: kind, View: &s.View, Target: target, Patience: s.patience}, now).watched = r
+	m.launch(Read{Kind: kind, View: &s.View, Target: target, Patience: s.patience, Knock: r.Knock}, now).watched = r
 }
 
 // drawUncounted draws as a challenge does, from a lot that is never revealed.
@@ -202,7 +202,7 @@ func (m *Machine) tellTrials(now time.Time, f *flight, outcome mesh.Outcome) {
 		p.Ended(now, f.watched, outcome)
 		return
 	}
-	f.outcome = outcome
+	f.outcome, f.cutShort = outcome, outcome == mesh.NoAnswer && !f.declined && now.Sub(f.began) < f.Patience/2
 	p.failures = append(p.failures, *f)
 	if f.refused(outcome) && len(p.refused) < maxRefused {
 		p.refused[copyID{f.Provider, f.Item}] = true
@@ -211,6 +211,12 @@ func (m *Machine) tellTrials(now time.Time, f *flight, outcome mesh.Outcome) {
 
 // settleFailures lets a failure count if the link was proven around it, and the provider still owes that copy.
 func (m *Machine) settleFailures(now time.Time) {
+	for i := range m.patrol.failures {
+		if f := &m.patrol.failures[i]; f.cutShort && m.link.SoFar(f.began, m.zones.recall(f.View, f.Provider)) {
+			f.cutShort = false
+			m.patrol.Refused(f.watched)
+		}
+	}
 	m.patrol.failures = slices.DeleteFunc(m.patrol.failures, func(f flight) bool {
 		finding := m.finding(&f)
 		if finding == link.Pending && !now.Before(f.began) {

@@ -91,6 +91,45 @@ func TestFindingsFollowAProviderThatDiesAndReturns(t *testing.T) {
 	})
 }
 
+func TestARefusalNeedNotWaitForTheLinksProof(t *testing.T) {
+	withRig(t, 50, 5, 2, func(r *rig) {
+		var dead atomic.Bool
+		var mu sync.Mutex
+		refused, soonest := map[int]time.Time{}, time.Hour // by seat, the first; from there to a finding
+		r.refusing, r.answer = true, func(seat int, t batch.Target) mesh.Outcome {
+			mu.Lock()
+			defer mu.Unlock()
+			fails := t.Provider == 3 && dead.Load()
+			if fails && refused[seat].IsZero() {
+				refused[seat] = time.Now()
+			}
+			return outcomeIf(fails, mesh.NoAnswer)
+		}
+		found := r.holdTrials()
+		trials := r.adjust
+		r.adjust = func(seat int, c *Config) {
+			trials(seat, c)
+			tell := c.Found
+			c.Found = func(changes []bulletin.Entry) {
+				mu.Lock()
+				defer mu.Unlock()
+				soonest = min(soonest, time.Since(refused[seat]))
+				tell(changes)
+			}
+		}
+		r.startAll()
+		r.until(1, 1)
+		dead.Store(true)
+		r.until(1, 3)
+		found.expect(r.t, 3, bulletin.Down)
+		mu.Lock()
+		defer mu.Unlock()
+		if soonest >= rigAnswer/2 { // which is how long the link must be proven after a read
+			r.t.Errorf("the quickest finding came %v after a refusal", soonest)
+		}
+	})
+}
+
 func TestABrokenLinkLeadsToNoFinding(t *testing.T) {
 	withRig(t, 10, 5, 5, func(r *rig) {
 		r.answer = func(seat int, t batch.Target) mesh.Outcome {

@@ -47,6 +47,8 @@ type Read struct {
 	// Admission, if not nil, is what the read asks the listed address to confirm. The outcome
 	// is the one that it expects only if the address does.
 	Admission *batch.Admission
+	// Knock says to hang up once there is a connection, which is then a pass. Only a Trial has it.
+	Knock bool
 
 	exam              *exam.Exam // nil for a challenge
 	hearsay, declined bool       // see Ways

@@ -50,6 +50,8 @@ type rig struct {
 
 	t        *testing.T
 	schedule mesh.Schedule
+	// refusing has reads that get no answer end at once.
+	refusing bool
 	// answer decides each read. Silence takes the whole time to answer.
 	answer    func(seat int, t batch.Target) mesh.Outcome
 	adjust    func(seat int, c *Config)
@@ -128,7 +130,7 @@ func (r *rig) config(seat int) Config {
 		Setup: setup(r.Mesh, seat), Publish: r.publish, Peers: &rigPeers{cut: r.cut.Load, roundTrip: 20 * time.Millisecond}, Seams: Seams{Now: r.now},
 		Transport: probing(func(_ context.Context, _ View, t batch.Target) ([]byte, mesh.Outcome, error) {
 			outcome := r.answer(seat, t)
-			if outcome == mesh.NoAnswer {
+			if outcome == mesh.NoAnswer && !r.refusing {
 				time.Sleep(rigAnswer)
 			}
 			return binary.AppendUvarint(t.Item[:], t.Offset), outcome, nil

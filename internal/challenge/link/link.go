@@ -278,6 +278,11 @@ func (l *Link) Count(began time.Time, patience time.Duration, zones []string) Fi
 	return Unlinked
 }
 
+// SoFar reports whether a read that began at the given time will count unless the link breaks from now on.
+func (l *Link) SoFar(began time.Time, zones []string) bool {
+	return l.up && !l.Since().After(began) && l.resolver.count(began, zones) == Counts
+}
+
 // Unjudged reports whether Count is Pending for a read, whatever its zones.
 func (l *Link) Unjudged(began time.Time, patience time.Duration) bool {
 	until := l.until(began, patience)

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"net/url"
@@ -29,6 +30,8 @@ type Provider struct {
 	Bytes uint32
 	// Rate is the most trial reads a second that it has room for, from all auditors together. Zero means that it states none.
 	Rate uint32
+	// Direct says that it has one address, which is its own and not a relay's.
+	Direct bool
 }
 
 func (p Provider) audited() bool { return p.Bytes > 0 }
@@ -39,6 +42,8 @@ func (p Provider) stock() bool { return p.Bytes >= StockBytes }
 // or if the archive has given them one. Those of a test mesh on 127.0.0.1 or localhost have no line to share.
 func At(listed *catalog.Provider) Provider {
 	p, host := Provider{Bytes: DaemonBytes}, listed.URL
+	_, err := relayed.Parse(listed.URL)
+	p.Direct = errors.Is(err, relayed.ErrPlain)
 	if listed.Kind == catalog.Stock {
 		p.Bytes = StockBytes
 	}

@@ -73,6 +73,7 @@ type Machine struct {
 	recalled  []Record         // until the first step under any terms
 
 	flights  flights
+	refusals refusals
 	answered instant // when the latest read that passed began
 
 	timers    timers
@@ -212,6 +213,7 @@ func (m *Machine) Step(now time.Time, room int, admit func() bool) *Effects {
 		return &m.out
 	}
 	m.resume()
+	m.settleRefusals()
 	m.findLate()
 	m.wake()
 	m.startReads(room, admit)

@@ -41,6 +41,7 @@ type watch struct {
 	second   bool
 	tried    instant // when the latest read for an alarm began
 	trial    trialRead
+	knock    trialRead
 	series   int  // reads left in a trial for dropping
 	sampling bool // whether those are for an alarm that is not yet confirmed
 	retries  int
@@ -98,20 +99,28 @@ func (m *Machine) missed(w *watch, f *flight) {
 	}
 }
 
-// failed takes a failure under a proven link. One alone shows a provider to be down only if
+// fell takes a failure as evidence that the provider is down. One alone shows that only if
 // somebody else says so too: an alarm, the bulletin or the verdict.
-func (m *Machine) failed(w *watch, f *flight, outcome mesh.Outcome) {
+func (m *Machine) fell(w *watch, f *flight) {
 	if !f.late {
 		m.missed(w, f)
 	}
 	p := &m.providers[w.id]
 	if f.began >= w.passed && !w.down && (w.failed > w.passed || f.purpose.forAlarm() || !p.seemsUp()) {
 		m.turn(w, true)
+		f.turned = true
 	}
 	w.failed, w.last = max(w.failed, f.began), max(w.last, f.began)
+}
 
-	// Bad data is no drop. It shows a lost copy, which claims deal with.
-	if outcome != mesh.NoAnswer || p.failed {
+// failed takes a failure under a proven link.
+func (m *Machine) failed(w *watch, f *flight, outcome mesh.Outcome) {
+	if !f.settled {
+		m.fell(w, f)
+	}
+	// Bad data is no drop. It shows a lost copy, which claims deal with. Nor is a knock, since those that pass are not counted.
+	p := &m.providers[w.id]
+	if outcome != mesh.NoAnswer || p.failed || f.knock {
 		return
 	}
 	w.drops <<= 1

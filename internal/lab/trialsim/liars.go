@@ -21,6 +21,8 @@ type Attack struct {
 	Partial bool
 	// Hound has each of them raise both alarms once in this time about every provider with a Room, one liar after another.
 	Hound time.Duration
+	// Echoing has them say that those alarms come from trials.
+	Echoing bool
 }
 
 // lies returns the liars' messages of one tick.
@@ -71,9 +73,13 @@ func (w *World) falseAlarms(flaky bool) (alarms []trial.Alarm) {
 }
 
 func (w *World) pile(target func(*Provider) bool) (alarms []trial.Alarm) {
+	kind := trial.Notice
+	if w.Attack.Echoing {
+		kind = trial.Echo
+	}
 	for p := range mesh.ProviderID(len(w.Providers)) {
 		if target(&w.Providers[p]) {
-			alarms = append(alarms, trial.Alarm{Provider: p, Reason: bulletin.Down}, trial.Alarm{Provider: p, Reason: bulletin.Flaky})
+			alarms = append(alarms, trial.Alarm{Provider: p, Reason: bulletin.Down, Kind: kind}, trial.Alarm{Provider: p, Reason: bulletin.Flaky, Kind: kind})
 		}
 	}
 	return alarms

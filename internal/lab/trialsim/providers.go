@@ -9,11 +9,16 @@ import (
 )
 
 // Provider is how one behaves towards honest auditors. The zero value is a perfect daemon with a home of its own.
-// Every failure is a silence, which takes longest to find. A hung disk, or serving only liars, is a Drop of 1.
+// Unless it says otherwise it takes connections, and every failure is a silence, which takes longest to find.
+// A hung disk, or serving only liars, is a Drop of 1.
 type Provider struct {
 	// It drops this share of reads from From on. If For is set it stops after that time, and begins again each Every.
 	Drop             float64
 	From, For, Every time.Duration
+	// Off has the machine take no connection while it drops all reads. Closed has it refuse them, as when only the daemon has died.
+	Off, Closed bool
+	// Relayed keeps auditors from knocking.
+	Relayed bool
 	// Room is how many reads a second it can answer, if that is limited. Further ones queue.
 	Room float64
 	// Rate is the limit on trial reads a second that it states, if any.
@@ -44,7 +49,7 @@ func (p *Provider) faulty(now time.Duration) bool {
 
 func (w *World) listing(id mesh.ProviderID) trial.Provider {
 	p := &w.Providers[id]
-	listed := trial.Provider{Home: uint64(id) - uint64(p.Sibling), Bytes: trial.DaemonBytes, Rate: p.Rate}
+	listed := trial.Provider{Home: uint64(id) - uint64(p.Sibling), Bytes: trial.DaemonBytes, Rate: p.Rate, Direct: !p.Relayed}
 	if p.Stock {
 		listed.Bytes = trial.StockBytes
 	}
@@ -52,8 +57,9 @@ func (w *World) listing(id mesh.ProviderID) trial.Provider {
 }
 
 // reply returns whether a provider answers an auditor's read, and after how long.
-func (a *auditor) reply(id mesh.ProviderID) (bool, time.Duration) {
-	w, p, took := a.world, &a.world.Providers[id], tick*time.Duration(1+a.rand.IntN(4))
+func (a *auditor) reply(r trial.Read) (bool, time.Duration) {
+	w, id := a.world, r.Provider
+	p, took := &w.Providers[id], tick*time.Duration(1+a.rand.IntN(4))
 	if p.Lying {
 		switch lot := rand.NewPCG(w.Seed+uint64(w.Now/slot), uint64(id)<<32|uint64(a.id)).Uint64() % 100; {
 		case lot < 4:
@@ -62,6 +68,6 @@ func (a *auditor) reply(id mesh.ProviderID) (bool, time.Duration) {
 			return true, answer - 5*tick
 		}
 	}
-	dropped := p.Drop > 0 && p.faulty(w.Now) && a.rand.Float64() < p.Drop
+	dropped := p.Drop > 0 && (!r.Knock || p.Off || p.Closed) && p.faulty(w.Now) && a.rand.Float64() < p.Drop
 	return !dropped && int(a.id) < w.Auditors-int(p.Unreached), took
 }

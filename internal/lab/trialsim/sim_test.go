@@ -133,13 +133,17 @@ func BenchmarkDead(b *testing.B) {
 func BenchmarkKinds(b *testing.B) {
 	s := newScene(*seed, *auditors, Attack{})
 	groups := map[string][]int{}
-	groups["dead"] = s.add(2000, Provider{Drop: 1, From: time.Minute}, time.Minute)
+	groups["dead"] = s.add(1000, Provider{Drop: 1, From: time.Minute}, time.Minute)
 	groups["stock"] = s.add(100, Provider{Drop: 1, From: time.Minute, Stock: true}, time.Minute)
+	groups["off"] = s.add(1000, Provider{Drop: 1, From: time.Minute, Off: true}, time.Minute)
+	groups["closed"] = s.add(500, Provider{Drop: 1, From: time.Minute, Closed: true}, time.Minute)
+	groups["closedRelayed"] = s.add(300, Provider{Drop: 1, From: time.Minute, Closed: true, Relayed: true}, time.Minute)
+	groups["stockOff"] = s.add(300, Provider{Drop: 1, From: time.Minute, Stock: true, Off: true}, time.Minute)
 	for i := range 400 {
 		p := Provider{Drop: 1, From: time.Minute + time.Duration(i/4)*7*tick, Sibling: uint8(i % 4)}
 		groups["homeOf4"] = append(groups["homeOf4"], s.add(1, p, 0)...)
 	}
-	s.add(3000, Provider{}, 0)
+	s.add(12_000, Provider{}, 0)
 	w := New(s.Config)
 	w.Run(4 * time.Minute)
 	for name, ids := range groups {
@@ -178,6 +182,9 @@ func BenchmarkBadDay(b *testing.B) {
 	groups, few := map[string][]int{}, *providers/400
 	groups["dead"] = s.add(*providers/80, Provider{Drop: 1, From: from, For: 10 * time.Minute}, spread)
 	groups["stock"] = s.add(few, Provider{Drop: 1, From: from, Stock: true}, spread)
+	groups["off"] = s.add(few, Provider{Drop: 1, From: from, Off: true}, spread)
+	groups["closed"] = s.add(few, Provider{Drop: 1, From: from, Closed: true}, spread)
+	groups["stockOff"] = s.add(few, Provider{Drop: 1, From: from, Stock: true, Off: true}, spread)
 	groups["drops20"] = s.add(few, Provider{Drop: 0.2, From: from, For: 20 * time.Minute}, spread)
 	groups["drops10"] = s.add(few, Provider{Drop: 0.1, From: from, For: 20 * time.Minute}, spread)
 	for i := range few {
@@ -244,11 +251,11 @@ func BenchmarkDropping(b *testing.B) {
 	s := newScene(*seed, *auditors, Attack{})
 	groups := map[string][]int{}
 	for _, percent := range []int{10, 20} {
-		groups[fmt.Sprint("drops", percent)] = s.add(20, Provider{Drop: float64(percent) / 100}, 0)
+		groups[fmt.Sprint("drops", percent)] = s.add(100, Provider{Drop: float64(percent) / 100}, 0)
 	}
-	s.add(4000, Provider{}, 0)
+	s.add(20_000, Provider{}, 0)
 	w := New(s.Config)
-	w.Run(7 * time.Minute)
+	w.Run(12 * time.Minute)
 	for name, ids := range groups {
 		report(b, name, w.times(ids, true))
 	}

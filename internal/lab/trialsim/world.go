@@ -159,21 +159,22 @@ func (w *World) step() {
 			w.board.find(i, a.effects.Findings)
 		}
 		for _, r := range a.effects.Reads {
-			w.charge(r.Provider)
+			w.charge(r)
 		}
 		a.joinQueues()
 	}
 }
 
 // charge counts a read, and queues it on its home's uplink unless the provider is dead.
-func (w *World) charge(id mesh.ProviderID) {
+func (w *World) charge(r trial.Read) {
+	id := r.Provider
 	w.Reads++
 	w.Loads[id].TrialReads++
 	if p := &w.Providers[id]; p.Drop == 1 && p.faulty(w.Now) {
 		return
 	}
 	p := w.listing(id)
-	w.busy[p.Home] = max(w.busy[p.Home], w.Now) + time.Duration(p.Bytes)*time.Second/lineBytesPerSecond
+	w.busy[p.Home] = max(w.busy[p.Home], w.Now) + time.Duration(float64(p.Bytes)*share(r))*time.Second/lineBytesPerSecond
 	w.LongestQueue = max(w.LongestQueue, w.busy[p.Home]-w.Now)
 }
 
