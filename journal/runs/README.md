@@ -36,6 +36,7 @@
 - [Twenty-one minutes with sixteen auditors](sixteen-auditors.md): 21 one-minute epochs at each auditor's full rate, and the leak that only a long run showed.
 - [Stripes and inspections at full size](stripes-at-full-size.md)
 - [Stripes under faults](stripes-under-faults.md): A mesh of 100 daemons on shaped lines went from copies to stripes while every party was killed. No byte was wrong or lost. A takedown was late, which is open. Smaller meshes found four faults, which are fixed.
+- [An auditor with 300 million records](tenfold-with-stripes.md)
 - [Ten times the providers, with the same signed rows](tenfold.md)
 - [Checking the tests that were replaced for rules 7](tests-replaced-for-rules-7.md)
 - [What 1,000 machines and the rehearsals showed](thousand-machines.md)

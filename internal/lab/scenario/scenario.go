@@ -221,7 +221,7 @@ func (s *Scenario) check() error {
 		params.Check(schedule, true),
 		within("auditors", s.Auditors, mesh.MinAuditors, mesh.MaxAuditors),
 		within("providers", s.Providers, 1, 1<<20),
-		within("items", s.Items, 1, 1<<27),
+		within("items", s.Items, 1, 1<<29),
 		within("copies", s.Copies, 1, min(s.Providers, 8)),
 		within("large_percent", int(math.Floor(s.LargePercent)), 0, 90),
 		within("epochs", s.Epochs, 1, 1<<20),

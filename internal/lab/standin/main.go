@@ -36,17 +36,18 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// itemsPerProvider is the proportion in a real catalog.
-const itemsPerProvider = 300
+// copiesPerProvider is the proportion in a real catalog.
+const copiesPerProvider = 900
 
 // calmScenario makes up for a smaller catalog with fewer copies to a run, as far as the parameter's range allows.
 func calmScenario() string {
 	n := *providers
-	perRun := max(100, int(mesh.DefaultParams().PlacementsPerRun)**items/(itemsPerProvider*n))
+	perRun := max(100, int(mesh.DefaultParams().PlacementsPerRun)**items**copies/(copiesPerProvider*n))
 	return fmt.Sprintf(`
 auditors: 300
 providers: %d
 items: %d
+copies: %d
 large_percent: %v
 epochs: 1
 epoch: %v
@@ -54,7 +55,7 @@ farms: 1
 params: {placements_per_run: %d, batch_providers: %d}
 provider_groups: {shy: %d, holed: %d, dead: %d, flaky: %d, giant: 1}
 largest: giant
-`, n, *items, *large, *length, perRun, n, n*5/100, n*2/100, n*3/100, n/5)
+`, n, *items, *copies, *large, *length, perRun, n, n*5/100, n*2/100, n*3/100, n/5)
 }
 
 const badActs = `acts:
@@ -79,7 +80,8 @@ var (
 	epochs    = flag.Int("epochs", 3, "epochs to run")
 	profile   = flag.String("profile", "", "profile the auditor: close, epoch or heap")
 	providers = flag.Int("providers", 40_000, "providers in the catalog")
-	items     = flag.Int("items", 1_620_000, "items in the catalog, with three copies each")
+	items     = flag.Int("items", 1_620_000, "items in the catalog")
+	copies    = flag.Int("copies", 3, "holders of each item; a shard has one")
 	large     = flag.Float64("large", 0.05, "percent of the items that are large, and so have long proofs")
 	jobs      = flag.Int("jobs", 0, "new jobs in each epoch, if not as many as the day has")
 	warmUp    = flag.Duration("warm-up", 12*time.Second, "time for the chorus to connect, and for the farm to number its items: a million take a core up to 3.5 s")
