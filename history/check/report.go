@@ -60,6 +60,7 @@ var rules = []struct {
 	{"reachable-are-judged", 0, reachableAreJudged},
 	{"intact-items-pass", 6, intactItemsPass},
 	{"right-jobs-pass", 6, rightJobsPass},
+	{"bars-grow", 0, barsGrow},
 	{"jobs-reach-verdict", 7, jobsReachVerdict},
 	{"copies-stay", 7, copiesStay},
 	{"load-is-bounded", 7, loadIsBounded},

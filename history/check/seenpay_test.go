@@ -26,6 +26,7 @@ func TestTheRecordOfALateReturnShowsPayForWhatWasServed(t *testing.T) {
 }
 
 var ofSeenRules = []doctoring{
+	{"bars-grow", "a second bar as short as the first", func(h *History) { h.convictTwice(1) }},
 	{"penalties-follow-catalog", "a conviction that the archive never signed", func(h *History) {
 		table := h.verdicts[2].table
 		table.Inspected = map[int]format.Shown{0: {Provider: penalized(table.Providers[0], format.Penalty{Failed: "keeping"}, 0)}}

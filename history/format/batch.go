@@ -116,7 +116,8 @@ func (r *reader) skipEvidence() {
 	r.bytes()           // admissions
 }
 
-func (r *reader) skipJobs() {
+// skipJobs returns the epoch of the last record.
+func (r *reader) skipJobs() (epoch uint64) {
 	var tagged []bool // by program
 	for range r.count() {
 		number := r.upTo(len(tagged) + 1)
@@ -135,7 +136,7 @@ func (r *reader) skipJobs() {
 			r.uint()
 			skipFields()
 		}
-		r.uint() // epoch
+		epoch = r.uint()
 		r.uint() // provider
 		r.hash() // input
 		r.uint() // its size
@@ -150,4 +151,5 @@ func (r *reader) skipJobs() {
 		r.uint()   // delay
 		r.take(64)
 	}
+	return epoch
 }

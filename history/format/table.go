@@ -72,15 +72,19 @@ type JobPay struct {
 	Forfeits bool // what earlier verdicts held
 }
 
+// WrongJob is a result that auditors found wrong. Apart from Provider, its fields are epochs.
+type WrongJob struct{ Provider, Sent, Caught, OutUntil int }
+
 // Table is a verdict's rows.
 type Table struct {
 	Providers   []Provider
 	Inspected   map[int]Shown // by provider
 	Auditors    []Trust
-	Lost        map[Copy]bool  // false for a copy that is only suspect
-	LargeLosses map[int]int    // by provider: since when all its copies are suspect
-	Unavailable map[Copy]bool  // those of Lost that met only silence
-	Cheats      []int          // the provider of each wrong job
+	Lost        map[Copy]bool // false for a copy that is only suspect
+	LargeLosses map[int]int   // by provider: since when all its copies are suspect
+	Unavailable map[Copy]bool // those of Lost that met only silence
+	Cheats      []int         // the provider of each wrong job
+	WrongJobs   []WrongJob
 	Held        map[int]int    // the share that waits, by provider
 	Bytes       map[int]int    // that pass or are disputed, by provider
 	Seen        Seen           // from rules 7 on
@@ -174,9 +178,18 @@ func (t *Table) add(section string, row row) error {
 	case "thin":
 		t.Thin = true
 	case "wrong jobs":
-		t.Cheats = append(t.Cheats, key.be32())
+		wrong := r.wrongJob(key.be32())
+		t.Cheats, t.WrongJobs = append(t.Cheats, wrong.Provider), append(t.WrongJobs, wrong)
 	}
 	return errors.Join(r.err, key.err)
+}
+
+func (r *reader) wrongJob(provider int) WrongJob {
+	r.version()
+	wrong := WrongJob{Provider: provider, Caught: r.int(), OutUntil: r.int()}
+	r.skip(3) // confirmers, and the record's length and version
+	wrong.Sent = int(r.skipJobs())
+	return wrong
 }
 
 func (r *reader) be32() int { return int(binary.BigEndian.Uint32(r.take(4))) }

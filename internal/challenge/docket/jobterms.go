@@ -20,6 +20,13 @@ type JobTerms struct {
 	heard     *heardEpochs
 	Former    FormerClients
 	Revocable []JobShares // oldest first
+	Bars      map[mesh.ProviderID]Bar
+}
+
+// Bar is what verdicts remember of a provider's bars from jobs, from rules 7 on.
+type Bar struct {
+	Count uint64     // at least 1
+	Until mesh.Epoch // the last epoch of the latest
 }
 
 type heardEpochs = [Lifetime - 2]mesh.Epoch
@@ -134,6 +141,7 @@ const (
 	heardRow     = iota
 	formerRow    // then the client's key
 	revocableRow // then the epoch, and the row's first provider
+	barRow       // then the provider
 )
 
 const sharesPerRow = 1024
@@ -163,6 +171,9 @@ func (t *JobTerms) section() *merkle.Map {
 			add(binary.BigEndian.AppendUint32(key, uint32(shares[0].Provider)), numbers...)
 		}
 	}
+	for _, p := range slices.Sorted(maps.Keys(t.Bars)) {
+		add(binary.BigEndian.AppendUint32([]byte{barRow}, uint32(p)), t.Bars[p].Count, uint64(t.Bars[p].Until))
+	}
 	return section.Map()
 }
 
@@ -184,6 +195,11 @@ func (t *JobTerms) addRow(key, value []byte) error {
 		for pay := &t.Revocable[len(t.Revocable)-1]; r.Left() > 0 && r.Err() == nil; {
 			pay.Shares = append(pay.Shares, JobShare{mesh.ProviderID(r.Uint32()), r.UintUpTo(verdict.Whole)})
 		}
+	case len(key) == 5 && key[0] == barRow:
+		if t.Bars == nil {
+			t.Bars = map[mesh.ProviderID]Bar{}
+		}
+		t.Bars[mesh.ProviderID(binary.BigEndian.Uint32(key[1:]))] = Bar{wire.ReadNonzero(r), mesh.Epoch(r.Uint())}
 	default:
 		r.Failf("key %x is unknown", key)
 	}

@@ -101,6 +101,8 @@ type Jobs struct {
 	ListsMissingParts bool
 	// DrawsByCountersignature makes the draw of a held job depend on its client's signature, which no liar can foresee.
 	DrawsByCountersignature bool
+	// LengthensBars bars a provider from jobs for longer each time that it is convicted.
+	LengthensBars bool
 }
 
 // Pay is the differences in scores and in pay for storage.
@@ -178,6 +180,7 @@ var table = build(
 		r.ProvidersServeModules = true
 		r.ListsMissingParts = true
 		r.DrawsByCountersignature = true
+		r.LengthensBars = true
 
 		// Pay:
 		r.AsksAfterFailures = true

@@ -16,12 +16,11 @@ func settleStages(r rules.Row) (list []func(*decider) error) {
 	if r.AgesJobsByVerdicts {
 		list = append(list, (*decider).carryJobTerms)
 	}
-	return append(list,
-		(*decider).keepJobCases,
-		(*decider).decideClaims,
-		(*decider).decideJobs,
-		(*decider).decideCopies,
-	)
+	list = append(list, (*decider).keepJobCases, (*decider).decideClaims, (*decider).decideJobs)
+	if r.LengthensBars {
+		list = append(list, (*decider).lengthenBars)
+	}
+	return append(list, (*decider).decideCopies)
 }
 
 // Settle decides an epoch's claims and admissions. It ignores entries that are not justified,
