@@ -273,6 +273,22 @@ paths:
         "422": {$ref: "#/components/responses/Refused"}
         "429": {description: This auditor holds too many such records.}
         "503": {description: "This auditor lacks the due epoch's verdict, or the one that fixes that epoch's charter."}
+  /v1/jobs/dispute:
+    post:
+      tags: [intake]
+      operationId: disputeJobResult
+      summary: Ask for a re-run of a job whose result its client has found wrong. The body is its record. The job and the epoch fix which seven auditors take it.
+      parameters:
+        - {name: epoch, in: query, required: true, description: One of the two epochs after the latest verdict., schema: {type: integer}}
+        - {name: signature, in: query, required: true, description: "The client's signature on the dispute, in hex.", schema: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses:
+        "204": {description: "The auditor will re-run it, if that can still convict its provider and the auditor does not stop first."}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Refused"}
+        "429": {description: "The client has sent this auditor 64 disputes in this epoch, or two that proved unfounded."}
+        "503": {description: "This auditor runs no jobs, or lacks the verdict that fixes that epoch's charter."}
   /v1/admissions:
     post:
       tags: [intake]

@@ -33,6 +33,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
+	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/challenge/route"
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
@@ -150,6 +151,7 @@ type node struct {
 	clock      clockGuard   // only the runner's goroutine touches it
 	vouchers   docket.Vouchers
 	tips       exam.Tips
+	disputes   rerun.Disputes
 	admissions admissionTests
 	fetches    statementFetches
 	modules    jobfiles.Modules

@@ -39,6 +39,7 @@ func (n *node) intakeRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("POST /"+revocation.Path, n.takeRevocations)
 	mux.Handle("POST "+job.Path, n.whenReady(http.HandlerFunc(n.takeRecord)))
 	mux.Handle("POST "+job.RepeatPath, n.whenReady(http.HandlerFunc(n.takeRepeat)))
+	mux.Handle("POST "+job.DisputePath, n.whenReady(http.HandlerFunc(n.takeDispute)))
 	mux.HandleFunc("POST /"+batch.AdmissionsPath, n.takeAdmission)
 	mux.HandleFunc("POST /"+statement.Path, n.takeNotice)
 	mux.HandleFunc("POST /"+batch.DamagePath, n.takeDamage)

@@ -68,6 +68,8 @@ type Setup struct {
 	Vouchers *docket.Vouchers
 	// Records holds the job records to carry. If it is nil, there are none.
 	Records *carry.Book
+	// Disputes holds the results that clients call wrong. If it is nil, there are none.
+	Disputes *rerun.Disputes
 	// RunsNoJobs says that this machine cannot run jobs. The auditor then neither claims nor votes on any.
 	RunsNoJobs bool
 	// Trials has a Machine raise alarms, hold trials and report findings. Nonce should differ
@@ -141,6 +143,7 @@ func NewDesk(setup Setup) *Desk {
 	setup.ExtraPerSecond = cmp.Or(setup.ExtraPerSecond, DefaultExtraPerSecond)
 	setup.Records = cmp.Or(setup.Records, carry.New(setup.Genesis.Schedule))
 	setup.Tips, setup.LeastReads = cmp.Or(setup.Tips, new(exam.Tips)), cmp.Or(setup.LeastReads, exam.DefaultLeastReads)
+	setup.Disputes = cmp.Or(setup.Disputes, new(rerun.Disputes))
 	d := &Desk{
 		Setup: setup, mesh: setup.Genesis.ID(), agenda: agenda.New(setup.Genesis.ID(), setup.Vouchers),
 		signed: map[batch.Origin]*batch.Batch{}, unheard: map[batch.Origin]bool{}, receipted: map[batch.Origin]mesh.Hash{},

@@ -59,6 +59,7 @@ func (d *Desk) NextInquiry(now time.Time) *Inquiry {
 	if d.now == nil || d.RunsNoJobs {
 		return nil
 	}
+	d.reruns.TakeDisputes(d.Disputes)
 	task := d.reruns.Next(now)
 	if task == nil {
 		return nil

@@ -110,6 +110,7 @@ type entry struct {
 
 	// These say why the job is wanted. It may be for no reason, and is then only remembered.
 	sampled bool
+	chosen  bool // by this auditor's own draw, and not only by a dispute
 	urgent  bool // as a sample, it does not wait for the provider's contested jobs
 	claims  []*Claim
 	doubted bool       // no claim of it is by an accuser in good standing
@@ -130,9 +131,11 @@ type Machine struct {
 	host     Host
 	slot     Slot
 
-	queue   []*entry // oldest first
+	queue   []*entry // oldest first, after those that were disputed
 	byKey   map[mesh.Hash]*entry
 	samples int
+	// disputed are the samples that clients have asked for, until they are decided.
+	disputed []*entry
 
 	now  time.Time // of the latest call of Next
 	wake time.Time // until which there is no task, unless something happens
@@ -162,12 +165,20 @@ func (m *Machine) entryOf(rec *job.Record) *entry {
 // provider has contested jobs, so that a cheat cannot hide behind those.
 func (m *Machine) Sample(rec *job.Record, urgent bool) {
 	e := m.entryOf(rec)
+	if !e.sampled {
+		e.urgent = urgent
+	}
+	e.chosen = true
+	m.addSample(e)
+}
+
+func (m *Machine) addSample(e *entry) {
 	if e.sampled || e.state == judged {
 		return
 	}
-	e.sampled, e.urgent = true, urgent
+	e.sampled = true
 	if m.samples++; m.samples > maxSamples {
-		m.endSample(m.queue[slices.IndexFunc(m.queue, func(e *entry) bool { return e.sampled })])
+		m.endSample(m.queue[slices.IndexFunc(m.queue, func(e *entry) bool { return e.sampled && !slices.Contains(m.disputed, e) })])
 	}
 }
 

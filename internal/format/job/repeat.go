@@ -16,9 +16,14 @@ const (
 
 // RepeatSeats returns the seats of the auditors that take an overdue record in an epoch. Its provider cannot
 // choose them, so it cannot fill one auditor's batches. They change with the epoch, so liars cannot keep it out for long.
-func RepeatSeats(id mesh.Hash, epoch mesh.Epoch, auditors int) (seats []int) {
-	for try := uint64(0); len(seats) < min(Witnesses, auditors); try++ {
-		sum := mesh.Sum("job repeat", id[:], binary.BigEndian.AppendUint64(nil, uint64(epoch)), binary.BigEndian.AppendUint64(nil, try))
+func RepeatSeats(id mesh.Hash, epoch mesh.Epoch, auditors int) []int {
+	return drawSeats("job repeat", id, epoch, Witnesses, auditors)
+}
+
+// drawSeats returns count different seats, or all if there are fewer.
+func drawSeats(purpose string, id mesh.Hash, epoch mesh.Epoch, count, auditors int) (seats []int) {
+	for try := uint64(0); len(seats) < min(count, auditors); try++ {
+		sum := mesh.Sum(purpose, id[:], binary.BigEndian.AppendUint64(nil, uint64(epoch)), binary.BigEndian.AppendUint64(nil, try))
 		if seat := int(binary.BigEndian.Uint64(sum[:]) % uint64(auditors)); !slices.Contains(seats, seat) {
 			seats = append(seats, seat)
 		}
