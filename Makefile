@@ -13,7 +13,7 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 DIST ?= dist
 # What must compile for Windows, with its tests.
 ON_WINDOWS := ./cmd/auditmesh ./client/... ./internal/system/... ./internal/provider \
-	$(addprefix ./internal/provider/,folderstore bucketstore jobqueue modulecache)
+	$(addprefix ./internal/provider/,folderstore bucketstore jobqueue) ./internal/job/modulecache
 
 .PHONY: build release page quick vet short test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
 
