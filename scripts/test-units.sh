@@ -13,6 +13,9 @@ slow=(
 )
 # The disk is the subject of these. All others keep their temporary files in memory.
 on_disk='/internal/(archive/files|system/.*|provider/(folderstore|hashing))$'
+# These are state machines, and simulations in which no two goroutines share one. The race detector would only make them
+# several times slower. It still watches the same code in the tests of the programs that run it.
+sequential='/(history/check|internal/(agree(/replica|/suspend)?|archive/year|challenge(/rerun|/trial|/link)?|format/intake|job/carry|lab/(attacks|[a-z]*sim)|score(/judge)?))$'
 cores=$(nproc 2>/dev/null || sysctl -n hw.ncpu)
 
 # Prints a pattern for -run that matches one part of a package's tests.
@@ -35,15 +38,28 @@ in_memory() {
 	TMPDIR=$folder unshare --mount sh -c 'mount -t tmpfs tmpfs "$TMPDIR" && exec "$@"' sh "$@"
 }
 
+plain=()
+for flag; do
+	[[ $flag == -race ]] || plain+=("$flag")
+done
+
 # Compile once. Otherwise every process would compile the same packages.
-go list $(printf '%s\n' "$@" | grep -Ex -e '-race|-trimpath') -deps -test -export -f '{{""}}' ./...
+compile() {
+	go list $(printf '%s\n' "${@:2}" | grep -Ex -e '-race|-trimpath') -deps -test -export -f '{{""}}' $1
+}
+compile "$(go list ./... | grep -E "$sequential")" "${plain[@]}"
+compile "$(go list ./... | grep -Ev "$sequential")" "$@"
 
 running=()
 for entry in "${slow[@]}"; do
 	package=${entry%:*} parts=${entry#*:}
 	parts=$(((parts * cores + 31) / 32))
+	flags=("$@")
+	if [[ $package =~ $sequential ]]; then
+		flags=("${plain[@]}")
+	fi
 	for ((part = 0; part < parts; part++)); do
-		in_memory go test "$@" -timeout 40m -run "$(pattern "$package" $part $parts)" "$package" &
+		in_memory go test "${flags[@]}" -timeout 40m -run "$(pattern "$package" $part $parts)" "$package" &
 		running+=($!)
 	done
 done
@@ -51,8 +67,10 @@ done
 others=$(go list ./... | grep -Fvx "$(go list "${slow[@]%:*}")")
 go test "$@" -timeout 40m $(grep -E "$on_disk" <<<"$others") &
 running+=($!)
+in_memory go test "${plain[@]}" -timeout 40m $(grep -E "$sequential" <<<"$others") &
+running+=($!)
 status=0
-in_memory go test "$@" -timeout 40m $(grep -Ev "$on_disk" <<<"$others") || status=1
+in_memory go test "$@" -timeout 40m $(grep -Ev "$on_disk|$sequential" <<<"$others") || status=1
 for process in "${running[@]}"; do
 	wait "$process" || status=1
 done
