@@ -35,6 +35,17 @@ func (h Homes) Shares(p mesh.ProviderID, others []mesh.ProviderID) bool {
 	return slices.ContainsFunc(others, func(other mesh.ProviderID) bool { return h.Of(other) == h.Of(p) })
 }
 
+// InService counts the homes that have a daemon which is not retired.
+func (h Homes) InService(v *catalog.Version) int {
+	homes := map[uint32]bool{}
+	for _, p := range v.Providers() {
+		if p.Kind == catalog.Daemon && !p.Retired {
+			homes[h.Of(p.ID)] = true
+		}
+	}
+	return len(homes)
+}
+
 // Stripes judges the stripes of one catalog version, which may be newer than the verdict.
 type Stripes struct {
 	Judge   *Judge
@@ -76,7 +87,7 @@ func (s *Stripes) State(id stripe.ID, record stripe.Stripe) (*Stripe, error) {
 		}
 		st.Items[i].Size, st.Items[i].Holders, st.Shards[i] = it.Size, slices.Clip(holders[first:]), slices.Clip(copies[first:])
 	})
-	s.discountSharedHomes(st)
+	s.Homes.discountSharedHomes(st.Shards)
 	s.discountUnserved(st)
 	return st, err
 }
@@ -94,30 +105,6 @@ func (s *Stripes) copy(shard *mesh.ItemID, holder catalog.Holder) plan.Copy {
 		c.State = plan.Abandoned
 	}
 	return c
-}
-
-// discountSharedHomes leaves each home one copy that counts, since providers can come to share one after they got their shards.
-// The others go once they are replaced.
-func (s *Stripes) discountSharedHomes(st *Stripe) {
-	best := make(map[uint32]*plan.Copy, len(st.Shards))
-	for _, copies := range st.Shards {
-		for i := range copies {
-			c := &copies[i]
-			if !c.Present() {
-				continue
-			}
-			home := s.Homes.Of(c.Provider)
-			worse := best[home]
-			if worse != nil && worse.State <= c.State {
-				worse = c
-			} else {
-				best[home] = c
-			}
-			if worse != nil {
-				*worse = plan.Copy{Provider: worse.Provider, State: plan.Absent, Leaving: true}
-			}
-		}
-	}
 }
 
 // discountUnserved stops waiting for the shards that their holders do not serve, once the stripe has few others.

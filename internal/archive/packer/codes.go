@@ -56,7 +56,7 @@ func (c *Codes) setFolder(folder string, coding settings.Coding) {
 }
 
 // For returns the code of an item with some paths, which is zero for whole copies.
-// Each path goes by its nearest folder that has a code. The item stays whole if one of those wants that, and otherwise gets the code with most spare shards.
+// Each path goes by its nearest folder that has a code. The item stays whole if one of those wants that, and otherwise gets the safest code.
 func (c Codes) For(homes int, paths ...string) (best stripe.Code) {
 	for _, path := range paths {
 		coding, nearest := c.Archive, ""
@@ -72,7 +72,7 @@ func (c Codes) For(homes int, paths ...string) (best stripe.Code) {
 		if !coding.Stated {
 			code, _ = stripe.ForHomes(homes)
 		}
-		if code.N-code.K > best.N-best.K {
+		if best == (stripe.Code{}) || code != (stripe.Code{}) && code.CompareSafety(best) > 0 {
 			best = code
 		}
 	}

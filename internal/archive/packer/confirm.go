@@ -11,8 +11,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/archive/place"
-	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
@@ -22,7 +20,7 @@ import (
 // confirmsAtOnce is how many items are read at once through layouts that other folders have listed.
 const confirmsAtOnce = 16
 
-var errUnconfirmed = errors.New("the stripe that the catalog names does not give it, and it has no code for a new one; store it with 'place --folder F --copies N'")
+var errUnconfirmed = errors.New("the stripe that the catalog names does not give it or is not safe, and it has no code for a new one; store it with 'place --folder F --copies N'")
 
 // confirm sees that each coded item which this folder has imported has a layout that the folder has read. It gives the others a new stripe,
 // and so it does for a file that has the bytes of a shard.
@@ -119,14 +117,19 @@ func (s *selection) addUnreadable(ctx context.Context, ids []mesh.ItemID) (map[m
 	return stored, nil
 }
 
-// readThrough reads some items from their stripes, and adds those that it gets whole to stored.
+// readThrough reads some items from their stripes, and adds to stored those that it gets whole, from stripes that it can trust.
 func (p *Packer) readThrough(ctx context.Context, items []shards.Item, stored map[mesh.ItemID]bool) error {
-	reader, err := transfer.NewReader(p.archive, p.how.Fetcher, place.Newest(p.archive, p.how))
+	var ids []mesh.ItemID
+	for _, it := range items {
+		ids = append(ids, it.ID)
+	}
+	trust, err := p.newTruster(ids)
 	if err != nil {
 		return err
 	}
+	reader := trust.reader
 	var mu sync.Mutex
-	var marks []unconfirmed.Mark
+	read := map[mesh.ItemID]stripe.Layout{}
 	var readers errgroup.Group
 	readers.SetLimit(confirmsAtOnce)
 	fresh := reader.FreshShards()
@@ -134,11 +137,14 @@ func (p *Packer) readThrough(ctx context.Context, items []shards.Item, stored ma
 		it.Stripe = func(_ context.Context, id stripe.ID) (shards.Stripe, error) { return Listed(reader, id) }
 		readers.Go(func() error {
 			for _, layout := range it.Layouts {
+				if !trust.hasGoodCode(it.ID, layout) {
+					continue
+				}
 				it.Layouts = []stripe.Layout{layout}
 				shares, unread := fresh.Item(ctx, it, 0, it.Size, p.moved())
 				if reader.NoteShares(shares); unread == nil {
 					mu.Lock()
-					stored[it.ID], marks = true, append(marks, unconfirmed.MarkOf(it.ID, layout))
+					read[it.ID] = layout
 					mu.Unlock()
 					break
 				}
@@ -147,5 +153,10 @@ func (p *Packer) readThrough(ctx context.Context, items []shards.Item, stored ma
 		})
 	}
 	_ = readers.Wait() // an item that cannot be read gets a new stripe, whatever the reason
+	trust.keepSound(ctx, read)
+	var marks []unconfirmed.Mark
+	for id, layout := range read {
+		stored[id], marks = true, append(marks, unconfirmed.MarkOf(id, layout))
+	}
 	return cmp.Or(unconfirmed.NoteRead(p.archive, marks), ctx.Err())
 }

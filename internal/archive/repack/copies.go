@@ -73,18 +73,13 @@ func (r *run) converted(s *survey, claims []claim) (wanted []claim, err error) {
 	if err := cmp.Or(errNames, errPacks, errInventories, errCodes, errCopies, errHomes); err != nil {
 		return nil, err
 	}
-	more, inService := cmp.Or(place.Exceptions(a), new(health.Exceptions)), map[uint32]bool{}
-	for _, p := range a.Version.Providers() {
-		if p.Kind == catalog.Daemon && !p.Retired {
-			inService[homes.Of(p.ID)] = true
-		}
-	}
+	more, inService := cmp.Or(place.Exceptions(a), new(health.Exceptions)), homes.InService(a.Version)
 	for i, c := range claims {
 		it, _, err := a.Version.Item(c.item)
 		if err != nil {
 			return nil, err
 		}
-		isCoded := codes.For(len(inService), paths[c.item]...) != stripe.Code{}
+		isCoded := codes.For(inService, paths[c.item]...) != stripe.Code{}
 		if it.Size != c.size || inPlace[i] || !isCoded || packs[c.item] != "" || more.Unknown || more.Copies[c.item] > 0 {
 			continue
 		}

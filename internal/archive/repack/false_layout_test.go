@@ -2,6 +2,7 @@ package repack_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -162,5 +163,42 @@ func TestAFileWithTheBytesOfAShardGetsAStripe(t *testing.T) {
 			w.SetDown(true, w.Item(file).Holders[0].Provider)
 			w.wantReadable()
 		})
+	}
+}
+
+// The thief has the file's true bytes, and its stripe gives them today.
+func TestPlaceDoesNotLeaveAFileToAPoorStripe(t *testing.T) {
+	t.Parallel()
+	stripes := map[string]func(w *world, data []byte){
+		"few spare shards": func(w *world, data []byte) { w.StoreStripe(stripe.Code{K: 2, N: 3}, 0, data) },
+		"few for its size": func(w *world, data []byte) { w.StoreStripe(stripe.Code{K: 3, N: 5}, 0, data) },
+		"few holders": func(w *world, data []byte) {
+			c := w.StoreStripe(packertest.Code, 0, data)
+			w.sign(catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: c.Shards[2], Size: c.ShardSize()}, catalog.Item{ID: c.Shards[3], Size: c.ShardSize()})})
+		},
+		"holders that have nothing": func(w *world, data []byte) {
+			c := w.StoreStripe(packertest.Code, 0, data)
+			w.Check(errors.Join(os.Remove(w.CopyPath(2, c.Shards[2])), os.Remove(w.CopyPath(3, c.Shards[3]))))
+		},
+		"one wrong byte of parity": func(w *world, data []byte) {
+			c := stripetest.Pack(w.T, packertest.Code, data)
+			for piece := range c.Code.Pieces(c.Entries[0].Offset+uint64(len(data))-1, 1) {
+				c.Bytes[3][piece.At]++
+			}
+			c.Shards[3] = content.ID(c.Bytes[3])
+			w.StoreCoded(c, 0)
+		},
+	}
+	for name, store := range stripes {
+		for _, size := range []int{500, 150_000} {
+			t.Run(fmt.Sprint(name, size), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t)
+				store(w, w.Bytes[w.Add("data", size)[0]])
+				if got := w.Place(packertest.Coded()); got.Stripes.Count != 1 {
+					t.Errorf("the report is %+v", got.Stripes)
+				}
+			})
+		}
 	}
 }

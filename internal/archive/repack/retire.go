@@ -147,7 +147,7 @@ func (r *run) isCovered(s *survey, o *old, covered cover) (bool, error) {
 	v := r.archive.Version
 	needs := func(id mesh.ItemID) bool {
 		other := covered[id]
-		return other == nil || slices.ContainsFunc(other, o.has) || !o.lost && !isAsSafe(s.weakest(other), o.code)
+		return other == nil || slices.ContainsFunc(other, o.has) || !o.lost && s.weakest(other).CompareSafety(o.code) < 0
 	}
 	needed := false
 	for _, key := range o.records {
@@ -198,8 +198,6 @@ func (o *old) takeOut(v *catalog.Version, d *catalog.Draft, retired map[stripe.I
 		}
 	})
 }
-
-func isAsSafe(code, as stripe.Code) bool { return code.N-code.K >= as.N-as.K }
 
 // keepNamed takes out of a draft's drops any shard that has been imported as a file, as from a provider's disk.
 func (r *run) keepNamed(d *catalog.Draft) error {

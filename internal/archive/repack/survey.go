@@ -40,13 +40,11 @@ func (u *use) tainted() bool { return u.takenDown > 0 || u.withdrawn }
 
 func (u *use) hasDead() bool { return u.live < u.all || u.withdrawn }
 
-func (u *use) spareShards() int { return u.code.N - u.code.K }
-
 // compare puts first the stripe in which an item had better stay. It is a total order, so no two stripes can each stand in for the other.
 // A stripe that repacking has just written comes before those that it was made from.
 func (u *use) compare(other *use) int {
 	return cmp.Or(
-		falseFirst(u.lost, other.lost), other.spareShards()-u.spareShards(), falseFirst(u.withdrawn, other.withdrawn),
+		falseFirst(u.lost, other.lost), other.code.CompareSafety(u.code), falseFirst(u.withdrawn, other.withdrawn),
 		cmp.Compare(u.takenDown, other.takenDown), falseFirst(u.hasDead(), other.hasDead()),
 		cmp.Compare(other.live, u.live), cmp.Compare(u.all, other.all), u.id.Compare(other.id))
 }
@@ -278,8 +276,7 @@ func oneRound(uses []*use) map[stripe.ID]bool {
 	return ids
 }
 
-// weakest returns the code with fewest spare shards among a layout's stripes.
+// weakest returns the least safe code among a layout's stripes.
 func (s *survey) weakest(layout stripe.Layout) stripe.Code {
-	spare := func(e stripe.Extent) int { return s.uses[e.Stripe].spareShards() }
-	return s.uses[slices.MinFunc(layout, func(x, y stripe.Extent) int { return spare(x) - spare(y) }).Stripe].code
+	return s.uses[slices.MinFunc(layout, func(x, y stripe.Extent) int { return s.uses[x.Stripe].code.CompareSafety(s.uses[y.Stripe].code) }).Stripe].code
 }

@@ -137,8 +137,13 @@ func (r *Reader) Whole(ctx context.Context, id mesh.ItemID) ([]byte, error) {
 // Verify reads a range of one provider's copy, past any cache, and fails unless the bytes are the item's.
 // It then returns the offset that failed.
 func (r *Reader) Verify(ctx context.Context, p *catalog.Provider, id mesh.ItemID, size, offset, length uint64) (failedAt uint64, err error) {
-	only := download.Holder{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name}
-	shares, err := download.Range(ctx, download.Over(r.Line, r.plain.Fresh()), download.Item{ID: id, Size: size, Holders: []download.Holder{only}}, offset, length, io.Discard)
+	return r.ReadFrom(ctx, p, download.Item{ID: id, Size: size}, offset, length, io.Discard)
+}
+
+// ReadFrom is Verify that writes the bytes.
+func (r *Reader) ReadFrom(ctx context.Context, p *catalog.Provider, it download.Item, offset, length uint64, to io.Writer) (failedAt uint64, err error) {
+	it.Holders = []download.Holder{{Source: fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, Name: p.Name}}
+	shares, err := download.Range(ctx, download.Over(r.Line, r.plain.Fresh()), it, offset, length, to)
 	if err != nil && len(shares) > 0 && shares[0].Err != nil {
 		return shares[0].FailedAt, shares[0].Err
 	}

@@ -9,6 +9,7 @@
 package stripe
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 )
@@ -77,6 +78,13 @@ func (c Code) RebuildAt() int { return c.N - max((c.N-c.K)/3, 1) }
 // Settled is the number of proved shards at which a stripe may replace another way of storing its items.
 // It lies halfway between RebuildAt and N.
 func (c Code) Settled() int { return (c.RebuildAt() + c.N + 1) / 2 }
+
+// CompareSafety is positive if c is the safer code, and 0 if they are alike. It goes by the spare shards, N-K. But a large code
+// with few of them for its size fails when a third of the providers are dark, so it counts no more than 3(N-2K) of them.
+func (c Code) CompareSafety(other Code) int {
+	useful := func(c Code) int { return min(c.N-c.K, 3*(c.N-2*c.K)) }
+	return cmp.Or(useful(c)-useful(other), (c.N-c.K)-(other.N-other.K))
+}
 
 // RowSize is the payload in one row.
 func (c Code) RowSize() uint64 { return uint64(c.K) * CellSize }

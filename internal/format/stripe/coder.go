@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -38,6 +39,23 @@ func (c *Coder) Decode(blocks [][]byte) error {
 		return err
 	}
 	return c.rs.ReconstructData(blocks)
+}
+
+// ErrDisagree means that a stripe's shards were not made from one payload.
+var ErrDisagree = errors.New("its shards do not agree")
+
+// Verify returns ErrDisagree unless any K of the blocks give the same data. It fills the empty ones.
+func (c *Coder) Verify(blocks [][]byte) error {
+	if err := c.checkEnough(blocks); err != nil {
+		return err
+	}
+	if err := c.rs.Reconstruct(blocks); err != nil {
+		return err
+	}
+	if agree, err := c.rs.Verify(blocks); !agree {
+		return cmp.Or(err, ErrDisagree)
+	}
+	return nil
 }
 
 // restore is Decode that also fills the parity blocks which are wanted.

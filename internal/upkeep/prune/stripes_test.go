@@ -2,6 +2,9 @@ package prune
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -141,6 +144,42 @@ func TestAShardGoesOnlyIfAnotherHolderServesItOrItsStripeIsRetired(t *testing.T)
 			early := !w.hasShard(s.Shards[0])
 			if w.epochs(keepEpochs); early || w.hasShard(s.Shards[0]) == c.goes {
 				t.Errorf("the shard went early: %v, and is there: %v, with %+v", early, w.hasShard(s.Shards[0]), w.keeper.Progress())
+			}
+		})
+	}
+}
+
+// Each seed has a catalog and verdicts that may speak well of a stripe whose layout is false, or whose shards are gone or damaged.
+func TestNoCopyIsPrunedOnTheCatalogsWord(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, random := wholeAtZero(t), rand.New(rand.NewPCG(seed, 5))
+			s, isTrue := stripetest.Pack(t, oneOfThree, data(1)), random.IntN(3) > 0
+			if !isTrue {
+				s = stripetest.Pack(t, oneOfThree, data(2))
+			}
+			w.list(s, 0, 1, 2)
+			given := false
+			for p, id := range s.Shards {
+				switch path := folderstore.CopyPath(w.stores[p].String(), id); random.IntN(4) {
+				case 0:
+					given = isTrue
+				case 1:
+					must(0, os.Remove(path))
+				default:
+					damaged := bytes.Clone(s.Bytes[p])
+					damaged[stripe.HeaderSize+s.Entries[0].Offset+random.Uint64N(s.Entries[0].Size)]++
+					must(0, errors.Join(os.Remove(path), os.WriteFile(path, damaged, 0o600)))
+				}
+			}
+			w.place(1)
+			for range 2 * keepEpochs {
+				w.Close(publishtest.Epoch{})
+				_ = w.look()
+			}
+			if w.holds(1) == given {
+				t.Errorf("the stripe gives the item: %t, and the copy is there: %t, with %+v", given, w.holds(1), w.keeper.Progress())
 			}
 		})
 	}
