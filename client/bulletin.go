@@ -165,18 +165,36 @@ type Routing struct {
 	NoBulletin string    `json:"no_bulletin,omitempty"`
 }
 
-// routing returns what a fresh bulletin says of an item's holders.
-func (c *Client) routing(ctx context.Context, v *Verdict, item *Item) Routing {
+// firstHolders returns the providers that a read asks first: those of whole copies, and of the shards that have a small item.
+func firstHolders(item *Item) (providers []ProviderID) {
+	holders := item.Holders
+	if item.Direct != nil {
+		for _, shard := range item.Direct.Shards {
+			holders = append(slices.Clip(holders), shard.Holders...)
+		}
+	}
+	for _, h := range holders {
+		providers = append(providers, h.Provider.ID)
+	}
+	return providers
+}
+
+// routing returns what a fresh bulletin says of some providers, or with none of all.
+func (c *Client) routing(ctx context.Context, v *Verdict, providers []ProviderID) Routing {
 	ctx, cancel := context.WithTimeout(ctx, bulletinPatience)
 	defer cancel()
-	providers := make([]ProviderID, len(item.Holders))
-	for i, h := range item.Holders {
-		providers[i] = h.Provider.ID
-	}
-	if len(item.Layouts) > 0 {
-		providers = nil // a stripe has too many holders for a proof
-	}
-	b, err := c.bulletinAfter(ctx, v, providers)
+	var b *Bulletin
+	err := c.advanceBulletin(func(floor bulletin.Serial) (bulletin.Serial, error) {
+		excerpt, err := c.bulletins.ForRouting(ctx, &v.head.Header, floor, providers)
+		if err != nil {
+			return floor, err
+		}
+		// Retired keys may have signed it, with any date. On record, it would shut out the true bulletins until then.
+		if b = c.newBulletin(&excerpt.Head, excerpt.Entries); v.hint && (b.Stale || b.Epoch > c.pool.Due()) {
+			return floor, errors.New("the newest one is not of the present time")
+		}
+		return excerpt.Head.Serial, nil
+	})
 	switch {
 	case err != nil:
 		return Routing{NoBulletin: err.Error()}

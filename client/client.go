@@ -82,6 +82,9 @@ type Options struct {
 	HTTPClient *http.Client
 	// Progress, if set, is told how long work is going, in a short phrase.
 	Progress func(phrase string)
+	// Searched, if set, is given the verdict of each search that a read, a look-up or a job makes.
+	// They make none while the latest verdict is on time and not thin, so it is the place for a warning.
+	Searched func(*Verdict)
 	// Now replaces the clock, which gives a verdict its age and a job its epoch.
 	Now func() time.Time
 }
@@ -98,10 +101,12 @@ type Client struct {
 	guarded  *http.Client // for addresses that the mesh lists
 	auditors *http.Client // guarded, unless the caller gave its own
 	state    *state
+	routed   routeMark
 	names    publishedNames
 	proved   provedItems
 	clocks   serverClocks
 
+	shortcuts    shortcuts
 	bulletins    *remote.Bulletins
 	bulletinMark *bulletinMark
 
@@ -145,6 +150,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	servers.HTTP, servers.RosterHTTP = remote.HearingLatest(servers.HTTP, c.clocks.hear), remote.HearingLatest(servers.RosterHTTP, c.clocks.hear)
 	c.pool = remote.New(genesis, servers)
 	c.state = &state{dir: o.StateDir, checkDir: o.CheckStateDir, founding: genesis.Charter, first: genesis.Schedule.First, origin: c.pool.Origin()}
+	c.routed.state = c.state
 	c.bulletins, c.bulletinMark = remote.NewBulletins(c.pool), &bulletinMark{dir: o.StateDir, checkDir: o.CheckStateDir, mesh: c.pool.Origin().Mesh}
 	if o.SpareStateDir != "" {
 		dir := filepath.Join(o.SpareStateDir, genesis.ID().Short())
@@ -272,8 +278,7 @@ func (c *Client) record(found *remote.Found) (*Verdict, error) {
 		if found == nil {
 			return nil, nil
 		}
-		return nil, fmt.Errorf("%w: refusing verdict %d: %s has seen epoch %d, under another genesis (%s), and epochs never go back; "+
-			"if that mesh is unrelated, use another state folder", ErrState, found.Head.Epoch, c.state.dir, mark.head.Epoch, mark.head.Mesh.Short())
+		return nil, c.otherGenesis(found.Head.Epoch, mark.head)
 	}
 	if c.newest == nil || c.newest.head != mark.head {
 		if c.newest == nil || c.newest.head.Terms.Charter != mark.head.Terms.Charter || len(announced(mark.head)) > 0 {
@@ -283,4 +288,10 @@ func (c *Client) record(found *remote.Found) (*Verdict, error) {
 	}
 	shown := *c.newest // callers may change their copy
 	return &shown, nil
+}
+
+// otherGenesis refuses a verdict because the state folder has a later epoch of another mesh.
+func (c *Client) otherGenesis(refused Epoch, seen *verdict.Head) error {
+	return fmt.Errorf("%w: refusing verdict %d: %s has seen epoch %d, under another genesis (%s), and epochs never go back; "+
+		"if that mesh is unrelated, use another state folder", ErrState, refused, c.state.dir, seen.Epoch, seen.Mesh.Short())
 }

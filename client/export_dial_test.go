@@ -16,8 +16,10 @@ func (c *Client) DialProvidersWith(dial func(ctx context.Context, network, addre
 
 // GetInOrder is Get with no races between holders, so that its attempts do not depend on the machine's speed.
 func (c *Client) GetInOrder(ctx context.Context, id ItemID, w io.Writer) (*Transfer, error) {
-	return c.read(ctx, &heldItem{id: id}, func(r download.Reader, it download.Item) ([]download.Share, error) {
+	out := &download.CountingWriter{W: w}
+	run := func(ctx context.Context, r download.Reader, it download.Item) ([]download.Share, error) {
 		it.NoRaces = true
-		return download.Range(ctx, r, it, 0, it.Size, w)
-	})
+		return download.Range(ctx, r, it, out.N, it.Size-out.N, out)
+	}
+	return c.read(ctx, &heldItem{id: id}, reading{0, ToEnd, run, func() bool { return out.Err != nil }})
 }

@@ -25,14 +25,14 @@ const (
 // new as the client's own record, it returns that record, with Unconfirmed set.
 // Check Age or Late to tell whether the result is fresh enough.
 func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
-	return c.survey(ctx, func(trusted *verdict.Header) (*remote.Found, error) { return c.pool.LatestOfAll(ctx, trusted) })
+	return c.surveyPastRoutes(ctx, func(trusted *verdict.Header) (*remote.Found, error) { return c.pool.LatestOfAll(ctx, trusted) })
 }
 
 // Poll is Latest for a program that calls it every few minutes for as long as it runs. Its first call is
 // Latest. Later ones ask one server, and several when a verdict is due. It asks them all before it takes a new one.
 // Just after a cutoff it first waits for a twelfth of a slot, which is 30 s with hourly epochs.
 func (c *Client) Poll(ctx context.Context) (*Verdict, error) {
-	return c.survey(ctx, c.pool.Track(ctx))
+	return c.surveyPastRoutes(ctx, c.pool.Track(ctx))
 }
 
 func (c *Client) survey(ctx context.Context, search func(trusted *verdict.Header) (*remote.Found, error)) (*Verdict, error) {
@@ -131,6 +131,9 @@ func (c *Client) next(ctx context.Context, after Epoch, question *Question) (v *
 		}
 		c.heard()
 	}
+	if err == nil && c.behindRoutes(v) {
+		v, err = c.Latest(ctx)
+	}
 	return v, attached, err
 }
 
@@ -200,13 +203,16 @@ func (c *Client) recent(ctx context.Context) (*Verdict, error) {
 	if v, err = c.recorded(ctx); err != nil || c.fresh(v) {
 		return v, err
 	}
-	return c.Latest(ctx)
+	if v, err = c.Latest(ctx); err == nil && c.options.Searched != nil {
+		c.options.Searched(v)
+	}
+	return v, err
 }
 
 // fresh reports whether Next is watching for the verdict after v, or the servers
 // were heard lately: within a slot, or much less if that verdict has just fallen due.
 func (c *Client) fresh(v *Verdict) bool {
-	if v == nil {
+	if v == nil || c.behindRoutes(v) {
 		return false
 	}
 	overdue, interval := v.overdue(), c.genesis.Schedule.SlotLength()

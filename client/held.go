@@ -24,6 +24,25 @@ type holding struct {
 	listedBy *Verdict
 }
 
+// heldAt returns an item that is held by the verdict which routed it. Nothing in a hint may outlive its read.
+func heldAt(r routed) *heldItem {
+	h := &heldItem{id: r.item.ID}
+	h.last.Store(&holding{r.verdict.Root, r.item, r.verdict})
+	return h
+}
+
+// hold returns an item by the latest verdict, which is never a hint.
+func (c *Client) hold(ctx context.Context, h *heldItem) (*Item, error) {
+	if r, err := c.shortcut(ctx, Question{Kind: AskRead, Item: h.id}, false); err == nil {
+		return h.by(ctx, r.verdict)
+	}
+	v, err := c.recent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return h.by(ctx, v)
+}
+
 // by returns the item's holders by the latest verdict. If that gives none,
 // it returns the last that were known, at their present addresses.
 func (h *heldItem) by(ctx context.Context, latest *Verdict) (*Item, error) {

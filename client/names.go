@@ -36,6 +36,13 @@ var ErrWithdrawn = errors.New("the archive has withdrawn it")
 // Lookup returns the published file at a path, or ErrNotFound if it is proved that there is none.
 // The latest verdict vouches for the answer, and Get reads the file by its ID.
 func (c *Client) Lookup(ctx context.Context, path string) (*Name, error) {
+	if r, err := c.shortcut(ctx, Question{Kind: AskRecord, Record: nametree.Published.Key(catalog.RecordID{})}, false); err == nil {
+		if tree, err := c.publishedTree(ctx, r.verdict); err == nil {
+			if name, err := lookUpName(tree, r.verdict, path); err == nil {
+				return name, nil
+			}
+		}
+	}
 	return readPublished(ctx, c, func(tree nametree.Tree, v *Verdict) (*Name, error) { return lookUpName(tree, v, path) })
 }
 

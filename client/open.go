@@ -41,12 +41,8 @@ func (e readFailure) As(target any) bool { return errors.As(e.error, target) }
 // Open returns an item as an io.ReaderAt and io.ReadSeekCloser, for zip.NewReader,
 // http.ServeContent and the like. Its reads fail once ctx has ended.
 func (c *Client) Open(ctx context.Context, id ItemID) (*File, error) {
-	v, err := c.recent(ctx)
-	if err != nil {
-		return nil, err
-	}
 	held := &heldItem{id: id}
-	item, err := held.by(ctx, v)
+	item, err := c.hold(ctx, held)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,13 @@ type provedItems struct {
 	stripes *lru.Cache[provedKey[StripeID], *Stripe]
 	// stripesBy is the last verdict that has proved a stripe.
 	stripesBy *atomic.Pointer[Hash]
+	// record is the last that came with a shortcut.
+	record *atomic.Pointer[provedRecord]
+}
+
+type provedRecord struct {
+	provedKey[RecordKey]
+	proof []byte
 }
 
 type provedKey[ID any] struct {
@@ -29,23 +36,32 @@ type provedKey[ID any] struct {
 func newProvedItems() provedItems {
 	items, _ := lru.New[provedKey[ItemID], *Item](maxProvedItems) // it fails only for a size under 1
 	stripes, _ := lru.New[provedKey[StripeID], *Stripe](maxProvedStripes)
-	return provedItems{items, stripes, new(atomic.Pointer[Hash])}
+	return provedItems{items, stripes, new(atomic.Pointer[Hash]), new(atomic.Pointer[provedRecord])}
 }
 
-// item is v.Item, without the field Stripes.
+// item is v.Item, with the field Direct in place of Stripes.
 func (p provedItems) item(ctx context.Context, v *Verdict, id ItemID) (*Item, error) {
 	key := provedKey[ItemID]{v.Root, id}
 	if item, known := p.items.Get(key); known {
 		return item, nil
 	}
-	item, err := p.prove(ctx, v, id)
+	item, err := v.locate(ctx, AskRead, id)
 	if err == nil {
 		p.items.Add(key, item)
 	}
 	return item, err
 }
 
-// prove is item that always asks. A first coded item takes one question. Later ones are asked for
+// remember keeps the answer to a shortcut's question.
+func (p provedItems) remember(v *Verdict, a *Answer) {
+	if a.Question.Kind == AskRead {
+		p.items.Add(provedKey[ItemID]{v.Root, a.Question.Item}, a.Item)
+	} else {
+		p.record.Store(&provedRecord{provedKey[RecordKey]{v.Root, a.Question.Record}, a.RecordProof})
+	}
+}
+
+// prove is v.Item, without the field Stripes. A first coded item takes one question. Later ones are asked for
 // without their stripes, which are most of a proof and may be known.
 func (p provedItems) prove(ctx context.Context, v *Verdict, id ItemID) (*Item, error) {
 	kind := AskLocation

@@ -11,6 +11,9 @@ import (
 // request, and is proved. So is its absence, and that a list leaves none out.
 func (v *Verdict) Records(ctx context.Context) RecordReader {
 	return catalog.RecordProofs{Root: v.head.After.Catalog.Root, Prove: func(key RecordKey) ([]byte, error) {
+		if known := v.client.proved.record.Load(); known != nil && known.provedKey == (provedKey[RecordKey]{v.Root, key}) {
+			return known.proof, nil
+		}
 		answer, err := v.Ask(ctx, Question{Kind: AskRecord, Record: key})
 		if err != nil {
 			return nil, err

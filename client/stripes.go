@@ -27,6 +27,7 @@ type (
 const (
 	AskLocation = proof.Location // Item
 	AskLayout   = proof.Layout   // Item
+	AskRead     = proof.Read     // Item
 	AskStripe   = proof.Stripe   // Stripe
 )
 
@@ -83,48 +84,4 @@ func (v *Verdict) withStripes(ctx context.Context, item *Item) (*Item, error) {
 	}
 	whole.Stripes = slices.DeleteFunc(whole.Stripes, func(s *Stripe) bool { return s == nil })
 	return &whole, nil
-}
-
-// A stripeRead is one download's use of an item's stripes.
-type stripeRead struct {
-	*shards.Source
-	holders map[heldShard]CopyStatus
-	short   bool // the verdict passes too few shards of a stripe that it came to
-}
-
-type heldShard struct {
-	shard    ItemID
-	provider ProviderID
-}
-
-// readStripes prepares to read an item from its stripes, by the latest verdict.
-func (c *Client) readStripes(held *heldItem, latest *Verdict, item *Item, news *Bulletin, reporter *damageReporter) *stripeRead {
-	read := &stripeRead{holders: map[heldShard]CopyStatus{}}
-	// The record of failures is left out. The stripe reader has its own, and a dead holder costs it little.
-	rank := ranking{bulletin: news}
-	find := func(ctx context.Context, id StripeID) (shards.Stripe, error) {
-		proved, err := held.stripe(ctx, latest, id)
-		if err != nil {
-			return shards.Stripe{}, err
-		}
-		read.short = read.short || proved.Margin() < 0
-		for _, shard := range proved.Shards {
-			reporter.watch(shard.ID, shard.Holders)
-			for _, h := range shard.Holders {
-				read.holders[heldShard{shard.ID, h.Provider.ID}] = h.Status
-			}
-		}
-		return shards.Proved(proved, rank.source), nil
-	}
-	read.Source = c.stripes.Through(reporter).Source(shards.Item{ID: item.ID, Size: item.Size, Layouts: item.Layouts, Stripe: find})
-	return read
-}
-
-func (r *stripeRead) attempts() (attempts []Attempt) {
-	for _, s := range r.Shares {
-		a := attempt(&Provider{ID: s.Provider, Name: s.Name}, s.Bytes, s.Err)
-		a.Shard, a.Status = &s.Shard, r.holders[heldShard{s.ID, s.Provider}]
-		attempts = append(attempts, a)
-	}
-	return attempts
 }

@@ -233,7 +233,7 @@ func TestTheItemsOfOneStripeShareItsProof(t *testing.T) {
 	c := w.open(client.Options{OnlyServers: true}, newHost(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		if query := r.URL.Query(); query.Has("location") || query.Has("stripe") {
 			withStripe.Add(1)
-		} else if query.Has("layout") {
+		} else if query.Has("read") {
 			without.Add(1)
 		}
 		honest.ServeHTTP(out, r)
@@ -243,8 +243,16 @@ func TestTheItemsOfOneStripeShareItsProof(t *testing.T) {
 			t.Errorf("a tiny item took %+v", attempts)
 		}
 	}
-	if withStripe.Load() != 1 || without.Load() != 19 {
-		t.Errorf("%d questions for the stripe, and %d for layouts alone", withStripe.Load(), without.Load())
+	if withStripe.Load() != 0 || without.Load() > 21 { // one more finds that there is no bulletin
+		t.Errorf("%d questions for the stripe, and %d for an item's own shards", withStripe.Load(), without.Load())
+	}
+	w.providers[0].stop()
+	w.providers[1].stop()
+	for _, data := range items {
+		wantItem(t, c, data)
+	}
+	if withStripe.Load() != 1 {
+		t.Errorf("with the data shards gone, %d questions for the stripe", withStripe.Load())
 	}
 }
 

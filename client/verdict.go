@@ -45,6 +45,7 @@ type Verdict struct {
 	head    *verdict.Head
 	charter *mesh.Charter
 	seen    time.Time // when this client got it, by the monotonic clock
+	hint    bool      // no search has confirmed it, so it may only route a read by ID
 }
 
 func (c *Client) newVerdict(head *verdict.Head, charter *mesh.Charter) *Verdict {

@@ -231,7 +231,7 @@ func (u *user) followOpenAPI() {
 	fill := strings.NewReplacer("{epoch}/proof", "1/proof?provider=0", "{epoch}", fmt.Sprint(u.mesh.Epoch), "{slot}", "5", "{provider}", "0", "{seq}", fmt.Sprint(genesis.Catalog.Seq),
 		"charters/{hash}", "charters/"+genesis.Charter.Hash().String(), "modules/{hash}", "modules/"+job.ModuleHash(nil).String(),
 		"statements/{provider}", "statements/0?from=1&to=1", "keys/{key}", "keys/"+u.mesh.Item.String(),
-		"suspensions", "suspensions?providers=0,1", "v1/{kind}/{prefix}/{hash}", content.ItemPath(u.mesh.Item))
+		"v1/route", "v1/route?read="+u.mesh.Item.String(), "suspensions", "suspensions?providers=0,1", "v1/{kind}/{prefix}/{hash}", content.ItemPath(u.mesh.Item))
 	calls := 0
 	for path, operations := range api.Paths {
 		if _, ofDaemon := operations["servers"]; ofDaemon {

@@ -69,6 +69,24 @@ paths:
           content: {application/octet-stream: {}}
         "206": {description: The range that was asked for., content: {application/octet-stream: {}}}
         "404": {$ref: "#/components/responses/Missing"}
+  /v1/route:
+    get:
+      tags: [live]
+      operationId: getRoute
+      summary: The newest head, a proof under it, and what the newest bulletin says of the holders.
+      description: The query is exactly one of the parameters below.
+      parameters:
+        - {name: read, in: query, description: An item to read., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: record, in: query, description: The key of a typed record., schema: {type: string}}
+      responses:
+        "200":
+          description: A route, as protocol.md describes it.
+          headers:
+            Cache-Control: {$ref: "#/components/headers/Briefly"}
+          content: {application/octet-stream: {}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Busy"}
   /v1/suspensions:
     get:
       tags: [live]
@@ -124,6 +142,7 @@ paths:
         - {name: item, in: query, description: An item's holders and their verdicts., schema: {$ref: "#/components/schemas/Hash"}}
         - {name: layout, in: query, description: An item's holders and its layouts in stripes., schema: {$ref: "#/components/schemas/Hash"}}
         - {name: location, in: query, description: The same with the first four of those stripes., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: read, in: query, description: "The same as layout, with the shards that have a small item.", schema: {$ref: "#/components/schemas/Hash"}}
         - {name: stripe, in: query, description: A stripe's shards with their holders and verdicts., schema: {type: string, pattern: "^[0-9a-f]{60}$"}}
         - {name: counted-jobs, in: query, description: The jobs of a provider that this verdict counts., schema: {$ref: "#/components/schemas/ID"}}
         - {name: wrong-jobs, in: query, description: A provider's results that are confirmed wrong., schema: {$ref: "#/components/schemas/ID"}}
@@ -516,6 +535,7 @@ components:
     Range: {name: Range, in: header, schema: {type: string}, example: bytes=0-32767}
   headers:
     Revalidate: {schema: {type: string, const: no-cache}}
+    Briefly: {schema: {type: string, const: "public, max-age=0, s-maxage=1"}}
     ForGood: {schema: {type: string, const: "public, max-age=31536000, immutable"}}
   requestBodies:
     Binary: {required: true, content: {application/octet-stream: {}}}

@@ -108,6 +108,7 @@ func (n *node) publicRoutes() http.Handler {
 	mux := n.healthRoutes()
 	mux.Handle("/", published)
 	mux.Handle("GET /"+layout.Latest, n.withProof(n.whenReady(published)))
+	mux.Handle("GET /"+layout.Route, n.whenReady(published))
 	mux.Handle("GET /"+layout.Epochs+"/{epoch}/{file}", n.whenHeld(published))
 	mux.HandleFunc("GET /v1/receipts/{epoch}/{slot}", n.serveReceipt)
 	mux.Handle("POST /"+remote.CertificatePath, n.certificateHandler())

@@ -60,13 +60,31 @@ func (d *Dir) Prove(buf []byte, e mesh.Epoch, question proof.Question, store *ca
 		if files, err = d.open(e); err != nil {
 			return
 		}
-		data, err = d.recent.get(buf, asked{files.serial, question}, proof.Files{
-			Table:   files.table,
-			Inputs:  files.inputs,
-			Catalog: func(ref mesh.CatalogRef) (catalog.Prover, error) { return adopted(store, ref) },
-		})
+		data, err = d.recent.get(buf, asked{files.serial, question}, files.forProofs(store))
 	})
 	return data, cmp.Or(fault, err)
+}
+
+// ProveWithHolders is Prove for a question about stripes. It also returns the holders that the answer names.
+func (d *Dir) ProveWithHolders(buf []byte, e mesh.Epoch, question proof.Question, store *catalog.Store) (data []byte, holders []mesh.ProviderID, err error) {
+	fault := durable.ReadMapped(func() {
+		var files *epochFiles
+		if files, err = d.open(e); err != nil {
+			return
+		}
+		from := files.forProofs(store)
+		from.Holding = func(p mesh.ProviderID) { holders = append(holders, p) }
+		data, err = from.Append(buf, question)
+	})
+	return data, holders, cmp.Or(fault, err)
+}
+
+func (f *epochFiles) forProofs(store *catalog.Store) proof.Files {
+	return proof.Files{
+		Table:   f.table,
+		Inputs:  f.inputs,
+		Catalog: func(ref mesh.CatalogRef) (catalog.Prover, error) { return adopted(store, ref) },
+	}
 }
 
 // adopted returns the version that a verdict names. Until the store has caught up, a rival may have its number.

@@ -22,27 +22,27 @@ func byAnyWay(ctx context.Context, r Reader, it Item, offset, length uint64, w i
 			return err
 		})
 	}
-	out := &countingWriter{w: w}
+	out := &CountingWriter{W: w}
 	failures := make([]error, len(ways))
 	for patient := len(ways) == 1; ; {
-		before := out.n
+		before := out.N
 		for i, way := range ways {
-			if patient && i == len(it.Coded) && out.n == before {
+			if patient && i == len(it.Coded) && out.N == before {
 				continue // the copies have failed at this byte already
 			}
-			switch failures[i] = way(ctx, out, offset+out.n, length-out.n, patient); {
-			case out.err != nil:
-				return shares, fmt.Errorf("writing the item: %w", out.err)
-			case out.n == length:
+			switch failures[i] = way(ctx, out, offset+out.N, length-out.N, patient); {
+			case out.Err != nil:
+				return shares, fmt.Errorf("writing the item: %w", out.Err)
+			case out.N == length:
 				return shares, nil
 			case ctx.Err() != nil:
 				return shares, ctx.Err()
 			}
 		}
-		if len(ways) == 1 || patient && out.n == before {
+		if len(ways) == 1 || patient && out.N == before {
 			return shares, unreadable{errors.Join(failures...)}
 		}
-		patient = out.n == before
+		patient = out.N == before
 	}
 }
 
@@ -51,14 +51,15 @@ type unreadable struct{ error }
 
 func (e unreadable) Unwrap() []error { return []error{ErrUnreadable, e.error} }
 
-type countingWriter struct {
-	w   io.Writer
-	n   uint64
-	err error
+// A CountingWriter tells how far a read has come, and whether it was the writer that failed.
+type CountingWriter struct {
+	W   io.Writer
+	N   uint64
+	Err error
 }
 
-func (c *countingWriter) Write(data []byte) (n int, _ error) {
-	n, c.err = c.w.Write(data)
-	c.n += uint64(n)
-	return n, c.err
+func (c *CountingWriter) Write(data []byte) (n int, _ error) {
+	n, c.Err = c.W.Write(data)
+	c.N += uint64(n)
+	return n, c.Err
 }

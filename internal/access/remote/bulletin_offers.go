@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,9 +34,10 @@ type offer struct {
 	server Server
 	head   bulletin.Head
 	front  []byte
+	proof  []byte // what came with a route, in place of front
 }
 
-func (o offer) whole() bool { return len(o.front) < offerBytes }
+func (o offer) whole() bool { return o.proof == nil && len(o.front) < offerBytes }
 
 // offers asks the named servers and a random sample of auditors for their bulletins, in the background.
 type offers struct {
@@ -80,7 +82,7 @@ func (o *offers) refresh() {
 			defer cancel()
 			got, err := s.offerBulletin(ctx)
 			o.hear(ctx, s, got, err)
-			round.hear(got, err)
+			round.hear(s, got, err)
 		})
 	}
 	go func() {
@@ -114,13 +116,32 @@ func (o *offers) hear(ctx context.Context, s Server, got offer, err error) {
 	}
 	delete(o.flying, s)
 	if err == nil {
-		o.received[s] = got
+		if had, ok := o.received[s]; !ok || had.head.Serial != got.head.Serial || had.proof == nil {
+			o.received[s] = got
+		}
 		return
 	}
 	o.causes[s] = err
 	if _, answered := errors.AsType[*StatusError](err); !answered {
 		o.replace(s)
 	}
+}
+
+// add takes an offer that came with another answer.
+func (o *offers) add(got offer) {
+	o.mu.Lock()
+	o.received[got.server] = got
+	round := o.round
+	o.mu.Unlock()
+	round.hear(got.server, got, nil)
+}
+
+// recent reports whether callers can use the offers without waiting.
+func (o *offers) recent() (*offerRound, bool) {
+	o.refresh()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.round, o.pool.options.Now().Sub(o.heard).Abs() < roundLifetime
 }
 
 func (o *offers) replace(s Server) {
@@ -138,22 +159,23 @@ func (o *offers) reject(s Server, cause error) {
 
 // await returns once the offers are recent. It leaves a caller with a deadline
 // a quarter of its time, in which to use the earlier offers.
-func (o *offers) await(ctx context.Context) error {
-	o.refresh()
-	o.mu.Lock()
-	round, recent := o.round, o.pool.options.Now().Sub(o.heard).Abs() < roundLifetime
-	o.mu.Unlock()
+func (o *offers) await(ctx context.Context, hurried bool) error {
+	round, recent := o.recent()
 	if recent {
 		return ctx.Err()
+	}
+	ended := round.ended
+	if hurried {
+		ended = round.mostlyEnded
 	}
 	var short <-chan time.Time
 	if deadline, ok := ctx.Deadline(); ok {
 		short = time.After(time.Until(deadline) / 4 * 3)
 	}
 	select {
-	case <-round.ended.Done():
+	case <-ended.Done():
 		if round.roster != o.pool.rosterNumber() {
-			return o.await(ctx)
+			return o.await(ctx, hurried)
 		}
 	case <-short:
 	case <-ctx.Done():
@@ -161,14 +183,14 @@ func (o *offers) await(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// newestFirst returns the last offer of each server.
+// newestFirst returns the last offer of each server. Among equals, those with a proof come first.
 func (o *offers) newestFirst() (all []offer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, got := range o.received {
 		all = append(all, got)
 	}
-	slices.SortFunc(all, func(a, b offer) int { return b.head.Compare(a.head.Serial) })
+	slices.SortFunc(all, func(a, b offer) int { return cmp.Or(b.head.Compare(a.head.Serial), len(b.proof)-len(a.proof)) })
 	return all
 }
 
@@ -217,5 +239,5 @@ func (s Server) readOffer(body io.Reader) (offer, error) {
 	}
 	r := wire.NewReader("bulletin", front)
 	head := bulletin.ReadHead(r)
-	return offer{s, head, front}, r.Err()
+	return offer{server: s, head: head, front: front}, r.Err()
 }

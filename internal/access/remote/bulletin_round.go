@@ -13,43 +13,65 @@ import (
 // The first answer is not enough, since it may be a liar's old bulletin.
 const roundPatience = 750 * time.Millisecond
 
+// A read that meets a suspended holder loses a quarter of a second, so it should not wait long for a silent auditor.
+// Each offer after the first takes patienceStep off its wait, down to leastPatience once it has maxWatched.
+const (
+	patienceStep  = roundPatience / (maxWatched - 1)
+	leastPatience = 60 * time.Millisecond
+)
+
 // An offerRound decides when callers have waited long enough for one round of requests.
 type offerRound struct {
 	began  time.Time
 	roster int // the pool's rosterNumber then
 	ended  context.Context
 	end    context.CancelFunc
+	// mostlyEnded is for a caller in a hurry. It ends no later than ended.
+	mostlyEnded context.Context
+	endMostly   context.CancelFunc
+	// answered is closed at the first answer.
+	answered chan struct{}
 	// enough servers that offer the same bulletin end the round at once.
 	enough int
 
-	mu       sync.Mutex
-	answered bool
-	offered  map[bulletin.Serial]int
+	mu      sync.Mutex
+	first   time.Time // of the answers
+	offered map[Server]bulletin.Serial
 }
 
 func newOfferRound(p *Pool) *offerRound {
-	r := &offerRound{began: p.Now(), roster: p.rosterNumber(), enough: p.allButFaulty(), offered: map[bulletin.Serial]int{}}
+	r := &offerRound{began: p.Now(), roster: p.rosterNumber(), enough: p.allButFaulty(), answered: make(chan struct{}), offered: map[Server]bulletin.Serial{}}
 	r.ended, r.end = context.WithCancel(context.Background())
+	r.mostlyEnded, r.endMostly = context.WithCancel(r.ended)
 	return r
 }
 
 // hear takes the result of one request.
-func (r *offerRound) hear(got offer, err error) {
+func (r *offerRound) hear(s Server, got offer, err error) {
 	if _, refused := errors.AsType[*StatusError](err); err != nil && !refused {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.answered {
-		r.answered = true
+	if r.first.IsZero() {
+		r.first = time.Now()
+		close(r.answered)
 		time.AfterFunc(roundPatience, r.end)
 	}
 	if err != nil {
 		return
 	}
-	r.offered[got.head.Serial]++
-	if r.offered[got.head.Serial] >= r.enough {
+	r.offered[s] = got.head.Serial
+	same := 0
+	for _, serial := range r.offered {
+		if serial == got.head.Serial {
+			same++
+		}
+	}
+	if same >= r.enough {
 		r.end()
+	} else if others := time.Duration(len(r.offered) - 1); others > 0 {
+		time.AfterFunc(max(roundPatience-others*patienceStep, leastPatience)-time.Since(r.first), r.endMostly)
 	}
 }
 

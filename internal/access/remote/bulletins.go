@@ -46,6 +46,12 @@ func NewBulletins(p *Pool) *Bulletins {
 // Prefetch begins the requests that Whole and About wait for. It needs no verdict, and does not block.
 func (b *Bulletins) Prefetch() { b.offers.refresh() }
 
+// Recent reports whether the servers were asked so lately that no call waits for them. Like Prefetch, it may ask them again.
+func (b *Bulletins) Recent() bool {
+	round, recent := b.offers.recent()
+	return recent || round.mostlyEnded.Err() != nil
+}
+
 // Cancel ends the requests that run in the background. The reader remains usable.
 func (b *Bulletins) Cancel() { b.offers.cancel() }
 
@@ -58,23 +64,34 @@ func (b *Bulletins) Whole(ctx context.Context, trusted *verdict.Header, floor bu
 // About is Whole for a caller that wants the news on a few providers. The first call
 // fetches at most a proof. A caller that comes again is better served by the whole list.
 func (b *Bulletins) About(ctx context.Context, trusted *verdict.Header, floor bulletin.Serial, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
-	search := bulletinSearch{pool: b.pool, trusted: trusted, floor: floor}
+	return b.about(ctx, bulletinSearch{pool: b.pool, trusted: trusted, floor: floor}, providers)
+}
+
+// ForRouting is About for a read or a job, which waits less for the slowest servers. With no providers, it gives every entry.
+func (b *Bulletins) ForRouting(ctx context.Context, trusted *verdict.Header, floor bulletin.Serial, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
+	return b.about(ctx, bulletinSearch{pool: b.pool, trusted: trusted, floor: floor, hurried: true}, providers)
+}
+
+func (b *Bulletins) about(ctx context.Context, search bulletinSearch, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
 	b.mu.Lock()
-	if !b.proved && len(providers) <= bulletin.MaxAsked {
+	if !b.proved && len(providers) > 0 && len(providers) <= bulletin.MaxAsked {
 		search.providers, b.proved = providers, true
 	}
 	b.mu.Unlock()
-	got, err := b.find(ctx, search)
-	if got.whole != nil {
+	switch got, err := b.find(ctx, search); {
+	case got.whole == nil:
+		return got.excerpt, err
+	case len(providers) == 0:
+		return &bulletin.Excerpt{Head: got.whole.Head, Entries: got.whole.List.Entries()}, err
+	default:
 		return got.whole.Excerpt(providers), err
 	}
-	return got.excerpt, err
 }
 
 // find fetches the newest offer that is newer than the kept bulletin. The kept one answers
 // if there is none, if none is made good, or while another caller is fetching.
 func (b *Bulletins) find(ctx context.Context, search bulletinSearch) (fetchedBulletin, error) {
-	if err := b.offers.await(ctx); err != nil {
+	if err := b.offers.await(ctx, search.hurried); err != nil {
 		return fetchedBulletin{}, err
 	}
 	select {
@@ -167,6 +184,7 @@ type bulletinSearch struct {
 	trusted   *verdict.Header
 	floor     bulletin.Serial
 	providers []mesh.ProviderID // if there are any, a proof about them will do
+	hurried   bool
 }
 
 func (q bulletinSearch) admits(head *bulletin.Head) error {
@@ -235,13 +253,15 @@ func (q bulletinSearch) takeWhole(ctx context.Context, o offer) ([]byte, error) 
 }
 
 func (q bulletinSearch) takeProof(ctx context.Context, o offer) (*bulletin.Excerpt, error) {
-	data, err := o.server.Get(ctx, layout.Suspension(q.providers), bulletin.MaxProofBytes)
-	if err != nil {
-		return nil, err
-	}
-	excerpt, err := bulletin.OpenProof(data, q.providers)
-	if err != nil {
-		return nil, err
+	excerpt, err := bulletin.OpenProof(o.proof, q.providers)
+	if err != nil || excerpt.Head.Compare(q.floor) < 0 { // it has none, or one for another read
+		data, err := o.server.Get(ctx, layout.Suspension(q.providers), bulletin.MaxProofBytes)
+		if err != nil {
+			return nil, err
+		}
+		if excerpt, err = bulletin.OpenProof(data, q.providers); err != nil {
+			return nil, err
+		}
 	}
 	if err := q.verify(ctx, o, &excerpt.Head); err != nil {
 		return nil, err

@@ -113,16 +113,19 @@ func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, i
 			f.mesh.Genesis = a.Path(archive.GenesisFile)
 		}
 	}
-	if c, err = f.mesh.Open(cmd); err != nil {
+	if c, err = f.mesh.OpenWarning(cmd); err != nil {
 		return nil, id, err
 	}
-	c.PrefetchBulletin()
-	v, err := f.mesh.Choose(cmd, c) // the read goes by that verdict, so it must warn of a late one
-	if err == nil && a != nil {
-		id, err = f.lookUp(cmd, a, v, name)
-	}
-	if err != nil || !published {
+	if a != nil {
+		c.PrefetchBulletin()
+		v, err := c.Recent(cmd.Context())
+		if err == nil {
+			id, err = f.lookUp(cmd, a, v, name)
+		}
 		return c, id, err
+	}
+	if !published {
+		return c, id, nil
 	}
 	file, err := c.Lookup(cmd.Context(), publicPath(name))
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -74,6 +75,13 @@ func (f *Flags) Open(cmd *cobra.Command) (*client.Client, error) {
 		f.Options.Progress = display.SlowProgress(cmd)
 	}
 	return client.New(genesis, f.Options)
+}
+
+// OpenWarning is Open for a command that leaves the choice of verdict to its reads or jobs. It warns once if they go by a stale one.
+func (f *Flags) OpenWarning(cmd *cobra.Command) (*client.Client, error) {
+	var first sync.Once
+	f.Options.Searched = func(v *client.Verdict) { first.Do(func() { WarnIfStale(cmd, v) }) }
+	return f.Open(cmd)
 }
 
 // WithVerdict makes a command's body from one that reads the chosen verdict.

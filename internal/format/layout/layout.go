@@ -72,6 +72,9 @@ func Statement(p mesh.ProviderID, from, to mesh.Epoch) string {
 	return fmt.Sprintf("%s/%d?from=%d&to=%d", Statements, p, from, to)
 }
 
+// Route is where live servers answer a question under their latest verdict, and add their bulletin. It is not a file.
+const Route = "v1/route"
+
 // Suspensions is where live servers prove what their bulletin says. It is not a file.
 const Suspensions = "v1/suspensions"
 

@@ -54,6 +54,9 @@ type ItemVerdict struct {
 	// Layouts says where the item lies in stripes, and Stripes has those stripes. An Item question proves neither.
 	Layouts []stripe.Layout  `json:"layouts,omitempty"`
 	Stripes []*StripeVerdict `json:"stripes,omitempty"`
+	// Direct is only in the answer to a Read question, for a small item. It is the stripe of the
+	// first layout, in which only the shards that have the item's bytes are given their holders.
+	Direct *StripeVerdict `json:"-"`
 }
 
 // Holder is the verdict on one copy.

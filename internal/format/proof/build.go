@@ -25,6 +25,8 @@ type Files struct {
 	Ahead func([]verdict.Query)
 	// AheadItems, if not nil, is told of the shards that Build is about to ask a catalog for.
 	AheadItems func(catalog.Prover, []mesh.ItemID)
+	// Holding, if not nil, is told of each holder in the answer to a question about stripes.
+	Holding func(mesh.ProviderID)
 }
 
 // Build returns the proof that answers q: an excerpt of the table, then for an
@@ -61,7 +63,7 @@ func (f Files) gather(q Question) (queries []verdict.Query, attached []byte, err
 		queries = append(queries, verdict.Exact(verdict.Auditors, verdict.AuditorKey(q.Auditor)))
 	case Item:
 		return f.item(q.Item)
-	case Layout, Stripe, Location:
+	case Layout, Stripe, Location, Read:
 		return f.located(q)
 	case Record:
 		attached, err = f.record(q.Record)

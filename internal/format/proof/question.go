@@ -34,6 +34,7 @@ const (
 	Layout      Kind = "layout"       // what Item gives, and where the item lies in stripes
 	Stripe      Kind = "stripe"       // Stripe's code and shards, with their holders and verdicts
 	Location    Kind = "location"     // what Layout gives, and what Stripe gives for the first of those stripes
+	Read        Kind = "read"         // what Layout gives, and for a small item the verdict on the data shards that have it
 )
 
 // Question asks about one entry of a verdict. Kind says which fields matter.
@@ -61,7 +62,7 @@ func (q Question) String() string {
 		value = fmt.Sprint(q.Auditor)
 	case Stripe:
 		value = q.Stripe.String()
-	case Item, Layout, Location:
+	case Item, Layout, Location, Read:
 		value = q.Item.String()
 	case Record:
 		value = q.Record.String()
@@ -87,7 +88,7 @@ func ParseQuestion(text string) (q Question, err error) {
 		q.Auditor, err = parseNumber[mesh.AuditorID](value)
 	case Stripe:
 		err = q.Stripe.UnmarshalText([]byte(value))
-	case Item, Layout, Location:
+	case Item, Layout, Location, Read:
 		q.Item, err = mesh.ParseItemID(value)
 	case Record:
 		err = q.Record.UnmarshalText([]byte(value))
@@ -100,7 +101,7 @@ func ParseQuestion(text string) (q Question, err error) {
 	case Run:
 		q.Auditor, q.Slot, q.Run, err = parsePosition[uint32](value)
 	default:
-		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, counted-jobs, totals, coverage, account, observation, run, record, layout, stripe and location", kind)
+		err = fmt.Errorf("%.40q is not one of provider, name, auditor, item, wrong-jobs, counted-jobs, totals, coverage, account, observation, run, record, layout, stripe, location and read", kind)
 	}
 	if err != nil {
 		return Question{}, fmt.Errorf("bad question: %w", err)

@@ -15,6 +15,9 @@ import (
 // LocationStripes is how many of an item's stripes the answer to a Location question has. Any others take a Stripe question each.
 const LocationStripes = 4
 
+// SmallItem is the size up to which the answer to a Read question has the item's shards. They are at most 17.
+const SmallItem = 1<<20 - 1<<14
+
 // StripeVerdict is a stripe with the verdict on each of its shards.
 type StripeVerdict struct {
 	ID       stripe.ID     `json:"id"`
@@ -79,7 +82,7 @@ func (it *ItemVerdict) Margin() (best int, coded bool) {
 	return best, coded
 }
 
-// A lookup reads what a Layout, Location or Stripe question needs of the catalog. Prover and verifier
+// A lookup reads what a question about stripes needs of the catalog. Prover and verifier
 // run the same one, so the proof is just the catalog's proofs in the order in which they are asked for.
 type lookup struct {
 	records catalog.RecordReader
@@ -108,6 +111,9 @@ func (l *lookup) run(q Question) error {
 	if l.layouts, err = stripe.Layouts(l.records, q.Item, l.item.Size); err != nil || q.Kind == Layout {
 		return err
 	}
+	if q.Kind == Read {
+		return l.addDirect()
+	}
 	ids := stripesOf(l.layouts)
 	for _, id := range ids[:min(len(ids), LocationStripes)] {
 		if err := l.addStripe(id); err != nil {
@@ -123,6 +129,30 @@ func (l *lookup) addStripe(id stripe.ID) error {
 		return err
 	}
 	shards, err := l.items(s.Shards)
+	l.stripes = append(l.stripes, listedStripe{s, shards})
+	return err
+}
+
+// addDirect adds the stripe of a small item, and of its shards only those that have the item's bytes.
+func (l *lookup) addDirect() error {
+	if len(l.layouts) == 0 || len(l.layouts[0]) != 1 || l.item.Size > SmallItem {
+		return nil
+	}
+	extent := l.layouts[0][0]
+	s, found, err := stripe.Get(l.records, extent.Stripe)
+	if !found || err != nil {
+		return err
+	}
+	indexes := s.Code.DataShards(extent.Offset, stripe.StoredSize(l.item.Size))
+	ids := make([]mesh.ItemID, len(indexes))
+	for i, index := range indexes {
+		ids[i] = s.Shards[index]
+	}
+	listed, err := l.items(ids)
+	shards := make([]catalog.Item, len(s.Shards))
+	for i, shard := range listed {
+		shards[indexes[i]] = shard
+	}
 	l.stripes = append(l.stripes, listedStripe{s, shards})
 	return err
 }
@@ -157,12 +187,22 @@ func (f Files) located(q Question) (queries []verdict.Query, attached []byte, _ 
 				return nil, err
 			} else if found {
 				items[i], queries = item, append(queries, itemQueries(item)...)
+				f.tellHolders(item)
 			}
 		}
 		return items, nil
 	}
 	err = l.run(q)
 	return queries, w.Buf, err
+}
+
+func (f Files) tellHolders(item catalog.Item) {
+	if f.Holding == nil {
+		return
+	}
+	for _, h := range item.Holders {
+		f.Holding(h.Provider)
+	}
 }
 
 // located fills in the answer to a question about stripes.
@@ -198,8 +238,14 @@ func (v Verifier) located(a *Answer, table verdict.Reader, attached []byte) erro
 	switch {
 	case err != nil:
 	case l.item != nil:
-		if a.Item, err = v.judge(table, *l.item); err == nil {
-			a.Item.Layouts, a.Item.Stripes = l.layouts, stripes
+		if a.Item, err = v.judge(table, *l.item); err != nil {
+			return err
+		}
+		a.Item.Layouts = l.layouts
+		if a.Question.Kind != Read {
+			a.Item.Stripes = stripes
+		} else if len(stripes) > 0 {
+			a.Item.Direct = stripes[0]
 		}
 	case len(stripes) > 0:
 		a.Stripe = stripes[0]

@@ -24,7 +24,7 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 	r := wire.NewReader("proof", proof)
 	r.Version(version)
 	encoded, attached := r.Bytes(MaxBytes), r.Bytes(MaxBytes)
-	if len(attached) > 0 && !slices.Contains([]Kind{Item, Observation, Run, Record, Layout, Stripe, Location}, q.Kind) {
+	if len(attached) > 0 && !slices.Contains([]Kind{Item, Observation, Run, Record, Layout, Stripe, Location, Read}, q.Kind) {
 		r.Failf("it has an attachment that the question does not call for")
 	}
 	if err := r.Close(); err != nil {
@@ -45,7 +45,7 @@ func (v Verifier) Verify(q Question, proof []byte) (*Answer, error) {
 	case Item:
 		a.Item, err = v.item(table, q.Item, attached)
 		a.Nearest = catalog.NearestItem(attached)
-	case Layout, Stripe, Location:
+	case Layout, Stripe, Location, Read:
 		err = v.located(a, table, attached)
 	case Record:
 		a.Record, err = catalog.VerifyRecord(v.Header.After.Catalog.Root, q.Record, attached)

@@ -112,6 +112,16 @@ func (c Code) Pieces(offset, length uint64) iter.Seq[Piece] {
 	}
 }
 
+// DataShards returns the shards that have the Pieces of a range, each once.
+func (c Code) DataShards(offset, length uint64) (shards []int) {
+	for p := range c.Pieces(offset, length) {
+		if shards = append(shards, p.Shard); len(shards) == c.K {
+			break
+		}
+	}
+	return shards
+}
+
 // Rows returns the range of every shard that has the rows in which a range of the payload lies.
 func (c Code) Rows(offset, length uint64) (at, n uint64) {
 	first := offset / c.RowSize()

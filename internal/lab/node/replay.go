@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -15,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/proof"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -67,6 +69,7 @@ func (r *replayer) listen(ctx context.Context, addr string) (net.Listener, error
 	}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: private.Addr().String()})
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	proxy.ModifyResponse = r.replaceInRoute
 	server := &http.Server{Handler: r.before(proxy), ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(public) }() // it ends with ctx
 	return private, nil
@@ -81,12 +84,32 @@ func (r *replayer) before(honest http.Handler) http.HandlerFunc {
 		case strings.HasSuffix(req.URL.Path, layout.Bulletin):
 			http.ServeContent(w, req, "", time.Time{}, bytes.NewReader(old.Encode()))
 		case strings.HasSuffix(req.URL.Path, layout.Suspensions):
-			proof, _ := old.Prove(providersIn(asked)) // without one, the client gets an empty answer
-			_, _ = w.Write(proof)
+			proved, _ := old.Prove(providersIn(asked)) // without one, the client gets an empty answer
+			_, _ = w.Write(proved)
 		default:
 			honest.ServeHTTP(w, req)
 		}
 	}
+}
+
+// replaceInRoute puts the old bulletin into an honest route.
+func (r *replayer) replaceInRoute(answer *http.Response) error {
+	old := r.oldest()
+	if old == nil || r.doing(scenario.ReplayBulletins) == nil || answer.StatusCode != http.StatusOK || !strings.HasSuffix(answer.Request.URL.Path, layout.Route) {
+		return nil
+	}
+	honest := answer.Body
+	defer honest.Close()
+	data, err := io.ReadAll(honest)
+	if err != nil {
+		return err
+	}
+	route, err := proof.DecodeRoute(data)
+	route.Bulletin, route.Suspensions = old.Encode(), nil
+	data = route.Append(nil)
+	answer.Body = io.NopCloser(bytes.NewReader(data))
+	answer.Header.Set("Content-Length", strconv.Itoa(len(data)))
+	return err
 }
 
 func providersIn(list string) (providers []mesh.ProviderID) {

@@ -27,13 +27,19 @@ func (d folder) serveProof(w http.ResponseWriter, r *http.Request, e mesh.Epoch,
 	}
 	buf := proofBuffers.Get().(*proofBuffer)
 	defer proofBuffers.Put(buf)
-	switch data, err := d.Prove(buf[:0], e, question, store); {
-	case errors.Is(err, merkle.ErrTooLarge):
+	data, err := d.Prove(buf[:0], e, question, store)
+	if err != nil {
+		refuseProof(w, err)
+		return
+	}
+	send(w, immutable, data)
+}
+
+func refuseProof(w http.ResponseWriter, err error) {
+	if errors.Is(err, merkle.ErrTooLarge) {
 		refuse(w, http.StatusUnprocessableEntity, "the answer is too large for a proof; read the whole table")
-	case err != nil:
+	} else {
 		refuseFor(w, err)
-	default:
-		send(w, immutable, data)
 	}
 }
 

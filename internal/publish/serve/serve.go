@@ -24,8 +24,12 @@ const MaxWait = 25 * time.Second
 
 const (
 	immutable = "public, max-age=31536000, immutable"
-	binary    = "application/octet-stream"
+	// briefly lets a shared cache answer a crowd, and delays news by a second at most.
+	briefly = "public, max-age=0, s-maxage=1"
+	binary  = "application/octet-stream"
 )
+
+const noVerdict = "no verdict has been published yet"
 
 type folder struct{ *publish.Dir }
 
@@ -38,6 +42,7 @@ func Routes(mux *http.ServeMux, dir *publish.Dir, store *catalog.Store) {
 		seen.Path:                             seen.Serve,
 		layout.Bulletin:                       d.serveBulletin,
 		layout.Suspensions:                    d.serveSuspensions,
+		layout.Route:                          d.serveRoute(store),
 		layout.Expired:                        d.serveExpired,
 		layout.Charters + "/{hash}":           d.serveCharter,
 		layout.Epochs + "/{epoch}/{file}":     func(w http.ResponseWriter, r *http.Request) { d.serveEpoch(w, r, store) },
@@ -83,7 +88,7 @@ func (d folder) serveLatest(w http.ResponseWriter, r *http.Request, store *catal
 		latest = d.await(r, mesh.Epoch(after))
 	}
 	if latest.Head == nil {
-		refuse(w, http.StatusNotFound, "no verdict has been published yet")
+		refuse(w, http.StatusNotFound, noVerdict)
 		return
 	}
 	tag := `"` + latest.Head.Certificate.Root.String() + `"`

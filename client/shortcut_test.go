@@ -1,0 +1,378 @@
+package client_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/bulletin"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/publish"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
+	"github.com/auditmesh/auditmesh/internal/publish/serve"
+)
+
+// asked lists the requests that auditors got.
+type asked struct {
+	mu    sync.Mutex
+	paths []string
+}
+
+// watch has every auditor serve h, and lists their requests.
+func (w *world) watch(h http.Handler) *asked {
+	a := new(asked)
+	for _, s := range w.auditors {
+		s.serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			a.mu.Lock()
+			a.paths = append(a.paths, r.URL.RequestURI()[1:])
+			a.mu.Unlock()
+			h.ServeHTTP(out, r)
+		}))
+	}
+	return a
+}
+
+func (a *asked) has(part string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.ContainsFunc(a.paths, func(path string) bool { return bytes.Contains([]byte(path), []byte(part)) })
+}
+
+func (a *asked) searched() bool { return a.has(layout.Latest) }
+
+// frozen returns a server that stays at the present verdict. Its bulletin is of the given time.
+func (w *world) frozen(at time.Time) http.Handler {
+	dir, mux := filepath.Join(w.t.TempDir(), "copy"), http.NewServeMux()
+	must(0, os.CopyFS(dir, os.DirFS(w.Root)))
+	published := must(publish.Open(dir, w.Genesis, 0))
+	published.Bulletins.Post(w.Bulletin(at))
+	serve.Routes(mux, published, w.Store)
+	return mux
+}
+
+// fork returns a history of the founders' own, with a catalog of its own. Call it first.
+func (w *world) fork() *publishtest.Mesh {
+	dir := filepath.Join(w.t.TempDir(), "catalog")
+	must(0, os.CopyFS(dir, os.DirFS(w.Dir)))
+	store := must(catalog.Open(dir))
+	founders := &meshtest.Mesh{Genesis: w.Genesis, Archive: w.Archive, Auditors: w.Auditors}
+	return publishtest.New(w.t, &catalogtest.Mesh{Mesh: founders, Dir: dir, Store: store, Version: must(store.At(w.Version.Ref().Seq))})
+}
+
+// retire replaces the founders, of whom all but the last then serve the forged history up to the present epoch.
+// The honest one gives no routes, so a client hears it only if it searches.
+func (w *world) retire(forged *publishtest.Mesh) {
+	founders := w.auditors
+	w.pass(1)
+	w.reseatBeside()
+	w.pass(1)
+	w.post(client.Down)
+	for forged.Last.Epoch < w.Last.Epoch {
+		forged.Close(publishtest.Epoch{})
+	}
+	forged.Published.Bulletins.Post(forged.Bulletin(w.now()))
+	for _, s := range founders[:3] {
+		s.serve(forged.Handler())
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", w.Handler())
+	mux.Handle("/"+layout.Route, http.NotFoundHandler())
+	founders[3].serve(mux)
+}
+
+// publishIn publishes one path in a history, and has provider 0 hold the names.
+func (w *codedWorld) publishIn(m *publishtest.Mesh, path string, data []byte) {
+	var pack []byte
+	root := must(nametree.Tree{}.Edit(func(node []byte) (uint64, error) { pack = node; return 0, nil }, func(put func(string, []byte) error) error {
+		return put(path, nametree.PublicFile{ID: content.ID(data), Size: uint64(len(data))}.Encode())
+	}))
+	head := nametree.PublicHead{Packs: nametree.Packs{{ID: content.ID(pack), Size: uint64(len(pack))}}, Root: root}.Encode()
+	var items []catalog.Item
+	for _, data := range [][]byte{pack, head} {
+		w.put(0, data)
+		items = append(items, catalog.Item{ID: content.ID(data), Size: uint64(len(data)), Holders: []catalog.Holder{{Provider: 0}}})
+	}
+	draft := catalog.Draft{Items: catalog.Sorted(items...)}
+	nametree.Published.Put(&draft, catalog.RecordID{}, content.ID(head))
+	m.Change(w.t, draft)
+}
+
+func TestAReadByIDMakesNoSearchAndRecordsNoVerdict(t *testing.T) {
+	w, coded := newCodedWorld(t), stripetest.Bytes(1, 5000)
+	w.pack(coded)
+	w.pass(3)
+	o := client.Options{StateDir: t.TempDir()}
+	for _, listed := range [][]client.ProviderID{nil, manyAnd()} {
+		for _, data := range [][]byte{w.data, coded} {
+			w.pass(1)
+			w.post(client.Down, listed...)
+			auditors, c := w.watch(w.Handler()), w.open(o)
+			if transfer := wantItem(t, c, data); transfer.Epoch != w.Last.Epoch || transfer.Bulletin == nil {
+				t.Errorf("the read went by %+v", transfer)
+			}
+			if auditors.searched() || auditors.has("stripe=") || c.RecordedEpoch() != 0 {
+				t.Errorf("it recorded verdict %d, and asked for %q", c.RecordedEpoch(), auditors.paths)
+			}
+		}
+	}
+}
+
+func TestASmallCodedItemIsReadPastASilentOrSuspendedHolder(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 5000)
+	w.pack(data)
+	w.pass(3)
+	w.post(client.Down)
+	own := wantItem(t, w.open(client.Options{}), data).Attempts[0].Provider
+	w.providers[own].serve(silent)
+	wantItem(t, w.open(client.Options{}), data)
+	w.post(client.Down, manyAnd(own)...)
+	if transfer := wantItem(t, w.open(client.Options{}), data); tried(transfer.Attempts)[0] == own && len(transfer.Attempts) == 1 {
+		t.Errorf("the read went by %+v", transfer)
+	}
+}
+
+func TestLookUpsAndJobsMakeNoSearchWhileTheRecordedVerdictIsTheLatest(t *testing.T) {
+	w, o := newCodedWorld(t), client.Options{StateDir: t.TempDir()}
+	w.publishIn(w.Mesh, "a/b", w.data)
+	w.pass(1)
+	w.post(client.Down)
+	for round, searches := range []bool{true, false} {
+		for name, call := range map[string]func(*client.Client) error{
+			"Lookup": func(c *client.Client) error { return second(c.Lookup(t.Context(), "a/b")) },
+			"Size":   func(c *client.Client) error { return second(c.Size(t.Context(), content.ID(w.data))) },
+			"Run": func(c *client.Client) error {
+				return second(c.Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.data)}))
+			},
+		} {
+			auditors := w.watch(new(intake).before(w.Handler()))
+			err := call(w.open(client.Options{StateDir: filepath.Join(o.StateDir, name)}))
+			if err != nil || auditors.searched() != searches && name != "Run" || !searches && !auditors.has(layout.Route) {
+				t.Errorf("%s, round %d: %v, after asking for %q", name, round, err, auditors.paths)
+			}
+		}
+	}
+}
+
+func TestOnlyASearchSaysThatSomethingIsAbsent(t *testing.T) {
+	w, late := newCodedWorld(t), []byte("imported later")
+	w.pass(1)
+	o := client.Options{StateDir: t.TempDir()}
+	must(w.open(o).Latest(t.Context()))
+	slowClock := w.now()
+	liar := w.frozen(slowClock)
+	w.put(0, late)
+	w.Change(t, catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: content.ID(late), Size: uint64(len(late)), Holders: []catalog.Holder{{Provider: 0}}})})
+	w.publishIn(w.Mesh, "a/b", late)
+	w.pass(1)
+	w.skew.Store(int64(slowClock.Sub(w.now())))
+	mux := http.NewServeMux()
+	mux.Handle("/", w.Handler())
+	mux.Handle("/"+layout.Route, liar)
+	mux.Handle("/"+layout.Bulletin, liar)
+	w.watch(mux)
+	for name, call := range map[string]func(*client.Client) error{
+		"Get":    func(c *client.Client) error { return second(c.Get(t.Context(), content.ID(late), io.Discard)) },
+		"Size":   func(c *client.Client) error { return second(c.Size(t.Context(), content.ID(late))) },
+		"Lookup": func(c *client.Client) error { return second(c.Lookup(t.Context(), "a/b")) },
+	} {
+		state := filepath.Join(t.TempDir(), "state")
+		must(0, os.CopyFS(state, os.DirFS(o.StateDir)))
+		if err := call(w.open(client.Options{StateDir: state})); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestLiarsCannotKeepAReadOnASupersededVerdict(t *testing.T) {
+	for name, c := range map[string]struct {
+		sinceCutoff time.Duration
+		honest      []string // what the honest auditor answers
+	}{
+		"the clock tells":    {30 * time.Second, []string{layout.Latest, layout.Epochs + "/"}},
+		"the bulletin tells": {-time.Minute, []string{layout.Latest, layout.Epochs + "/", layout.Bulletin}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.pass(1)
+			now := w.Genesis.Schedule.Cutoff(2).Add(c.sinceCutoff)
+			liar, mux := w.frozen(now), http.NewServeMux()
+			w.pass(1)
+			w.post(client.Down)
+			w.skew.Add(int64(now.Sub(w.now())))
+			mux.Handle("/", liar)
+			for _, path := range c.honest {
+				mux.Handle("/"+path, w.Handler())
+			}
+			w.watch(mux)
+			if transfer := wantItem(t, w.open(client.Options{}), w.data); transfer.Epoch != 2 {
+				t.Error("the read went by verdict", transfer.Epoch)
+			}
+		})
+	}
+}
+
+func TestPromise5NothingGoesBackBehindAVerdictThatRoutedARead(t *testing.T) {
+	w, o := newWorld(t), client.Options{StateDir: t.TempDir()}
+	w.pass(1)
+	running, older := w.open(o), w.frozen(w.Genesis.Schedule.Cutoff(2))
+	must(running.Latest(t.Context()))
+	w.pass(1)
+	w.post(client.Down)
+	if c := w.open(o); wantItem(t, c, w.data).Epoch != 2 || c.RecordedEpoch() != 1 {
+		t.Fatal("the read did not go by a hint")
+	}
+	w.skew.Store(int64(-time.Minute)) // so the older verdict is not even late
+	epoch := func(v *client.Verdict, err error) (client.Epoch, error) {
+		if err != nil {
+			return 0, err
+		}
+		return v.Epoch, nil
+	}
+	calls := map[string]func(*client.Client) (client.Epoch, error){
+		"Latest": func(c *client.Client) (client.Epoch, error) { return epoch(c.Latest(t.Context())) },
+		"Poll":   func(c *client.Client) (client.Epoch, error) { return epoch(c.Poll(t.Context())) },
+		"Recent": func(c *client.Client) (client.Epoch, error) { return epoch(c.Recent(t.Context())) },
+		"Next":   func(c *client.Client) (client.Epoch, error) { return epoch(c.Next(t.Context(), 0)) },
+		"Get": func(c *client.Client) (client.Epoch, error) {
+			transfer, err := c.Get(t.Context(), content.ID(w.data), io.Discard)
+			if err != nil {
+				return 0, err
+			}
+			return transfer.Epoch, nil
+		},
+	}
+	for servers, handler := range map[string]http.Handler{"went back": older, "are gone": http.NotFoundHandler()} {
+		w.watch(handler)
+		for name, call := range calls {
+			state := filepath.Join(t.TempDir(), "state")
+			must(0, os.CopyFS(state, os.DirFS(o.StateDir)))
+			if got, err := call(w.open(client.Options{StateDir: state})); err == nil && got < 2 {
+				t.Errorf("the servers %s, and %s gives verdict %d", servers, name, got)
+			}
+		}
+	}
+	w.watch(older)
+	if got, err := epoch(running.Recent(t.Context())); got != 2 {
+		t.Errorf("a client that was running gives verdict %d, and %v", got, err)
+	}
+}
+
+func TestRetiredKeysCannotChangeWhatAReadGives(t *testing.T) {
+	const offset, length = 1000, 2000
+	for name, size := range map[string]uint64{"absent": 1, "shorter": 280_000, "before the range": 500, "longer": 400_000, "elsewhere": 300_000} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			forged, id := w.fork(), content.ID(w.data)
+			forged.Change(t, catalog.Draft{Drop: []client.ItemID{id}})
+			if holder := client.ProviderID(0); name != "absent" {
+				if name == "elsewhere" {
+					holder = 3
+					w.providers[3].stop()
+				}
+				forged.Change(t, catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: id, Size: size, Holders: []catalog.Holder{{Provider: holder}}})})
+			}
+			w.retire(forged)
+			wantItem(t, w.open(client.Options{}), w.data)
+			var got bytes.Buffer
+			c := w.open(client.Options{})
+			transfer, err := c.GetRange(t.Context(), id, offset, length, &got)
+			if err != nil || transfer.Size != uint64(len(w.data)) || !bytes.Equal(got.Bytes(), w.data[offset:][:length]) {
+				t.Errorf("a range gives %d bytes, %+v and %v", got.Len(), transfer, err)
+			}
+			v, err := c.Latest(t.Context())
+			wantTrue(t, w, v, err)
+		})
+	}
+}
+
+func TestRetiredKeysThatRoutedAReadGiveNoNameVerdictOrJob(t *testing.T) {
+	w := newCodedWorld(t)
+	forged := w.fork()
+	w.publishIn(forged, "a/b", w.small)
+	w.publishIn(w.Mesh, "a/b", w.data)
+	w.retire(forged)
+	misled := func() *client.Client {
+		c := w.open(client.Options{})
+		if wantItem(t, c, w.data); c.RecordedEpoch() != 0 {
+			t.Fatal("the read did not go by the forged verdict")
+		}
+		return c
+	}
+	if name, err := misled().Lookup(t.Context(), "a/b"); err != nil || name.ID != content.ID(w.data) {
+		t.Errorf("the path gives %+v, %v", name, err)
+	}
+	v, err := misled().Latest(t.Context())
+	wantTrue(t, w.world, v, err)
+	c := misled()
+	_, _ = c.Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.data)}) // providers are in another epoch
+	if c.RecordedEpoch() != w.Last.Epoch {
+		t.Error("a job went by the forged verdict")
+	}
+}
+
+func TestAForgedHintHoldsNoClientAheadOfTheMesh(t *testing.T) {
+	for name, c := range map[string]struct{ ahead, late int }{"from the future": {3, 0}, "while the mesh is late": {2, 2}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			forged := w.fork()
+			w.retire(forged)
+			for range c.ahead {
+				forged.Close(publishtest.Epoch{})
+			}
+			w.skew.Add(int64(c.late) * int64(w.Genesis.Schedule.EpochLength()))
+			forged.Published.Bulletins.Post(forged.Bulletin(w.now()))
+			o := client.Options{StateDir: t.TempDir()}
+			if got := wantItem(t, w.open(o), w.data).Epoch; got != w.Last.Epoch+client.Epoch(c.late) {
+				t.Error("the read went by verdict", got)
+			}
+			v, err := w.open(o).Latest(t.Context())
+			wantTrue(t, w, v, err)
+			if got := wantItem(t, w.open(o), w.data).Epoch; got != w.Last.Epoch {
+				t.Error("the next read went by verdict", got)
+			}
+		})
+	}
+}
+
+func TestAForgedBulletinFromTheFutureIsNotRecorded(t *testing.T) {
+	w := newWorld(t)
+	forged, o := w.fork(), client.Options{StateDir: t.TempDir()}
+	w.retire(forged)
+	forged.Published.Bulletins.Post(forged.Bulletin(w.now().Add(bulletin.MaxAge + time.Minute)))
+	wantItem(t, w.open(o), w.data)
+	must(w.open(o).Bulletin(t.Context()))
+}
+
+func TestAClientThatOnlyReadsFollowsTheRoster(t *testing.T) {
+	w := newWorld(t)
+	returning, late := client.Options{StateDir: t.TempDir()}, client.Options{StateDir: t.TempDir()}
+	w.pass(1)
+	w.post(client.Down)
+	wantItem(t, w.open(returning), w.data)
+	founders := w.auditors
+	w.reseatBeside()
+	w.post(client.Down)
+	if c := w.open(returning); wantItem(t, c, w.data).Epoch != c.RecordedEpoch() {
+		t.Error("the client has not recorded the new roster")
+	}
+	wantItem(t, w.open(late), w.data)
+	for _, s := range founders {
+		s.stop()
+	}
+	wantItem(t, w.open(returning), w.data)
+	wantItem(t, w.open(late), w.data)
+}
