@@ -3,7 +3,6 @@ package job
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -37,11 +36,19 @@ var ErrTryAgain = errors.New("no result from the provider")
 // ErrBusy is the ErrTryAgain of a provider whose places are taken by other jobs.
 var ErrBusy = fmt.Errorf("%w", ErrTryAgain)
 
+// ErrNoPart is the ErrTryAgain of a provider that got a part of the job from no auditor.
+var ErrNoPart = fmt.Errorf("%w", ErrTryAgain)
+
+// NoPart begins that provider's refusal.
+const NoPart = "no auditor serves a file of the job"
+
 // Caller submits a client's jobs.
 type Caller struct {
 	HTTP   *http.Client // from fetch.Fetcher.HTTPClient
 	Mesh   mesh.Hash
 	Secret *keys.Secret
+	// Permit, unless empty, lets the provider get the job's module and parts from auditors.
+	Permit string
 }
 
 // Submit runs j at the provider with the given address and key, and waits as long as ctx allows.
@@ -73,9 +80,7 @@ func (c Caller) Submit(ctx context.Context, url string, provider keys.SignKey, j
 	if errors.Is(err, errUnread) {
 		err = broken(ctx, err)
 	}
-	if stderr, garbled := base64.StdEncoding.DecodeString(resp.Header.Get(StderrHeader)); garbled == nil && result.Failed() && len(stderr) > 0 {
-		result.Stderr = stderr[max(0, len(stderr)-MaxStderrBytes):]
-	}
+	result.readNotes(resp.Header)
 	return result, rec, err
 }
 
@@ -85,6 +90,9 @@ func (c Caller) post(ctx context.Context, url string, provider keys.SignKey, j J
 		return nil, err
 	}
 	post.Header.Set(Header, NewRequest(c.Secret, c.Mesh, provider, j).Encode())
+	if c.Permit != "" {
+		post.Header.Set(PermitHeader, c.Permit)
+	}
 	if len(body) > largeModule {
 		post.Header.Set("Expect", "100-continue")
 	}
@@ -109,6 +117,8 @@ func refusal(resp *http.Response, j Job) error {
 		kind = ErrUnrunnable
 	case status == http.StatusServiceUnavailable && bytes.HasPrefix(text, []byte("busy")):
 		kind = ErrBusy
+	case status == http.StatusServiceUnavailable && bytes.HasPrefix(text, []byte(NoPart)):
+		kind = ErrNoPart
 	case status == http.StatusServiceUnavailable:
 		kind = ErrTryAgain
 	case status == http.StatusConflict && bytes.HasPrefix(text, []byte(TakenBefore)):

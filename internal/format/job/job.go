@@ -50,8 +50,10 @@ type Features uint32
 const (
 	// InputFile gives the module its input as the read-only file /input too.
 	InputFile Features = 1
+	// HasManifest means that Program.Module names a Manifest. It needs a tagged job.
+	HasManifest Features = 2
 
-	knownFeatures = InputFile
+	knownFeatures = InputFile | HasManifest
 )
 
 // The limits of a job that asks for no others, if the mesh allows as much.
@@ -137,6 +139,12 @@ func (j Job) Check(params mesh.Params) error {
 	if unknown := j.Features &^ knownFeatures; unknown != 0 {
 		return fmt.Errorf("the job needs features %#x, which this release lacks", uint32(unknown))
 	}
+	if j.Features&HasManifest != 0 && !j.Tagged {
+		return errors.New("files, a seed, a time limit, long arguments and jobs with no input need rules 7")
+	}
+	if !j.HasInput() && j.InputSize != 0 {
+		return errors.New("a job with no input states a size for it")
+	}
 	return errors.Join(checkArgs(j.Args),
 		within("input", j.InputSize, params.JobInputBytes),
 		within("memory", j.MemoryBytes, params.JobMemoryBytes),
@@ -177,15 +185,25 @@ func within(what string, size, limit uint64) error {
 	return nil
 }
 
-func checkArgs(args []string) error {
-	var total uint64
+var errArgText = errors.New("job arguments must be UTF-8 with no zero byte")
+
+// FitRecord reports whether arguments are short enough to need no manifest.
+func FitRecord(args []string) bool { return argBytes(args) <= MaxArgBytes }
+
+func argBytes(args []string) (total uint64) {
 	for _, arg := range args {
-		if strings.ContainsRune(arg, 0) || !utf8.ValidString(arg) {
-			return errors.New("job arguments must be UTF-8 with no zero byte")
-		}
 		total += uint64(len(arg)) + 1
 	}
-	return within("argument list", total, MaxArgBytes)
+	return total
+}
+
+func checkArgs(args []string) error {
+	for _, arg := range args {
+		if strings.ContainsRune(arg, 0) || !utf8.ValidString(arg) {
+			return errArgText
+		}
+	}
+	return within("argument list", argBytes(args), MaxArgBytes)
 }
 
 // write appends all of j but its program.

@@ -18,6 +18,8 @@ const (
 	Header = "Auditmesh-Job"
 	// StderrHeader has the reply's Result.Stderr, in base64.
 	StderrHeader = "Auditmesh-Stderr"
+	// ReasonHeader has the reply's Result.Reason, in base64.
+	ReasonHeader = "Auditmesh-Reason"
 	// StatusNoModule asks for the same request again, with the module.
 	StatusNoModule = http.StatusPreconditionRequired
 )

@@ -1,8 +1,10 @@
 package job
 
 import (
+	"encoding/base64"
 	"hash"
 	"io"
+	"net/http"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -32,12 +34,38 @@ type Result struct {
 	Status   Status `json:"status"`
 	ExitCode uint32 `json:"exit_code"`
 	Output   []byte `json:"output"` // standard output
-	// Stderr is a failed module's standard error, less its middle if it is long. It is not signed.
+	// Stderr is the module's standard error, less its middle if it is long. It is not signed.
 	Stderr []byte `json:"stderr,omitempty"`
+	// Reason is what the sandbox knows of why the job failed, such as the kind of a trap. It is not signed.
+	Reason string `json:"reason,omitempty"`
 }
 
 // MaxStderrBytes bounds Result.Stderr. It travels in a header, within what proxies allow.
 const MaxStderrBytes = 2048
+
+// MaxReasonBytes bounds Result.Reason.
+const MaxReasonBytes = 400
+
+// SetNotes puts the parts of r that are not signed into a reply's header.
+func (r Result) SetNotes(header http.Header) {
+	for name, note := range map[string][]byte{StderrHeader: r.Stderr, ReasonHeader: []byte(r.Reason)} {
+		if len(note) > 0 {
+			header.Set(name, base64.StdEncoding.EncodeToString(note))
+		}
+	}
+}
+
+// readNotes is the inverse of SetNotes. It leaves out what is garbled.
+func (r *Result) readNotes(header http.Header) {
+	read := func(name string, limit int) []byte {
+		note, err := base64.StdEncoding.DecodeString(header.Get(name))
+		if err != nil || len(note) == 0 {
+			return nil
+		}
+		return note[max(0, len(note)-limit):]
+	}
+	r.Stderr, r.Reason = read(StderrHeader, MaxStderrBytes), string(read(ReasonHeader, MaxReasonBytes))
+}
 
 // Failed reports whether the module did anything but exit with 0.
 func (r Result) Failed() bool { return r.Status != Exited || r.ExitCode != 0 }

@@ -1,6 +1,8 @@
 package job
 
 import (
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
@@ -13,4 +15,10 @@ func (j Job) Seed() mesh.Hash {
 		args.Text(arg)
 	}
 	return mesh.Sum("job seed", j.Module[:], j.Input[:], args.Buf)
+}
+
+// SeedOf is Seed for a job that has this manifest. It does not matter how the arguments are divided between the two.
+func (m *Manifest) SeedOf(j Job) mesh.Hash {
+	j.Module, j.Args = m.Seed, slices.Concat(m.Args, j.Args)
+	return j.Seed()
 }

@@ -34,6 +34,8 @@ type cacheKey struct {
 	pages  uint64
 }
 
+func keyOf(p job.Program) cacheKey { return cacheKey{p.Module, p.MemoryBytes / pageSize} }
+
 type cached struct {
 	key      cacheKey
 	size     int
@@ -46,7 +48,7 @@ func newModuleCache(runtime wazero.Runtime) *moduleCache {
 
 // instantiate returns a fresh instance that has run none of its code.
 func (c *moduleCache) instantiate(ctx context.Context, p job.Program, module []byte, config wazero.ModuleConfig) (api.Module, error) {
-	key := cacheKey{p.Module, p.MemoryBytes / pageSize}
+	key := keyOf(p)
 	if instance, found, err := c.fromCache(ctx, key, config); found {
 		return instance, err
 	}
@@ -59,17 +61,25 @@ func (c *moduleCache) instantiate(ctx context.Context, p job.Program, module []b
 	if instance, found, err := c.fromCache(ctx, key, config); found {
 		return instance, err
 	}
+	if err := c.compile(ctx, key, module); err != nil {
+		return nil, err
+	}
+	instance, _, err := c.fromCache(ctx, key, config)
+	return instance, err
+}
+
+// compile adds a module. It runs none of its code.
+func (c *moduleCache) compile(ctx context.Context, key cacheKey, module []byte) error {
 	safe, err := rewrite(module, key.pages)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrModule, err)
+		return fmt.Errorf("%w: %w", ErrModule, err)
 	}
 	compiled, err := c.runtime.CompileModule(ctx, safe)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrModule, err)
+		return fmt.Errorf("%w: %w", ErrModule, err)
 	}
 	c.add(ctx, cached{key, len(module), compiled})
-	instance, _, err := c.fromCache(ctx, key, config)
-	return instance, err
+	return nil
 }
 
 // fromCache holds the lock until it has an instance, which outlives eviction.

@@ -33,7 +33,7 @@ const (
 
 // protocol is the version of orders and reports. A child is started from the program's file, which
 // may by then be of another release. Raise it whenever the meaning of a message changes.
-const protocol = 2
+const protocol = 3
 
 // An order starts a job. Only a process's first order has the module.
 type order struct {
@@ -41,8 +41,13 @@ type order struct {
 	Engine   Engine
 	Params   mesh.Params
 	Job      job.Job
+	DataSize int64 // of the job's input, or of its volume
+	Manifest []byte
 	Module   []byte
+	Code     CodeCache
 }
+
+func (o order) task() (task, error) { return newTask(o.Params, o.Job, o.Manifest) }
 
 // A report is a message from the child. A job with no result ends its process instead, with one of exitCodes.
 type report struct {
@@ -81,9 +86,6 @@ func serveParent() error {
 	// If memory runs out, Linux is to end this process and not its parent.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	signal.Ignore(syscall.SIGTERM) // systemd sends it to a whole service, which still finishes its jobs
-	if err := confine(); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnconfined, err)
-	}
 	stdin, stdout := bufio.NewReader(os.Stdin), bufio.NewWriter(os.Stdout)
 	parent := &parent{pid: os.Getppid(), in: stdin, out: stdout, send: gob.NewEncoder(stdout), receive: gob.NewDecoder(stdin)}
 	var rested uint64 // the memory held after it was last given back
@@ -95,7 +97,11 @@ func serveParent() error {
 			return err
 		}
 		if sandbox == nil {
-			sandbox, module = New(o.Engine), o.Module
+			var err error
+			if sandbox, err = parent.start(o); err != nil {
+				return err
+			}
+			module = o.Module
 		}
 		if err := parent.run(sandbox, o, module); err != nil {
 			return err
@@ -117,17 +123,49 @@ type parent struct {
 	memory  linearMemory
 }
 
-func (p *parent) run(sandbox *Sandbox, o order, module []byte) error {
-	if o.Protocol != protocol {
-		return ErrReplaced
+// start confines the process, and returns the sandbox for its first order. Compiled code from the disk is loaded before that.
+func (p *parent) start(o order) (*Sandbox, error) {
+	t, stop, err := p.begin(o)
+	if err != nil {
+		return nil, err
 	}
-	ctx, stop := context.WithCancel(experimental.WithMemoryAllocator(context.Background(), &p.memory))
 	defer stop()
+	sandbox := o.Code.open(o.Engine, t.code(), o.Module)
+	if err := confine(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnconfined, err)
+	}
+	if sandbox == nil {
+		sandbox = New(o.Engine)
+	}
+	return sandbox, nil
+}
+
+// begin reads an order, and holds the process to its memory until stop is called.
+func (p *parent) begin(o order) (t task, stop func(), err error) {
+	if o.Protocol != protocol {
+		return t, nil, ErrReplaced
+	}
+	if t, err = o.task(); err != nil {
+		return t, nil, err
+	}
 	// A job that asks for little memory needs no less room to be compiled.
-	memory := max(o.Job.MemoryBytes, min(job.DefaultMemoryBytes, o.Params.JobMemoryBytes))
+	memory := max(t.MemoryBytes, min(job.DefaultMemoryBytes, o.Params.JobMemoryBytes))
+	if t.manifest != nil {
+		memory += t.manifest.DiskBytes
+	}
 	debug.SetMemoryLimit(int64(memory) + softMemory)
+	ctx, stop := context.WithCancel(context.Background())
 	go p.watch(ctx, 2*memory+spareMemory)
-	result, err := sandbox.run(ctx, o.Params, o.Job, module, p, p)
+	return t, stop, nil
+}
+
+func (p *parent) run(sandbox *Sandbox, o order, module []byte) error {
+	t, stop, err := p.begin(o)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	result, err := sandbox.run(experimental.WithMemoryAllocator(context.Background(), &p.memory), o.Params, t, module, p, p)
 	if err != nil {
 		return err
 	}

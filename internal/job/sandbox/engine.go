@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"runtime"
+	"sync"
 
 	"github.com/tetratelabs/wazero"
 
@@ -40,19 +41,36 @@ type Rerunner struct {
 	// Dir holds a large output until it is hashed, if that leaves MinFree bytes on its disk.
 	Dir     string
 	MinFree uint64
+	// CodeDir, unless empty, keeps compiled code.
+	CodeDir string
 
+	once   sync.Once
 	native Pool
 }
 
 // Rerun returns the digest of the record's own result if either engine gives it, and otherwise another.
-func (r *Rerunner) Rerun(ctx context.Context, params mesh.Params, rec *job.Record, module []byte, input io.ReaderAt) (job.Digest, error) {
+func (r *Rerunner) Rerun(ctx context.Context, params mesh.Params, rec *job.Record, named []byte, data io.ReaderAt) (job.Digest, error) {
+	outcome, release, err := r.Outcome(ctx, params, rec, named, data)
+	release()
+	return outcome.Digest, err
+}
+
+// Outcome is Rerun for a caller that wants the result too. Its output can be read until release is called.
+func (r *Rerunner) Outcome(ctx context.Context, params mesh.Params, rec *job.Record, named []byte, data io.ReaderAt) (_ Outcome, release func(), _ error) {
+	r.once.Do(func() { r.native.Code = CodeCache{r.CodeDir, r.MinFree} })
 	pools := map[Engine]*Pool{Native: &r.native, Interpreter: {Engine: Interpreter, closed: true}}
-	return judge(rec.Result, params, func(engine Engine, params mesh.Params) (job.Digest, error) {
-		output := &spool.Buffer{Dir: r.Dir, MinFree: r.MinFree}
-		defer output.Close()
-		outcome, err := pools[engine].Run(ctx, params, rec.Job, module, input, output)
+	outputs := map[Engine]*spool.Buffer{Native: {Dir: r.Dir, MinFree: r.MinFree}, Interpreter: {Dir: r.Dir, MinFree: r.MinFree}}
+	outcomes := map[job.Digest]Outcome{}
+	digest, err := judge(rec.Result, params, func(engine Engine, params mesh.Params) (job.Digest, error) {
+		outcome, err := pools[engine].Run(ctx, params, rec.Job, named, data, outputs[engine])
+		outcomes[outcome.Digest] = outcome
 		return outcome.Digest, err
 	})
+	return outcomes[digest], func() {
+		for _, output := range outputs {
+			output.Close()
+		}
+	}, err
 }
 
 // Close ends the processes that were kept for further jobs.

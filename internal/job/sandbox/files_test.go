@@ -131,7 +131,7 @@ func BenchmarkGoModule(b *testing.B) {
 	j := jobOf(patient(), module, 0)
 	for name, ctx := range map[string]context.Context{"new memory": b.Context(), "kept memory": experimental.WithMemoryAllocator(b.Context(), new(linearMemory))} {
 		start := func(b *testing.B) {
-			if _, err := shared.run(ctx, patient(), j, module, nil, io.Discard); err != nil {
+			if _, err := shared.run(ctx, patient(), task{Job: j}, module, nil, io.Discard); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -17,7 +17,7 @@ const (
 	keptPieces = 16
 )
 
-// input is a job's item. It keeps the pieces that were read last.
+// input is a job's item, or its whole volume. It keeps the pieces that were read last.
 type input struct {
 	source io.ReaderAt
 	size   int64

@@ -30,6 +30,8 @@ type Pool struct {
 	Engine Engine
 	// AtOnce is how many jobs the caller runs at once. The pool keeps that many processes, if it is over maxIdle.
 	AtOnce int
+	// Code keeps compiled code for later processes.
+	Code CodeCache
 
 	mu     sync.Mutex
 	idle   []*process // the most recently used last
@@ -44,9 +46,9 @@ type Outcome struct {
 }
 
 // Run is Sandbox.Run with limits on compiling too. It keeps the output in an empty buffer
-// of the caller's. If it fails, a read of input may still be waiting.
-func (p *Pool) Run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.ReaderAt, buffer *spool.Buffer) (Outcome, error) {
-	result, err := p.run(ctx, params, j, module, input, buffer)
+// of the caller's. If it fails, a read of data may still be waiting.
+func (p *Pool) Run(ctx context.Context, params mesh.Params, j job.Job, named []byte, data io.ReaderAt, buffer *spool.Buffer) (Outcome, error) {
+	result, err := p.run(ctx, params, j, named, data, buffer)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -64,24 +66,27 @@ func (p *Pool) Run(ctx context.Context, params mesh.Params, j job.Job, module []
 	return Outcome{result, output, digest}, nil
 }
 
-func (p *Pool) run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.ReaderAt, output io.Writer) (_ job.Result, err error) {
-	if err := j.Check(params); err != nil {
+func (p *Pool) run(ctx context.Context, params mesh.Params, j job.Job, named []byte, data io.ReaderAt, output io.Writer) (job.Result, error) {
+	t, err := newTask(params, j, named)
+	if err != nil {
 		return job.Result{}, err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, j.Patience(params), ErrTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, j.Patience(params)+t.manifest.FetchTime(), ErrTimeout)
 	defer cancel()
-	o := order{Protocol: protocol, Engine: p.Engine, Params: params, Job: j}
-	child := p.take(func(c *process) bool { return c.program == j.Program && c.params == params })
+	o := order{Protocol: protocol, Engine: p.Engine, Params: params, Job: j, DataSize: t.layout().End, Code: p.Code}
+	if t.manifest != nil {
+		o.Manifest = named
+	}
+	child := p.take(func(c *process) bool { return c.program == t.code() && c.params == params })
 	if child == nil {
-		if err := j.CheckModule(module, params); err != nil {
+		if o.Module, err = t.module(params, named, data); err != nil {
 			return job.Result{}, err
 		}
-		if child, err = startProcess(params, j.Program); err != nil {
+		if child, err = startProcess(params, t.code()); err != nil {
 			return job.Result{}, fmt.Errorf("starting the job's process: %w", err)
 		}
-		o.Module = module
 	}
-	result, err := child.run(ctx, o, input, output)
+	result, err := child.run(ctx, o, data, output)
 	if err != nil {
 		child.end()
 		return job.Result{}, err

@@ -103,7 +103,7 @@ func (c *process) converse(o order, input io.ReaderAt, output io.Writer, result 
 		case err != nil:
 		case r.Protocol != protocol:
 			return ErrReplaced
-		case !r.within(int64(o.Job.InputSize), outputLeft):
+		case !r.within(o.DataSize, outputLeft):
 			return errors.New("the job's process passed the limits on its input or output")
 		case r.Done:
 			*result = r.Result

@@ -1,6 +1,6 @@
 // Package sandbox runs jobs, so that every machine gets the same result and no
-// job can harm the machine. A module sees its arguments, its input and
-// standard output: no other file, and no network, real clock or true randomness.
+// job can harm the machine. A module sees its arguments, its input, standard output and
+// the files of its job: none of the host's, and no network, real clock or true randomness.
 package sandbox
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/tetratelabs/wazero/sys"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/job/jobfs"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -70,17 +71,22 @@ func newSandbox(config wazero.RuntimeConfig) *Sandbox {
 // Close frees the compiled modules. No job may be running.
 func (s *Sandbox) Close() error { return s.runtime.Close(context.Background()) }
 
-// Run runs j under the limits of params. The caller vouches that input yields
-// the job's item; it is read only as far as the module asks.
+// Run runs j under the limits of params. named is its module or its manifest. The caller vouches that
+// data yields the job's item, or with a manifest its volume; that is read only as far as the module asks.
 //
 // A Result is the same on every machine. An error means that this machine
 // found none, and never shows that someone else's result is wrong.
-func (s *Sandbox) Run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.ReaderAt) (job.Result, error) {
-	if err := errors.Join(j.Check(params), j.CheckModule(module, params)); err != nil {
+func (s *Sandbox) Run(ctx context.Context, params mesh.Params, j job.Job, named []byte, data io.ReaderAt) (job.Result, error) {
+	t, err := newTask(params, j, named)
+	if err != nil {
+		return job.Result{}, err
+	}
+	module, err := t.module(params, named, data)
+	if err != nil {
 		return job.Result{}, err
 	}
 	var output bytes.Buffer
-	result, err := s.run(ctx, params, j, module, input, &output)
+	result, err := s.run(ctx, params, t, module, data, &output)
 	if err == nil && result.Status != job.OutputLimit {
 		result.Output = output.Bytes()
 	}
@@ -88,10 +94,10 @@ func (s *Sandbox) Run(ctx context.Context, params mesh.Params, j job.Job, module
 }
 
 // run is Run for a job that has been checked. It writes the job's output to output.
-func (s *Sandbox) run(ctx context.Context, params mesh.Params, j job.Job, module []byte, input io.ReaderAt, output io.Writer) (job.Result, error) {
-	timed := &timedStreams{input: input, output: output}
-	world := newWorld(timed, timed, j)
-	instance, err := s.modules.instantiate(ctx, j.Program, module, world.config(j))
+func (s *Sandbox) run(ctx context.Context, params mesh.Params, t task, module []byte, data io.ReaderAt, output io.Writer) (job.Result, error) {
+	timed := &timedStreams{input: data, output: output}
+	world := newWorld(timed, timed, t)
+	instance, err := s.modules.instantiate(ctx, t.code(), module, world.config(t))
 	if err != nil {
 		return job.Result{}, err
 	}
@@ -112,19 +118,17 @@ func (s *Sandbox) run(ctx context.Context, params mesh.Params, j job.Job, module
 		return job.Result{}, context.Cause(ctx)
 	}
 	result, err := resultOf(err)
-	if err == nil {
-		err = world.output.Flush()
+	if err != nil {
+		return job.Result{}, err
 	}
-	if result.Failed() {
-		result.Stderr = world.stderr
-	}
-	return result, err
+	return world.finish(result)
 }
 
 // resultOf turns the way that _start ended into a result, if it is one.
 func resultOf(err error) (job.Result, error) {
 	exit, exited := errors.AsType[*sys.ExitError](err)
 	failed, hostFailed := errors.AsType[hostError](err)
+	overflow, overflowed := errors.AsType[jobfs.Overflow](err)
 	switch {
 	case err == nil:
 		return job.Result{}, nil
@@ -134,11 +138,13 @@ func resultOf(err error) (job.Result, error) {
 		return job.Result{}, failed.error
 	case errors.Is(err, errOutputLimit):
 		return job.Result{Status: job.OutputLimit}, nil
+	case overflowed:
+		return job.Result{Status: job.OutputLimit, Reason: overflow.Error()}, nil
 	// wazero does not export its traps, only their text.
 	case strings.Contains(firstLine(err), "stack overflow"):
 		return job.Result{}, ErrStack
 	case strings.HasPrefix(err.Error(), "wasm error: "):
-		return job.Result{Status: job.Trapped}, nil
+		return job.Result{Status: job.Trapped, Reason: strings.TrimPrefix(firstLine(err), "wasm error: ")}, nil
 	}
 	return job.Result{}, fmt.Errorf("running the job: %s", firstLine(err))
 }

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
+	"strings"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/experimental/sysfs"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/job/jobfs"
 )
 
 // tick is how far the job's clock moves at each reading, in nanoseconds.
@@ -21,7 +24,9 @@ const tick = 1000
 // code would let the module carry on and print something else.
 type world struct {
 	input      *input
-	position   int64 // of standard input
+	inputSize  int64
+	position   int64     // of standard input
+	files      *jobfs.FS // nil unless the job has a manifest
 	output     *bufio.Writer
 	outputLeft uint64
 	stderr     stderrEnds
@@ -36,24 +41,63 @@ var errOutputLimit = errors.New("output limit")
 // hostError is a failure of this machine's, which must not become a result.
 type hostError struct{ error }
 
-func newWorld(source io.ReaderAt, output io.Writer, j job.Job) *world {
-	return &world{input: &input{source: source, size: int64(j.InputSize)}, output: bufio.NewWriterSize(output, outputPiece), outputLeft: j.OutputBytes}
+func newWorld(data io.ReaderAt, output io.Writer, t task) *world {
+	w := &world{
+		input: &input{source: data, size: t.layout().End}, inputSize: int64(t.InputSize),
+		output: bufio.NewWriterSize(output, outputPiece), outputLeft: t.OutputBytes,
+	}
+	if t.manifest != nil {
+		w.files = jobfs.New(t.Job, t.manifest, func(p []byte, offset int64) { w.input.readAt(p, offset) })
+	}
+	return w
 }
 
 // config spells out even what wazero fakes by default, so that results do not
 // depend on its version.
-func (w *world) config(j job.Job) wazero.ModuleConfig {
+func (w *world) config(t task) wazero.ModuleConfig {
+	var args, env []string
+	if t.manifest != nil {
+		args, env = t.manifest.Args, t.manifest.Env
+	}
 	config := wazero.NewModuleConfig().WithName("").WithStartFunctions().
-		WithArgs(append([]string{"job"}, j.Args...)...).
+		WithArgs(slices.Concat([]string{"job"}, args, t.Args)...).
 		WithStdin(w).WithStdout(w).WithStderr(&w.stderr).
-		WithRandSource(randomBytes(j)).
+		WithRandSource(randomBytes(t)).
 		WithNanotime(w.now, tick).
-		WithWalltime(func() (int64, int32) { t := w.now(); return t / 1e9, int32(t % 1e9) }, tick).
+		WithWalltime(func() (int64, int32) { now := w.now(); return now / 1e9, int32(now % 1e9) }, tick).
 		WithNanosleep(func(ns int64) { w.clock += ns })
-	if j.Features&job.InputFile != 0 {
-		config = config.WithFSConfig(wazero.NewFSConfig().(sysfs.FSConfig).WithSysFSMount(&files{input: w.input}, "/"))
+	for _, entry := range env {
+		name, value, _ := strings.Cut(entry, "=")
+		config = config.WithEnv(name, value)
+	}
+	mounts := wazero.NewFSConfig().(sysfs.FSConfig)
+	switch {
+	case w.files != nil:
+		return config.WithFSConfig(mounts.WithSysFSMount(w.files, "/"))
+	case t.Features&job.InputFile != 0:
+		return config.WithFSConfig(mounts.WithSysFSMount(&files{input: w.input}, "/"))
 	}
 	return config
+}
+
+// finish ends the output of a job that has given a result, and adds to that what is not signed.
+func (w *world) finish(result job.Result) (job.Result, error) {
+	if w.files != nil && result.Status != job.OutputLimit {
+		out, err := w.files.Out()
+		if err == nil {
+			err = job.WriteFolder(limitedOutput{w}, out)
+		}
+		if err != nil {
+			if result, err = resultOf(err); err != nil {
+				return job.Result{}, err
+			}
+		}
+		if result.Failed() && result.Reason == "" && w.files.Refusal() != "" {
+			result.Reason = "the sandbox had refused " + w.files.Refusal()
+		}
+	}
+	result.Stderr, result.Reason = w.stderr, result.Reason[:min(len(result.Reason), job.MaxReasonBytes)]
+	return result, w.output.Flush()
 }
 
 func (w *world) now() int64 {
@@ -63,22 +107,32 @@ func (w *world) now() int64 {
 
 // Read is standard input.
 func (w *world) Read(p []byte) (int, error) {
-	if w.position == w.input.size {
+	if w.position == w.inputSize {
 		return 0, io.EOF
 	}
-	n := w.input.readAt(p, w.position)
+	n := w.input.readAt(p[:min(int64(len(p)), w.inputSize-w.position)], w.position)
 	w.position += int64(n)
 	return n, nil
 }
 
 // Write is standard output.
 func (w *world) Write(p []byte) (int, error) {
-	if uint64(len(p)) > w.outputLeft {
-		panic(errOutputLimit)
+	if _, err := (limitedOutput{w}).Write(p); err != nil {
+		panic(err)
 	}
-	w.outputLeft -= uint64(len(p))
-	if _, err := w.output.Write(p); err != nil {
-		panic(hostError{err})
+	return len(p), nil
+}
+
+// limitedOutput is the job's output. It returns the errors that would stop a job.
+type limitedOutput struct{ *world }
+
+func (o limitedOutput) Write(p []byte) (int, error) {
+	if uint64(len(p)) > o.outputLeft {
+		return 0, errOutputLimit
+	}
+	o.outputLeft -= uint64(len(p))
+	if _, err := o.output.Write(p); err != nil {
+		return 0, hostError{err}
 	}
 	return len(p), nil
 }
@@ -107,11 +161,14 @@ func (e *stderrEnds) Write(p []byte) (int, error) {
 }
 
 // randomBytes returns the source of a job's random bytes. A job of the first format has only zeros, and must re-run as it ran.
-func randomBytes(j job.Job) io.Reader {
-	if !j.Tagged {
+func randomBytes(t task) io.Reader {
+	switch {
+	case !t.Tagged:
 		return zeros{}
+	case t.manifest != nil:
+		return rand.NewChaCha8(t.manifest.SeedOf(t.Job))
 	}
-	return rand.NewChaCha8(j.Seed())
+	return rand.NewChaCha8(t.Seed())
 }
 
 type zeros struct{}
