@@ -51,7 +51,12 @@ func (n *node) intakeRoutes(mux *http.ServeMux) {
 	})
 	mux.HandleFunc("GET "+job.ModulePath+"{hash}", func(w http.ResponseWriter, r *http.Request) {
 		if hash, ok := moduleHash(w, r); ok {
-			serveFile(w, r, n.modules.Path(hash))
+			n.serveModule(w, r, hash)
+		}
+	})
+	mux.HandleFunc("POST "+job.ModulePath+"{hash}", func(w http.ResponseWriter, r *http.Request) {
+		if hash, ok := moduleHash(w, r); ok {
+			n.takeOffer(w, r, hash)
 		}
 	})
 }
@@ -104,7 +109,7 @@ func (n *node) takeModule(w http.ResponseWriter, r *http.Request, hash mesh.Hash
 		return
 	}
 	if !n.modules.IsInvited(hash) {
-		answer(w, http.StatusForbidden, "no job record names this module; send the record first")
+		answer(w, http.StatusForbidden, "no job record or permit names this module; send one first")
 		return
 	}
 	limit := n.latest.Load().largestModule()
@@ -126,6 +131,8 @@ func (n *node) takeModule(w http.ResponseWriter, r *http.Request, hash mesh.Hash
 		w.WriteHeader(http.StatusNoContent)
 	case errors.Is(err, jobfiles.ErrWrongModule):
 		answer(w, http.StatusUnprocessableEntity, err.Error())
+	case errors.Is(err, jobfiles.ErrNoRoom):
+		answer(w, http.StatusInsufficientStorage, err.Error())
 	default:
 		n.log.Warn("cannot keep a module", "module", hash.Short(), "error", err)
 		answer(w, http.StatusInternalServerError, "this auditor could not store the module")

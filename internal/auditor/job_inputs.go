@@ -16,6 +16,8 @@ import (
 const (
 	// jobInputsDir holds the inputs of the jobs that are being re-run, or lately were.
 	jobInputsDir = "job-inputs"
+	// jobCodeDir holds the compiled code of large modules.
+	jobCodeDir = "job-code"
 	// cachedInputs is how many inputs of the largest size fit there.
 	cachedInputs = 4
 	// leastCacheBytes leaves room for jobs that were ordered before job_input_bytes was lowered.

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/job/parts"
 	"github.com/auditmesh/auditmesh/internal/job/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -18,15 +19,13 @@ import (
 // until the module fits into one.
 var modulePace = remote.Pace{Hedge: 200 * time.Millisecond, Width: 8, Turn: time.Second}
 
-func modulePath(hash mesh.Hash) string { return job.ModulePath[1:] + hash.String() }
-
 // module returns a module from this auditor's disk or from any other's. The limit is its job's, which may have been lowered since.
 func (n *node) module(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte, error) {
 	if data, err := n.modules.Get(hash); err == nil {
 		return data, nil
 	}
 	data, err := n.seekModule(ctx, func(ctx context.Context, s remote.Server) ([]byte, error) {
-		data, err := s.Get(ctx, modulePath(hash), int64(limit))
+		data, err := s.Get(ctx, parts.Path(hash), int64(limit))
 		if err == nil && job.ModuleHash(data) != hash {
 			return nil, jobfiles.ErrWrongModule
 		}
@@ -94,5 +93,5 @@ func (n *node) keepHeldModules(ctx context.Context) {
 }
 
 func (h *held) largestModule() int64 {
-	return int64(max(h.next.Params.JobModuleBytes, h.after.Params.JobModuleBytes))
+	return int64(max(h.next.Params.JobModuleBytes, h.after.Params.JobModuleBytes, job.PartBytes))
 }

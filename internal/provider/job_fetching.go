@@ -21,7 +21,7 @@ import (
 // This file joins package fetched to the daemon.
 
 const (
-	// fetchedFolder, in Config.Notes, has the inputs that were fetched from stripes.
+	// fetchedFolder, in Config.Notes, has the inputs that were fetched from other providers.
 	fetchedFolder = "fetched-inputs"
 	// shardHoldersKeptFor is how long a connection to the holder of a shard is kept for the next request.
 	shardHoldersKeptFor = 2 * time.Second
@@ -51,7 +51,7 @@ func (s *Server) expireFetched() {
 	}
 }
 
-// mayFetch reports whether the store lacks an input, and the daemon can look for it in stripes.
+// mayFetch reports whether the store lacks an input, and the daemon can fetch it.
 func (s *Server) mayFetch(ctx context.Context, id mesh.ItemID) bool {
 	if s.fetched == nil {
 		return false
@@ -63,11 +63,11 @@ func (s *Server) mayFetch(ctx context.Context, id mesh.ItemID) bool {
 	return fault.IsMissing(err)
 }
 
-// openAnyInput opens a job's input, from the store or else from its stripes.
+// openAnyInput opens a job's input, from the store or else from its holders or its stripes.
 func (s *Server) openAnyInput(ctx context.Context, asked job.Job) (io.ReaderAt, func(), error) {
 	if s.mayFetch(ctx, asked.Input) {
-		item, release, err := s.fetched.Get(ctx, asked.Input, asked.InputSize)
-		if !errors.Is(err, fetched.ErrNotCoded) {
+		item, release, err := s.fetched.Get(ctx, asked.Input, asked.InputSize, asked.Tagged)
+		if !errors.Is(err, fetched.ErrNoSource) {
 			return fetchedReader{s.fetched, asked.Input, item}, release, err
 		}
 	}

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,8 +11,10 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/job/sandbox"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
@@ -24,6 +27,8 @@ type KeptJobs struct {
 	Modules jobkeep.Modules
 
 	sending *semaphore.Weighted // the modules that are in memory to be sent
+	auditors *http.Client // nil if the daemon fetches nothing
+	fetching singleflight.Group // of parts
 }
 
 const modulesSentAtOnce = 4
@@ -41,20 +46,28 @@ func (s *Server) keepJobs() {
 		Modules: jobkeep.Modules{Dir: filepath.Join(s.config.Notes, "job-modules"), MinFree: s.config.MinFree},
 		sending: semaphore.NewWeighted(modulesSentAtOnce),
 	}
+	if s.config.Fetch != nil {
+		s.keptJobs.auditors = s.NewFetcher().HTTPClientFor(partsAtOnce)
+	}
+	s.sandbox.Code = sandbox.CodeCache{Dir: filepath.Join(s.config.Notes, "job-code"), MinFree: s.config.MinFree}
 	s.route("job-record", "POST "+job.RecordPath, s.takeRecord)
 	s.route("job-module", "GET "+job.ModulePath+"{hash}", s.serveModule)
 }
 
-// keepModule undertakes to serve a job's module for its re-runs, or refuses the job.
-func (s *Server) keepModule(asked job.Job, module []byte, params mesh.Params) error {
-	if s.keptJobs == nil || !rules.Of(params.Rules).ProvidersServeModules {
+// keepModule undertakes to serve a job's module, or its manifest and parts, for its re-runs. Otherwise it refuses the job.
+func (s *Server) keepModule(ctx context.Context, call *jobCall) (err error) {
+	if call.manifest, err = call.ManifestIn(call.named, call.params); err != nil {
+		return fault.WithStatus(http.StatusBadRequest, err)
+	}
+	if call.manifest != nil {
+		if err := s.keepParts(ctx, call); err != nil {
+			return err
+		}
+	}
+	if s.keptJobs == nil || !rules.Of(call.params.Rules).ProvidersServeModules {
 		return nil
 	}
-	if err := s.keptJobs.Modules.Keep(asked, module); err != nil {
-		s.config.Log.Warn("cannot keep a job's module, so the job is refused", "error", err)
-		return fault.WithStatus(http.StatusInsufficientStorage, jobkeep.ErrNoRoom)
-	}
-	return nil
+	return s.noRoom(s.keptJobs.Modules.Keep(call.Job, call.named))
 }
 
 // takeRecord keeps the countersigned record of a job that ran here. Records are public once

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -36,21 +35,16 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if s.withdrawn.Refuses(asked.Input, false) {
-		return errWithdrawn
-	}
-	if s.mayFetch(r.Context(), asked.Input) { // auditors do not need it from here
-		err = s.traffic.admit(w.Header(), time.Now())
-	} else {
-		err = s.oweInput(w.Header(), asked, params)
-	}
-	if err != nil {
+	if err := s.admitInput(r.Context(), w.Header(), asked, params); err != nil {
 		return err
 	}
-	var module []byte
-	if key := (modulecache.Key{Client: asked.Client, Hash: asked.Module}); r.ContentLength != 0 || asked.Module == job.ModuleHash(nil) {
-		defer s.modules.Arriving(key)()
-	} else if module = s.modules.Find(r.Context(), key); module == nil {
+	call := &jobCall{Job: asked, params: params}
+	if permit, err := job.DecodePermit(r.Header.Get(job.PermitHeader)); err == nil {
+		call.permit = permit.Encode()
+	}
+	if r.ContentLength != 0 || asked.Module == job.ModuleHash(nil) {
+		defer s.modules.Arriving(modulecache.Key{Client: asked.Client, Hash: asked.Module})()
+	} else if call.named = s.findModule(r.Context(), call); call.named == nil {
 		return errNoModule
 	}
 	stale := s.config.Authority.genesis.Schedule.Start(asked.Epoch + 1).Add(clockSlack)
@@ -59,32 +53,43 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer s.turns.End(turn)
-	if err = s.serveJob(turn, w, r, params, asked, module); err != nil && turn.Context().Err() != nil && !errors.Is(err, fault.ErrCutOff) {
+	if err = s.serveJob(turn, w, r, call); err != nil && turn.Context().Err() != nil && !errors.Is(err, fault.ErrCutOff) {
 		return context.Cause(turn.Context())
 	}
 	return err
 }
 
-// serveJob reads the module if that is nil, runs it and answers. All three stop when the
+// admitInput refuses a job on an item that is withdrawn, or if the limits on downloads stand against it.
+func (s *Server) admitInput(ctx context.Context, answer http.Header, asked job.Job, params mesh.Params) error {
+	if s.withdrawn.Refuses(asked.Input, false) {
+		return errWithdrawn
+	}
+	if !asked.HasInput() || s.mayFetch(ctx, asked.Input) { // auditors do not need it from here
+		return s.traffic.admit(answer, time.Now())
+	}
+	return s.oweInput(answer, asked, params)
+}
+
+// serveJob reads the module if the call lacks it, runs it and answers. All three stop when the
 // turn is taken away, so a client cannot keep its place by sending or reading slowly.
-func (s *Server) serveJob(turn *jobqueue.Turn, w http.ResponseWriter, r *http.Request, params mesh.Params, asked job.Job, module []byte) (err error) {
+func (s *Server) serveJob(turn *jobqueue.Turn, w http.ResponseWriter, r *http.Request, call *jobCall) (err error) {
 	ctx, control := turn.Context(), http.NewResponseController(w)
-	if module == nil {
+	if call.named == nil {
 		_ = setDeadlines(control, stallLimit) // the wait for a turn was not the client's doing
 	}
 	detach := interruptWith(ctx, control)
 	defer detach()
-	if module == nil {
-		if module, err = s.receiveModule(ctx, r.Body, params, asked); err != nil {
+	if call.named == nil {
+		if call.named, err = s.receiveModule(ctx, r.Body, call.params, call.Job); err != nil {
 			return fault.WithStatus(http.StatusBadRequest, err)
 		}
 	}
-	if err := s.keepModule(asked, module, params); err != nil {
+	if err := s.keepModule(ctx, call); err != nil {
 		return err
 	}
 	buffer := &spool.Buffer{Dir: s.config.Store.Scratch(), MinFree: s.config.MinFree}
 	defer buffer.Close()
-	outcome, err := s.run(ctx, params, asked, module, buffer)
+	outcome, err := s.run(ctx, call, buffer)
 	if err != nil {
 		return err
 	}
@@ -95,7 +100,7 @@ func (s *Server) serveJob(turn *jobqueue.Turn, w http.ResponseWriter, r *http.Re
 		s.turns.End(turn)
 		ctx = r.Context()
 	}
-	return s.sendResult(ctx, w, asked, outcome)
+	return s.sendResult(ctx, w, call.Job, outcome)
 }
 
 func setDeadlines(control *http.ResponseController, after time.Duration) error {
@@ -135,9 +140,7 @@ func (s *Server) sendResult(ctx context.Context, w http.ResponseWriter, asked jo
 	length := int64(len(head)) + size
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.FormatInt(length, 10))
-	if stderr := outcome.Result.Stderr; len(stderr) > 0 {
-		w.Header().Set(job.StderrHeader, base64.StdEncoding.EncodeToString(stderr))
-	}
+	outcome.Result.SetNotes(w.Header())
 	answer := flushing{&patientWriter{w: w}}
 	paced := s.line.Yielding(ctx, answer)
 	if size > spool.InMemory {
@@ -190,13 +193,13 @@ func checkEpoch(epoch mesh.Epoch, schedule mesh.Schedule, now time.Time) error {
 
 // run verifies the input as the module reads it. A provider that signed a
 // result from a damaged copy would be convicted of cheating.
-func (s *Server) run(ctx context.Context, params mesh.Params, asked job.Job, module []byte, output *spool.Buffer) (sandbox.Outcome, error) {
-	input, release, err := s.openAnyInput(ctx, asked)
+func (s *Server) run(ctx context.Context, call *jobCall, output *spool.Buffer) (sandbox.Outcome, error) {
+	data, release, err := s.openData(ctx, call)
 	if err != nil {
 		return sandbox.Outcome{}, err
 	}
 	defer release()
-	result, err := s.sandbox.Run(ctx, params, asked, module, input, output)
+	result, err := s.sandbox.Run(ctx, call.manifest.Narrow(call.params), call.Job, call.named, data, output)
 	tooLong := errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack)
 	switch {
 	case errors.Is(err, sandbox.ErrUnconfined):

@@ -83,7 +83,7 @@ type Config struct {
 	// Fetch says how to reach other providers. With it and an Authority, the daemon takes assignments.
 	Fetch *fetch.Config
 	// Locate returns an item with its stripes, by a verified verdict, or nil if that does not list it.
-	// With it, Fetch and Notes, the daemon runs jobs on items in stripes, which it fetches.
+	// With it, Fetch and Notes, the daemon runs jobs on items that it lacks, which it fetches.
 	Locate func(context.Context, mesh.ItemID) (*proof.ItemVerdict, error)
 	// ScrubEvery is the time within which Serve reads every byte of the store. Zero means never.
 	ScrubEvery time.Duration

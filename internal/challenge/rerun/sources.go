@@ -88,6 +88,14 @@ func (e *entry) line() line {
 	return line{e.record.Provider, sampledLine}
 }
 
+// fetches names what a job's fetch is for: its input, or its manifest if it has none. So jobs with no input do not all wait for each other.
+func (e *entry) fetches() mesh.ItemID {
+	if e.record.HasInput() {
+		return e.record.Input
+	}
+	return mesh.ItemID(e.record.Module)
+}
+
 // compare orders two jobs of one line. Of equal samples, the older goes first.
 func (m *Machine) compare(a, b *entry) int {
 	switch a.line().kind {
@@ -141,7 +149,7 @@ func (m *Machine) lines() *lines {
 	ls := &lines{first: map[line]*entry{}, reserved: map[mesh.ItemID]bool{}, tasks: map[bool]int{}, slow: m.schedule.EpochLength() * patiencePercent / 100}
 	for _, e := range m.queue {
 		if e.state == fetching {
-			ls.reserved[e.record.Input] = true
+			ls.reserved[e.fetches()] = true
 		}
 		if e.state == judged || !e.sampled && !e.contested() {
 			continue
@@ -159,8 +167,8 @@ func (m *Machine) lines() *lines {
 		return l.kind != heldLine && m.savesUplink(ls, l.provider) && (!m.isOpen(l.provider) || m.onlyCalledUnserved(head))
 	})
 	for _, e := range ls.first {
-		if _, taken := ls.reserved[e.record.Input]; e.contested() && !taken {
-			ls.reserved[e.record.Input] = false
+		if _, taken := ls.reserved[e.fetches()]; e.contested() && !taken {
+			ls.reserved[e.fetches()] = false
 		}
 	}
 	slices.SortStableFunc(ls.due, func(a, b *entry) int {
@@ -200,7 +208,7 @@ func (m *Machine) isOpen(p mesh.ProviderID) bool {
 // mayFetch reports whether a job that is due has its turn.
 func (ls *lines) mayFetch(e *entry) bool {
 	p, isFirst := e.record.Provider, ls.first[e.line()] == e
-	switch inUse, reserved := ls.reserved[e.record.Input]; {
+	switch inUse, reserved := ls.reserved[e.fetches()]; {
 	case inUse || ls.tasks[e.contested()] >= maxTasks:
 		return false
 	case e.contested():

@@ -31,6 +31,8 @@ var (
 	ErrOwnTrouble = errors.New("the trouble is this auditor's own")
 	// ErrNoModule means that no auditor served the job's module.
 	ErrNoModule = errors.New("no auditor served the job's module")
+	// ErrDropped means that the catalog no longer lists an item that the job mounts, so nobody need keep it.
+	ErrDropped = errors.New("the archive has dropped a file of the job")
 	// ErrEndless means that the job, with its input on disk, ran out of time, stack or memory, or is no valid module.
 	ErrEndless = errors.New("the job gives no result here")
 )
@@ -153,6 +155,8 @@ func (m *Machine) Finish(t *Task, o Outcome) {
 	switch e := t.entry; {
 	case errors.Is(o.Err, ErrUnsigned):
 		m.judge(e, unsigned)
+	case errors.Is(o.Err, ErrDropped) && e.held != 0: // Nothing else would end its hold.
+		m.judge(e, excused)
 	case t.Fetch != nil:
 		m.finishFetch(t, o)
 	default:

@@ -20,25 +20,24 @@ import (
 // errModuleGone means that a provider has signed that it lacks a module.
 var errModuleGone = errors.New("the job's provider says that it lacks the module")
 
-// fetchModule gets a module that no auditor serves from the job's provider. It is rationed and judged as the input is.
-func (n *Network) fetchModule(ctx context.Context, view audit.View, rec *job.Record, order *rerun.Fetch) rerun.Outcome {
+// fetchModule gets a module or a part, of at most the given size, from the job's provider if no auditor serves it. It is rationed and judged as the input is.
+func (n *Network) fetchModule(ctx context.Context, view audit.View, rec *job.Record, part job.Part, order *rerun.Fetch) ([]byte, rerun.Outcome) {
 	if !order.Holders {
-		return rerun.Outcome{Err: rerun.ErrIncomplete, Starved: true}
+		return nil, rerun.Outcome{Err: rerun.ErrIncomplete, Starved: true}
 	}
 	ctx, stop := context.WithTimeout(ctx, order.Turn)
 	defer stop()
 	params := view.Charter.Params
 	client := n.Fetcher(params.AnswerTime()).HTTPClient()
 	defer client.CloseIdleConnections()
-	module, err := askForModule(ctx, client, source(&view, rec.Provider), rec.Module, params.JobModuleBytes, order.Probe)
+	module, err := askForModule(ctx, client, source(&view, rec.Provider), part.Hash, part.Size, order.Probe)
 	var blame error
 	switch {
 	case err == nil && order.Probe:
-		return rerun.Outcome{Err: rerun.ErrIncomplete}
+		return nil, rerun.Outcome{Err: rerun.ErrIncomplete}
 	case err == nil:
-		n.lastModule.Store(&checkedModule{rec.Module, module})
-		n.KeepModule(rec.Module, module)
-		return rerun.Outcome{}
+		n.KeepModule(part.Hash, module)
+		return module, rerun.Outcome{}
 	case fetch.OutcomeOf(err) == mesh.NotAsked:
 		blame = rerun.ErrOwnTrouble
 	case ctx.Err() != nil:
@@ -46,7 +45,7 @@ func (n *Network) fetchModule(ctx context.Context, view audit.View, rec *job.Rec
 	default:
 		blame = rerun.ErrRefused
 	}
-	return rerun.Outcome{Err: fmt.Errorf("%w, module %s: %w", blame, rec.Module.Short(), err), Starved: true, ModuleGone: errors.Is(err, errModuleGone)}
+	return nil, rerun.Outcome{Err: fmt.Errorf("%w, module %s: %w", blame, part.Hash.Short(), err), Starved: true, ModuleGone: errors.Is(err, errModuleGone)}
 }
 
 // askForModule downloads a module from a provider. A probe only tests whether it would send one.

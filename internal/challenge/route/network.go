@@ -25,6 +25,8 @@ type Network struct {
 	Module func(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte, error)
 	// KeepModule takes a module that came from a job's provider, so that Module finds it.
 	KeepModule func(hash mesh.Hash, module []byte)
+	// HasModule reports whether Module would find one on this auditor's own disk, and marks it as used.
+	HasModule func(hash mesh.Hash) bool
 	// Inputs keeps the inputs of jobs, and Auditors reads those that other auditors keep.
 	Inputs   *cache.Cache
 	Auditors *fetch.Fetcher

@@ -25,23 +25,37 @@ import (
 
 // FetchInput adds to a job's input on disk. It suits audit.Config.FetchInput.
 //
-// It gets the job's module first. Under rules in which providers serve no modules, a job that could not be
+// It gets the job's module first, and then what its manifest names. Under rules in which providers serve no modules, a job that could not be
 // run anyway holds no pay, and one that is held already stays so until its input has come.
 func (n *Network) FetchInput(ctx context.Context, view audit.View, rec *job.Record, order *rerun.Fetch) rerun.Outcome {
 	params := view.Charter.Params
-	_, err := n.module(ctx, params, rec)
+	named, err := n.module(ctx, params, rec)
 	switch lacking := errors.Is(err, rerun.ErrNoModule); {
 	case lacking && view.Charter.Rules().ProvidersServeModules:
-		if out := n.fetchModule(ctx, view, rec, order); out.Err != nil {
+		var out rerun.Outcome
+		if named, out = n.fetchModule(ctx, view, rec, job.Part{Hash: rec.Module, Size: params.JobModuleBytes}, order); out.Err != nil {
 			return out
 		}
+		n.lastModule.Store(&checkedModule{rec.Module, named})
 	case err != nil && (!lacking || !order.Held):
 		return rerun.Outcome{Err: err}
+	}
+	manifest, err := rec.ManifestIn(named, params)
+	if err != nil {
+		return rerun.Outcome{} // The run finds that the job gives no result.
 	}
 	kept := fetch.NewPool(shards.KeptConnections, params.AnswerTime())
 	defer kept.CloseIdle()
 	providers := n.Fetcher(params.AnswerTime()).Keeping(kept)
-	return fetchInput(ctx, n.Inputs, n.Auditors, providers, view, rec, order)
+	fetchItem := func(on *job.Record) rerun.Outcome { return fetchInput(ctx, n.Inputs, n.Auditors, providers, view, on, order) }
+	out := n.fetchParts(ctx, view, rec, manifest, order)
+	if out.Err == nil {
+		out = n.fetchMounted(view, rec, manifest, order, fetchItem)
+	}
+	if out.Err == nil && rec.HasInput() {
+		out = fetchItem(rec)
+	}
+	return out
 }
 
 func fetchInput(ctx context.Context, inputs *cache.Cache, auditors, providers download.Reader, view audit.View, rec *job.Record, order *rerun.Fetch) (out rerun.Outcome) {
@@ -174,8 +188,12 @@ func (n *Network) Rerun(ctx context.Context, view audit.View, rec *job.Record) (
 	if err != nil {
 		return job.Digest{}, err
 	}
-	gone := n.Inputs.Use(rec.Input, rec.InputSize, func(input io.ReaderAt) {
-		digest, err = n.Jobs.Rerun(ctx, params, rec, module, input)
+	manifest, err := rec.ManifestIn(module, params)
+	if err != nil {
+		return job.Digest{}, fmt.Errorf("%w: %w", rerun.ErrEndless, err)
+	}
+	gone := n.useData(ctx, rec, manifest, func(data io.ReaderAt) {
+		digest, err = n.Jobs.Rerun(ctx, params, rec, module, data)
 	})
 	switch {
 	case gone != nil || errors.Is(err, sandbox.ErrUnconfined) || errors.Is(err, sandbox.ErrReplaced) || errors.Is(err, sandbox.ErrOutput):

@@ -246,24 +246,35 @@ func check(file *os.File, id mesh.ItemID, size uint64, tree io.WriterAt) error {
 	return err
 }
 
-// Use checks a whole input against its ID, and calls use with it. It deletes one that is damaged.
-func (c *Cache) Use(id mesh.ItemID, size uint64, use func(io.ReaderAt)) error {
+// Has reports whether an input is whole, and marks it as used.
+func (c *Cache) Has(id mesh.ItemID) bool {
+	s := c.beginReading(id)
+	if s != nil {
+		c.update(func() { s.readers-- })
+	}
+	return s != nil
+}
+
+// Checked opens a whole input, which stays until release is called. It checks it against its ID, and deletes one that is damaged.
+func (c *Cache) Checked(id mesh.ItemID, size uint64) (_ io.ReaderAt, release func(), _ error) {
 	s := c.beginReading(id)
 	if s == nil {
-		return fs.ErrNotExist
+		return nil, nil, fs.ErrNotExist
 	}
-	defer c.update(func() { s.readers-- })
 	file, err := os.Open(c.path(id))
+	release = func() {
+		_ = file.Close() // it was only read, and may be nil
+		c.update(func() { s.readers-- })
+	}
 	if err == nil {
-		defer file.Close()
 		err = check(file, id, size, nil)
 	}
 	if err != nil {
+		release()
 		c.Remove(id)
-		return err
+		return nil, nil, err
 	}
-	use(file)
-	return nil
+	return file, release, nil
 }
 
 // beginReading returns nil unless an input is whole.
@@ -329,7 +340,7 @@ func (c *Cache) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer file.Close()
 	w.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeContent(pacedWriter{w, r, c.sending}, r, "", time.Time{}, file)
+	http.ServeContent(c.Paced(w, r), r, "", time.Time{}, file)
 }
 
 func (c *Cache) openServed(name string) (*os.File, error) {
@@ -348,6 +359,11 @@ func (c *Cache) openServed(name string) (*os.File, error) {
 		}
 	}
 	return nil, fs.ErrNotExist
+}
+
+// Paced returns a writer for an answer that is to share the rate at which inputs are served.
+func (c *Cache) Paced(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
+	return pacedWriter{w, r, c.sending}
 }
 
 // pacedWriter keeps an answer within a rate that it shares with others.

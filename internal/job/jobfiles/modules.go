@@ -13,15 +13,16 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// Limits on job modules. Past the first two, the least recently used go.
+// Limits on job modules and parts. Past the first two, the least recently used go.
+// They also never take more of the disk than they leave free.
 const (
-	maxModuleBytes = 1 << 30
-	maxModules     = 4096
+	maxModuleBytes = 4 << 30
+	maxModules     = 1 << 14
 	// maxInvited bounds the modules that records have named but nobody has sent.
 	maxInvited = 4096
 )
 
-// Modules keeps job modules by hash, so that a cheat cannot escape a re-run by
+// Modules keeps job modules, manifests and parts by hash, so that a cheat cannot escape a re-run by
 // withholding one.
 type Modules struct {
 	Dir string
@@ -29,6 +30,8 @@ type Modules struct {
 	mu      sync.Mutex
 	invited map[mesh.Hash]struct{}
 	needed  map[string]bool // by file name
+	// The room that was left when the folder was last read, less what has been put since.
+	bytesLeft, filesLeft int64
 }
 
 // Need names the modules that go last, in place of those that it named before.
@@ -63,13 +66,23 @@ func (m *Modules) IsInvited(hash mesh.Hash) bool {
 	return ok
 }
 
+// Has reports whether a module is held. It does not mark it, or strangers could choose what stays.
+func (m *Modules) Has(hash mesh.Hash) bool {
+	_, err := os.Stat(m.Path(hash))
+	return err == nil
+}
+
 // Touch marks a module as used, and reports whether it is held.
 func (m *Modules) Touch(hash mesh.Hash) bool {
 	now := time.Now()
 	return os.Chtimes(m.Path(hash), now, now) == nil
 }
 
-var ErrWrongModule = errors.New("the module does not match its hash")
+// Errors that callers act on.
+var (
+	ErrWrongModule = errors.New("the module does not match its hash")
+	ErrNoRoom      = errors.New("this auditor has no room for the module")
+)
 
 // Get returns a module. It deletes a file that does not match its hash.
 func (m *Modules) Get(hash mesh.Hash) ([]byte, error) {
@@ -95,8 +108,18 @@ func (m *Modules) Put(hash mesh.Hash, data []byte) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.invited, hash)
-	return m.trim()
+	// Reading the folder for each of a job's parts would take too long.
+	if m.bytesLeft, m.filesLeft = m.bytesLeft-int64(len(data)), m.filesLeft-1; m.bytesLeft > 0 && m.filesLeft > 0 {
+		return nil
+	}
+	if err := m.trim(); err != nil || m.Has(hash) {
+		return err
+	}
+	return ErrNoRoom
 }
+
+// betweenTrims bounds the bytes that are put between two looks at the folder and the disk's room.
+const betweenTrims = 64 << 20
 
 func (m *Modules) trim() error {
 	entries, err := os.ReadDir(m.Dir)
@@ -104,9 +127,10 @@ func (m *Modules) trim() error {
 		return err
 	}
 	var files []os.FileInfo
+	var held int64
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
-			files = append(files, info)
+			files, held = append(files, info), held+info.Size()
 		}
 	}
 	slices.SortFunc(files, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
@@ -118,11 +142,16 @@ func (m *Modules) trim() error {
 			others = append(others, file)
 		}
 	}
+	limit := int64(maxModuleBytes)
+	if free, err := durable.FreeBytes(m.Dir); err == nil {
+		limit = min(limit, (held+int64(min(free, 2*maxModuleBytes)))/2)
+	}
 	var total int64
 	for i, file := range slices.Concat(needed, others) {
-		if total += file.Size(); total > maxModuleBytes || i >= maxModules {
+		if total += file.Size(); total > limit || i >= maxModules {
 			err = errors.Join(err, os.Remove(filepath.Join(m.Dir, file.Name())))
 		}
 	}
+	m.bytesLeft, m.filesLeft = min(limit-total, betweenTrims), int64(maxModules-len(files))
 	return err
 }

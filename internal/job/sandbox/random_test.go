@@ -45,7 +45,7 @@ func TestRandomBytesDependOnlyOnModuleInputAndArguments(t *testing.T) {
 
 // An auditor that got other bytes, as from a new release of Go, would convict honest providers.
 func TestAJobsRandomBytesNeverChange(t *testing.T) {
-	source := randomBytes(job.Job{Program: job.Program{Tagged: true, Module: mesh.Hash{1}}, Input: mesh.ItemID{2}, Args: []string{"a"}})
+	source := randomBytes(task{Job: job.Job{Program: job.Program{Tagged: true, Module: mesh.Hash{1}}, Input: mesh.ItemID{2}, Args: []string{"a"}}})
 	got := make([]byte, 2000)
 	for at, n := 0, 1; at < len(got); at, n = at+n, n+1 { // in reads of every length
 		if _, err := io.ReadFull(source, got[at:min(at+n, len(got))]); err != nil {

@@ -1,4 +1,4 @@
-// Package fetched gets a daemon the inputs of jobs that lie in stripes, and keeps the recent ones.
+// Package fetched gets a daemon the inputs of jobs that its store lacks, and keeps the recent ones.
 package fetched
 
 import (
@@ -27,8 +27,8 @@ const (
 	busyPause = 50 * time.Millisecond
 )
 
-// ErrNotCoded means that an input lies in no stripe, so only its holders run jobs on it.
-var ErrNotCoded = errors.New("the input is in no stripe")
+// ErrNoSource means that an input is not listed, or that only its holders may run the job.
+var ErrNoSource = errors.New("the input cannot be fetched")
 
 // Config sets up Inputs.
 type Config struct {
@@ -56,8 +56,8 @@ func Open(config Config) *Inputs {
 }
 
 // Get returns an input, which it fetches unless it has it. Read it with Copy, and call
-// release afterwards. Its errors, apart from ErrNotCoded, are for the job's client.
-func (in *Inputs) Get(ctx context.Context, id mesh.ItemID, size uint64) (item content.Item, release func(), err error) {
+// release afterwards. Its errors, apart from ErrNoSource, are for the job's client. Without fromCopies, it fetches only an input that lies in a stripe.
+func (in *Inputs) Get(ctx context.Context, id mesh.ItemID, size uint64, fromCopies bool) (item content.Item, release func(), err error) {
 	if item, release, err = in.cache.Item(id, size); err == nil {
 		return item, release, nil
 	}
@@ -65,8 +65,8 @@ func (in *Inputs) Get(ctx context.Context, id mesh.ItemID, size uint64) (item co
 	switch {
 	case err != nil:
 		return item, nil, fault.Refuse(http.StatusServiceUnavailable, "this provider cannot learn where the job's input is: %w", err)
-	case located == nil || len(located.Layouts) == 0:
-		return item, nil, ErrNotCoded
+	case located == nil || len(located.Layouts) == 0 && (!fromCopies || len(located.Holders) == 0):
+		return item, nil, ErrNoSource
 	case located.Size != size:
 		return item, nil, fault.Refuse(http.StatusConflict, "the input has %d bytes, not %d", located.Size, size)
 	}

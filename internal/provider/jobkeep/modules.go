@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
@@ -24,16 +25,16 @@ import (
 // record has counted, a claim is made, and that is decided.
 const RerunEpochs = job.CountedWithin + 2*docket.Lifetime
 
-// maxModuleBytes bounds all modules together. One counts as at least leastModuleBytes, which bounds their number too.
+// maxModuleBytes bounds all modules and parts together. One counts as at least leastModuleBytes, which bounds their number too.
 const (
-	maxModuleBytes   = 1 << 30
+	maxModuleBytes   = 4 << 30
 	leastModuleBytes = 16 << 10
 )
 
 // ErrNoRoom means that nothing more can be kept until something expires.
 var ErrNoRoom = errors.New("this provider has no room to keep more for the re-runs of jobs")
 
-// Modules has a file for each module, named by its hash and the epoch of its last job.
+// Modules has a file for each module, manifest and part, named by its hash and the epoch of its last job.
 // None is deleted to make room, since a provider that lacks one can lose its pay. It is safe for concurrent use.
 type Modules struct {
 	Dir     string
@@ -89,41 +90,69 @@ func listFolder(dir string) ([]os.DirEntry, error) {
 }
 
 // Keep returns once the module of a job is on disk. The caller has checked it against the job's hash.
-func (m *Modules) Keep(j job.Job, module []byte) error {
+func (m *Modules) Keep(j job.Job, module []byte) error { return m.KeepPart(j.Epoch, j.Module, module) }
+
+// KeepPart is Keep for any bytes that a job of an epoch needs.
+func (m *Modules) KeepPart(epoch mesh.Epoch, hash mesh.Hash, data []byte) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err := m.load(); err != nil {
+	now := keptModule{max(m.kept[hash].used, epoch), uint64(len(data))}
+	if lacking, err := m.renew(epoch, []job.Part{{Hash: hash}}); err != nil || len(lacking) == 0 {
 		return err
-	}
-	old, known := m.kept[j.Module]
-	now := keptModule{max(old.used, j.Epoch), uint64(len(module))}
-	if known {
-		if err := m.renew(j.Module, old, now); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		delete(m.kept, j.Module)
 	}
 	if err := m.checkRoom(now.size); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(m.path(j.Module, now.used), module); err != nil {
-		return err
-	}
-	m.kept[j.Module] = now
-	return nil
-}
-
-// renew notes a later use of a module. It fails with fs.ErrNotExist if the file is gone.
-func (m *Modules) renew(hash mesh.Hash, old, now keptModule) error {
-	if old == now {
-		_, err := os.Stat(m.path(hash, old.used))
-		return err
-	}
-	if err := osfile.Rename(m.path(hash, old.used), m.path(hash, now.used)); err != nil {
+	if err := durable.WriteFile(m.path(hash, now.used), data); err != nil {
 		return err
 	}
 	m.kept[hash] = now
-	return durable.SyncDir(m.Dir)
+	return nil
+}
+
+// Renew notes on disk that a job of an epoch uses parts. It returns those that are not kept, or ErrNoRoom if they would not fit.
+func (m *Modules) Renew(epoch mesh.Epoch, parts []job.Part) (lacking []job.Part, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if lacking, err = m.renew(epoch, parts); err != nil || len(lacking) == 0 {
+		return nil, err
+	}
+	var size uint64
+	for _, part := range lacking {
+		size += part.Size
+	}
+	return lacking, m.checkRoom(size)
+}
+
+func (m *Modules) renew(epoch mesh.Epoch, parts []job.Part) (lacking []job.Part, err error) {
+	if err := m.load(); err != nil {
+		return nil, err
+	}
+	renamed := false
+	for _, part := range parts {
+		old, known := m.kept[part.Hash]
+		switch {
+		case !known:
+			err = fs.ErrNotExist
+		case old.used >= epoch:
+			_, err = os.Stat(m.path(part.Hash, old.used))
+		default:
+			err, renamed = osfile.Rename(m.path(part.Hash, old.used), m.path(part.Hash, epoch)), true
+		}
+		switch {
+		case err == nil:
+			m.kept[part.Hash] = keptModule{max(old.used, epoch), old.size}
+		case errors.Is(err, fs.ErrNotExist):
+			delete(m.kept, part.Hash)
+			lacking = append(lacking, part)
+		default:
+			return nil, err
+		}
+	}
+	if renamed {
+		return lacking, fault.IgnoreMissing(durable.SyncDir(m.Dir))
+	}
+	return lacking, nil
 }
 
 func (m *Modules) checkRoom(size uint64) error {

@@ -81,7 +81,7 @@ func (d *decider) settleHolds(missing map[heldPart]bool) error {
 	d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h docket.Hold) bool {
 		copies, listed := holders[h.Record.Input]
 		switch p := h.Record.Provider; {
-		case !h.Owed && !listed:
+		case !h.Owed && !listed && h.Record.HasInput():
 			// The input was for others to serve, and they need not keep it. A drop excuses no
 			// holder: a cheat could destroy the only copy, and wait for the archive to give it up.
 			return true

@@ -1,0 +1,99 @@
+// Package bundle is the client's side of a job's files: it reads them from the disk, cuts them into parts, and saves those that come back.
+package bundle
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
+)
+
+// ownParts is the size from which a file shares no part with another. So it is not sent again when
+// other files change, and many small files still make few parts.
+const ownParts = 64 << 10
+
+// A File goes into a job, or comes out of one. It has Data, or else is a stored item.
+type File struct {
+	Name string      `json:"name"` // a relative path, with slashes
+	Data []byte      `json:"data"`
+	Item mesh.ItemID `json:"item,omitzero"`
+	Size uint64      `json:"size,omitzero"` // of the item
+}
+
+// Files are what jobs see under /in. They are hashed once, and never change. Nil is empty.
+type Files struct {
+	files  []job.File
+	parts  []job.Part
+	data   map[job.Part][]byte
+	digest mesh.Hash
+}
+
+// New checks and hashes files. Their Data must not change afterwards.
+func New(files ...File) (*Files, error) {
+	files = slices.SortedFunc(slices.Values(files), func(a, b File) int { return strings.Compare(a.Name, b.Name) })
+	set := &Files{data: map[job.Part][]byte{}}
+	var small []byte
+	var contents wire.Writer
+	for _, f := range files {
+		entry := job.File{Path: f.Name, Size: f.Size, Item: f.Item}
+		if err := job.CheckPath(f.Name); err != nil {
+			return nil, err
+		}
+		switch {
+		case !entry.Attached() && f.Data != nil:
+			return nil, fmt.Errorf("file %q has both data and an item", f.Name)
+		case !entry.Attached():
+		case len(f.Data) < ownParts:
+			small = append(small, f.Data...)
+		default:
+			set.cut(small)
+			set.cut(f.Data)
+			small = nil
+		}
+		if entry.Attached() {
+			entry.Size, f.Item = uint64(len(f.Data)), content.ID(f.Data)
+		}
+		contents.Text(f.Name)
+		contents.Fixed(f.Item[:])
+		set.files = append(set.files, entry)
+	}
+	set.cut(small)
+	set.digest = mesh.Sum("job files", contents.Buf)
+	if len(files) > job.MaxFiles {
+		return nil, fmt.Errorf("%d files are over the limit of %d", len(files), job.MaxFiles)
+	}
+	_, err := job.DecodeManifest(set.Manifest(job.Part{Size: 1}, "").Encode())
+	return set, err
+}
+
+func (s *Files) cut(data []byte) {
+	for piece := range slices.Chunk(data, job.PartBytes) {
+		part := job.PartOf(piece)
+		s.parts, s.data[part] = append(s.parts, part), piece
+	}
+}
+
+// Manifest begins a manifest for a module and these files. Its seed depends on what the files hold, and not on where they come from.
+func (s *Files) Manifest(module job.Part, seed string) *job.Manifest {
+	s = cmp.Or(s, new(Files))
+	return &job.Manifest{
+		Module: module, Files: s.files, Parts: s.parts,
+		Seed: mesh.Sum("job manifest seed", module.Hash[:], s.digest[:], []byte(seed)),
+	}
+}
+
+// Items returns the IDs of the stored items.
+func (s *Files) Items() (ids []mesh.ItemID) {
+	for _, f := range s.Manifest(job.Part{}, "").Items() {
+		ids = append(ids, f.Item)
+	}
+	return ids
+}
+
+// Part returns the bytes of a part of these files, or nil.
+func (s *Files) Part(p job.Part) []byte { return cmp.Or(s, new(Files)).data[p] }

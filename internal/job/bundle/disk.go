@@ -1,0 +1,152 @@
+package bundle
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/userfile"
+)
+
+// Read returns a local file under a name, or the files of a folder under that name, with at most limit bytes in all.
+// It follows a link that the user has named. One inside a folder is refused, since it could make a private file public.
+func Read(name, source string, limit int64) (files []File, err error) {
+	if info, err := os.Stat(source); err != nil || !info.IsDir() {
+		data, err := userfile.Read(source, limit)
+		return []File{{Name: name, Data: data}}, err
+	}
+	err = fs.WalkDir(os.DirFS(source), ".", func(p string, entry fs.DirEntry, err error) error {
+		local := filepath.Join(source, filepath.FromSlash(p))
+		switch {
+		case err != nil:
+			return fmt.Errorf("%s: %w", source, err)
+		case entry.IsDir():
+			return nil
+		case !entry.Type().IsRegular():
+			return fmt.Errorf("%s is a link or a special file, which a job's folder may not have", local)
+		case len(files) == job.MaxFiles:
+			return fmt.Errorf("%s has more than %d files", source, job.MaxFiles)
+		}
+		data, err := userfile.Read(local, limit)
+		files, limit = append(files, File{Name: path.Join(name, p), Data: data}), limit-int64(len(data))
+		return err
+	})
+	return files, err
+}
+
+// Unpack copies a job's standard output to w, or into the result if w is nil, and returns the files of /out. m may be nil.
+func Unpack(m *job.Manifest, output *io.SectionReader, w io.Writer, result *job.Result) (files []File, err error) {
+	stdout, out, err := m.Split(result.Status, output)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range out {
+		data, err := readAll(f.Content)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, File{Name: f.Path, Data: data})
+	}
+	if w == nil {
+		result.Output, err = readAll(stdout)
+	} else {
+		_, err = io.CopyN(w, stdout, stdout.Size())
+	}
+	return files, err
+}
+
+func readAll(r *io.SectionReader) ([]byte, error) {
+	data := make([]byte, r.Size())
+	_, err := io.ReadFull(r, data)
+	return data, err
+}
+
+// CheckUnused returns an error unless dir is absent or an empty folder.
+func CheckUnused(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; a job's files go into a new or empty folder", dir)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Save puts files into dir, which must be new or empty. They are on disk when it returns, and dir has all of them or none.
+func Save(dir string, files []File) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	if target, err := filepath.EvalSymlinks(dir); err == nil {
+		dir = target
+	}
+	if err := errors.Join(CheckUnused(dir), durable.MkdirAll(filepath.Dir(dir))); err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp(filepath.Dir(dir), ".job-files-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	fresh := filepath.Join(scratch, "out") // MkdirTemp's own folder is private, whatever the umask
+	if err := write(fresh, files); err != nil {
+		return err
+	}
+	if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(fresh, dir); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(dir))
+}
+
+// write makes a folder with files. It replaces none, so two names that this machine takes for one give an error.
+func write(dir string, files []File) error {
+	if err := os.Mkdir(dir, 0o777); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	folders := map[string]bool{".": true}
+	for _, f := range files {
+		if err := writeFile(root, f); err != nil {
+			return fmt.Errorf("the job's file %q: %w", f.Name, err)
+		}
+		for folder := path.Dir(f.Name); !folders[folder]; folder = path.Dir(folder) {
+			folders[folder] = true
+		}
+	}
+	for folder := range folders {
+		if err := durable.SyncDir(filepath.Join(dir, filepath.FromSlash(folder))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeFile(root *os.Root, f File) error {
+	name, err := filepath.Localize(f.Name)
+	if err != nil {
+		return err
+	}
+	if err := root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+		return err
+	}
+	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(f.Data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
