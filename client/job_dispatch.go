@@ -37,11 +37,12 @@ func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*
 // recordTry completes run with a try that gave a result, and hands its record to auditors.
 func (c *Client) recordTry(ctx context.Context, j *preparedJob, t *jobTry, run *JobRun) error {
 	run.Epoch, run.Routing, run.Result, run.Record = j.verdict.Epoch, j.routing, t.result, t.record
+	run.manifest = j.manifest
 	run.Attempts = append(run.Attempts, t.attempt(nil))
 	if len(j.item.Layouts) > 0 {
 		run.Bulletin = run.Bulletin.about(run.Attempts)
 	}
-	return c.recordRun(ctx, j.key, t.provider, run, j.Module, c.renewed(ctx, j.charters))
+	return c.recordRun(ctx, j.key, t.provider, run, j.sent, c.renewed(ctx, j.charters))
 }
 
 // A dispatch takes a job to its runners in order. It goes on to the next when one fails or is late.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/job/bundle"
 	"github.com/auditmesh/auditmesh/internal/system/spool"
 )
 
@@ -27,16 +29,11 @@ func (o *jobOutput) discard() {
 	}
 }
 
-// deliver copies the output to w, or into the result if w is nil.
-func (o *jobOutput) deliver(w io.Writer, result *JobResult) error {
+// deliver copies the standard output to w, or into the result if w is nil, and gives the run its files.
+func (o *jobOutput) deliver(w io.Writer, run *JobRun) error {
 	output, err := o.buffer.Contents()
-	switch {
-	case err != nil:
-	case w != nil:
-		_, err = io.CopyN(w, output, output.Size())
-	default:
-		result.Output = make([]byte, output.Size())
-		_, err = io.ReadFull(output, result.Output)
+	if err == nil {
+		run.Files, err = bundle.Unpack(run.manifest, output, w, &run.Result)
 	}
 	return err
 }
@@ -75,6 +72,20 @@ func (o *tryOutput) check() error {
 		return fmt.Errorf("keeping the job's output: %w", err)
 	}
 	return nil
+}
+
+// checkForm refuses an output that no sandbox gives, such as one with a path that leaves /out.
+func (o *tryOutput) checkForm(manifest *job.Manifest, result JobResult) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.buffer == nil {
+		return nil
+	}
+	output, err := o.buffer.Contents()
+	if err == nil {
+		_, _, err = manifest.Split(result.Status, output)
+	}
+	return err
 }
 
 // detach hands the buffer to the caller. Later writes are dropped.

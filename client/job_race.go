@@ -84,9 +84,12 @@ func (r *jobRace) start(ctx context.Context, p *Provider) *jobTry {
 		}
 		watch := newSilenceWatch(r.limits, silent, func() { t.cancel(errHolderHangs) })
 		go c.probe(ctx, p, watch)
-		timed := newTimedOutput(io.MultiWriter(watch, &t.output), job.LongestWait(j.params), j.order.Patience(j.params), func() { t.cancel(errNoResultInTime) })
+		timed := newTimedOutput(io.MultiWriter(watch, &t.output), job.LongestWait(j.params), j.order.Patience(j.params)+j.manifest.FetchTime(), func() { t.cancel(errNoResultInTime) })
 		defer timed.timer.Stop()
 		t.result, t.record, t.err = c.send(ctx, j, p, timed)
+		if t.err == nil {
+			t.err = t.output.checkForm(j.manifest, t.result)
+		}
 		if cause := context.Cause(ctx); t.err != nil && (errors.Is(cause, errHolderHangs) || errors.Is(cause, errNoResultInTime)) {
 			c.noteSlowness(p.ID)
 		}

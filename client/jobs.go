@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/job/parts"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -61,12 +63,24 @@ var ErrInputTooLarge = errors.New("the item is too large for a job")
 type Job struct {
 	Module []byte
 	Input  ItemID
-	Args   []string
+	// NoInput runs the module on no item, at any provider. Its standard input is empty.
+	NoInput bool
+	Args    []string
 	// InputFile gives the module the item as the read-only file /input too. It needs rules 5.
 	InputFile bool
 	// MemoryBytes and OutputBytes are the job's limits, at most the mesh's. Zero means 64 MiB of
 	// memory and 1 MiB of output, or 256 MiB with an Output; or the mesh's limit if that is lower.
 	MemoryBytes, OutputBytes uint64
+	// Files are mounted read-only under /in. They, NoInput, arguments of over 256 bytes and the four fields
+	// below need rules 7. With any of those the job has /in, /input, /tmp and /out, and JobRun.Files has what it left in /out.
+	Files *JobFiles
+	Env   []string // each NAME=VALUE
+	// Seed changes the job's random bytes, which otherwise depend only on its module, files, input and arguments.
+	Seed string
+	// TimeLimit, unless zero, gives the job less time than the mesh would.
+	TimeLimit time.Duration
+	// DiskBytes is the quota of /tmp and /out together. Zero means 64 MiB. The default of OutputBytes, which counts /out too, grows by it.
+	DiskBytes uint64
 	// Output, if not nil, gets the job's output in place of JobResult.Output. It is written
 	// once, after the provider's signature is verified. Until then a large output is in a temporary file.
 	Output io.Writer
@@ -78,12 +92,15 @@ type Job struct {
 type JobRun struct {
 	Epoch     Epoch     `json:"epoch"` // of the verdict that routed it
 	Result    JobResult `json:"result"`
+	Files     []JobFile `json:"files,omitempty"` // those in /out, by name
 	Record    JobRecord `json:"record"`
 	Attempts  []Attempt `json:"attempts"`  // the last one ran it
 	Witnesses int       `json:"witnesses"` // auditors that took the record
 	// ProviderHasRecord says that the provider took the record too, and will repeat it until it is counted. That needs rules 7.
 	ProviderHasRecord bool `json:"provider_has_record"`
 	Routing
+
+	manifest *job.Manifest
 }
 
 // Run sends a job to the best passing holder of its input that takes jobs, or for an input
@@ -104,7 +121,7 @@ func (c *Client) Run(ctx context.Context, key *Key, j Job) (*JobRun, error) {
 			continue
 		}
 		if run != nil {
-			if err := output.deliver(j.Output, &run.Result); err != nil {
+			if err := output.deliver(j.Output, run); err != nil {
 				return nil, fmt.Errorf("writing the job's output: %w", err)
 			}
 		}
@@ -135,6 +152,7 @@ func (c *Client) hasRoom(charters *Charters) bool {
 // A preparedJob is a job that the mesh allows, with all that is needed to send it to any provider.
 type preparedJob struct {
 	Job
+	packedJob
 	key      *Key
 	verdict  *Verdict
 	item     *Item
@@ -144,9 +162,9 @@ type preparedJob struct {
 	order    job.Job // send gives it a provider, an epoch and a nonce
 }
 
-// prepareJob looks up a job's input, and checks that auditors would take its record.
+// prepareJob looks up a job's input, checks that auditors would take its record, and leaves its files with them.
 func (c *Client) prepareJob(ctx context.Context, key *Key, j Job) (*preparedJob, error) {
-	v, item, routing, err := c.route(ctx, j.Input)
+	v, item, routing, err := c.routeJob(ctx, j)
 	if err != nil {
 		return nil, err
 	}
@@ -161,8 +179,9 @@ func (c *Client) prepareJob(ctx context.Context, key *Key, j Job) (*preparedJob,
 		}
 	}
 	params := charters.For(c.epochIn(0)).Params
-	order := c.programOf(key, j, params).On(c.epochIn(0), 0, item.ID, item.Size, j.Args...)
-	if err := checkOrder(order, j.Module, params); err != nil {
+	packed := j.pack(c.modules.hash(j.Module))
+	order, err := j.order(packed, params, item.Size)
+	if err != nil {
 		if item.Size > params.JobInputBytes {
 			err = fmt.Errorf("%w: %w", ErrInputTooLarge, err)
 		}
@@ -171,13 +190,38 @@ func (c *Client) prepareJob(ctx context.Context, key *Key, j Job) (*preparedJob,
 	if !c.hasRoom(charters) {
 		return nil, ErrFull
 	}
-	return &preparedJob{Job: j, key: key, verdict: v, item: item, routing: routing, charters: charters, params: params, order: order}, nil
+	order.Client = job.Tag(key.Public().Sign)
+	prepared := &preparedJob{
+		Job: j, packedJob: packed, key: key, verdict: v, item: item, routing: routing, charters: charters, params: packed.manifest.Narrow(params), order: order,
+	}
+	return prepared, c.deposit(ctx, prepared, parts.FewKeepers)
+}
+
+// routeJob is route for a job's input. For a job with none it makes up an item that has no holders, and whose ID draws its runners.
+func (c *Client) routeJob(ctx context.Context, j Job) (*Verdict, *Item, Routing, error) {
+	if !j.NoInput {
+		return c.route(ctx, j.Input)
+	}
+	v, err := c.recent(ctx)
+	if err != nil {
+		return nil, nil, Routing{}, err
+	}
+	item := new(Item)
+	_, _ = rand.Read(item.ID[:]) // documented never to fail
+	return v, item, c.routing(ctx, v, item), nil
 }
 
 // send runs a job at one provider, and waits as long as ctx allows. If it fails, what it wrote to output must not be used.
 func (c *Client) send(ctx context.Context, j *preparedJob, p *Provider, output io.Writer) (JobResult, JobRecord, error) {
-	order := j.order.Program.On(c.epochIn(0), p.ID, j.item.ID, j.item.Size, j.Args...) // A provider takes an order once.
-	result, record, err := job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: j.key}.Submit(ctx, p.URL, p.Key, order, j.Module, output)
+	order := j.order.Program.On(c.epochIn(0), p.ID, j.Input, j.order.InputSize, j.args...) // A provider takes an order once.
+	caller := job.Caller{HTTP: c.guarded, Mesh: c.pool.Origin().Mesh, Secret: j.key}
+	if j.viaAuditors() {
+		caller.Permit = c.partSender(j.key, j.charters).Permit(j.hash)
+	}
+	result, record, err := caller.Submit(ctx, p.URL, p.Key, order, j.sent, output)
+	if errors.Is(err, job.ErrNoPart) { // Its keepers may have lied, or dropped it.
+		err = errors.Join(err, c.deposit(ctx, j, parts.MaxKeepers))
+	}
 	if errors.Is(err, fetch.ErrWayFailed) && !errors.Is(err, job.ErrTryAgain) { // a relay may have used up the time
 		err = fmt.Errorf("%w: %w", job.ErrTryAgain, err)
 	}
@@ -249,7 +293,7 @@ func (c *Client) handOver(ctx context.Context, key *Key, rec *JobRecord, module 
 		}
 		if status == http.StatusAccepted { // it lacks the module
 			to.Extend(remote.Large.Hedge + time.Duration(len(module))*time.Second/uploadRate)
-			err = c.modules.send(ctx, to, signed.Module, module)
+			err = c.giveModule(ctx, key, to, &signed, module, charters)
 		}
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -156,8 +157,8 @@ type node struct {
 	fetches    statementFetches
 	modules    jobfiles.Modules
 	jobInputs  *cache.Cache
-	pulls singleflight.Group // of modules and parts, from their keepers
-	pulling *semaphore.Weighted
+	pulls      singleflight.Group // of modules and parts, from their keepers
+	pulling    *semaphore.Weighted
 
 	bulletins bulletins
 
@@ -189,7 +190,7 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 		own:         make(chan *batch.Batch, maxUnsavedBatches),
 		receipts:    make(chan *exchange.Receipt, maxUnwrittenReceipts),
 		modules:     jobfiles.Modules{Dir: filepath.Join(cfg.DataDir, ModulesDir)},
-pulling: semaphore.NewWeighted(maxPulls),
+		pulling:     semaphore.NewWeighted(maxPulls),
 		records:     carry.New(cfg.Genesis.Schedule),
 		recordFiles: jobfiles.Records{Dir: filepath.Join(cfg.DataDir, recordsDir)},
 		stamp: stamp.File{

@@ -9,8 +9,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
-	"github.com/auditmesh/auditmesh/internal/job/parts"
 	"github.com/auditmesh/auditmesh/internal/job/jobfiles"
+	"github.com/auditmesh/auditmesh/internal/job/parts"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )

@@ -26,9 +26,9 @@ type KeptJobs struct {
 	Records jobkeep.Records
 	Modules jobkeep.Modules
 
-	sending *semaphore.Weighted // the modules that are in memory to be sent
-	auditors *http.Client // nil if the daemon fetches nothing
-	fetching singleflight.Group // of parts
+	sending  *semaphore.Weighted // the modules that are in memory to be sent
+	auditors *http.Client        // nil if the daemon fetches nothing
+	fetching singleflight.Group  // of parts
 }
 
 const modulesSentAtOnce = 4
@@ -67,7 +67,7 @@ func (s *Server) keepModule(ctx context.Context, call *jobCall) (err error) {
 	if s.keptJobs == nil || !rules.Of(call.params.Rules).ProvidersServeModules {
 		return nil
 	}
-	return s.noRoom(s.keptJobs.Modules.Keep(call.Job, call.named))
+	return s.refuseToKeep(s.keptJobs.Modules.Keep(call.Job, call.named))
 }
 
 // takeRecord keeps the countersigned record of a job that ran here. Records are public once

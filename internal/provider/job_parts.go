@@ -73,7 +73,7 @@ func (s *Server) keepParts(ctx context.Context, call *jobCall) error {
 	kept := &s.keptJobs.Modules
 	lacking, err := kept.Renew(call.Epoch, call.manifest.AllParts())
 	if err != nil {
-		return s.noRoom(err)
+		return s.refuseToKeep(err)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partsAtOnce)
@@ -91,19 +91,25 @@ func (s *Server) keepParts(ctx context.Context, call *jobCall) error {
 func (s *Server) keepPart(ctx context.Context, call *jobCall, part job.Part) error {
 	kept := &s.keptJobs.Modules
 	if lacking, err := kept.Renew(call.Epoch, []job.Part{part}); err != nil || len(lacking) == 0 { // another job may just have fetched it
-		return s.noRoom(err)
+		return s.refuseToKeep(err)
 	}
 	data, err := s.fetchPart(ctx, call, part.Hash, part.Size)
+	if err == nil && uint64(len(data)) != part.Size {
+		return s.refuseToKeep(jobkeep.ErrWrongSize)
+	}
 	if err != nil {
 		return fault.Refuse(http.StatusServiceUnavailable, "%s, part %s: %s", job.NoPart, part.Hash.Short(), err.Error())
 	}
-	return s.noRoom(kept.KeepPart(call.Epoch, part.Hash, data))
+	return s.refuseToKeep(kept.KeepPart(call.Epoch, part.Hash, data))
 }
 
-// noRoom turns a failure to keep a module or a part into a refusal. It returns nil for nil.
-func (s *Server) noRoom(err error) error {
+// refuseToKeep turns a failure to keep a module or a part into a refusal. It returns nil for nil.
+func (s *Server) refuseToKeep(err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, jobkeep.ErrWrongSize) {
+		return fault.WithStatus(http.StatusBadRequest, err)
 	}
 	s.config.Log.Warn("cannot keep a job's module or files, so the job is refused", "error", err)
 	return fault.WithStatus(http.StatusInsufficientStorage, jobkeep.ErrNoRoom)

@@ -47,7 +47,9 @@ func (n *Network) FetchInput(ctx context.Context, view audit.View, rec *job.Reco
 	kept := fetch.NewPool(shards.KeptConnections, params.AnswerTime())
 	defer kept.CloseIdle()
 	providers := n.Fetcher(params.AnswerTime()).Keeping(kept)
-	fetchItem := func(on *job.Record) rerun.Outcome { return fetchInput(ctx, n.Inputs, n.Auditors, providers, view, on, order) }
+	fetchItem := func(on *job.Record) rerun.Outcome {
+		return fetchInput(ctx, n.Inputs, n.Auditors, providers, view, on, order)
+	}
 	out := n.fetchParts(ctx, view, rec, manifest, order)
 	if out.Err == nil {
 		out = n.fetchMounted(view, rec, manifest, order, fetchItem)

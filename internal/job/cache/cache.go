@@ -295,6 +295,10 @@ func (c *Cache) Item(id mesh.ItemID, size uint64) (item content.Item, release fu
 	if s == nil {
 		return item, nil, fs.ErrNotExist
 	}
+	if s.bytes != size { // which no longer changes
+		c.update(func() { s.readers-- })
+		return item, nil, fs.ErrNotExist
+	}
 	data, errData := os.Open(c.path(id))
 	tree, errTree := os.Open(c.path(id) + treeSuffix)
 	release = func() {

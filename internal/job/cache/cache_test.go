@@ -39,7 +39,11 @@ func (in input) fill(c *Cache, most int) error {
 }
 
 func (in input) read(c *Cache) (data []byte, err error) {
-	err = c.Use(in.id, uint64(len(in.data)), func(r io.ReaderAt) { data, _ = io.ReadAll(io.NewSectionReader(r, 0, 1<<30)) })
+	r, release, err := c.Checked(in.id, uint64(len(in.data)))
+	if err == nil {
+		defer release()
+		data, _ = io.ReadAll(io.NewSectionReader(r, 0, 1<<30))
+	}
 	return data, err
 }
 

@@ -34,6 +34,9 @@ const (
 // ErrNoRoom means that nothing more can be kept until something expires.
 var ErrNoRoom = errors.New("this provider has no room to keep more for the re-runs of jobs")
 
+// ErrWrongSize means that a manifest misstates the size of a part.
+var ErrWrongSize = errors.New("the job's manifest is wrong")
+
 // Modules has a file for each module, manifest and part, named by its hash and the epoch of its last job.
 // None is deleted to make room, since a provider that lacks one can lose its pay. It is safe for concurrent use.
 type Modules struct {
@@ -97,7 +100,7 @@ func (m *Modules) KeepPart(epoch mesh.Epoch, hash mesh.Hash, data []byte) error 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := keptModule{max(m.kept[hash].used, epoch), uint64(len(data))}
-	if lacking, err := m.renew(epoch, []job.Part{{Hash: hash}}); err != nil || len(lacking) == 0 {
+	if lacking, err := m.renew(epoch, []job.Part{{Hash: hash, Size: now.size}}); err != nil || len(lacking) == 0 {
 		return err
 	}
 	if err := m.checkRoom(now.size); err != nil {
@@ -134,6 +137,10 @@ func (m *Modules) renew(epoch mesh.Epoch, parts []job.Part) (lacking []job.Part,
 		switch {
 		case !known:
 			err = fs.ErrNotExist
+		case old.size != part.Size: // The file is cut short, or the manifest lies. Auditors could then not fetch the part.
+			if _, err = m.get(part.Hash); err == nil {
+				return nil, fmt.Errorf("%w: part %s has %d bytes, not %d", ErrWrongSize, part.Hash.Short(), old.size, part.Size)
+			}
 		case old.used >= epoch:
 			_, err = os.Stat(m.path(part.Hash, old.used))
 		default:
@@ -180,6 +187,10 @@ func (m *Modules) Get(hash mesh.Hash) ([]byte, error) {
 	if err := m.load(); err != nil {
 		return nil, err
 	}
+	return m.get(hash)
+}
+
+func (m *Modules) get(hash mesh.Hash) ([]byte, error) {
 	kept, known := m.kept[hash]
 	if !known {
 		return nil, fs.ErrNotExist
