@@ -15,10 +15,14 @@ DIST ?= dist
 ON_WINDOWS := ./cmd/auditmesh ./client/... ./internal/system/... ./internal/provider \
 	$(addprefix ./internal/provider/,folderstore bucketstore jobqueue) ./internal/job/modulecache
 
-.PHONY: build release page quick vet short test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
+.PHONY: build python-runtime release page quick vet short test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./history
+
+# CPython for jobs, from Debian's source. It takes about two minutes; docs/guides/jobs.md says what it needs.
+python-runtime:
+	scripts/python-runtime.sh dist/python-runtime
 
 release:
 	scripts/release.sh "$(VERSION)" "$(DIST)" $(PLATFORMS)

@@ -19,7 +19,7 @@ func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*
 	if err != nil {
 		return nil, err
 	}
-	runners, err := c.runners(ctx, prepared.verdict, prepared.item, ranking{c.loadFailures(), prepared.routing.Bulletin}, j.Avoid)
+	runners, err := c.runnersFor(ctx, prepared, ranking{c.loadFailures(), prepared.routing.Bulletin})
 	if err != nil {
 		return nil, err
 	}

@@ -56,13 +56,32 @@ func (c *Client) runners(ctx context.Context, v *Verdict, item *Item, rank ranki
 	return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d%s", item.ID, ErrNoHolder, v.Epoch, statuses(item))
 }
 
+// runnersFor is runners for any job. One with no input can go to any provider that takes jobs.
+func (c *Client) runnersFor(ctx context.Context, j *preparedJob, rank ranking) ([]*Provider, error) {
+	if !j.NoInput {
+		return c.runners(ctx, j.verdict, j.item, rank, j.Avoid)
+	}
+	runners, err := c.fetchers(ctx, j.verdict, j.item, rank, func(to []*Provider, p *Provider) []*Provider {
+		if slices.Contains(j.Avoid, p.ID) {
+			return to
+		}
+		return append(to, p)
+	})
+	if err == nil && len(runners) == 0 {
+		err = fmt.Errorf("verdict %d has %w that takes jobs, or only those that the job must avoid", j.verdict.Epoch, ErrNoHolder)
+	}
+	return runners, err
+}
+
 // fetchers returns some providers that add accepts. Their order depends on the item, so that its jobs keep meeting the same
 // caches. They are holders of its shards if enough of those will do, since any others take the verdict's whole table.
 func (c *Client) fetchers(ctx context.Context, v *Verdict, item *Item, rank ranking, add func([]*Provider, *Provider) []*Provider) (found []*Provider, err error) {
-	if s, err := v.Stripe(ctx, item.Layouts[0][0].Stripe); err == nil {
-		for _, shard := range s.Shards {
-			for i := range shard.Holders {
-				found = add(found, &shard.Holders[i].Provider)
+	for _, layout := range item.Layouts[:min(len(item.Layouts), 1)] {
+		if s, err := v.Stripe(ctx, layout[0].Stripe); err == nil {
+			for _, shard := range s.Shards {
+				for i := range shard.Holders {
+					found = add(found, &shard.Holders[i].Provider)
+				}
 			}
 		}
 	}

@@ -1,11 +1,12 @@
 package clientcmd
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
@@ -24,7 +26,7 @@ const maxModuleFile = 64 << 20
 func NewJobCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "job",
-		Short: "Run a WASI module on a stored item, and list a provider's results",
+		Short: "Run a WASI module or a Python script on stored items, and list a provider's results",
 		Example: `  auditmesh job run count.wasm $ID --key client.key
   auditmesh job batch count.wasm items.txt --out counts.jsonl
   auditmesh job results north-shelf`,
@@ -36,16 +38,27 @@ func NewJobCommand() *cobra.Command {
 // jobFlags are shared by the commands that run jobs.
 type jobFlags struct {
 	connect.Flags
-	keyPath           string
-	inputFile         bool
-	memory, maxOutput option.ByteCount
+	keyPath                 string
+	inputFile               bool
+	memory, maxOutput, disk option.ByteCount
+	files                   []string
+	seed, outDir, python    string
+	time                    time.Duration
+
+	client func() (*client.Client, error)
 }
 
 func (f *jobFlags) add(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringVar(&f.keyPath, "key", "client.key", "secret key `file` of a client that the archive has authorized")
 	cmd.Flags().BoolVar(&f.inputFile, "input-file", false, "give the module the item as the read-only file /input too")
-	cmd.Flags().Var(&f.memory, "memory", "the module's memory, up to the mesh's job_memory_bytes (default 64MiB)")
+	cmd.Flags().Var(&f.memory, "memory", "the module's memory, up to the mesh's job_memory_bytes (default 64MiB, or 256MiB for Python)")
 	cmd.Flags().Var(&f.maxOutput, "max-output", "the most that the module may write, up to the mesh's job_output_bytes (default 256MiB)")
+	cmd.Flags().StringArrayVar(&f.files, "file", nil, "`NAME=SOURCE` mounts a local file or folder, an item's ID or a published path as /in/NAME; local files become public")
+	cmd.Flags().StringVar(&f.outDir, "out-dir", "", "new or empty `folder` for the files that the module leaves in /out")
+	cmd.Flags().Var(&f.disk, "disk", "the quota of /tmp and /out together, up to the mesh's job_memory_bytes (default 64MiB)")
+	cmd.Flags().StringVar(&f.seed, "seed", "", "`text` that changes the module's random bytes")
+	cmd.Flags().DurationVar(&f.time, "time", 0, "give a job up after this `duration`, up to the mesh's job_ms (default: that)")
+	cmd.Flags().StringVar(&f.python, "python", defaultPython, "local or published `folder` with the runtime for a script that ends in .py")
 	cmd.Annotations = map[string]string{option.PassesArgsOn: ""}
 	return f.Flags.Add(cmd)
 }
@@ -58,80 +71,56 @@ func jobArgs(cmd *cobra.Command, args []string) error {
 	return nil
 }
 
+// sources returns the finder of the command's files. All of them share one client.
+func (f *jobFlags) sources(cmd *cobra.Command) jobSources {
+	if f.client == nil {
+		f.client = sync.OnceValues(func() (*client.Client, error) { return f.Open(cmd) })
+	}
+	return jobSources{cmd.Context(), f.client}
+}
+
 // prepare returns all that a job needs but its input.
 func (f *jobFlags) prepare(cmd *cobra.Command, args []string) (c *client.Client, key *client.Key, j client.Job, err error) {
 	if key, err = client.LoadKey(f.keyPath); err != nil {
 		return nil, nil, j, err
 	}
-	if j.Module, err = userfile.Read(args[0], maxModuleFile); err != nil {
-		return nil, nil, j, err
+	if j, err = f.describe(cmd, args); err != nil {
+		return nil, nil, j, connect.AsAnswer(err)
 	}
-	j.Args, j.InputFile = args[2:], f.inputFile
-	j.MemoryBytes, j.OutputBytes = uint64(f.memory), uint64(f.maxOutput)
-	c, err = f.Open(cmd)
+	c, err = f.sources(cmd).open()
 	return c, key, j, err
 }
 
-func newJobRunCommand() *cobra.Command {
-	var f jobFlags
-	var input client.ItemID
-	cmd := &cobra.Command{
-		Use:   "run MODULE ID [-- ARG...]",
-		Short: "Run a job on a passing holder of its input, and hand the record to auditors",
-		Long: `Run a WASI module with an item as its standard input, on the best holder that
-passes and takes jobs, and print its standard output. Auditors get the signed
-record, and re-run a secret sample.
-
-The exit code is 3 if no holder qualifies, or the module does not exit with 0.`,
-		Example: "  auditmesh job run count.wasm $ID --key client.key -- --lines",
-		Args:    connect.ItemArg(1, &input, jobArgs),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			c, key, j, err := f.prepare(cmd, args)
-			if err != nil {
-				return err
-			}
-			if _, err := f.Choose(cmd, c); err != nil { // the job goes by that verdict, so it must warn of a late one
-				return err
-			}
-			kept := bytes.NewBuffer([]byte{})
-			j.Input, j.Output = input, cmd.OutOrStdout()
-			if display.WantsJSON(cmd) {
-				j.Output = kept
-			}
-			run, err := c.Run(cmd.Context(), key, j)
-			if run == nil {
-				return connect.AsAnswer(err)
-			}
-			run.Result.Output = kept.Bytes()
-			return errors.Join(err, showJobRun(cmd, run))
-		},
+// describe reads the job that the command line gives, apart from its input. The module is the first argument.
+func (f *jobFlags) describe(cmd *cobra.Command, args []string) (j client.Job, err error) {
+	j = client.Job{
+		InputFile: f.inputFile, Seed: f.seed, TimeLimit: f.time,
+		MemoryBytes: uint64(f.memory), OutputBytes: uint64(f.maxOutput), DiskBytes: uint64(f.disk),
 	}
-	return f.add(cmd)
-}
-
-func showJobRun(cmd *cobra.Command, run *client.JobRun) (err error) {
-	warnOfRouting(cmd, run.Routing)
-	warnOfAttempts(cmd, run.Attempts)
-	if display.WantsJSON(cmd) {
-		err = display.Show(cmd, run, nil)
-	} else {
-		for line := range strings.Lines(string(run.Result.Stderr)) {
-			cmd.PrintErrln("module:", display.Printable(strings.TrimRight(line, "\r\n")))
+	_, j.Args = ownArgs(cmd, args)
+	if f.outDir != "" {
+		j.DiskBytes = cmp.Or(j.DiskBytes, job.DefaultDiskBytes)
+	}
+	if j.Module, err = userfile.Read(args[0], maxModuleFile); err != nil {
+		return j, err
+	}
+	var files []client.JobFile
+	if isPython(args[0]) {
+		if files, err = usePython(&j, args[0], f.sources(cmd), f.python); err != nil {
+			return j, err
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Job %s ran on %s. %d auditors took its record, for epoch %d.\n",
-			run.Record.ID().Short(), run.Attempts[len(run.Attempts)-1].Name, run.Witnesses, run.Record.Due)
 	}
-	switch r := run.Result; {
-	case err != nil:
-		return err
-	case r.Status == client.JobTrapped:
-		return exit.NegativeError(errors.New("the module trapped"))
-	case r.Status == client.JobOutputLimit:
-		return exit.NegativeError(fmt.Errorf("the module wrote more than the limit of %d bytes; --max-output raises it", run.Record.OutputBytes))
-	case r.ExitCode != 0:
-		return exit.NegativeError(fmt.Errorf("the module exited with %d", r.ExitCode))
+	for _, flag := range f.files {
+		mounted, err := f.sources(cmd).mount(flag)
+		if err != nil {
+			return j, fmt.Errorf("--file %s: %w", flag, err)
+		}
+		files = append(files, mounted...)
 	}
-	return nil
+	if len(files)+len(f.files) > 0 {
+		j.Files, err = client.NewJobFiles(files...)
+	}
+	return j, err
 }
 
 func newJobResultsCommand() *cobra.Command {

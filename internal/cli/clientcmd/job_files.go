@@ -90,7 +90,7 @@ type jobResults struct {
 
 // openJobResults makes or continues the results of j's module and arguments.
 func openJobResults(path string, j client.Job) (_ *jobResults, err error) {
-	r := &jobResults{program: jobLine{Module: job.ModuleHash(j.Module), Args: j.Args}, standing: map[string]jobResult{}, misses: map[string]int{}}
+	r := &jobResults{program: jobLine{Module: j.Program(), Args: j.Args}, standing: map[string]jobResult{}, misses: map[string]int{}}
 	r.program.jobSettings = jobSettings{j.InputFile, j.MemoryBytes, j.OutputBytes}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s: %w, and a batch reads its results back to go on", path, durable.ErrNotRegular)

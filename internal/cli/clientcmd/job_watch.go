@@ -72,7 +72,7 @@ func (w *batchWatch) remind(ctx context.Context, v *client.Verdict) {
 	}
 	b := w.batch
 	var err error
-	w.uncounted, err = v.Remind(ctx, b.key, b.job.Module, w.uncounted)
+	w.uncounted, err = v.Remind(ctx, b.key, b.job.Sent(), w.uncounted)
 	if errors.Is(err, client.ErrUncounted) {
 		w.givenUp = errors.Join(w.givenUp, err)
 	} else if err != nil && ctx.Err() == nil {
