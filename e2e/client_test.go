@@ -120,6 +120,7 @@ func TestAClientsCommandsAgainstARunningMesh(t *testing.T) {
 	step("jobs in bulk", (*user).runBatch)
 	step("the worked example", (*user).followWorkedExample)
 	step("larger jobs", (*user).runLargerJobs)
+	step("jobs with files", (*user).runJobsWithFiles)
 	step("jobs that fail", (*user).runFaultyJobs)
 	step("export", (*user).export)
 	step("mistakes", (*user).makeMistakes)

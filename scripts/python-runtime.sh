@@ -28,7 +28,7 @@ export AR=llvm-ar-16 RANLIB=llvm-ranlib-16 PKG_CONFIG_LIBDIR=/nonexistent PKG_CO
 cd python
 CONFIG_SITE=Tools/wasm/config.site-wasm32-wasi ZLIB_CFLAGS="-I$work/zlib" ZLIB_LIBS="$work/zlib/libz.a" CPPFLAGS="-I$work/zlib" LDFLAGS="-L$work/zlib" \
 	./configure -q --host=wasm32-unknown-wasi --build="$(./config.guess)" --with-build-python=/usr/bin/python3.11 --prefix=/in/.python --disable-test-modules --with-pymalloc
-make -s -j"$(nproc)" OPT="-DNDEBUG -fwrapv -O3 -Wno-int-conversion" python.wasm pybuilddir.txt
+make -s -j"$(nproc)" OPT="-DNDEBUG -fwrapv -O3 -Wno-int-conversion -w" python.wasm pybuilddir.txt
 llvm-strip-16 python.wasm -o "$out/python.wasm"
 
 # The library is compiled beforehand, so that no job spends its time on that. Its zip file has no dates.

@@ -187,7 +187,10 @@ func localParams(j client.Job) mesh.Params {
 }
 
 func showJobRun(cmd *cobra.Command, run *client.JobRun) error {
-	warnOfRouting(cmd, run.Routing)
+	remote := len(run.Attempts) > 0
+	if remote {
+		warnOfRouting(cmd, run.Routing)
+	}
 	warnOfAttempts(cmd, run.Attempts)
 	if display.WantsJSON(cmd) {
 		return cmp.Or(display.Show(cmd, run, nil), jobFailure(run))
@@ -198,7 +201,7 @@ func showJobRun(cmd *cobra.Command, run *client.JobRun) error {
 	if len(run.Files) > 0 {
 		cmd.PrintErrf("warning: the job left files in /out, such as %q; --out-dir saves them\n", run.Files[0].Name)
 	}
-	if len(run.Attempts) > 0 {
+	if remote {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Job %s ran on %s. %d auditors took its record, for epoch %d.\n",
 			run.Record.ID().Short(), run.Attempts[len(run.Attempts)-1].Name, run.Witnesses, run.Record.Due)
 	}
@@ -214,7 +217,7 @@ func jobFailure(run *client.JobRun) error {
 	case r.Status == client.JobTrapped:
 		what = "the module trapped"
 	case r.Status == client.JobOutputLimit && r.Reason != "":
-		what = "the module wrote more than it may, and --disk sets its quota"
+		what = "the module was stopped"
 	case r.Status == client.JobOutputLimit:
 		what = fmt.Sprintf("the module wrote more than the limit of %d bytes; --max-output raises it", run.Record.OutputBytes)
 	default:
@@ -222,6 +225,9 @@ func jobFailure(run *client.JobRun) error {
 	}
 	if r.Reason != "" {
 		what += ": " + display.Printable(r.Reason)
+	}
+	if strings.Contains(r.Reason, "quota") {
+		what += "; --disk raises it"
 	}
 	if bytes.Contains(r.Stderr, []byte("MemoryError")) {
 		what += fmt.Sprintf("; it had %d MiB of memory, and --memory raises that", run.Record.MemoryBytes>>20)

@@ -70,7 +70,7 @@ func TestNaNsHaveTheSameBitsOnEveryProcessor(t *testing.T) {
 func TestTrapsAndLimitsAreResults(t *testing.T) {
 	for input, want := range map[string]job.Result{
 		"e": {ExitCode: 7},
-		"t": {Status: job.Trapped, Output: words(1)},
+		"t": {Status: job.Trapped, Output: words(1), Reason: "out of bounds memory access"},
 		"o": {Status: job.OutputLimit},
 		"m": {Output: words(job.DefaultMemoryBytes / pageSize)},
 	} {

@@ -1,0 +1,48 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/format/job/jobtest"
+)
+
+// runJobsWithFiles mounts files of each kind, feeds the job's folder to one with no input, and runs the first again on this machine.
+func (u *user) runJobsWithFiles() {
+	writeTestFile(u.T, filepath.Join(u.dir, "gather.wasm"), jobtest.Build(u, "./testdata/gather"))
+	reference := make([]byte, 3<<20+5)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(reference)
+	writeTestFile(u.T, filepath.Join(u.dir, "reference"), reference)
+	samples, err := os.ReadDir(filepath.Join(u.mesh.Dir, "samples"))
+	u.check(err)
+	published := "samples/" + samples[0].Name()
+	id, long := u.mesh.Item, strings.Repeat("x", 5000)
+	item := u.run(0, "", "get %s", id)
+	writeTestFile(u.T, filepath.Join(u.dir, "item"), item)
+
+	flags := fmt.Sprintf("--file reference --file a/item=%s --file a/named=%s", id, published)
+	first := u.run(0, fmt.Sprintf(`(?s)\A%d 5000 .*module: 3 rows dropped`, len(item)), "job run gather.wasm %s %s --out-dir first -- %s", id, flags, long)
+	u.run(0, `\A0 0 `, "job run gather.wasm --file first --out-dir second")
+	for name, want := range map[string][]byte{"reference": reference, "a/item": item, "a/named": u.read(filepath.Join(u.mesh.Dir, published))} {
+		if !bytes.Equal(u.read("second/first/"+name), want) {
+			u.Errorf("%s has changed on its way through two jobs", name)
+		}
+	}
+	if here := u.run(0, "", "job run gather.wasm --local item %s -- %s", flags, long); !bytes.Equal(here, first) {
+		u.Errorf("this machine gave %q, and the mesh %q", here, first)
+	}
+	if other := u.run(0, "", "job run gather.wasm --local item %s --seed 2 -- %s", flags, long); bytes.Equal(other, first) {
+		u.Error("another seed gave the same random bytes")
+	}
+	u.run(3, "passed the quota of 1048576 bytes", "job run gather.wasm --file reference --disk 1MiB")
+	u.run(1, "first is not empty", "job run gather.wasm --out-dir first")
+	u.run(1, "stay inside its folder", "job run gather.wasm --file ../up=reference")
+	u.run(3, "no local file", "job run gather.wasm --file samples/absent")
+	u.run(1, "over the limit", "job run gather.wasm --time 2h")
+}
