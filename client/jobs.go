@@ -208,7 +208,7 @@ func (c *Client) routeJob(ctx context.Context, j Job) (*Verdict, *Item, Routing,
 	}
 	item := new(Item)
 	_, _ = rand.Read(item.ID[:]) // documented never to fail
-	return v, item, c.routing(ctx, v, item), nil
+	return v, item, c.routing(ctx, v, nil), nil
 }
 
 // send runs a job at one provider, and waits as long as ctx allows. If it fails, what it wrote to output must not be used.
