@@ -24,6 +24,8 @@ type Name struct {
 	Size uint64 `json:"size"`
 	// Modified is the file's time of modification, in whole seconds.
 	Modified time.Time `json:"modified,omitzero"`
+	// Encrypted is nil unless the file was imported as private. Then no item has the ID, and Client.Decrypt reads the file.
+	Encrypted *EncryptedItem `json:"encrypted,omitempty"`
 }
 
 // IsFolder reports whether the name stands for the paths under it.
@@ -51,7 +53,7 @@ func lookUpName(tree nametree.Tree, v *Verdict, path string) (*Name, error) {
 	if err != nil {
 		return nil, err
 	} else if found {
-		return &Name{Path: path, ID: f.ID, Size: f.Size, Modified: f.Modified}, nil
+		return new(nameOf(path, f)), nil
 	}
 	absent := v.notFound(fmt.Sprintf("a published file at %q", path))
 	_, withdrawn, err := tree.Bound(path)
@@ -65,7 +67,15 @@ func lookUpName(tree nametree.Tree, v *Verdict, path string) (*Name, error) {
 
 func decodeName(path string, value []byte) (Name, error) {
 	f, err := nametree.DecodePublicFile(value)
-	return Name{Path: path, ID: f.ID, Size: f.Size, Modified: f.Modified}, err
+	return nameOf(path, f), err
+}
+
+func nameOf(path string, f nametree.PublicFile) Name {
+	name := Name{Path: path, ID: f.ID, Size: f.Size, Modified: f.Modified}
+	if !f.Encrypted.IsZero() {
+		return EncryptedName(name, f.Encrypted)
+	}
+	return name
 }
 
 // DefaultListLimit is the length of a page, unless ListOptions gives one.

@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"system", "history"}, {"mesh"}, {"format"}, {"access"}, {"job"},
 	{"challenge"}, {"exchange"}, {"agree"}, {"score"}, {"publish"},
 	{"archive", "auditor", "provider", "relay", "client"},
-	{"gateway", "upkeep"},
+	{"gateway", "member", "upkeep"},
 	{"cli", "lab"},
 }
 

@@ -9,6 +9,8 @@
 //	genesis.json    once the mesh is founded
 //	names/          a cache of the names, which say which path held which item, and the drafts of edits to them
 //	imports-seen.json, overtaken.json, adopted.json  what its own imports have found, which did not stand, and which change is final
+//	encrypted/      the encrypted items of private folders, until providers hold them
+//	private-folders.json  the folders that it was asked to import as private
 //	names-index/    which paths each item has; it is made anew if it is missing
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
 //	holders.cache   a cache of the shards' holders
@@ -91,6 +93,8 @@ type Archive struct {
 	Fetcher *fetch.Fetcher
 	// Edit is the command of the last edit of the names that this process has made.
 	Edit string
+	// Reason is the user's word on why this process edits the names. Its snapshots keep it.
+	Reason string
 	// own has this process's changes; see LostOwn.
 	own []mesh.CatalogRef
 	// Signed reports whether this process has signed a change.

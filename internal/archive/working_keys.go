@@ -204,6 +204,11 @@ func (a *Archive) renew(d *catalog.Draft, old keyring, main *keys.Secret) (keyri
 
 // ChangeKeys signs a change to the archive's keys, with the root.
 func (a *Archive) ChangeKeys(edit func(*KeyEdit) error) error {
+	return a.changeKeys(func(e *KeyEdit, _ *catalog.Draft) error { return edit(e) })
+}
+
+// changeKeys is ChangeKeys for an edit that adds more to the change.
+func (a *Archive) changeKeys(edit func(*KeyEdit, *catalog.Draft) error) error {
 	defer func(working *keys.Secret) { a.Secret = working }(a.Secret)
 	if err := a.ActAsRoot(); err != nil {
 		return err
@@ -212,7 +217,7 @@ func (a *Archive) ChangeKeys(edit func(*KeyEdit) error) error {
 		return err
 	}
 	var d catalog.Draft
-	if err := a.EditKeys(&d, edit); err != nil {
+	if err := a.EditKeys(&d, func(e *KeyEdit) error { return edit(e, &d) }); err != nil {
 		return err
 	}
 	return a.Commit(d)
@@ -238,8 +243,8 @@ func (a *Archive) ReplaceRoot(phrase keys.Phrase) error {
 			return err
 		}
 	}
-	return a.ChangeKeys(func(e *KeyEdit) error {
+	return a.changeKeys(func(e *KeyEdit, d *catalog.Draft) error {
 		e.Root = root.Public().Sign
-		return nil
+		return a.handGroupsOver(d, a.Secret, root)
 	})
 }

@@ -28,6 +28,7 @@ const (
 // Mesh is the Source that reads a live mesh.
 type Mesh struct {
 	client *client.Client
+	names  Names
 
 	inUse  atomic.Uint64        // the epoch of the last verdict
 	asking singleflight.Group   // by the verdict's root
@@ -47,7 +48,7 @@ func (w *word) covers(v *client.Verdict) bool {
 }
 
 // NewMesh returns a Source that reads through c. Run Follow beside it.
-func NewMesh(c *client.Client) *Mesh { return &Mesh{client: c} }
+func NewMesh(c *client.Client) *Mesh { return &Mesh{client: c, names: c} }
 
 // Follow fetches each verdict and the root of its names as they appear, so that requests
 // need not wait for them. It returns when ctx ends.
@@ -95,7 +96,7 @@ func (m *Mesh) Lookup(ctx context.Context, path string) (*client.Name, error) {
 	if _, err := m.Current(ctx); err != nil {
 		return nil, err
 	}
-	return m.client.Lookup(ctx, path)
+	return m.names.Lookup(ctx, path)
 }
 
 // List implements Source.
@@ -107,7 +108,7 @@ func (m *Mesh) List(ctx context.Context, o client.ListOptions) (*client.Page, er
 			return nil, err
 		}
 	}
-	return m.client.List(ctx, o)
+	return m.names.List(ctx, o)
 }
 
 // Current implements Source. The client keeps names in memory, so without this check a

@@ -75,7 +75,7 @@ func (w *walk) leaveOutDoubted(ctx context.Context, before names.View) error {
 	}
 	var around oldFolders
 	return before.Under(w.root, func(old names.File) error {
-		if !isStanding(old) || old.Through > len(w.root) || old.Path == w.root || w.isLeftOut(old.Path) {
+		if !isStanding(old) || isElsewhere(old) || old.Through > len(w.root) || old.Path == w.root || w.isLeftOut(old.Path) {
 			return ctx.Err()
 		}
 		around.enter(old)
@@ -101,7 +101,7 @@ func (w *walk) isLeftOut(path string) bool { return w.isAtOrUnder(w.leftOut, pat
 // wasDeleted reports whether an entry that the walk has passed without finding it was deleted.
 func (w *walk) wasDeleted(old names.File, around oldFolders) bool {
 	path := filepath.Clean(old.Path)
-	if !old.IsCurrent() || old.Deleted != 0 || !names.Within(path, w.root) || w.mayBeBehindLink(old) || w.follows(old) || w.isAtOrUnder(w.unseen, path) {
+	if !old.IsCurrent() || old.Deleted != 0 || isElsewhere(old) || !names.Within(path, w.root) || w.mayBeBehindLink(old) || w.follows(old) || w.isAtOrUnder(w.unseen, path) {
 		return false
 	}
 	if w.assumeDeleted || old.Unfinished || path == w.root {

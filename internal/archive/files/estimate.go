@@ -7,19 +7,16 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
-
-	"github.com/auditmesh/auditmesh/internal/archive"
 )
 
 // estimateAfter is how long work may take before its total is counted, so quick work pays nothing for that.
 const estimateAfter = time.Second
 
-// estimate counts in the background the files that each visits, and tells the archive what to expect.
+// estimate counts in the background the files that each visits, and tells expect.
 // The caller ends it with stop.
-func estimate(ctx context.Context, a *archive.Archive, each func(add func(size uint64) error) error) (stop func()) {
+func estimate(ctx context.Context, expect func(files, bytes uint64), each func(add func(size uint64) error) error) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var mu sync.Mutex // stop does not wait for the count, which a hung disk could hold up
-	expect := a.Expect
 	timer := time.AfterFunc(estimateAfter, func() {
 		var files, bytes uint64
 		err := each(func(size uint64) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"runtime"
@@ -15,7 +16,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
+	"github.com/auditmesh/auditmesh/internal/format/checksums"
+	"github.com/auditmesh/auditmesh/internal/format/group"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // importAhead is how many files an import may get past one that is still being hashed.
@@ -31,6 +35,21 @@ type Importing struct {
 	BringBack bool
 	// Anew goes on without those of the folder's old names that are in a missing pack.
 	Anew bool
+	// As is the absolute path under which the names have the folder, if that is not its own. Such an import only adds.
+	As string
+	// Manifest is a file of checksums, or the bag that the folder is. Nothing is imported unless all files are as it says.
+	Manifest string
+	// AllowUnlisted takes also the files for which a list has no checksum.
+	AllowUnlisted bool
+	// Private is the group for which the folder is encrypted, and Member the key of one of its members. Without that, the root key is needed.
+	Private string
+	Member  *keys.Secret
+	// Public imports in the clear also the folders that have been imported as private.
+	Public bool
+	// DryRun changes nothing.
+	DryRun bool
+	// Opens, unless nil, hears of each file whose bytes the import makes public.
+	Opens func(names.File)
 }
 
 // Imported says what ImportFolder found.
@@ -59,6 +78,17 @@ type Imported struct {
 	Unreadable archive.Listing[archive.Problem] `json:"unreadable"`
 	// AttributesLeft are imported files with extended attributes that are not kept.
 	AttributesLeft archive.Listing[archive.Problem] `json:"attributes_left"`
+	// Private are the folders that are left out, since they are private.
+	Private archive.Listing[archive.Problem] `json:"private"`
+	// Taken are the files and folders that are left out, since something else has their lasting name.
+	Taken archive.Listing[archive.Problem] `json:"taken"`
+	// Mismatched are the files that are not as the manifest says. If there are none, Checked counts those that it lists.
+	Mismatched archive.Listing[archive.Problem] `json:"mismatched"`
+	Checked    uint64                           `json:"checked,omitempty"`
+	// Opened are the files whose bytes become public, and OpenedBytes their size. Encrypted counts those that got an encrypted item.
+	Opened      archive.Listing[string] `json:"public"`
+	OpenedBytes uint64                  `json:"public_bytes"`
+	Encrypted   uint64                  `json:"encrypted,omitempty"`
 	names.NamesKept
 }
 
@@ -80,46 +110,110 @@ func Import(ctx context.Context, a *archive.Archive, root string, how Importing)
 	if err != nil {
 		return nil, err
 	}
-	im := &importer{archive: a, began: a.Now().UnixNano(), bringBack: how.BringBack, found: map[int64]bool{}}
-	if _, err := os.Stat(root); err != nil {
+	im := &importer{archive: a, how: how, name: root, began: a.Now().UnixNano(), found: map[int64]bool{}}
+	if err := im.prepare(ctx, root); err != nil {
 		return &im.report, err
+	}
+	run := im.runPublic
+	if how.Private != "" {
+		run = im.runPrivate
+	}
+	return &im.report, names.Change(ctx, a, func(edit *names.Edit) error { return run(ctx, edit, root) })
+}
+
+// prepare does what comes before the edit.
+func (im *importer) prepare(ctx context.Context, root string) (err error) {
+	a, how := im.archive, im.how
+	info, err := os.Stat(root)
+	if err != nil {
+		return err
+	}
+	if how.As != "" {
+		if im.name, err = lastingName(how.As); err != nil {
+			return err
+		}
+	}
+	if how.Private != "" && !info.IsDir() {
+		return fmt.Errorf("only a folder can be private, and %q is none", root)
+	} else if how.Private != "" && !how.DryRun {
+		if err := notePrivate(a, how.Private, sourceMarks(root)); err != nil {
+			return err
+		}
+	}
+	if how.Manifest != "" {
+		im.manifestFolder = manifestFolder(root)
+		if im.manifest, err = readManifest(root, how); err != nil {
+			return err
+		}
 	}
 	if how.BringBack {
 		if err := names.CheckMayBringBack(a); err != nil {
-			return &im.report, err
+			return err
 		}
 	}
-	if how.Anew {
-		if err := names.CutLost(ctx, a, root); err != nil {
-			return &im.report, err
-		}
+	if how.Anew && !how.DryRun {
+		return names.CutLost(ctx, a, im.name)
 	}
-	return &im.report, names.Change(ctx, a, func(edit *names.Edit) error {
-		im.edit, im.before = edit, edit.View()
-		files, err := im.startWalk(ctx, root, how)
-		if err != nil {
-			return err
-		}
-		stop := estimate(ctx, a, func(add func(size uint64) error) error { return measure(root, add) })
-		err = edit.Update(func(put func(string, []names.File) error) error { return im.merge(ctx, files, put) })
-		if stop(); err != nil {
-			return err
-		}
-		if ctx.Err() != nil {
-			return cmp.Or(edit.SaveInterrupted(root, im.began), ctx.Err())
-		}
-		if err := cmp.Or(im.settleOldFolders(), edit.SettleClashes(root, im.report.Displaced.Add)); err != nil {
-			return err
-		}
-		if im.walk.seen.add(root, im.found) {
-			if err := a.WriteNote(seenFile, im.walk.seen); err != nil {
-				return err
-			}
-		}
-		edit.NoteImport(root, append(slices.Collect(maps.Keys(im.walk.unseen)), im.unread...), im.began)
-		im.report.NewItems, err = edit.Commit(ctx, "import "+root)
+	return nil
+}
+
+// runPublic imports in the clear.
+func (im *importer) runPublic(ctx context.Context, edit *names.Edit, root string) (err error) {
+	if im.guard, err = newGuard(im.archive, edit, im.how.Public); err != nil {
 		return err
-	})
+	}
+	if err := im.guard.checkRoot(edit.View(), im.name, root); err != nil {
+		return err
+	}
+	switch interrupted, err := im.scan(ctx, edit, root); {
+	case err != nil || im.how.DryRun:
+		return err
+	case interrupted:
+		return cmp.Or(edit.SaveUnsigned(im.name), ctx.Err())
+	}
+	return im.commit(ctx, edit, append(slices.Collect(maps.Keys(im.walk.unseen)), im.unread...))
+}
+
+// scan records in an edit what there is under root. If it is interrupted, the edit has only what was read.
+func (im *importer) scan(ctx context.Context, edit *names.Edit, root string) (interrupted bool, err error) {
+	im.edit, im.before = edit, edit.View()
+	files, err := im.startWalk(ctx, root)
+	if err != nil {
+		return false, err
+	}
+	stop := estimate(ctx, im.archive.Expect, func(add func(size uint64) error) error { return measure(root, add) })
+	err = edit.Update(func(put func(string, []names.File) error) error { return im.merge(ctx, files, put) })
+	switch stop(); {
+	case err != nil:
+		return false, err
+	case ctx.Err() != nil && (im.manifest != nil || im.how.DryRun): // a deposit that is not known to be whole leaves nothing
+		return false, ctx.Err()
+	case ctx.Err() != nil:
+		return true, edit.KeepOnlyRead(im.name, im.began)
+	}
+	return false, cmp.Or(im.checkComplete(), im.settleOldFolders(), edit.SettleClashes(im.name, im.report.Displaced.Add))
+}
+
+// commit signs the import. unseen are the paths at and under which it may have missed something.
+func (im *importer) commit(ctx context.Context, edit *names.Edit, unseen []string) (err error) {
+	if im.walk.seen.add(im.name, im.found) {
+		if err := im.archive.WriteNote(seenFile, im.walk.seen); err != nil {
+			return err
+		}
+	}
+	command := "import " + im.walk.root
+	if im.how.As != "" {
+		command, unseen = command+" --as "+im.name, []string{im.name}
+	}
+	if im.how.Private != "" {
+		command += " --private " + im.how.Private
+	}
+	if im.manifest != nil {
+		command += " --manifest"
+	}
+	edit.NoteImport(im.name, unseen, im.began)
+	im.report.NewItems, err = edit.Commit(ctx, command)
+	return err
 }
 
 type importer struct {
@@ -128,8 +222,18 @@ type importer struct {
 	before  names.View
 	walk    *walk
 	began   int64
-	// bringBack is as in Importing.
-	bringBack bool
+	how     Importing
+	// name is the path under which the names have the root.
+	name string
+	// takenFolder is the last folder whose lasting name something else has.
+	takenFolder string
+	// manifest is nil unless one was given. Its paths are relative to manifestFolder.
+	manifest       *checksums.Manifest
+	manifestFolder string
+	// An import has either a guard, or the edit of a private folder and its group's keys.
+	guard   *guard
+	private *names.PrivateEdit
+	keys    group.Keys
 	// found has the times of import of the entries that were found.
 	found map[int64]bool
 	// unread are the files that were found, and whose old versions stay.
@@ -149,7 +253,8 @@ type importer struct {
 type lister = func(visit func([]names.File) error) error
 
 // startWalk lists what is under root, which may itself be a link, until ctx ends.
-func (im *importer) startWalk(ctx context.Context, root string, how Importing) (lister, error) {
+func (im *importer) startWalk(ctx context.Context, root string) (lister, error) {
+	how := im.how
 	info, err := os.Stat(root)
 	if err != nil {
 		return nil, err
@@ -163,15 +268,29 @@ func (im *importer) startWalk(ctx context.Context, root string, how Importing) (
 			w.private = append(w.private, info)
 		}
 	}
+	if im.guard != nil {
+		w.keepsOut = func(path, resolved string) bool {
+			why := im.guard.keepsOut(im.rename(names.File{Path: path}).Path, resolved)
+			if why != "" {
+				im.note(&im.report.Private, path, why)
+			}
+			return why != ""
+		}
+	}
+	if how.As != "" {
+		err = im.checkAbove()
+	} else {
+		err = w.leaveOutDoubted(ctx, im.before)
+	}
 	return func(visit func([]names.File) error) (err error) {
 		w.files(root, info, func(f names.File) bool {
 			if err = ctx.Err(); err == nil {
-				err = visit([]names.File{f})
+				err = visit([]names.File{im.rename(f)})
 			}
 			return err == nil
 		})
 		return err
-	}, w.leaveOutDoubted(ctx, im.before)
+	}, err
 }
 
 // An entry is one path under the root.
@@ -181,7 +300,9 @@ type entry struct {
 	failure error        // why found could not be hashed
 	gone    []names.File // those of old that were deleted
 	read    bool         // found was hashed, and not recalled
-	hashing sync.WaitGroup
+	// For a private file, dropped means that its item was, and encrypted that it has got a new one.
+	dropped, encrypted bool
+	hashing            sync.WaitGroup
 }
 
 // merge puts the paths that differ between files and the last snapshot. It stops without an error when ctx ends.
@@ -202,7 +323,7 @@ func (im *importer) merge(ctx context.Context, files lister, put func(string, []
 			cancel()
 		}
 	}
-	if writeErr == nil {
+	if writeErr == nil && !im.how.DryRun {
 		writeErr = im.toConfirm.Save(im.archive)
 	}
 	if errors.Is(readErr, ctx.Err()) {
@@ -224,6 +345,11 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 		return im.markDeleted(e.old, e.gone, put)
 	}
 	f, lists := e.found, false
+	if im.checkLink(*f); im.how.As != "" {
+		if adds, err := im.mayAdd(e); !adds {
+			return err
+		}
+	}
 	if err := im.edit.CheckNotWithdrawn(f.ID); errors.Is(err, withdrawal.ErrWithdrawn) {
 		im.note(&im.report.Withdrawn, f.Path, err.Error())
 		return im.leaveOut(e, put)
@@ -232,7 +358,7 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 	}
 	if dropped, err := im.edit.WasDropped(*f, e.old); err != nil {
 		return err
-	} else if dropped && !im.bringBack {
+	} else if dropped && !im.how.BringBack || e.dropped {
 		im.report.Dropped.Add(f.Path)
 		return im.leaveOut(e, put)
 	} else if dropped {
@@ -242,12 +368,8 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 		im.note(&im.report.AttributesLeft, f.Path, f.AttributesLeft)
 	}
 	if f.IsRegular() {
-		if lists, err = im.edit.Lacks(f); err != nil {
-			return err
-		}
-	}
-	if f.IsRegular() && f.Size > 0 && (e.read || lists) {
-		if err := im.toConfirm.Add(im.archive, f.ID); err != nil {
+		keepChecksums(f, e.old)
+		if lists, err = im.noteItem(e); err != nil {
 			return err
 		}
 	}
@@ -271,8 +393,35 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 	return put(f.Path, names.MergeVersions(append(e.old, *f)))
 }
 
+// noteItem accounts for the item of a file that is imported, and reports whether the change is to list that.
+func (im *importer) noteItem(e *entry) (lists bool, err error) {
+	f := e.found
+	if e.encrypted {
+		im.report.Encrypted++
+	}
+	if im.private != nil { // its items are listed when its edit is finished
+		return false, nil
+	}
+	if lists, err = im.edit.Lacks(f); err != nil {
+		return false, err
+	}
+	if lists {
+		im.report.Opened.Add(onDisk(*f))
+		if im.report.OpenedBytes += f.Size; im.how.Opens != nil {
+			im.how.Opens(*f)
+		}
+	}
+	if f.Size > 0 && (e.read || lists) && !im.how.DryRun {
+		err = im.toConfirm.Add(im.archive, f.ID)
+	}
+	return lists, err
+}
+
 // leaveOut takes a path whose file is not imported on purpose. What had that name before is gone.
 func (im *importer) leaveOut(e *entry, put func(string, []names.File) error) error {
+	if im.how.As != "" {
+		return nil
+	}
 	return im.markDeleted(e.old, slices.DeleteFunc(names.Current(e.old), func(f names.File) bool { return !e.found.Supersedes(f) }), put)
 }
 
@@ -281,26 +430,28 @@ func (im *importer) pair(ctx context.Context, files lister, entries chan<- *entr
 	var around oldFolders
 	var hashers errgroup.Group
 	hashers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
-	before := func(visit func([]names.File) error) error { return im.before.PathsUnder(im.walk.root, visit) }
+	before := func(visit func([]names.File) error) error { return im.before.PathsUnder(im.name, visit) }
 	return names.PairPaths(before, files, func(old, found []names.File) error {
 		e := &entry{old: old}
-		if old != nil {
+		if old != nil && !isElsewhere(old[0]) {
 			around.enter(old[0])
 		}
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case found == nil && im.how.As != "":
+			return nil
 		case found == nil:
 			im.noteOldFolder(old[0])
 			e.gone = slices.DeleteFunc(names.Current(old), func(f names.File) bool { return !im.walk.wasDeleted(f, around) })
 		case !found[0].IsRegular():
 			e.found = &found[0]
-		case recall(old, &found[0]):
+		case im.manifest == nil && im.private == nil && recall(old, &found[0]):
 			e.found = im.count(&found[0])
 		default:
 			e.found, e.read = &found[0], true
 			e.hashing.Add(1)
-			hashers.Go(func() error { defer e.hashing.Done(); e.failure = im.hash(ctx, e.found); return nil })
+			hashers.Go(func() error { defer e.hashing.Done(); e.failure = im.read(ctx, e); return nil })
 		}
 		entries <- e
 		return nil
@@ -318,13 +469,26 @@ func recall(versions []names.File, found *names.File) bool {
 	return false
 }
 
-func (im *importer) hash(ctx context.Context, f *names.File) error {
-	f.Unsettled = f.Unsettled || f.ModifiedNear(im.archive.Now())
-	err := HashFile(ctx, f)
+// read gives a file that was found its ID.
+func (im *importer) read(ctx context.Context, e *entry) (err error) {
+	if im.private != nil {
+		err = im.readPrivate(ctx, e)
+	} else {
+		err = im.hash(ctx, e.found)
+	}
 	if err == nil {
-		im.count(f)
+		im.count(e.found)
 	}
 	return err
+}
+
+// hash reads a file. The manifest's check comes before any other tap, so that those keep nothing of a file that fails it.
+func (im *importer) hash(ctx context.Context, f *names.File, taps ...tap) error {
+	f.Unsettled = f.Unsettled || f.ModifiedNear(im.archive.Now())
+	if im.manifest != nil {
+		taps = slices.Insert(taps, 0, tap(&manifestTap{importer: im}))
+	}
+	return hashTapped(ctx, f, taps)
 }
 
 func (im *importer) count(f *names.File) *names.File {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/intake"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
@@ -18,6 +19,10 @@ import (
 func (im *importer) reportFailure(e *entry) (skipped bool, err error) {
 	list, why := &im.report.Unreadable, e.failure.Error()
 	switch {
+	case errors.Is(e.failure, withdrawal.ErrWithdrawn):
+		list, skipped = &im.report.Withdrawn, true
+	case errors.As(e.failure, new(fixityError)):
+		list = &im.report.Mismatched
 	case errors.Is(e.failure, intake.ErrUnsearchable):
 		list = &im.report.Refused
 	case errors.Is(e.failure, intake.ErrSecretKey):
@@ -26,11 +31,14 @@ func (im *importer) reportFailure(e *entry) (skipped bool, err error) {
 			return false, err
 		} else if exposed {
 			why = fmt.Sprintf("it holds a secret key, and an earlier import listed it as item %s, so the key may be public; replace the key, and drop that item", id)
-		} else if isOnlySecret(e.found.Path) {
+		} else if isOnlySecret(onDisk(*e.found)) {
 			list, skipped = &im.report.Skipped, true
 		}
 	}
-	im.note(list, e.found.Path, why)
+	if im.manifest != nil && list != &im.report.Unreadable { // a deposit is imported whole or not at all
+		list = &im.report.Mismatched
+	}
+	im.note(list, onDisk(*e.found), why)
 	return skipped, nil
 }
 

@@ -43,6 +43,8 @@ type Restoring struct {
 	Snapshot mesh.Hash
 	// Parallel is how many files are fetched at once. The default goes by their size.
 	Parallel int
+	// Private opens private folders. If it is nil, those fail.
+	Private *names.Opener
 }
 
 // Restored says what Restore did.
@@ -81,21 +83,20 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 	if err := a.HoldNewest(); err != nil {
 		return nil, err
 	}
-	if resolved, err := filepath.EvalSymlinks(target); err == nil { // joining paths would clean "link/.." away
-		target = resolved
-	}
-	r := &Restorer{Restoring: how, target: target, progress: a.Progress, begun: map[inode]bool{}, firsts: map[inode]string{}, copyless: map[string]wanted{}}
+	r := newRestorer(target, how, Meter{a.Expect, a.Progress})
+	r.archive, r.readItem = a, r.readListed
 	if r.reader, err = transfer.NewReader(a, how.Fetcher, how.Health); err != nil {
 		return nil, err
 	}
-	r.room = semaphore.NewWeighted(transfer.AtOnce(how.Parallel))
 	var stopped error
 	err = names.Read(a, how.Snapshot, func(v names.View) error {
-		stopped = r.restore(ctx, a, v, folder)
+		stopped = r.restore(ctx, v.WithPrivate(how.Private, func(folder string, why error) {
+			r.note(ctx, wanted{File: names.File{Path: folder}}, why)
+		}), folder)
 		return nil
 	})
 	if errors.Is(err, names.ErrMissingPack) {
-		r.noteLostNames(ctx, a, folder, err)
+		r.noteLostNames(ctx, folder, err)
 		err = nil
 		if errors.Is(stopped, errNothingImported) {
 			stopped = nil
@@ -104,12 +105,22 @@ func Restore(ctx context.Context, a *archive.Archive, folder, target string, how
 	return &r.report, cmp.Or(err, stopped, ctx.Err())
 }
 
+func newRestorer(target string, how Restoring, meter Meter) *Restorer {
+	if resolved, err := filepath.EvalSymlinks(target); err == nil { // joining paths would clean "link/.." away
+		target = resolved
+	}
+	return &Restorer{
+		Restoring: how, target: target, expect: meter.Expect, progress: meter.Progress, room: semaphore.NewWeighted(transfer.AtOnce(how.Parallel)),
+		begun: map[inode]bool{}, firsts: map[inode]string{}, copyless: map[string]wanted{},
+	}
+}
+
 // noteLostNames reports that a folder lacks names, unless err is nil. An older snapshot may have it whole, since a pack also has its neighbours' names.
-func (r *Restorer) noteLostNames(ctx context.Context, a *archive.Archive, folder string, err error) {
+func (r *Restorer) noteLostNames(ctx context.Context, folder string, err error) {
 	if err == nil {
 		return
 	}
-	if s, found := names.LastWhole(ctx, a, folder); found {
+	if s, found := names.LastWhole(ctx, r.archive, folder); found {
 		err = fmt.Errorf("--at %s gives it whole, as of snapshot %d: %w", s.ID.Short(), s.Number, err)
 	}
 	r.note(ctx, wanted{File: names.File{Path: folder}}, err)
@@ -120,7 +131,7 @@ var errNothingImported = errors.New("nothing was imported")
 // errDropped is the failure of a file in an old snapshot whose item the catalog no longer lists.
 var errDropped = errors.New("its item has been dropped since, so providers no longer keep it")
 
-func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View, folder string) error {
+func (r *Restorer) restore(ctx context.Context, v names.View, folder string) error {
 	if r.Overwrite {
 		var err error
 		if r.atStart, err = r.survey(ctx, v, folder); err != nil {
@@ -131,7 +142,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 	if err != nil {
 		return err
 	}
-	defer estimate(ctx, a, func(add func(size uint64) error) error {
+	defer estimate(ctx, r.expect, func(add func(size uint64) error) error {
 		lacked := names.LackedBy(folder)
 		return v.Tree(folder, func(f names.File) error {
 			if lacked(f) && !r.Deleted || !f.IsRegular() {
@@ -140,7 +151,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 			return add(f.Size)
 		})
 	})()
-	r.noteLostNames(ctx, a, folder, v.CheckWholeWith(folder, r.Deleted))
+	r.noteLostNames(ctx, folder, v.CheckWholeWith(folder, r.Deleted))
 	lacked, doubt, unconfirmed := names.LackedBy(folder), names.Doubts(), v.Unconfirmed()
 	err = v.Tree(folder, func(f names.File) error {
 		switch {
@@ -160,7 +171,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 			r.report.Unconfirmed.Add(f.Path)
 		}
 		if r.Snapshot != names.Newest && f.IsRegular() {
-			if _, listed, err := a.Version.Item(f.ID); !listed {
+			if _, listed, err := r.archive.Version.Item(f.Item()); !listed {
 				r.note(ctx, wanted{File: f}, cmp.Or(err, errDropped))
 				return nil
 			}
@@ -172,7 +183,7 @@ func (r *Restorer) restore(ctx context.Context, a *archive.Archive, v names.View
 	})
 	if r.tree != nil {
 		defer r.tree.close()
-		r.finish(ctx, a, v)
+		r.finish(ctx, v)
 	} else if err == nil && r.report.Failed.Count == 0 {
 		err = fmt.Errorf("%w under %s; 'auditmesh archive files' lists what was", errNothingImported, folder)
 	}
@@ -193,8 +204,12 @@ type wanted struct {
 
 type Restorer struct {
 	Restoring
-	target    string
+	target string
+	// archive and reader are nil in a member's restore.
+	archive   *archive.Archive
 	reader    *transfer.Reader
+	readItem  ItemReader
+	expect    func(files, bytes uint64)
 	progress  func(files, bytes uint64)
 	room      *semaphore.Weighted
 	workers   sync.WaitGroup
@@ -293,11 +308,14 @@ func (r *Restorer) start(ctx context.Context, w wanted, first string) {
 
 // hasHolder reports whether a file has a whole copy, or lies in a stripe.
 func (r *Restorer) hasHolder(f names.File) bool {
-	it, _, err := r.reader.Version.Item(f.ID)
+	if r.reader == nil {
+		return true // reading it reports what is wrong
+	}
+	it, _, err := r.reader.Version.Item(f.Item())
 	if err != nil || len(it.Holders) > 0 {
 		return true // reading it reports the error
 	}
-	layouts, err := stripe.Layouts(r.reader.Version, f.ID, it.Size)
+	layouts, err := stripe.Layouts(r.reader.Version, f.Item(), it.Size)
 	return err != nil || len(layouts) > 0
 }
 
@@ -325,7 +343,7 @@ func (r *Restorer) fallBack(ctx context.Context, v names.View) {
 	}
 }
 
-func (r *Restorer) finish(ctx context.Context, a *archive.Archive, v names.View) {
+func (r *Restorer) finish(ctx context.Context, v names.View) {
 	r.workers.Wait()
 	for _, w := range r.parts {
 		r.takeFile(ctx, w)

@@ -178,9 +178,7 @@ func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, old *occup
 		r.progress(r.report.Files, r.report.Bytes)
 	})
 	err := file.Write(func(part *os.File) error {
-		err := r.reader.Read(w.ID, nil, func(it download.Item) ([]download.Share, error) {
-			return download.Resume(ctx, r.reader.Fetcher, it, part, progress)
-		})
+		err := r.complete(ctx, w.File, part, progress)
 		if err == nil && keepOwner && osfile.HasModes {
 			if err = part.Chown(osfile.Owner(old.FileInfo)); err == nil && old.Mode()&setID != 0 {
 				err = part.Chmod(old.Mode())
@@ -197,4 +195,16 @@ func (r *Restorer) fetch(ctx context.Context, dir *os.Root, w wanted, old *occup
 		return err
 	}
 	return setAttributes(dir, file.Name, w.File)
+}
+
+// complete fetches what a part lacks of a file.
+func (r *Restorer) complete(ctx context.Context, f names.File, part *os.File, progress io.Writer) error {
+	if !f.Encrypted.IsZero() {
+		return r.decrypt(ctx, f, part, progress)
+	} else if r.reader == nil {
+		return errors.New("it is not encrypted, as every file of a private folder is")
+	}
+	return r.reader.Read(f.ID, nil, func(it download.Item) ([]download.Share, error) {
+		return download.Resume(ctx, r.reader.Fetcher, it, part, progress)
+	})
 }

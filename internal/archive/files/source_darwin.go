@@ -8,12 +8,17 @@ import (
 
 func systemVolume(path string) volume {
 	var system unix.Statfs_t
-	var top unix.Stat_t
 	if unix.Statfs(path, &system) != nil || unix.ByteSliceToString(system.Fstypename[:]) != "apfs" {
 		return volume{}
 	}
-	if unix.Stat(unix.ByteSliceToString(system.Mntonname[:]), &top) != nil {
-		return volume{}
+	return volume{id: birthOf(unix.ByteSliceToString(system.Mntonname[:]))}
+}
+
+// birthOf returns a folder's inode and time of birth, or nothing if it cannot be read.
+func birthOf(folder string) string {
+	var stat unix.Stat_t
+	if unix.Stat(folder, &stat) != nil {
+		return ""
 	}
-	return volume{id: fmt.Sprintf("%d-%d.%d", top.Ino, top.Btim.Sec, top.Btim.Nsec)}
+	return fmt.Sprintf("%d-%d.%d", stat.Ino, stat.Btim.Sec, stat.Btim.Nsec)
 }

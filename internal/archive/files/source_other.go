@@ -3,3 +3,5 @@
 package files
 
 func systemVolume(string) volume { return volume{} }
+
+func birthOf(string) string { return "" }

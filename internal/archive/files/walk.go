@@ -28,6 +28,8 @@ type walk struct {
 	assumeDeleted  bool          // see Importing
 	// skips hears of what is left out on purpose, and problems of what should have been found.
 	skips, problems func(path, why string)
+	// keepsOut, unless nil, reports whether to leave a folder out. It also gets the path without links.
+	keepsOut func(path, resolved string) bool
 
 	trustTimes bool // see Importing
 	seen       seen
@@ -90,6 +92,8 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 		f.Size, f.Stamp, f.Linked = uint64(info.Size()), stamp.Of(path, info), links > 1
 		w.describeVolume(&f, resolved, deviceOf(resolved, info))
 		return !w.readExtras(&f) || yield(f)
+	case info.IsDir() && w.keepsOut != nil && w.keepsOut(path, resolved):
+		w.unseen[path] = true
 	case info.IsDir():
 		f.Path, f.Stamp = strings.TrimSuffix(path, "/")+"/", w.sources.at(resolved).stamp()
 		return (!w.readExtras(&f) || yield(f)) && w.folder(path, yield)

@@ -2,6 +2,8 @@ package names
 
 import (
 	"bytes"
+	"errors"
+	"math/rand"
 	"reflect"
 	"slices"
 	"testing"
@@ -46,6 +48,31 @@ func FuzzDecoders(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Generate fills every exported field. testing/quick cannot do that by itself, since File has one that is not.
+func (File) Generate(random *rand.Rand, _ int) reflect.Value {
+	f := reflect.New(reflect.TypeFor[File]()).Elem()
+	for field, value := range f.Fields() {
+		if field.IsExported() {
+			made, _ := quick.Value(field.Type, random)
+			value.Set(made)
+		}
+	}
+	return f
+}
+
+func TestAnEditKeepsTheOptionalFieldsOfALaterRelease(t *testing.T) {
+	later := wire.NewSchema("later")
+	f := File{Path: "/a", Source: "/b"}
+	textField(wire.Optional, later, 900, "optional").Set(&f.unknown, "kept")
+	if got, err := decodeVersions("/a", encodeVersions([]File{f})); err != nil || got[0] != f {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	textField(wire.Required, later, 901, "required").Set(&f.unknown, "refused")
+	if _, err := decodeVersions("/a", encodeVersions([]File{f})); !errors.Is(err, wire.ErrTooNew) {
+		t.Errorf("a required field gave %v", err)
+	}
 }
 
 func TestARecordKeepsEveryFieldOfAFile(t *testing.T) {

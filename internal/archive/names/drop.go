@@ -366,6 +366,6 @@ func (d *drop) remove(concerned []string) error {
 func (f File) dropped(revision uint64) File {
 	return File{
 		Path: f.Path, ID: f.ID, Link: f.Link, Size: f.Size, Stamp: f.Stamp, Searched: f.Searched, Unsettled: f.Unsettled,
-		Revision: revision, Inventoried: f.Inventoried, Dropped: true,
+		Revision: revision, Inventoried: f.Inventoried, Private: f.Private, Dropped: true,
 	}
 }

@@ -30,7 +30,7 @@ type Edit struct {
 func (s *state) withEdit(use func(*Edit) error) error {
 	a, last := s.archive, s.current.newest()
 	e := &Edit{archive: a, from: s, next: *s.current, takenDown: s.current.takenDown()}
-	e.snapshot = Snapshot{Number: last.Number + 1, Time: a.Now(), paths: last.paths}
+	e.snapshot = Snapshot{Number: last.Number + 1, Time: a.Now(), Reason: a.Reason, paths: last.paths, maker: makerIn(a)}
 	_, _ = rand.Read(e.snapshot.stamp[:]) // it never fails
 	e.next.revision++
 	e.next.chain, e.next.replaces = cmp.Or(chainOf(a), e.next.chain), slices.Clone(e.next.replaces)
@@ -46,7 +46,7 @@ func (s *state) withEdit(use func(*Edit) error) error {
 	return withAdvice(use(e))
 }
 
-// Change takes the names' lock, and calls edit to make the next snapshot. Only Commit or SaveInterrupted keeps that.
+// Change takes the names' lock, and calls edit to make the next snapshot. Only Commit or SaveUnsigned keeps that.
 //
 // The edit starts from all the names that the folder has, signed or not. Nothing is signed before its Commit,
 // so no change lists a file that the edit takes away, and an edit that is refused lists none.

@@ -7,7 +7,11 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/spool"
+	"github.com/auditmesh/auditmesh/internal/format/encrypted"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
 // SettleTime is how long after its last modification a file may change unnoticed.
@@ -75,6 +79,29 @@ type File struct {
 	Dropped bool `json:"dropped,omitempty"`
 	// Last marks the record of a drop that took the path's current version.
 	Last bool `json:"last,omitempty"`
+
+	// Source is where the entry lay on the importing machine, if it was imported under another name.
+	Source string `json:"source,omitempty"`
+	// SHA256 is that of a file whose depositor gave a checksum, and Deposited that checksum, as in "md5:" and hex digits.
+	SHA256    mesh.Hash `json:"sha256,omitzero"`
+	Deposited string    `json:"deposited_checksum,omitempty"`
+	// Private marks a private folder, and the encrypted items that stand for what is in it; see private.go.
+	Private bool `json:"private,omitempty"`
+	// Encrypted is the item of a file in a private folder's own names. ID and Size are then those of its plain bytes.
+	Encrypted encrypted.Ref `json:"encrypted,omitzero"`
+	// unknown has the optional fields of later releases.
+	unknown wire.Fields
+}
+
+// Item returns the ID of the item that holds a file's bytes.
+func (f File) Item() mesh.ItemID { return cmp.Or(f.Encrypted.Item, f.ID) }
+
+// LocalPath returns where the machine that imported a file had its item's bytes.
+func (f File) LocalPath(a *archive.Archive) string {
+	if f.Private {
+		return spool.Path(a, f.ID, !isPrivateFile(f.Path))
+	}
+	return cmp.Or(f.Source, f.Path)
 }
 
 // Line is a File as JSON has it. JSON cannot carry a name that is not UTF-8,

@@ -29,6 +29,8 @@ type head struct {
 	public publication.State
 	// replaces are items that no snapshot needs. They are dropped once providers hold those that it does.
 	replaces []mesh.ItemID
+	// fields has the tagged fields.
+	fields wire.Fields
 
 	// draft is nil unless this folder made the newest snapshot, and no verdict is known to have adopted it.
 	draft *draft
@@ -86,6 +88,7 @@ func (h *head) write(w *wire.Writer) {
 	writePublic(w, h.public)
 	writeIDs(w, h.replaces)
 	writeMap(w, h.codes, func(c settings.Coding) { c.Write(w) })
+	h.fields.Write(w)
 }
 
 func readHead(r *wire.Reader) *head {
@@ -94,6 +97,7 @@ func readHead(r *wire.Reader) *head {
 	h.revision, h.top = r.Uint(), r.Bytes(maxTop)
 	h.copies, h.public, h.replaces = readCopies(r), readPublic(r), readIDs(r)
 	h.codes = readMap(r, func() settings.Coding { return settings.ReadCoding(r) })
+	h.fields = headFields.Read(r)
 	return h
 }
 

@@ -9,11 +9,17 @@ import (
 // Interrupted ends the command of the draft that an interrupted import leaves.
 const Interrupted = " (interrupted)"
 
-// SaveInterrupted keeps as a draft an import that did not finish. Of all that the edit has changed it keeps
-// only the versions that were read, as Unfinished. So the last finished import stays whole, and the next resumes.
-func (e *Edit) SaveInterrupted(root string, began int64) error {
+// SaveUnsigned keeps the edit as the draft of an interrupted import.
+func (e *Edit) SaveUnsigned(root string) error {
+	e.next.draft.kind, e.next.draft.names = kindInterrupted, []string{root}
+	return e.save("import " + root + Interrupted)
+}
+
+// KeepOnlyRead takes back all that an import has changed, and adds the versions that it has read as Unfinished.
+// So the last finished import stays whole, and the next resumes.
+func (e *Edit) KeepOnlyRead(root string, began int64) error {
 	walked, before := e.paths(), e.paths().At(e.from.paths.Root)
-	e.snapshot.paths, e.next.draft.kind, e.next.draft.names = before.Root, kindInterrupted, []string{root}
+	e.snapshot.paths = before.Root
 	err := e.Update(func(put func(string, []File) error) error {
 		return diffVersions(before, walked, func(_ string, was, is []File) error {
 			i := slices.IndexFunc(is, func(f File) bool { return f.Revision == e.Revision() })
@@ -24,13 +30,10 @@ func (e *Edit) SaveInterrupted(root string, began int64) error {
 			return putUnfinished(was, is[i], put)
 		})
 	})
-	if err == nil {
-		err = e.SettleClashes(root, func(string) {})
-	}
 	if err != nil {
 		return err
 	}
-	return e.save("import " + root + Interrupted)
+	return e.SettleClashes(root, func(string) {})
 }
 
 // putUnfinished puts a version that was read beside those of its path, unless a finished one says as much.

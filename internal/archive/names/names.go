@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,6 +43,9 @@ func (v View) lookUp(names []string) ([]File, error) {
 		advice = "it is a folder, which 'restore' and 'archive drop --recursive' take"
 		return nil
 	})
+	if folder, _ := v.PrivateFolderOf(path); folder != "" && folder != path && v.private == nil {
+		return nil, fmt.Errorf("%q lies in a private folder, whose names this command does not read; 'auditmesh archive files --member-key' gives the IDs of its items", path)
+	}
 	return nil, fmt.Errorf("%q is neither an item ID nor the path of an imported file; %s", names[wanted[path][0]], advice)
 }
 
@@ -66,6 +70,24 @@ func (v View) lookUpFolders(names []string, visit func(File) error) error {
 	return nil
 }
 
+// FileAt returns the file at a path, which may lie in a private folder.
+func FileAt(a *archive.Archive, o *Opener, path string) (f File, err error) {
+	err = Read(a, Newest, func(v View) error {
+		var closed error
+		files, err := v.WithPrivate(o, func(folder string, why error) { closed = fmt.Errorf("%q: %w", folder, why) }).lookUp([]string{path})
+		if err := cmp.Or(closed, err); err != nil {
+			return err
+		}
+		if f = files[0]; !f.IsRegular() {
+			return errLink(f)
+		}
+		return nil
+	})
+	return f, err
+}
+
+func errLink(f File) error { return fmt.Errorf("%q is a link to %q, and no item", f.Path, f.Link) }
+
 // Resolve turns item IDs, and paths of imported files, into distinct IDs.
 func Resolve(a *archive.Archive, names ...string) (ids []mesh.ItemID, err error) {
 	err = Read(a, Newest, func(v View) (err error) { ids, err = v.Resolve(names...); return err })
@@ -84,7 +106,7 @@ func (v View) Resolve(names ...string) (ids []mesh.ItemID, err error) {
 			continue
 		}
 		if resolved[f.Path] = f.Path != ""; !f.IsRegular() {
-			return nil, fmt.Errorf("%q is a link to %q, and no item", f.Path, f.Link)
+			return nil, errLink(f)
 		}
 		if !seen[f.ID] {
 			ids, seen[f.ID] = append(ids, f.ID), true

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	slashed "path"
 	"slices"
 	"strings"
 
@@ -23,13 +24,23 @@ type Published struct {
 
 // Publish makes public the files that restore would give for a folder.
 // Later imports change nothing until it is called again. A drop takes its names out.
-func Publish(ctx context.Context, a *archive.Archive, request publication.Request) (got *Published, err error) {
+func Publish(ctx context.Context, a *archive.Archive, request publication.Request) (*Published, error) {
+	return PublishWith(ctx, a, request, nil)
+}
+
+// PublishWith is Publish if o is nil. Otherwise it ends the embargo on a folder that is private, or lies in one.
+// That publishes the key of each of those files, and no other key.
+func PublishWith(ctx context.Context, a *archive.Archive, request publication.Request, o *Opener) (got *Published, err error) {
 	if request.Folder, err = Absolute(request.Folder); err != nil {
 		return nil, err
 	}
 	got = new(Published)
 	return got, Change(ctx, a, func(e *Edit) error {
-		next, report, err := e.next.public.Publish(publicStore{a}, e.publicFolder(ctx, request.Folder), request)
+		v, err := e.viewToPublish(request.Folder, o)
+		if err != nil {
+			return err
+		}
+		next, report, err := e.next.public.Publish(publicStore{a}, e.publicFolder(ctx, v, request.Folder), request)
 		if err != nil {
 			return err
 		}
@@ -39,23 +50,45 @@ func Publish(ctx context.Context, a *archive.Archive, request publication.Reques
 		if request.Name != "" { // a publish under another name must not pass for a repeat of this one
 			command += " --as " + request.Name
 		}
+		if o != nil {
+			command += " --end-embargo"
+		}
 		_, err = e.Commit(ctx, command)
 		return err
 	})
 }
 
+// viewToPublish returns the names that have a folder's files. o is nil unless an embargo is to end.
+func (e *Edit) viewToPublish(folder string, o *Opener) (View, error) {
+	v := e.View()
+	private, err := v.PrivateFolderOf(folder)
+	switch {
+	case err != nil || private == "" && o == nil:
+		return v, err
+	case private == "":
+		return v, fmt.Errorf("%q is not private, so it has no embargo to end", folder)
+	case o == nil:
+		return v, fmt.Errorf("%q is private; --end-embargo lets anyone read it, which cannot be taken back", folder)
+	}
+	inner, err := o.open(v, private)
+	if err != nil {
+		return v, fmt.Errorf("%q: %w", private, err)
+	}
+	return *inner, nil
+}
+
 // publicFolder returns the entries of a folder that may be published.
-func (e *Edit) publicFolder(ctx context.Context, folder string) publication.Folder {
+func (e *Edit) publicFolder(ctx context.Context, v View, folder string) publication.Folder {
 	prefix := strings.TrimSuffix(folder, "/") + "/"
 	return func(visit func(publication.Entry) error) error {
 		var count uint64
-		return e.View().publishable(folder, func(f File) error {
-			if f.IsRegular() && !isStored(e.archive, f.ID) {
+		return v.publishable(folder, func(f File) error {
+			if f.IsRegular() && !isStored(e.archive, f.Item()) {
 				return fmt.Errorf("no provider holds %q yet, so nobody could read it; run 'auditmesh archive place' first", f.Path)
 			}
 			count++
 			e.archive.Progress(count, 0)
-			file := nametree.PublicFile{ID: f.ID, Size: f.Size, Modified: f.ModTime()}
+			file := nametree.PublicFile{ID: f.Item(), Size: f.Size, Modified: f.ModTime(), Encrypted: f.Encrypted}
 			return cmp.Or(ctx.Err(), visit(publication.Entry{Path: f.Path[len(prefix):], Link: f.Link, File: file}))
 		})
 	}
@@ -105,7 +138,7 @@ func (d *drop) withdraw(dropped []File) error {
 		named[f.Path] = d.paths[f.Path]
 	}
 	concerns := func(folder string) bool {
-		return slices.ContainsFunc(dropped, func(f File) bool { return Within(f.Path, folder) })
+		return slices.ContainsFunc(dropped, func(f File) bool { return Within(f.Path, folder) || f.Private && Within(folder, slashed.Dir(f.Path)) })
 	}
 	left := d.View().paths
 	left.Damaged = func(*nametree.NodeError) {} // a path that has gone may have been next to a lost node

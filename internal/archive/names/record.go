@@ -16,6 +16,9 @@ func (f *File) fields() (flags [10]*bool, texts [7]*string, signed [4]*int64, un
 		[...]*uint64{&f.Device, &f.Revision, &f.Inherited, &f.Size}
 }
 
+// hasTagged is the bit after the flags. It says that tagged fields end the version.
+const hasTagged = 1 << 10
+
 func encodeVersions(versions []File) []byte {
 	w := wire.Writer{Buf: make([]byte, 0, 160*len(versions))}
 	for i := range versions {
@@ -26,6 +29,10 @@ func encodeVersions(versions []File) []byte {
 			if *set {
 				bits |= 1 << bit
 			}
+		}
+		tagged := f.tagged()
+		if !tagged.IsZero() {
+			bits |= hasTagged
 		}
 		w.Fixed(f.ID[:])
 		w.Uint(bits)
@@ -40,6 +47,9 @@ func encodeVersions(versions []File) []byte {
 		for _, n := range unsigned {
 			w.Uint(*n)
 		}
+		if !tagged.IsZero() {
+			tagged.Write(&w)
+		}
 	}
 	return w.Buf
 }
@@ -51,7 +61,7 @@ func decodeVersions(path string, record []byte) (versions []File, err error) {
 		f := &versions[len(versions)-1]
 		flags, texts, signed, unsigned := f.fields()
 		r.Fixed(f.ID[:])
-		bits := r.UintUpTo(1<<len(flags) - 1)
+		bits := r.UintUpTo(2*hasTagged - 1)
 		f.Mode, f.Through = r.Uint32(), int(r.Uint())
 		for bit, set := range flags {
 			*set = bits&(1<<bit) != 0
@@ -64,6 +74,12 @@ func decodeVersions(path string, record []byte) (versions []File, err error) {
 		}
 		for _, n := range unsigned {
 			*n = r.Uint()
+		}
+		if bits&hasTagged != 0 {
+			fields := fileFields.Read(r)
+			if f.setTagged(fields); fields.IsZero() || f.tagged() != fields {
+				r.Failf("a tagged field that says nothing must be left out")
+			}
 		}
 	}
 	return slices.Clip(versions), r.Close()

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/group"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -17,60 +18,26 @@ import (
 // The names have four kinds of record in the catalog. docs/reference/names-format.md has their layout.
 var (
 	// headRecords have the newest snapshot's ID, and then the head, encrypted. Their name is zero.
-	headRecords = newLongKind(64, "head of the names")
+	headRecords = catalog.NewLongKind(64, "head of the names")
 	// snapshotRecords have each snapshot, encrypted, by its ID.
-	snapshotRecords = newLongKind(65, "snapshot of the names")
+	snapshotRecords = catalog.NewLongKind(65, "snapshot of the names")
 	// packRecords have the packs that the last edit's change carried. The next edit deletes them, and the change keeps them for good.
-	packRecords = newLongKind(66, "pack of the names")
+	packRecords = catalog.NewLongKind(66, "pack of the names")
 	// carriers have, for each pack that was carried, the number of that change.
 	carriers = catalog.NewRecordKind(67, "change that carries a pack of the names", func(seq uint64, w *wire.Writer) { w.Uint(seq) }, (*wire.Reader).Uint)
 )
 
-// IsRecord reports whether a kind of record belongs to the names, private or published.
+// IsRecord reports whether a kind of record belongs to the names: the archive's, the published ones, or those of private folders.
 func IsRecord(kind uint8) bool {
-	return headRecords.Number() <= kind && kind <= carriers.Number() || kind == nametree.Published.Number()
+	return headRecords.Number() <= kind && kind <= carriers.Number() || kind == nametree.Published.Number() || kind == group.Pointers.Number()
 }
 
-// A longKind is a kind of record whose values are cut into parts. A part's ID is the start of the value's name, and then its index.
-type longKind struct{ catalog.RecordKind[[]byte] }
-
-const partNameBytes = len(catalog.RecordID{}) - 3
-
-func newLongKind(number uint8, name string) longKind {
-	write := func(part []byte, w *wire.Writer) { w.Fixed(part) }
-	return longKind{catalog.NewRecordKind(number, name, write, func(r *wire.Reader) []byte { return r.Take(r.Left()) })}
-}
-
-func (k longKind) put(d *catalog.Draft, name [32]byte, value []byte) {
-	index := 0
-	for part := range slices.Chunk(value, catalog.MaxRecordBytes) {
-		id := catalog.HashID(name)
-		id[partNameBytes], id[partNameBytes+1], id[partNameBytes+2] = byte(index>>16), byte(index>>8), byte(index)
-		k.Put(d, id, part)
-		index++
-	}
-}
-
-// get returns a value, or nil if there is none.
-func (k longKind) get(v *catalog.Version, name [32]byte) (value []byte, err error) {
-	err = k.EachWithPrefix(v, name[:partNameBytes], func(_ catalog.RecordID, part []byte) error {
-		value = append(value, part...)
-		return nil
-	})
-	return value, err
-}
-
-// deleteAll makes a draft delete every value of the kind, but for those that it puts later.
-func (k longKind) deleteAll(d *catalog.Draft, v *catalog.Version) error {
-	return k.Each(v, func(id catalog.RecordID, _ []byte) error {
-		k.Delete(d, id)
-		return nil
-	})
-}
+// partNameBytes is how much of a long value's name the IDs of its parts have.
+const partNameBytes = catalog.PartNameBytes
 
 // listedHead returns the ID of the newest snapshot in a catalog, which is zero if it has none, and its encrypted head.
 func listedHead(v *catalog.Version) (id mesh.Hash, sealedHead []byte, err error) {
-	value, err := headRecords.get(v, mesh.Hash{})
+	value, err := headRecords.GetWhole(v, mesh.Hash{})
 	if err != nil || value == nil {
 		return id, nil, err
 	}
@@ -87,26 +54,26 @@ func cutHead(value []byte) (id mesh.Hash, sealedHead []byte, err error) {
 // putHead makes a draft replace the catalog's head by h, and add its snapshots from an index on.
 func putHead(d *catalog.Draft, a *archive.Archive, h *head, from int) error {
 	keys, err := a.NamesKeys()
-	if err := errors.Join(err, headRecords.deleteAll(d, a.Version), packRecords.deleteAll(d, a.Version)); err != nil {
+	if err := errors.Join(err, headRecords.DeleteAll(d, a.Version), packRecords.DeleteAll(d, a.Version)); err != nil {
 		return err
 	}
 	for i := from; i < len(h.snapshots); i++ {
-		snapshotRecords.put(d, h.snapshots[i].ID, h.snapshots[i].key.SealRecord(h.text(i)))
+		snapshotRecords.PutWhole(d, h.snapshots[i].ID, h.snapshots[i].key.SealRecord(h.text(i)))
 	}
 	newest, w := h.newest(), new(wire.Writer)
 	newest.link().write(w)
 	h.write(w)
-	headRecords.put(d, mesh.Hash{}, slices.Concat(newest.ID[:], keys[0].SealRecord(w.Buf)))
-	return nil
+	headRecords.PutWhole(d, mesh.Hash{}, slices.Concat(newest.ID[:], keys[0].SealRecord(w.Buf)))
+	return putPointers(d, a, h)
 }
 
 // openHead reads the catalog's head and its history. It takes the older snapshots from known, as far as that has them.
 func openHead(a *archive.Archive, known *head) (*head, error) {
-	value, err := headRecords.get(a.Version, mesh.Hash{})
+	value, err := headRecords.GetWhole(a.Version, mesh.Hash{})
 	if err != nil {
 		return nil, err
 	}
-	return openValue(a, value, known, func(id mesh.Hash) ([]byte, error) { return snapshotRecords.get(a.Version, id) })
+	return openValue(a, value, known, func(id mesh.Hash) ([]byte, error) { return snapshotRecords.GetWhole(a.Version, id) })
 }
 
 // openValue is openHead for the value of a head's record. recordOf gives that of a snapshot.
@@ -185,7 +152,7 @@ func carry(d *catalog.Draft, a *archive.Archive, packs nametree.Packs) error {
 		if err != nil {
 			return err
 		}
-		packRecords.put(d, p.ID, data)
+		packRecords.PutWhole(d, p.ID, data)
 		carriers.Put(d, catalog.HashID(p.ID), a.Version.Ref().Seq+1)
 	}
 	return nil

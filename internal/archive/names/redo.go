@@ -89,6 +89,7 @@ func (s *state) redoDisplaced(ctx context.Context, own *ownEdit) (*state, error)
 func (e *Edit) redo(ctx context.Context, h *head, isOwn bool) (overtaken bool, err error) {
 	was, d := h.newest(), e.next.draft
 	e.snapshot.stamp, e.snapshot.Time, e.snapshot.formerly = was.stamp, was.Time, was.formerly
+	e.snapshot.Reason = was.Reason
 	if !isOwn && was.Number != e.snapshot.Number {
 		e.snapshot.formerly = append(slices.Clip(was.formerly), was.Number)
 	}
@@ -104,6 +105,10 @@ func (e *Edit) redo(ctx context.Context, h *head, isOwn bool) (overtaken bool, e
 		if overtaken, err = e.redoImport(ctx, h); overtaken && d.kind == kindImport {
 			command += overtakenMark
 		}
+		if m, private := h.marks()[d.names[0]]; private && !overtaken {
+			e.mark(d.names[0], m)
+		}
+		e.markAs(h)
 		overtaken = overtaken && d.kind == kindImport
 	case kindDrop:
 		overtaken, err = e.redoDrop(h)

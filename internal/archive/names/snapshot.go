@@ -18,6 +18,8 @@ type Snapshot struct {
 	Number  uint64    `json:"number"`
 	Time    time.Time `json:"time"`
 	Command string    `json:"command"`
+	// Reason is the user's own word on why the command was run.
+	Reason string `json:"reason,omitempty"`
 
 	// key opens the snapshot's record. The next snapshot has it, so the head opens the whole history and no later one.
 	key sealed.Key
@@ -38,6 +40,10 @@ type Snapshot struct {
 	takenDown, broughtBack []mesh.ItemID
 	// undone has the indexes in the history of snapshots that stolen keys made, whose gaps and scopes no longer count.
 	undone []uint64
+	// maker is what the snapshot says of who made it; see Authors.
+	maker maker
+	// fields has the tagged fields as they were read or written, so that the text stays the same.
+	fields wire.Fields
 }
 
 // A link leads to a snapshot's record, and opens it. The zero link ends a history.
@@ -77,6 +83,7 @@ func (s Snapshot) encode(parent link) []byte {
 	writeIDs(w, s.takenDown)
 	writeIDs(w, s.broughtBack)
 	writeList(w, s.undone, w.Uint)
+	s.fields.Write(w)
 	return w.Buf
 }
 
@@ -91,6 +98,9 @@ func decodeSnapshot(text []byte) (s Snapshot, parent link, err error) {
 	s.gaps = readList(r, func() gap { return readGap(r) })
 	s.takenDown, s.broughtBack = readIDs(r), readIDs(r)
 	s.undone = readList(r, r.Uint)
+	s.fields = snapshotFields.Read(r)
+	s.Reason, _ = reasonField.Get(s.fields)
+	s.maker, _ = makerField.Get(s.fields)
 	s.name(text)
 	return s, parent, r.Close()
 }
@@ -103,6 +113,8 @@ func (s *Snapshot) name(text []byte) {
 
 // add makes a snapshot the newest. The history may be shared with another head, so it is copied.
 func (h *head) add(s Snapshot) {
+	setUnlessZero(reasonField, &s.fields, s.Reason)
+	setUnlessZero(makerField, &s.fields, s.maker)
 	s.name(s.encode(h.newest().link()))
 	h.snapshots = append(h.snapshots[:len(h.snapshots):len(h.snapshots)], s)
 }

@@ -14,6 +14,9 @@ import (
 // An archive that starts again has a new catalog, and a copy of the old folder's cache. Its first change
 // of the names has the whole history of that cache.
 
+// startAgain is the command of the first snapshot on a new chain.
+const startAgain = "start again"
+
 // inherit gives this archive a head that was made for another chain, and saves it.
 func (s *state) inherit() error {
 	return s.withEdit(func(e *Edit) (err error) {
@@ -21,7 +24,7 @@ func (s *state) inherit() error {
 			return err
 		}
 		e.changed, e.next.draft = true, nil
-		return e.save("start again")
+		return e.save(startAgain)
 	})
 }
 

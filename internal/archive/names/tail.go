@@ -43,13 +43,18 @@ func (t *tail) read(into []byte, offset uint64) error {
 }
 
 // cut writes the log from an offset on to the cache, as new packs.
-func (t *tail) cut(a *archive.Archive, from uint64) (packs nametree.Packs, err error) {
+func (t *tail) cut(a *archive.Archive, from uint64) (nametree.Packs, error) {
+	return t.cutWith(from, func(data []byte) (nametree.Pack, error) { return cacheNewItem(a, data) })
+}
+
+// cutWith is cut for packs that save keeps.
+func (t *tail) cutWith(from uint64, save func([]byte) (nametree.Pack, error)) (packs nametree.Packs, err error) {
 	for at, end := from, t.start+t.size; at < end; at += nametree.PackSize {
 		data := make([]byte, min(nametree.PackSize, end-at))
 		if err := t.read(data, at); err != nil {
 			return nil, err
 		}
-		p, err := cacheNewItem(a, data)
+		p, err := save(data)
 		if err != nil {
 			return nil, err
 		}

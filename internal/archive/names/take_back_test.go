@@ -1,6 +1,7 @@
 package names_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -16,7 +17,7 @@ func draftFile(f *archivetest.Fixture, name string) mesh.ItemID {
 		file.Revision = e.Revision()
 		must(e.Lacks(&file))
 		check(f.T, e.Update(func(put func(string, []names.File) error) error { return put(file.Path, []names.File{file}) }))
-		return e.SaveInterrupted(file.Path, 1)
+		return cmp.Or(e.KeepOnlyRead(file.Path, 1), e.SaveUnsigned(file.Path))
 	}))
 	return file.ID
 }

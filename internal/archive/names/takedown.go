@@ -19,11 +19,12 @@ import (
 
 // EveryVersion returns, by rising ID, the items that some IDs and paths stand for. A path stands for all the bytes that it
 // has ever had, dropped ones too, and with recursive for those of every path under it. It leaves out the empty item, which all empty files share.
-func EveryVersion(a *archive.Archive, recursive bool, targets ...string) ([]mesh.ItemID, error) {
+// o is for paths in private folders, and may be nil.
+func EveryVersion(a *archive.Archive, o *Opener, recursive bool, targets ...string) ([]mesh.ItemID, error) {
 	all := map[mesh.ItemID]bool{}
 	err := with(a, func(s *state) error {
 		for _, target := range targets {
-			found, err := s.everyVersion(recursive, target)
+			found, err := s.everyVersion(o, recursive, target)
 			if err != nil {
 				return err
 			} else if delete(found, catalog.EmptyItem); len(found) == 0 {
@@ -37,13 +38,18 @@ func EveryVersion(a *archive.Archive, recursive bool, targets ...string) ([]mesh
 	return ids, cmp.Or(err, CheckMayGo(a, ids))
 }
 
-func (s *state) everyVersion(recursive bool, target string) (map[mesh.ItemID]bool, error) {
+func (s *state) everyVersion(o *Opener, recursive bool, target string) (map[mesh.ItemID]bool, error) {
 	if id, notID := mesh.ParseItemID(target); notID == nil {
 		return map[mesh.ItemID]bool{id: true}, nil
 	}
 	path, err := Absolute(target)
 	if err != nil {
 		return nil, err
+	}
+	if folder, err := (View{paths: s.paths}).PrivateFolderOf(path); err != nil {
+		return nil, err
+	} else if folder != "" && folder != path && !IsEncryptedEntry(path) {
+		return o.everyVersion(View{paths: s.paths}, folder, path, recursive)
 	}
 	found := map[mesh.ItemID]bool{}
 	add := func(versions []File) error {

@@ -168,6 +168,7 @@ func (u *undoing) edit(ctx context.Context) (undone *head, err error) {
 		e.next.copies = map[string]int{}
 		maps.Copy(e.next.copies, u.base.copies)
 		e.next.codes = u.base.codes
+		e.next.fields = u.base.fields
 		e.next.revision = max(e.next.revision, u.base.revision+1)
 		before := u.base
 		for _, h := range u.later {
@@ -195,7 +196,10 @@ func (u *undoing) edit(ctx context.Context) (undone *head, err error) {
 
 // follow repeats the edit that led from one head to the next.
 func (u *undoing) follow(ctx context.Context, e *Edit, before *head, h laterHead) error {
-	if !h.stolen {
+	if h.stolen {
+		e.markAs(h.head)
+	} else {
+		e.followMarks(before, h.head)
 		for _, folder := range slices.Concat(slices.Collect(maps.Keys(before.copies)), slices.Collect(maps.Keys(h.copies))) {
 			if before.copies[folder] != h.copies[folder] {
 				e.setCopies(folder, h.copies[folder])
@@ -312,7 +316,7 @@ func (u *undoing) sign(d *catalog.Draft, h *head) error {
 	a, signed := u.archive, u.newest()
 	if h.isEmpty() {
 		nametree.Published.Delete(d, catalog.RecordID{})
-		return headRecords.deleteAll(d, a.Version)
+		return cmp.Or(headRecords.DeleteAll(d, a.Version), putPointers(d, a, h))
 	}
 	if err := putHead(d, a, h, len(signed.snapshots)); err != nil {
 		return err

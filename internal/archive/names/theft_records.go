@@ -94,7 +94,7 @@ func (s soundRecords) snapshot(id mesh.Hash) ([]byte, error) {
 func (s soundRecords) mend(d *catalog.Draft, v *catalog.Version, h *head) error {
 	for _, snapshot := range h.snapshots {
 		sound := s.snapshots[partName(snapshot.ID[:])]
-		if listed, err := snapshotRecords.get(v, snapshot.ID); err != nil {
+		if listed, err := snapshotRecords.GetWhole(v, snapshot.ID); err != nil {
 			return err
 		} else if bytes.Equal(listed, sound) {
 			continue
@@ -106,7 +106,7 @@ func (s soundRecords) mend(d *catalog.Draft, v *catalog.Version, h *head) error 
 		if err != nil {
 			return err
 		}
-		snapshotRecords.put(d, snapshot.ID, sound)
+		snapshotRecords.PutWhole(d, snapshot.ID, sound)
 	}
 	for _, p := range h.packs() {
 		switch listed, malformed := carrierOf(v, p.ID); {

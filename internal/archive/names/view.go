@@ -20,6 +20,10 @@ type View struct {
 	number  uint64
 	// old reads the manifest of a folder that has no snapshot yet. Otherwise it is nil.
 	old func(visit func(File) error) error
+	// private is nil unless the view opens private folders; see WithPrivate.
+	private *privateViews
+	// lives is nil unless the view is that of one such folder. It reports whether a file's item has not been dropped.
+	lives func(File) (bool, error)
 }
 
 // Newest stands for the newest snapshot.
@@ -82,13 +86,17 @@ func (v View) PathsUnder(path string, visit func(versions []File) error) error {
 			return visit(versions)
 		})
 	}
+	v, err := v.viewFor(path)
+	if err != nil {
+		return err
+	}
 	if path != "/" {
 		if err := v.each([]string{path}, visit); err != nil {
 			return err
 		}
 		path += "/"
 	}
-	return v.paths.ScanPrefix(path, decoded(visit))
+	return v.paths.ScanPrefix(path, decoded(v.splicing(visit)))
 }
 
 // decoded adapts a visitor of the versions of paths to one of their records.
@@ -113,7 +121,7 @@ func (v View) each(paths []string, visit func(versions []File) error) error {
 		})
 	}
 	for _, path := range paths {
-		versions, err := versionsAt(v.paths, path)
+		versions, err := v.Versions(path)
 		if err == nil && len(versions) > 0 {
 			err = visit(versions)
 		}
@@ -122,6 +130,19 @@ func (v View) each(paths []string, visit func(versions []File) error) error {
 		}
 	}
 	return nil
+}
+
+// Versions returns those of one path, with the records of drops. A folder's path ends in a slash.
+func (v View) Versions(path string) ([]File, error) {
+	v, err := v.viewFor(path)
+	if err != nil {
+		return nil, err
+	}
+	versions, err := versionsAt(v.paths, path)
+	if err != nil || v.lives == nil {
+		return versions, err
+	}
+	return v.withDrops(versions)
 }
 
 func versionsAt(paths nametree.Tree, path string) ([]File, error) {

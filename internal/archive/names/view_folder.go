@@ -18,7 +18,7 @@ func (v View) Tree(path string, visit func(File) error) error {
 	err := v.PathsUnder(path, func(versions []File) error {
 		f, isCurrent := seenFrom(path, versions)
 		if f.Unfinished && !f.IsFolder() {
-			if folder, err := versionsAt(v.paths, f.Path+"/"); err != nil || len(finished(folder)) > 0 {
+			if folder, err := v.Versions(f.Path + "/"); err != nil || len(finished(folder)) > 0 {
 				return err
 			}
 		}
@@ -107,7 +107,7 @@ func (v View) publishable(folder string, visit func(File) error) error {
 	}
 	lacked, doubt := LackedBy(folder), Doubts()
 	return v.Tree(folder, func(f File) error {
-		if lacked(f) || f.Through > len(folder) {
+		if lacked(f) || f.Through > len(folder) || f.Private {
 			return nil
 		} else if err := doubt(f); err != nil {
 			return fmt.Errorf("%q cannot be published: %w", f.Path, err)

@@ -59,6 +59,9 @@ func (p *Packer) Place(ctx context.Context, copies int, r Request) (*place.Copie
 	if err == nil { // last, since the steps before take any layout for true
 		err = p.confirm(ctx)
 	}
+	if err == nil && !p.how.DryRun {
+		err = place.SweepSpool(p.archive)
+	}
 	if got != nil {
 		p.Report().AddTo(got)
 	}

@@ -34,6 +34,8 @@ type Item struct {
 	// Paths are files that may have its bytes. Searched means that those need no search for secret keys.
 	Paths    []string
 	Searched bool
+	// local is place.Originals.Local.
+	local map[string]string
 	// lost means that its stripes are.
 	lost bool
 }
@@ -67,6 +69,7 @@ func (w *writer) sources(it Item) (all []source) {
 		patience = transfer.OriginalPatience
 	}
 	for _, path := range it.Paths {
+		path = cmp.Or(it.local[path], path)
 		all = append(all, source{fmt.Sprintf("file %q", path), transfer.Original{Path: path, Patience: patience}.OpenRange, it.Searched})
 	}
 	if stored {

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -17,6 +18,8 @@ const maxPaths = 8
 // Originals says which local files may have the bytes of some items.
 type Originals struct {
 	Paths map[mesh.ItemID][]string
+	// Local has the place on disk of each of those paths that is only a name.
+	Local map[string]string
 	// Searched has the items that need no search for secret keys, and OfNames those that are packs of the names.
 	Searched, OfNames map[mesh.ItemID]bool
 	// outdated has those that are earlier or deleted versions, and elsewhere those that Copied.Elsewhere counts unless they have a source.
@@ -27,7 +30,7 @@ type Originals struct {
 func FindOriginals(ctx context.Context, a *archive.Archive, ids []mesh.ItemID, deposit bool) (Originals, error) {
 	o := Originals{
 		Paths: make(map[mesh.ItemID][]string, len(ids)), Searched: map[mesh.ItemID]bool{}, OfNames: map[mesh.ItemID]bool{},
-		outdated: map[mesh.ItemID]bool{}, elsewhere: map[mesh.ItemID]bool{},
+		Local: map[string]string{}, outdated: map[mesh.ItemID]bool{}, elsewhere: map[mesh.ItemID]bool{},
 	}
 	cached, err := names.Cached(a)
 	if err != nil {
@@ -46,20 +49,26 @@ func FindOriginals(ctx context.Context, a *archive.Archive, ids []mesh.ItemID, d
 		if f.Searched {
 			o.Searched[f.ID] = true
 		}
-		if paths := o.Paths[f.ID]; f.Earlier || f.Deleted != 0 && !looksUnchanged(ctx, f) {
+		if paths := o.Paths[f.ID]; f.Earlier || f.Deleted != 0 && !looksUnchanged(ctx, a, f) {
 			o.outdated[f.ID] = true
-		} else if deposit && isOthers(f) && !looksUnchanged(ctx, f) {
+		} else if deposit && isOthers(f) && !looksUnchanged(ctx, a, f) {
 			o.elsewhere[f.ID] = true
-		} else if len(paths) < maxPaths/2 || len(paths) < maxPaths && looksUnchanged(ctx, f) {
+		} else if len(paths) < maxPaths/2 || len(paths) < maxPaths && looksUnchanged(ctx, a, f) {
 			o.Paths[f.ID] = append(paths, f.Path)
+			if local := f.LocalPath(a); local != f.Path {
+				o.Local[f.Path] = local
+			}
 		}
 		return nil
 	})
 }
 
-func looksUnchanged(ctx context.Context, f names.File) bool {
-	info, err := transfer.StatPatiently(ctx, f.Path)
-	return err == nil && uint64(info.Size()) == f.Size && info.ModTime().Equal(f.ModTime())
+// OnDisk returns where to open one of the Paths.
+func (o Originals) OnDisk(path string) string { return cmp.Or(o.Local[path], path) }
+
+func looksUnchanged(ctx context.Context, a *archive.Archive, f names.File) bool {
+	info, err := transfer.StatPatiently(ctx, f.LocalPath(a))
+	return err == nil && uint64(info.Size()) == f.Size && (f.Private || info.ModTime().Equal(f.ModTime()))
 }
 
 func (c *copier) findFiles(ctx context.Context, tasks []task) (err error) {

@@ -78,7 +78,7 @@ func (s *source) findOriginal(ctx context.Context) bool {
 
 func (s *source) tryNextFile(ctx context.Context, patience time.Duration) {
 	id := s.task.item.ID
-	s.original = &transfer.Original{Path: s.copier.originals.Paths[id][s.filesTried], Item: s.task.item, Patience: patience, Searched: s.copier.originals.Searched[id]}
+	s.original = &transfer.Original{Path: s.copier.originals.OnDisk(s.copier.originals.Paths[id][s.filesTried]), Item: s.task.item, Patience: patience, Searched: s.copier.originals.Searched[id]}
 	s.filesTried++
 	s.spoiled(ctx)
 }

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -171,7 +172,7 @@ func interruptImport(f *archivetest.Fixture) names.File {
 	check(f.T, names.Change(f.T.Context(), f.Archive, func(e *names.Edit) error {
 		private.Revision = e.Revision()
 		check(f.T, e.Update(func(put func(string, []names.File) error) error { return put(private.Path, []names.File{private}) }))
-		return e.SaveInterrupted(f.Data, 1)
+		return cmp.Or(e.KeepOnlyRead(f.Data, 1), e.SaveUnsigned(f.Data))
 	}))
 	return private
 }

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"testing"
@@ -36,7 +37,7 @@ func TestAFolderThatFetchedAThiefsChangesCanGoBack(t *testing.T) {
 	check(t, names.Change(ctx, f.Archive, func(e *names.Edit) error { // a draft on top of the thief's names
 		link := names.File{Path: f.DataPath("link"), Link: "planted", Revision: e.Revision()}
 		check(t, e.Update(func(put func(string, []names.File) error) error { return put(link.Path, []names.File{link}) }))
-		return e.SaveInterrupted(f.Data, 1)
+		return cmp.Or(e.KeepOnlyRead(f.Data, 1), e.SaveUnsigned(f.Data))
 	}))
 	check(t, thief.RotateKey(keys.Generate()))
 	follow()

@@ -67,6 +67,7 @@ type Config struct {
 // A Service keeps one archive.
 type Service struct {
 	Config
+	dir      string // the archive's folder
 	schedule mesh.Schedule
 	metrics  *metrics
 	standby  standby
@@ -93,7 +94,7 @@ func New(ctx context.Context, config Config) (*Service, error) {
 	if a.Genesis == nil {
 		return nil, errors.New("the mesh is not founded yet, so there is no verdict")
 	}
-	s := &Service{Config: config, schedule: a.Genesis.Schedule}
+	s := &Service{Config: config, schedule: a.Genesis.Schedule, dir: a.Dir}
 	s.metrics = newMetrics(s.schedule)
 	s.How.MayRead, s.How.SignEvery, s.How.Lookup = place.ReadAllowance(), s.within(2, signEvery), cachedLookup(s.How.Lookup)
 	if s.How.DryRun {
@@ -136,6 +137,8 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	loops.Go(func() { s.keepStripes(ctx) })
 	if !s.How.DryRun {
+		defer announce(ctx, s.dir)()
+		loops.Go(func() { s.keepSweeping(ctx) })
 		loops.Go(func() { s.keepDoing(ctx, s.packing()) })
 		loops.Go(func() { s.keepDoing(ctx, s.repacking()) })
 	}

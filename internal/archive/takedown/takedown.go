@@ -36,10 +36,15 @@ type Copy struct {
 // Find returns the plan for some item IDs and paths. A path stands for all the bytes that it has ever had,
 // and with recursive for those of every path under it.
 func Find(a *archive.Archive, recursive bool, targets ...string) (*Plan, error) {
+	return FindWith(a, nil, recursive, targets...)
+}
+
+// FindWith is Find that also takes paths in the private folders which o opens.
+func FindWith(a *archive.Archive, o *names.Opener, recursive bool, targets ...string) (*Plan, error) {
 	if !a.Version.Charter().Tagged() {
 		return nil, archive.ErrNeedsUpgrade
 	}
-	ids, err := names.EveryVersion(a, recursive, targets...)
+	ids, err := names.EveryVersion(a, o, recursive, targets...)
 	if err != nil {
 		return nil, err
 	}

@@ -259,5 +259,5 @@ left an old stripe listed.`,
 	})
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "give up all that is under a path, earlier versions too")
 	cmd.Flags().BoolVar(&now, "now", false, "repack at once the stripes that have the dropped bytes")
-	return cmd
+	return paths.addReason(cmd)
 }

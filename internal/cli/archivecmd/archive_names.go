@@ -22,6 +22,7 @@ type nameKeeper struct {
 	copies  copyFlags
 	// afterwards, unless nil, is what the command does once its edit stands. It is repeated if the edit is signed again.
 	afterwards func(*cobra.Command, *archive.Archive) error
+	reason     string
 }
 
 func (k *nameKeeper) add(cmd *cobra.Command) *cobra.Command {
@@ -29,9 +30,23 @@ func (k *nameKeeper) add(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// maxReason bounds the bytes of a reason, since every folder of the archive keeps all snapshots.
+const maxReason = 1000
+
+// addReason gives a command the flag --reason.
+func (k *nameKeeper) addReason(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().StringVar(&k.reason, "reason", "", "`text` that 'archive snapshots' shows with this edit")
+	typedOnly(cmd, "reason")
+	return cmd
+}
+
 // editing returns a RunE that fetches the names which the folder lacks, makes an edit, and delivers it whatever other folders sign meanwhile.
 func (k *nameKeeper) editing(edit changeFunc) func(*cobra.Command, []string) error {
 	run := func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+		if len(k.reason) > maxReason {
+			return outcome{}, exit.UsageError(fmt.Errorf("--reason may have up to %d bytes", maxReason))
+		}
+		a.Reason = k.reason
 		if err := k.copies.prepare(cmd, a); err != nil {
 			return outcome{}, err
 		}

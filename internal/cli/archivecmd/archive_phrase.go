@@ -18,6 +18,13 @@ import (
 
 const maxPhraseBytes = 4 << 10
 
+// askNoPhrase is for a command that a member's key can do, so that nobody types the phrase for want of that.
+func (f *archiveFlags) askNoPhrase(a *archive.Archive) {
+	if f.phraseFile == "" {
+		a.Phrase = func() (keys.Phrase, error) { return keys.Phrase{}, archive.ErrNeedsRoot }
+	}
+}
+
 // askPhrase reads the recovery phrase from --phrase-file, or else from a person at the terminal.
 func (f *archiveFlags) askPhrase(cmd *cobra.Command) (keys.Phrase, error) {
 	var text []byte

@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
+	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 )
@@ -42,6 +43,8 @@ func (k *nameKeeper) publishing(edit func(context.Context, *archive.Archive, str
 
 func (f *archiveFlags) publishCommand() *cobra.Command {
 	var request publication.Request
+	var endEmbargo bool
+	var member connect.MemberFlag
 	keeper := &nameKeeper{archive: f}
 	cmd := keeper.add(&cobra.Command{
 		Use:   "publish FOLDER",
@@ -53,7 +56,9 @@ A link to a file in FOLDER is published as that file.
 A published path keeps its bytes for good. If a file has changed, publish the folder
 as a new edition with --as. The old edition stays, and shares the unchanged files.
 
-Later imports publish nothing: run it again for that. A drop takes its names out.`,
+Later imports publish nothing: run it again for that. A drop takes its names out.
+
+A private folder is published only with --end-embargo, which needs a member's key or the root.`,
 		Example: `  auditmesh archive publish /data/films
   auditmesh get films/trailer.mkv -o trailer.mkv
   auditmesh archive publish /data/films --as films-v2`,
@@ -61,7 +66,11 @@ Later imports publish nothing: run it again for that. A drop takes its names out
 	})
 	cmd.RunE = keeper.publishing(func(ctx context.Context, a *archive.Archive, folder string) (*names.Published, error) {
 		request.Folder = folder
-		got, err := names.Publish(ctx, a, request)
+		var opener *names.Opener
+		if endEmbargo {
+			opener = f.opener(cmd, a, member)
+		}
+		got, err := names.PublishWith(ctx, a, request, opener)
 		if refusal, refused := errors.AsType[*publication.Refusal](err); refused {
 			err = withNextStep(cmd, folder, refusal)
 		}
@@ -69,7 +78,10 @@ Later imports publish nothing: run it again for that. A drop takes its names out
 	}, describePublished)
 	cmd.Flags().StringVar(&request.Name, "as", "", "the `name` that begins the public paths (default: the folder's own)")
 	cmd.Flags().BoolVar(&request.Withdraw, "withdraw", false, "take out the published paths that the folder no longer has")
-	return cmd
+	cmd.Flags().BoolVar(&endEmbargo, "end-embargo", false, "publish a private folder with the keys of its present files, which cannot be taken back")
+	typedOnly(cmd, "end-embargo")
+	member.Add(cmd)
+	return keeper.addReason(cmd)
 }
 
 // withNextStep adds to a refusal the command that publishes the folder as a new edition.
@@ -112,7 +124,7 @@ func describePublished(got *names.Published) string {
 
 func (f *archiveFlags) unpublishCommand() *cobra.Command {
 	keeper := &nameKeeper{archive: f}
-	return keeper.add(&cobra.Command{
+	return keeper.addReason(keeper.add(&cobra.Command{
 		Use:     "unpublish NAME",
 		Short:   "Stop publishing a folder's names",
 		Long:    "The files stay in the archive. Whoever has read their paths and IDs still knows them.\nThe paths can be published again, but only with the same bytes.",
@@ -121,7 +133,7 @@ func (f *archiveFlags) unpublishCommand() *cobra.Command {
 		RunE: keeper.publishing(names.Unpublish, func(got *names.Published) string {
 			return fmt.Sprintf("Took %d paths under %q out of the published names.", got.Changed, got.Name+"/")
 		}),
-	})
+	}))
 }
 
 func (f *archiveFlags) publishedCommand() *cobra.Command {

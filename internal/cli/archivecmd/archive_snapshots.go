@@ -40,6 +40,7 @@ func (r *namesReader) open(cmd *cobra.Command) (*archive.Archive, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.Fetcher = fetcher
 	return a, RefuseStale(cmd, checkNames(cmd, a, fetcher), r.stale)
 }
 
@@ -56,12 +57,31 @@ func (f *archiveFlags) snapshotsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			each := func(visit func(names.Snapshot) error) error { return names.Snapshots(a, visit) }
-			return display.ShowEach(cmd, each, func(s names.Snapshot) string {
-				return fmt.Sprintf("%6d  %s  %s  %s", s.Number, s.Time.Format(time.RFC3339), s.ID.Short(), display.QuoteIfOdd(s.Command))
-			})
+			each := func(visit func(listedSnapshot) error) error {
+				return names.Authors(a, func(s names.Snapshot, by names.Author) error { return visit(listedSnapshot{s, by}) })
+			}
+			return display.ShowEach(cmd, each, listedSnapshot.describe)
 		},
 	})
+}
+
+type listedSnapshot struct {
+	names.Snapshot
+	names.Author
+}
+
+func (s listedSnapshot) describe() string {
+	line := fmt.Sprintf("%6d  %s  %s  %s", s.Number, s.Time.Format(time.RFC3339), s.ID.Short(), display.QuoteIfOdd(s.Command))
+	switch {
+	case s.Change > 0:
+		line += fmt.Sprintf("  (signed by %s, %x, in change %d)", display.QuoteIfOdd(s.Name), s.Key[:4], s.Change)
+	case s.Name != "":
+		line += fmt.Sprintf("  (says that %s, %x, made it)", display.QuoteIfOdd(s.Name), s.Key[:4])
+	}
+	if s.Reason != "" {
+		line += "  reason: " + strconv.Quote(s.Reason)
+	}
+	return line
 }
 
 func (f *archiveFlags) confirmCommand() *cobra.Command {

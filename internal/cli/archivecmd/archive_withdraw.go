@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/takedown"
+	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
@@ -57,11 +58,11 @@ Repeat the command to finish it; 'repair' and the service do so too.`,
 
 func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string) (out outcome, err error) {
 	if w.plan == nil { // after a lost race it takes no more than it has set out to
-		if w.plan, err = takedown.Find(a, w.recursive, args...); err != nil {
+		if w.plan, err = takedown.FindWith(a, names.NewOpener(cmd.Context(), a, groupKeys(a, connect.MemberFlag{})), w.recursive, args...); err != nil {
 			return out, err
 		}
 	}
-	out = outcome{details: w.plan, text: w.print}
+	a.Reason, out = w.reason, outcome{details: w.plan, text: w.print}
 	if w.dryRun {
 		return out, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -23,6 +24,24 @@ func NewRestoreCommand() *cobra.Command {
 	var how files.Restoring
 	var stale bool
 	var at snapshotFlag
+	var member connect.MemberFlag
+	fromFolder := func(cmd *cobra.Command, imported, target string) (*files.Restored, error) {
+		a, err := folder.open(cmd)
+		if err != nil {
+			return nil, err
+		}
+		if how.Fetcher, err = reach.Fetcher(a); err != nil {
+			return nil, err
+		}
+		if err := RefuseStale(cmd, checkNames(cmd, a, how.Fetcher), stale); err != nil {
+			return nil, err
+		}
+		if how.Snapshot, err = at.choose(cmd, a); err != nil {
+			return nil, err
+		}
+		a.Fetcher, how.Health, how.Private = how.Fetcher, healthIfAny(cmd, &reach, a), folder.opener(cmd, a, member)
+		return files.Restore(cmd.Context(), a, imported, target, how)
+	}
 	cmd := &cobra.Command{
 		Use:   "restore FOLDER TARGET",
 		Short: "Get an imported folder back, with its links, permissions and times",
@@ -34,26 +53,21 @@ With --at it goes by an older snapshot. A file whose item has been dropped since
 come back: it is reported, the others are restored, and the exit code is 1.
 
 It needs the archive's folder, but neither its key nor an auditor. If the folder is
-lost or out of date, 'auditmesh archive recover' makes it anew.`,
+lost or out of date, 'auditmesh archive recover' makes it anew.
+
+A private folder needs --member-key or --phrase-file. A member who has only the genesis
+names the folder as GROUP/FOLDER, as 'auditmesh ls' lists it.`,
 		Example: "  auditmesh restore /data/films /mnt/new/films\n  auditmesh restore /data/films /mnt/old/films --at 2026-03-31",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			how.Began = time.Now()
-			a, err := folder.open(cmd)
-			if err != nil {
-				return err
+			var got *files.Restored
+			var err error
+			if member.Path != "" && !path.IsAbs(args[0]) && !HasFolder(cmd, folder.dir) {
+				got, err = restoreAsMember(cmd, reach.Flags, member, args[0], args[1], how)
+			} else {
+				got, err = fromFolder(cmd, args[0], args[1])
 			}
-			if how.Fetcher, err = reach.Fetcher(a); err != nil {
-				return err
-			}
-			if err := RefuseStale(cmd, checkNames(cmd, a, how.Fetcher), stale); err != nil {
-				return err
-			}
-			if how.Snapshot, err = at.choose(cmd, a); err != nil {
-				return err
-			}
-			how.Health = healthIfAny(cmd, &reach, a)
-			got, err := files.Restore(cmd.Context(), a, args[0], args[1], how)
 			if errors.Is(err, context.Canceled) {
 				return errInterrupted
 			} else if err != nil {
@@ -88,6 +102,8 @@ lost or out of date, 'auditmesh archive recover' makes it anew.`,
 	cmd.Flags().BoolVar(&how.Deleted, "deleted", false, "restore also the files that were deleted before the last import, or that only an interrupted one found")
 	cmd.Flags().IntVar(&how.Parallel, "parallel", 0, "files fetched at once (default: 8, or 64 of up to 1 MiB)")
 	cmd.Flags().BoolVar(&stale, "stale", false, "restore what the archive's folder knows, even if the mesh has newer changes")
+	cmd.Flags().StringVar(&folder.phraseFile, "phrase-file", "", "`file` with the recovery phrase, or - for standard input, which opens all private folders")
+	member.Add(cmd)
 	at.add(cmd)
 	reach.Add(cmd)
 	return cmd

@@ -17,11 +17,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/option"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
 	"github.com/auditmesh/auditmesh/internal/gateway"
+	"github.com/auditmesh/auditmesh/internal/member"
 	"github.com/auditmesh/auditmesh/internal/system/port"
 )
 
 type gatewayFlags struct {
 	mesh                      connect.Flags
+	member                    connect.MemberFlag
+	sharePrivate              bool
 	listen, s3Listen, metrics string
 	hosts                     []string
 	cache                     option.ByteCount
@@ -37,7 +40,9 @@ func NewGatewayCommand() *cobra.Command {
 it is sent. If a holder fails, the read goes on from another.
 
 Plain HTTP has /items/ID, /files/PATH, and listings at /files/FOLDER/. Over S3, each
-published folder is a bucket, and any credentials will do.`,
+published folder is a bucket, and any credentials will do.
+
+With --member-key it also serves that member's private folders, as GROUP/FOLDER@EDITION.`,
 		Example: `  auditmesh gateway
   auditmesh gateway --listen :7900 --s3-listen :7901 --host data.example.org --cache 4GiB`,
 		Args: cobra.NoArgs,
@@ -49,6 +54,11 @@ published folder is a bucket, and any credentials will do.`,
 	flags.StringVar(&f.metrics, "metrics", "", "`address` for /metrics, /healthz and /readyz (default: off)")
 	option.WordListVar(flags, &f.hosts, "host", "host `name` that requests may use, besides localhost and IP addresses")
 	flags.Var(&f.cache, "cache", "memory for items that are read often")
+	flags.BoolVar(&f.sharePrivate, "share-private", false, "with --member-key, let other machines read the private folders; the gateway checks no credentials")
+	f.member.Add(cmd)
+	for _, name := range []string{"member-key", "share-private"} { // a setting that is meant for get must not open a public gateway
+		_ = flags.SetAnnotation(name, option.NoSetting, nil)
+	}
 	return f.mesh.Add(cmd)
 }
 
@@ -68,6 +78,10 @@ func (f *gatewayFlags) serve(cmd *cobra.Command, _ []string) error {
 	if err := f.check(); err != nil {
 		return exit.UsageError(err)
 	}
+	key, err := f.member.Load()
+	if err != nil {
+		return err
+	}
 	log, flush := streams.StartTextLog(cmd)
 	defer flush()
 	f.mesh.Options.Progress = func(string) {}
@@ -76,7 +90,9 @@ func (f *gatewayFlags) serve(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	defer c.Close()
-	source := gateway.NewMesh(c)
+	names := member.NewReader(c, key)
+	names.ByEdition = true
+	source := gateway.NewDecrypting(gateway.NewMesh(c), names)
 	g := gateway.New(gateway.Config{Source: source, CacheBytes: int64(min(f.cache, math.MaxInt64)), Hosts: f.hosts, Log: log})
 
 	handlers := map[net.Listener]http.Handler{}
@@ -92,6 +108,9 @@ func (f *gatewayFlags) serve(cmd *cobra.Command, _ []string) error {
 			return fmt.Errorf("%s: %w", service.flag, err)
 		}
 		defer listener.Close()
+		if address, is := listener.Addr().(*net.TCPAddr); key != nil && !f.sharePrivate && service.flag != "--metrics" && (!is || !address.IP.IsLoopback()) {
+			return exit.UsageError(fmt.Errorf("%s would let anyone who reaches it read the member's private folders; give a loopback address, or --share-private", service.flag))
+		}
 		handlers[listener] = service.handler
 		log.Info("serving "+service.serves, "url", "http://"+listener.Addr().String())
 	}

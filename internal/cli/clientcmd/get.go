@@ -30,6 +30,9 @@ type getFlags struct {
 	stale, published bool
 	out              string
 	offset, length   option.ByteCount
+	member           connect.MemberFlag
+	// encrypted is the file to read, if the path turns out to be that of an encrypted one.
+	encrypted *client.Name
 }
 
 // NewGetCommand returns the command 'auditmesh get'.
@@ -46,6 +49,7 @@ read from the holders of its shards, many at once.
 
 A PATH is one that the archive has published, as 'auditmesh ls' lists them. Where the
 archive's folder is, it is that of an imported file, and the folder must be up to date.
+A private file needs --member-key, and is decrypted. Without the archive's folder its PATH is GROUP/FOLDER/...
 
 The exit code is 3 if the item or published path is not listed, or if no holder passes and no other serves it.`,
 		Example: `  auditmesh get $ID -o report.pdf
@@ -60,6 +64,7 @@ The exit code is 3 if the item or published path is not listed, or if no holder 
 	archivecmd.AddFolderFlag(cmd.Flags(), &f.folder)
 	cmd.Flags().BoolVar(&f.stale, "stale", false, "look up a PATH even if the archive's folder is out of date")
 	cmd.Flags().BoolVar(&f.published, "published", false, "look up a PATH in the published names, even where the archive's folder is")
+	f.member.Add(cmd)
 	return f.mesh.Flags.Add(cmd)
 }
 
@@ -127,7 +132,7 @@ func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, i
 	if !published {
 		return c, id, nil
 	}
-	file, err := c.Lookup(cmd.Context(), publicPath(name))
+	file, err := f.lookUpName(cmd, c, name)
 	if err != nil {
 		return nil, id, connect.AsAnswer(err)
 	}
@@ -137,9 +142,7 @@ func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, i
 // isPublished reports whether a path is to be looked up in the published names.
 // Those paths are relative and have a folder, which tells them from imported paths and mistyped IDs.
 func (f *getFlags) isPublished(cmd *cobra.Command, path string) bool {
-	_, err := os.Stat(filepath.Join(f.folder, archive.CatalogDir))
-	noArchive := err != nil && !cmd.Flags().Changed("archive")
-	return f.published || noArchive && strings.Index(path, "/") > 0
+	return f.published || !archivecmd.HasFolder(cmd, f.folder) && strings.Index(path, "/") > 0
 }
 
 // lookUp returns the item at a path. A folder that is behind v may have only an earlier version.
@@ -154,14 +157,14 @@ func (f *getFlags) lookUp(cmd *cobra.Command, a *archive.Archive, v *client.Verd
 	if err := archivecmd.RefuseStale(cmd, err, f.stale); err != nil {
 		return id, err
 	}
-	ids, err := names.Resolve(a, path)
-	if err != nil {
-		return id, err
-	}
-	return ids[0], nil
+	a.Fetcher = fetcher
+	return f.lookUpImported(cmd, a, path)
 }
 
 func (f *getFlags) read(cmd *cobra.Command, c *client.Client, id client.ItemID) (transfer *client.Transfer, err error) {
+	if f.encrypted != nil {
+		return f.decrypt(cmd, c)
+	}
 	out, err := streams.FindOutput(f.out)
 	if err != nil {
 		return nil, err

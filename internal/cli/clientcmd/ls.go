@@ -13,22 +13,29 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/member"
 )
 
 // NewLsCommand returns the command 'auditmesh ls'.
 func NewLsCommand() *cobra.Command {
 	var reach connect.ArchiveFlags
 	var how client.ListOptions
+	var memberKey connect.MemberFlag
 	cmd := &cobra.Command{
 		Use:   "ls [FOLDER]",
 		Short: "List the names that the archive has published, verified",
 		Long: `List a published folder, in the byte order of its paths. Without FOLDER, list
-the published folders. 'auditmesh get' reads a file by its path.
+the published folders. 'auditmesh get' reads a file by its path. With --member-key,
+each of the member's private folders is there too, as GROUP/FOLDER.
 
 The exit code is 3 if nothing is published under FOLDER.`,
 		Example: "  auditmesh ls\n  auditmesh ls films/2019 --recursive",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			key, err := memberKey.Load()
+			if err != nil {
+				return err
+			}
 			c, err := reach.Open(cmd)
 			if err != nil {
 				return err
@@ -39,16 +46,19 @@ The exit code is 3 if nothing is published under FOLDER.`,
 			if folder := publicPath(append(args, "")[0]); folder != "" {
 				how.Prefix = folder + "/"
 			}
-			page, err := c.List(cmd.Context(), how)
+			reader := member.NewReader(c, key)
+			page, err := reader.List(cmd.Context(), how)
 			if err != nil {
 				return err
 			} else if len(page.Names) == 0 {
-				return exit.NegativeError(fmt.Errorf("nothing is published under %q, by the verdict of epoch %d", cmp.Or(how.Prefix, "/"), page.Epoch))
+				absent := fmt.Errorf("nothing is published under %q, by the verdict of epoch %d", cmp.Or(how.Prefix, "/"), page.Epoch)
+				return exit.NegativeError(reader.Explain(cmd.Context(), absent, how.Prefix))
 			}
-			return display.ShowEach(cmd, func(visit func(listedName) error) error { return eachName(cmd.Context(), c, how, page, visit) }, describeName)
+			return display.ShowEach(cmd, func(visit func(listedName) error) error { return eachName(cmd.Context(), reader, how, page, visit) }, describeName)
 		},
 	}
 	cmd.Flags().BoolVarP(&how.Recursive, "recursive", "r", false, "list the files in its folders too")
+	memberKey.Add(cmd)
 	return reach.Flags.Add(cmd)
 }
 
@@ -62,7 +72,7 @@ type listedName struct {
 func publicPath(name string) string { return path.Clean("/" + name)[1:] }
 
 // eachName visits the names on a page, and on all those after it in the same verdict.
-func eachName(ctx context.Context, c *client.Client, how client.ListOptions, page *client.Page, visit func(listedName) error) (err error) {
+func eachName(ctx context.Context, c *member.Reader, how client.ListOptions, page *client.Page, visit func(listedName) error) (err error) {
 	for ; err == nil; page, err = c.List(ctx, how) {
 		for _, name := range page.Names {
 			if err := visit(listedName{name, names.Exact(name.Path)}); err != nil {
@@ -79,6 +89,9 @@ func eachName(ctx context.Context, c *client.Client, how client.ListOptions, pag
 func describeName(name listedName) string {
 	if name.IsFolder() {
 		return fmt.Sprintf("%78s  %s", "", display.QuoteIfOdd(name.Path))
+	}
+	if name.Encrypted != nil {
+		return fmt.Sprintf("%-64s  %12d  %s", "(encrypted)", name.Size, display.QuoteIfOdd(name.Path))
 	}
 	return fmt.Sprintf("%s  %12d  %s", name.ID, name.Size, display.QuoteIfOdd(name.Path))
 }

@@ -31,7 +31,7 @@ replaced: with --keep-key it is used to write a new record, as after a move.
 A record replaces only an earlier one with the same name or key.`,
 		Example: "  auditmesh keys auditor --name north --peer north.example.org:7400 --url https://north.example.org:7401",
 	}
-	cmd.AddCommand(newAuditorKeysCommand(), newProviderKeysCommand(), newClientKeysCommand(), newArchiveKeysCommand())
+	cmd.AddCommand(newAuditorKeysCommand(), newProviderKeysCommand(), newClientKeysCommand(), newArchiveKeysCommand(), newMemberKeysCommand())
 	return cmd
 }
 
@@ -41,11 +41,15 @@ func newRoleKeysCommand(record *archive.Record, short, example string) *cobra.Co
 	var keep bool
 	cmd := &cobra.Command{Use: string(record.Role), Short: short, Example: example, Args: cobra.NoArgs}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return makeKeys(cmd, *record, out, keep) }
-	cmd.Flags().StringVar(&out, "out", string(record.Role), "write `PATH`.key and PATH.json")
-	cmd.Flags().BoolVar(&keep, "keep-key", false, "write a new record for the key that is there")
-	cmd.Flags().StringVar(&record.Name, "name", "", "`name` shown in verdicts")
-	_ = cmd.MarkFlagRequired("name")
+	addKeyFlags(cmd, string(record.Role), &record.Name, &out, &keep)
 	return cmd
+}
+
+func addKeyFlags(cmd *cobra.Command, role string, name, out *string, keep *bool) {
+	cmd.Flags().StringVar(out, "out", role, "write `PATH`.key and PATH.json")
+	cmd.Flags().BoolVar(keep, "keep-key", false, "write a new record for the key that is there")
+	cmd.Flags().StringVar(name, "name", "", "`name` shown in verdicts")
+	_ = cmd.MarkFlagRequired("name")
 }
 
 func newAuditorKeysCommand() *cobra.Command {
@@ -90,13 +94,24 @@ func newArchiveKeysCommand() *cobra.Command {
 		"  auditmesh keys archive --name films --out /media/usb/films-2")
 }
 
+// madeKeys says what a command has written.
+type madeKeys struct {
+	Key         string       `json:"key,omitempty"`
+	Record      string       `json:"record"`
+	Public      keys.SignKey `json:"public,omitzero"`
+	Fingerprint string       `json:"fingerprint"`
+}
+
+func (made madeKeys) print(w io.Writer) {
+	if made.Key != "" {
+		fmt.Fprintf(w, "secret key\t%s\tkeep it private, and back it up\n", made.Key)
+	}
+	fmt.Fprintf(w, "public record\t%s\tfor the archive\n", made.Record)
+	fmt.Fprintf(w, "fingerprint\t%s\tconfirm it by another channel\n", made.Fingerprint)
+}
+
 func makeKeys(cmd *cobra.Command, record archive.Record, out string, keep bool) error {
-	made := struct {
-		Key         string       `json:"key,omitempty"`
-		Record      string       `json:"record"`
-		Public      keys.SignKey `json:"public,omitzero"`
-		Fingerprint string       `json:"fingerprint"`
-	}{Record: out + ".json"}
+	made := madeKeys{Record: out + ".json"}
 	var secret *keys.Secret
 	if record.Kind != catalog.Stock {
 		var err error
@@ -128,13 +143,7 @@ func makeKeys(cmd *cobra.Command, record archive.Record, out string, keep bool) 
 		return err
 	}
 	made.Public, made.Fingerprint = record.Keys.Sign, record.Fingerprint()
-	return display.Show(cmd, made, func(w io.Writer) {
-		if secret != nil {
-			fmt.Fprintf(w, "secret key\t%s\tkeep it private, and back it up\n", made.Key)
-		}
-		fmt.Fprintf(w, "public record\t%s\tfor the archive\n", made.Record)
-		fmt.Fprintf(w, "fingerprint\t%s\tconfirm it by another channel\n", made.Fingerprint)
-	})
+	return display.Show(cmd, made, made.print)
 }
 
 // checkReplaceable refuses a path that holds anything but an earlier record of the same party.

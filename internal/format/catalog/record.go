@@ -21,10 +21,14 @@ const (
 	StripeKind, LayoutKind = 40, 41
 	// WithdrawnKind and NoticeKind are the kinds of package withdrawal. No change may list an item whose HashID has a record of the first.
 	WithdrawnKind, NoticeKind = 110, 111
+	// GroupKind and GrantKind are the kinds of package group. They say who can read private files.
+	GroupKind, GrantKind = 120, 121
 )
 
 // OnlyRootEdits reports whether no working key may edit the records of a kind, whatever its own set of kinds.
-func OnlyRootEdits(kind uint8) bool { return kind == WithdrawnKind || kind == NoticeKind }
+func OnlyRootEdits(kind uint8) bool {
+	return kind == WithdrawnKind || kind == NoticeKind || kind == GroupKind || kind == GrantKind
+}
 
 // A RecordID tells the records of one kind apart. A kind with one record uses the zero ID.
 type RecordID [len(trie.Key{}) - 1]byte

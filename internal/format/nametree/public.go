@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/encrypted"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
@@ -46,7 +47,15 @@ type PublicFile struct {
 	ID       mesh.ItemID
 	Size     uint64
 	Modified time.Time // in whole seconds
+	// Encrypted is not zero for a file whose embargo has ended. Its item is ID, and Size is that of the plain bytes.
+	Encrypted encrypted.Ref
 }
+
+// The tagged fields that end a published file's value, if it has any.
+var (
+	publicFields = wire.NewSchema("published file")
+	keyField     = wire.Required(publicFields, 1, "key of an encrypted file", encrypted.Ref.Write, encrypted.ReadRef)
+)
 
 // Encode returns the file's value in the tree.
 func (f PublicFile) Encode() []byte {
@@ -54,6 +63,11 @@ func (f PublicFile) Encode() []byte {
 	w.Fixed(f.ID[:])
 	w.Uint(f.Size)
 	w.Uint(uint64(f.Modified.Unix()))
+	if !f.Encrypted.IsZero() {
+		var fields wire.Fields
+		keyField.Set(&fields, f.Encrypted)
+		fields.Write(&w)
+	}
 	return w.Buf
 }
 
@@ -63,6 +77,12 @@ func DecodePublicFile(value []byte) (f PublicFile, err error) {
 	r.Fixed(f.ID[:])
 	f.Size = r.UintUpTo(catalog.MaxItemSize)
 	f.Modified = time.Unix(int64(r.Uint()), 0).UTC()
+	if r.Left() > 0 {
+		f.Encrypted, _ = keyField.Get(publicFields.Read(r))
+	}
+	if !f.Encrypted.IsZero() && f.Encrypted.Item != f.ID {
+		r.Failf("its key is for another item")
+	}
 	return f, r.Close()
 }
 

@@ -1,0 +1,99 @@
+package checksums
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// A Manifest has the checksums of the files in one folder, by their paths inside it. It is safe for concurrent use.
+type Manifest struct {
+	entries map[string]*entry
+	// composed has the paths that are not in Unicode's form NFC, by that form. Systems differ in how they spell accents.
+	composed map[string]string
+	// needsChecksum reports whether a file may not be left out.
+	needsChecksum func(path string) bool
+	// oxum is nil unless a bag states the size of its payload.
+	oxum *oxum
+
+	mu sync.Mutex
+}
+
+type entry struct {
+	sums []checksum
+	// foundAs is the file that has claimed the entry, and size its size.
+	foundAs string
+	size    uint64
+}
+
+func newManifest() *Manifest {
+	return &Manifest{entries: map[string]*entry{}, composed: map[string]string{}, needsChecksum: func(string) bool { return true }}
+}
+
+// Len returns the number of files that have a checksum.
+func (m *Manifest) Len() int { return len(m.entries) }
+
+// add takes a line. It refuses a path outside the folder, and a second checksum that contradicts the first.
+func (m *Manifest) add(name string, sum checksum) error {
+	clean := path.Clean(name)
+	if path.IsAbs(clean) || clean == "." || clean == ".." || strings.HasPrefix(clean, "../") {
+		return fmt.Errorf("%q is not the path of a file inside the folder", name)
+	}
+	e := m.entries[clean]
+	if e == nil {
+		e = new(entry)
+		if m.entries[clean] = e; !norm.NFC.IsNormalString(clean) {
+			m.composed[norm.NFC.String(clean)] = clean
+		}
+	}
+	if slices.ContainsFunc(e.sums, func(old checksum) bool { return old.algorithm == sum.algorithm && !bytes.Equal(old.sum, sum.sum) }) {
+		return fmt.Errorf("%q has two different checksums", name)
+	}
+	e.sums = append(e.sums, sum)
+	return nil
+}
+
+// ErrUnlisted means that a file should have a checksum, and has none.
+var ErrUnlisted = errors.New("the manifest has no checksum for it")
+
+// AllowUnlisted lets files have no checksum.
+func (m *Manifest) AllowUnlisted() { m.needsChecksum = func(string) bool { return false } }
+
+// NeedsChecksum reports whether the manifest should list a path.
+func (m *Manifest) NeedsChecksum(name string) bool { return m.needsChecksum(name) }
+
+// Check returns the check for the file of so many bytes at a path, or ErrUnlisted. It may be called again for the same file.
+func (m *Manifest) Check(name string, size uint64) (*Check, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	e := m.entries[name]
+	for _, spelling := range []string{norm.NFC.String(name), m.composed[norm.NFC.String(name)]} {
+		if e == nil {
+			e = m.entries[spelling]
+		}
+	}
+	switch {
+	case e == nil && m.needsChecksum(name):
+		return nil, ErrUnlisted
+	case e == nil:
+		return newCheck(new(entry)), nil
+	case e.foundAs != "" && e.foundAs != name:
+		return nil, fmt.Errorf("the manifest has one checksum for it and for %q, whose name looks the same", e.foundAs)
+	}
+	e.foundAs, e.size = name, size
+	return newCheck(e), nil
+}
+
+// Missing returns, in order, the listed paths for which Check has not been called.
+func (m *Manifest) Missing() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.entries)), func(name string) bool { return m.entries[name].foundAs != "" })
+}

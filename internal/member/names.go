@@ -1,0 +1,218 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+)
+
+// Lookup is client.Client.Lookup for the member's names.
+func (r *Reader) Lookup(ctx context.Context, path string) (*client.Name, error) {
+	if r.key == nil {
+		return r.client.Lookup(ctx, path)
+	}
+	v, all, err := r.latest(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	f, err := all.of(path)
+	if err != nil {
+		return nil, err
+	} else if f == nil {
+		name, err := r.client.Lookup(ctx, path)
+		return name, all.explain(err, path)
+	}
+	record, err := r.tree(ctx, f).Get(f.key(path))
+	if err != nil {
+		return nil, err
+	}
+	name, found, err := f.file(f.key(path), record)
+	if err == nil && !found {
+		return nil, fmt.Errorf("a file at %q is %w of epoch %d", path, client.ErrNotFound, v.Epoch)
+	}
+	return &name, err
+}
+
+// Explain adds to an error which says that a path is not published why it is no private one either.
+func (r *Reader) Explain(ctx context.Context, absent error, path string) error {
+	if r.key == nil {
+		return absent
+	}
+	_, all, err := r.latest(ctx, 0)
+	if err != nil {
+		return absent
+	}
+	return fmt.Errorf("%w%s", absent, all.hint(path))
+}
+
+func (all *folders) explain(err error, path string) error {
+	if errors.Is(err, client.ErrNotFound) {
+		return fmt.Errorf("%w%s", err, all.hint(path))
+	}
+	return err
+}
+
+func (all *folders) hint(path string) string {
+	if first, _, _ := strings.Cut(path, "/"); len(all.groups) == 0 && first == "" {
+		return "; and the member's key is in no group"
+	} else if first != "" && !slices.Contains(all.groups, first) {
+		return fmt.Sprintf("; and the member's key is in no group named %q", first)
+	}
+	return "; and no such private folder has been placed"
+}
+
+// latest returns the verdict of an epoch, or with 0 the latest, and its folders.
+func (r *Reader) latest(ctx context.Context, epoch client.Epoch) (v *client.Verdict, all *folders, err error) {
+	if v, err = r.client.Recent(ctx); err == nil && epoch != 0 && epoch != v.Epoch {
+		v, err = r.client.At(ctx, epoch)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	all, err = r.foldersBy(ctx, v)
+	return v, all, err
+}
+
+// file returns the name for a record of the folder's tree, if that is of a file which the last import found.
+func (f *folder) file(key string, record []byte) (name client.Name, found bool, err error) {
+	versions, err := names.Decode(key, record)
+	file, found := names.Standing(versions)
+	if err != nil || !found || !file.IsRegular() {
+		return name, false, err
+	}
+	name = client.Name{Path: f.path(key), Size: file.Size, Modified: time.Unix(file.ModTime().Unix(), 0).UTC()}
+	return client.EncryptedName(name, file.Encrypted), true, nil
+}
+
+// List is client.Client.List for the member's names.
+func (r *Reader) List(ctx context.Context, o client.ListOptions) (*client.Page, error) {
+	if r.key == nil {
+		return r.client.List(ctx, o)
+	}
+	v, all, err := r.latest(ctx, o.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if o.Epoch, o.Delimiter = v.Epoch, cmp.Or(o.Delimiter, "/"); o.Limit <= 0 {
+		o.Limit = client.DefaultListLimit
+	}
+	inside, err := all.of(o.Prefix)
+	if err != nil {
+		return nil, err
+	} else if inside != nil {
+		found, err := r.listFolder(ctx, inside, o)
+		return pageOf(found, o, ""), err
+	}
+	published, err := r.client.List(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	found, err := r.listAbove(ctx, all, o)
+	for _, name := range published.Names {
+		if hiding, _ := all.of(name.Path); hiding == nil {
+			found = append(found, name)
+		}
+	}
+	return pageOf(found, o, published.Next), err
+}
+
+// pageOf makes a page of some names. Unless last is empty, more may lie after it.
+func pageOf(found []client.Name, o client.ListOptions, last string) *client.Page {
+	found = slices.DeleteFunc(found, func(n client.Name) bool { return n.Path <= o.After || last != "" && n.Path > last })
+	slices.SortFunc(found, func(a, b client.Name) int { return strings.Compare(a.Path, b.Path) })
+	found = slices.CompactFunc(found, func(a, b client.Name) bool { return a.Path == b.Path })
+	if len(found) > o.Limit {
+		found, last = found[:o.Limit], found[o.Limit-1].Path
+	}
+	return &client.Page{Names: append([]client.Name{}, found...), Next: last, Epoch: o.Epoch}
+}
+
+// listAbove returns the private names for a prefix that is shorter than any folder's.
+func (r *Reader) listAbove(ctx context.Context, all *folders, o client.ListOptions) (found []client.Name, err error) {
+	for prefix, unread := range all.unread {
+		if strings.HasPrefix(prefix, o.Prefix) {
+			return nil, unread
+		}
+	}
+	for _, f := range all.all {
+		rest, under := strings.CutPrefix(f.prefix, o.Prefix)
+		if !under || !f.listed {
+			continue
+		}
+		if name, _, cut := strings.Cut(rest, o.Delimiter); cut && !o.Recursive {
+			found = append(found, client.Name{Path: o.Prefix + name + o.Delimiter})
+			continue
+		}
+		whole := o
+		whole.Prefix = f.prefix
+		more, err := r.listFolder(ctx, &f, whole)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, more...)
+	}
+	return found, nil
+}
+
+// listFolder returns one more than a page of names, if there are so many. The prefix lies in the folder.
+// The tree also has deleted files, links and empty folders, so a folder is listed only once a file is found in it.
+func (r *Reader) listFolder(ctx context.Context, f *folder, o client.ListOptions) (found []client.Name, err error) {
+	tree, prefix, after, delimiter := r.tree(ctx, f), f.key(o.Prefix), "", o.Delimiter
+	if strings.HasPrefix(o.After, f.prefix) {
+		after = f.key(o.After)
+	} else if o.After > f.prefix {
+		return nil, nil
+	}
+	if o.Recursive {
+		delimiter = ""
+	}
+	err = tree.List(prefix, after, delimiter, func(key string, record []byte) (err error) {
+		name, listed := client.Name{Path: f.path(key)}, false
+		if record == nil {
+			listed, err = f.hasFile(tree, key)
+		} else {
+			name, listed, err = f.file(key, record)
+		}
+		if listed {
+			found = append(found, name)
+		}
+		if err == nil && len(found) > o.Limit {
+			return nametree.ErrStop
+		}
+		return err
+	})
+	return found, err
+}
+
+func (f *folder) hasFile(tree nametree.Tree, prefix string) (found bool, err error) {
+	err = tree.ScanPrefix(prefix, func(key string, record []byte) (err error) {
+		if _, found, err = f.file(key, record); found {
+			return nametree.ErrStop
+		}
+		return err
+	})
+	return found, err
+}
+
+// View returns the whole names of the private folder that a path is or lies in, and that path as they have it.
+func (r *Reader) View(ctx context.Context, path string) (view names.View, imported string, err error) {
+	v, all, err := r.latest(ctx, 0)
+	if err != nil {
+		return view, "", err
+	}
+	f, err := all.of(path + "/")
+	if err != nil {
+		return view, "", err
+	} else if f == nil {
+		return view, "", fmt.Errorf("a private folder at %q is %w of epoch %d%s", path, client.ErrNotFound, v.Epoch, all.hint(path))
+	}
+	return names.ViewOf(r.tree(ctx, f)), strings.TrimSuffix(f.key(path+"/"), "/"), nil
+}
