@@ -1,12 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/format/encrypted"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 )
 
 // EncryptedItem names the item of a file that was imported as private, and has its key.
@@ -20,6 +23,14 @@ var ErrPrivate = errors.New("it was imported as private, and jobs cannot read en
 func EncryptedName(n Name, item EncryptedItem) Name {
 	n.ID, n.Encrypted = item.Alias(), &item
 	return n
+}
+
+// CheckForJobs returns ErrPrivate if the file is encrypted.
+func (n Name) CheckForJobs() error {
+	if n.Encrypted != nil {
+		return fmt.Errorf("%q: %w", n.Path, ErrPrivate)
+	}
+	return nil
 }
 
 // DecryptedFile reads the plain bytes of a file whose Name has an encrypted item. It is safe for concurrent use.
@@ -61,4 +72,20 @@ func (f *DecryptedFile) GetRange(ctx context.Context, offset, length uint64, w i
 	transfer := f.last
 	transfer.Size = f.size
 	return &transfer, err
+}
+
+// checkNotPrivate fails if a job's input or one of its mounted items is encrypted. It reads the start of an item only if its size is that of one.
+func (c *Client) checkNotPrivate(ctx context.Context, j Job, input *Item) error {
+	for _, f := range append([]job.File{{Item: input.ID, Size: input.Size}}, j.Files.Manifest(job.Part{}, "").Items()...) {
+		if f.Item == (ItemID{}) || !encrypted.MayBeItem(f.Size) {
+			continue
+		}
+		var start bytes.Buffer
+		if _, err := c.GetRange(ctx, f.Item, 0, uint64(len(encrypted.Mark)), &start); err != nil {
+			return err
+		} else if encrypted.IsItem(start.Bytes()) {
+			return fmt.Errorf("%w: item %s: %w", ErrJobRefused, f.Item, ErrPrivate)
+		}
+	}
+	return nil
 }

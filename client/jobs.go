@@ -187,6 +187,9 @@ func (c *Client) prepareJob(ctx context.Context, key *Key, j Job) (*preparedJob,
 		}
 		return nil, fmt.Errorf("%w: %w", ErrJobRefused, err)
 	}
+	if err := c.checkNotPrivate(ctx, j, item); err != nil {
+		return nil, err
+	}
 	if !c.hasRoom(charters) {
 		return nil, ErrFull
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 )
 
@@ -110,6 +111,8 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	for _, name := range []string{"ada", "bo", "cy"} {
 		s.run("keys", "member", "--name", name, "--out", name)
 	}
+	s.run("keys", "client", "--name", "lab", "--out", "lab")
+	s.run("archive", "add", "lab.json", "--phrase-file", "phrase")
 	s.refused("root key", "archive", "group", "create", "trial", "ada.json", "bo.json")
 	s.run("archive", "group", "create", "trial", "ada.json", "bo.json", "--phrase-file", "phrase")
 	const scan, list = "scans-of-2026/lung-of-hartmann.dcm", "patients-with-addresses.csv"
@@ -194,6 +197,10 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	}
 	if status := s.status("http://" + s.host("open") + ":7900/files/trial/ward@1/" + list); status != http.StatusNotFound {
 		t.Errorf("a gateway with no key answers %d for a private path", status)
+	}
+	s.check(os.WriteFile(s.path("count.wasm"), job.WordCount, 0o644))
+	for _, input := range []string{"ward/" + list, strings.Fields(s.run("archive", "files", "ward/"+list, "--member-key", "ada.key"))[0]} {
+		s.refused("imported as private", "job", "run", "count.wasm", input, privateGenesis, "--key", "lab.key")
 	}
 	if said := s.run("archive", "snapshots"); !regexp.MustCompile(`--end-embargo"?  \(signed by archive, \w+, in change \d+\)  reason: "the paper is out"`).MatchString(said) {
 		t.Errorf("the snapshots are:\n%s", said)

@@ -110,9 +110,9 @@ type encryptingTap struct {
 	part     *spool.Part
 }
 
-func (t *encryptingTap) begin(*names.File) (_ io.Writer, err error) {
+func (t *encryptingTap) begin(f *names.File) (_ io.Writer, err error) {
 	t.close()
-	t.part, err = spool.NewPart(t.importer.archive, t.importer.keys.Recipient())
+	t.part, err = spool.NewPart(t.importer.archive, t.importer.keys.Recipient(), f.Size)
 	return t.part, err
 }
 

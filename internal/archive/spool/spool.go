@@ -75,8 +75,8 @@ type Part struct {
 	file    *os.File
 }
 
-// NewPart begins an item.
-func NewPart(a *archive.Archive, to *age.HybridRecipient) (*Part, error) {
+// NewPart begins the item for a file of some size.
+func NewPart(a *archive.Archive, to *age.HybridRecipient, size uint64) (*Part, error) {
 	dir := filepath.Join(a.Path(Dir), partsDir)
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func NewPart(a *archive.Archive, to *age.HybridRecipient) (*Part, error) {
 		return nil, err
 	}
 	p := &Part{archive: a, file: file}
-	if p.Writer, err = encrypted.NewWriter(file, to); err != nil {
+	if p.Writer, err = encrypted.NewWriter(file, to, size); err != nil {
 		p.Close()
 		return nil, err
 	}

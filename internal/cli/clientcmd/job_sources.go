@@ -80,7 +80,7 @@ func (s jobSources) item(source string) (client.JobFile, error) {
 	if err != nil {
 		return client.JobFile{}, err
 	}
-	return client.JobFile{Item: name.ID, Size: name.Size}, nil
+	return client.JobFile{Item: name.ID, Size: name.Size}, name.CheckForJobs()
 }
 
 // folder returns the items of a published folder, under a name.
@@ -99,7 +99,7 @@ func (s jobSources) folder(name, source string) (files []client.JobFile, err err
 			return fmt.Errorf("a job can mount %d stored items, and the folder has more; 'job batch' runs a job for each", job.MaxItems)
 		}
 		files = append(files, client.JobFile{Name: path.Join(name, strings.TrimPrefix(file.Path, how.Prefix)), Item: file.ID, Size: file.Size})
-		return nil
+		return file.CheckForJobs()
 	})
 	return files, err
 }

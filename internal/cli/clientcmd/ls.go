@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/gateway"
 	"github.com/auditmesh/auditmesh/internal/member"
 )
 
@@ -72,7 +73,7 @@ type listedName struct {
 func publicPath(name string) string { return path.Clean("/" + name)[1:] }
 
 // eachName visits the names on a page, and on all those after it in the same verdict.
-func eachName(ctx context.Context, c *member.Reader, how client.ListOptions, page *client.Page, visit func(listedName) error) (err error) {
+func eachName(ctx context.Context, c gateway.Names, how client.ListOptions, page *client.Page, visit func(listedName) error) (err error) {
 	for ; err == nil; page, err = c.List(ctx, how) {
 		for _, name := range page.Names {
 			if err := visit(listedName{name, names.Exact(name.Path)}); err != nil {

@@ -8,6 +8,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"strings"
+	"sync"
 
 	"filippo.io/age"
 	"lukechampine.com/blake3"
@@ -16,11 +18,33 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
-// markType is the type of an empty stanza that comes first in every header. age ignores it.
+// markType is the type of a stanza that comes first in every header. age ignores it. Its one argument
+// pads the item to sizeRemainder more than a multiple of sizeStep, so that few other items need a look.
 const markType = "auditmesh-private"
 
 // Mark begins every encrypted item.
-const Mark = "age-encryption.org/v1\n-> " + markType + "\n"
+const Mark = "age-encryption.org/v1\n-> " + markType + " "
+
+const (
+	sizeStep      = 256
+	sizeRemainder = 173
+)
+
+// MayBeItem reports whether an encrypted item can have a size.
+func MayBeItem(size uint64) bool { return size%sizeStep == sizeRemainder && size >= leastStart() }
+
+// leastStart returns the size of a header and nonce with the least padding. It is the same for every recipient.
+var leastStart = sync.OnceValue(func() uint64 {
+	var start bytes.Buffer
+	identity, err := age.GenerateHybridIdentity()
+	if err == nil {
+		_, err = age.Encrypt(&start, &keyNoter{to: identity.Recipient()})
+	}
+	if err != nil {
+		panic(err) // it writes only to memory
+	}
+	return uint64(start.Len())
+})
 
 // IsItem reports whether the first bytes of an item are those of an encrypted one.
 func IsItem(start []byte) bool { return bytes.HasPrefix(start, []byte(Mark)) }
@@ -67,9 +91,10 @@ type Writer struct {
 	key   Key
 }
 
-// NewWriter returns a Writer that writes an item to w.
-func NewWriter(w io.Writer, to *age.HybridRecipient) (*Writer, error) {
+// NewWriter returns a Writer that writes to w the item for a file of some size.
+func NewWriter(w io.Writer, to *age.HybridRecipient, size uint64) (*Writer, error) {
 	item, recipient := &itemWriter{to: w, hash: blake3.New(len(mesh.ItemID{}), nil)}, &keyNoter{to: to}
+	recipient.padding = int((sizeRemainder - leastStart() - payloadSize(size)) % sizeStep)
 	plain, err := age.Encrypt(item, recipient)
 	if err != nil {
 		return nil, fmt.Errorf("encrypting: %w", err)
@@ -100,12 +125,13 @@ func (w *itemWriter) Write(p []byte) (int, error) {
 
 // A keyNoter is a recipient that remembers the file key, and puts the mark before its own stanza.
 type keyNoter struct {
-	to  *age.HybridRecipient
-	key Key
+	to      *age.HybridRecipient
+	padding int
+	key     Key
 }
 
 func (r *keyNoter) Wrap(fileKey []byte) ([]*age.Stanza, error) {
 	r.key = Key(fileKey)
 	stanzas, err := r.to.Wrap(fileKey)
-	return append([]*age.Stanza{{Type: markType}}, stanzas...), err
+	return append([]*age.Stanza{{Type: markType, Args: []string{strings.Repeat(".", 1+r.padding)}}}, stanzas...), err
 }

@@ -26,7 +26,7 @@ func encrypt(size int) (plain, item []byte, ref Ref) {
 	plain = make([]byte, size)
 	must(rand.NewChaCha8([32]byte{}).Read(plain))
 	var out bytes.Buffer
-	w := must(NewWriter(&out, identity.Recipient()))
+	w := must(NewWriter(&out, identity.Recipient(), uint64(size)))
 	must(w.Write(plain))
 	ref = must(w.Finish())
 	return plain, out.Bytes(), ref
@@ -55,6 +55,9 @@ func TestEveryRangeGivesItsBytesAndReadsLittleElse(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, size := range []uint64{0, 1, chunkSize - 1, chunkSize, chunkSize + 1, 2 * chunkSize, 9*chunkSize + 77} {
 		plain, item, ref := encrypt(int(size))
+		if !MayBeItem(ref.Size) || MayBeItem(ref.Size+1) {
+			t.Errorf("a file of %d bytes has an item of %d", size, ref.Size)
+		}
 		edges := []uint64{0, 1, chunkSize - 1, chunkSize, chunkSize + 1, 2 * chunkSize, size - 1, size, random.Uint64N(size + 1)}
 		for _, offset := range edges {
 			for _, length := range append(edges, 1<<63) {

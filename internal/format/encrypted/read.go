@@ -39,18 +39,18 @@ type File struct {
 // Open returns the file of so many bytes in an item. It reads nothing.
 func Open(ref Ref, size uint64, read RangeFunc) (*File, error) {
 	f := &File{ref: ref, size: size, read: read}
-	if size >= ref.Size || f.payloadSize() >= ref.Size || f.chunkAt(0) > maxStart {
+	if size >= ref.Size || payloadSize(f.size) >= ref.Size || f.chunkAt(0) > maxStart {
 		return nil, fmt.Errorf("item %s has %d bytes, so it is no encrypted file of %d", ref.Item, ref.Size, size)
 	}
 	return f, nil
 }
 
-func (f *File) chunks() uint64      { return max((f.size+chunkSize-1)/chunkSize, 1) }
-func (f *File) payloadSize() uint64 { return f.size + f.chunks()*tagSize }
+func chunksIn(size uint64) uint64    { return max((size+chunkSize-1)/chunkSize, 1) }
+func payloadSize(size uint64) uint64 { return size + chunksIn(size)*tagSize }
 
 // chunkAt returns where a chunk begins in the item. The one after the last begins at its end.
 func (f *File) chunkAt(chunk uint64) uint64 {
-	return min(f.ref.Size-f.payloadSize()+chunk*storedChunkSize, f.ref.Size)
+	return min(f.ref.Size-payloadSize(f.size)+chunk*storedChunkSize, f.ref.Size)
 }
 
 // WriteRange writes up to length bytes from an offset to w. After an error, w has a correct prefix of them.
@@ -62,7 +62,7 @@ func (f *File) WriteRange(ctx context.Context, offset, length uint64, w io.Write
 	if length = min(length, f.size-offset); length == 0 && f.size > 0 {
 		return nil
 	}
-	first, end := offset/chunkSize, f.chunkAt(max((offset+length+chunkSize-1)/chunkSize, 1))
+	first, end := offset/chunkSize, f.chunkAt(chunksIn(offset+length))
 	var plain io.Reader
 	var stream *stream
 	var err error
@@ -121,7 +121,7 @@ func (f *File) readEnds(ctx context.Context) error {
 	if f.start != nil {
 		return nil
 	}
-	streams := [...]*stream{f.stream(ctx, 0, f.chunkAt(0)), f.stream(ctx, f.chunkAt(f.chunks()-1), f.ref.Size)}
+	streams := [...]*stream{f.stream(ctx, 0, f.chunkAt(0)), f.stream(ctx, f.chunkAt(chunksIn(f.size)-1), f.ref.Size)}
 	start, errStart := io.ReadAll(streams[0])
 	end, errEnd := io.ReadAll(streams[1])
 	_, _ = streams[0].close(), streams[1].close() // reading has given their errors
