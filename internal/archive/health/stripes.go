@@ -89,6 +89,7 @@ func (s *Stripes) State(id stripe.ID, record stripe.Stripe) (*Stripe, error) {
 	})
 	s.Homes.discountSharedHomes(st.Shards)
 	s.discountUnserved(st)
+	s.giveUpDoubted(st)
 	return st, err
 }
 
@@ -123,6 +124,17 @@ func (s *Stripes) discountUnserved(st *Stripe) {
 		for i, c := range st.Shards[shard] {
 			if c.Present() && unserved(shard, c) {
 				st.Shards[shard][i] = plan.Copy{Provider: c.Provider, State: plan.Absent}
+			}
+		}
+	}
+}
+
+// giveUpDoubted marks as leaving a damaged or unproved copy of a shard that has a good one. Nobody would read or mend it, so it would stay listed for weeks.
+func (s *Stripes) giveUpDoubted(st *Stripe) {
+	for shard, copies := range st.Shards {
+		for i := 0; i < len(copies) && len(copies) > 1; i++ {
+			if s.Judge.Health.Damaged[Placed{st.Items[shard].ID, copies[i].Provider}] && slices.ContainsFunc(copies, plan.Copy.CanCover) {
+				copies[i].Leaving = true
 			}
 		}
 	}

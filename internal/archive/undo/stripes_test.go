@@ -164,3 +164,24 @@ func TestAnUndoLeavesOutWhatTheRootHasWithdrawn(t *testing.T) {
 		t.Errorf("after the undo the items are %+v and %+v", items[gone], items[back])
 	}
 }
+
+func TestTheFalseHoldersOfShardsAreReleasedAfterAnUndo(t *testing.T) {
+	t.Parallel()
+	r := newRobbed(t, 4)
+	c := r.StoreStripe(stripe.Code{K: 2, N: 4}, 0, stripetest.Bytes(1, 5000))
+	r.beginTheft()
+	var moved []catalog.Item
+	for i, shard := range c.Shards {
+		moved = append(moved, catalog.Item{ID: shard, Size: c.ShardSize(), Holders: []catalog.Holder{{Provider: mesh.ProviderID(i+1) % 4}}})
+	}
+	r.by(r.thief, catalog.Draft{Items: catalog.Sorted(moved...)})
+	r.undo()
+	h := archivetest.NewHealth(0, 0, 0, 0)
+	h.PassedEpochs, h.Audits = []uint64{100, 100, 100, 100}, health.Audits{{Epoch: 1, Change: r.Version.Ref().Seq, Passed: make([]uint64, 4), Needed: 18}}
+	r.How.Verdict = func() *health.Health { return h }
+	var rebuilder rebuild.Rebuilder
+	if got := must(rebuilder.Round(t.Context(), r.Archive, must(rebuilder.Survey(r.Archive, h)), r.How, nil)); got.Released != 4 {
+		t.Errorf("%d copies were released", got.Released)
+	}
+	r.WantCopies(1, c.Shards...)
+}
