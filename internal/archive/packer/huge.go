@@ -42,9 +42,12 @@ func (w *writer) writeHuge(ctx context.Context, b Batch) ([]*note, error) {
 	for i, contents := range parts {
 		writers.Go(func() (err error) {
 			e := contents.Entries()[0]
-			notes[i], err = w.writeStripe(ctx, b, e.Length, digests[i], func(to spool) (*stripe.Contents, io.Reader, error) {
-				err := w.fromAny(ctx, it, func(s source) error { return stagePart(ctx, s, e, tree, digests[i], to) })
-				return contents, to.section(0, e.Length), err
+			notes[i], err = w.writeStripe(ctx, b, e.Length, digests[i], func(to shardFiles) (n *note, _ error) {
+				err := w.fromAny(ctx, it, func(s source) (err error) {
+					n, err = to.encode(contents, func(stored io.Writer) error { return copyPart(ctx, s, e, tree, digests[i], stored) })
+					return err
+				})
+				return n, err
 			})
 			return err
 		})
@@ -85,20 +88,16 @@ func (d *digester) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// stagePart copies one part of a stored form to a spool, and checks its digest.
-func stagePart(ctx context.Context, s source, e stripe.Entry, tree spool, digest mesh.ItemID, to spool) error {
+// copyPart writes one part of a stored form, and fails unless it has its digest.
+func copyPart(ctx context.Context, s source, e stripe.Entry, tree spool, digest mesh.ItemID, to io.Writer) error {
 	ofData := min(e.Length, e.Size-min(e.From, e.Size))
+	part := io.Reader(tree.section(max(e.From, e.Size)-e.Size, e.Length-ofData))
 	if ofData > 0 {
 		data := s.open(ctx, e.From, ofData)
 		defer data.Close()
-		if _, err := io.CopyBuffer(to.from(0), data, make([]byte, 4*stripe.CellSize)); err != nil {
-			return err
-		}
+		part = io.MultiReader(data, part)
 	}
-	if _, err := io.Copy(to.from(ofData), tree.section(max(e.From, e.Size)-e.Size, e.Length-ofData)); err != nil {
-		return err
-	}
-	got, err := content.Hash(to.section(0, e.Length), e.Length, nil)
+	got, err := content.Hash(io.TeeReader(part, to), e.Length, nil)
 	if err == nil && got != digest {
 		return transfer.ErrChanged
 	}

@@ -36,7 +36,7 @@ var errSlow = errors.New("its upload is far slower than the others")
 type upload struct {
 	*writer
 	note   *note
-	shards spool // back to back
+	shards shardFiles
 	size   uint64
 	// begun has the holders of an earlier run, who may have their shards already.
 	begun []mesh.ProviderID
@@ -180,7 +180,7 @@ func (u *upload) send(ctx context.Context, shard int, to mesh.ProviderID) error 
 	var counted uint64 // a try may begin again
 	var counting sync.Mutex
 	err := u.sender.Send(ctx, to, u.note.Stripe.Shards[shard], u.size, func() io.Reader {
-		return &counter{from: u.shards.section(uint64(shard)*u.size, u.size), reached: func(at uint64) {
+		return &counter{from: u.shards[shard].section(0, u.size), reached: func(at uint64) {
 			counting.Lock()
 			defer counting.Unlock()
 			u.progress(0, at-min(at, counted))

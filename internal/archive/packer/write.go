@@ -1,11 +1,9 @@
 package packer
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"math/bits"
 	"slices"
 	"sync"
@@ -177,19 +175,14 @@ func (w *writer) write(ctx context.Context, b Batch) (written, error) {
 		return written{b, notes}, err
 	}
 	done := written{Batch: b}
-	n, err := w.writeStripe(ctx, b, b.length(), mesh.ItemID{}, func(to spool) (_ *stripe.Contents, _ io.Reader, err error) {
-		var forms []io.Reader
-		done.Items, forms, err = w.stage(ctx, b, to)
-		contents := stripe.NewContents(b.Code, 0)
-		for _, it := range done.Items {
-			if !contents.Add(it.ID, it.Size) {
-				return nil, nil, errors.New("its batch does not fit a stripe")
+	n, err := w.writeStripe(ctx, b, b.length(), mesh.ItemID{}, func(to shardFiles) (n *note, err error) {
+		if b.isOfFewFiles() {
+			if n, err = w.encodeFiles(ctx, b, to); err == nil || errors.Is(err, errSpool) || ctx.Err() != nil {
+				return n, err
 			}
 		}
-		if err == nil && contents.Count() > 0 {
-			err = w.setApart(contents)
-		}
-		return contents, io.MultiReader(forms...), err
+		done.Items, n, err = w.encodeStaged(ctx, b, to)
+		return n, err
 	})
 	done.notes = []*note{n}
 	return done, err
@@ -203,11 +196,8 @@ func (b Batch) length() (n uint64) {
 	return n
 }
 
-// A stager fills a spool, and returns a stripe's contents with their checked bytes.
-type stager func(spool) (*stripe.Contents, io.Reader, error)
-
-// writeStripe stages, encodes, uploads and reads back one stripe of about some length. It returns nil if no item was staged.
-func (w *writer) writeStripe(ctx context.Context, b Batch, length uint64, digest mesh.ItemID, stage stager) (*note, error) {
+// writeStripe encodes, uploads and reads back one stripe of about some length. It returns nil if encode does.
+func (w *writer) writeStripe(ctx context.Context, b Batch, length uint64, digest mesh.ItemID, encode func(shardFiles) (*note, error)) (*note, error) {
 	if err := w.stripes.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -217,12 +207,12 @@ func (w *writer) writeStripe(ctx context.Context, b Batch, length uint64, digest
 		return nil, err
 	}
 	defer w.disk.Release(room)
-	encoded, err := w.newSpool()
+	encoded, err := w.newShardFiles(b.Code)
+	defer encoded.close()
 	if err != nil {
 		return nil, err
 	}
-	defer encoded.file.Close()
-	n, err := w.encode(ctx, stage, encoded)
+	n, err := encode(encoded)
 	if n == nil || err != nil {
 		return nil, err
 	}
@@ -234,46 +224,7 @@ func (w *writer) writeStripe(ctx context.Context, b Batch, length uint64, digest
 	return n, u.run(ctx, digest)
 }
 
-// encode writes a stripe's shards to a spool, back to back.
-func (w *writer) encode(ctx context.Context, stage stager, to spool) (*note, error) {
-	staged, err := w.newSpool()
-	if err != nil {
-		return nil, err
-	}
-	defer staged.file.Close()
-	contents, stored, err := stage(staged)
-	if err != nil || contents.Count() == 0 {
-		return nil, err
-	}
-	files, size := make([]io.Writer, contents.Code().N), contents.ShardSize()
-	for i := range files {
-		files[i] = to.from(uint64(i) * size)
-	}
-	encoder, err := stripe.NewEncoder(contents, files)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := bufio.NewReaderSize(until{ctx, stored}, 4*stripe.CellSize).WriteTo(struct{ io.Writer }{encoder}); err != nil {
-		return nil, err
-	}
-	s, err := encoder.Close()
-	return &note{Stripe: s, Entries: contents.Entries()}, err
-}
-
 func (w *writer) newSpool() (spool, error) {
 	file, err := durable.Nameless(w.archive.Dir)
 	return spool{file}, spoolError(err)
-}
-
-// until is a reader that fails once a context has ended.
-type until struct {
-	ctx  context.Context
-	from io.Reader
-}
-
-func (u until) Read(p []byte) (int, error) {
-	if err := u.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return u.from.Read(p)
 }

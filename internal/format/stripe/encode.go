@@ -6,25 +6,42 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// An Encoder turns the stored forms of a stripe's items into its shards, one row at a time.
+const (
+	// rowsAtOnce are one that is being filled, one whose parity is being computed, and one that is being written.
+	rowsAtOnce = 3
+	// writersAtOnce hash and write the cells of a row.
+	writersAtOnce = 4
+)
+
+// An Encoder turns the stored forms of a stripe's items into its shards, on several cores.
 // The same contents always give the same shards.
 type Encoder struct {
 	stripe  Stripe
 	coder   *Coder
 	shards  []*shardWriter
-	entries []Entry  // those that are not yet whole
-	row     []byte   // N cells, of which the first K are payload
-	cells   [][]byte // the parts of row
-	written uint64   // of the payload
+	entries []Entry         // those that are not yet whole
+	rows    [rowsAtOnce]row // in turn
+	written uint64          // of the payload
 	err     error
 }
 
+// A row has N cells, of which the first K are payload.
+type row struct {
+	cells [][]byte
+	// sent, unless nil, waits until the row and all before it have been written.
+	sent func() error
+}
+
 // NewEncoder starts a stripe. to has a writer for each shard; one that is nil is only hashed, and so are all if to is nil.
+// Different ones may be written at once, until Close returns. Call that after an error too.
 func NewEncoder(c *Contents, to []io.Writer) (*Encoder, error) {
 	coder, err := NewCoder(c.code)
 	if err != nil {
@@ -37,13 +54,21 @@ func NewEncoder(c *Contents, to []io.Writer) (*Encoder, error) {
 		return nil, fmt.Errorf("a stripe of %s cannot have %d shards and %d items", c.code, len(to), c.Count())
 	}
 	table := c.table()
-	e := &Encoder{stripe: c.shape(table), coder: coder, entries: c.Entries(), row: make([]byte, c.code.N*CellSize)}
+	e := &Encoder{stripe: c.shape(table), coder: coder, entries: c.Entries()}
 	for i, w := range to {
 		e.shards = append(e.shards, newShardWriter(e.stripe, i, w))
-		e.cells = append(e.cells, e.row[i*CellSize:][:CellSize:CellSize])
 	}
 	e.put(table)
 	return e, e.err
+}
+
+// newCells returns room for a row. The coder reads twenty cells side by side, and at a distance of exactly 64 KiB they would all compete for one set of the processor's cache.
+func newCells(n int) (cells [][]byte) {
+	const stride = CellSize + 5*64
+	for cell := range slices.Chunk(make([]byte, n*stride), stride) {
+		cells = append(cells, cell[:CellSize:CellSize])
+	}
+	return cells
 }
 
 // Write takes the entries' bytes, back to back. It does not check them against the items' IDs: WriteStored does.
@@ -72,6 +97,11 @@ func (e *Encoder) Close() (Stripe, error) {
 		e.err = fmt.Errorf("item %s was not written whole: %w", e.entries[0].Item, io.ErrUnexpectedEOF)
 	}
 	e.padTo(ceilDiv(e.written, e.stripe.Code.RowSize()) * e.stripe.Code.RowSize())
+	for _, r := range e.rows {
+		if r.sent != nil {
+			e.err = cmp.Or(e.err, r.sent())
+		}
+	}
 	if e.err != nil {
 		return Stripe{}, e.err
 	}
@@ -95,16 +125,42 @@ func (e *Encoder) padTo(offset uint64) {
 func (e *Encoder) put(p []byte) {
 	rowSize := e.stripe.Code.RowSize()
 	for len(p) > 0 && e.err == nil {
-		n := copy(e.row[e.written%rowSize:rowSize], p)
-		p, e.written = p[n:], e.written+uint64(n)
-		if e.written%rowSize != 0 {
-			continue
+		number := e.written / rowSize
+		r := &e.rows[number%rowsAtOnce]
+		if r.cells == nil {
+			r.cells = newCells(e.stripe.Code.N)
+		} else if e.written%rowSize == 0 {
+			if e.err = r.sent(); e.err != nil {
+				return
+			}
 		}
-		e.err = e.coder.rs.Encode(e.cells)
-		for i := 0; i < len(e.shards) && e.err == nil; i++ {
-			e.err = e.shards[i].write(e.cells[i])
+		n := copy(r.cells[e.written%rowSize/CellSize][e.written%CellSize:], p)
+		if p, e.written = p[n:], e.written+uint64(n); e.written%rowSize == 0 {
+			r.sent = e.send(r.cells, e.rows[(number+rowsAtOnce-1)%rowsAtOnce].sent)
 		}
 	}
+}
+
+// send computes a row's parity, and writes its cells once the row before has been sent. It returns at once.
+func (e *Encoder) send(cells [][]byte, before func() error) (sent func() error) {
+	var task errgroup.Group
+	task.Go(func() error {
+		err := e.coder.rs.Encode(cells)
+		if before != nil {
+			err = cmp.Or(before(), err)
+		}
+		var writers errgroup.Group
+		for first := 0; first < writersAtOnce && err == nil; first++ {
+			writers.Go(func() (err error) {
+				for i := first; i < len(cells) && err == nil; i += writersAtOnce {
+					err = e.shards[i].write(cells[i])
+				}
+				return err
+			})
+		}
+		return cmp.Or(writers.Wait(), err)
+	})
+	return task.Wait
 }
 
 // A Scratch keeps a tree file while its item is read. An *os.File is one.
