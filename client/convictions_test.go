@@ -72,6 +72,10 @@ func TestAJobAvoidsTheProvidersThatItNames(t *testing.T) {
 			t.Fatalf("it ran at provider %d", run.Record.Provider)
 		}
 	}
-	order.Avoid = append(order.Avoid, 3)
+	order.Avoid = append(order.Avoid, 3, 1) // Provider 2 is no holder, and can fetch the input.
+	if run := must(c.Run(t.Context(), w.Archive, order)); run.Record.Provider != 2 {
+		t.Fatalf("with no holder left it ran at provider %d", run.Record.Provider)
+	}
+	order.Avoid = append(order.Avoid, 2)
 	wantError(t, second(c.Run(t.Context(), w.Archive, order)), client.ErrNoHolder)
 }

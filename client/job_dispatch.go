@@ -19,11 +19,16 @@ func (c *Client) run(ctx context.Context, key *Key, j Job, output *jobOutput) (*
 	if err != nil {
 		return nil, err
 	}
-	runners, err := c.runnersFor(ctx, prepared, ranking{c.loadFailures(), prepared.routing.Bulletin})
+	rank := ranking{c.loadFailures(), prepared.routing.Bulletin}
+	runners, err := c.runnersFor(ctx, prepared, rank)
 	if err != nil {
 		return nil, err
 	}
 	d := dispatch{race: c.newRace(prepared), runners: runners, waiting: runners, failures: make([]error, len(runners))}
+	d.substitutes = func() []*Provider {
+		more, _ := c.substitutes(ctx, prepared, rank, runners) // without any, the job's error is that of its holders
+		return more
+	}
 	defer d.race.end()
 	won, err := d.firstResult(ctx)
 	if err != nil {
@@ -46,12 +51,14 @@ func (c *Client) recordTry(ctx context.Context, j *preparedJob, t *jobTry, run *
 }
 
 // A dispatch takes a job to its runners in order. It goes on to the next when one fails or is late.
-// In later rounds it comes back to those that were busy or out of reach.
+// In later rounds it comes back to those that were busy or out of reach. Providers that lack the input come last.
 type dispatch struct {
 	race     *jobRace
 	runners  []*Provider
 	failures []error // the latest of each runner, or nil while it is at the job
 	attempts []Attempt
+	// substitutes finds further runners. It is nil once it has been called.
+	substitutes func() []*Provider
 
 	round   int
 	waiting []*Provider      // for their turn in this round
@@ -90,13 +97,20 @@ func (d *dispatch) firstResult(ctx context.Context) (*jobTry, error) {
 // advance starts a try or a pause, if one is due. It reports whether there is anything left to wait for.
 func (d *dispatch) advance(ctx context.Context) bool {
 	racing := len(d.race.running)
+	if d.race.onTime() || racing == maxRacing || d.pause != nil {
+		return true
+	}
+	comesBack := errors.Is(errors.Join(d.failures...), job.ErrTryAgain) && (d.round < jobRounds-1 || racing > 0)
+	if len(d.waiting) == 0 && d.substitutes != nil && (!comesBack || d.round >= jobRounds-1) {
+		d.waiting, d.substitutes = d.substitutes(), nil
+		d.runners, d.failures = slices.Concat(d.runners, d.waiting), append(d.failures, make([]error, len(d.waiting))...)
+	}
 	switch {
-	case d.race.onTime() || racing == maxRacing || d.pause != nil:
 	case len(d.waiting) > 0:
 		d.failures[slices.Index(d.runners, d.waiting[0])] = nil
 		d.race.start(ctx, d.waiting[0])
 		d.waiting = d.waiting[1:]
-	case errors.Is(errors.Join(d.failures...), job.ErrTryAgain) && (d.round < jobRounds-1 || racing > 0):
+	case comesBack:
 		d.pause = time.After(firstJobPause << min(d.round, jobRounds))
 	default:
 		return racing > 0

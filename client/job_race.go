@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/job/patience"
 	"github.com/auditmesh/auditmesh/internal/system/spool"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // A jobTry is one request for a job at one provider.
@@ -70,14 +71,24 @@ func (r *jobRace) wake() {
 
 // start sends the job to a provider. The try outlasts ctx, until end decides what becomes of it.
 func (r *jobRace) start(ctx context.Context, p *Provider) *jobTry {
+	return r.launch(ctx, p, time.Now(), 0)
+}
+
+// repeat is start for a provider that was busy, after a pause. Its time runs on from the first try.
+func (r *jobRace) repeat(ctx context.Context, t *jobTry) {
+	r.launch(ctx, t.provider, t.began, min(max(time.Since(t.began)/4, firstJobPause), firstJobPause<<jobRounds))
+}
+
+func (r *jobRace) launch(ctx context.Context, p *Provider, began time.Time, pause time.Duration) *jobTry {
 	c, j := r.client, r.job
-	t := &jobTry{provider: p, began: time.Now(), output: tryOutput{buffer: new(spool.Buffer)}, done: make(chan struct{})}
+	t := &jobTry{provider: p, began: began, output: tryOutput{buffer: new(spool.Buffer)}, done: make(chan struct{})}
 	ctx, t.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	r.running = append(r.running, t)
 	go func() {
 		defer r.wake()
 		defer close(t.done)
 		defer t.cancel(nil)
+		wait.For(ctx, pause) // If ctx ends, send fails.
 		silent := func() {
 			t.silent.Store(true)
 			r.wake()

@@ -253,6 +253,9 @@ func (c *Client) dueEpoch(charters *Charters) Epoch {
 // renewed returns the newest verdict's charters, since a job can outlast those that it began with.
 // If there are none to be had, it returns the old ones.
 func (c *Client) renewed(ctx context.Context, old *Charters) *Charters {
+	if c.epochIn(0) <= old.Epoch+1 { // no newer verdict can exist
+		return old
+	}
 	if v, err := c.recent(ctx); err == nil && v.Epoch > old.Epoch {
 		if charters, err := v.Charters(ctx); err == nil {
 			return charters

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // returnTime bounds the wait for a provider to take its job's record.
@@ -56,14 +57,17 @@ func (v *Verdict) Repeat(ctx context.Context, rec JobRecord, epoch Epoch) error 
 	}
 	roster := charters.For(epoch).Roster
 	seats := job.RepeatSeats(rec.ID(), epoch, len(roster))
+	return errors.Join(v.client.postToSeats(ctx, roster, seats, fmt.Sprint(job.RepeatPath[1:], "?epoch=", epoch), rec.Encode())...)
+}
+
+// postToSeats sends a body to some auditors at once, and returns the error of each.
+func (c *Client) postToSeats(ctx context.Context, roster mesh.Roster, seats []int, path string, body []byte) []error {
 	failures := make([]error, len(seats))
 	var sends sync.WaitGroup
 	for i, seat := range seats {
-		auditor := remote.Server{URL: baseURL(roster[seat]), HTTP: v.client.auditors}
-		sends.Go(func() {
-			_, failures[i] = auditor.Send(ctx, http.MethodPost, fmt.Sprint(job.RepeatPath[1:], "?epoch=", epoch), rec.Encode())
-		})
+		auditor := remote.Server{URL: baseURL(roster[seat]), HTTP: c.auditors}
+		sends.Go(func() { _, failures[i] = auditor.Send(ctx, http.MethodPost, path, body) })
 	}
 	sends.Wait()
-	return errors.Join(failures...)
+	return failures
 }

@@ -277,6 +277,7 @@ func TestAJobRunsOnAPassingHolderAndACheatsResultsCanBeListed(t *testing.T) {
 	if results.From != 1 || results.To != 3 || len(results.Wrong) != 1 || len(results.Records) != 1 || results.Records[0].ID() != record.ID() {
 		t.Errorf("got %+v", results)
 	}
+	order.Avoid = []client.ProviderID{1, 2} // which could fetch the input
 	wantError(t, second(c.Run(t.Context(), w.Archive, order)), client.ErrNoHolder)
 }
 

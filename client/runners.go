@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -56,21 +57,32 @@ func (c *Client) runners(ctx context.Context, v *Verdict, item *Item, rank ranki
 	return nil, fmt.Errorf("item %s has %w that takes jobs in verdict %d%s", item.ID, ErrNoHolder, v.Epoch, statuses(item))
 }
 
-// runnersFor is runners for any job. One with no input can go to any provider that takes jobs.
-func (c *Client) runnersFor(ctx context.Context, j *preparedJob, rank ranking) ([]*Provider, error) {
-	if !j.NoInput {
-		return c.runners(ctx, j.verdict, j.item, rank, j.Avoid)
+// runnersFor is runners for any job. One with no input, or none whose holders can take it, goes to other providers.
+func (c *Client) runnersFor(ctx context.Context, j *preparedJob, rank ranking) (runners []*Provider, err error) {
+	if j.NoInput {
+		err = fmt.Errorf("verdict %d has %w that takes jobs, or only those that the job must avoid", j.verdict.Epoch, ErrNoHolder)
+	} else if runners, err = c.runners(ctx, j.verdict, j.item, rank, j.Avoid); !errors.Is(err, ErrNoHolder) {
+		return runners, err
 	}
-	runners, err := c.fetchers(ctx, j.verdict, j.item, rank, func(to []*Provider, p *Provider) []*Provider {
-		if slices.Contains(j.Avoid, p.ID) {
+	runners, unlisted := c.substitutes(ctx, j, rank, nil)
+	if len(runners) == 0 {
+		return nil, cmp.Or(unlisted, err)
+	}
+	return runners, nil
+}
+
+// substitutes returns providers that would have to fetch the input from its whole copies, apart from those already tried.
+// Finding them takes the verdict's whole table, so a job asks only when it needs them.
+func (c *Client) substitutes(ctx context.Context, j *preparedJob, rank ranking, tried []*Provider) ([]*Provider, error) {
+	if !j.NoInput && (!j.order.Tagged || len(j.item.Layouts) > 0 || len(j.item.Passing()) == 0) {
+		return nil, nil
+	}
+	return c.fetchers(ctx, j.verdict, j.item, rank, func(to []*Provider, p *Provider) []*Provider {
+		if slices.Contains(j.Avoid, p.ID) || slices.ContainsFunc(tried, func(other *Provider) bool { return other.ID == p.ID }) {
 			return to
 		}
 		return append(to, p)
 	})
-	if err == nil && len(runners) == 0 {
-		err = fmt.Errorf("verdict %d has %w that takes jobs, or only those that the job must avoid", j.verdict.Epoch, ErrNoHolder)
-	}
-	return runners, err
 }
 
 // fetchers returns some providers that add accepts. Their order depends on the item, so that its jobs keep meeting the same

@@ -27,6 +27,7 @@ type File struct {
 
 // Files are what jobs see under /in. They are hashed once, and never change. Nil is empty.
 type Files struct {
+	given  []File
 	files  []job.File
 	parts  []job.Part
 	data   map[job.Part][]byte
@@ -36,7 +37,7 @@ type Files struct {
 // New checks and hashes files. Their Data must not change afterwards.
 func New(files ...File) (*Files, error) {
 	files = slices.SortedFunc(slices.Values(files), func(a, b File) int { return strings.Compare(a.Name, b.Name) })
-	set := &Files{data: map[job.Part][]byte{}}
+	set := &Files{given: files, data: map[job.Part][]byte{}}
 	var small []byte
 	var contents wire.Writer
 	for _, f := range files {
@@ -86,6 +87,9 @@ func (s *Files) Manifest(module job.Part, seed string) *job.Manifest {
 		Seed: mesh.Sum("job manifest seed", module.Hash[:], s.digest[:], []byte(seed)),
 	}
 }
+
+// List returns the files, by name. They must not be changed.
+func (s *Files) List() []File { return cmp.Or(s, new(Files)).given }
 
 // Items returns the IDs of the stored items.
 func (s *Files) Items() (ids []mesh.ItemID) {

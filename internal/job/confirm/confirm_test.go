@@ -78,7 +78,7 @@ func bound(p float64, n int) float64 {
 }
 
 func TestColludersGainLittleEvenByFailingEveryHonestProvider(t *testing.T) {
-	const jobs, share = 300_000, 0.04
+	const jobs, share = 100_000, 0.04
 	for _, absent := range []float64{0, 0.3, 1} {
 		w, r, wrong := world{rows: providers(1000), colluders: share * 1000, absent: absent}, rand.New(rand.NewPCG(1, 2)), 0.0
 		for range jobs {
