@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -30,14 +31,16 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
-// batchMesh has two daemons that hold one item, and auditors that take any record. Its first verdict is out.
+// batchMesh has daemons that hold one item, and auditors that take any record. Its first verdict is out.
 type batchMesh struct {
 	*publishtest.Mesh
-	t       *testing.T
-	flags   []string
-	dir     string
-	refuses [2]atomic.Bool // by provider
-	down    atomic.Bool    // the auditors
+	t     *testing.T
+	flags []string
+	dir   string
+	down  atomic.Bool // the auditors
+	// By provider: whether it refuses all requests, whether it signs wrong results, and how many disputes auditors got.
+	refuses, lies []atomic.Bool
+	disputes      []atomic.Int32
 }
 
 func (m *batchMesh) check(err error) {
@@ -47,8 +50,11 @@ func (m *batchMesh) check(err error) {
 	}
 }
 
-func newBatchMesh(t *testing.T, jobs int) *batchMesh {
+func newBatchMesh(t *testing.T, jobs int) *batchMesh { return newBatchMeshOf(t, jobs, 2) }
+
+func newBatchMeshOf(t *testing.T, jobs, n int) *batchMesh {
 	m, data := &batchMesh{t: t, dir: t.TempDir()}, []byte("one two\n")
+	m.refuses, m.lies, m.disputes = make([]atomic.Bool, n), make([]atomic.Bool, n), make([]atomic.Int32, n)
 	serve := func(handler func() http.Handler, refuses *atomic.Bool) string {
 		s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if refuses.Load() {
@@ -60,20 +66,29 @@ func newBatchMesh(t *testing.T, jobs int) *batchMesh {
 		t.Cleanup(s.Close)
 		return s.URL
 	}
-	founders, providers := meshtest.New(4), catalogtest.WithJobs(catalogtest.Providers(2))
+	founders, providers := meshtest.New(4), catalogtest.WithJobs(catalogtest.Providers(n))
 	founders.Genesis.Charter.Params.MinRuns = 8
 	founders.Genesis.Schedule.StartMillis = time.Now().Add(-117 * time.Minute).UnixMilli() // so daemons take jobs of epochs 2 and 3
-	auditor, daemons := http.NewServeMux(), make([]http.Handler, 2)
+	auditor, daemons := http.NewServeMux(), make([]http.Handler, n)
 	for i := range founders.Genesis.Charter.Roster {
 		founders.Genesis.Charter.Roster[i].URL = serve(func() http.Handler { return auditor }, &m.down)
 	}
 	for i := range providers {
-		providers[i].URL = serve(func() http.Handler { return daemons[i] }, &m.refuses[i])
+		providers[i].URL = serve(func() http.Handler { return m.perhapsLying(mesh.ProviderID(i), daemons[i]) }, &m.refuses[i])
 	}
-	item := catalog.Item{ID: content.ID(data), Size: uint64(len(data)), Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
+	item := catalog.Item{ID: content.ID(data), Size: uint64(len(data))}
+	for p := range mesh.ProviderID(n) {
+		item.Holders = append(item.Holders, catalog.Holder{Provider: p})
+	}
 	m.Mesh = publishtest.New(t, catalogtest.Found(t, founders, providers, []catalog.Item{item}))
 	auditor.Handle("/", m.Handler())
 	auditor.HandleFunc("POST "+job.Path, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	auditor.HandleFunc("POST "+job.DisputePath, func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if rec, err := job.DecodeRecord(body); err == nil {
+			m.disputes[rec.Provider].Add(1)
+		}
+	})
 	for i := range daemons {
 		store, err := folderstore.Open(t.TempDir())
 		m.check(err)
@@ -94,11 +109,21 @@ func newBatchMesh(t *testing.T, jobs int) *batchMesh {
 	return m
 }
 
+func (m *batchMesh) perhapsLying(p mesh.ProviderID, daemon http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if asked, err := job.DecodeRequest(r.Header.Get(job.Header)); err == nil && m.lies[p].Load() {
+			_, _ = w.Write(job.Reply(catalogtest.ProviderKey(p), m.Genesis.ID(), asked.Job, job.Result{Output: []byte("wrong")}))
+			return
+		}
+		daemon.ServeHTTP(w, r)
+	})
+}
+
 func (m *batchMesh) path(name string) string { return filepath.Join(m.dir, name) }
 
 // batch runs the batch, and returns its exit code and its output.
-func (m *batchMesh) batch() (code int, output string) {
-	return try(m.t, append([]string{"job", "batch", m.path("module"), m.path("list"), "--out", m.path("out"), "--key", m.path("key"), "--retries", "0"}, m.flags...)...)
+func (m *batchMesh) batch(flags ...string) (code int, output string) {
+	return try(m.t, slices.Concat([]string{"job", "batch", m.path("module"), m.path("list"), "--out", m.path("out"), "--key", m.path("key"), "--retries", "0"}, m.flags, flags)...)
 }
 
 // sources returns who gave each job's result, by its last line. That is "" for a job with none.
@@ -151,7 +176,7 @@ func TestABatchRunsAConvictedProvidersJobsElsewhereAndFailsUntilThen(t *testing.
 		if earlierRelease {
 			text, err := os.ReadFile(m.path("out"))
 			m.check(err)
-			m.check(os.WriteFile(m.path("out"), regexp.MustCompile(`,"provider_id":0,"verdict":1`).ReplaceAll(text, nil), 0o600))
+			m.check(os.WriteFile(m.path("out"), regexp.MustCompile(`,"provider_id":0,"verdict":1,"records":\[.*\]`).ReplaceAll(text, nil), 0o600))
 		}
 		m.convict()
 		m.refuses[1].Store(false)

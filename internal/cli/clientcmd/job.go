@@ -29,9 +29,10 @@ func NewJobCommand() *cobra.Command {
 		Short: "Run a WASI module or a Python script on stored items, and list a provider's results",
 		Example: `  auditmesh job run count.wasm $ID --key client.key
   auditmesh job batch count.wasm items.txt --out counts.jsonl
+  auditmesh job check counts.jsonl
   auditmesh job results north-shelf`,
 	}
-	cmd.AddCommand(newJobRunCommand(), newJobBatchCommand(), newJobResultsCommand())
+	cmd.AddCommand(newJobRunCommand(), newJobBatchCommand(), newJobCheckCommand(), newJobResultsCommand())
 	return cmd
 }
 

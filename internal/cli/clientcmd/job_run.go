@@ -18,9 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/localjob"
 	"github.com/auditmesh/auditmesh/internal/format/content"
-	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/job/bundle"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
@@ -145,7 +143,7 @@ func (f *jobRunFlags) runHere(cmd *cobra.Command, args []string, output io.Write
 		return nil, err
 	}
 	j.Input, j.Output = input.Item, output
-	params := localParams(j)
+	params := localjob.Params(j)
 	order, err := j.Order(params, input.Size)
 	if err != nil {
 		return nil, err
@@ -177,13 +175,6 @@ func openInput(path string) (*os.File, client.JobFile, error) {
 		return nil, input, errors.Join(err, file.Close())
 	}
 	return file, input, nil
-}
-
-// localParams returns a mesh's default parameters, with the limits on jobs as high as any mesh can set them. The time stays, unless the job asks for more.
-func localParams(j client.Job) mesh.Params {
-	return job.Widest(mesh.DefaultParams(), mesh.Params{
-		JobMillis: uint64(max(j.TimeLimit.Milliseconds(), 0)) + 1, JobMemoryBytes: 4 << 30, JobInputBytes: 4 << 30, JobModuleBytes: maxModuleFile,
-	})
 }
 
 func showJobRun(cmd *cobra.Command, run *client.JobRun) error {

@@ -1,4 +1,4 @@
-package clientcmd
+package jobbatch
 
 import (
 	"fmt"
@@ -27,8 +27,8 @@ func TestAJobListIsReadAsItWasSavedOrRefusedWithTheCause(t *testing.T) {
 		if err := os.WriteFile(path, fmt.Appendf(nil, form, want[0], want[1]), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		got, err := readJobList(t.Context(), path)
-		if cause == "" && !reflect.DeepEqual(got, []listedJob{{Input: want[0]}, {Input: want[1]}}) || cause != "" && !strings.Contains(fmt.Sprint(err), cause) {
+		got, err := ReadList(t.Context(), path)
+		if cause == "" && !reflect.DeepEqual(got, []Entry{{Input: want[0]}, {Input: want[1]}}) || cause != "" && !strings.Contains(fmt.Sprint(err), cause) {
 			t.Errorf("%q gave %v, %v", form, got, err)
 		}
 	}
@@ -36,15 +36,15 @@ func TestAJobListIsReadAsItWasSavedOrRefusedWithTheCause(t *testing.T) {
 
 func TestALineOfAJobListMayHaveItsOwnArguments(t *testing.T) {
 	id := client.ItemID{1}
-	read := func(lines ...string) ([]listedJob, error) {
+	read := func(lines ...string) ([]Entry, error) {
 		path := filepath.Join(t.TempDir(), "list")
 		if err := os.WriteFile(path, []byte(strings.ReplaceAll(strings.Join(lines, "\n"), "ID", id.String())), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		return readJobList(t.Context(), path)
+		return ReadList(t.Context(), path)
 	}
 	got, err := read("ID", `{"input":"ID"}`, `{"input":"ID","args":["a b"]}`, ` {"args":["a","b"],"input":"ID"}`, `{"input":"ID","args":["a b"]}`, `{"input":"ID","args":[""]}`)
-	if want := []listedJob{{id, nil}, {id, []string{"a b"}}, {id, []string{"a", "b"}}, {id, []string{""}}}; !reflect.DeepEqual(got, want) {
+	if want := []Entry{{Input: id}, {Input: id, Args: []string{"a b"}}, {Input: id, Args: []string{"a", "b"}}, {Input: id, Args: []string{""}}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %q, %v", got, err)
 	}
 	for _, bad := range []string{`{"input":"ID","arg":["a"]}`, `{"args":["a"]}`, `{"input":"ID","args":[1]}`, `{"input":"ID"} x`, `{"input":"ID"`} {

@@ -1,4 +1,4 @@
-package clientcmd
+package jobbatch
 
 import (
 	"errors"
@@ -12,7 +12,7 @@ import (
 )
 
 func TestAResumedBatchRunsAJobAgainIfItsOutputIsGone(t *testing.T) {
-	dir, listed := t.TempDir(), listedJob{Input: client.ItemID{1}}
+	dir, listed := t.TempDir(), Entry{Input: client.ItemID{1}}
 	path := filepath.Join(dir, "out.jsonl")
 	output, err := saveOutput(path+outputsSuffix, listed.name(), io.NewSectionReader(strings.NewReader("large"), 0, 5))
 	if err != nil {
@@ -20,7 +20,7 @@ func TestAResumedBatchRunsAJobAgainIfItsOutputIsGone(t *testing.T) {
 	}
 	// resume reports whether the job is done, and then takes a step.
 	resume := func(step func(*jobResults) error) bool {
-		r, err := openJobResults(path, client.Job{})
+		r, err := openJobResults(path, client.Job{}, 1)
 		if err == nil {
 			err = errors.Join(step(r), r.close())
 		}
@@ -31,7 +31,7 @@ func TestAResumedBatchRunsAJobAgainIfItsOutputIsGone(t *testing.T) {
 		return done
 	}
 	resume(func(r *jobResults) error {
-		return r.add(listed, &batchRun{&client.JobRun{Attempts: []client.Attempt{{}}}, output}, nil)
+		return r.add(listed, &batchRun{JobRun: new(client.JobRun), outputFile: output}, nil)
 	})
 	if !resume(func(*jobResults) error { return os.Remove(filepath.Join(dir, output)) }) {
 		t.Error("the job runs again although its output is there")
@@ -44,7 +44,7 @@ func TestAResumedBatchRunsAJobAgainIfItsOutputIsGone(t *testing.T) {
 func TestAListIsRefusedIfAnArgumentWouldChangeInReading(t *testing.T) {
 	for arg, valid := range map[string]bool{"f\xf6r": false, `f\udcf6r`: false, "för": true, `\uFFFD`: true, "\ufffd": true, `\ud83d\ude00`: true} {
 		line := `{"input":"` + client.ItemID{1}.String() + `","args":["` + arg + `"]}`
-		if j, err := parseListedJob(line, []string{"{"}, true); err == nil != valid {
+		if j, err := parseEntry(line, []string{"{"}, true); err == nil != valid {
 			t.Errorf("%q is read as %q, with the error %v", arg, j.Args, err)
 		}
 	}

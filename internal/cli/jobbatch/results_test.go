@@ -1,4 +1,4 @@
-package clientcmd
+package jobbatch
 
 import (
 	"bytes"
@@ -20,7 +20,7 @@ func resultsWith(t *testing.T, content []byte) (path string, _ *jobResults, _ er
 	if err := os.WriteFile(path, content, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	r, err := openJobResults(path, client.Job{})
+	r, err := openJobResults(path, client.Job{}, 1)
 	return path, r, err
 }
 
@@ -44,10 +44,10 @@ func TestABatchResumesWhateverAPowerCutLeftUnwritten(t *testing.T) {
 			if err != nil {
 				t.Fatalf("zeros from %d to %d: %v", from, to, err)
 			}
-			if err := errors.Join(r.add(listedJob{Input: client.ItemID{9}}, nil, errors.New("busy")), r.close()); err != nil {
+			if err := errors.Join(r.add(Entry{Input: client.ItemID{9}}, nil, errors.New("busy")), r.close()); err != nil {
 				t.Fatal(err)
 			}
-			if r, err = openJobResults(path, client.Job{}); err != nil || r.close() != nil || r.misses[client.ItemID{9}.String()] != 1 {
+			if r, err = openJobResults(path, client.Job{}, 1); err != nil || r.close() != nil || r.misses[client.ItemID{9}.String()] != 1 {
 				t.Fatalf("zeros from %d to %d, opened again: %v", from, to, err)
 			}
 			for n := range count {
@@ -79,7 +79,7 @@ func TestABatchRefusesAPipe(t *testing.T) {
 	if err := syscall.Mkfifo(path, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := openJobResults(path, client.Job{}); !errors.Is(err, durable.ErrNotRegular) {
+	if _, err := openJobResults(path, client.Job{}, 1); !errors.Is(err, durable.ErrNotRegular) {
 		t.Error(err)
 	}
 }
@@ -92,9 +92,9 @@ func TestOnlyFailuresThatAreNotTheItemsOwnStopABatch(t *testing.T) {
 		client.ErrUnrunnable: true,
 	} {
 		_, r, err := resultsWith(t, nil)
-		b := jobBatch{results: r, progress: func(string) {}}
+		b := jobBatch{results: r, Options: Options{Progress: func(string) {}}}
 		for i := 0; err == nil && i < 2*hopelessJobs; i++ {
-			err = b.record(listedJob{Input: client.ItemID{byte(i)}}, nil, cause)
+			err = b.record(Entry{Input: client.ItemID{byte(i)}}, nil, cause)
 		}
 		if (err != nil) != stops || r.close() != nil {
 			t.Errorf("%v: %v", cause, err)
@@ -112,28 +112,28 @@ func TestNoResultIsWrittenBehindOneThatFailed(t *testing.T) {
 	if r.file, err = os.Open(path); err != nil { // so the write fails, as on a full disk
 		t.Fatal(err)
 	}
-	first := errors.Join(r.add(listedJob{Input: client.ItemID{1}}, nil, errors.New("busy")), r.file.Close())
+	first := errors.Join(r.add(Entry{Input: client.ItemID{1}}, nil, errors.New("busy")), r.file.Close())
 	r.file = writable
-	second := r.add(listedJob{Input: client.ItemID{2}}, nil, errors.New("busy"))
+	second := r.add(Entry{Input: client.ItemID{2}}, nil, errors.New("busy"))
 	if written, _ := os.ReadFile(path); first == nil || second == nil || len(written) > 0 {
 		t.Errorf("the writes gave %v and %v, and the file has %q", first, second, written)
 	}
 }
 
 func TestAFailedJobRunsAgainOnceItsSettingsChange(t *testing.T) {
-	failed, succeeded := listedJob{Input: client.ItemID{1}}, listedJob{Input: client.ItemID{2}}
+	failed, succeeded := Entry{Input: client.ItemID{1}}, Entry{Input: client.ItemID{2}}
 	exit := func(code uint32) *batchRun {
 		return &batchRun{JobRun: &client.JobRun{Result: client.JobResult{ExitCode: code}, Attempts: make([]client.Attempt, 1)}}
 	}
 	settings := []client.Job{{}, {InputFile: true}, {MemoryBytes: 1 << 28}, {OutputBytes: 1 << 29}}
 	for i, first := range settings {
 		path := filepath.Join(t.TempDir(), "results")
-		r, err := openJobResults(path, first)
+		r, err := openJobResults(path, first, 1)
 		if err != nil || errors.Join(r.add(failed, exit(1), nil), r.add(succeeded, exit(0), nil), r.close()) != nil {
 			t.Fatal("cannot write the results:", err)
 		}
 		for k, then := range settings {
-			if r, err = openJobResults(path, then); err != nil || r.close() != nil {
+			if r, err = openJobResults(path, then, 1); err != nil || r.close() != nil {
 				t.Fatal(err)
 			}
 			_, skipsFailed := r.standing[failed.name()]

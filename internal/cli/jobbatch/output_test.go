@@ -1,4 +1,4 @@
-package clientcmd
+package jobbatch
 
 import (
 	"io"
@@ -11,7 +11,7 @@ import (
 func TestAnOutputNeverReplacesAnotherOfTheSameInput(t *testing.T) {
 	dir, saved := t.TempDir(), map[string]string{}
 	for _, output := range []string{"of the first module", "of the other module"} {
-		path, err := saveOutput(filepath.Join(dir, "results"+outputsSuffix), listedJob{}.name(), io.NewSectionReader(strings.NewReader(output), 0, int64(len(output))))
+		path, err := saveOutput(filepath.Join(dir, "results"+outputsSuffix), Entry{}.name(), io.NewSectionReader(strings.NewReader(output), 0, int64(len(output))))
 		if err != nil {
 			t.Fatal(err)
 		}

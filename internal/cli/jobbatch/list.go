@@ -1,8 +1,9 @@
-package clientcmd
+package jobbatch
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,21 +13,43 @@ import (
 	"unicode"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
-// A listedJob is one line of a batch's list.
-type listedJob struct {
-	Input client.ItemID `json:"input"`
-	Args  []string      `json:"args"` // these follow the batch's own
+// An Entry is one job of a batch's list.
+type Entry struct {
+	Input   client.ItemID `json:"input"`
+	Args    []string      `json:"args,omitempty"` // these follow the batch's own
+	NoInput bool          `json:"no_input,omitzero"`
+	// Path is the input's name. It goes into the job's line, and names the folder for its files.
+	Path string `json:"path,omitempty"`
+}
+
+// job returns the batch's job for this entry.
+func (j Entry) job(batch client.Job) client.Job {
+	batch.Input, batch.NoInput, batch.Args = j.Input, j.NoInput, slices.Concat(batch.Args, j.Args)
+	return batch
+}
+
+// String names the job for a person.
+func (j Entry) String() string {
+	name := cmp.Or(j.Path, j.Input.String())
+	if j.NoInput {
+		name = cmp.Or(j.Path, "the job")
+	}
+	if len(j.Args) > 0 {
+		name += fmt.Sprintf(" with %.80q", j.Args)
+	}
+	return display.Printable(name)
 }
 
 // name tells a batch's jobs apart, and names the file of a large output.
-func (j listedJob) name() string {
-	if len(j.Args) == 0 {
+func (j Entry) name() string {
+	if len(j.Args) == 0 && j.Path == "" && !j.NoInput {
 		return j.Input.String()
 	}
 	var w wire.Writer
@@ -34,12 +57,18 @@ func (j listedJob) name() string {
 		w.Text(arg)
 	}
 	sum := mesh.Sum("job arguments", w.Buf)
+	if j.Path != "" {
+		sum = mesh.Sum("job path", sum[:], []byte(j.Path))
+	}
+	if j.NoInput {
+		return fmt.Sprintf("%x", sum[:16])
+	}
 	return fmt.Sprintf("%s-%x", j.Input, sum[:16])
 }
 
-// readJobList returns the jobs of a file's lines, each once. It passes over empty lines,
+// ReadList returns the jobs of a file's lines, each once. It passes over empty lines,
 // comments, the header that "archive export" writes, and the sep= line that spreadsheets put above it.
-func readJobList(ctx context.Context, path string) (jobs []listedJob, err error) {
+func ReadList(ctx context.Context, path string) (jobs []Entry, err error) {
 	file, err := streams.OpenInput(ctx, path)
 	if err != nil {
 		return nil, err
@@ -52,7 +81,7 @@ func readJobList(ctx context.Context, path string) (jobs []listedJob, err error)
 		if len(fields) == 0 || fields[0][0] == '#' || len(jobs) == 0 && (isIDHeading(fields[0]) || strings.HasPrefix(fields[0], "sep=")) {
 			continue
 		}
-		j, err := parseListedJob(lines.Text(), fields, len(jobs) == 0)
+		j, err := parseEntry(lines.Text(), fields, len(jobs) == 0)
 		if err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
 		}
@@ -72,21 +101,21 @@ func readJobList(ctx context.Context, path string) (jobs []listedJob, err error)
 	return jobs, nil
 }
 
-// parseListedJob reads a line that begins with an ID, or is a JSON object.
-func parseListedJob(line string, fields []string, atTop bool) (j listedJob, err error) {
+// parseEntry reads a line that begins with an ID, or is a JSON object.
+func parseEntry(line string, fields []string, atTop bool) (j Entry, err error) {
 	if fields[0][0] != '{' {
 		if j.Input, err = client.ParseItemID(fields[0]); err != nil {
 			return j, whyNoID(fields, atTop, err)
 		}
 		return j, nil
 	}
-	const form = `write one {"input": "ID", "args": ["A", "B"]} on a line`
+	const form = `write one {"input": "ID", "args": ["A", "B"]} on a line, or "no_input": true in place of the input`
 	object := json.NewDecoder(strings.NewReader(line))
 	object.DisallowUnknownFields()
 	if err := object.Decode(&j); err != nil {
 		return j, fmt.Errorf("%w; %s", err, form)
 	}
-	if j.Input == (client.ItemID{}) || strings.TrimSpace(line[object.InputOffset():]) != "" {
+	if (j.Input == client.ItemID{}) != j.NoInput || strings.TrimSpace(line[object.InputOffset():]) != "" {
 		return j, errors.New(form)
 	}
 	// The decoder puts this character in place of bytes that are not UTF-8, and of half a surrogate pair.

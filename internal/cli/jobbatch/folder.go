@@ -1,0 +1,105 @@
+package jobbatch
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/job/bundle"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
+)
+
+// replacedSuffix turns the path of the folder for jobs' files into that of the one for files that no result has any more.
+const replacedSuffix = ".replaced"
+
+// jobFolders keeps the files that jobs leave in /out, in a folder for each job. It deletes nothing, since the user may have added to them.
+type jobFolders struct {
+	root    string // absolute
+	results string // the absolute path of the folder that has the batch's results
+}
+
+// newJobFolders uses dir, or if that is empty the folder for large outputs.
+func newJobFolders(out, dir string) (f jobFolders, err error) {
+	if dir == "" {
+		dir = out + outputsSuffix
+	}
+	if f.root, err = filepath.Abs(dir); err == nil {
+		f.results, err = filepath.Abs(filepath.Dir(out))
+	}
+	return f, err
+}
+
+// save makes a job's folder have just these files. It returns the folder as a line names it, or "" if there are none.
+func (f jobFolders) save(e Entry, files []client.JobFile) (string, error) {
+	name, err := filepath.Localize(e.Path)
+	if err != nil || name == "." || len(e.Args) > 0 {
+		name = e.name()
+	}
+	dir := filepath.Join(f.root, name)
+	// A batch that was killed before it wrote the line has left the same files.
+	if earlier, err := readFolder(dir); err != nil || !slices.EqualFunc(earlier, files, sameFile) {
+		if err := f.setAside(dir); err != nil || len(files) == 0 {
+			return "", err
+		}
+		if err := client.SaveJobFiles(dir, files); err != nil {
+			return "", err
+		}
+	}
+	if len(files) == 0 {
+		return "", nil
+	}
+	return f.relative(dir), nil
+}
+
+// relative returns an absolute path as lines name it, so that the results can be moved with their files.
+func (f jobFolders) relative(path string) string {
+	if short, err := filepath.Rel(f.results, path); err == nil {
+		path = short
+	}
+	return filepath.ToSlash(path)
+}
+
+// setAside moves a job's folder out of the way, if it is there and lies under the root.
+func (f jobFolders) setAside(dir string) error {
+	inside, err := filepath.Rel(f.root, dir)
+	if _, absent := os.Lstat(dir); errors.Is(absent, fs.ErrNotExist) || err != nil || !filepath.IsLocal(inside) || inside == "." {
+		return nil
+	}
+	if err := durable.MkdirAll(f.root + replacedSuffix); err != nil {
+		return err
+	}
+	aside, err := os.MkdirTemp(f.root+replacedSuffix, "")
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(dir, filepath.Join(aside, filepath.Base(dir))); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(dir))
+}
+
+// locate returns the path that a line names.
+func locate(resultsFolder, named string) string {
+	if path := filepath.FromSlash(named); filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(resultsFolder, filepath.FromSlash(named))
+}
+
+// readFolder returns a folder's files in the order of a job's output.
+func readFolder(dir string) ([]client.JobFile, error) {
+	files, err := bundle.Read("", dir, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(files, func(a, b client.JobFile) int { return strings.Compare(a.Name, b.Name) })
+	return files, nil
+}
+
+func sameFile(a, b client.JobFile) bool { return a.Name == b.Name && bytes.Equal(a.Data, b.Data) }
