@@ -109,6 +109,7 @@
 - [Tests that pass on 2 cores and on 32](reliable-tests.md): Scenarios stretch time on a small machine, and each flaky test had a cause.
 - [Removing the datagram path, and freezing the experiments](removing-datagrams.md)
 - [Repair's speed](repair-speed.md)
+- [A repeated cheat is barred for four times as long each time](repeated-bars.md)
 - [False reports of damage](reports-of-damage.md): Senders' networks share the reads, so a flood cannot starve a true report.
 - [What an auditor or the archive may believe of its own disk and clock](restarts-and-clocks.md)
 - [Calling the roll](roll-call.md): Unusual silence stands only if a quorum answers a call. Hearing peers is not enough. *Superseded by [link](link.md).*
