@@ -140,6 +140,27 @@ func TestAWithdrawnFileIsServedByNobodyAndLeavesEveryDisk(t *testing.T) {
 	})
 }
 
+// A takedown that was signed and not sent is what a killed command leaves.
+func TestATakedownThatLosesARaceIsNotForgotten(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.check(os.CopyFS(s.path("other"), os.DirFS(s.path("archive"))))
+	withdraw := []string{"archive", "withdraw", "files/1", "--reason", "why"}
+	s.run(append(withdraw, "--no-submit")...)
+	s.run("archive", "edit-provider", "--archive", "other", "p0", "--payee", "another")
+	for range 2 {
+		s.refused("a takedown was interrupted or set aside", "archive", "place")
+	}
+	if strings.Contains(s.run("archive", "export"), s.items[1].String()) {
+		t.Error("the item has lost its name, and is still listed")
+	}
+	s.run(withdraw...)
+	s.run("archive", "place")
+	if said := s.run("archive", "withdrawals"); !strings.Contains(said, s.items[1].String()) {
+		t.Errorf("the record is %q", said)
+	}
+}
+
 // filesWith returns the files under some paths that contain some bytes.
 func (s *site) filesWith(secret []byte, paths ...string) (found []string) {
 	for _, root := range paths {

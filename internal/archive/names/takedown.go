@@ -111,9 +111,42 @@ func Forget(ctx context.Context, a *archive.Archive, withdrawn []mesh.ItemID) er
 		if err := d.apply(e, ids); err != nil {
 			return err
 		}
+		if a.May(mesh.MayDrop) { // so that they go with their names, even if the root's change is set aside
+			e.next.draft.drop = withdrawn
+		}
 		_, err := e.Commit(ctx, describe("withdraw ", ids))
 		return err
 	})
+}
+
+// withdrawingFile has the items of the takedowns that this folder has signed, and that no quorum is known to have.
+// If another folder's change wins, only the root can sign one again.
+const withdrawingFile = "withdrawing.json"
+
+// NoteWithdrawing is called before a takedown is signed.
+func NoteWithdrawing(a *archive.Archive, items []mesh.ItemID) error {
+	var noted []mesh.ItemID
+	if _, err := a.ReadNote(withdrawingFile, &noted); err != nil {
+		return err
+	}
+	return a.WriteNote(withdrawingFile, health.Distinct(append(noted, items...)))
+}
+
+// CheckWithdrawals fails for as long as a takedown that this folder has signed is not in its chain. delivered says that a quorum has that chain.
+func CheckWithdrawals(a *archive.Archive, delivered bool) error {
+	var noted []mesh.ItemID
+	if found, err := a.ReadNote(withdrawingFile, &noted); !found {
+		return err
+	} else if err := a.HoldNewest(); err != nil { // another command in this folder may have signed it
+		return err
+	}
+	if lost := slices.DeleteFunc(noted, func(id mesh.ItemID) bool { return isWithdrawn(a, id) }); len(lost) > 0 {
+		return fmt.Errorf("a takedown was interrupted or set aside, and %d items may still be served, such as %s; repeat 'auditmesh archive withdraw', or delete %s if you no longer want that",
+			len(lost), lost[0], a.Path(withdrawingFile))
+	} else if delivered {
+		return archive.IgnoreAbsent(a.RemoveNote(withdrawingFile))
+	}
+	return nil
 }
 
 // CheckNotWithdrawn returns an error that wraps withdrawal.ErrWithdrawn if an item may never be listed again.

@@ -218,7 +218,8 @@ func (u *undoing) follow(ctx context.Context, e *Edit, before *head, h laterHead
 				return cmp.Or(ctx.Err(), put(path, is))
 			}
 			now, err := versionsAt(ours, path)
-			if all := withAdditions(now, is); err == nil && len(all) > len(now) {
+			all := slices.DeleteFunc(withAdditions(now, is), func(f File) bool { return f.IsRegular() && isWithdrawn(u.archive, f.ID) })
+			if err == nil && !slices.EqualFunc(all, now, File.SameContent) {
 				err = put(path, all)
 				if len(now) == 0 && !all[0].IsFolder() {
 					u.Added.Add(path)

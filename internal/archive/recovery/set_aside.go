@@ -160,7 +160,7 @@ func ReportSetAside(a *archive.Archive) error {
 		errAside = errors.Join(errAside, errors.New("another folder signed first, so this folder's unsent changes are set aside in catalog/rivals; "+
 			"'archive place' signs its imports, drops and copies again, and any other command whose change was unsent must be repeated"))
 	}
-	return errors.Join(errAside, ReportOvertaken(a))
+	return errors.Join(errAside, ReportOvertaken(a), names.CheckWithdrawals(a, false))
 }
 
 // ReportOvertaken fails once after an edit of the names did not stand, since another folder changed the same names first.

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -85,11 +86,15 @@ func lists(v *catalog.Version, id mesh.ItemID) bool {
 
 func (s *Service) noteDrops(a *archive.Archive, change archive.Summary, replaced map[mesh.ItemID]bool) error {
 	if change.Dropped > 0 {
-		err := a.Store.ItemsEditedBy(change.Change, func(it catalog.Item, dropped bool) {
+		withdrawn, err := withdrawal.ReadLog(a.Version) // the root's doing
+		if err != nil {
+			return err
+		}
+		err = a.Store.ItemsEditedBy(change.Change, func(it catalog.Item, dropped bool) {
 			if !dropped {
 				return
 			}
-			if _, own := s.needless.LoadAndDelete(it.ID); own || replaced[it.ID] {
+			if _, own := s.needless.LoadAndDelete(it.ID); own || replaced[it.ID] || withdrawn.Items[it.ID] || withdrawn.Shards[it.ID] {
 				change.Dropped--
 			}
 		})

@@ -91,16 +91,20 @@ func Withdraw(ctx context.Context, a *archive.Archive, items []mesh.ItemID, reas
 	if err := a.Ready(); err != nil {
 		return err
 	}
-	log, err := withdrawal.ReadLog(a.Version)
-	if err != nil {
+	if done, err := IsRecorded(a, items); err != nil {
 		return err
-	}
-	if slices.ContainsFunc(items, func(id mesh.ItemID) bool { return !log.Items[id] }) {
+	} else if !done {
 		if err := record(ctx, a, items, reason); err != nil {
 			return err
 		}
 	}
 	return names.Forget(ctx, a, items)
+}
+
+// IsRecorded reports whether the archive's version has all of some items as withdrawn.
+func IsRecorded(a *archive.Archive, items []mesh.ItemID) (bool, error) {
+	log, err := withdrawal.ReadLog(a.Version)
+	return !slices.ContainsFunc(items, func(id mesh.ItemID) bool { return !log.Items[id] }), err
 }
 
 func record(ctx context.Context, a *archive.Archive, items []mesh.ItemID, reason string) error {
@@ -122,6 +126,9 @@ func record(ctx context.Context, a *archive.Archive, items []mesh.ItemID, reason
 		var d catalog.Draft
 		withdrawal.Put(&d, log.Last, notice)
 		if err := a.Version.Find(notice.Items, func(_ int, it catalog.Item) { d.Drop = append(d.Drop, it.ID) }); err != nil {
+			return err
+		}
+		if err := names.NoteWithdrawing(a, notice.Items); err != nil {
 			return err
 		}
 		if err := a.Commit(d); !errors.Is(err, archive.ErrNoChange) {

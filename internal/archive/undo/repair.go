@@ -39,6 +39,8 @@ type Restored struct {
 	Records   int `json:"records"`
 	// Unproved counts the copies that the stolen keys listed.
 	Unproved int `json:"unproved_copies"`
+	// WithdrawnShards counts the shards with withdrawn bytes that are back, since their stripes' other items may need them.
+	WithdrawnShards int `json:"withdrawn_shards"`
 	// Listed has the providers that they listed.
 	Listed []mesh.ProviderID `json:"listed_providers"`
 	names.Leftovers
@@ -148,15 +150,19 @@ func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, erro
 			r.Restored.Records++
 		}
 	}
+	withdrawn, err := withdrawal.ReadLog(v)
+	if err != nil {
+		return nil, err
+	}
 	var items []catalog.Item
 	for id, t := range h.items {
 		if !t.listed && !t.dropped {
 			continue // another key has dropped it
 		}
-		if withdrawn, err := withdrawal.Has(v, id); err != nil {
-			return nil, err
-		} else if withdrawn {
+		if withdrawn.Items[id] {
 			continue
+		} else if withdrawn.Shards[id] && !t.listed {
+			r.WithdrawnShards++
 		}
 		it := catalog.Item{ID: id, Size: t.size, Holders: t.restored(providers)}
 		if r.restoreItem(it, t, earliest, earliest+mesh.Epoch(v.Charter().Params.CopyEpochs)) {

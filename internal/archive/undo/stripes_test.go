@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -184,4 +185,25 @@ func TestTheFalseHoldersOfShardsAreReleasedAfterAnUndo(t *testing.T) {
 		t.Errorf("%d copies were released", got.Released)
 	}
 	r.WantCopies(1, c.Shards...)
+}
+
+// The stolen key has taken the names away and retired the stripe, as the last steps of the root's takedown.
+func TestAnUndoBringsBackNoWithdrawnNameAndCountsTheShards(t *testing.T) {
+	t.Parallel()
+	r, data := newRobbed(t, 4), stripetest.Bytes(1, 5000)
+	id := r.Write("secret", data)
+	r.Write("other", []byte("other"))
+	r.Reimport()
+	c := r.StoreStripe(stripe.Code{K: 2, N: 4}, 0, data)
+	r.beginTheft()
+	must(0, takedown.Withdraw(t.Context(), r.Archive, []mesh.ItemID{id}, "why"))
+	d := catalog.Draft{Drop: c.Shards}
+	stripe.Delete(&d, c.Stripe)
+	r.by(r.thief, d)
+	if got := r.undo(); got.WithdrawnShards != 4 {
+		t.Errorf("the report is %+v", got)
+	}
+	if left := r.Names(); strings.Contains(left, "secret") || !strings.Contains(left, "other") {
+		t.Errorf("the names are %s", left)
+	}
 }

@@ -42,6 +42,11 @@ func (k *nameKeeper) addReason(cmd *cobra.Command) *cobra.Command {
 
 // editing returns a RunE that fetches the names which the folder lacks, makes an edit, and delivers it whatever other folders sign meanwhile.
 func (k *nameKeeper) editing(edit changeFunc) func(*cobra.Command, []string) error {
+	return k.archive.changing(k.racing(edit))
+}
+
+// racing is editing without the opening of the folder and the report.
+func (k *nameKeeper) racing(edit changeFunc) changeFunc {
 	run := func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 		if len(k.reason) > maxReason {
 			return outcome{}, exit.UsageError(fmt.Errorf("--reason may have up to %d bytes", maxReason))
@@ -68,7 +73,7 @@ func (k *nameKeeper) editing(edit changeFunc) func(*cobra.Command, []string) err
 		}
 		return true, k.afterwards(cmd, a)
 	}
-	return k.archive.changing(k.archive.racing(run, resume))
+	return k.archive.racing(run, resume)
 }
 
 // store uploads the packs that an edit waits for, if it waits for any.

@@ -65,7 +65,7 @@ func (p *purge) run(cmd *cobra.Command, a *archive.Archive, dropped ...mesh.Item
 	case did.Left > did.Waiting || p.got.Failed.Count+p.got.Unfreed.Count > 0:
 		return fmt.Errorf("%d stripes still have the dropped bytes; %s", did.Left, p.finish)
 	case did.Left > 0:
-		return exit.NegativeError(errors.New("the dropped bytes are in no new stripe, but the old ones stay listed until the new ones have been audited"))
+		return exit.NegativeError(errors.New("the dropped bytes are in no new stripe, but the old ones stay listed until enough holders of the new ones have passed"))
 	}
 	return nil
 }

@@ -97,6 +97,9 @@ func printUndone(w io.Writer, a *archive.Archive, result undo.Result) {
 		if r.Unproved > 0 {
 			fmt.Fprintf(w, "%d copies that those keys listed count once repair has read them whole.\n", r.Unproved)
 		}
+		if r.WithdrawnShards > 0 {
+			fmt.Fprintf(w, "%d shards with withdrawn bytes are listed and served again, until repair has checked their stripes' other items. Run 'auditmesh repair' now.\n", r.WithdrawnShards)
+		}
 		printProblems(w, "left out the names of", r.Skipped)
 		printFirst(w, r.Published, func(name string) string {
 			return fmt.Sprintf("Those keys published %q, which anyone can still read. Unpublish it if that was the thief.", name)

@@ -48,12 +48,26 @@ Repeat the command to finish it; 'repair' and the service do so too.`,
 			}
 			return nil
 		},
-		RunE: w.editing(w.run),
+		RunE: f.changing(w.prevail),
 	})
 	cmd.Flags().StringVar(&w.reason, "reason", "", "why, for the record that anyone can read")
 	cmd.Flags().BoolVarP(&w.recursive, "recursive", "r", false, "take all that has ever been under a path")
 	cmd.Flags().BoolVar(&w.dryRun, "dry-run", false, "only list the files that would go")
 	return cmd
+}
+
+// prevail repeats the work until the record stands. A race does that only for this run's own changes, and one that was killed may have signed the record.
+func (w *withdrawing) prevail(cmd *cobra.Command, a *archive.Archive, args []string) (out outcome, err error) {
+	for recorded, tries := false, 0; !recorded && tries < maxRaces; tries++ {
+		if out, err = w.racing(w.run)(cmd, a, args); err != nil || w.dryRun {
+			return out, err
+		}
+		if recorded, err = takedown.IsRecorded(a, w.plan.Items); err != nil {
+			return out, err
+		}
+	}
+	_ = names.CheckWithdrawals(a, out.delivery != nil && out.undelivered == nil) // the report has its error
+	return out, nil
 }
 
 func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string) (out outcome, err error) {
