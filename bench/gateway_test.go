@@ -5,6 +5,7 @@ package bench
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 )
+
+var smallOnly = flag.Bool("gateway-small", false, "leave the large item out of TestGateway")
 
 // A checker is a writer that compares what it gets with the expected bytes.
 type checker struct {
@@ -41,6 +44,9 @@ func TestGateway(t *testing.T) {
 	s.enrol()
 	random := rand.NewChaCha8([32]byte{byte(s.rand.Uint32()), byte(s.rand.Uint32())})
 	large, small := make([]byte, sized(400<<20, 2<<30)), make([][]byte, 4000)
+	if *smallOnly {
+		large = large[:1]
+	}
 	must(random.Read(large))
 	must(0, os.Mkdir(s.path("files"), 0o755))
 	must(0, os.WriteFile(s.path("files/large"), large, 0o644))
@@ -69,6 +75,13 @@ func TestGateway(t *testing.T) {
 	s.firstBytes("cold, by path, 8 clients", 8, unread[2000:], byPath, small)
 	s.firstBytes("hot keys, by ID, 8 clients", 8, few[:10_000], byID, small)
 	s.firstBytes("hot keys, by path, 8 clients", 8, few[10_000:], byPath, small)
+
+	before := gateway.cpu()
+	s.firstBytes("the same again, by path, 8 clients", 8, slices.Repeat(few[10_000:], 5), byPath, small)
+	row("gateway, processor time for each of those", "%v", rounded((gateway.cpu()-before)/50_000))
+	if *smallOnly {
+		return
+	}
 
 	rate := func(d time.Duration) float64 { return float64(len(large)) / 1e6 / d.Seconds() }
 	for range 7 {

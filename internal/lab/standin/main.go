@@ -9,7 +9,9 @@
 // For ten times the scale, add -hourly -epoch 2m -providers 400000 -items 6700000.
 // With -items 120000000 it needs -warm-up 4m, 25 GB of disk and 15 GB of memory.
 //
-// It leaves out rounds of agreement after the first, clients, re-runs of jobs, and
+// With -lookups 10000 it also gets its share of that many look-ups a second.
+//
+// It leaves out rounds of agreement after the first, re-runs of jobs, and
 // what a network costs the kernel beyond loopback.
 package main
 
@@ -87,6 +89,8 @@ var (
 	warmUp    = flag.Duration("warm-up", 12*time.Second, "time for the chorus to connect, and for the farm to number its items: a million take a core up to 3.5 s")
 	length    = flag.Duration("epoch", time.Minute, "length of an epoch")
 	hourly    = flag.Bool("hourly", false, "make real challenges at the rate of hourly epochs, and generate passes for the rest")
+	lookups   = flag.Float64("lookups", 0, "reads that clients begin each second, over the whole mesh")
+	searching = flag.Float64("searching", 0, "share of those that also ask every auditor for its latest verdict")
 	part      = flag.String("role", "", "for the processes that this one starts")
 )
 
@@ -121,6 +125,11 @@ func supervise(ctx context.Context) error {
 	if err := os.WriteFile(filepath.Join(runDir(), world.GenesisFile), g.Encode(), 0o644); err != nil {
 		return err
 	}
+	if *lookups > 0 {
+		if err := saveBulletin(w, g); err != nil {
+			return err
+		}
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -128,7 +137,9 @@ func supervise(ctx context.Context) error {
 	farmer := exec.CommandContext(ctx, self, append(os.Args[1:], "-role=farm")...)
 	subject := exec.CommandContext(ctx, "taskset", append([]string{"-c", *core, self, "-role=auditor"}, os.Args[1:]...)...)
 	subject.Stdout, subject.Stderr, farmer.Stderr = os.Stdout, os.Stderr, os.Stderr
-	if err := errors.Join(farmer.Start(), subject.Start()); err != nil {
+	clients := exec.CommandContext(ctx, self, append(os.Args[1:], "-role=crowd")...)
+	clients.Stdout, clients.Stderr = os.Stdout, os.Stderr
+	if err := errors.Join(farmer.Start(), subject.Start(), clients.Start()); err != nil {
 		return err
 	}
 	go func() {
@@ -139,7 +150,7 @@ func supervise(ctx context.Context) error {
 	}()
 	err = subject.Wait()
 	stop()
-	_ = farmer.Wait() // it was killed
+	_ = errors.Join(farmer.Wait(), clients.Wait()) // they were killed
 	return err
 }
 
@@ -177,15 +188,20 @@ func found(d day.Day) (*world.World, *catalog.Version, error) {
 	return world.New(s, plan.Hosts, plan.Start), founding, plan.Save(runDir(), []byte(text))
 }
 
-// play is the farm's process or the auditor's.
+// play is the process of the farm, the clients or the auditor.
 func play(ctx context.Context) error {
 	w, _, worldErr := world.Load(runDir())
 	g, genesisErr := mesh.LoadGenesis(filepath.Join(runDir(), world.GenesisFile))
 	if err := errors.Join(worldErr, genesisErr); err != nil {
 		return err
 	}
-	if *part == "auditor" {
+	switch {
+	case *part == "auditor":
 		return runSubject(ctx, w, g)
+	case *part == "crowd" && *lookups > 0:
+		return runCrowd(ctx, w, g)
+	case *part == "crowd":
+		return nil
 	}
 	log, err := record.Open(runDir(), "farm")
 	if err != nil {

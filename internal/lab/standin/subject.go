@@ -108,11 +108,24 @@ func (s *subject) observe(e auditor.Event) {
 		fmt.Printf("epoch %d: %s\n", e.Epoch, now.since(s.line))
 		fmt.Printf("epoch %d: MB at the peak: %s\n", e.Epoch, s.peakUse)
 		s.line = now
+		go s.watchClients(e.Epoch)
 		s.steps, s.peak, s.cpu, s.made, s.unmade = "", 0, stat.CPUTime(), made, counts.NotAsked
 		if int(e.Epoch) == *epochs {
 			pprof.StopCPUProfile()
 			s.done()
 		}
+	}
+}
+
+// watchClients prints the load in the rush after a verdict, and in the half epoch after that.
+func (s *subject) watchClients(e mesh.Epoch) {
+	for _, period := range []time.Duration{rushTime, *length / 2} {
+		before, _ := s.self.Stat()
+		sent := s.handle.Traffic().Clients.Sent
+		time.Sleep(period)
+		after, _ := s.self.Stat()
+		fmt.Printf("epoch %d: for %v: %.3f of a core, and %.1f Mbit/s to clients\n",
+			e, period, (after.CPUTime()-before.CPUTime())/period.Seconds(), float64(s.handle.Traffic().Clients.Sent-sent)*8/1e6/period.Seconds())
 	}
 }
 
