@@ -209,12 +209,12 @@ func (c *Client) recent(ctx context.Context) (*Verdict, error) {
 	return v, err
 }
 
-// fresh reports whether Next is watching for the verdict after v, or the servers
+// fresh reports whether v will do without a search.
+func (c *Client) fresh(v *Verdict) bool { return v != nil && c.heardLately(v) && !c.behindRoutes(v) }
+
+// heardLately reports whether Next is watching for the verdict after v, or the servers
 // were heard lately: within a slot, or much less if that verdict has just fallen due.
-func (c *Client) fresh(v *Verdict) bool {
-	if v == nil || c.behindRoutes(v) {
-		return false
-	}
+func (c *Client) heardLately(v *Verdict) bool {
 	overdue, interval := v.overdue(), c.genesis.Schedule.SlotLength()
 	if overdue >= 0 {
 		interval = min(interval, max(overdue/10, time.Second))

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -227,11 +228,18 @@ func (c *Client) publicHead(ctx context.Context, v *Verdict) (nametree.PublicHea
 
 // readNames reads part of an item of a verdict's names. Its absence says nothing of any path, so that is not ErrNotFound.
 func (c *Client) readNames(ctx context.Context, v *Verdict, id ItemID, offset, length uint64) ([]byte, error) {
+	cache, key := nameCache(filepath.Join(c.options.StateDir, "names")), namesRange{id, offset, length}
+	if data, ok := cache.get(key); ok {
+		return data, nil
+	}
 	var data bytes.Buffer
 	if _, err := c.getRange(ctx, &heldItem{id: id, began: v}, offset, length, &data); ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
 		return nil, fmt.Errorf("the published names cannot be read: %s", err.Error())
+	}
+	if check := c.options.CheckStateDir; check == nil || check() == nil {
+		cache.put(key, data.Bytes())
 	}
 	return data.Bytes(), nil
 }

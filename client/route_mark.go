@@ -19,6 +19,7 @@ import (
 // client of the state folder from going back to an older epoch. Nothing else may rest on it, since retired keys may have signed it.
 type routeMark struct {
 	state *state
+	file  watchedFile
 
 	mu      sync.Mutex
 	head    *verdict.Head // outlives a file that is deleted or restored
@@ -29,7 +30,7 @@ func (m *routeMark) path() string { return filepath.Join(m.state.dir, "routed") 
 
 // get returns the mark, or nil.
 func (m *routeMark) get() (*verdict.Head, error) {
-	data, err := osfile.ReadFile(m.path())
+	data, err := m.file.read(m.path())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if errors.Is(err, fs.ErrNotExist) || err == nil && m.head != nil && bytes.Equal(data, m.encoded) {

@@ -43,15 +43,23 @@ type routed struct {
 // shortcut answers a Read or Record question without a search. The item is nil for a record, whose
 // proof is kept for Verdict.Records. An item that is not listed needs a search.
 func (c *Client) shortcut(ctx context.Context, q Question, takesHint bool) (routed, error) {
+	c.mu.Lock()
+	newest := c.newest
+	c.mu.Unlock()
+	// With a fresh verdict there is no search to save. A route still spares an idle reader the whole bulletin.
+	fresh := newest != nil && c.heardLately(newest)
+	if fresh && (!takesHint || c.bulletins.Recent() || c.proved.items.Contains(provedKey[ItemID]{newest.Root, q.Item})) {
+		return routed{}, errNoShortcut
+	}
 	known, err := c.recorded(ctx)
-	if err != nil || c.fresh(known) || c.options.SpareStateDir != "" {
+	if err != nil || c.options.SpareStateDir != "" {
 		return routed{}, errNoShortcut
 	}
 	if failed := c.shortcuts.failed.Load(); failed != nil && time.Since(*failed) < shortcutRest {
 		return routed{}, errNoShortcut
 	}
 	oldest, err := c.oldestShortcut(known)
-	if err != nil || !takesHint && (known == nil || known.Epoch < oldest) {
+	if err != nil || (fresh || !takesHint) && (known == nil || known.Epoch < oldest) {
 		return routed{}, errNoShortcut
 	}
 	for range 2 { // the bulletin may tell of a newer verdict

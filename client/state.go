@@ -74,10 +74,11 @@ type state struct {
 	checkDir func() error
 	origin   *verdict.Header
 	founding *mesh.Charter
-	first    mesh.Epoch // of the mesh
-	mark     *mark      // the highest that this client has found durable
-	unfiled  sync.Map   // by hash, each *mesh.Charter that could not be written
-	spare    *state     // of Options.SpareStateDir, or nil
+	first    mesh.Epoch  // of the mesh
+	mark     *mark       // the highest that this client has found durable
+	file     watchedFile // of the mark
+	unfiled  sync.Map    // by hash, each *mesh.Charter that could not be written
+	spare    *state      // of Options.SpareStateDir, or nil
 }
 
 // lock excludes other users of the named lock, in any process, until unlock. checkDir is Options.CheckStateDir.
@@ -141,7 +142,7 @@ func (s *state) raiseEither(offered *mark) (*mark, error) {
 func (s *state) raise(offered *mark) (*mark, error) {
 	path := s.markPath()
 	if s.mark != nil && higher(s.mark, offered) == s.mark {
-		if data, _ := osfile.ReadFile(path); bytes.Equal(data, s.mark.encoded) {
+		if data, _ := s.file.read(path); bytes.Equal(data, s.mark.encoded) {
 			return s.mark, nil // the usual case needs no lock
 		}
 	}

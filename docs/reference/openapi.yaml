@@ -65,7 +65,7 @@ paths:
         "200":
           description: A head, and then about two bytes for each listed provider.
           headers:
-            Cache-Control: {$ref: "#/components/headers/Revalidate"}
+            Cache-Control: {$ref: "#/components/headers/Briefly"}
           content: {application/octet-stream: {}}
         "206": {description: The range that was asked for., content: {application/octet-stream: {}}}
         "404": {$ref: "#/components/responses/Missing"}
@@ -98,7 +98,7 @@ paths:
         "200":
           description: A head and a Merkle proof.
           headers:
-            Cache-Control: {$ref: "#/components/headers/Revalidate"}
+            Cache-Control: {$ref: "#/components/headers/Briefly"}
           content: {application/octet-stream: {}}
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/Missing"}

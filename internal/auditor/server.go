@@ -29,7 +29,8 @@ const (
 )
 
 func listenTCP(ctx context.Context, addr string) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(ctx, "tcp", addr)
+	// Keep-alives would cost four system calls for each client. The server's own time limits end idle connections.
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", addr)
 }
 
 // startServers opens the HTTP ports, and hands start a task that serves each.

@@ -20,6 +20,8 @@ const (
 	// offerBytes is how much of its bulletin each server is asked for. That is the
 	// head, and the whole list if it has up to about 400 entries.
 	offerBytes = 1 << 10
+	// headBytes is enough for the head, with a bit for each of 500 seats more than the pool knows of.
+	headBytes = 192
 	// A round of requests begins at most once in roundInterval. Its answers serve for
 	// roundLifetime, so a caller that comes often never waits for a round.
 	roundInterval = time.Second
@@ -34,10 +36,20 @@ type offer struct {
 	server Server
 	head   bulletin.Head
 	front  []byte
-	proof  []byte // what came with a route, in place of front
+	whole  bool        // front is all of it
+	proof  []byte      // what came with a route, in place of front
+	round  *offerRound // in which it came
 }
 
-func (o offer) whole() bool { return o.proof == nil && len(o.front) < offerBytes }
+func (o offer) worth(last *offerRound) int {
+	switch {
+	case o.whole:
+		return 2
+	case o.proof != nil && o.round == last:
+		return 1
+	}
+	return 0
+}
 
 // offers asks the named servers and a random sample of auditors for their bulletins, in the background.
 type offers struct {
@@ -50,12 +62,14 @@ type offers struct {
 	received map[Server]offer
 	causes   map[Server]error // of the servers that gave no offer in the last round
 	round    *offerRound      // the last
+	long     bool             // the last offer's list was longer than offerBytes
 	heard    time.Time        // when the last round that has ended began
 }
 
 // refresh begins a round, unless the last one is under way or began just now.
 // A round that asked an earlier roster does not count.
-func (o *offers) refresh() {
+// If the caller is asking for a route, which will bring the list or a proof, the others need send only heads.
+func (o *offers) refresh(headsOnly bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := o.pool.options.Now()
@@ -74,13 +88,18 @@ func (o *offers) refresh() {
 	}
 	round := newOfferRound(o.pool)
 	o.round, o.causes = round, map[Server]error{}
+	size := offerBytes
+	if headsOnly || o.long {
+		size = min(headBytes+(3*o.pool.faultyCount()+10)/8, offerBytes)
+	}
 	var requests sync.WaitGroup
 	for _, s := range o.choose(now) {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		o.flying[s] = cancel
 		requests.Go(func() {
 			defer cancel()
-			got, err := s.offerBulletin(ctx)
+			got, err := s.offerBulletin(ctx, size)
+			got.round = round
 			o.hear(ctx, s, got, err)
 			round.hear(s, got, err)
 		})
@@ -116,7 +135,8 @@ func (o *offers) hear(ctx context.Context, s Server, got offer, err error) {
 	}
 	delete(o.flying, s)
 	if err == nil {
-		if had, ok := o.received[s]; !ok || had.head.Serial != got.head.Serial || had.proof == nil {
+		o.long = 2*got.head.List.Count > offerBytes
+		if had, ok := o.received[s]; !ok || had.round != got.round || had.head.Serial != got.head.Serial {
 			o.received[s] = got
 		}
 		return
@@ -130,15 +150,15 @@ func (o *offers) hear(ctx context.Context, s Server, got offer, err error) {
 // add takes an offer that came with another answer.
 func (o *offers) add(got offer) {
 	o.mu.Lock()
+	got.round = o.round
 	o.received[got.server] = got
-	round := o.round
 	o.mu.Unlock()
-	round.hear(got.server, got, nil)
+	got.round.hear(got.server, got, nil)
 }
 
 // recent reports whether callers can use the offers without waiting.
-func (o *offers) recent() (*offerRound, bool) {
-	o.refresh()
+func (o *offers) recent(headsOnly bool) (*offerRound, bool) {
+	o.refresh(headsOnly)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.round, o.pool.options.Now().Sub(o.heard).Abs() < roundLifetime
@@ -160,7 +180,7 @@ func (o *offers) reject(s Server, cause error) {
 // await returns once the offers are recent. It leaves a caller with a deadline
 // a quarter of its time, in which to use the earlier offers.
 func (o *offers) await(ctx context.Context, hurried bool) error {
-	round, recent := o.recent()
+	round, recent := o.recent(false)
 	if recent {
 		return ctx.Err()
 	}
@@ -183,14 +203,16 @@ func (o *offers) await(ctx context.Context, hurried bool) error {
 	return ctx.Err()
 }
 
-// newestFirst returns the last offer of each server. Among equals, those with a proof come first.
+// newestFirst returns the last offer of each server. Among equals, those that need no further request come first.
 func (o *offers) newestFirst() (all []offer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, got := range o.received {
 		all = append(all, got)
 	}
-	slices.SortFunc(all, func(a, b offer) int { return cmp.Or(b.head.Compare(a.head.Serial), len(b.proof)-len(a.proof)) })
+	slices.SortFunc(all, func(a, b offer) int {
+		return cmp.Or(b.head.Compare(a.head.Serial), cmp.Compare(b.worth(o.round), a.worth(o.round)))
+	})
 	return all
 }
 
@@ -223,21 +245,21 @@ func (o *offers) abandon() {
 	clear(o.flying)
 }
 
-func (s Server) offerBulletin(ctx context.Context) (offer, error) {
-	body, err := s.doOnce(ctx, http.MethodGet, layout.Bulletin, http.Header{"Range": {fmt.Sprint("bytes=0-", offerBytes-1)}}, nil, patience)
+func (s Server) offerBulletin(ctx context.Context, size int) (offer, error) {
+	body, err := s.doOnce(ctx, http.MethodGet, layout.Bulletin, http.Header{"Range": {fmt.Sprint("bytes=0-", size-1)}}, nil, patience)
 	if err != nil {
 		return offer{}, err
 	}
 	defer body.Close()
-	return s.readOffer(body)
+	return s.readOffer(body, size)
 }
 
-func (s Server) readOffer(body io.Reader) (offer, error) {
-	front, err := io.ReadAll(io.LimitReader(body, offerBytes))
+func (s Server) readOffer(body io.Reader, size int) (offer, error) {
+	front, err := io.ReadAll(io.LimitReader(body, int64(size)))
 	if err != nil {
 		return offer{}, err
 	}
 	r := wire.NewReader("bulletin", front)
 	head := bulletin.ReadHead(r)
-	return offer{server: s, head: head, front: front}, r.Err()
+	return offer{server: s, head: head, front: front, whole: len(front) < size}, r.Err()
 }

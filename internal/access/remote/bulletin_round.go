@@ -82,6 +82,12 @@ func (p *Pool) rosterNumber() int {
 	return p.rosters
 }
 
+func (p *Pool) faultyCount() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.faulty
+}
+
 // allButFaulty returns how many of the pool's servers are sure to include a quorum of auditors.
 // Without the roster's servers, it returns the number of all.
 func (p *Pool) allButFaulty() int {

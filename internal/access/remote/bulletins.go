@@ -44,12 +44,14 @@ func NewBulletins(p *Pool) *Bulletins {
 }
 
 // Prefetch begins the requests that Whole and About wait for. It needs no verdict, and does not block.
-func (b *Bulletins) Prefetch() { b.offers.refresh() }
+func (b *Bulletins) Prefetch() { b.offers.refresh(false) }
 
-// Recent reports whether the servers were asked so lately that no call waits for them. Like Prefetch, it may ask them again.
+// Recent reports whether the servers were asked so lately that no call need wait for them.
 func (b *Bulletins) Recent() bool {
-	round, recent := b.offers.recent()
-	return recent || round.mostlyEnded.Err() != nil
+	b.offers.mu.Lock()
+	defer b.offers.mu.Unlock()
+	last := b.offers.round
+	return last != nil && b.pool.Now().Sub(last.began).Abs() < roundLifetime
 }
 
 // Cancel ends the requests that run in the background. The reader remains usable.
@@ -74,8 +76,8 @@ func (b *Bulletins) ForRouting(ctx context.Context, trusted *verdict.Header, flo
 
 func (b *Bulletins) about(ctx context.Context, search bulletinSearch, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
 	b.mu.Lock()
-	if !b.proved && len(providers) > 0 && len(providers) <= bulletin.MaxAsked {
-		search.providers, b.proved = providers, true
+	if len(providers) > 0 && len(providers) <= bulletin.MaxAsked {
+		search.providers, search.asksForProof, b.proved = providers, !b.proved, true
 	}
 	b.mu.Unlock()
 	switch got, err := b.find(ctx, search); {
@@ -147,7 +149,7 @@ func (b *Bulletins) fetch(ctx context.Context, search bulletinSearch, kept *bull
 		servers[i] = o.server
 	}
 	// A bulletin that some servers lack may be one that only liars have. It is fetched whole, so that it can be recorded.
-	if slices.ContainsFunc(offered, func(o offer) bool { return o.head.Serial != offered[0].head.Serial }) {
+	if slices.ContainsFunc(offered, func(o offer) bool { return o.round == offered[0].round && o.head.Serial != offered[0].head.Serial }) {
 		search.providers = nil
 	}
 	type won struct {
@@ -184,7 +186,9 @@ type bulletinSearch struct {
 	trusted   *verdict.Header
 	floor     bulletin.Serial
 	providers []mesh.ProviderID // if there are any, a proof about them will do
-	hurried   bool
+	// asksForProof allows a request for that. Otherwise it must have come with a route.
+	asksForProof bool
+	hurried      bool
 }
 
 func (q bulletinSearch) admits(head *bulletin.Head) error {
@@ -212,7 +216,7 @@ func (q bulletinSearch) verify(ctx context.Context, o offer, head *bulletin.Head
 func (q bulletinSearch) take(ctx context.Context, o offer) (got fetchedBulletin, err error) {
 	// If another client has used a newer bulletin than the offer, the server may have that by now.
 	recent := o.head.Compare(q.floor) >= 0
-	suffices := recent && o.whole()
+	suffices := recent && o.whole
 	if !suffices && len(q.providers) > 0 {
 		got.excerpt, err = q.takeProof(ctx, o)
 		if !errors.Is(err, fs.ErrNotExist) { // a static mirror builds no proofs
@@ -241,7 +245,7 @@ func (q bulletinSearch) takeWhole(ctx context.Context, o offer) ([]byte, error) 
 		return nil, err
 	}
 	defer body.Close()
-	sent, err := o.server.readOffer(body)
+	sent, err := o.server.readOffer(body, offerBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -255,6 +259,9 @@ func (q bulletinSearch) takeWhole(ctx context.Context, o offer) ([]byte, error) 
 func (q bulletinSearch) takeProof(ctx context.Context, o offer) (*bulletin.Excerpt, error) {
 	excerpt, err := bulletin.OpenProof(o.proof, q.providers)
 	if err != nil || excerpt.Head.Compare(q.floor) < 0 { // it has none, or one for another read
+		if !q.asksForProof {
+			return nil, fs.ErrNotExist
+		}
 		data, err := o.server.Get(ctx, layout.Suspension(q.providers), bulletin.MaxProofBytes)
 		if err != nil {
 			return nil, err

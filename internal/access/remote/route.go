@@ -19,6 +19,8 @@ import (
 const (
 	// routesAtOnce servers are asked first. If one in twenty is silent, both are once in 400 times.
 	routesAtOnce = 2
+	// For rushTime after a cutoff only one is, since many clients read as soon as a verdict is out.
+	rushTime = 20 * time.Second
 	// routeTries is the most servers that are asked. If a third lie, all do for one client in 6,561.
 	routeTries = 8
 	// One more is asked firstRouteHedge after any server has offered a bulletin, and then after each routeHedge.
@@ -53,7 +55,7 @@ func (b *Bulletins) Route(ctx context.Context, search RouteSearch) (Route, error
 		route  Route
 		err    error
 	}
-	round, _ := b.offers.recent()
+	round, _ := b.offers.recent(true)
 	results, failures := make(chan result, routeTries), new(Unserved)
 	var asked []Server
 	askNext := func(candidates []Server) {
@@ -67,7 +69,11 @@ func (b *Bulletins) Route(ctx context.Context, search RouteSearch) (Route, error
 			results <- result{candidates[i], route, err}
 		}()
 	}
-	for range routesAtOnce {
+	atOnce := routesAtOnce
+	if b.pool.Now().Sub(b.pool.schedule.Cutoff(b.pool.Due())) < rushTime {
+		atOnce = 1
+	}
+	for range atOnce {
 		askNext(b.pool.Servers())
 	}
 	go b.pool.Prepare(search.Trusted)
@@ -134,7 +140,7 @@ func (b *Bulletins) askRoute(ctx context.Context, s Server, search RouteSearch) 
 
 func (s Server) offerIn(route proof.Route) (offer, error) {
 	if len(route.Suspensions) == 0 {
-		return s.readOffer(bytes.NewReader(route.Bulletin))
+		return s.readOffer(bytes.NewReader(route.Bulletin), len(route.Bulletin)+1)
 	}
 	r := wire.NewReader("bulletin's proof", route.Suspensions)
 	return offer{server: s, head: bulletin.ReadHead(r), proof: bytes.Clone(route.Suspensions)}, r.Err()

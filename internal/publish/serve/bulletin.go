@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -21,9 +20,16 @@ func (d folder) serveBulletin(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusNotFound, noBulletin)
 		return
 	}
-	w.Header().Set("Content-Type", binary)
-	w.Header().Set("Cache-Control", "no-cache")
-	http.ServeContent(UncachedErrors{w}, r, "", time.Time{}, bytes.NewReader(newest.Encoded))
+	// Three in four of all requests are for the front, so those skip the general code.
+	text, isFront := strings.CutPrefix(r.Header.Get("Range"), "bytes=0-")
+	last, err := strconv.ParseUint(text, 10, 16)
+	if !isFront || err != nil || r.Header["If-Range"] != nil {
+		serveContent(w, r, bytes.NewReader(newest.Encoded), briefly)
+		return
+	}
+	front, h := newest.Encoded[:min(int(last)+1, len(newest.Encoded))], w.Header()
+	h["Content-Range"] = []string{"bytes 0-" + strconv.Itoa(len(front)-1) + "/" + strconv.Itoa(len(newest.Encoded))}
+	sendStatus(w, http.StatusPartialContent, briefly, front)
 }
 
 // serveSuspensions proves what the newest bulletin says of the providers in the query.
@@ -43,7 +49,7 @@ func (d folder) serveSuspensions(w http.ResponseWriter, r *http.Request) {
 		refuseFor(w, err)
 		return
 	}
-	send(w, "no-cache", proof)
+	send(w, briefly, proof)
 }
 
 func parseProviders(text string) (providers []mesh.ProviderID, err error) {

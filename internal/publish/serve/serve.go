@@ -239,8 +239,13 @@ func (w UncachedErrors) WriteHeader(status int) {
 func (w UncachedErrors) ReadFrom(r io.Reader) (int64, error) { return io.Copy(w.ResponseWriter, r) }
 
 func send(w http.ResponseWriter, caching string, body []byte) {
+	sendStatus(w, http.StatusOK, caching, body)
+}
+
+func sendStatus(w http.ResponseWriter, status int, caching string, body []byte) {
 	h := w.Header()
 	h["Content-Type"], h["Cache-Control"], h["Content-Length"] = []string{binary}, []string{caching}, []string{strconv.Itoa(len(body))}
+	w.WriteHeader(status)
 	_, _ = w.Write(body) // a client that has gone needs no more
 }
 
