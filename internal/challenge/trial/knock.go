@@ -36,9 +36,10 @@ func (m *Machine) knockSample(seat int, id mesh.ProviderID, t *tally) {
 	if at > m.now+knockTurns*knockTurn+m.lateAfter(p) || at < m.homes[doorOf(p)].free {
 		return
 	}
-	if m.pay(payer(seat), p, 1, halfKept) { // which leaves at least half for reads
+	// Knocks have rations of their own. Many false alarms would otherwise leave none for the samples for dropping.
+	if who := payer(m.auditors + seat); m.pay(who, p, 1, 0) {
 		w := m.watch(id)
-		w.knock = trialRead{at: at, payer: payer(seat), echo: true}
+		w.knock = trialRead{at: at, payer: who, echo: true}
 		m.review(w)
 	}
 }

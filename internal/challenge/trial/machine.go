@@ -83,7 +83,7 @@ type Machine struct {
 	routines  []*watch  // whose routine read is due
 	homes     map[uint64]home
 	starts    bucket   // for all of the machine's reads
-	rations   []bucket // by seat
+	rations   []bucket // by seat, for reads and then for knocks
 	commons   bucket   // for confirmed alarms
 	unsent    []Alarm
 	sendAt    instant
@@ -124,10 +124,10 @@ func (m *Machine) Follow(t Terms) {
 		m.began = m.now
 	}
 	if !slices.Equal(m.roster, t.Roster) || m.orders != t.Orders {
-		rations := make([]bucket, len(t.Roster))
+		rations := make([]bucket, 2*len(t.Roster))
 		for seat, id := range t.Roster {
 			if old, stays := slices.BinarySearch(m.roster, id); stays {
-				rations[seat] = m.rations[old]
+				rations[seat], rations[len(t.Roster)+seat] = m.rations[old], m.rations[len(m.roster)+old]
 			}
 		}
 		for id := range m.providers {

@@ -58,3 +58,33 @@ func TestRefusalsThatAFirewallForgesWaitForTheLinksProof(t *testing.T) {
 		t.Errorf("the auditor said %v", r.said)
 	}
 }
+
+func TestKnocksLeaveTheRationsForReadsAlone(t *testing.T) {
+	const providers = 2000
+	reads := map[bool]int{}
+	for _, direct := range []bool{false, true} {
+		r := newRig(1, 300, providers)
+		for id := range r.terms.Providers {
+			r.terms.Providers[id].Direct = direct
+		}
+		r.Follow(r.terms)
+		knocks := 0
+		for p := range mesh.ProviderID(providers) {
+			r.alarm(1, p, bulletin.Down)
+			r.alarm(2, p, bulletin.Down)
+			for _, read := range r.step().Reads {
+				if read.Knock {
+					knocks++
+				} else {
+					reads[direct]++
+				}
+			}
+		}
+		if direct != (knocks > 0) || knocks > 2*readsPerDrop+2 {
+			t.Errorf("two seats' false alarms led to %d knocks; direct: %v", knocks, direct)
+		}
+	}
+	if reads[true] != reads[false] {
+		t.Errorf("they paid for %d reads with knocks, and %d without", reads[true], reads[false])
+	}
+}
