@@ -45,6 +45,14 @@ One liar hounded 80 daemons with room for 6 reads a second, where 15 is asked fo
 The first design made no knocks at a provider that was marked as thin. That changed nothing in this table, and four liars can set the mark, so it went.
 `TestOneLiarOverloadsAVeryThinProviderOnlyOnce` failed with 1 s, passed with 2 s, and with 3 s passed only while thin providers were spared. It wants no later failure at all, which the table shows is not true of every seed even without knocks. It is unchanged.
 
+**Knocks then starved the trials for dropping.** They were first paid from the seats' rations for reads. No test showed harm, but the two-hour bad day did (`-bench BadDay -partial=false -providers 10000`, seeds 502 and 503):
+
+| | drops 20%: median; worst of 25, s | stock server off: median, s | trial reads and knocks, of the plan |
+|---|---|---|---|
+| no knocks | 128, 133; 177, 311 | 57, 61 | 15% |
+| knocks from the same rations | 157, 194; **never, twice** | 16.4, 16.1 | 13% |
+| **rations of their own, and a knock that connects is no needless trial** | 125, 132; 162, 384 | 15.7, 16.9 | 21% |
+
 ## Refusals
 
 The link's proof guards against the auditor's own network. That can forge a refusal, but then it forges many. So a refusal counts early only while few providers refuse, and a later read has passed.
@@ -60,3 +68,8 @@ Both quicker designs made sound providers fail, so neither was kept. The code is
 - Using the others' turns made one liar overload a very thin provider again and again.
 
 A sample needs about 14 rounds of reads, and the only way to shorten it is more load on providers that may be sound. Daemons that have measured a fast line could ask for that. We did not build it: readers retry a dropped read elsewhere within 0.25 s.
+
+## A lost shard: missed
+
+The target was a mark within 1.3 hours at 99%. With stripes the mean provider has 448 shards. The attack table's case for hidden losses, with that many in place of 900, gives 1.8 hours, and with 224 it gives 1.5 (300 auditors, 99 lying, 900 losses, seed 1).
+So twice the challenges would still miss, since the wait for the next verdict takes up to an hour, and would cost a volunteer 5.4 GB a month more. A stripe can lose 16 shards before it is rebuilt, so we left it.
