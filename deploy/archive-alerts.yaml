@@ -40,10 +40,16 @@ groups:
         annotations:
           summary: Many providers have new payees. If they did not ask for that, a key is stolen; run `auditmesh archive undo` before you pay.
       - alert: ItemsWithNoCopy
-        expr: auditmesh_archive_items{good_copies="0"} > 0
+        expr: auditmesh_archive_items{good_copies="0"} > (auditmesh_archive_items_being_placed or 0 * auditmesh_archive_items)
         labels: {severity: critical}
         annotations:
           summary: Items have no good copy. `auditmesh repair status` names them; import their files again if you have them.
+      - alert: FilesStayUnplaced
+        expr: auditmesh_archive_items_unplaced > 0 and changes(auditmesh_archive_items_unplaced[1h]) == 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: Imported files have had no copy for a day. Run `auditmesh archive place` where they were imported, or drop them.
       - alert: StripesUnreadable
         expr: auditmesh_archive_stripes_unreadable > 0
         labels: {severity: critical}
@@ -56,7 +62,7 @@ groups:
         annotations:
           summary: Over 1% of the stripes have waited a day for new shards. The service's log says why; add homes, room or workers.
       - alert: ItemsDownToOneCopy
-        expr: auditmesh_archive_items{good_copies="1"} > 0
+        expr: auditmesh_archive_items{good_copies="1"} > (auditmesh_archive_items_being_placed or 0 * auditmesh_archive_items)
         for: 15m
         labels: {severity: critical}
         annotations:

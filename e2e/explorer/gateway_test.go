@@ -22,7 +22,7 @@ func TestABrowserGetsEachKindOfFileFromTheGatewaysListing(t *testing.T) {
 		"page.html":   "<script>alert(1)</script>",
 		"drawing.svg": `<svg xmlns="http://www.w3.org/2000/svg"><script>alert(1)</script></svg>`,
 	}
-	for _, name := range []string{"all.gz", "data.bin", "README", "paper.pdf"} {
+	for _, name := range []string{"all.gz", "data.bin", "README", "paper.pdf", strings.Repeat("long_name_", 20)} {
 		files[name] = storedFile("this is " + name)
 	}
 	g := gateway.New(gateway.Config{Source: oneFolder{files: files}, Log: slog.New(slog.DiscardHandler)})

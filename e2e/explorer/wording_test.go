@@ -62,5 +62,6 @@ func TestThePageDoesNotMislead(t *testing.T) {
 	outage := outageMesh(t, bulletin.Entry{Provider: 1, Reason: bulletin.Flaky})
 	browse(t, "wording", "OUTAGE="+serve(t, withPage(outage.Handler())), "MESH="+outage.Genesis.ID().String(),
 		"QUIET="+serve(t, withPage(outageMesh(t).Handler())), "WIPED="+serve(t, withPage(wipedMesh(t).Handler())),
+		"BACK="+serve(t, withPage(outageMesh(t, bulletin.Entry{Provider: 0, Reason: bulletin.Answering}).Handler())),
 		"SETTLING="+settlingAt, fmt.Sprint("PAID=", earned.Paid["provider-1"]))
 }

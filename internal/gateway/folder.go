@@ -74,8 +74,9 @@ func (g *Gateway) serveFolder(w *answer, r *http.Request, folder string, query u
 }
 
 func htmlHead(folder string) string {
-	head := fmt.Sprintf("<!doctype html>\n<meta charset=\"utf-8\">\n<title>/%[1]s</title>\n"+
-		"<style>body{font-family:sans-serif}td{padding-right:2em}td+td{text-align:right}</style>\n<h1>/%[1]s</h1>\n<table>\n", htmlText(folder))
+	head := fmt.Sprintf("<!doctype html>\n<meta charset=\"utf-8\">\n<meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">\n<title>/%[1]s</title>\n"+
+		"<style>body{font-family:sans-serif}h1,a{overflow-wrap:anywhere}td{padding-right:2em}td+td{text-align:right;white-space:nowrap}"+
+		"@media(max-width:600px){tr{display:block;padding:.5em 0}td{display:inline-block}td:first-child{display:block;padding:0}td+td{color:#666}}</style>\n<h1>/%[1]s</h1>\n<table>\n", htmlText(folder))
 	if folder != "" {
 		head += "<tr><td><a href=\"../\">../</a>\n"
 	}

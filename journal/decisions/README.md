@@ -80,6 +80,7 @@
 - [A verdict that one auditor alone has](one-holder.md): Catching up asks the auditor that claims a verdict, since it may be the only one with it.
 - [One planner, and one test for every release](one-planner.md)
 - [One runner, and one judge](one-runner.md): meshlab runs every scenario, and the checker judges every run.
+- [One screen for the archive](one-screen.md)
 - [One debt for each provider ends an overload](overload.md): An overload on the datagram path never ended. One debt for each provider bounds all repeated work.
 - [A reader's own faults, and answers that are not about the item](own-faults-in-reads.md): A reader's own faults, and answers that are not about the item, are not charged to a provider.
 - [Telling the providers' silence from the auditor's deafness](own-trouble.md): An auditor that may be deaf reports "not asked", and blames nobody. *Superseded by [link](link.md).*

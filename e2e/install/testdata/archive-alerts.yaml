@@ -31,6 +31,11 @@ tests:
       - {series: 'auditmesh_archive_dropped_items_total{instance="healthy"}', values: 0x130}
       - {series: 'auditmesh_archive_dropped_items_total{instance="ItemsDropped"}', values: 0x120 8x10}
       - {series: 'auditmesh_archive_items{instance="ArchiveShrank", good_copies="4"}', values: 5000x120 4900x10}
+      - {series: 'auditmesh_archive_items{instance="ingest", good_copies="0"}', values: 7x130}
+      - {series: 'auditmesh_archive_items{instance="ingest", good_copies="1"}', values: 3x130}
+      - {series: 'auditmesh_archive_items_being_placed{instance="ingest", good_copies="0"}', values: 7x130}
+      - {series: 'auditmesh_archive_items_being_placed{instance="ingest", good_copies="1"}', values: 3x130}
+      - {series: 'auditmesh_archive_items_being_placed{instance="ItemsWithNoCopy", good_copies="0"}', values: 0x130}
       - {series: 'auditmesh_archive_new_payees_total{instance="healthy"}', values: 0x120 3x10}
       - {series: 'auditmesh_archive_new_payees_total{instance="PayeesChanged"}', values: 0x120 50x10}
       - {series: 'auditmesh_archive_wanted_copies{instance="healthy"}', values: 3x120 4x10}
@@ -58,6 +63,15 @@ tests:
           - {labels: '{alertname="PenaltiesWait", instance="PenaltiesWait"}', value: 1}
           - {labels: '{alertname="InspectionsTroubled", instance="InspectionsTroubled"}', value: 1}
           - {labels: '{alertname="WholeReadsOverdue", instance="WholeReadsOverdue"}', value: 1}
+  - interval: 4m
+    input_series:
+      - {series: 'auditmesh_archive_items_unplaced{instance="FilesStayUnplaced"}', values: 2x400}
+      - {series: 'auditmesh_archive_items_unplaced{instance="ingest"}', values: 1+1x400}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="FilesStayUnplaced", alertstate="firing"})
+        eval_time: 26h
+        exp_samples:
+          - {labels: '{instance="FilesStayUnplaced"}', value: 1}
   - interval: 1m
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

@@ -23,6 +23,8 @@ type Counts struct {
 	ToRepair int64 `json:"items_to_repair"`
 	// Unplaced counts those of them that have no listed copy, such as files that were imported and not yet placed.
 	Unplaced int64 `json:"items_unplaced"`
+	// Placing counts those of ByGood[0] and ByGood[1] that are still getting their first copies, and have lost none.
+	Placing [2]int64 `json:"-"`
 	// Lost counts the copies that are confirmed lost, and not yet replaced.
 	Lost int64 `json:"lost_copies"`
 }
@@ -64,7 +66,7 @@ func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int,
 		c.Coded += weight
 		return Settled, 0, false
 	}
-	good, urgency := len(it.Holders), Settled
+	good, urgency, harmed := len(it.Holders), Settled, false
 	if len(it.Holders) < wanted || !j.allServed(it) {
 		copies := j.AppendCopies(make([]plan.Copy, 0, usualCopies), it)
 		var lost int64
@@ -72,6 +74,7 @@ func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int,
 			if held.State > plan.Unverified {
 				good--
 			}
+			harmed = harmed || held.State > plan.Assigned
 			if held.State == plan.Lost {
 				lost++
 			}
@@ -92,6 +95,9 @@ func (c *Counts) add(j *Judge, it catalog.Item, weight int64) (_ Urgency, _ int,
 	}
 	if counted = it.Size > 0 && !j.Policy.needsNoCopy(it); counted {
 		c.ByGood[min(good, len(c.ByGood)-1)] += weight
+		if good < min(wanted, len(c.Placing)) && !harmed {
+			c.Placing[good] += weight
+		}
 	}
 	return urgency, good, counted
 }

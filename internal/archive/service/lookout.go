@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
+	"github.com/auditmesh/auditmesh/internal/archive/status"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -103,6 +104,7 @@ func (s *Service) noteDrops(a *archive.Archive, change archive.Summary, replaced
 		}
 	}
 	if change.Dropped > 0 {
+		s.metrics.lastDrop.Store(&status.Drop{Change: change.Change, Key: change.Signer, Items: uint64(change.Dropped)})
 		s.metrics.dropped.Add(float64(change.Dropped))
 		s.Log.Warn("a change drops items; if it is not yours, run 'auditmesh archive undo' within a week",
 			"change", change.Change, "key", change.Signer, "items", change.Dropped)

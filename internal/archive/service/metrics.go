@@ -11,17 +11,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/status"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 type metrics struct {
-	handler http.Handler
-	epoch   atomic.Uint64
-	since   atomic.Pointer[time.Time] // when epoch was last changed
-	trouble sync.Map                  // a set of the loops whose last work failed
+	handler  http.Handler
+	epoch    atomic.Uint64
+	since    atomic.Pointer[time.Time] // when epoch was last changed
+	trouble  sync.Map                  // the trouble of each loop whose last work failed
+	lastDrop atomic.Pointer[status.Drop]
 
-	items, failing                            *prometheus.GaugeVec
+	items, placing, failing                   *prometheus.GaugeVec
 	toRepair, unplaced, lost, toMove, standby prometheus.Gauge
 	copies, bytes, uploaded, catchUps         prometheus.Counter
 
@@ -48,6 +50,7 @@ func newMetrics(schedule mesh.Schedule) *metrics {
 	m := &metrics{
 		handler:  promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		items:    add.NewGaugeVec(gauge("items", "Items, by how many good copies they have."), []string{"good_copies"}),
+		placing:  add.NewGaugeVec(gauge("items_being_placed", "Those of them that are still getting their first copies."), []string{"good_copies"}),
 		failing:  add.NewGaugeVec(gauge("provider_failed_epochs", "Epochs in a row that a provider with copies has failed. Those that pass are left out."), []string{"provider"}),
 		toRepair: add.NewGauge(gauge("items_to_repair", "Items with too few good copies.")),
 		unplaced: add.NewGauge(gauge("items_unplaced", "Those of them that have no listed copy.")),
@@ -83,7 +86,8 @@ func newMetrics(schedule mesh.Schedule) *metrics {
 
 func (m *metrics) setTrouble(loop string, err error) {
 	if err != nil {
-		m.trouble.Store(loop, true)
+		t, _ := m.trouble.LoadOrStore(loop, trouble{since: time.Now()})
+		m.trouble.Store(loop, trouble{t.(trouble).since, err.Error()})
 	} else {
 		m.trouble.Delete(loop)
 	}
@@ -100,6 +104,9 @@ func (m *metrics) setRequestsFailing(failing bool) {
 func (m *metrics) setCensus(c *health.Census) {
 	for good, items := range c.ByGood {
 		m.items.WithLabelValues(c.Label(good)).Set(float64(items))
+	}
+	for good, items := range c.Placing {
+		m.placing.WithLabelValues(c.Label(good)).Set(float64(items))
 	}
 	m.items.WithLabelValues("stripes").Set(float64(c.Coded))
 	m.toRepair.Set(float64(c.ToRepair))

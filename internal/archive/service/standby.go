@@ -31,6 +31,12 @@ func (s *standby) defers(due time.Time) bool {
 	return !s.seen.IsZero() && min(time.Since(due), time.Since(s.seen)) < s.delay
 }
 
+func (s *standby) stands() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.seen.IsZero()
+}
+
 // StandBy makes the service wait for another, which may be running, before it does any work.
 func (s *Service) StandBy() {
 	s.standby.mu.Lock()

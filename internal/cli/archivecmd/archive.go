@@ -51,7 +51,7 @@ it, and it takes force two epochs later.`,
 		title    string
 		commands []*cobra.Command
 	}{
-		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.vouchCommand(), f.showCommand(), f.paramsCommand(), f.recoverCommand(), f.upgradeCommand()}},
+		{"The mesh:", []*cobra.Command{f.initCommand(), f.foundCommand(), f.submitCommand(), f.vouchCommand(), f.statusCommand(), f.showCommand(), f.paramsCommand(), f.recoverCommand(), f.upgradeCommand()}},
 		{"Keys:", []*cobra.Command{f.keysCommand(), f.rotateKeyCommand(), f.changesCommand(), f.undoCommand(), f.groupCommand()}},
 		{"Members:", []*cobra.Command{f.addCommand(), f.updateCommand(), f.removeCommand(), f.editProviderCommand(), f.retireCommand()}},
 		{"Providers that join by themselves:", []*cobra.Command{f.policyCommand(), f.inviteCommand(), f.invitationsCommand(), f.revokeCommand(), f.requestsCommand(), f.approveCommand()}},

@@ -29,6 +29,7 @@ type repairFlags struct {
 	policy    health.Policy
 	following bool
 	metrics   string
+	care      careFlags
 	workers   []string
 
 	inspectEvery  time.Duration
@@ -81,6 +82,7 @@ that has no archive folder. With --dry-run it needs no key, and only keeps --met
 	}
 	cmd.Flags().BoolVar(&f.following, "follow", false, "keep running as the archive's service; --max-bytes is then for each verdict")
 	cmd.Flags().StringVar(&f.metrics, "metrics", "", "`address` for /metrics, with --follow (default: off)")
+	f.care.add(cmd)
 	cmd.Flags().StringSliceVar(&f.workers, "worker", nil, "`URL` of a 'repair work' that rebuilds stripes; may be repeated (default: this machine does)")
 	cmd.Flags().DurationVar(&f.inspectEvery, "inspect-every", 0, "mean `time` between two inspections of a provider, with --follow (default: 8m for hourly epochs)")
 	cmd.Flags().BoolVar(&f.noInspections, "no-inspections", false, "do not inspect providers, so that one which borrows its copies or refuses downloads stays paid")
@@ -110,7 +112,7 @@ func (f *repairFlags) check(cmd *cobra.Command, _ []string) error {
 	if every := time.Duration(f.rereadEvery); every > 0 && every < 10*time.Second {
 		return errors.New("--reread-every must be 0, or 10s or more")
 	}
-	return f.checkWorkers()
+	return cmp.Or(f.care.check(f.following), f.checkWorkers())
 }
 
 func (f *repairFlags) watch(cmd *cobra.Command, a *archive.Archive) *verdictWatch {

@@ -35,6 +35,12 @@ func (f *repairFlags) follow(cmd *cobra.Command) error {
 	} else if listener != nil {
 		defer listener.Close()
 	}
+	forPage, err := f.care.listen()
+	if err != nil {
+		return err
+	} else if forPage != nil {
+		defer forPage.Close()
+	}
 	log, flush := streams.StartTextLog(cmd)
 	defer flush()
 	a, unopened := f.archive.open(cmd)
@@ -56,6 +62,9 @@ func (f *repairFlags) follow(cmd *cobra.Command) error {
 		go server.Serve(listener) //nolint:errcheck // it ends when it is closed
 	}
 	log.Info("following", "mesh", a.Genesis.Name)
+	var caring sync.WaitGroup
+	defer caring.Wait()
+	caring.Go(func() { (&carer{careFlags: f.care, service: s, folder: a}).run(cmd.Context(), forPage) })
 	s.Run(cmd.Context())
 	return nil
 }

@@ -30,6 +30,20 @@ type period struct {
 // Whole returns the sum of all providers' shares, and of what nobody earned.
 func (p period) Whole() uint64 { return uint64(p.To-p.From+1) * client.Whole }
 
+// fetch fills in a period that has only its ends.
+func (p *period) fetch(ctx context.Context, d Daemon, standing Standing) error {
+	earned, err := d.Earnings(ctx, standing.Row.ID, p.From, p.To)
+	if err != nil {
+		return err
+	}
+	for _, share := range earned.Paid {
+		p.Paid += share
+	}
+	p.spread, p.basis = earned.Spread, earned.Basis
+	p.Held, p.countedAt = earned.Held, standing.Epoch
+	return nil
+}
+
 // periods divides the epochs up to latest, newest first.
 func periods(first, latest client.Epoch) (all []period) {
 	length := client.Epoch(periodEpochs)
@@ -68,17 +82,12 @@ func (h *history) update(ctx context.Context) ([]period, error) {
 			all[i] = old
 			continue
 		}
-		earned, err := h.daemon.Earnings(ctx, h.provider, p.From, p.To)
+		err := p.fetch(ctx, h.daemon, standing)
 		if i > 0 && remote.MostLack(err) {
 			return all[:i], nil
 		} else if err != nil {
 			return nil, err
 		}
-		for _, share := range earned.Paid {
-			p.Paid += share
-		}
-		p.spread, p.basis = earned.Spread, earned.Basis
-		p.Held, p.countedAt = earned.Held, standing.Epoch
 		all[i], h.known[p.From] = p, p
 	}
 	return all, nil

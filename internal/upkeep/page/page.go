@@ -1,4 +1,4 @@
-// Package page is the web page that a provider's daemon shows to its operator, on localhost.
+// Package page is the web page that a provider's daemon shows to its operator, on localhost, and that of the archive's service.
 package page
 
 import (
@@ -82,7 +82,7 @@ type Config struct {
 }
 
 var (
-	//go:embed page.html style.css
+	//go:embed page.html archive.html style.css
 	files  embed.FS
 	layout = template.Must(template.New("page.html").Funcs(formats).ParseFS(files, "page.html"))
 )
@@ -95,6 +95,7 @@ type page struct {
 	suspension *figure[client.Reason]
 	reach      *figure[struct{}]
 	earnings   *figure[[]period]
+	chosen     *chosen
 }
 
 // New returns the page's handler. What it has begun to fetch ends with ctx.
@@ -107,11 +108,17 @@ func New(ctx context.Context, config Config) http.Handler {
 		standing:   newFigure(ctx, life, d.Standing),
 		suspension: newFigure(ctx, life, d.Suspension),
 		reach:      newFigure(ctx, reachLife, func(ctx context.Context) (struct{}, error) { return struct{}{}, d.Reach(ctx) }),
+		chosen:     &chosen{ctx: ctx, life: life, config: config},
 		earnings:   newFigure(ctx, life, (&history{daemon: d, first: config.Genesis.Schedule.First}).update),
 	}
 	p.reach.shownFor = reachLife // an address that has died is slow to test, and must not look well meanwhile
+	return withStyle(p.show)
+}
+
+// withStyle serves a page and its style sheet.
+func withStyle(show http.HandlerFunc) http.Handler {
 	routes := http.NewServeMux()
-	routes.HandleFunc("GET /{$}", p.show)
+	routes.HandleFunc("GET /{$}", show)
 	routes.HandleFunc("GET /style.css", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/css") // on Windows the registry would decide
 		http.ServeFileFS(w, r, files, "style.css")
@@ -150,10 +157,17 @@ func onlyLocal(next http.Handler) http.Handler {
 func (p *page) show(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	v := view{Config: p.Config, Budget: strings.TrimSpace(r.URL.Query().Get("budget"))}
-	for _, fetched := range []<-chan struct{}{
+	typed := func(field string) string { return strings.TrimSpace(r.URL.Query().Get(field)) }
+	v := view{Config: p.Config, Budget: typed("budget"), From: typed("from"), To: typed("to")}
+	fetches := []<-chan struct{}{
 		p.overview.refresh(), p.space.refresh(), p.standing.refresh(), p.suspension.refresh(), p.reach.refresh(), p.earnings.refresh(),
-	} {
+	}
+	var chosen *figure[period]
+	if v.Chooses() {
+		chosen = p.chosen.of(v.From, v.To)
+		fetches = append(fetches, chosen.refresh())
+	}
+	for _, fetched := range fetches {
 		select {
 		case <-fetched:
 		case <-ctx.Done():
@@ -162,6 +176,13 @@ func (p *page) show(w http.ResponseWriter, r *http.Request) {
 	}
 	v.Overview, v.Space, v.Standing = p.overview.last(), p.space.last(), p.standing.last()
 	v.Suspension, v.Reach, v.Earnings = p.suspension.last(), p.reach.last(), p.earnings.last()
+	if chosen != nil {
+		v.Chosen = chosen.last()
+	}
+	render(w, layout, v)
+}
+
+func render(w http.ResponseWriter, layout *template.Template, v any) {
 	var html bytes.Buffer
 	if err := layout.Execute(&html, v); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)

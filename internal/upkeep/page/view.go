@@ -21,8 +21,8 @@ import (
 // view is what page.html reads.
 type view struct {
 	Config
-	// Budget is as the visitor typed it.
-	Budget string
+	// Budget and the range of epochs are as the visitor typed them.
+	Budget, From, To string
 	// Unfinished means that some figure is still being fetched.
 	Unfinished bool
 
@@ -32,6 +32,7 @@ type view struct {
 	Suspension result[client.Reason]
 	Reach      result[struct{}]
 	Earnings   result[[]period]
+	Chosen     result[period]
 }
 
 var formats = template.FuncMap{
@@ -81,8 +82,14 @@ func (v view) Start(p period) string {
 	return v.Genesis.Schedule.Start(p.From).Local().Format("Jan 2, 15:04")
 }
 
-// Total adds up the periods. It spreads their unseen slots over them all, as `auditmesh rewards` does for that range.
+// Chooses reports whether the visitor has asked for a range of epochs.
+func (v view) Chooses() bool { return v.From != "" || v.To != "" }
+
+// Total is the chosen range, or else adds up the periods. It spreads their unseen slots over them all, as `auditmesh rewards` does for that range.
 func (v view) Total() period {
+	if v.Chooses() {
+		return v.Chosen.Value
+	}
 	all := v.Earnings.Value
 	total := period{From: all[len(all)-1].From, To: all[0].To}
 	for _, p := range all {

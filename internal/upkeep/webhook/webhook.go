@@ -1,4 +1,5 @@
 // Package webhook tells a provider's operator when the provider is suspended or failed, and when that ends.
+// It does the same for an archive that needs a person.
 package webhook
 
 import (
@@ -76,7 +77,6 @@ type Hook struct {
 	url, notes string
 	delivered  State
 	missed     *Event // the last trouble that could not be delivered
-	client     http.Client
 }
 
 // CheckURL returns an error unless a Hook can call the address. Errors never show it, since it may hold a secret.
@@ -90,9 +90,6 @@ func CheckURL(address string) error {
 // New returns a Hook that remembers what it has delivered in the folder notes, unless that is empty.
 func New(address, notes string) *Hook {
 	h := &Hook{url: address, notes: notes, delivered: OK}
-	h.client.Timeout = callLimit
-	// A redirect would turn the POST into a GET, which succeeds and delivers nothing.
-	h.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	if notes != "" {
 		saved, _ := osfile.ReadFile(filepath.Join(notes, noteFile)) // without it, present trouble is told again
 		if state := State(saved); state == Suspended || state == Failed {
@@ -118,7 +115,7 @@ func (h *Hook) Tell(ctx context.Context, news News) error {
 }
 
 func (h *Hook) deliver(ctx context.Context, event Event) error {
-	if err := h.post(ctx, event); err != nil {
+	if err := post(ctx, h.url, event); err != nil {
 		if event.State != OK {
 			h.missed = &event
 		}
@@ -131,14 +128,17 @@ func (h *Hook) deliver(ctx context.Context, event Event) error {
 	return durable.WriteFile(filepath.Join(h.notes, noteFile), []byte(event.State))
 }
 
-func (h *Hook) post(ctx context.Context, event Event) error {
+// A redirect would turn the POST into a GET, which succeeds and delivers nothing.
+var caller = http.Client{Timeout: callLimit, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+func post(ctx context.Context, address string, event any) error {
 	body, _ := json.Marshal(event) // it has only plain fields
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {
 		return withoutURL(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
-	answer, err := h.client.Do(request)
+	answer, err := caller.Do(request)
 	if err != nil {
 		return withoutURL(err)
 	}

@@ -20,6 +20,30 @@ for (const [device, viewport] of Object.entries({ desktop: DESKTOP, phone: PHONE
   });
 }
 
+test("a volunteer can choose a range of epochs", async (t) => {
+  const page = await visitor(t);
+  await page.goto(setting("PAGE"));
+  const choose = async (from: string, to: string) => {
+    await page.getByLabel("From epoch").fill(from);
+    await page.getByLabel("to epoch").fill(to);
+    await page.getByRole("textbox").fill("1000.000000");
+    await page.getByRole("button").click();
+  };
+  await choose("3", "2");
+  await sees(page, "the earlier one first");
+  await choose("2", "10");
+  await sees(page, "--from 2 --to 10");
+  const shown = await card(page, "Earnings").innerText();
+  const command = /auditmesh (rewards .*)/.exec(shown)?.[1]?.split(" ") ?? assert.fail(shown);
+  const printed = execFileSync(setting("PROGRAM"), [...command, "--genesis", setting("GENESIS"), "--json"], {
+    encoding: "utf8",
+  });
+  assert.equal(
+    /(\S+) paid,/.exec(shown)?.[1],
+    (JSON.parse(printed) as { payments: { amount: string }[] }).payments[0]?.amount,
+  );
+});
+
 test("its earnings are those of rewards, and of the explorer", async (t) => {
   const page = await visitor(t);
   await page.goto(setting("PAGE"));

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test, type TestContext } from "node:test";
-import { setting, visitor } from "./browser.js";
+import { PHONE, setting, shoot, visitor } from "./browser.js";
 
 async function listing(t: TestContext) {
   const page = await visitor(t);
@@ -18,6 +18,16 @@ for (const name of ["all.gz", "data.bin", "README", "paper.pdf"]) {
     assert.equal(await readFile(await saved.path(), "utf8"), `this is ${name}`);
   });
 }
+
+test("the listing fits a phone, at its own size", async (t) => {
+  const page = await visitor(t, { viewport: PHONE, isMobile: true });
+  await page.goto(setting("FOLDER"));
+  await shoot(page, "phone-gateway");
+  assert.deepEqual(await page.evaluate(() => [innerWidth, document.documentElement.scrollWidth]), [
+    PHONE.width,
+    PHONE.width,
+  ]);
+});
 
 test("audio plays", async (t) => {
   const page = await listing(t);

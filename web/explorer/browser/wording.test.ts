@@ -68,3 +68,10 @@ test("a server that is no URL is refused with what to correct", async (t) => {
     assert.match(await page.locator(".notice").first().innerText(), /\?server=.*Give a whole URL/);
   }
 });
+
+test("the list shows a failed provider that answers again", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${setting("BACK")}#/providers`);
+  await page.getByRole("cell", { name: "answers again" }).waitFor();
+  await shoot(page, "answers-again");
+});

@@ -37,6 +37,9 @@ export function ProvidersPage({ view }: Shown) {
   );
 }
 
+/** A provider that answers again still fails these. */
+const BY_ARCHIVE = ["failed-inspection", "failed-downloads"];
+
 function List({ columns }: { columns: Columns }) {
   const [selection, setSelection] = useState(lastSelection);
   useEffect(() => void (lastSelection = selection), [selection]);
@@ -102,7 +105,7 @@ function Cells({
     <a href={link({ page: "providers", subject: String(id) })}>
       <bdi>{names[id]}</bdi>
     </a>,
-    news && news !== "answering" && !hasFailed(standing) ? (
+    news && (news === "answering") === hasFailed(standing) && !BY_ARCHIVE.includes(standing) ? (
       <Badge status={news} />
     ) : (
       <Badge status={standing} doubt={doubts[id]} />

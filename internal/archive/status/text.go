@@ -1,0 +1,82 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+)
+
+// namesShown is how many providers a line names.
+const namesShown = 5
+
+// A Line is one row of the summary, which the command and the page both show.
+type Line struct{ Label, Text string }
+
+// Summary returns the status in words, without its needs and data sets.
+func (s *Status) Summary() []Line {
+	rented, room := humanize.IBytes(s.Rented), humanize.IBytes(s.Room.Free)
+	if s.Stored > 0 {
+		rented += fmt.Sprintf(", which is %.2f for each stored byte", float64(s.Rented)/float64(s.Stored))
+	}
+	if s.Room.Unlimited > 0 {
+		room += fmt.Sprintf(", and %d providers state no limit", s.Room.Unlimited)
+	}
+	lines := []Line{
+		{"stored", fmt.Sprintf("%s in %d items", humanize.IBytes(s.Stored), s.Items.All())},
+		{"rented", rented},
+		{"free room", room},
+		{"to repair", fmt.Sprintf("%d items, and %d of %d stripes", s.Items.Repairing+s.Items.AtRisk+s.Items.Unreadable, s.StripesToRebuild, s.Stripes)},
+		{"being placed", fmt.Sprintf("%d items", s.Items.Placing)},
+		{"providers", fmt.Sprintf("%d pass, and %d fail", s.Providers.Passing, s.Providers.Failing)},
+		{"stopped", some(s.Providers.Stopped)},
+		{"convicted", some(s.Providers.Convicted)},
+		{"service", s.serviceText()},
+	}
+	if s.Service != nil && s.Service.LastDrop != nil {
+		lines = append(lines, Line{"last drop", s.Service.LastDrop.String()})
+	}
+	return lines
+}
+
+func (d *Drop) String() string {
+	return fmt.Sprintf("change %d, signed by %s, dropped %d items; if it is not yours, run 'auditmesh archive undo' within a week", d.Change, d.Key, d.Items)
+}
+
+func (s *Status) serviceText() string {
+	switch service := s.Service; {
+	case service == nil:
+		return "none has run in this folder"
+	case !s.serviceRuns:
+		return "last seen at " + service.Seen.UTC().Format("2006-01-02 15:04:05 UTC")
+	case service.Standby:
+		return "standing by for another"
+	}
+	return "running"
+}
+
+func some(l archive.Listing[string]) string {
+	if l.Count == 0 {
+		return "none"
+	}
+	text := strings.Join(l.First[:min(l.Count, namesShown)], ", ")
+	if l.Count > namesShown {
+		text += fmt.Sprintf(", and %d more", l.Count-namesShown)
+	}
+	return text
+}
+
+// String returns the counts that are not zero, worst first.
+func (c Counts) String() string {
+	var parts []string
+	words := [...]string{sound: "sound", repairing: "to repair", placing: "being placed", atRisk: "at risk", unreadable: "unreadable"}
+	for state, word := range slices.Backward(words[:]) {
+		if n := *c.fields()[state]; n > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", n, word))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
