@@ -114,6 +114,7 @@ func (d *desk) command(args []any) *exec.Cmd {
 type cost struct {
 	wall, cpu time.Duration
 	memory    uint64
+	written   uint64 // to sockets and files, by the last sample
 }
 
 func (c cost) print(name string) {
@@ -139,7 +140,8 @@ func (d *desk) run(into any, args ...any) (c cost) {
 		case <-samples:
 			if process, err := procfs.NewProc(cmd.Process.Pid); err == nil {
 				status, _ := process.NewStatus()
-				c.memory = max(c.memory, status.RssAnon)
+				traffic, _ := process.IO()
+				c.memory, c.written = max(c.memory, status.RssAnon), max(c.written, traffic.WChar)
 			}
 		case err := <-ended:
 			c.wall, c.cpu = time.Since(began), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()

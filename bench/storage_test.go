@@ -46,6 +46,8 @@ type site struct {
 	client    *client.Client
 	// providerCount replaces siteProviders, unless it is 0.
 	providerCount int
+	// epoch replaces an epoch of 10 s, unless it is empty.
+	epoch string
 	// uplinks, unless nil, puts each provider behind a capped uplink, and counts the bytes that they send.
 	uplinks *atomic.Int64
 	// behind, unless nil, returns the public address of a provider's daemon.
@@ -152,7 +154,7 @@ func (s *site) expectCopies(first int) {
 }
 
 func (s *site) found() {
-	s.run(nil, "archive", "found", "--name", "bench", "--test", "--start", "2s", "--epoch", "10s", "--param", "min_runs=40")
+	s.run(nil, "archive", "found", "--name", "bench", "--test", "--start", "2s", "--epoch", cmp.Or(s.epoch, "10s"), "--param", "min_runs=40")
 	must(0, os.Link(s.path("archive/genesis.json"), s.path("genesis.json")))
 	row("provider serve, until it answers", "%v", rounded(s.startProviders("--genesis", "genesis.json", "--jobs", 2, "--allow", loopback)))
 	for i, addr := range s.auditors {

@@ -90,7 +90,7 @@ func measure(work func()) (c cost) {
 
 // each prints the cost of one of so many equal steps.
 func (c cost) each(name string, steps int) {
-	cost{c.wall / time.Duration(steps), c.cpu / time.Duration(steps), c.memory}.print(name)
+	cost{wall: c.wall / time.Duration(steps), cpu: c.cpu / time.Duration(steps), memory: c.memory}.print(name)
 }
 
 // TestEverydayCommandsOnStripes is TestEverydayCommands for files that lie only in stripes.
@@ -275,7 +275,7 @@ func (s *stripedArchive) changes() {
 			d := draft()
 			must(0, s.Begin())
 			c := measure(func() { must(0, s.Commit(d)) })
-			sum = cost{sum.wall + c.wall, sum.cpu + c.cpu, max(sum.memory, c.memory)}
+			sum = cost{wall: sum.wall + c.wall, cpu: sum.cpu + c.cpu, memory: max(sum.memory, c.memory)}
 			seq := s.Version.Ref().Seq
 			counted += must(s.Store.Header(seq)).LeastAmounts().Bytes
 			for _, sub := range []string{"trees", "index"} {

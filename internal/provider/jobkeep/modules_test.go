@@ -66,3 +66,18 @@ func TestNoModuleIsDeletedToMakeRoom(t *testing.T) {
 		t.Errorf("a full disk gives %v, and a full folder %v", onFullDisk, overLimit)
 	}
 }
+
+// Auditors could not fetch such a part, and the provider's pay would be held for good.
+func TestAManifestThatMisstatesTheSizeOfAKeptPartIsRefused(t *testing.T) {
+	m, part := &Modules{Dir: t.TempDir()}, job.PartOf([]byte("kept"))
+	if err := keep(m, "kept", 1); err != nil {
+		t.Fatal(err)
+	}
+	if lacking, err := m.Renew(2, []job.Part{part, {Size: 1}}); err != nil || len(lacking) != 1 || lacking[0] == part {
+		t.Errorf("%v are lacking: %v", lacking, err)
+	}
+	part.Size--
+	if _, err := m.Renew(2, []job.Part{part}); !errors.Is(err, ErrWrongSize) || !serves(t, m.Dir, "kept") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,71 @@
+package bundle
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+)
+
+func manifestOf(t *testing.T, seed string, files ...File) *job.Manifest {
+	set, err := New(files...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return set.Manifest(job.Part{Size: 1}, seed)
+}
+
+func TestSmallFilesSharePartsAndALargeOneKeepsItsOwn(t *testing.T) {
+	files := []File{{Name: "reference", Data: bytes.Repeat([]byte("abc"), job.PartBytes/2)}}
+	alone := manifestOf(t, "", files...).Parts
+	for i := range 5000 {
+		files = append(files, File{Name: fmt.Sprint("counts/", i), Data: []byte(fmt.Sprint(i))}, File{Name: fmt.Sprint("script", i), Data: []byte{1}})
+	}
+	if together := manifestOf(t, "", files...).Parts; len(together) != 4 || !slices.Equal(together[1:3], alone) {
+		t.Errorf("the parts are %v, and the large file's own %v", together, alone)
+	}
+}
+
+func TestTheSeedDependsOnWhatFilesHoldAndNotOnTheirSource(t *testing.T) {
+	local := File{Name: "a", Data: []byte("data")}
+	seed := manifestOf(t, "", local).Seed
+	if manifestOf(t, "", File{Name: "a", Item: content.ID(local.Data), Size: 4}).Seed != seed ||
+		manifestOf(t, "", File{Name: "a", Data: []byte("date")}).Seed == seed || manifestOf(t, "1", local).Seed == seed {
+		t.Fail()
+	}
+}
+
+func TestASavedFolderHasAllFilesOrNoneAndNothingLandsOutsideIt(t *testing.T) {
+	parent := t.TempDir()
+	dir, good := filepath.Join(parent, "out"), []File{{Name: "a/b", Data: []byte("1")}, {Name: "c", Data: []byte{}}}
+	for _, bad := range []string{"../escaped", "/escaped", "a/../../escaped", "c", "c/d"} {
+		err := Save(dir, append(slices.Clone(good), File{Name: bad}))
+		if left, _ := os.ReadDir(parent); err == nil || len(left) > 0 {
+			t.Fatalf("%s gave %v, and left %v", bad, err, left)
+		}
+	}
+	if err := errors.Join(os.Mkdir(dir, 0o700), Save(dir, good)); err != nil {
+		t.Fatal(err)
+	}
+	if Save(dir, []File{{Name: "c", Data: []byte("other")}}) == nil {
+		t.Error("a folder with files was replaced")
+	}
+	if got, err := Read(".", dir, 1); err != nil || !reflect.DeepEqual(got, good) {
+		t.Errorf("got %v, %v", got, err)
+	}
+	if _, err := Read(".", dir, 0); err == nil {
+		t.Error("a folder over the limit was read")
+	}
+	if os.Symlink(filepath.Join(dir, "c"), filepath.Join(dir, "link")) == nil {
+		if _, err := Read(".", dir, 100); err == nil {
+			t.Error("a link was followed")
+		}
+	}
+}
