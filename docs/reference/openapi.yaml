@@ -399,20 +399,34 @@ paths:
     get:
       tags: [live]
       operationId: getModule
-      summary: A job's module.
+      summary: A job's module, manifest or part. With a client's permit, the auditor first fetches one that it lacks.
+      parameters: [{name: permit, in: query, schema: {type: string}}]
       responses: *file
+    post:
+      tags: [intake]
+      operationId: offerModule
+      summary: Offer a module, manifest or part for a job that has yet to run.
+      parameters:
+        - {name: permit, in: query, required: true, description: "The client's permit for this hash, as sandbox.md defines it.", schema: {type: string}}
+        - {name: local, in: query, description: Do not ask other auditors for it., schema: {type: string}}
+      responses:
+        "202": {description: "The auditor lacks it, and takes an upload."}
+        "204": {description: The auditor has it.}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "403": {description: "The permit has expired, is for another hash, or is not an authorized client's."}
     put:
       tags: [intake]
       operationId: putModule
-      summary: Upload the module that an accepted record names.
+      summary: Upload the module that an accepted record or offer names.
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
         "204": {description: The module is stored.}
         "400": {$ref: "#/components/responses/Malformed"}
-        "403": {description: No record names this module.}
+        "403": {description: No record or offer names this module.}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Busy"}
+        "507": {description: The auditor's disk has no room for it.}
   /v1/job-inputs/v1/{kind}/{prefix}/{hash}:
     parameters:
       - {name: kind, in: path, required: true, schema: {type: string, enum: [items, trees]}}

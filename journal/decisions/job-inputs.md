@@ -7,7 +7,7 @@ and each claim sent every voter to the same holder. At 300 auditors a conviction
 Three schedulers had grown around this, and the last, a rota, was switched off above 16 auditors. Tests showed an honest provider forfeiting its pay, a cheat that was never held, and a held job that was never freed.
 
 **Design.** Package `rerun` is a pure machine with one queue, and a state for each job. It fetches to disk, resumably, and runs later. Auditors serve whole inputs in a stock provider's layout,
-so the usual download verifies each group, resumes, and races past a peer that drips. The verdict's rules and the signed formats are unchanged. [The manual](../../docs/guides/jobs.md#re-runs) lists the rules.
+so the usual download verifies each group, resumes, and races past a peer that drips. The verdict's rules and the signed formats are unchanged. [The manual](../../docs/concepts/jobs.md#re-runs) lists the rules.
 
 ## What was tried
 

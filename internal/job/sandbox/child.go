@@ -150,12 +150,13 @@ func (p *parent) begin(o order) (t task, stop func(), err error) {
 	}
 	// A job that asks for little memory needs no less room to be compiled.
 	memory := max(t.MemoryBytes, min(job.DefaultMemoryBytes, o.Params.JobMemoryBytes))
+	var files uint64
 	if t.manifest != nil {
-		memory += t.manifest.DiskBytes
+		files = t.manifest.DiskBytes
 	}
-	debug.SetMemoryLimit(int64(memory) + softMemory)
+	debug.SetMemoryLimit(int64(memory+files) + softMemory)
 	ctx, stop := context.WithCancel(context.Background())
-	go p.watch(ctx, 2*memory+spareMemory)
+	go p.watch(ctx, 2*memory+files+spareMemory)
 	return t, stop, nil
 }
 
