@@ -88,6 +88,7 @@ func TestPythonBatch(t *testing.T) {
 	must(0, os.RemoveAll(s.path("files")))
 	must(0, os.RemoveAll(s.path("python-runtime")))
 	s.found()
+	s.run(nil, "job", "run", "walk.py", "--local", "walk.py", "--file", "reference", "--", 0) // saves the published runtime, which is no upload
 	row("the batch", "%d jobs of %d steps on %d MB, at %d daemons on %d cores", len(want), steps, total/1e6, len(s.providers), runtime.NumCPU())
 
 	s.runPythonBatch("job batch", "plain.jsonl", want, steps)

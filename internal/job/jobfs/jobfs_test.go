@@ -125,13 +125,15 @@ func TestTheQuotaStopsAJobAtTheSameByteEverywhere(t *testing.T) {
 		do    func(*FS, wasi.File)
 		stops bool
 	}{
-		"the last byte":  {func(_ *FS, f wasi.File) { _, _ = f.Pwrite([]byte{1}, 8191) }, false},
-		"one more":       {func(_ *FS, f wasi.File) { _, _ = f.Pwrite([]byte{1}, 8192) }, true},
-		"a vast offset":  {func(_ *FS, f wasi.File) { _, _ = f.Pwrite([]byte{1}, math.MaxInt64) }, true},
-		"a vast hole":    {func(_ *FS, f wasi.File) { _ = f.Truncate(math.MaxInt64) }, true},
-		"a folder":       {func(on *FS, f wasi.File) { _, _ = f.Truncate(4097), on.Mkdir("out/d", 0) }, true},
-		"removed, open":  {func(on *FS, f wasi.File) { _, _, _ = f.Truncate(8192), on.Unlink("tmp/f"), on.Mkdir("out/d", 0) }, true},
-		"removed, ended": {func(on *FS, f wasi.File) { _, _, _, _ = f.Truncate(8192), on.Unlink("tmp/f"), f.Close(), on.Mkdir("out/d", 0) }, false},
+		"the last byte": {func(_ *FS, f wasi.File) { _, _ = f.Pwrite([]byte{1}, 8191) }, false},
+		"one more":      {func(_ *FS, f wasi.File) { _, _ = f.Pwrite([]byte{1}, 8192) }, true},
+		"a vast offset": {func(_ *FS, f wasi.File) { _, _ = f.Pwrite([]byte{1}, math.MaxInt64) }, true},
+		"a vast hole":   {func(_ *FS, f wasi.File) { _ = f.Truncate(math.MaxInt64) }, true},
+		"a folder":      {func(on *FS, f wasi.File) { _, _ = f.Truncate(4097), on.Mkdir("out/d", 0) }, true},
+		"removed, open": {func(on *FS, f wasi.File) { _, _, _ = f.Truncate(8192), on.Unlink("tmp/f"), on.Mkdir("out/d", 0) }, true},
+		"removed, ended": {func(on *FS, f wasi.File) {
+			_, _, _, _ = f.Truncate(8192), on.Unlink("tmp/f"), f.Close(), on.Mkdir("out/d", 0)
+		}, false},
 	} {
 		func() {
 			defer func() {
