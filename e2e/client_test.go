@@ -121,6 +121,7 @@ func TestAClientsCommandsAgainstARunningMesh(t *testing.T) {
 	step("the worked example", (*user).followWorkedExample)
 	step("larger jobs", (*user).runLargerJobs)
 	step("jobs with files", (*user).runJobsWithFiles)
+	step("the example in Python", (*user).followPythonExample)
 	step("jobs that fail", (*user).runFaultyJobs)
 	step("export", (*user).export)
 	step("mistakes", (*user).makeMistakes)

@@ -4,10 +4,12 @@ package e2e
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/job/jobtest"
@@ -45,4 +47,36 @@ func (u *user) runJobsWithFiles() {
 	u.run(1, "stay inside its folder", "job run gather.wasm --file ../up=reference")
 	u.run(3, "no local file", "job run gather.wasm --file samples/absent")
 	u.run(1, "over the limit", "job run gather.wasm --time 2h")
+}
+
+var pythonRuntime = flag.String("python", "", "the `folder` that 'make python-runtime' has built; the example of docs/guides/jobs.md needs it")
+
+// followPythonExample publishes the runtime, runs the example of docs/guides/jobs.md as it is written, and checks its totals.
+func (u *user) followPythonExample() {
+	if *pythonRuntime == "" {
+		u.Skip("it needs -python")
+	}
+	for _, command := range []string{"import " + *pythonRuntime, "place", "publish " + *pythonRuntime} {
+		u.run(0, "", "archive %s --archive %s/archive", command, u.mesh.Dir)
+	}
+	u.changed = u.epoch("verdict")
+	u.awaitVerdicts(4)
+	page, err := os.ReadFile("../docs/guides/jobs.md")
+	u.check(err)
+	blocks := regexp.MustCompile("(?s)## Worked example.*?```python\n(.*?)```.*?```python\n(.*?)```.*?```sh\n(.*?)```").FindSubmatch(page)
+	writeTestFile(u.T, filepath.Join(u.dir, "tally.py"), blocks[1])
+	writeTestFile(u.T, filepath.Join(u.dir, "total.py"), blocks[2])
+	got := u.runScript(blocks[3])
+	files, err := filepath.Glob(filepath.Join(u.mesh.Dir, "samples", "*"))
+	u.check(err)
+	n := map[string]int{}
+	for _, file := range files {
+		for word := range strings.FieldsSeq(string(u.read(file))) {
+			n[word]++
+		}
+	}
+	if want := fmt.Sprintf("people,%d\nproof,%d\ntime,%d\n", n["auditor"]+n["provider"], n["seal"]+n["root"], n["epoch"]+n["slot"]); !strings.HasSuffix(got, want) {
+		u.Errorf("want %q at the end of:\n%s", want, got)
+	}
+	u.Log(got)
 }

@@ -79,6 +79,18 @@ func (u *user) awaitVerdicts(count client.Epoch) {
 	}
 }
 
+// runScript runs the commands of a page, and returns all that they print.
+func (u *user) runScript(commands []byte) string {
+	script := exec.Command("bash", "-e", "-o", "pipefail", "-c", string(commands))
+	script.Dir = u.dir
+	script.Env = append(os.Environ(), "AUDITMESH_STATE="+u.state, "PATH="+filepath.Dir(u.program)+":"+os.Getenv("PATH"), "LC_ALL=C")
+	out, err := script.CombinedOutput()
+	if err != nil {
+		u.Fatalf("%v:\n%s", err, out)
+	}
+	return string(out)
+}
+
 // followWorkedExample runs the example of docs/guides/client.md as it is written, and checks each row of its table.
 func (u *user) followWorkedExample() {
 	page, err := os.ReadFile("../docs/guides/client.md")
@@ -87,12 +99,7 @@ func (u *user) followWorkedExample() {
 	writeTestFile(u.T, filepath.Join(u.dir, "count.go"), blocks[1])
 	samples := filepath.Join(u.mesh.Dir, "samples")
 	u.awaitVerdicts(2)
-	script := exec.Command("bash", "-e", "-o", "pipefail", "-c", string(blocks[2]))
-	script.Dir = u.dir
-	script.Env = append(os.Environ(), "AUDITMESH_STATE="+u.state, "PATH="+filepath.Dir(u.program)+":"+os.Getenv("PATH"), "LC_ALL=C")
-	if out, err := script.CombinedOutput(); err != nil {
-		u.Fatalf("%v:\n%s", err, out)
-	}
+	u.runScript(blocks[2])
 	files, err := os.ReadDir(samples)
 	u.check(err)
 	var want strings.Builder
