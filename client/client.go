@@ -91,20 +91,21 @@ type Options struct {
 
 // Client is a reader of one mesh. It is safe for concurrent use.
 type Client struct {
-	genesis  *Genesis
-	options  Options
-	pool     *remote.Pool
-	fetcher  *fetch.Fetcher
-	kept     *fetch.Pool
-	stripes  *shards.Reader
-	company  download.Company
-	guarded  *http.Client // for addresses that the mesh lists
-	auditors *http.Client // guarded, unless the caller gave its own
-	state    *state
-	routed   routeMark
-	names    publishedNames
-	proved   provedItems
-	clocks   serverClocks
+	genesis    *Genesis
+	options    Options
+	pool       *remote.Pool
+	fetcher    *fetch.Fetcher
+	kept       *fetch.Pool
+	stripes    *shards.Reader
+	company    download.Company
+	complainer complainer
+	guarded    *http.Client // for addresses that the mesh lists
+	auditors   *http.Client // guarded, unless the caller gave its own
+	state      *state
+	routed     routeMark
+	names      publishedNames
+	proved     provedItems
+	clocks     serverClocks
 
 	shortcuts    shortcuts
 	bulletins    *remote.Bulletins

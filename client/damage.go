@@ -36,13 +36,21 @@ func (d *damageReporter) watch(id ItemID, holders []Holder) {
 
 func (d *damageReporter) Read(ctx context.Context, w io.Writer, from fetch.Source, id ItemID, size, offset, length uint64) (uint64, error) {
 	n, err := d.Reader.Read(ctx, w, from, id, size, offset, length)
-	if fetch.OutcomeOf(err) != mesh.BadData {
+	outcome := fetch.OutcomeOf(err)
+	failed := outcome == mesh.NoAnswer && ctx.Err() == nil && !errors.As(err, new(*fetch.Paused)) && !errors.Is(err, fetch.ErrForbidden)
+	if outcome != mesh.BadData && !failed {
 		return n, err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, h := range d.holders[id] {
 		if h.Provider.URL != from.URL || h.Provider.Key != from.Key || h.Status == CopyLost || h.Status == CopyNotDue && errors.Is(err, fetch.ErrMissing) {
+			continue
+		}
+		if failed {
+			if h.Status == CopyPassing {
+				d.verdict.client.complainer.complain(ctx, d.verdict, h.Provider.ID)
+			}
 			continue
 		}
 		if key := (heldShard{id, h.Provider.ID}); !d.reported[key] {

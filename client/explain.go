@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/auditmesh/auditmesh/internal/format/inspection/grounds"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
 )
 
@@ -53,6 +55,10 @@ func (v *Verdict) Explain(ctx context.Context, s Subject) (*Explanation, error) 
 		return nil, err
 	}
 	x := explain.New(epoch, answers)
+	if x.Provider.Inspection != (verdict.Inspection{}) {
+		record, err := v.Records(ctx).Record(grounds.Key(s.Provider))
+		x.Tests, x.TestsUnknown = grounds.Decode(record), err != nil // servers keep old catalogs for less long than verdicts
+	}
 	if x.Copy == nil || x.Copy.Holder == nil {
 		return x, nil
 	}
@@ -61,7 +67,7 @@ func (v *Verdict) Explain(ctx context.Context, s Subject) (*Explanation, error) 
 
 // ProveExplanation returns an evidence file with every auditor's signed
 // reports, from which CheckEvidence gives the same explanation offline, apart
-// from the copy's last check.
+// from the copy's last check and the archive's tests.
 func (v *Verdict) ProveExplanation(ctx context.Context, s Subject) ([]byte, error) {
 	evidence, err := v.gather(ctx, v.questionsOn(s))
 	if err != nil {

@@ -14,7 +14,7 @@ servers:
 tags:
   - {name: files, description: Served by auditors and by static mirrors.}
   - {name: live, description: Served by auditors only.}
-  - {name: intake, description: "What the archive, providers and clients send to auditors. Apart from reports of damage, it is signed or named by a hash."}
+  - {name: intake, description: "What the archive, providers and clients send to auditors. Apart from reports of damage and of failed downloads, it is signed or named by a hash."}
   - {name: inspections, description: "Served by a provider's daemon, to the archive."}
 paths:
   /v1/genesis.json:
@@ -332,6 +332,22 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {description: Too many reports from this sender are waiting. Ask another.}
+  /v1/complaints:
+    post:
+      tags: [intake]
+      operationId: reportFailedDownload
+      summary: Say that a provider has failed a download, so that the archive may test it sooner. The body is the version 1, the count 1 and the provider, each a uint.
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses:
+        "204": {description: "It is listed for ten minutes, or until its network sends another or 64 other networks do."}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+    get:
+      tags: [intake]
+      operationId: listFailedDownloads
+      summary: The providers that readers have lately reported here. Nothing proves a report.
+      responses:
+        "200": {description: "The version 1, a count of up to 64, and so many providers, each a uint."}
   /v1/certificate:
     post:
       tags: [intake]

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/auditor/complaints"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/serve"
@@ -114,6 +115,7 @@ func (n *node) publicRoutes() http.Handler {
 	mux.HandleFunc("GET /v1/receipts/{epoch}/{slot}", n.serveReceipt)
 	mux.Handle("POST /"+remote.CertificatePath, n.certificateHandler())
 	n.intakeRoutes(mux)
+	new(complaints.Box).Routes(mux, readUpload, senders)
 	serve.Explorer(mux)
 	return mux
 }

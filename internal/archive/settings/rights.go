@@ -1,6 +1,10 @@
 package settings
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/format/inspection/grounds"
+)
 
 // These functions group the kinds of record by who needs to write them.
 
@@ -9,10 +13,10 @@ func IsPolicy(kind uint8) bool {
 	return slices.Contains([]uint8{invitationKind.Number(), policyKind.Number(), relayKind.Number()}, kind)
 }
 
-// IsAboutProviders reports whether records of a kind say what providers have asked for, are to give up, or have yet to prove.
+// IsAboutProviders reports whether records of a kind say what providers have asked for, are to give up, have yet to prove, or have failed.
 func IsAboutProviders(kind uint8) bool {
 	return slices.Contains([]uint8{memberKind.Number(), networkKind.Number(), returnKind.Number(), moveKind.Number(), unprovedKind.Number(),
-		trialRateKinds[SetByArchive].Number(), trialRateKinds[AskedByProvider].Number()}, kind)
+		trialRateKinds[SetByArchive].Number(), trialRateKinds[AskedByProvider].Number(), grounds.Kind()}, kind)
 }
 
 // SaysWhatToKeep reports whether the record of a kind says how many copies or shards to keep, or how long to wait for

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/inspection/grounds"
 	"github.com/auditmesh/auditmesh/internal/format/proof"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -42,6 +43,10 @@ type Explanation struct {
 	Seen   *verdict.Seen   `json:"seen,omitempty"`
 	Earned *verdict.Earned `json:"earned,omitempty"`
 	Copy   *Copy           `json:"copy,omitempty"`
+	// Tests are the latest inspections before its penalty, oldest first. They are the archive's word.
+	Tests []grounds.Test `json:"tests,omitempty"`
+	// TestsUnknown says that no server proved whether there are any.
+	TestsUnknown bool `json:"tests_unknown,omitempty"`
 }
 
 // Slot is what all auditors saw in one slot.

@@ -23,6 +23,7 @@ func (x *Explanation) WriteText(w io.Writer) {
 	x.writeReason(w)
 	fmt.Fprintf(w, "Its score is %.1f%%, and its share of the reward %.4g%%.\n", percent(uint64(p.Score), verdict.Unit), percent(p.Share, verdict.Whole))
 	x.writePay(w)
+	x.writeTests(w)
 	if p.Challenges > 0 {
 		x.writeLines(w)
 		x.writeSlots(w)

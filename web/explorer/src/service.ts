@@ -11,6 +11,8 @@ import {
   type Verdict,
   Verifier,
 } from "../../verifier/src/index.js";
+import { decodeGrounds, groundsKey } from "../../verifier/src/grounds.js";
+import { fromHex } from "../../verifier/src/wire.js";
 import { toColumns } from "./columns.js";
 import { countCopies } from "./copies.js";
 import { type FindingState, stateOf } from "./finding.js";
@@ -177,6 +179,10 @@ export async function openService(server: string, onBytes: (count: number) => vo
       return { total: all.length, count: found.length, first: found.slice(0, limit) };
     },
     wrongJobs: async (root: string, id: number) => (await under(root).ask({ kind: "wrong-jobs", id })).wrongJobs ?? [],
+    async inspectionTests(root: string, id: number) {
+      const { record } = await under(root).ask({ kind: "record", id: groundsKey(id) });
+      return record ? decodeGrounds(fromHex(record, record.length / 2)) : [];
+    },
     earning: (root: string, id: number) => earningOf(under(root), id),
     /**
      * A provider's pay by period, oldest first, for as far back as the server has statements. Later verdicts settle

@@ -1,7 +1,7 @@
 import { hasFailed, type JobPay, type ProviderRow, UNIT, WHOLE } from "../../../verifier/src/rows.js";
 import { useCall } from "../client.js";
 import type { Shown } from "../follow.js";
-import { bytes, count, percent, plural, short } from "../format.js";
+import { bytes, count, percent, plural, short, time } from "../format.js";
 import { Suspension } from "../parts/bulletin.js";
 import { Bars, epochAxis, Legend } from "../parts/charts.js";
 import { EarningsCard } from "../parts/earnings.js";
@@ -21,6 +21,7 @@ export function ProviderPage({ view, id }: Shown & { id: number }) {
           <>
             <Summary row={row} view={view} />
             {row.runs === 0 && <LastFailure view={view} id={id} />}
+            {row.inspection && <InspectionTests root={view.root} id={id} />}
             {row.jobPay && <HeldJobPay pay={row.jobPay} />}
             <Card title="Auditors by slots" note="time runs downwards">
               <Grid root={view.root} provider={id} />
@@ -154,6 +155,36 @@ function Details({ row }: { row: ProviderRow }) {
           "Runs failed": `${count(row.endedRuns)} of ${count(row.plannedRuns)}`,
         }}
       />
+    </Card>
+  );
+}
+
+const UNITS: Partial<Record<string, string>> = { pause: "KiB", hash: "blocks" };
+
+function InspectionTests({ root, id }: { root: string; id: number }) {
+  return (
+    <Card title="Inspections" note="the archive's last tests before the penalty">
+      <Checked outcome={useCall("inspectionTests", root, id)}>
+        {(tests) =>
+          tests.length === 0 ? (
+            <p>The archive lists none. The penalty comes from a stated limit, or from a person.</p>
+          ) : (
+            <Table
+              columns={["Time", "Test", "Outcome", "Served", "Took", "Item"]}
+              rows={tests.map((test) => [
+                time(test.time * 1000),
+                test.kind,
+                <span class={`badge ${test.failed ? "bad" : "good"}`}>{test.outcome}</span>,
+                `${count(test.served)} of ${count(test.asked)} ${UNITS[test.kind] ?? "bytes"}`,
+                `${(test.millis / 1000).toFixed(1)} s`,
+                <a href={link({ page: "items", subject: test.item })}>
+                  <code>{short(test.item)}</code>
+                </a>,
+              ])}
+            />
+          )
+        }
+      </Checked>
     </Card>
   );
 }
