@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+	"github.com/auditmesh/auditmesh/internal/lab/cheat"
+	"github.com/auditmesh/auditmesh/internal/lab/homeline"
 )
 
 var allCheats = flag.Bool("all-cheats", false, "run the scenarios with every cheat and look-alike, which take about ten minutes each")
@@ -37,28 +38,7 @@ func TestEveryCheatOnWholeCopies(t *testing.T) {
 
 func TestEveryCheatOnStripes(t *testing.T) {
 	needAllCheats(t)
-	watchEverybody(everybodyOnStripes(t))
-}
-
-func everybodyOnStripes(t *testing.T) *town {
-	return newTown(emptySite(t), layout{files: 600, size: 128 << 10, code: "2-of-8", answer: 2 * time.Second, gap: 12 * time.Second}, everybody())
-}
-
-// Known issue (harm): Where about half of the providers cheat at once, inspections miss some borrowers for five hours or more, and those stay listed and paid meanwhile.
-// The cause is not known. The test runs only with `-all-cheats`.
-// To avoid it: Test providers with `archive inspect`, and convict them with `archive convict`.
-func TestKnownBugSomeOfManyCheatsAreNotCaught(t *testing.T) {
-	needAllCheats(t)
-	w := everybodyOnStripes(t).watch()
-	defer w.report()
-	w.followAll()
-	var free []string
-	for _, r := range w.residents {
-		if r.cheats && !r.remains && w.records[r.name].caught == 0 {
-			free = append(free, r.name)
-		}
-	}
-	knownbug.Expect(t, len(free) > 0, "%v were never caught", free)
+	watchEverybody(newTown(emptySite(t), layout{files: 600, size: 128 << 10, code: "2-of-8", answer: 2 * time.Second, gap: 12 * time.Second}, everybody()))
 }
 
 // watchedEpochs is fixed, so that the report shows what each provider earns in the long run.
@@ -86,4 +66,16 @@ func watchEverybody(t *town) {
 	}
 	w.wantRoutesToAvoidCheats()
 	w.wantNoPayForConvicts()
+}
+
+// A third of the borrower's items are also at an ally, which says that it pauses and goes on lending.
+func TestABorrowerIsCaughtAlthoughSomeLendersOnlySayThatTheyPause(t *testing.T) {
+	needAllCheats(t)
+	roles := append(plainProviders(10), plainBorrower)
+	for _, name := range []string{"ally0", "ally1"} {
+		roles = append(roles, role{name: name, line: homeline.Cable, conduct: always(cheat.IgnorePauses())})
+	}
+	w := newTown(emptySite(t), layout{files: 160, size: 128 << 10, copies: 3, answer: 1500 * time.Millisecond, gap: 6 * time.Second}, roles).watch()
+	defer w.report()
+	w.follow("the borrower is caught", 50, func() bool { return len(w.uncaught()) == 0 })
 }

@@ -5,11 +5,14 @@ package archive
 import (
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/lab/cheat"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func plainProviders(n int) (roles []role) {
@@ -30,8 +33,43 @@ func TestCheatsAreCaughtAndLookAlikesAreNot(t *testing.T) {
 	}
 	w.wantRoutesToAvoidCheats()
 	w.wantNoPayForConvicts()
+	w.wantExplained(plainBorrower.name)
+	w.wantReportsToReachTheAuditors()
 	w.wantPardonToRepay(plainBorrower.name)
 	w.follow("the cheats' copies are replaced", 20, w.allReplaced)
+}
+
+// wantExplained checks that a convict's operator can see the tests that it failed.
+func (w *watch) wantExplained(name string) {
+	text := w.run("explain", name, "--genesis", "archive/genesis.json")
+	if len(regexp.MustCompile(`pause +borrowed +against it +0 of 64 KiB`).FindAllString(text, -1)) < 3 {
+		w.Errorf("explain says:\n%s", text)
+	}
+}
+
+// wantReportsToReachTheAuditors has a new client meet a provider that auditors pass, and that refuses it.
+func (w *watch) wantReportsToReachTheAuditors() {
+	r, reader := w.resident("p0"), must(client.New(w.client.Genesis(), client.Options{StateDir: w.path("reporter")}))
+	w.kill("service") // or p0 would go on trial
+	defer w.startService()
+	spared := func(id client.ItemID) bool { // another holder serves it
+		holders := w.founding.holders[id]
+		return slices.Contains(holders, r.name) && slices.ContainsFunc(holders, func(name string) bool { return name != r.name && w.resident(name).lends() })
+	}
+	r.front.Behave(cheat.When(cheat.All(cheat.Downloads, func(r *cheat.Request) bool { return spared(r.Span.Item) }), refuse))
+	defer r.takeRole()
+	reported := func(a mesh.Auditor) bool {
+		return slices.Contains(must(reader.ComplaintsAt(w.ctx, a)), w.row(r.name).ID)
+	}
+	for _, id := range slices.Repeat(w.items, 3) {
+		if spared(id) {
+			must(reader.Get(w.ctx, id, io.Discard))
+			if slices.ContainsFunc(w.verdict.Charter().Roster, reported) {
+				return
+			}
+		}
+	}
+	w.Error("no auditor has heard that p0 refuses downloads")
 }
 
 // wantRoutesToAvoidCheats reads every item that a cheat holds.

@@ -123,7 +123,7 @@ var (
 		return cheat.Chain(cheat.FeignSlow(cheat.Dropping(dropped, period, cheat.Nowhere), 1), cheat.From(cheat.Dropping(dropped, period, r.borrowing())))
 	}}
 	// It borrows a tenth of each item. In a pause it serves up to the first chunk that it lacks, and then stalls.
-	staller = role{name: "keeps-most", line: homeline.Fibre, cheats: true, remains: true, conduct: func(r *resident) cheat.Conduct {
+	staller = role{name: "keeps-most", line: homeline.Fibre, cheats: true, conduct: func(r *resident) cheat.Conduct {
 		const dropped, period = 0.1, 64 << 10
 		return cheat.Chain(cheat.StallAtGap(cheat.Dropping(dropped, period, cheat.Nowhere)), cheat.From(cheat.Dropping(dropped, period, r.borrowing())))
 	}}

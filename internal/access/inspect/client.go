@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -111,6 +112,18 @@ func (c client) send(ctx context.Context, method, url string, body []byte) (answ
 
 func (c client) post(ctx context.Context, to fetch.Source, o *inspection.Order) (answer, error) {
 	return c.call(ctx, http.MethodPost, to, inspection.Path, o.Encode())
+}
+
+// postEverywhere posts an order along all ways at once, and waits for each. A relay can acknowledge
+// an order that it has not passed on, so no single answer shows that the daemon has it.
+func (c client) postEverywhere(ctx context.Context, to fetch.Source, o *inspection.Order) error {
+	ways, body := waysTo(to), o.Encode()
+	errs := make([]error, len(ways))
+	each(ways, func(i int) { _, errs[i] = c.send(ctx, http.MethodPost, ways[i]+inspection.Path, body) })
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return errors.Join(errs...)
 }
 
 // errWorking is the error of an order that the daemon took, and had not finished in time.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
@@ -25,7 +26,6 @@ const DefaultDownload = 1 << 20
 const slowestCell = 125 * time.Millisecond
 
 // Download reads about so many bytes at a random place of a copy, in a client's requests. Zero means DefaultDownload.
-// One test in eight is three times as long, so that a provider cannot stop where all tests do.
 func (t *Tester) Download(ctx context.Context, c Copy, length uint64) Result {
 	if c.Size == 0 {
 		return Result{}.as(inspection.Void, "an empty item cannot be tested")
@@ -56,10 +56,17 @@ func (t *Tester) Witness(ctx context.Context, c Copy, witness fetch.Source, leng
 	})
 }
 
-func (t *Tester) newDownload(c Copy, length uint64) *inspection.Order {
-	if length = cmp.Or(length, DefaultDownload); draw(8) == 0 {
-		length *= 3
+// DownloadLength returns the length of a long read, given the usual one and a random number.
+// One in eight is twice as long, so that a provider cannot stop where all tests do.
+func DownloadLength(usual, random uint64) uint64 {
+	if random%8 == 0 {
+		return 2 * usual
 	}
+	return usual
+}
+
+func (t *Tester) newDownload(c Copy, length uint64) *inspection.Order {
+	length = DownloadLength(cmp.Or(length, DefaultDownload), draw(math.MaxUint64))
 	start, step, end := uint64(0), uint64(DefaultDownload), c.Size
 	if c.Shard && c.Size >= stripe.HeaderSize+stripe.CellSize {
 		start, step = stripe.HeaderSize, stripe.CellSize

@@ -104,6 +104,15 @@ func (t *Tester) Pause(ctx context.Context, p Pause) []Result {
 	return results
 }
 
+// Knock makes only the read that comes before a pause. The outcome is Absent, or else Void.
+func (t *Tester) Knock(ctx context.Context, c Copy) Result {
+	s := &sampling{Subject: Subject{Copy: c}, tester: t, fetcher: t.Fetcher}
+	if s.readControl(ctx); !s.answers() {
+		return s.unreached()
+	}
+	return Result{Awake: true}.as(inspection.Void, "it answers again")
+}
+
 // each calls work for every index of list, all at once.
 func each[T any](list []T, work func(i int)) {
 	var all sync.WaitGroup
@@ -151,7 +160,7 @@ func (t *Tester) hold(ctx context.Context, p Pause) holding {
 		if serves[i] = c.At.Stock; !c.At.Stock {
 			order := newOrder(inspection.Pause, c, 0, 0, lasts)
 			order.Sign(t.Secret, t.Mesh, c.At.Key)
-			_, err := client.post(ctx, c.At, order)
+			err := client.postEverywhere(ctx, c.At, order)
 			serves[i] = errors.As(err, new(refusal)) || ctx.Err() == nil && ownTrouble(err)
 		}
 	})

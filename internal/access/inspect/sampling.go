@@ -19,6 +19,8 @@ const (
 	widest, narrowest = 4, 2
 	// A chunk is withheld if it failed in so many rounds in which a new chunk was served. A stall fails both alike.
 	singledOut = 3
+	// stalledFor is in halves of the time to answer. See Result.Stalled.
+	stalledFor = 3
 )
 
 // A sampling reads random chunks from one subject of a pause.
@@ -39,6 +41,7 @@ type sampling struct {
 	gave                  bool  // it served some chunk, wanted or not
 	trouble               error // that says nothing of the subject
 	took                  time.Duration
+	idle                  time.Duration // since the last round in which it served a chunk
 }
 
 type chunk struct {
@@ -55,12 +58,16 @@ type chunk struct {
 func (t *Tester) newSampling(ctx context.Context, subject Subject, f *fetch.Fetcher, chunks int) *sampling {
 	s := &sampling{Subject: subject, tester: t, fetcher: f, wanted: chunks, order: *newOrder(inspection.Read, subject.Copy, 0, 0, 0)}
 	go s.timeTheLine(ctx)
-	if subject.Size == 0 {
+	s.readControl(ctx)
+	return s
+}
+
+func (s *sampling) readControl(ctx context.Context) {
+	if s.Size == 0 {
 		s.trouble = errors.New("an empty item cannot be tested")
-	} else if s.before = t.control(ctx, f, subject.control()); ownTrouble(s.before) {
+	} else if s.before = s.tester.control(ctx, s.fetcher, s.control()); ownTrouble(s.before) {
 		s.trouble = s.before
 	}
-	return s
 }
 
 // answers reports whether the subject is worth a pause.
@@ -93,6 +100,9 @@ func (s *sampling) run(ctx context.Context, end time.Time) {
 		s.ask(ctx, round, min(patience, time.Until(end)))
 		took := time.Since(start)
 		fresh, all := s.note(round, again)
+		if s.idle += took; slices.ContainsFunc(round, func(c *chunk) bool { return c.err == nil }) {
+			s.idle = 0
+		}
 		travel := time.Duration(s.travel.Load())
 		atDisk := took - travel/2
 		if len(round) > opened { // it took a round trip more, to connect
@@ -178,6 +188,7 @@ func (s *sampling) judge(ctx context.Context) Result {
 	case len(withheld) == 0 && s.gave:
 		r := s.result()
 		r.Skipped = slices.ContainsFunc(s.failed, func(c *chunk) bool { return c.skipped })
+		r.Stalled = s.idle > s.tester.Answer*stalledFor/2
 		return r.as(inspection.Slow, "it served %d of %d chunks before the pause ended", s.served, s.wanted)
 	case len(withheld) == 0:
 		return s.result().as(inspection.Void, "the pause ended before anything was asked")

@@ -53,6 +53,9 @@ type Result struct {
 	// Skipped says that a slow subject of a pause failed a chunk twice, and served a later one. A disk seldom does that,
 	// and a borrower does that keeps some chunks and stalls once it has served one.
 	Skipped bool
+	// Stalled says that a slow subject served nothing for longer than a challenge may take, up to the pause's end. A slow
+	// disk keeps serving, and a borrower does this that stalls at the first chunk that it lacks.
+	Stalled bool
 	// Detail is for people. It may quote the provider or the witness.
 	Detail string
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/inspection/grounds"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -33,6 +34,7 @@ func Impose(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (signed 
 		return nil, err
 	}
 	var d catalog.Draft
+	key, working := a.Version.Charter().WorkingKey(a.Secret.Public().Sign)
 	over, change := 0, a.Version.Ref().Seq+1
 	for _, penalty := range penalties {
 		if int(penalty.Provider) >= len(a.Version.Providers()) { // another chain has displaced the one that listed it
@@ -41,12 +43,15 @@ func Impose(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (signed 
 		p := a.Version.Providers()[penalty.Provider]
 		if SanctionOf(&p) != penalty.From || penalty.From == penalty.To {
 			continue
-		} else if !left.take(penalty) {
+		} else if !left.Take(penalty) {
 			over++
 			continue
 		}
 		penalty.Change = change
 		penalty.apply(&p, verdicts.Latest+1)
+		if !working || key.Kinds.Has(grounds.Kind()) {
+			grounds.Put(&d, p.ID, penalty.Grounds)
+		}
 		d.Providers, signed = append(d.Providers, p), append(signed, penalty)
 	}
 	if len(signed) > 0 {
@@ -79,14 +84,32 @@ func (p Penalty) apply(to *catalog.Provider, epoch mesh.Epoch) {
 	}
 }
 
-// An allowance is how many more penalties a key may sign today.
-type allowance struct {
+// An Allowance is how many more penalties a key may sign today.
+type Allowance struct {
 	convictions, limits int
 	// reserved of the limits are kept for stops, so that providers cannot use them up by stating one limit after another.
 	reserved int
 }
 
-func (left *allowance) take(p Penalty) bool {
+// AllowanceAfter returns what a working key has left, in a catalog with those providers.
+func AllowanceAfter(spent catalog.Amounts, providers []catalog.Provider) Allowance {
+	convictions, limits := catalog.DailyPenalties(providers)
+	return Allowance{int(convictions) - int(spent.Convictions), int(limits) - int(spent.DownloadLimits), int(limits / 2)}
+}
+
+// Amounts returns what a penalty counts for, against the daily limits.
+func (p Penalty) Amounts() (a catalog.Amounts) {
+	if p.newConviction() {
+		a.Convictions = 1
+	}
+	if p.newCut() {
+		a.DownloadLimits = 1
+	}
+	return a
+}
+
+// Take spends on a penalty, and reports whether enough was left.
+func (left *Allowance) Take(p Penalty) bool {
 	after := *left
 	if p.newConviction() {
 		if after.convictions--; after.convictions < 0 {
@@ -104,28 +127,27 @@ func (left *allowance) take(p Penalty) bool {
 
 // leftToday counts as the auditors do, but from a little further back, since some may lack the newest verdict.
 // A change that they refused would hold up all later ones.
-func leftToday(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (allowance, error) {
+func leftToday(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (Allowance, error) {
 	key := a.Secret.Public().Sign
 	if _, working := a.Version.Charter().WorkingKey(key); !working || !slices.ContainsFunc(penalties, func(p Penalty) bool { return p.newConviction() || p.newCut() }) {
-		return allowance{convictions: len(penalties), limits: len(penalties)}, nil
+		return Allowance{convictions: len(penalties), limits: len(penalties)}, nil
 	}
 	const margin = 3
 	schedule, since := a.Genesis.Schedule, a.Genesis.Catalog.Seq
 	if back := mesh.Epoch(max(24*time.Hour/schedule.EpochLength(), 1)) + margin; verdicts.Latest >= schedule.First+back {
 		var err error
 		if since, err = verdicts.Adopted(verdicts.Latest - back); err != nil {
-			return allowance{}, fmt.Errorf("cannot tell how many penalties this key has signed in a day: %w", err)
+			return Allowance{}, fmt.Errorf("cannot tell how many penalties this key has signed in a day: %w", err)
 		}
 	}
 	var spent catalog.Amounts
 	for seq := since + 1; seq <= a.Version.Ref().Seq; seq++ {
 		h, amounts, err := a.Store.Amounts(seq)
 		if err != nil {
-			return allowance{}, err
+			return Allowance{}, err
 		} else if h.Signer == key {
 			spent = spent.Plus(amounts)
 		}
 	}
-	convictions, limits := catalog.DailyPenalties(a.Version.Providers())
-	return allowance{int(convictions) - int(spent.Convictions), int(limits) - int(spent.DownloadLimits), int(limits / 2)}, nil
+	return AllowanceAfter(spent, a.Version.Providers()), nil
 }

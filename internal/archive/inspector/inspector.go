@@ -18,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/inspect"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/pauses"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -35,6 +36,8 @@ type Config struct {
 	Sign func(context.Context, []Penalty) ([]Penalty, error)
 	// Idle, unless nil, reports whether the work is left to another service for now.
 	Idle func() bool
+	// Complaints, unless nil, returns the providers that readers have reported to an auditor.
+	Complaints func(context.Context, mesh.Auditor) ([]mesh.ProviderID, error)
 	// Count, unless nil, hears of each test.
 	Count func(rule.Observation)
 	Log   *slog.Logger
@@ -57,13 +60,14 @@ type Inspector struct {
 	// runTask is replaced by a benchmark that has no providers.
 	runTask func(context.Context, *task) []inspect.Result
 
-	view     *view
-	secret   *keys.Secret // nil while no key of the folder may inspect
-	notes    Notes
-	plans    []plan // by provider
-	pauses   pauses
-	controls controls
-	breakers [rule.Tests]breaker
+	view       *view
+	secret     *keys.Secret // nil while no key of the folder may inspect
+	notes      Notes
+	plans      []plan // by provider
+	pauses     pauses.Planner
+	controls   controls
+	complaints complaints
+	breakers   [rule.Tests]breaker
 	// Pauses have their own budget of connections. Each takes up to 320, so they would leave the other tests none.
 	ofPauses, ofOthers budget
 	signing            bool
@@ -146,14 +150,19 @@ func (in *Inspector) work(ctx context.Context, now time.Time) {
 		in.requestsAt = now.Add(in.Gap / 64)
 		in.takeRequests()
 	}
-	if in.secret != nil && in.isCurrent(now) && (in.Idle == nil || !in.Idle()) {
+	if in.mayTest(now) {
 		in.startTests(ctx, now)
+		in.askForComplaints(ctx, now)
 		in.startSigning(ctx, now)
 	}
 	if now.After(in.saveAt) {
 		in.save()
 		in.saveAt = now.Add(max(in.Gap/16, 100*time.Since(now), time.Duration(len(in.plans))*savePerProvider))
 	}
+}
+
+func (in *Inspector) mayTest(now time.Time) bool {
+	return in.secret != nil && in.isCurrent(now) && (in.Idle == nil || !in.Idle())
 }
 
 // isCurrent reports whether the newest verdict is the one that the clock expects. Otherwise the mesh
@@ -174,7 +183,9 @@ func (in *Inspector) follow(v *view) {
 	}
 	for len(in.plans) < len(providers) {
 		in.plans = append(in.plans, in.firstPlan(now))
+		in.pauses.Add(now, in.firstDue(rule.Pause, now))
 	}
+	in.pauses.Gap, in.pauses.Answer = in.Gap, v.Charter().Params.AnswerTime()
 	in.view = v
 	for i := range providers {
 		p, e := &providers[i], &in.notes.Providers[i]
@@ -186,7 +197,6 @@ func (in *Inspector) follow(v *view) {
 	}
 	in.notes.Epoch = max(in.notes.Epoch, v.health.Epoch)
 	v.sort(in.notes.Providers)
-	in.pauses.forget(now)
 	in.summarize()
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -25,10 +26,13 @@ func TestABorrowerIsWarnedAndConvictedAcrossARestartAndAPardonHolds(t *testing.T
 		if len(got) != 1 || got[3].Conviction.Failed != mesh.Keeping || got[3].Conviction.LastPassed != 0 {
 			t.Fatalf("after the verdict the catalog has %v", got)
 		}
+		if tests := w.grounds(3); len(tests) < 11 || tests[0].Kind != "pause" || tests[0].Outcome != "borrowed" || !tests[0].Failed {
+			t.Errorf("the catalog gives the grounds %+v", tests)
+		}
 		w.daemons[3].front.Store(nil)
 		must(w.impose(Penalty{Provider: 3, From: got[3]}))
 		time.Sleep(20 * time.Minute)
-		if got := w.sanctions(); len(got) > 0 {
+		if got := w.sanctions(); len(got) > 0 || len(w.grounds(3)) > 0 {
 			t.Errorf("after the pardon the catalog has %v", got)
 		}
 	})
@@ -46,6 +50,23 @@ func TestARefuserIsStoppedUntilItServesAgain(t *testing.T) {
 		time.Sleep(75 * time.Minute)
 		if got := w.sanctions(); len(got) > 0 {
 			t.Errorf("once it serves the catalog has %v", got)
+		}
+	})
+}
+
+func TestAReadersReportStartsOneTestAndAFloodOfThemFewAndNoPenalty(t *testing.T) {
+	t.Parallel()
+	inTown(t, func(w *town) {
+		w.reported.Store(&[]mesh.ProviderID{2, 1 << 31})
+		if time.Sleep(3 * time.Minute); w.tests.Load() != 1 {
+			t.Fatalf("one report has started %d tests", w.tests.Load())
+		}
+		if time.Sleep(20 * time.Minute); w.tests.Load() != 1 {
+			t.Fatalf("one report that is repeated has started %d tests", w.tests.Load())
+		}
+		w.reported.Store(&[]mesh.ProviderID{0, 1, 2, 3, 4, 5, 6, 7})
+		if time.Sleep(3 * rule.DefaultGap); w.tests.Load() < 3 || w.tests.Load() > 5 || len(w.sanctions()) > 0 {
+			t.Errorf("after three gaps of a flood there were %d tests, and the catalog has %v", w.tests.Load(), w.sanctions())
 		}
 	})
 }

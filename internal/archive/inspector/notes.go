@@ -7,6 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/format/inspection/grounds"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -40,6 +41,8 @@ type Entry struct {
 	// Latest has the latest of each test, and Failures the latest that failed, oldest first.
 	Latest   [rule.Tests]Seen `json:"latest"`
 	Failures []Seen           `json:"failures,omitzero"`
+	// Grounds has the latest tests since the provider was last clear, for the catalog to show beside a penalty.
+	Grounds []grounds.Test `json:"grounds,omitzero"`
 	// LateHashes counts the keyed hashes in a row that it was up for and did not pass. That proves nothing, since a slow disk is late too.
 	LateHashes int `json:"late_hashes,omitzero"`
 }
@@ -67,8 +70,16 @@ func ReadNotes(a *archive.Archive) (notes Notes, err error) {
 	return notes, nil
 }
 
+// Observe is the record's. A provider that states no limits can still be held to its speed.
+func (e *Entry) Observe(o rule.Observation) {
+	if e.Record.Observe(o); e.Speed.Limit > 0 && e.Limits == nil {
+		e.Limits = new(inspection.Limits)
+	}
+}
+
 func (e *Entry) note(o rule.Observation, detail string, now time.Time) {
 	seen := seenOf(o, detail, now)
+	e.noteGround(o, seen)
 	if seen.Failed && (o.Outcome != inspection.Absent || e.Silences == 0) {
 		e.Failures = append(e.Failures[max(len(e.Failures)+1-shownFailures, 0):], seen)
 	}
@@ -82,6 +93,22 @@ func (e *Entry) note(o rule.Observation, detail string, now time.Time) {
 		e.LateHashes = 0
 	default:
 		e.LateHashes++
+	}
+}
+
+// noteGround keeps the tests that fail, and those of the same kinds that pass after them. It must come before Observe.
+func (e *Entry) noteGround(o rule.Observation, seen Seen) {
+	if _, percent := e.Worst(); percent == 0 && !e.OnTrial() && e.Stop == nil && e.Conviction == nil && !e.Speed.IsDoubted() {
+		e.Grounds = nil
+	}
+	against := seen.Failed || o.Test != rule.Pause && o.Outcome == inspection.Slow && e.Speed.IsDoubted()
+	follows := o.Passed() && slices.ContainsFunc(e.Grounds, func(t grounds.Test) bool { return t.Failed && t.Kind == seen.Test })
+	if against || follows {
+		test := grounds.Test{
+			Time: seen.Time, Kind: seen.Test, Outcome: o.Outcome.String(), Failed: against,
+			Item: o.Item, Asked: o.Asked, Served: o.Served, Millis: uint64(max(o.Took.Milliseconds(), 0)),
+		}
+		e.Grounds = append(e.Grounds[max(len(e.Grounds)+1-grounds.MostTests, 0):], test)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/inspect"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/pauses"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -38,14 +39,13 @@ func Once(ctx context.Context, a *archive.Archive, h *health.Health, fetcher *fe
 	tester := &inspect.Tester{Mesh: a.Genesis.ID(), Secret: a.Secret, Fetcher: fetcher, Answer: v.Charter().Params.AnswerTime()}
 	var tasks []*task
 	for _, test := range []rule.Test{rule.Witness, rule.Download, rule.Hash} {
-		if t := v.task(tester, p, test, nil, random); t != nil {
+		if t := v.task(tester, p, test, 0, nil, random); t != nil {
 			tasks = append(tasks, t)
 		}
 	}
 	// The pause goes last, since it outlasts its test.
-	alone := request{provider: p, joins: func(mesh.ProviderID) bool { return false }}
-	if planned, _ := new(pauses).plan(v, alone, time.Now(), random); planned != nil {
-		tasks = append(tasks, planned.task(tester))
+	if planned := pauses.Alone(groups{view: v, random: random}, p); planned != nil {
+		tasks = append(tasks, v.pauseTask(planned, tester, random))
 	}
 	if len(tasks) == 0 {
 		return nil, fmt.Errorf("%s has no copy that is due and passes, so there is nothing to test", v.Providers()[p].Name)

@@ -2,10 +2,12 @@ package inspector
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/inspection/grounds"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -14,7 +16,7 @@ type Sanction struct {
 	Conviction rule.Conviction `json:"conviction,omitzero"`
 	// CutPercent is how much of its pay for storage it loses by a limit on downloads, or by a stop.
 	CutPercent uint8 `json:"cut_percent,omitzero"`
-	// MonthlyBytes is the stated limit that the cut is for, or 0.
+	// MonthlyBytes is the stated or measured limit that the cut is for, or 0.
 	MonthlyBytes uint64 `json:"monthly_bytes,omitzero"`
 }
 
@@ -39,6 +41,8 @@ func (s Sanction) Stops() bool { return s.CutPercent == 100 }
 type Penalty struct {
 	Provider mesh.ProviderID
 	From, To Sanction
+	// Grounds are the tests that led to it, if any did.
+	Grounds []grounds.Test
 	// Change is the number of the change that has it, once it is signed.
 	Change uint64
 }
@@ -54,7 +58,7 @@ func (e *Entry) Due() Sanction {
 			due.MonthlyBytes = e.Limits.MonthlyDownloads
 		}
 	case e.Limits != nil:
-		if monthly, percent := rule.PayFor(*e.Limits); percent < 100 {
+		if monthly, percent := rule.PayFor(e.Speed.Lower(*e.Limits)); percent < 100 {
 			due.CutPercent, due.MonthlyBytes = 100-percent, monthly
 		}
 	case e.Listed.MonthlyBytes > 0: // its daemon has yet to be asked
@@ -94,7 +98,11 @@ func (n *Notes) PenaltiesDue(providers []catalog.Provider) (due []Penalty) {
 		p, e := &providers[i], &n.Providers[i]
 		to := e.Due()
 		if to != e.Listed && (!p.Retired || to.Convicts()) && (!to.Convicts() || !e.Listed.Convicts()) {
-			due = append(due, Penalty{Provider: p.ID, From: e.Listed, To: to})
+			penalty := Penalty{Provider: p.ID, From: e.Listed, To: to}
+			if to.Convicts() || e.Stop != nil || e.Speed.Limit > 0 {
+				penalty.Grounds = slices.Clone(e.Grounds)
+			}
+			due = append(due, penalty)
 		}
 	}
 	return due

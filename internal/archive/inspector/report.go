@@ -78,6 +78,12 @@ func explain(e *Entry, due Sanction) (State, string) {
 	switch worst, percent := e.Worst(); {
 	case due.Convicts():
 		return Convicted, fmt.Sprintf("It %s, and is paid through epoch %d.", due.Conviction.Failed.Fault(), due.Conviction.LastPassed)
+	case due.CutPercent > 0 && e.Stop == nil && e.Speed.Limit > 0:
+		why := fmt.Sprintf("Nearly all its downloads run at about %s a second, which lowers its pay by %d%%.", humanize.Bytes(e.Speed.Limit), due.CutPercent)
+		if due.Stops() {
+			return Stopped, why
+		}
+		return Clear, why
 	case due.Stops() && due.MonthlyBytes > 0:
 		return Stopped, fmt.Sprintf("Its limit on downloads, %s a month, is too low or used up.", humanize.Bytes(due.MonthlyBytes))
 	case due.Stops() && e.Stop != nil:

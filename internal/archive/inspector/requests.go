@@ -27,7 +27,7 @@ func (in *Inspector) takeRequests() {
 		}
 	}
 	for c := range transfer.FailedReadNotes.List(a) {
-		if transfer.FailedReadNotes.Remove(a, c); int(c.Provider) < len(in.plans) && in.isTested(c.Provider) && !in.view.conditions(c.Provider).Down {
+		if transfer.FailedReadNotes.Remove(a, c); int(c.Provider) < len(in.plans) && in.view.isTested(c.Provider, in.notes.Providers) && !in.view.conditions(c.Provider).Down {
 			in.notes.Providers[c.Provider].Suspect(in.view.health.Epoch + 1)
 			in.hasten(c.Provider, now)
 		}
@@ -36,9 +36,9 @@ func (in *Inspector) takeRequests() {
 
 // hasten brings a provider's next screenings forward. What they find decides whether it comes to more.
 func (in *Inspector) hasten(p mesh.ProviderID, now time.Time) {
-	for _, test := range []rule.Test{rule.Pause, rule.Download} {
-		if soon := now.Add(time.Duration((1 + in.random.Float64()) * float64(in.Gap) / 16)); soon.Before(in.plans[p].due[test]) {
-			in.plans[p].due[test] = soon
-		}
+	soon := func() time.Time { return now.Add(time.Duration((1 + in.random.Float64()) * float64(in.Gap) / 16)) }
+	in.pauses.Hasten(p, soon())
+	if at := soon(); at.Before(in.plans[p].due[rule.Download]) {
+		in.plans[p].due[rule.Download] = at
 	}
 }

@@ -52,20 +52,27 @@ func (in *Inspector) budgetOf(test rule.Test) *budget {
 	return &in.ofOthers
 }
 
-// A plan says when a provider's next tests are due. It is secret, and is drawn anew after a restart.
+// A plan says when a provider's next tests are due, but for pauses, which package pauses plans. It is secret, and is drawn anew after a restart.
 type plan struct {
 	due     [rule.Tests]time.Time
 	running [rule.Tests]bool
-	// putOff is since when its pause has waited for the other holders, or zero.
-	putOff time.Time
 	// limits is when its daemon is next asked for those, and warned when it was last sent a warning.
 	limits, warned time.Time
+	// complaint is when a reader's report may next start a test.
+	complaint time.Time
+}
+
+// soloTests involve no other holder.
+var soloTests = []rule.Test{rule.Witness, rule.Download, rule.Hash}
+
+func (in *Inspector) firstDue(test rule.Test, now time.Time) time.Time {
+	wait := in.rule.Wait(new(rule.Record), test, rule.Conditions{NoWitnesses: true}, in.random)
+	return now.Add(time.Duration(in.random.Float64() * float64(wait)))
 }
 
 func (in *Inspector) firstPlan(now time.Time) (p plan) {
-	for test := range rule.Test(rule.Tests) {
-		wait := in.rule.Wait(new(rule.Record), test, rule.Conditions{NoWitnesses: true}, in.random)
-		p.due[test] = now.Add(time.Duration(in.random.Float64() * float64(wait)))
+	for _, test := range soloTests {
+		p.due[test] = in.firstDue(test, now)
 	}
 	p.limits = now.Add(time.Duration(in.random.Float64() * float64(in.Gap)))
 	return p
@@ -75,57 +82,52 @@ func (in *Inspector) tester() *inspect.Tester {
 	return &inspect.Tester{Mesh: in.Archive.Genesis.ID(), Secret: in.secret, Fetcher: in.Fetcher, Answer: in.view.Charter().Params.AnswerTime()}
 }
 
-func (in *Inspector) isTested(p mesh.ProviderID) bool {
-	return !in.view.Providers()[p].Retired && in.notes.Providers[p].Conviction == nil
-}
-
-// startTests starts what is due. It begins at a random provider, so that none always waits for the others.
+// startTests starts what is due.
 func (in *Inspector) startTests(ctx context.Context, now time.Time) {
 	tester, n := in.tester(), len(in.view.Providers())
-	for i, first := 0, in.random.IntN(n+1); i < n; i++ {
-		p := mesh.ProviderID((first + i) % n)
-		if !in.isTested(p) {
-			continue
-		}
-		for test := range rule.Test(rule.Tests) {
-			if plan := &in.plans[p]; !plan.running[test] && plan.due[test].Before(now) && in.budgetOf(test).hasRoom() {
-				in.startTest(ctx, tester, p, test, now)
+	if in.ofPauses.hasRoom() {
+		for planned := range in.pauses.Start(groups{in.view, in.notes.Providers, in.random}, now, in.random) {
+			in.launch(ctx, tester, in.view.pauseTask(planned, tester, in.random), now)
+			if !in.ofPauses.hasRoom() {
+				break
 			}
 		}
-		if in.plans[p].limits.Before(now) && in.ofOthers.hasRoom() {
+	}
+	// The others begin at a random provider, so that none always waits.
+	for i, first := 0, in.random.IntN(n+1); i < n && in.ofOthers.hasRoom(); i++ {
+		p := mesh.ProviderID((first + i) % n)
+		if !in.view.isTested(p, in.notes.Providers) {
+			continue
+		}
+		for _, test := range soloTests {
+			if plan := &in.plans[p]; !plan.running[test] && plan.due[test].Before(now) {
+				in.startSolo(ctx, tester, p, test, now)
+			}
+		}
+		if in.plans[p].limits.Before(now) {
 			in.askLimits(ctx, tester, p, now)
 		}
 	}
 }
 
-func (in *Inspector) startTest(ctx context.Context, tester *inspect.Tester, p mesh.ProviderID, test rule.Test, now time.Time) {
-	var t *task
-	var planned *pause
-	var busy bool
-	if test != rule.Pause {
-		t = in.view.task(tester, p, test, in.notes.Providers, in.random)
-	} else if planned, busy = in.planPause(p, now); busy {
-		retry := 2 * tester.Answer
-		if in.notes.Providers[p].OnTrial() { // so that it comes first
-			retry = tester.Answer / 4
-		}
-		in.plans[p].due[test] = now.Add(retry)
-		return
-	} else if planned != nil {
-		t = planned.task(tester)
-	}
-	if t == nil {
-		in.schedule(p, test, now)
-		// The service's own download takes a witness's place, and may have been planned while there were some.
-		if download := &in.plans[p].due[rule.Download]; test == rule.Witness && in.view.lacksWitnesses() && download.Sub(now) > 2*in.Gap {
-			*download = now
-		}
+func (in *Inspector) startSolo(ctx context.Context, tester *inspect.Tester, p mesh.ProviderID, test rule.Test, now time.Time) {
+	plan := &in.plans[p]
+	length := in.rule.DownloadLength(&in.notes.Providers[p].Record, test, now)
+	if t := in.view.task(tester, p, test, length, in.notes.Providers, in.random); t != nil {
+		plan.running[test] = true
+		in.launch(ctx, tester, t, now)
 		return
 	}
-	for _, subject := range t.providers {
-		in.plans[subject].running[test] = true
+	plan.due[test] = now.Add(in.wait(p, test))
+	// The service's own download takes a witness's place, and may have been planned while there were some.
+	if test == rule.Witness && in.view.lacksWitnesses() && plan.due[rule.Download].Sub(now) > 2*in.Gap {
+		plan.due[rule.Download] = now
 	}
-	t.closed = in.budgetOf(test).take(t.connections)
+}
+
+// launch runs a task, enters its results and plans its subjects' next tests.
+func (in *Inspector) launch(ctx context.Context, tester *inspect.Tester, t *task, began time.Time) {
+	t.closed = in.budgetOf(t.test).take(t.connections)
 	v := in.view
 	in.start(ctx, func() func() {
 		results := in.runTask(ctx, t)
@@ -133,42 +135,30 @@ func (in *Inspector) startTest(ctx context.Context, tester *inspect.Tester, p me
 		in.controls.discount(ctx, v, tester, t, results)
 		t.closed(t.connections)
 		return func() {
-			if planned != nil && !reached {
-				in.pauses.refund(planned, tester.Answer)
+			if t.planned != nil && !reached {
+				in.pauses.Unsent(t.planned)
 			}
 			for i, result := range results {
-				in.enter(t.providers[i], t.observation(i, result), result.Detail, now)
+				p := t.providers[i]
+				o := in.enter(p, t.observation(i, result), result.Detail)
+				if wait := in.wait(p, t.test); t.planned != nil {
+					in.pauses.End(t.planned, t.planned.Subjects[i], o, wait)
+				} else if in.plans[p].running[t.test] = false; !t.reported || o.Failed() {
+					in.plans[p].due[t.test] = began.Add(wait)
+				}
 				if result.Awake {
-					in.warn(ctx, tester, t.providers[i])
+					in.warn(ctx, tester, p)
 				}
 			}
 		}
 	})
 }
 
-// planPause lets the holders that are nearly due join p's pause, which spares most of the orders for stripes.
-func (in *Inspector) planPause(p mesh.ProviderID, now time.Time) (_ *pause, busy bool) {
-	doubted := func(p mesh.ProviderID) bool { return in.notes.Providers[p].OnTrial() }
-	joins := func(other mesh.ProviderID) bool {
-		early := in.plans[other].due[rule.Pause].Sub(now)
-		waits := !in.plans[other].putOff.IsZero()
-		return in.isTested(other) && !in.plans[other].running[rule.Pause] && (early <= 0 || waits || early < in.Gap/2 && !doubted(other))
-	}
-	// One holder may have copies of nearly everything. A trial waits longer, since a pass without that one proves little.
-	plan, patience := &in.plans[p], max(in.Gap, 2*itemRest*in.view.Charter().Params.AnswerTime())
-	overdue := !plan.putOff.IsZero() && now.Sub(plan.putOff) > patience && (!doubted(p) || now.Sub(plan.putOff) > 4*patience)
-	planned, busy := in.pauses.plan(in.view, request{p, joins, overdue, doubted(p)}, now, in.random)
-	if busy && plan.putOff.IsZero() {
-		plan.putOff = now
-	}
-	return planned, busy
-}
-
-// enter takes the result of a test that began at some time.
-func (in *Inspector) enter(p mesh.ProviderID, o rule.Observation, detail string, began time.Time) {
+// enter takes the result of a test, and returns it as it counts.
+func (in *Inspector) enter(p mesh.ProviderID, o rule.Observation, detail string) rule.Observation {
 	now, e := time.Now(), &in.notes.Providers[p]
-	in.plans[p].running[o.Test] = false
 	o.Epoch, _, _ = in.Archive.Genesis.Schedule.At(now)
+	in.rule.Charge(&e.Record, o, now)
 	if !in.breakers[o.Test].admits(p, o, e.OnTrial(), len(in.view.passing)) {
 		o.Outcome, o.Served, detail = inspection.Void, 0, "other providers have not passed this test lately: "+detail
 	}
@@ -186,14 +176,11 @@ func (in *Inspector) enter(p mesh.ProviderID, o rule.Observation, detail string,
 		e.Observe(o)
 		in.decide(p, now)
 	}
-	in.schedule(p, o.Test, began)
+	return o
 }
 
-func (in *Inspector) schedule(p mesh.ProviderID, test rule.Test, from time.Time) {
-	plan := &in.plans[p]
-	if plan.due[test] = from.Add(in.rule.Wait(&in.notes.Providers[p].Record, test, in.view.conditions(p), in.random)); test == rule.Pause {
-		plan.putOff = time.Time{}
-	}
+func (in *Inspector) wait(p mesh.ProviderID, test rule.Test) time.Duration {
+	return in.rule.Wait(&in.notes.Providers[p].Record, test, in.view.conditions(p), in.random)
 }
 
 // warn tells a daemon that it is halfway to a penalty. A cheat learns nothing by that which the pace of the tests does not show.

@@ -22,8 +22,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/inspection/grounds"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
@@ -57,6 +59,9 @@ type town struct {
 	// fails, unless nil, says whether a connection from somebody to a daemon fails.
 	fails atomic.Pointer[func(from string, to mesh.ProviderID) bool]
 	stop  func()
+	// reported, unless nil, has the providers that every auditor says readers have reported. tests counts the tests that this has started.
+	reported atomic.Pointer[[]mesh.ProviderID]
+	tests    atomic.Int64
 	// signing guards the archive's handle.
 	signing sync.Mutex
 }
@@ -152,6 +157,17 @@ func (w *town) start() {
 	ctx, cancel := context.WithCancel(w.t.Context())
 	in := New(Config{
 		Archive: must(archive.Open(w.archive.Dir, "")), Fetcher: fetch.New(w.network(service)), Log: slog.New(slog.DiscardHandler),
+		Count: func(o rule.Observation) {
+			if o.Test == rule.Witness && o.Foreseen {
+				w.tests.Add(1)
+			}
+		},
+		Complaints: func(context.Context, mesh.Auditor) ([]mesh.ProviderID, error) {
+			if reported := w.reported.Load(); reported != nil {
+				return *reported, nil
+			}
+			return nil, errors.New("no answer")
+		},
 		Sign: func(_ context.Context, penalties []Penalty) ([]Penalty, error) { return w.impose(penalties...) },
 	})
 	var running sync.WaitGroup
@@ -194,6 +210,11 @@ func (w *town) sanctions() map[mesh.ProviderID]Sanction {
 		}
 	}
 	return all
+}
+
+func (w *town) grounds(p mesh.ProviderID) []grounds.Test {
+	v, _ := w.look()
+	return grounds.Decode(must(v.Record(grounds.Key(p))))
 }
 
 func (w *town) behave(p mesh.ProviderID, front func(http.ResponseWriter, *http.Request) bool) {

@@ -52,6 +52,10 @@ func (v *view) sort(entries []Entry) {
 	}
 }
 
+func (v *view) isTested(p mesh.ProviderID, entries []Entry) bool {
+	return !v.Providers()[p].Retired && entries[p].Conviction == nil
+}
+
 func takesOrders(p *catalog.Provider) bool {
 	return p.Kind == catalog.Daemon && p.Key != keys.SignKey{}
 }

@@ -19,6 +19,8 @@ import (
 type Inspections struct {
 	// Gap is as in inspector.Config.
 	Gap time.Duration
+	// Complaints is as in inspector.Config.
+	Complaints func(context.Context, mesh.Auditor) ([]mesh.ProviderID, error)
 	// Adopted returns the number of the newest change that an epoch's verdict adopts.
 	Adopted func(context.Context, mesh.Epoch) (uint64, error)
 }
@@ -27,7 +29,7 @@ type Inspections struct {
 func (s *Service) newInspector(a *archive.Archive) *inspector.Inspector {
 	tests := s.metrics.inspections.tests
 	return inspector.New(inspector.Config{
-		Archive: a, Fetcher: s.How.Fetcher, Gap: s.Inspections.Gap, Sign: s.impose, Log: s.Log,
+		Archive: a, Fetcher: s.How.Fetcher, Gap: s.Inspections.Gap, Complaints: s.Inspections.Complaints, Sign: s.impose, Log: s.Log,
 		Idle:  func() bool { return s.standby.defers(time.Time{}) },
 		Count: func(o rule.Observation) { tests.WithLabelValues(o.Test.String(), o.Outcome.String()).Inc() },
 	})

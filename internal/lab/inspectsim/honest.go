@@ -61,10 +61,15 @@ type Honest struct {
 	edit func(*honest)
 }
 
+var (
+	ordinary = Honest{"ordinary", func(*honest) {}}
+	sleeper  = Honest{"sleeps 8 hours a night", func(h *honest) { h.sleeps = 8 * time.Hour }}
+)
+
 // HonestKinds are the ordinary volunteer, and the look-alikes of cheats.
 var HonestKinds = []Honest{
-	{"ordinary", func(*honest) {}},
-	{"sleeps 8 hours a night", func(h *honest) { h.sleeps = 8 * time.Hour }},
+	ordinary,
+	sleeper,
 	{"slow disk, or 600 ms line with loss", func(h *honest) { h.chunks, h.loss = 12, 0.02 }},
 	{"disk stalls in daily spells of 4 hours", func(h *honest) { h.stalls = trouble{every: day, lasts: 4 * time.Hour} }},
 	{"disk stalls a tenth of all time", func(h *honest) { h.stalls, h.alwaysStalls = trouble{}, 0.1 }},
@@ -112,7 +117,16 @@ func (h *honest) down(end time.Duration) float64 {
 	return share
 }
 
-func (h *honest) test(now time.Duration, test rule.Test, random *rand.Rand) rule.Observation {
+// stallsMidway returns for how long in a pause a stall can begin and count, against a stall's 20 s. A slow disk is read for longer.
+func (h *honest) stallsMidway() float64 {
+	if h.chunks < rule.Chunks {
+		return 0.5
+	}
+	return 0.15
+}
+
+func (h *honest) test(q question, random *rand.Rand) rule.Observation {
+	now, test := q.now, q.test
 	h.look(now)
 	off, stalled := h.state(now)
 	draw := random.Float64()
@@ -123,6 +137,8 @@ func (h *honest) test(now time.Duration, test rule.Test, random *rand.Rand) rule
 		return failedAs(inspection.Absent)
 	case test == rule.Pause && draw < 1.25*stalled: // a stall begins just after the control, and ends with the pause
 		return failedAs(inspection.Borrowed)
+	case test == rule.Pause && draw < (1.25+h.stallsMidway())*stalled:
+		return stalledAfter(1 + random.Uint64N(h.chunks-1))
 	case test == rule.Pause && draw > 1-h.loss:
 		return rule.Observation{Outcome: inspection.Borrowed, Asked: rule.Chunks, Served: h.chunks - 1, Took: 27 * time.Second}
 	case test == rule.Pause && h.chunks < rule.Chunks:
@@ -131,7 +147,7 @@ func (h *honest) test(now time.Duration, test rule.Test, random *rand.Rand) rule
 	case draw < 1.25*stalled, draw > 0.98, test == rule.Witness && random.Float64() < h.slandered: // 2% meet a witness's or a relay's trouble
 		return failedAs(inspection.Refused)
 	case h.fullUplink.at(now, h.random):
-		return slowly((5000 + 55_000*h.fullUplink.severity) * math.Exp(0.3*random.NormFloat64()))
+		return atRate(q, (5000+55_000*h.fullUplink.severity)*math.Exp(0.3*random.NormFloat64()))
 	}
-	return passed(test)
+	return passed(q)
 }

@@ -1,145 +1,162 @@
-// Package inspectsim runs the product's rule of inspections against modelled providers, in virtual time with hourly epochs.
+// Package inspectsim runs the product's inspections against a mesh of modelled providers, in virtual time.
 //
-// Only the rule is real. What each test would see, and what auditors would, is drawn from the models in
-// honest.go and cheats.go, whose rates are assumptions. Providers do not affect each other, so the daily limits
-// on penalties and the daemons' limits on pausing never bind.
+// The rule, the planning of pauses within the daemons' caps, and the daily limits on penalties are the product's own.
+// What each test would see, and what auditors would, is drawn from the models in honest.go and cheats.go, whose rates are
+// assumptions. The service's own line never fails, and no copy moves.
 package inspectsim
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/archive/inspector"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/pauses"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
-	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 const (
-	// verdictLag is from an epoch's end until the service has its verdict, and signLag from a decision until auditors have it.
-	verdictLag = 30 * time.Second
-	signLag    = 15 * time.Second
 	// liars is the share of witnesses that lie. They get every cheat a pass, and fail honest providers.
 	liars = 0.1
-	// These are what a test that passes costs the provider's uplink, in bytes.
-	downloadBytes = 1 << 20 * 101 / 100
-	chunkBytes    = 2200
+	// mostDown is the most that auditors pass. It takes a third of them to cover for the provider; otherwise it is 5.8%.
+	mostDown = 0.106
+	// stepsInAGap is how often the simulated service looks for work. The real one does at least as often.
+	stepsInAGap = 64
 )
 
-// A model says how one provider behaves.
-type model interface {
-	// test returns what a test at some time sees.
-	test(now time.Duration, test rule.Test, random *rand.Rand) rule.Observation
-	// down returns the share of the hour before end in which it failed challenges.
-	down(end time.Duration) float64
+// A Layout is the shape and pace of a mesh.
+type Layout struct {
+	// Each item or stripe has so many Holders, of which a borrower needs Need. A provider has about so many Copies.
+	Holders, Need, Copies int
+	Gap, Answer, Epoch    time.Duration
+	// RootSigns says that a person signs at once whatever is over the daily limits.
+	RootSigns bool
 }
 
-// mostDown is the most that auditors pass. It takes a third of them to cover for the provider; otherwise it is 5.8%.
-const mostDown = 0.106
+// The layouts of a large archive with default settings.
+var (
+	Stripes     = Layout{Holders: 80, Need: 32, Copies: 200, Gap: rule.DefaultGap, Answer: 5 * time.Second, Epoch: time.Hour}
+	WholeCopies = Layout{Holders: 4, Need: 1, Copies: 200, Gap: rule.DefaultGap, Answer: 5 * time.Second, Epoch: time.Hour}
+)
 
-// A life is one provider under the rule.
-type life struct {
-	model
-	random *rand.Rand
-	rule   rule.Rule
-	record rule.Record
+// A world is a mesh and its service.
+type world struct {
+	Layout
+	random  *rand.Rand
+	rule    rule.Rule
+	lives   []*life
+	planner pauses.Planner
+	placed  placement
 
-	now      time.Duration
-	due      [rule.Tests]time.Duration
-	epoch    mesh.Epoch // of the last verdict
-	failed   bool       // by that verdict's audits
-	punished bool       // by the record
-
-	// These count epochs: those that auditors passed, and those of them that the verdict failed for the inspections.
-	awake, unlisted int
-	stops           int
-	sent            uint64
+	now   time.Duration
+	epoch mesh.Epoch // of the last verdict
+	// running has the tests that have begun, by the step in which they end.
+	running map[int64][]func()
+	// undecided says that a penalty may be due, and signed has those of the last day.
+	undecided bool
+	signed    []signature
 }
 
-func newLife(m model, random *rand.Rand) *life {
-	l := &life{model: m, random: random, rule: rule.Rule{Gap: rule.DefaultGap}, record: rule.NewRecord(0)}
-	for test := range l.due {
-		l.due[test] = time.Duration(random.Float64() * float64(l.rule.Wait(&l.record, rule.Test(test), rule.Conditions{}, random)))
+type signature struct {
+	at      time.Duration
+	amounts catalog.Amounts
+}
+
+func newWorld(layout Layout, models []model, random *rand.Rand) *world {
+	w := &world{Layout: layout, random: random, rule: rule.Rule{Gap: layout.Gap}, running: map[int64][]func(){}}
+	w.planner, w.placed = pauses.Planner{Gap: layout.Gap, Answer: layout.Answer}, place(layout, len(models), random)
+	for _, m := range models {
+		l := &life{model: m, Entry: inspector.Entry{Record: rule.NewRecord(0)}}
+		first := func(test rule.Test) time.Duration {
+			return time.Duration(random.Float64() * float64(w.wait(l, test)))
+		}
+		l.due = [...]time.Duration{first(rule.Witness), first(rule.Download)}
+		w.planner.Add(w.clock(), w.clock().Add(first(rule.Pause)))
+		w.lives = append(w.lives, l)
 	}
-	l.due[rule.Hash] = 1<<63 - 1 // which cannot count against a provider that is modelled here
-	return l
+	return w
 }
 
-// runEpoch runs up to the next verdict, and reports whether that fails the provider for its inspections.
-func (l *life) runEpoch() (listedAsFailed bool) {
-	end := time.Duration(l.epoch+1) * time.Hour
-	l.runUntil(end - signLag)
-	listedAsFailed = l.punished
-	l.runUntil(end + verdictLag)
-	l.epoch, l.failed = l.epoch+1, l.down(end) > mostDown
-	l.record.Settle(l.epoch, !l.failed)
-	l.decide()
-	if !l.failed {
-		if l.awake++; listedAsFailed {
-			l.unlisted++
+func (w *world) clock() time.Time { return time.Unix(0, int64(w.now)) }
+
+// runEpoch runs up to the next verdict.
+func (w *world) runEpoch() {
+	end := time.Duration(w.epoch+1) * w.Epoch
+	w.runUntil(end - 3*w.Answer) // a later decision does not reach the auditors in time
+	for _, l := range w.lives {
+		l.adopted = l.Listed
+	}
+	w.runUntil(end + w.verdictLag())
+	w.epoch++
+	for _, l := range w.lives {
+		l.failed = l.down(end) > mostDown
+		l.Settle(w.epoch, !l.failed)
+		l.count(w.epoch)
+		w.decide(l)
+	}
+}
+
+// verdictLag is from an epoch's end until the service has its verdict.
+func (w *world) verdictLag() time.Duration { return min(6*w.Answer, w.Epoch/3) }
+
+func (w *world) step() time.Duration { return w.Gap / stepsInAGap }
+
+func (w *world) runUntil(end time.Duration) {
+	for ; w.now <= end; w.now += w.step() {
+		step := int64(w.now / w.step())
+		for _, finish := range w.running[step] {
+			finish()
+		}
+		delete(w.running, step)
+		for planned := range w.planner.Start(w, w.clock(), w.random) {
+			w.startPause(planned)
+		}
+		for _, l := range w.lives {
+			for i, due := range l.due {
+				if due <= w.now && l.Conviction == nil {
+					w.startDownload(l, i)
+				}
+			}
+		}
+		if w.undecided && step%(stepsInAGap/8) == 0 {
+			w.sign()
 		}
 	}
-	return listedAsFailed
 }
 
-func (l *life) runUntil(end time.Duration) {
-	for l.record.Conviction == nil {
-		began := slices.Min(l.due[:])
-		if began > end {
-			break
+// after calls finish once so much time has passed.
+func (w *world) after(d time.Duration, finish func()) {
+	step := int64(w.now/w.step()) + 1 + int64(d/w.step())
+	w.running[step] = append(w.running[step], finish)
+}
+
+func (w *world) decide(l *life) {
+	w.rule.Decide(&l.Record, rule.Circumstances{Now: w.clock()})
+	w.undecided = w.undecided || l.Due() != l.Listed
+}
+
+// sign lists the penalties that the day's limits allow.
+func (w *world) sign() {
+	var spent catalog.Amounts
+	for len(w.signed) > 0 && w.now-w.signed[0].at > day+3*w.Epoch {
+		w.signed = w.signed[1:]
+	}
+	for _, s := range w.signed {
+		spent = spent.Plus(s.amounts)
+	}
+	left := inspector.AllowanceAfter(spent, w.placed.providers)
+	w.undecided = false
+	for _, l := range w.lives {
+		switch penalty := (inspector.Penalty{From: l.Listed, To: l.Due()}); {
+		case penalty.From == penalty.To:
+		case w.RootSigns:
+			l.list(penalty.To)
+		case left.Take(penalty):
+			l.list(penalty.To)
+			w.signed = append(w.signed, signature{w.now, penalty.Amounts()})
+		default:
+			w.undecided = true
 		}
-		test := rule.Test(slices.Index(l.due[:], began))
-		l.now = began
-		o := l.observe(test)
-		l.record.Observe(o)
-		l.decide()
-		l.due[test] = began + max(o.Took, l.rule.Wait(&l.record, test, rule.Conditions{Down: l.failed}, l.random))
 	}
-	l.now = end
-}
-
-func (l *life) observe(test rule.Test) rule.Observation {
-	o := l.test(l.now, test, l.random)
-	o.Test, o.Epoch = test, mesh.Epoch((l.now+o.Took)/time.Hour)+1
-	if test == rule.Pause {
-		l.sent += o.Served * chunkBytes
-	} else {
-		l.sent += o.Served
-	}
-	if o.Outcome != inspection.Passed {
-		o.Witness = mesh.ProviderID(l.random.Uint32N(20_000))
-		o.Item[0], o.Item[1] = byte(l.random.Uint32()), byte(l.random.Uint32N(5)) // of about 1,200 copies
-		o.Item[31] = 1
-	}
-	return o
-}
-
-func (l *life) decide() {
-	l.rule.Decide(&l.record, rule.Circumstances{Now: time.Time{}.Add(l.now)})
-	punished := l.record.Conviction != nil || l.record.Stop != nil
-	if punished && !l.punished {
-		l.stops++
-	}
-	l.punished = punished
-}
-
-func passed(test rule.Test) rule.Observation {
-	if test == rule.Pause {
-		return rule.Observation{Outcome: inspection.Passed, Asked: rule.Chunks, Served: rule.Chunks, Took: 3 * time.Second}
-	}
-	return rule.Observation{Outcome: inspection.Passed, Asked: 1 << 20, Served: downloadBytes, Took: 4 * time.Second}
-}
-
-// failedAs returns a test in which nothing was served, after about as long as the real one takes.
-func failedAs(outcome inspection.Outcome) rule.Observation {
-	if outcome == inspection.Refused {
-		return rule.Observation{Outcome: outcome, Took: time.Second}
-	}
-	return rule.Observation{Outcome: outcome, Took: 27 * time.Second}
-}
-
-// slowly returns a download that ran out of time at a rate in bytes a second.
-func slowly(rate float64) rule.Observation {
-	const took = 22 * time.Second
-	return rule.Observation{Outcome: inspection.Slow, Asked: 1 << 20, Served: uint64(rate * took.Seconds()), Took: took}
 }

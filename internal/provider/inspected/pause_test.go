@@ -284,3 +284,35 @@ func TestAProvidersOwnCheckWaitsAPauseOut(t *testing.T) {
 		}
 	})
 }
+
+func TestAPauseReachesADaemonWhoseRelayOnlySaysThatItPassedTheOrderOn(t *testing.T) {
+	withWorld(t, func(w *world) {
+		h, lender, relay := w.host(), w.host(), w.host()
+		relay.front = func(rw http.ResponseWriter, _ *http.Request) bool { rw.WriteHeader(http.StatusNoContent); return true }
+		w.borrow(h, lender, w.client.Impatient(), nil)
+		behind := lender.copyOf(film)
+		behind.At.URL, behind.At.Else = relay.at.URL, &lender.at
+		subject := inspect.Subject{Copy: h.copyOf(film), Control: h.copyOf(other)}
+		w.expect(w.tester.Pause(w.t.Context(), inspect.Pause{Subjects: []inspect.Subject{subject}, Others: []inspect.Copy{behind}})[0], inspection.Borrowed)
+	})
+}
+
+func TestAPauseTellsAStallFromASlowDisk(t *testing.T) {
+	for _, each := range []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second, 4500 * time.Millisecond} {
+		withWorld(t, func(w *world) {
+			h, reads := w.host(), new(atomic.Int32)
+			if h.slowDisk(each); each == 0 {
+				h.front = func(_ http.ResponseWriter, r *http.Request) bool {
+					stalls := r.Header.Get(inspection.OrderHeader) != "" && reads.Add(1) > 9
+					if stalls {
+						<-r.Context().Done()
+					}
+					return stalls
+				}
+			}
+			if got := w.pause(h); got.Outcome != inspection.Slow || got.Stalled != (each == 0) {
+				t.Errorf("at %v a read: %+v", each, got)
+			}
+		})
+	}
+}

@@ -44,6 +44,8 @@ func (q Question) Kind() mesh.InspectionKind { return questions[q].kind }
 const (
 	// LeastWitnesses is how many must have seen a provider fail, before their word stops it.
 	LeastWitnesses = 3
+	// leastHoled is how many of its copies must have holes before each counts more than once. A few damaged ones are no case against it.
+	leastHoled = 4
 	// leastRate, in bytes a second, tells a slow download from one that is withheld. It is what is left for
 	// one of 60 equal flows on a line of 2 Mbit/s.
 	leastRate = 4000
@@ -51,6 +53,9 @@ const (
 	leastChunks = 3
 	// clearingRun is how many passes in a row show that a provider did not cheat, so that its pay up to then is safe.
 	clearingRun = 8
+	// dodgesToStop is how many pauses in a row a provider may answer just before and not during, in epochs that auditors
+	// fail. It could otherwise go dark whenever it is tested, and be paid for the epochs in which it is not.
+	dodgesToStop = 11
 )
 
 // A weight says what a test's outcome means for one question.
@@ -62,6 +67,7 @@ const (
 	reported        // one that no test saw, which only starts a trial
 	lacking         // one that an unplugged disk could, which weighs as a clear one and proves nothing
 	clear           // one that none of those could
+	excused         // a dodged pause of an epoch that auditors failed
 )
 
 // Evidence is one outcome's bearing on one question.
@@ -71,6 +77,10 @@ type evidence struct {
 	Epoch    mesh.Epoch `json:"epoch"`
 	// Waits means that it counts only if the verdict of its epoch pays the provider.
 	Waits bool `json:"waits,omitzero"`
+	// Dodged says that the provider answered just before a pause, and served nothing in it.
+	Dodged bool `json:"dodged,omitzero"`
+	// FailedAt is as in Tally.
+	FailedAt uint64 `json:"failed_at,omitzero"`
 	// Source stands for the witness, or for the item with a hole. It is 0 if there is neither.
 	Source uint64 `json:"source,omitzero"`
 }
@@ -83,7 +93,28 @@ func (o Observation) Failed() bool {
 // Passed reports whether an observation weighs for its provider, and not against it.
 func (o Observation) Passed() bool { return len(o.weigh()) > 0 && !o.Failed() }
 
+// CastsDoubt reports whether a pause's copy is worth testing again. One that the provider says it lacks is not.
+func (o Observation) CastsDoubt() bool {
+	return o.Outcome != inspection.Missing && o.Outcome != inspection.Absent &&
+		slices.ContainsFunc(o.weigh(), func(e evidence) bool { return e.Question == HasCopies && e.Weight != pass })
+}
+
+// foreseen leaves only the failures, and lets none convict. So such tests add nothing to an honest provider's risk of that.
+func foreseen(all []evidence) (failures []evidence) {
+	for _, e := range all {
+		if e.Weight != pass {
+			e.Weight = min(e.Weight, lacking)
+			failures = append(failures, e)
+		}
+	}
+	return failures
+}
+
 func (o Observation) weigh() []evidence {
+	if o.Foreseen {
+		o.Foreseen = false
+		return foreseen(o.weigh())
+	}
 	switch o.Test {
 	case Pause:
 		return o.weighPause()
@@ -98,7 +129,7 @@ func (o Observation) weigh() []evidence {
 }
 
 func (o Observation) failure(q Question, w weight) evidence {
-	return evidence{Question: q, Weight: w, Epoch: o.Epoch, Waits: true}
+	return evidence{Question: q, Weight: w, Epoch: o.Epoch, Waits: true, Dodged: o.Test == Pause && o.Awake && o.Served == 0}
 }
 
 func (o Observation) weighPause() []evidence {
@@ -111,7 +142,7 @@ func (o Observation) weighPause() []evidence {
 	case o.Outcome == inspection.Borrowed, o.Outcome == inspection.WentDark:
 		return []evidence{o.failure(HasCopies, clear)}
 	// Disowning the copy afterwards excuses nothing, or a borrower would. An unplugged disk leads at most to a short stop.
-	case o.Outcome == inspection.Missing, o.Outcome == inspection.Slow && o.Skipped:
+	case o.Outcome == inspection.Missing, o.Outcome == inspection.Slow && (o.Skipped || o.Stalled):
 		return []evidence{o.failure(HasCopies, lacking)}
 	case o.Outcome == inspection.Absent, o.Outcome == inspection.Slow && o.Served < leastChunks:
 		return []evidence{o.failure(HasCopies, unclear)}
@@ -129,6 +160,7 @@ func (o Observation) weighDownload() []evidence {
 		q = ServesStrangers
 	}
 	e := o.failure(q, unclear)
+	e.FailedAt = o.Served + 1
 	switch o.Outcome {
 	case inspection.Void:
 		return nil
@@ -156,6 +188,10 @@ type Tally struct {
 	// Screenings is a score of the tests that came while Score was 0. The pace gives a trial away, so
 	// a cheat could fail each screening and pass its trial. An honest provider's spell adds only one to this.
 	Screenings int `json:"screenings,omitzero"`
+	// Dodged counts the excused failures since the last pass.
+	Dodged int `json:"dodged,omitzero"`
+	// FailedAt is the number of the furthest byte at which a download of this trial has failed, from 1. It is 0 if none has.
+	FailedAt uint64 `json:"failed_at,omitzero"`
 	// Run counts the passes since the last failure, up to clearingRun.
 	Run int `json:"run,omitzero"`
 	// Sources are those of the failures since both scores were last 0.
@@ -174,6 +210,9 @@ func (t Tally) with(e evidence) Tally {
 			t.Screenings = max(t.Screenings-q.pass, 0)
 		}
 		t.Score, t.Proof, t.Run = max(t.Score-q.pass, 0), max(t.Proof-q.pass, 0), min(t.Run+1, clearingRun)
+		if t.Dodged = 0; t.Score == 0 {
+			t.FailedAt = 0
+		}
 		if t.worst() == 0 {
 			t.Sources = nil
 		}
@@ -182,9 +221,19 @@ func (t Tally) with(e evidence) Tally {
 		}
 		return t
 	}
+	if e.Weight == excused {
+		if t.Dodged, t.Run = min(t.Dodged+1, dodgesToStop), 0; t.Dodged == dodgesToStop {
+			t.Score = t.most(e.Question)
+		}
+		return t
+	}
+	t.FailedAt = max(t.FailedAt, e.FailedAt)
 	known := slices.Contains(t.Sources, e.Source)
 	if known && e.Question == HasAllParts {
-		return t // one damaged copy is no case against a provider, however often it is drawn
+		if len(t.Sources) < leastHoled {
+			return t
+		}
+		e.Weight = lacking // or passes would outweigh the holes of a provider with few copies
 	}
 	const mostSources = 32
 	if e.Source != 0 && !known && len(t.Sources) < mostSources {
@@ -204,6 +253,9 @@ func (t Tally) with(e evidence) Tally {
 	t.Score, t.Run = min(t.Score+added, t.most(e.Question)), 0
 	return t
 }
+
+// isWatched reports whether the screenings of a download have a score of about three failures.
+func (t Tally) isWatched() bool { return t.Screenings > 5*questions[ServesStrangers].unclear/2 }
 
 func (t Tally) worst() int { return max(t.Score, t.Screenings) }
 

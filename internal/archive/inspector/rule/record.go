@@ -31,7 +31,10 @@ type Record struct {
 	// Pending begins with a failure that waits for its verdict, and has all evidence since in order.
 	Pending []evidence `json:"pending,omitzero"`
 	// Silences counts the latest tests in a row at which it did not answer.
-	Silences int `json:"silences,omitzero"`
+	Silences int   `json:"silences,omitzero"`
+	Speed    Speed `json:"speed,omitzero"`
+	// PaidBy is when the traffic of its tests so far will be within their budget.
+	PaidBy time.Time `json:"paid_by,omitzero"`
 	// Stop is nil unless its copies neither count nor earn for now.
 	Stop *Stop `json:"stop,omitzero"`
 	// Freed is when its last stop ended, and Relapses how many had come shortly before that one.
@@ -39,6 +42,15 @@ type Record struct {
 	Relapses int       `json:"relapses,omitzero"`
 	// Conviction is nil unless it is convicted. It is then tested no more.
 	Conviction *Conviction `json:"conviction,omitzero"`
+
+	// folded spares going through Pending for each test. Whoever changes Settled, or does not append to Pending, must clear it.
+	folded *folded
+}
+
+// folded has the tallies after so many of Pending.
+type folded struct {
+	pending            int
+	counted, suspected [Questions]Tally
 }
 
 // A Stop is the penalty for failures that need not be the provider's fault.
@@ -65,30 +77,44 @@ func NewRecord(paidThrough mesh.Epoch) (rec Record) {
 }
 
 // Counted returns the tallies without the failures that wait for a verdict.
-func (rec *Record) Counted() [Questions]Tally { return rec.tallies(false) }
+func (rec *Record) Counted() [Questions]Tally {
+	counted, _ := rec.tallies()
+	return *counted
+}
 
 // Suspected returns the tallies as they will be if those count.
-func (rec *Record) Suspected() [Questions]Tally { return rec.tallies(true) }
+func (rec *Record) Suspected() [Questions]Tally { return *rec.suspected() }
 
-func (rec *Record) tallies(waiting bool) [Questions]Tally {
-	all := rec.Settled
-	for _, e := range rec.Pending {
-		if waiting || !e.Waits {
-			all[e.Question] = all[e.Question].with(e)
+func (rec *Record) suspected() *[Questions]Tally {
+	_, suspected := rec.tallies()
+	return suspected
+}
+
+func (rec *Record) tallies() (counted, suspected *[Questions]Tally) {
+	if len(rec.Pending) == 0 {
+		return &rec.Settled, &rec.Settled
+	}
+	if rec.folded == nil {
+		rec.folded = &folded{counted: rec.Settled, suspected: rec.Settled}
+	}
+	f := rec.folded
+	for ; f.pending < len(rec.Pending); f.pending++ {
+		e := rec.Pending[f.pending]
+		if f.suspected[e.Question] = f.suspected[e.Question].with(e); !e.Waits {
+			f.counted[e.Question] = f.counted[e.Question].with(e)
 		}
 	}
-	return all
+	return &f.counted, &f.suspected
 }
 
 // OnTrial reports whether anything is held against the provider, or may be.
 func (rec *Record) OnTrial() bool {
-	suspected := rec.Suspected()
-	return slices.ContainsFunc(suspected[:], func(t Tally) bool { return t.Score > 0 })
+	return slices.ContainsFunc(rec.suspected()[:], func(t Tally) bool { return t.Score > 0 || t.Dodged > 0 })
 }
 
 // Worst returns the question on which the provider is nearest to a penalty, and how near, if the failures that wait count.
 func (rec *Record) Worst() (worst Question, percent int) {
-	for q, t := range rec.Suspected() {
+	for q, t := range rec.suspected() {
 		if near := t.Percent(Question(q)); near > percent {
 			worst, percent = Question(q), near
 		}
@@ -101,13 +127,40 @@ func (rec *Record) hurries(test Test, down bool) bool {
 	if down && rec.Silences > 0 {
 		return false // it is away, and none of that will count
 	}
-	for q, t := range rec.Suspected() {
+	for q, t := range rec.suspected() {
+		if questions[q].test != test || t.Score == 0 && t.Dodged == 0 {
+			continue
+		}
 		full := t.overLine(Question(q)) && t.Run == 0 && t.Score == t.most(Question(q))
-		if questions[q].test == test && t.Score > 0 && (!full || 0 < t.Proof && t.Proof < t.Score) {
+		if !full || 0 < t.Proof && t.Proof < t.Score {
 			return true
 		}
 	}
 	return false
+}
+
+// isWatched reports whether the provider keeps failing the screenings of a download, although it passes their trials.
+func (rec *Record) isWatched(test Test) bool {
+	for q, t := range rec.suspected() {
+		if questions[q].test == test && test != Pause && t.isWatched() {
+			return rec.Stop == nil
+		}
+	}
+	return false
+}
+
+// Urgency returns that of the provider's next pause.
+func (rec *Record) Urgency(now Conditions) Urgency {
+	if !rec.hurries(Pause, now.Down) {
+		return Routine
+	}
+	switch {
+	case rec.Stop != nil && rec.suspected()[HasCopies].Run > 1:
+		return Mending
+	case rec.Stop != nil:
+		return Routine
+	}
+	return Trial
 }
 
 // Observe enters the result of a test.
@@ -120,6 +173,9 @@ func (rec *Record) Observe(o Observation) {
 	} else if o.Outcome != inspection.Void {
 		rec.Silences = 0
 	}
+	if (o.Test == Witness || o.Test == Download) && o.Passed() {
+		rec.Speed = rec.Speed.with(o)
+	}
 	for _, e := range o.weigh() {
 		if len(rec.Pending) < mostPending {
 			rec.Pending = append(rec.Pending, e)
@@ -131,7 +187,7 @@ func (rec *Record) Observe(o Observation) {
 // Suspect starts a trial of the provider's downloads, as a failed read of the archive's own does. It adds nothing
 // to one that has begun, since such reads are not spread over time, and those that succeed are not reported.
 func (rec *Record) Suspect(epoch mesh.Epoch) {
-	if rec.Suspected()[ServesArchive].Score == 0 {
+	if rec.suspected()[ServesArchive].Score == 0 {
 		rec.Pending = append(rec.Pending, evidence{Question: ServesArchive, Weight: reported, Epoch: epoch})
 		rec.settleFront()
 	}
@@ -139,7 +195,7 @@ func (rec *Record) Suspect(epoch mesh.Epoch) {
 
 // AssumeStop makes the record that of a provider which the catalog shows as stopped, so that it must pass before that ends.
 func (rec *Record) AssumeStop(now time.Time) {
-	rec.Stop = &Stop{Question: ServesArchive, Since: now}
+	rec.Stop, rec.folded = &Stop{Question: ServesArchive, Since: now}, nil
 	for _, q := range []Question{HasCopies, ServesArchive} {
 		rec.Settled[q].Score = max(rec.Settled[q].Score, questions[q].line/2)
 	}
@@ -148,14 +204,15 @@ func (rec *Record) AssumeStop(now time.Time) {
 // Settle takes the verdict of an epoch. The failures of that epoch count if the auditors found the provider
 // up for nearly all of it. Those of earlier epochs, whose verdicts were missed, are dropped.
 func (rec *Record) Settle(epoch mesh.Epoch, up bool) {
-	rec.Pending = slices.DeleteFunc(rec.Pending, func(e evidence) bool {
-		return e.Waits && (e.Epoch < epoch || e.Epoch == epoch && !up)
-	})
 	for i := range rec.Pending {
-		if e := &rec.Pending[i]; e.Epoch == epoch {
-			e.Waits = false
+		if e := &rec.Pending[i]; e.Waits && e.Epoch == epoch && (up || e.Dodged) {
+			if e.Waits = false; !up {
+				e.Weight = excused
+			}
 		}
 	}
+	rec.Pending = slices.DeleteFunc(rec.Pending, func(e evidence) bool { return e.Waits && e.Epoch <= epoch })
+	rec.folded = nil
 	rec.settleFront()
 }
 
@@ -168,7 +225,9 @@ func (rec *Record) settleFront() {
 			rec.Stop.Failures++
 		}
 	}
-	rec.Pending = slices.Delete(rec.Pending, 0, n)
+	if n > 0 {
+		rec.Pending, rec.folded = slices.Delete(rec.Pending, 0, n), nil
+	}
 }
 
 // Circumstances are what a decision depends on, besides the record.
@@ -210,7 +269,7 @@ func (r Rule) Decide(rec *Record, c Circumstances) {
 		for q, t := range counted {
 			counted[q] = Tally{LastPassed: t.LastPassed, Cleared: t.Cleared}
 		}
-		rec.Settled, rec.Pending, rec.Stop = counted, nil, nil
+		rec.Settled, rec.Pending, rec.folded, rec.Stop = counted, nil, nil, nil
 	case c.UsedUp && stop.Question.Kind() == mesh.Serving:
 		*stop = Stop{Question: stop.Question, Since: c.Now}
 	case !t.overLine(stop.Question):
@@ -241,6 +300,6 @@ func (r Rule) leastStop(relapses int) time.Duration {
 }
 
 func (rec *Record) convict(q Question, counted [Questions]Tally) {
-	rec.Settled, rec.Pending = counted, nil
+	rec.Settled, rec.Pending, rec.folded = counted, nil, nil
 	rec.Conviction = &Conviction{q.Kind(), counted[q].LastPassed}
 }

@@ -54,11 +54,17 @@ const Chunks = 64
 type Observation struct {
 	Test    Test
 	Outcome inspection.Outcome
+	// Awake says that the provider served something, in the test or right beside it.
+	Awake bool
 	// Asked and Served are chunks or bytes, as the test counts.
 	Asked, Served uint64
 	Took          time.Duration
 	// Skipped says that a slow subject of a pause served chunks only after others that it kept failing.
-	Skipped bool
+	// Stalled says that it served none for longer than a challenge may take, up to the pause's end.
+	Skipped, Stalled bool
+	// Foreseen says that the provider could expect the test, so a pass proves nothing: a pause
+	// tested a copy again that had failed, or a reader's report asked for a download.
+	Foreseen bool
 	// Epoch is that in which the test ran.
 	Epoch mesh.Epoch
 	Item  mesh.ItemID
@@ -71,6 +77,16 @@ var screenings = [Tests]float64{Pause: 1, Witness: 1, Download: 8, Hash: 30}
 
 // trialsInAGap is how much more often a provider on trial is tested.
 const trialsInAGap = 16
+
+// An Urgency says how many turns a provider gets for one of a screening, when there are not enough pauses for all.
+type Urgency int
+
+// The urgencies.
+const (
+	Routine Urgency = 1 // it is not on trial, or its penalty is certain
+	Mending Urgency = 4 // it is stopped, and has begun to pass
+	Trial   Urgency = trialsInAGap
+)
 
 // Conditions are what the time of the next test depends on, besides the provider's record.
 type Conditions struct {
@@ -92,6 +108,10 @@ func (r Rule) Wait(rec *Record, test Test, now Conditions, random *rand.Rand) ti
 	if rec.hurries(test, now.Down) {
 		// Two tests on trial must not fall into one stall.
 		return time.Duration((0.5 + random.Float64()) * float64(r.Gap) / trialsInAGap)
+	}
+	if rec.isWatched(test) && !now.Down {
+		// A provider that serves all that long after each download has little left to refuse.
+		return time.Duration((1 + random.Float64()) * float64(r.Gap) / 4)
 	}
 	// The mean of two numbers makes the longest waits rare.
 	return time.Duration((random.Float64() + random.Float64()) * mean * float64(r.Gap))

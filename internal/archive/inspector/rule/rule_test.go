@@ -253,3 +253,106 @@ func TestPayRisesWithTheStatedLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestOneThatGoesDarkInEveryPauseIsStoppedAlthoughAuditorsFailThoseEpochs(t *testing.T) {
+	dark := Observation{Test: Pause, Outcome: inspection.WentDark, Awake: true, Asked: Chunks}
+	s := newSubject()
+	for range 50 { // one that passes in between is only unreliable
+		s.see(dodgesToStop-1, dark)
+		s.see(1, served)
+		if s.verdict(false); !s.free() {
+			t.Fatalf("%+v", s.Record)
+		}
+	}
+	for range dodgesToStop {
+		s.see(1, dark)
+		s.verdict(false)
+		s.verdict(true)
+	}
+	if s.Stop == nil || s.Conviction != nil {
+		t.Errorf("%+v", s.Record)
+	}
+}
+
+func TestARepeatedPauseCanStopAProviderButNeitherClearNorConvictIt(t *testing.T) {
+	again := func(o Observation) Observation { o.Foreseen = true; return o }
+	s := newSubject()
+	s.see(1, borrowed)
+	if s.see(50, again(served)); !s.OnTrial() {
+		t.Fatalf("after passes that it could foresee: %+v", s.Record)
+	}
+	s.see(50, again(borrowed))
+	if s.verdict(true); s.Stop == nil || s.Conviction != nil {
+		t.Errorf("%+v", s.Record)
+	}
+}
+
+func TestStallingAtAGapOrHavingHolesInAFewCopiesStopsAProvider(t *testing.T) {
+	hole := func(item byte) Observation {
+		return Observation{Test: Pause, Outcome: inspection.Holes, Served: 9, Item: mesh.ItemID{0, item}}
+	}
+	for name, round := range map[string][]Observation{
+		"it stalls after nine chunks": {{Test: Pause, Outcome: inspection.Slow, Asked: Chunks, Served: 9, Stalled: true}},
+		"it has only four copies":     {hole(1), served, hole(2), served, hole(3), served, hole(4), served},
+	} {
+		s := newSubject()
+		for range 12 {
+			for _, o := range round {
+				s.see(1, o)
+			}
+		}
+		if s.verdict(true); s.Stop == nil || s.Conviction != nil {
+			t.Errorf("%s: %+v", name, s.Record)
+		}
+	}
+}
+
+func TestATrialsDownloadsGetJustPastTheFailureUntilThatSeemsToHelpACheat(t *testing.T) {
+	r, s := Rule{DefaultGap}, newSubject()
+	want := func(when string, length uint64) {
+		t.Helper()
+		if got := r.DownloadLength(&s.Record, Witness, s.Now); got != length {
+			t.Errorf("%s it asks for %d bytes, want %d", when, got, length)
+		}
+	}
+	want("at first", 0)
+	s.see(1, refused)
+	want("after a refusal", shortDownload)
+	s.see(1, Observation{Test: Witness, Outcome: inspection.Refused, Served: 1 << 20})
+	want("after a refusal of the second request", 1<<20+shortDownload)
+	s.see(6, sent)
+	want("after the trial", 0)
+	for range 2 {
+		s.see(3, sent)
+		s.see(1, refused)
+		s.see(3, sent)
+		s.see(1, refused)
+	}
+	want("after several failed screenings", 0)
+	s.see(3, sent)
+	if wait := r.Wait(&s.Record, Witness, Conditions{}, rand.New(rand.NewPCG(1, 1))); wait < DefaultGap/4 || wait > DefaultGap/2 {
+		t.Errorf("its next screening is in %v", wait)
+	}
+	for range 200 {
+		r.Charge(&s.Record, Observation{Test: Witness, Served: 1 << 20}, s.Now)
+	}
+	want("once its traffic is used up", shortDownload)
+}
+
+func TestOnlyDownloadsThatAreSlowAtAllHoursLowerPay(t *testing.T) {
+	slow := Observation{Test: Witness, Outcome: inspection.Slow, Served: 320 << 10, Took: 20 * time.Second}
+	s := newSubject()
+	pay := func() uint8 { _, percent := PayFor(s.Speed.Lower(inspection.Limits{})); return percent }
+	for range 30 { // eight hours a day
+		if s.see(68, slow); pay() != 100 {
+			t.Fatalf("%+v", s.Speed)
+		}
+		s.see(136, sent)
+	}
+	if s.see(110, slow); pay() != 75 || !s.free() {
+		t.Fatalf("after half a day: %+v", s.Record)
+	}
+	if s.see(40, sent); pay() != 100 {
+		t.Errorf("five hours after it has mended: %+v", s.Speed)
+	}
+}
