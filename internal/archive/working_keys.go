@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/inspection/grounds"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
@@ -48,7 +49,7 @@ var grants = map[Duty]mesh.WorkingKey{
 		DailyBytes: 1 << 30,
 	},
 	Inspector: {
-		Rights: mesh.MayInspect, Kinds: mesh.KindsWhere(settings.IsSchedule),
+		Rights: mesh.MayInspect, Kinds: mesh.KindsWhere(func(kind uint8) bool { return settings.IsSchedule(kind) || kind == grounds.Kind() }),
 		DailyBytes: 256 << 20, DailyProviders: 10_000,
 	},
 }

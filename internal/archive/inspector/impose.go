@@ -43,8 +43,12 @@ func Impose(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (signed 
 		p := a.Version.Providers()[penalty.Provider]
 		if SanctionOf(&p) != penalty.From || penalty.From == penalty.To {
 			continue
-		} else if !left.Take(penalty) {
+		}
+		due := penalty.To
+		if penalty.To = left.Grant(penalty); penalty.To != due {
 			over++
+		}
+		if penalty.To == penalty.From {
 			continue
 		}
 		penalty.Change = change
@@ -108,8 +112,20 @@ func (p Penalty) Amounts() (a catalog.Amounts) {
 	return a
 }
 
-// Take spends on a penalty, and reports whether enough was left.
-func (left *Allowance) Take(p Penalty) bool {
+// Grant spends on a penalty, and returns the sanction that is to be listed. That is p.From if too little is left. A conviction
+// that the inspector has decided on and that must wait becomes a stop meanwhile, since a key may sign five times as many of those.
+func (left *Allowance) Grant(p Penalty) Sanction {
+	stop := Penalty{From: p.From, To: Sanction{CutPercent: 100}}
+	switch {
+	case left.take(p):
+		return p.To
+	case p.newConviction() && p.Tested && !p.From.Stops() && left.take(stop):
+		return stop.To
+	}
+	return p.From
+}
+
+func (left *Allowance) take(p Penalty) bool {
 	after := *left
 	if p.newConviction() {
 		if after.convictions--; after.convictions < 0 {

@@ -3,6 +3,7 @@ package inspector
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
@@ -42,4 +43,23 @@ func TestTheArchiveSignsNoMoreConvictionsThanAuditorsWouldTake(t *testing.T) {
 	if n, err := impose(tomorrow, Sanction{}, guilty, 5); n != 1 || err != nil || SanctionOf(&f.Version.Providers()[5]) != guilty {
 		t.Errorf("%d are signed a day later: %v", n, err)
 	}
+}
+
+func TestAConvictionOverTheDailyLimitIsAStopMeanwhileAndAPardonEndsBoth(t *testing.T) {
+	t.Parallel()
+	inTown(t, func(w *town) {
+		conviction := Sanction{Conviction: rule.Conviction{Failed: mesh.Keeping}}
+		must(w.impose(Penalty{Provider: 0, To: conviction}, Penalty{Provider: 1, To: conviction}, Penalty{Provider: 7, To: conviction}))
+		w.borrow(4)
+		time.Sleep(63 * time.Minute)
+		stop := w.sanctions()[4]
+		if stop != (Sanction{CutPercent: 100}) || len(w.grounds(4)) == 0 {
+			t.Fatalf("the catalog has %v", w.sanctions())
+		}
+		w.daemons[4].front.Store(nil)
+		must(w.impose(Penalty{Provider: 4, From: stop}))
+		if time.Sleep(10 * time.Minute); len(w.sanctions()) != 3 {
+			t.Errorf("after the pardon the catalog has %v", w.sanctions())
+		}
+	})
 }

@@ -41,7 +41,8 @@ func (s Sanction) Stops() bool { return s.CutPercent == 100 }
 type Penalty struct {
 	Provider mesh.ProviderID
 	From, To Sanction
-	// Grounds are the tests that led to it, if any did.
+	// Tested says that the inspector has decided on it, and not a person. Grounds are the last tests that led to it.
+	Tested  bool
 	Grounds []grounds.Test
 	// Change is the number of the change that has it, once it is signed.
 	Change uint64
@@ -80,7 +81,7 @@ func (in *Inspector) followCatalog(p *catalog.Provider, e *Entry, now time.Time)
 	case is == was:
 	case is.Convicts():
 		e.Conviction = new(is.Conviction)
-	case was.Convicts(), was.Stops() && !is.Stops() && e.Stop != nil:
+	case was.Convicts(), was.Stops() && !is.Stops() && (e.Stop != nil || e.Conviction != nil):
 		in.pardon(p.ID)
 	case is.Stops() && is.MonthlyBytes == 0 && e.Stop == nil:
 		e.AssumeStop(now)
@@ -98,7 +99,7 @@ func (n *Notes) PenaltiesDue(providers []catalog.Provider) (due []Penalty) {
 		p, e := &providers[i], &n.Providers[i]
 		to := e.Due()
 		if to != e.Listed && (!p.Retired || to.Convicts()) && (!to.Convicts() || !e.Listed.Convicts()) {
-			penalty := Penalty{Provider: p.ID, From: e.Listed, To: to}
+			penalty := Penalty{Provider: p.ID, From: e.Listed, To: to, Tested: true}
 			if to.Convicts() || e.Stop != nil || e.Speed.Limit > 0 {
 				penalty.Grounds = slices.Clone(e.Grounds)
 			}

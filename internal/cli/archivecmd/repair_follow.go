@@ -112,7 +112,7 @@ func (f *repairFlags) inspections(a *archive.Archive, c *client.Client) (*servic
 	if f.inspectEvery != 0 && (f.inspectEvery < least || f.inspectEvery > 7*24*time.Hour) {
 		return nil, exit.UsageError(fmt.Errorf("--inspect-every must be from %v to a week in this mesh", least))
 	}
-	return &service.Inspections{Gap: f.inspectEvery, Adopted: adoptedBy(c)}, nil
+	return &service.Inspections{Gap: f.inspectEvery, Adopted: adoptedBy(c), Complaints: c.ComplaintsAt}, nil
 }
 
 // listenForMetrics returns nil if no metrics are asked for. A process that holds the archive's key never listens to the public.

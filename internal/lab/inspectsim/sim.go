@@ -148,15 +148,14 @@ func (w *world) sign() {
 	left := inspector.AllowanceAfter(spent, w.placed.providers)
 	w.undecided = false
 	for _, l := range w.lives {
-		switch penalty := (inspector.Penalty{From: l.Listed, To: l.Due()}); {
-		case penalty.From == penalty.To:
-		case w.RootSigns:
-			l.list(penalty.To)
-		case left.Take(penalty):
+		penalty := inspector.Penalty{From: l.Listed, To: l.Due(), Tested: true}
+		due := penalty.To
+		if !w.RootSigns {
+			penalty.To = left.Grant(penalty)
+		}
+		if w.undecided = w.undecided || penalty.To != due; penalty.To != penalty.From {
 			l.list(penalty.To)
 			w.signed = append(w.signed, signature{w.now, penalty.Amounts()})
-		default:
-			w.undecided = true
 		}
 	}
 }

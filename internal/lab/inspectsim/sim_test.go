@@ -52,10 +52,11 @@ func TestCheatsInACrowdAreCaughtWherePausesAreScarce(t *testing.T) {
 	}
 }
 
-func TestOverTheDailyLimitPenaltiesWaitForTheNextDay(t *testing.T) {
+// A working key may convict three a day, and stop 15.
+func TestOverTheDailyLimitsConvictsAreStoppedAndThenWaitForTheNextDay(t *testing.T) {
 	t.Parallel()
-	c := Crowd{Layout: WholeCopies, Cheats: Cheats[:1], Each: 6, Honest: 94, Longest: 2 * day}
-	if caught := c.Catch(0)[0]; caught.Within(3*time.Hour) != 0.5 || caught.Within(day) != 0.5 || caught.Within(32*time.Hour) != 1 {
+	c := Crowd{Layout: WholeCopies, Cheats: Cheats[:1], Each: 24, Honest: 76, Longest: 2 * day}
+	if caught := c.Catch(0)[0]; caught.Within(3*time.Hour) != 18.0/24 || caught.Within(day) != 18.0/24 || caught.Within(32*time.Hour) != 1 {
 		t.Errorf("they are unlisted after %v", caught.Times)
 	}
 }
