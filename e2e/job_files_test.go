@@ -56,7 +56,7 @@ func (u *user) followPythonExample() {
 	if *pythonRuntime == "" {
 		u.Skip("it needs -python")
 	}
-	for _, command := range []string{"import " + *pythonRuntime, "place", "publish " + *pythonRuntime} {
+	for _, command := range []string{"import " + *pythonRuntime, "place --code none", "publish " + *pythonRuntime} {
 		u.run(0, "", "archive %s --archive %s/archive", command, u.mesh.Dir)
 	}
 	u.changed = u.epoch("verdict")
