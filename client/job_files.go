@@ -11,7 +11,7 @@ type (
 	JobFiles = bundle.Files
 )
 
-// NewJobFiles checks and hashes files. Their Data must not change afterwards. It becomes
+// NewJobFiles checks and hashes files, and refuses one that holds a secret key. Their Data must not change afterwards. It becomes
 // public: auditors and providers serve it to anyone who has seen the job's record.
 func NewJobFiles(files ...JobFile) (*JobFiles, error) { return bundle.New(files...) }
 

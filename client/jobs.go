@@ -50,6 +50,9 @@ var ErrFull = errors.New("auditors have no room for job records until the next v
 // ErrUnrunnable means that the module is invalid, or needs too much time, stack or memory.
 var ErrUnrunnable = job.ErrUnrunnable
 
+// JobStderr returns the ends of the module's standard error from an ErrUnrunnable, if the module had begun to run.
+func JobStderr(err error) []byte { return job.StderrOf(err) }
+
 // ErrBusy means that a holder's places were all taken by other jobs.
 var ErrBusy = job.ErrBusy
 

@@ -46,6 +46,8 @@ func (u *user) runJobsWithFiles() {
 	u.run(1, "first is not empty", "job run gather.wasm --out-dir first")
 	u.run(1, "stay inside its folder", "job run gather.wasm --file ../up=reference")
 	u.run(3, "no local file", "job run gather.wasm --file samples/absent")
+	u.run(1, `(?s)module: 3 rows dropped.*ran out of time`, "job run gather.wasm --time 1s -- loop")
+	u.run(1, "holds a secret key", "job run gather.wasm --file client.key")
 	u.run(1, "over the limit", "job run gather.wasm --time 2h")
 }
 

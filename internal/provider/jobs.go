@@ -91,6 +91,7 @@ func (s *Server) serveJob(turn *jobqueue.Turn, w http.ResponseWriter, r *http.Re
 	defer buffer.Close()
 	outcome, err := s.run(ctx, call, buffer)
 	if err != nil {
+		job.Result{Stderr: job.StderrOf(err)}.SetNotes(w.Header())
 		return err
 	}
 	// A home's line may need longer than a turn for a large output. So a few are sent without one.

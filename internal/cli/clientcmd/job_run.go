@@ -91,6 +91,7 @@ func (f *jobRunFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	run, err := start(cmd, args, output)
 	if run == nil {
+		printStderr(cmd, client.JobStderr(err))
 		return connect.AsAnswer(err)
 	}
 	run.Result.Output = kept.Bytes()
@@ -186,9 +187,7 @@ func showJobRun(cmd *cobra.Command, run *client.JobRun) error {
 	if display.WantsJSON(cmd) {
 		return cmp.Or(display.Show(cmd, run, nil), jobFailure(run))
 	}
-	for line := range strings.Lines(string(run.Result.Stderr)) {
-		cmd.PrintErrln("module:", display.Printable(strings.TrimRight(line, "\r\n")))
-	}
+	printStderr(cmd, run.Result.Stderr)
 	if len(run.Files) > 0 {
 		cmd.PrintErrf("warning: the job left files in /out, such as %q; --out-dir saves them\n", run.Files[0].Name)
 	}
@@ -197,6 +196,12 @@ func showJobRun(cmd *cobra.Command, run *client.JobRun) error {
 			run.Record.ID().Short(), run.Attempts[len(run.Attempts)-1].Name, run.Witnesses, run.Record.Due)
 	}
 	return jobFailure(run)
+}
+
+func printStderr(cmd *cobra.Command, stderr []byte) {
+	for line := range strings.Lines(string(stderr)) {
+		cmd.PrintErrln("module:", display.Printable(strings.TrimRight(line, "\r\n")))
+	}
 }
 
 // jobFailure says why a job has failed, or returns nil.

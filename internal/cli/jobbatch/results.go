@@ -258,7 +258,7 @@ func (r *jobResults) repair(holes []span, whole int64) error {
 func (r *jobResults) add(e Entry, run *batchRun, cause error) error {
 	line := r.program.about(e)
 	if cause != nil {
-		line.Error = cause.Error()
+		line.Error, line.Stderr = cause.Error(), string(client.JobStderr(cause))
 	} else {
 		line.setRun(run)
 	}

@@ -128,5 +128,7 @@ func refusal(resp *http.Response, j Job) error {
 	case status == http.StatusBadRequest && j.Features != 0:
 		kind = errors.New("provider refused the job, and may be too old to give it a file")
 	}
-	return fmt.Errorf("%w (status %d): %.300q", kind, resp.StatusCode, bytes.TrimSpace(text))
+	var notes Result
+	notes.readNotes(resp.Header)
+	return WithStderr(fmt.Errorf("%w (status %d): %.300q", kind, resp.StatusCode, bytes.TrimSpace(text)), notes.Stderr)
 }

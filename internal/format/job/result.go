@@ -2,6 +2,7 @@ package job
 
 import (
 	"encoding/base64"
+	"errors"
 	"hash"
 	"io"
 	"net/http"
@@ -65,6 +66,31 @@ func (r *Result) readNotes(header http.Header) {
 		return note[max(0, len(note)-limit):]
 	}
 	r.Stderr, r.Reason = read(StderrHeader, MaxStderrBytes), string(read(ReasonHeader, MaxReasonBytes))
+}
+
+// Unfinished is the error of a job that began and gave no result, as when it ran out of time. It has the module's standard error up to then.
+type Unfinished struct {
+	Err    error
+	Stderr []byte
+}
+
+func (u *Unfinished) Error() string { return u.Err.Error() }
+func (u *Unfinished) Unwrap() error { return u.Err }
+
+// WithStderr returns err as an Unfinished, unless stderr is empty.
+func WithStderr(err error, stderr []byte) error {
+	if len(stderr) == 0 {
+		return err
+	}
+	return &Unfinished{err, stderr[:min(len(stderr), MaxStderrBytes)]}
+}
+
+// StderrOf returns what WithStderr has added to an error, or nil.
+func StderrOf(err error) []byte {
+	if u, ok := errors.AsType[*Unfinished](err); ok {
+		return u.Stderr
+	}
+	return nil
 }
 
 // Failed reports whether the module did anything but exit with 0.

@@ -2,12 +2,13 @@
 package bundle
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -34,7 +35,7 @@ type Files struct {
 	digest mesh.Hash
 }
 
-// New checks and hashes files. Their Data must not change afterwards.
+// New checks and hashes files, and refuses one that holds a secret key. Their Data must not change afterwards.
 func New(files ...File) (*Files, error) {
 	files = slices.SortedFunc(slices.Values(files), func(a, b File) int { return strings.Compare(a.Name, b.Name) })
 	set := &Files{given: files, data: map[job.Part][]byte{}}
@@ -57,7 +58,11 @@ func New(files ...File) (*Files, error) {
 			small = nil
 		}
 		if entry.Attached() {
-			entry.Size, f.Item = uint64(len(f.Data)), content.ID(f.Data)
+			var err error
+			entry.Size = uint64(len(f.Data))
+			if f.Item, err = intake.Hash(bytes.NewReader(f.Data), entry.Size, nil); err != nil {
+				return nil, fmt.Errorf("file %q would go with the job, to anyone who asks for it: %w", f.Name, err)
+			}
 		}
 		contents.Text(f.Name)
 		contents.Fixed(f.Item[:])

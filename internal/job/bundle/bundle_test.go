@@ -8,10 +8,13 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 )
 
 func manifestOf(t *testing.T, seed string, files ...File) *job.Manifest {
@@ -67,5 +70,19 @@ func TestASavedFolderHasAllFilesOrNoneAndNothingLandsOutsideIt(t *testing.T) {
 		if _, err := Read(".", dir, 100); err == nil {
 			t.Error("a link was followed")
 		}
+	}
+}
+
+func TestAFileWithASecretKeyIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "client.key")
+	if err := meshtest.Key("client").Save(path); err != nil {
+		t.Fatal(err)
+	}
+	files, err := Read("project", filepath.Dir(path), 1<<20)
+	if err == nil {
+		_, err = New(files...)
+	}
+	if !errors.Is(err, intake.ErrSecretKey) || !strings.Contains(err.Error(), "project/client.key") {
+		t.Errorf("got %v", err)
 	}
 }

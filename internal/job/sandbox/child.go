@@ -71,8 +71,9 @@ func init() {
 	}
 }
 
+// exitChild says why in one line, which the module's standard error follows.
 func exitChild(err error) {
-	fmt.Fprintln(os.Stderr, err)
+	fmt.Fprintf(os.Stderr, "%s\n%s", firstLine(err), job.StderrOf(err))
 	for code, kind := range exitCodes {
 		if errors.Is(err, kind) {
 			os.Exit(code)

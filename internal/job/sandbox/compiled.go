@@ -58,6 +58,7 @@ func (c CodeCache) add(dir string, p job.Program, module []byte) *Sandbox {
 	if os.MkdirAll(c.Dir, 0o700) != nil {
 		return nil
 	}
+	c.trim() // also before, since a process that is killed while it compiles leaves its folder
 	defer c.trim()
 	if free, err := durable.FreeBytes(c.Dir); err != nil || free < c.MinFree+spareMemory {
 		return nil

@@ -144,10 +144,10 @@ func (c *process) tell(message any, plain []byte) error {
 // causeOfDeath turns the child's exit code and last words into an error.
 func (c *process) causeOfDeath() error {
 	c.end()
-	line, _, _ := bytes.Cut(c.complaint.Bytes(), []byte("\n"))
+	line, stderr, _ := bytes.Cut(c.complaint.Bytes(), []byte("\n"))
 	if exit, ok := errors.AsType[*exec.ExitError](c.exit); ok {
 		if kind := exitCodes[exit.ExitCode()]; kind != nil {
-			return fmt.Errorf("%w%.300s", kind, bytes.TrimPrefix(line, []byte(kind.Error())))
+			return job.WithStderr(fmt.Errorf("%w%.300s", kind, bytes.TrimPrefix(line, []byte(kind.Error()))), stderr)
 		}
 	}
 	return fmt.Errorf("the job's process: %w: %.300s", c.exit, line)

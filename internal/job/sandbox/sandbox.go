@@ -115,11 +115,11 @@ func (s *Sandbox) run(ctx context.Context, params mesh.Params, t task, module []
 		err = callUntil(ctx, instance, start)
 	}
 	if ctx.Err() != nil {
-		return job.Result{}, context.Cause(ctx)
+		return job.Result{}, job.WithStderr(context.Cause(ctx), world.stderr)
 	}
 	result, err := resultOf(err)
 	if err != nil {
-		return job.Result{}, err
+		return job.Result{}, job.WithStderr(err, world.stderr)
 	}
 	return world.finish(result)
 }
