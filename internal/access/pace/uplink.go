@@ -126,7 +126,7 @@ func (d *download) awaitRoom() (err error) {
 			break
 		}
 		now := time.Now()
-		room := min(d.uplink.queue.room(now, &d.conn.outward, state), maxRoom)
+		room := min(d.uplink.queue.roomToSend(now, &d.conn.outward, state), maxRoom)
 		if f, arrived := d.conn.timing.arrival(now, state, d.conn.outward.bare); arrived {
 			d.uplink.senders.learn(now, f)
 		}

@@ -16,6 +16,9 @@ const (
 	// spareSegments is what each download may add to that. It lets a newcomer
 	// gain an equal share, and a reader acknowledge without delay.
 	spareSegments = 2
+	// While there is no queue, one download in each queueTarget may begin with firstSegments, as TCP does.
+	// That saves a small file one or two round trips, and takes a 2 Mbit/s line 60 ms.
+	firstSegments = 10
 	// A download that has sent over one byte in lossyShare twice adds only one segment to the queue.
 	lossyShare = 50
 	// historySteps is how finely a window remembers what was taken.
@@ -56,6 +59,9 @@ type routerQueue struct {
 	waitSeen time.Time
 	restFrom time.Time // the latest rest, which may be under way
 	restTo   time.Time
+	// The last download that began with firstSegments, and when.
+	started   *window
+	startedAt time.Time
 }
 
 // room is window.room, shared with the other downloads.
@@ -83,6 +89,23 @@ func (q *routerQueue) room(now time.Time, w *window, s sendState) int {
 		return room
 	}
 	return 0
+}
+
+// roomToSend is room for a download, which may begin with firstSegments.
+func (q *routerQueue) roomToSend(now time.Time, w *window, s sendState) int {
+	room, first := q.room(now, w, s), firstSegments*s.segment
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if room == 0 || room >= first || s.underWay > 0 || s.lossy() || now.Sub(q.seen) < queueMemory {
+		return room
+	}
+	if now.Sub(q.startedAt) >= queueTarget {
+		q.started, q.startedAt = w, now
+	}
+	if q.started != w {
+		return room
+	}
+	return first
 }
 
 // window decides how much a connection may send. The zero value is a new one's.

@@ -43,7 +43,7 @@ func simulateUplink(bytesPerSecond int, length time.Duration, downloads []*simul
 			if now%pollEvery != 0 {
 				continue
 			}
-			for range link.room(start.Add(now), &d.window, d.sendState) / segment {
+			for range link.roomToSend(start.Add(now), &d.window, d.sendState) / segment {
 				idleFrom = max(idleFrom, now) + segment*time.Second/time.Duration(bytesPerSecond)
 				arrives := (idleFrom + d.roundTrip + tick).Truncate(tick)
 				acknowledgements[arrives], d.underWay = append(acknowledgements[arrives], packet{d, now}), d.underWay+segment
@@ -71,6 +71,23 @@ func TestDownloadsFillTheUplinkAndKeepItsQueueShort(t *testing.T) {
 					t.Error(outcome)
 				}
 			}
+		}
+	}
+}
+
+func TestOneDownloadAtATimeBeginsWithTenSegments(t *testing.T) {
+	link, now := new(routerQueue), time.Unix(1e9, 0)
+	idle := sendState{segment: 1448, least: 100 * time.Millisecond, recent: 100 * time.Millisecond}
+	queued := idle
+	queued.recent *= 2
+	for i, step := range []struct {
+		after    time.Duration
+		state    sendState
+		segments int
+	}{{0, idle, 10}, {time.Millisecond, idle, 2}, {queueTarget, idle, 10}, {queueTarget, queued, 0}, {queueMemory / 2, idle, 2}} {
+		now = now.Add(step.after)
+		if got := link.roomToSend(now, new(window), step.state) / idle.segment; got != step.segments {
+			t.Errorf("download %d begins with %d segments", i, got)
 		}
 	}
 }
