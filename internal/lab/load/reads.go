@@ -3,12 +3,17 @@ package load
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
+	"github.com/auditmesh/auditmesh/internal/lab/world"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func (c *crowd) get(ctx context.Context, u *user, _ *client.Verdict) error {
@@ -56,7 +61,18 @@ func (c *crowd) read(ctx context.Context, u *user, n int, began time.Time) error
 		}
 	}
 	c.log.Add(entry)
+	if err != nil && !c.anyServes(n, read.Holders, began) {
+		return fmt.Errorf("the scenario has every holder fail: %w", err)
+	}
 	return err
+}
+
+// anyServes reports whether the scenario lets some holder of item n serve a client at a time.
+func (c *crowd) anyServes(n int, holders []mesh.ProviderID, at time.Time) bool {
+	size := c.Content.Size(n)
+	return slices.ContainsFunc(holders, func(p mesh.ProviderID) bool {
+		return c.React(world.Request{Provider: p, Item: c.Content.ID(n), Size: size, Range: content.Range{Length: size}, Time: at}).Refusal == ""
+	})
 }
 
 // A timedBuffer notes when its first byte came.
