@@ -208,12 +208,16 @@ func (c *Client) routeJob(ctx context.Context, j Job) (*Verdict, *Item, Routing,
 	if !j.NoInput {
 		return c.route(ctx, j.Input)
 	}
+	item := new(Item)
+	_, _ = rand.Read(item.ID[:]) // documented never to fail
+	// Any record will do, since its route has the whole bulletin.
+	if r, err := c.shortcut(ctx, askPublished, false); err == nil {
+		return r.verdict, item, r.routing, nil
+	}
 	v, err := c.recent(ctx)
 	if err != nil {
 		return nil, nil, Routing{}, err
 	}
-	item := new(Item)
-	_, _ = rand.Read(item.ID[:]) // documented never to fail
 	return v, item, c.routing(ctx, v, nil), nil
 }
 

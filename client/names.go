@@ -36,10 +36,13 @@ func (n Name) IsFolder() bool { return n.ID == ItemID{} }
 // An error that wraps it also wraps ErrNotFound.
 var ErrWithdrawn = errors.New("the archive has withdrawn it")
 
+// askPublished asks for the record that leads to the published names.
+var askPublished = Question{Kind: AskRecord, Record: nametree.Published.Key(catalog.RecordID{})}
+
 // Lookup returns the published file at a path, or ErrNotFound if it is proved that there is none.
 // The latest verdict vouches for the answer, and Get reads the file by its ID.
 func (c *Client) Lookup(ctx context.Context, path string) (*Name, error) {
-	if r, err := c.shortcut(ctx, Question{Kind: AskRecord, Record: nametree.Published.Key(catalog.RecordID{})}, false); err == nil {
+	if r, err := c.shortcut(ctx, askPublished, false); err == nil {
 		if tree, err := c.publishedTree(ctx, r.verdict); err == nil {
 			if name, err := lookUpName(tree, r.verdict, path); err == nil {
 				return name, nil

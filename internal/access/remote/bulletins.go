@@ -29,6 +29,8 @@ type Bulletins struct {
 	pool   *Pool
 	offers offers
 	turn   chan struct{} // has room for one caller that fetches
+	// walking has room for one route that is followed through changes of charter.
+	walking chan struct{}
 
 	mu     sync.Mutex
 	kept   *bulletin.Bulletin // the newest that was fetched whole
@@ -38,7 +40,7 @@ type Bulletins struct {
 // NewBulletins returns a reader of the bulletins on a pool's servers. It makes no request.
 func NewBulletins(p *Pool) *Bulletins {
 	return &Bulletins{
-		pool: p, turn: make(chan struct{}, 1),
+		pool: p, turn: make(chan struct{}, 1), walking: make(chan struct{}, 1),
 		offers: offers{pool: p, flying: map[Server]context.CancelFunc{}, received: map[Server]offer{}},
 	}
 }

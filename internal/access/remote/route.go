@@ -26,6 +26,7 @@ const (
 	// One more is asked firstRouteHedge after any server has offered a bulletin, and then after each routeHedge.
 	firstRouteHedge = 100 * time.Millisecond
 	routeHedge      = 300 * time.Millisecond
+	walkPatience    = time.Second
 )
 
 // A Route is an answer under one server's latest verdict. The verdict is certified, but no other
@@ -128,7 +129,7 @@ func (b *Bulletins) askRoute(ctx context.Context, s Server, search RouteSearch) 
 		return Route{}, fmt.Errorf("%w: it offers verdict %d", ErrStale, route.Head.Epoch)
 	}
 	if route.Head.Certificate.Root != search.Trusted.Root() {
-		found, err := b.pool.check(search.Trusted, route.Head, source{ctx, s})
+		found, err := b.follow(ctx, s, search.Trusted, route.Head)
 		if err != nil {
 			return Route{}, err
 		}
@@ -136,6 +137,20 @@ func (b *Bulletins) askRoute(ctx context.Context, s Server, search RouteSearch) 
 	}
 	route.Answer, err = proof.Verifier{Header: &route.Head.Header, Scope: b.pool.Scope(route.Charter)}.Verify(search.Question, sent.Proof)
 	return route, err
+}
+
+// follow checks a head. If that takes charters, which are large, one server has walkPatience to send them before another is asked.
+func (b *Bulletins) follow(ctx context.Context, s Server, trusted *verdict.Header, head *verdict.Head) (*Found, error) {
+	if head.Terms.Charter != trusted.Terms.Charter {
+		select {
+		case b.walking <- struct{}{}:
+			defer func() { <-b.walking }()
+		case <-time.After(walkPatience):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return b.pool.check(trusted, head, source{ctx, s})
 }
 
 func (s Server) offerIn(route proof.Route) (offer, error) {

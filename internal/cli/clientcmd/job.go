@@ -75,7 +75,7 @@ func jobArgs(cmd *cobra.Command, args []string) error {
 // sources returns the finder of the command's files. All of them share one client.
 func (f *jobFlags) sources(cmd *cobra.Command) jobSources {
 	if f.client == nil {
-		f.client = sync.OnceValues(func() (*client.Client, error) { return f.Open(cmd) })
+		f.client = sync.OnceValues(func() (*client.Client, error) { return f.OpenWarning(cmd) })
 	}
 	return jobSources{cmd.Context(), f.client}
 }

@@ -107,9 +107,6 @@ func (f *jobRunFlags) runOnMesh(cmd *cobra.Command, args []string, output io.Wri
 	if err != nil {
 		return nil, err
 	}
-	if _, err := f.Choose(cmd, c); err != nil { // the job goes by that verdict, so it must warn of a late one
-		return nil, err
-	}
 	if own, _ := ownArgs(cmd, args); len(own) == 1 {
 		j.NoInput = true
 	} else if j.Input, err = client.ParseItemID(own[1]); err != nil {
