@@ -15,6 +15,7 @@
 - [What the fixes to crashes, relays and the search for keys cost](cost-of-the-crash-fixes.md)
 - [What the fixes to stores, imports and inventories cost](cost-of-the-fixes.md)
 - [What the last fixes to the gateway, pacing and the planner cost](cost-of-the-last-fixes.md)
+- [A bad day with a crowd of clients, ingest and a power cut](crowd-and-power-cut.md)
 - [What a challenge costs the daemon](daemon-cost.md): What a challenge costs the daemon, against its roofline.
 - [Figures of earlier commits](earlier-runs.md)
 - [Putting back the tests that were eased](eased-tests.md)

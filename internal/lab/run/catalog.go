@@ -39,6 +39,11 @@ func prepare(w *world.World, work string) (catalogs, error) {
 			return c, err
 		}
 	}
+	for draft := range w.Ingested() {
+		if err := commit(c.complete, draft); err != nil {
+			return c, err
+		}
+	}
 	return c, os.WriteFile(done, nil, 0o644)
 }
 

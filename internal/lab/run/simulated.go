@@ -57,7 +57,11 @@ func (s *supervisor) castSimulated() error {
 		case p.role == Witness:
 			p.env, p.catalog = oneCore, s.catalogs.complete
 			if joins := w.ActsOf(scenario.Join, scenario.Leave); len(joins) > 0 {
-				s.tasks = append(s.tasks, func(ctx context.Context) error { return s.submitJoining(ctx, joins[0]) })
+				s.tasks = append(s.tasks, func(ctx context.Context) error {
+					return s.submitChanges(ctx, func(uint64) time.Time { return joins[0].From.Time(w.Schedule) })
+				})
+			} else {
+				s.tasks = append(s.tasks, func(ctx context.Context) error { return s.submitChanges(ctx, w.IngestTime) })
 			}
 		case p.role == Outsider && s.Plan.Self != "":
 			p.catalog = s.catalogs.complete
@@ -92,14 +96,18 @@ func (s *supervisor) allHaveTheLastVerdict() bool {
 	return true
 }
 
-// submitJoining gives the change that adds providers and removes auditors to
-// one auditor. The others must learn of it from their peers.
-func (s *supervisor) submitJoining(ctx context.Context, act *scenario.Act) error {
+// submitChanges sends the changes after the founding one, each at its time. The first of them has the number 1.
+func (s *supervisor) submitChanges(ctx context.Context, timeOf func(uint64) time.Time) error {
 	store, err := catalog.Open(s.catalogs.complete)
-	if err != nil {
-		return err
+	for seq := uint64(2); err == nil && seq <= store.Head().Seq; seq++ {
+		err = s.submit(ctx, store, seq, timeOf(seq-1))
 	}
-	path, err := store.ChangeFile(store.Head().Seq)
+	return err
+}
+
+// submit gives a change to one auditor. The others must learn of it from their peers.
+func (s *supervisor) submit(ctx context.Context, store *catalog.Store, seq uint64, at time.Time) error {
+	path, err := store.ChangeFile(seq)
 	if err != nil {
 		return err
 	}
@@ -107,7 +115,6 @@ func (s *supervisor) submitJoining(ctx context.Context, act *scenario.Act) error
 	if err != nil {
 		return err
 	}
-	at := act.From.Time(s.world.Schedule)
 	for try := 0; wait.Until(ctx, at); try, at = try+1, time.Now().Add(100*time.Millisecond) {
 		to := mesh.AuditorID(try % s.world.Auditors)
 		if !s.world.Survives(to) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -58,6 +59,11 @@ type Scenario struct {
 	Farms   int     `yaml:"farms"`
 	Clients Clients `yaml:"clients"`
 	Network Network `yaml:"network"`
+	// Ingest has the archive list so many new stripes in a change, again and again. They have no bytes, and are never due.
+	Ingest struct {
+		Every   time.Duration `yaml:"every"`
+		Stripes int           `yaml:"stripes"`
+	} `yaml:"ingest"`
 
 	// Groups give a name to so many auditors or providers, drawn at random.
 	// No two share a member.
@@ -223,6 +229,7 @@ func (s *Scenario) check() error {
 		within("providers", s.Providers, 1, 1<<20),
 		within("items", s.Items, 1, 1<<29),
 		within("copies", s.Copies, 1, min(s.Providers, 8)),
+		s.checkIngest(),
 		within("large_percent", int(math.Floor(s.LargePercent)), 0, 90),
 		within("epochs", s.Epochs, 1, 1<<20),
 		within("farms", s.Farms, 1, 256),
@@ -260,4 +267,12 @@ func checkGroups(kind string, groups map[string]int, total int) error {
 		sum += size
 	}
 	return within("the size of all "+kind+" groups", sum, 0, total)
+}
+
+func (s *Scenario) checkIngest() error {
+	joins := slices.ContainsFunc(s.Acts, func(a Act) bool { return a.Do == Join || a.Do == Leave })
+	if s.Ingest.Stripes != 0 && (s.Ingest.Stripes < 0 || s.Ingest.Every < time.Second || s.Providers < 80 || s.Real || joins) {
+		return errors.New("ingest needs a second or more between changes, 80 simulated providers, and no act join or leave")
+	}
+	return nil
 }

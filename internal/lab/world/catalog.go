@@ -48,7 +48,7 @@ func (w *World) CatalogKey() string {
 		}
 	}
 	data, err := json.Marshal([]any{w.Seed, w.Auditors, w.AuditorGroups, w.Providers, w.Founders, w.Items, w.LargePercent, w.Copies,
-		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.Hosts.Providers, w.Hosts.Port, runners, w.ActsOf(scenario.Leave)})
+		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.Hosts.Providers, w.Hosts.Port, runners, w.ActsOf(scenario.Leave), w.Ingest, w.ingests()})
 	if err != nil {
 		panic(err) // every field is plain data
 	}
