@@ -121,6 +121,7 @@
 - [Rules 5 stand beside frozen rules 1 to 4](rules-5.md)
 - [Rules are signed only if a quorum says that it knows them](rules-need-a-quorum.md)
 - [A sample confirms an alarm before all auditors read](sampled-trials.md)
+- [Who gets a pause when there are too few](scarce-pauses.md)
 - [Scheduling parameters without holding up repairs](scheduled-parameters.md): A later change may name an earlier epoch, so a schedule holds up no repair.
 - [A verdict in 0.3 s on a bad day](scoring-ahead.md): Batches are scored as they arrive, so claims and votes add little to the close.
 - [Computing a verdict in 0.3 s](scoring-speed.md): Scoring a full epoch on one core. *Continued in [scoring-ahead](scoring-ahead.md).*

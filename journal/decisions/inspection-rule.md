@@ -43,7 +43,7 @@ Simulated, with 10 to 20 honest providers of each kind and 4,000 cheats. The row
 - A stopped provider was tested by the service only once an hour, so it stayed stopped for up to two hours after it had mended.
 - Pauses were skipped where a stock server held a copy, since a borrower could use that. Two real borrowers that used a daemon were then never tested. The service now pauses whoever can pause.
 - In a mesh of five providers, screenings used up the daemons' allowance for pauses, and two borrowers were not convicted in 16 epochs. With three-quarters of it kept for trials, both were within 12.
-- A pause spent its holders' allowance even if its subject did not answer, and no order went out. On stripes of 2 of 8, a borrower that ignored the service was tested too seldom to be stopped in 40 screenings. Such a pause is now refunded. That did not mend the run: 26 of its 48 providers cheat, and a pause there is eight times as long against the gap as by default, so trials still wait for holders. Five cheats were not caught in 40 gaps, and the plain borrower took 17. Which limit each one waited for was not measured.
+- A pause spent its holders' allowance even if its subject did not answer, and no order went out. On stripes of 2 of 8, a borrower that ignored the service was tested too seldom to be stopped in 40 screenings. Such a pause is now refunded. That did not mend the run: 26 of its 48 providers cheat, and a pause there is eight times as long against the gap as by default, so trials still wait for holders. Five cheats were not caught in 40 gaps, and the plain borrower took 17. [The cause](scarce-pauses.md) was found later.
 - "I lack that copy" first weighed as silence does. By calculation a provider could then borrow a third of its items for good. It now weighs as a clear failure, towards a stop.
 - A slow pause with any chunk served counted as a pass. A real daemon behind a front that kept a tenth of each item refused what it lacked, served one chunk and stalled, and was paid in full. A skipped chunk, or under three served, is now a failure.
 - The pace gives a trial away. A front that refused each download unless another had come within two minutes failed every screening and passed every trial. Screenings now have a score of their own.

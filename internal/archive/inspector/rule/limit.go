@@ -2,7 +2,7 @@ package rule
 
 import "github.com/auditmesh/auditmesh/internal/format/inspection"
 
-// The limits on downloads between which pay rises, in bytes a month. Inspections alone take about 8 GB.
+// The limits on downloads between which pay rises, in bytes a month. Inspections alone take up to 9 GB.
 const (
 	LeastLimit = 25e9
 	FullLimit  = 500e9
