@@ -283,6 +283,7 @@ func (c *Client) record(found *remote.Found) (*Verdict, error) {
 	}
 	if c.newest == nil || c.newest.head != mark.head {
 		if c.newest == nil || c.newest.head.Terms.Charter != mark.head.Terms.Charter || len(announced(mark.head)) > 0 {
+			c.pool.Remember(mark.head.Terms.Charter, mark.charter)
 			c.pool.SetRoster(mark.charter.Roster, c.state.newcomers(mark)...)
 		}
 		c.newest = c.newVerdict(mark.head, mark.charter)

@@ -12,7 +12,7 @@ import (
 )
 
 // A search for the latest verdict asks a third of the auditors or all of them. A shortcut asks two, and
-// takes a verdict that is certified, is due by the clock, and is the newest that a fresh bulletin knows of.
+// takes a verdict that is certified, is due by the clock, and is the newest that the bulletins of six more know of.
 //
 // If that is the recorded verdict, it will do for any look-up that finds something. A newer one is a hint:
 // retired keys may have signed it. It routes only reads by ID, whose bytes the ID verifies.
@@ -77,9 +77,13 @@ func (c *Client) shortcut(ctx context.Context, q Question, takesHint bool) (rout
 		if r.routing = c.routing(ctx, r.verdict, holders); r.routing.Bulletin == nil {
 			break
 		}
-		if oldest = r.routing.Bulletin.Epoch; oldest <= r.verdict.Epoch {
-			return r, c.keepShortcut(r.verdict)
+		if oldest = r.routing.Bulletin.Epoch; oldest > r.verdict.Epoch {
+			continue
 		}
+		if c.bulletins.Doubts(&r.verdict.head.Header) {
+			break
+		}
+		return r, c.keepShortcut(r.verdict)
 	}
 	return routed{}, errNoShortcut
 }

@@ -380,3 +380,69 @@ func TestAClientThatOnlyReadsFollowsTheRoster(t *testing.T) {
 	wantItem(t, w.open(returning), w.data)
 	wantItem(t, w.open(late), w.data)
 }
+
+func TestASlowClockLetsNoLiarVouchForAnOldVerdict(t *testing.T) {
+	for name, moveOn := range map[string]func(*world){
+		"three verdicts":   func(w *world) { w.pass(3) },
+		"another roster":   (*world).reseatBeside,
+		"one more verdict": func(w *world) { w.pass(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, o := newCodedWorld(t), client.Options{StateDir: t.TempDir()}
+			w.publishIn(w.Mesh, "a/b", w.data)
+			w.pass(1)
+			must(w.open(o).Latest(t.Context()))
+			slowClock, founders := w.now(), w.auditors
+			liar, mux := w.frozen(slowClock), http.NewServeMux()
+			w.publishIn(w.Mesh, "a/c", w.small)
+			moveOn(w.world)
+			w.post(client.Down)
+			w.skew.Add(int64(slowClock.Sub(w.now())))
+			mux.Handle("/", w.Handler())
+			mux.Handle("/"+layout.Route, liar) // liars win every race for a route
+			for _, s := range founders {
+				s.serve(mux)
+			}
+			founders[0].serve(liar)
+			for _, call := range []func(*client.Client){
+				func(c *client.Client) { wantError(t, second(c.Lookup(t.Context(), "a/b")), client.ErrNotFound) },
+				func(c *client.Client) {
+					if got := wantItem(t, c, w.data).Epoch; got != w.Last.Epoch {
+						t.Error("the read went by verdict", got)
+					}
+				},
+			} {
+				state := filepath.Join(t.TempDir(), "state")
+				must(0, os.CopyFS(state, os.DirFS(o.StateDir)))
+				call(w.open(client.Options{StateDir: state}))
+			}
+		})
+	}
+}
+
+func TestAFalseClaimOfANewerBulletinForcesNoSearch(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	forged := *w.post(client.Down)
+	forged.Head.Epoch += 3
+	auditors := w.watch(w.Handler())
+	w.auditors[0].serve(w.replaying(&forged))
+	if wantItem(t, w.open(client.Options{}, w.auditors[0]), w.data); auditors.searched() {
+		t.Errorf("it asked for %q", auditors.paths)
+	}
+}
+
+func TestAReturningClientFetchesNoCharter(t *testing.T) {
+	w, o := newWorld(t), client.Options{StateDir: t.TempDir()}
+	w.pass(1)
+	w.reseatBeside()
+	must(w.open(o).Latest(t.Context()))
+	for range 2 {
+		w.post(client.Down)
+		auditors := w.watch(w.Handler())
+		if wantItem(t, w.open(o), w.data); auditors.has(layout.Charters) || auditors.searched() {
+			t.Errorf("it asked for %q", auditors.paths)
+		}
+		w.pass(1)
+	}
+}

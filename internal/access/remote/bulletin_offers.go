@@ -53,7 +53,8 @@ func (o offer) worth(last *offerRound) int {
 
 // offers asks the named servers and a random sample of auditors for their bulletins, in the background.
 type offers struct {
-	pool *Pool
+	pool   *Pool
+	claims claims
 
 	mu       sync.Mutex
 	sample   []Server
@@ -135,6 +136,7 @@ func (o *offers) hear(ctx context.Context, s Server, got offer, err error) {
 	}
 	delete(o.flying, s)
 	if err == nil {
+		o.claims.note(got)
 		o.long = 2*got.head.List.Count > offerBytes
 		if had, ok := o.received[s]; !ok || had.round != got.round || had.head.Serial != got.head.Serial {
 			o.received[s] = got
@@ -150,6 +152,7 @@ func (o *offers) hear(ctx context.Context, s Server, got offer, err error) {
 // add takes an offer that came with another answer.
 func (o *offers) add(got offer) {
 	o.mu.Lock()
+	o.claims.note(got)
 	got.round = o.round
 	o.received[got.server] = got
 	o.mu.Unlock()

@@ -254,6 +254,23 @@ func (f *Follower) seat(hash mesh.Hash, src Source) (seated, error) {
 	if charter.Hash() != hash {
 		return seated{}, fmt.Errorf("charter %s does not match its hash", hash.Short())
 	}
+	return f.add(hash, charter), nil
+}
+
+// Remember spares a source the request for a charter that the caller has. The hash must be the charter's.
+func (f *Follower) Remember(hash mesh.Hash, charter *mesh.Charter) {
+	if _, ok := f.recall(hash); !ok {
+		f.add(hash, charter)
+	}
+}
+
+// Remembered returns the panel of a charter that is in memory, or nil.
+func (f *Follower) Remembered(hash mesh.Hash) *Panel {
+	s, _ := f.recall(hash)
+	return s.panel
+}
+
+func (f *Follower) add(hash mesh.Hash, charter *mesh.Charter) seated {
 	s := seated{hash, charter, NewPanel(f.origin.Mesh, charter.Roster)}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -261,7 +278,7 @@ func (f *Follower) seat(hash mesh.Hash, src Source) (seated, error) {
 		f.panels = slices.Delete(f.panels, 1, 2) // the genesis charter stays
 	}
 	f.panels = append(f.panels, s)
-	return s, nil
+	return s
 }
 
 func (f *Follower) recall(hash mesh.Hash) (seated, bool) {
