@@ -60,7 +60,7 @@ it, and it takes force two epochs later.`,
 			f.importCommand(), f.inventoryCommand(), f.exportCommand(), f.placeCommand(), f.moveCommand(),
 			f.assignCommand(), f.doneCommand(), f.releaseCommand(), f.dropCommand(), f.withdrawCommand(), f.withdrawalsCommand(),
 		}},
-		{"Names:", []*cobra.Command{f.filesCommand(), f.snapshotsCommand(), f.confirmCommand(), f.publishCommand(), f.unpublishCommand(), f.publishedCommand()}},
+		{"Names:", []*cobra.Command{f.filesCommand(), f.fixityCommand(), f.snapshotsCommand(), f.confirmCommand(), f.publishCommand(), f.unpublishCommand(), f.publishedCommand()}},
 	} {
 		cmd.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
 		for _, sub := range group.commands {
