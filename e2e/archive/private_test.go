@@ -4,6 +4,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,6 +22,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/member"
 )
 
 // A privateSite has the group "trial", of ada and bo, and its folder "ward". The root key is only in the file "phrase".
@@ -103,6 +106,41 @@ func (s *privateSite) wantNoSecretsIn(paths ...string) {
 	}
 }
 
+// wantPagesAgree lists a member's names, which are private and published, in many ways and in pages of two.
+func (s *privateSite) wantPagesAgree(reader *member.Reader) {
+	var all []string
+	for name := range s.files {
+		all = append(all, "trial/ward/"+name, "ward/"+name)
+	}
+	for _, prefix := range []string{"", "t", "trial/", "trial/wa", "trial/ward/", "trial/ward/scans", "ward/", "x"} {
+		for _, how := range []client.ListOptions{{}, {Recursive: true}, {Delimiter: "-"}} {
+			var want, got []string
+			for _, path := range all {
+				rest, under := strings.CutPrefix(path, prefix)
+				if name, _, cut := strings.Cut(rest, cmp.Or(how.Delimiter, "/")); cut && !how.Recursive {
+					path = prefix + name + cmp.Or(how.Delimiter, "/")
+				}
+				if under {
+					want = append(want, path)
+				}
+			}
+			how.Prefix, how.Limit = prefix, 2
+			for range len(all) {
+				page := must(reader.List(s.Context(), how))
+				for _, name := range page.Names {
+					got = append(got, name.Path)
+				}
+				if how.After, how.Epoch = page.Next, page.Epoch; page.Next == "" {
+					break
+				}
+			}
+			if want = slices.Compact(slices.Sorted(slices.Values(want))); !slices.Equal(got, want) {
+				s.Errorf("%+v lists %q, want %q", how, got, want)
+			}
+		}
+	}
+}
+
 func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	t.Parallel()
 	s := &privateSite{site: newSiteOf(t, shape{providers: 5, copies: 2, files: 1, size: 20_000}, "--epoch", "2s"), files: map[string][]byte{}}
@@ -119,6 +157,7 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	s.write(scan, stripetest.Bytes(1, 700_000))
 	s.write(list, bytes.Repeat([]byte("Hartmann,Lindenweg 4,first\n"), 300))
 	s.write("empty-consent-form", nil)
+	s.write("withdrawn-later/letter-of-refusal", []byte("I do not agree to take part in this trial."))
 	s.refused("--member-key", "archive", "import", "ward", "--private", "trial")
 	s.refused("in no group", "archive", "import", "ward", "--private", "trial", "--member-key", "cy.key")
 	s.deposit()
@@ -134,7 +173,7 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	if s.run("get", "trial/ward/"+scan, noFolder, privateGenesis, "--member-key", "bo.key", "--offset", "300000", "--length", "70000") != string(s.files[scan][300_000:370_000]) {
 		t.Error("a range has other bytes")
 	}
-	if said := s.run("ls", "trial", "-r", privateGenesis, "--member-key", "bo.key"); strings.Count(said, "\n") != 3 || !strings.Contains(said, "700000  trial/ward/"+scan) {
+	if said := s.run("ls", "trial", "-r", privateGenesis, "--member-key", "bo.key"); strings.Count(said, "\n") != 4 || !strings.Contains(said, "700000  trial/ward/"+scan) {
 		t.Errorf("a member lists:\n%s", said)
 	}
 	s.elsewhere("restore", "trial/ward", s.path("by-bo"), "--member-key", s.path("bo.key"))
@@ -153,6 +192,8 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	s.run("archive", "group", "add", "trial", "cy.json", "--phrase-file", "phrase")
 	s.run("archive", "group", "remove", "trial", "bo", "--phrase-file", "phrase")
 	s.write(list, bytes.Repeat([]byte("Okonkwo,Harbour Road 12,second\n"), 300))
+	s.check(os.RemoveAll(s.path("ward/withdrawn-later")))
+	delete(s.files, "withdrawn-later/letter-of-refusal")
 	s.deposit("--code", "2-of-4", "--folder", "ward")
 	s.elsewhere("restore", "trial/ward", s.path("by-cy"), "--member-key", s.path("cy.key"))
 	s.wantRestored("by-cy")
@@ -198,6 +239,7 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	if status := s.status("http://" + s.host("open") + ":7900/files/trial/ward@1/" + list); status != http.StatusNotFound {
 		t.Errorf("a gateway with no key answers %d for a private path", status)
 	}
+	s.wantPagesAgree(member.NewReader(s.client, must(client.LoadKey(s.path("ada.key")))))
 	s.check(os.WriteFile(s.path("count.wasm"), job.WordCount, 0o644))
 	for _, input := range []string{"ward/" + list, strings.Fields(s.run("archive", "files", "ward/"+list, "--member-key", "ada.key"))[0]} {
 		s.refused("imported as private", "job", "run", "count.wasm", input, privateGenesis, "--key", "lab.key")

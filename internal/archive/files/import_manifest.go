@@ -16,8 +16,8 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/checksums"
 )
 
-// ErrFixity means that a folder is not what its manifest says. Imported.Mismatched has the files, and nothing is imported.
-var ErrFixity = errors.New("the folder is not as its manifest says, so nothing is imported")
+// ErrFixity means that a folder cannot be imported whole and as its manifest says. Imported has the files.
+var ErrFixity = errors.New("nothing is imported, since a deposit with a manifest must be right and whole")
 
 // readManifest reads the checksums for root, which is an absolute path: a list of them, or the bag that root is.
 func readManifest(root string, how Importing) (*checksums.Manifest, error) {
@@ -135,12 +135,13 @@ func (im *importer) checkComplete() error {
 	for _, path := range im.manifest.Missing() {
 		im.note(&im.report.Mismatched, filepath.Join(im.manifestFolder, path), "the manifest lists it, and the import found no such file")
 	}
-	if im.report.Mismatched.Count+im.report.Unreadable.Count+im.report.Taken.Count > 0 {
-		return ErrFixity
-	}
-	if err := im.manifest.CheckTotals(); err != nil {
+	problems := slices.Concat(im.report.Mismatched.First, im.report.Unreadable.First, im.report.Taken.First)
+	if err := im.manifest.CheckTotals(); err != nil && len(problems) == 0 {
 		im.report.Mismatched.Add(archive.Problem{What: im.manifestFolder, Why: err.Error()})
-		return ErrFixity
+		problems = im.report.Mismatched.First
+	}
+	if len(problems) > 0 {
+		return fmt.Errorf("%w; the first fault is in %q: %s", ErrFixity, problems[0].What, problems[0].Why)
 	}
 	im.report.Checked = uint64(im.manifest.Len())
 	return nil

@@ -44,23 +44,24 @@ type indexEntry struct {
 	number uint64
 }
 
-// indexes returns the indexes of a private folder, newest first, and the highest number that any has had.
-func (v View) indexes(folder string) (all []indexEntry, highest uint64, err error) {
+// indexes returns the indexes of a private folder, newest first, and the numbers that any have had.
+func (v View) indexes(folder string) (all []indexEntry, used map[uint64]bool, err error) {
+	used = map[uint64]bool{}
 	err = v.paths.ScanPrefix(folder+indexPrefix, decoded(func(versions []File) error {
 		number, malformed := strconv.ParseUint(versions[0].Path[len(folder+indexPrefix):], 10, 32)
 		if malformed != nil {
 			return nil //nolint:nilerr // it is no index
 		}
-		highest = max(highest, number)
+		used[number] = true
 		for _, f := range slices.Backward(versions) { // an undo keeps a rival of the same number as an earlier version
-			if f.Private && !f.Dropped && !f.Unfinished {
+			if f.Private && !f.Dropped && !f.Unfinished && f.Deleted == 0 {
 				all = append(all, indexEntry{f, number})
 			}
 		}
 		return nil
 	}))
 	slices.Reverse(all)
-	return all, highest, err
+	return all, used, err
 }
 
 // PrivateFolderOf returns the private folder that an absolute path is or lies in, or nothing.

@@ -23,6 +23,8 @@ type PrivateEdit struct {
 	folder string
 	keys   group.Keys
 	last   group.Index
+	// foreign are the indexes above last that the group has not made.
+	foreign []File
 	// broken means that members may have seen names which last lacks.
 	broken bool
 	// mayHaveLost means that the folder may have items which were lost before they were placed.
@@ -31,7 +33,7 @@ type PrivateEdit struct {
 
 // EditPrivate calls use with an edit of a private folder, which may be new. With anew, it passes over imports whose names cannot be read.
 func (e *Edit) EditPrivate(o *Opener, folder string, keys group.Keys, sources []string, anew bool, use func(*PrivateEdit) error) error {
-	indexes, highest, err := e.View().indexes(folder)
+	indexes, used, err := e.View().indexes(folder)
 	if err := cmp.Or(err, e.checkMayBePrivate(folder, keys.Name, len(indexes) > 0)); err != nil {
 		return err
 	}
@@ -41,7 +43,7 @@ func (e *Edit) EditPrivate(o *Opener, folder string, keys group.Keys, sources []
 		return err
 	case last.unread != nil && !anew:
 		return fmt.Errorf("%q: %w; only if they are lost for good, --anew goes on without them", folder, last.unread)
-	case last.foreign && !last.found && !anew:
+	case len(last.foreign) > 0 && !last.found && !anew:
 		return fmt.Errorf("%q was not encrypted with the keys of group %q; only if a thief has made its names, --anew goes on without them", folder, keys.Name)
 	}
 	m := PrivateMark{Group: keys.Name, Sources: sources, pointer: e.next.marks()[folder].pointer}
@@ -52,12 +54,16 @@ func (e *Edit) EditPrivate(o *Opener, folder string, keys group.Keys, sources []
 
 	tree := o.tree(last.Index)
 	inner := &Edit{archive: e.archive, from: &state{paths: tree}, takenDown: e.takenDown}
-	inner.next.revision, inner.snapshot.paths = highest+1, tree.Root
+	inner.next.revision, inner.snapshot.paths = last.Number+1, tree.Root
+	for used[inner.next.revision] { // not the highest, which a thief could choose
+		inner.next.revision++
+	}
 	if inner.log, err = newTail(e.archive, last.Packs, tree.Read); err != nil {
 		return err
 	}
 	defer inner.log.file.Close()
-	return use(&PrivateEdit{Edit: inner, outer: e, folder: folder, keys: keys, last: last.Index, broken: last.Number != highest})
+	broken := inner.next.revision != last.Number+1 || last.unread != nil || len(last.foreign) > 0
+	return use(&PrivateEdit{Edit: inner, outer: e, folder: folder, keys: keys, last: last.Index, foreign: last.foreign, broken: broken})
 }
 
 // checkMayBePrivate refuses a folder that has other names already, or that members could not tell from another.
@@ -175,10 +181,13 @@ func isEncryptedAgain(old File, versions []File) bool {
 }
 
 // giveUpLost marks as deleted the entry of each item that neither providers nor the spool have, so that place stops asking for it.
-// Another machine that has it still uploads it.
+// Another machine that has it still uploads it. It marks the foreign indexes too, so that members are not led to those.
 func (p *PrivateEdit) giveUpLost(began int64) error {
 	v := p.outer.View()
 	return p.outer.amend(func(visit func([]File) error) error { return v.PathsUnder(p.folder, visit) }, func(f *File) error {
+		if slices.Contains(p.foreign, *f) {
+			f.Deleted = began
+		}
 		if f.Private && f.IsRegular() && f.IsCurrent() && f.Deleted == 0 && !isStored(p.archive, f.ID) {
 			if _, err := os.Stat(f.LocalPath(p.archive)); err != nil {
 				f.Deleted = began

@@ -99,9 +99,9 @@ type opened struct {
 	group.Index
 	// found is false if there is none.
 	found bool
-	// unread says why a newer one cannot be read, and foreign that one was not made with the keys at hand.
+	// unread says why a newer one cannot be read, and foreign has the newer ones that were not made with the keys at hand.
 	unread  error
-	foreign bool
+	foreign []File
 }
 
 // newest returns the first of some indexes that one of the keys opens, and whose packs are all there.
@@ -121,7 +121,7 @@ func (o *Opener) newest(folder string, indexes []indexEntry, keys []group.Keys, 
 			got.Index, got.found = x, true
 			return got, nil
 		case errors.Is(err, group.ErrForeignIndex):
-			got.foreign = true
+			got.foreign = append(got.foreign, entry.File)
 		case got.unread == nil:
 			got.unread = fmt.Errorf("the names of its import number %d cannot be read, perhaps since the machine that made them has not run 'archive place': %s", entry.number, err.Error())
 		}
@@ -167,7 +167,7 @@ func (o *Opener) open(outer View, folder string) (*View, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case !got.found && got.foreign:
+	case !got.found && len(got.foreign) > 0:
 		return nil, ErrNotMember
 	case !got.found:
 		return nil, cmp.Or(got.unread, errUnfinished)

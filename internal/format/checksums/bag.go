@@ -151,16 +151,17 @@ func (b *bag) readManifest(name, algorithmName string, ofPayload bool) error {
 	})
 }
 
-// decodePath follows the RFC, unless only the path as it stands names a file. Widely used tools do not encode a percent sign.
+// decodePath follows the RFC, unless only another spelling names a file. Widely used tools do not encode a percent sign, and editors leave blanks.
 func (b *bag) decodePath(path string) string {
 	strict, lax := pathDecoder.Replace(path), oldPathDecoder.Replace(path)
 	if b.old {
 		strict, lax = lax, strict
 	}
-	if strict == path && lax == path {
+	trimmed := strings.TrimRight(strict, " \t")
+	if trimmed == path && lax == path {
 		return path
 	}
-	for _, spelling := range []string{strict, lax, path} {
+	for _, spelling := range []string{strict, lax, path, trimmed} {
 		if _, err := fs.Lstat(b.folder, spelling); err == nil {
 			return spelling
 		}
