@@ -247,6 +247,14 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	if said := s.run("archive", "snapshots"); !regexp.MustCompile(`--end-embargo"?  \(signed by archive, \w+, in change \d+\)  reason: "the paper is out"`).MatchString(said) {
 		t.Errorf("the snapshots are:\n%s", said)
 	}
+	s.run("archive", "withdraw", "ward/"+list, "--reason", "consent", "--phrase-file", "phrase")
+	s.untilAdopted()
+	delete(s.files, list)
+	s.elsewhere("restore", "trial/ward", s.path("by-ada"), "--member-key", s.path("ada.key"))
+	s.wantRestored("by-ada")
+	if said := s.run("ls", "-r", privateGenesis, "--member-key", "ada.key"); strings.Contains(said, list) || strings.Count(said, scan) != 2 {
+		t.Errorf("after a takedown, a member lists:\n%s", said)
+	}
 	s.run("archive", "place")
 	if left := must(filepath.Glob(s.path("archive/encrypted/files/*/*"))); len(left) > 0 {
 		t.Errorf("the archive's folder still has %v", left)

@@ -35,9 +35,6 @@ func NewDecrypting(m *Mesh, names Names) *Decrypting {
 func (d *Decrypting) Lookup(ctx context.Context, path string) (*client.Name, error) {
 	name, err := d.Mesh.Lookup(ctx, path)
 	if err == nil && name.Encrypted != nil {
-		if _, err := d.Size(ctx, name.Encrypted.Item); err != nil { // a private folder's names outlast a drop
-			return nil, err
-		}
 		d.byID.Add(name.ID, *name)
 	}
 	return name, err

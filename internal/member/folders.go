@@ -21,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/group"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 )
 
 // How many verdicts' folders, and how many indexes, a Reader remembers.
@@ -56,6 +57,8 @@ type folders struct {
 	all    []folder
 	// unread says, for the start of a group's paths, why one of its folders is not known.
 	unread map[string]error
+	// takedowns means that the archive has withdrawn something.
+	takedowns bool
 }
 
 // A folder is one tree of a private folder.
@@ -92,6 +95,9 @@ func (r *Reader) findFolders(ctx context.Context, v *client.Verdict) (*folders, 
 	}
 	groups, err := group.Granted(v.Records(ctx), r.key)
 	if err != nil {
+		return nil, err
+	}
+	if _, found.takedowns, err = withdrawal.Get(v.Records(ctx), 1); err != nil {
 		return nil, err
 	}
 	for _, keys := range groups {

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
@@ -35,6 +37,9 @@ func (r *Reader) Lookup(ctx context.Context, path string) (*client.Name, error) 
 		return nil, err
 	}
 	name, found, err := f.file(f.key(path), record)
+	if found {
+		found, err = r.lives(ctx, name)
+	}
 	if err == nil && !found {
 		return nil, fmt.Errorf("a file at %q is %w of epoch %d", path, client.ErrNotFound, v.Epoch)
 	}
@@ -92,7 +97,40 @@ func (f *folder) file(key string, record []byte) (name client.Name, found bool, 
 	return client.EncryptedName(name, file.Encrypted), true, nil
 }
 
-// List is client.Client.List for the member's names.
+// lives reports whether the catalog still lists a file's item. A drop needs no member, so it cannot take the name away.
+func (r *Reader) lives(ctx context.Context, file client.Name) (bool, error) {
+	_, err := r.client.Size(ctx, file.Encrypted.Item)
+	if errors.Is(err, client.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// provedAtOnce is how many of a page's items are looked up at a time.
+const provedAtOnce = 32
+
+// living returns some names without the private files whose items have gone.
+func (r *Reader) living(ctx context.Context, all []client.Name) ([]client.Name, error) {
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(provedAtOnce)
+	for i, name := range all {
+		if name.Encrypted == nil {
+			continue
+		}
+		asking.Go(func() error {
+			lives, err := r.lives(ctx, name)
+			if !lives {
+				all[i] = client.Name{}
+			}
+			return err
+		})
+	}
+	err := asking.Wait()
+	return slices.DeleteFunc(all, func(name client.Name) bool { return name.Path == "" }), err
+}
+
+// List is client.Client.List for the member's names. It leaves out the files that have been withdrawn.
+// That takes a proof for each file, so it is done only in an archive that has had a takedown.
 func (r *Reader) List(ctx context.Context, o client.ListOptions) (*client.Page, error) {
 	if r.key == nil {
 		return r.client.List(ctx, o)
@@ -104,6 +142,21 @@ func (r *Reader) List(ctx context.Context, o client.ListOptions) (*client.Page, 
 	if o.Epoch, o.Delimiter = v.Epoch, cmp.Or(o.Delimiter, "/"); o.Limit <= 0 {
 		o.Limit = client.DefaultListLimit
 	}
+	for {
+		page, err := r.page(ctx, all, o)
+		if err == nil && all.takedowns {
+			page.Names, err = r.living(ctx, page.Names)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if o.After = page.Next; len(page.Names) > 0 || page.Next == "" {
+			return page, nil
+		}
+	}
+}
+
+func (r *Reader) page(ctx context.Context, all *folders, o client.ListOptions) (*client.Page, error) {
 	inside, err := all.of(o.Prefix)
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/checksums"
 	"github.com/auditmesh/auditmesh/internal/format/group"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
@@ -44,6 +45,10 @@ type Importing struct {
 	// Private is the group for which the folder is encrypted, and Member the key of one of its members. Without that, the root key is needed.
 	Private string
 	Member  *keys.Secret
+	// EncryptAgain gives a private file a new item even if it has one. Without it, only a file whose item is lost gets one.
+	EncryptAgain bool
+	// Lost, unless nil, returns what tells by a verdict whether an item that the catalog has as stored is lost.
+	Lost func() (func(mesh.ItemID) (bool, error), error)
 	// Public imports in the clear also the folders that have been imported as private.
 	Public bool
 	// DryRun changes nothing.
@@ -89,6 +94,8 @@ type Imported struct {
 	Opened      archive.Listing[string] `json:"public"`
 	OpenedBytes uint64                  `json:"public_bytes"`
 	Encrypted   uint64                  `json:"encrypted,omitempty"`
+	// Superseded are all the items whose files got new ones with the same plain bytes. They stay until they are dropped.
+	Superseded []mesh.ItemID `json:"superseded,omitempty"`
 	names.NamesKept
 }
 
@@ -234,6 +241,7 @@ type importer struct {
 	guard   *guard
 	private *names.PrivateEdit
 	keys    group.Keys
+	isLost  func(mesh.ItemID) (bool, error) // may be nil
 	// found has the times of import of the entries that were found.
 	found map[int64]bool
 	// unread are the files that were found, and whose old versions stay.
@@ -350,7 +358,7 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 			return err
 		}
 	}
-	if err := im.edit.CheckNotWithdrawn(f.ID); errors.Is(err, withdrawal.ErrWithdrawn) {
+	if err := im.checkNotWithdrawn(*f); errors.Is(err, withdrawal.ErrWithdrawn) {
 		im.note(&im.report.Withdrawn, f.Path, err.Error())
 		return im.leaveOut(e, put)
 	} else if err != nil {

@@ -27,6 +27,11 @@ func (im *importer) runPrivate(ctx context.Context, outer *names.Edit, root stri
 			return err
 		}
 	}
+	if how.Lost != nil {
+		if im.isLost, err = how.Lost(); err != nil {
+			return err
+		}
+	}
 	opener := names.NewOpener(ctx, a, func() ([]group.Keys, error) { return []group.Keys{keys}, nil })
 	return outer.EditPrivate(opener, im.name, keys, sourceMarks(root), how.Anew, func(p *names.PrivateEdit) error {
 		im.private, im.keys = p, keys
@@ -37,6 +42,7 @@ func (im *importer) runPrivate(ctx context.Context, outer *names.Edit, root stri
 		if err := p.Finish(im.began, func(id mesh.ItemID) error { return im.toConfirm.Add(a, id) }); err != nil {
 			return err
 		}
+		im.report.Superseded = p.Superseded
 		if err := im.toConfirm.Save(a); err != nil {
 			return err
 		}
@@ -84,16 +90,8 @@ func (im *importer) readPrivate(ctx context.Context, e *entry) error {
 		if !hashed || !old.IsRegular() || old.ID != f.ID {
 			continue
 		}
-		if err := im.edit.CheckNotWithdrawn(old.Encrypted.Item); err != nil {
+		if kept, err := im.keepItem(e, old); kept || err != nil {
 			return err
-		}
-		dropped, err := im.private.WasDropped(old)
-		if e.dropped = dropped && !im.how.BringBack; err != nil || e.dropped {
-			return err
-		}
-		if !dropped && im.private.IsKept(old) {
-			f.Encrypted = old.Encrypted
-			return nil
 		}
 	}
 	if e.encrypted = true; im.how.DryRun {
@@ -102,6 +100,52 @@ func (im *importer) readPrivate(ctx context.Context, e *entry) error {
 	encrypting := &encryptingTap{importer: im}
 	defer encrypting.close()
 	return im.hash(ctx, f, encrypting)
+}
+
+// keepItem gives a file the item of a version with the same bytes, or leaves it out as dropped. It reports false if the file needs a new item.
+func (im *importer) keepItem(e *entry, old names.File) (bool, error) {
+	if err := im.edit.CheckNotWithdrawn(old.Encrypted.Item); err != nil {
+		return false, err
+	}
+	if dropped, err := im.private.WasDropped(old); dropped || err != nil {
+		e.dropped = !im.how.BringBack
+		return e.dropped, err
+	}
+	if im.how.EncryptAgain {
+		return false, nil
+	}
+	lost := !im.private.IsStored(old)
+	if !lost && im.isLost != nil {
+		var err error
+		if lost, err = im.isLost(old.Encrypted.Item); err != nil {
+			return false, err
+		}
+	}
+	if lost && !spool.Has(im.archive, old.Encrypted) {
+		return false, nil
+	}
+	e.found.Encrypted = old.Encrypted
+	return true, nil
+}
+
+// checkNotWithdrawn fails if the root has taken down the bytes of a file, in the clear or in the group that the import is for.
+func (im *importer) checkNotWithdrawn(f names.File) error {
+	err := im.edit.CheckNotWithdrawn(f.ID)
+	if err == nil && im.private != nil && f.IsRegular() {
+		return im.edit.CheckNotWithdrawn(im.keys.Tombstone(f.ID))
+	}
+	return err
+}
+
+// Unjoined returns the private folders that lack the files of an import by this folder of the archive, since another machine's was signed first.
+func Unjoined(a *archive.Archive) (folders []string, err error) {
+	s := loadSeen(a)
+	err = names.Unjoined(a, func(folder string, index names.File) {
+		if s.has(index) && !slices.Contains(folders, folder) {
+			folders = append(folders, folder)
+		}
+	})
+	return folders, err
 }
 
 // An encryptingTap writes a file's encrypted item to the spool.

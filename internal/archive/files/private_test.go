@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
@@ -307,7 +308,7 @@ func TestADroppedOrWithdrawnPrivateFileStaysAway(t *testing.T) {
 	if want := []mesh.ItemID{w.itemOf("sub/b"), w.itemOf("twin")}; !slices.Equal(plan.Items, slices.SortedFunc(slices.Values(want), catalog.CompareIDs)) {
 		t.Fatalf("the takedown has %v, want %v", plan.Items, want)
 	}
-	must(0, takedown.Withdraw(t.Context(), w.Archive, plan.Items, "consent"))
+	must(0, takedown.Withdraw(t.Context(), w.Archive, plan.IDs(), "consent"))
 	w.want("")
 	if got := w.deposit(); got.Dropped.Count != 1 || got.Withdrawn.Count != 2 || got.Encrypted != 0 {
 		t.Errorf("the next import says %+v", got)
@@ -317,6 +318,114 @@ func TestADroppedOrWithdrawnPrivateFileStaysAway(t *testing.T) {
 	must(files.Import(t.Context(), w.Archive, w.dir, how))
 	w.place()
 	w.want("a=first secret")
+}
+
+func TestATakedownFindsTwinsOnBothSidesAndKeepsThemAway(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"ward/a", "ward", "open/twin"} {
+		w := newWard(t)
+		w.Write("second/twin", []byte("first secret"))
+		public := w.Write("open/twin", []byte("first secret"))
+		must(files.Import(t.Context(), w.Archive, w.DataPath("second"), w.how()))
+		must(files.Import(t.Context(), w.Archive, w.DataPath("open"), files.Importing{}))
+		w.deposit()
+		if blind := must(takedown.Find(w.Archive, true, w.DataPath("open"))); blind.Unsearched.Count != 2 {
+			t.Errorf("with no key, these are not searched: %v", blind.Unsearched)
+		}
+		plan := must(takedown.FindWith(w.Archive, w.opener(), true, w.DataPath(target)))
+		for _, id := range []mesh.ItemID{public, w.itemOf("a"), w.itemOf("../second/twin")} {
+			if !slices.Contains(plan.Items, id) {
+				t.Errorf("a takedown of %s leaves %s", target, id)
+			}
+		}
+		if slices.Contains(plan.IDs(), content.ID([]byte("second secret"))) || !slices.ContainsFunc(plan.Files.First, func(f names.File) bool { return f.Path == w.DataPath("ward/a") }) {
+			t.Errorf("a takedown of %s records a plain hash, or does not name the private file: %+v", target, plan)
+		}
+		must(0, takedown.Withdraw(t.Context(), w.Archive, plan.IDs(), "consent"))
+	}
+}
+
+func TestWithdrawnPrivateBytesComeBackUnderNoName(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"ward/a", "ward"} {
+		w := newWard(t)
+		w.deposit()
+		must(0, takedown.Withdraw(t.Context(), w.Archive, must(takedown.FindWith(w.Archive, w.opener(), true, w.DataPath(target))).IDs(), "consent"))
+		must(0, w.RemoveMembers("trial", "bo"))
+		w.Write("other/renamed", []byte("first secret"))
+		if got := must(files.Import(t.Context(), w.Archive, w.DataPath("other"), w.how())); got.Withdrawn.Count != 1 || got.Encrypted != 0 {
+			t.Errorf("after a takedown of %s, the import says %+v", target, got)
+		}
+	}
+}
+
+func TestAPrivateFileWhoseHoldersAreGoneIsSavedFromItsOriginal(t *testing.T) {
+	t.Parallel()
+	w := newWard(t)
+	w.deposit()
+	lost, h := w.itemOf("a"), archivetest.NewHealth(0, 0)
+	h.Lost[health.Placed{Item: lost, Provider: 0}], h.Lost[health.Placed{Item: w.itemOf("sub/b"), Provider: 0}] = true, true
+	h.Lost[health.Placed{Item: lost, Provider: 1}] = true
+	how := w.how()
+	how.Lost = func() (func(mesh.ItemID) (bool, error), error) { return place.Lost(w.Archive, h) }
+	if got := must(files.Import(t.Context(), w.Archive, w.dir, how)); got.Encrypted != 0 {
+		t.Errorf("%d files were encrypted, though the spool has them", got.Encrypted)
+	}
+	must(0, os.RemoveAll(w.Path(spool.Dir)))
+	w.Hide(lost)
+	if got := must(files.Import(t.Context(), w.Archive, w.dir, how)); got.Encrypted != 1 || !slices.Equal(got.Superseded, []mesh.ItemID{lost}) {
+		t.Errorf("the import says %+v", got)
+	}
+	w.place()
+	must(names.Drop(t.Context(), w.Archive, lost.String()))
+	w.want(bothSecrets)
+	how.EncryptAgain = true
+	if got := must(files.Import(t.Context(), w.Archive, w.dir, how)); got.Encrypted != 2 || got.Replaced.Count != 0 {
+		t.Errorf("--encrypt-again says %+v", got)
+	}
+}
+
+func TestTwoMachinesThatDepositAtOnceLoseNoFile(t *testing.T) {
+	t.Parallel()
+	for _, private := range []string{"", "trial"} {
+		for _, first := range []bool{true, false} {
+			f, ada := archivetest.NewFounded(t), meshtest.Key("ada")
+			must(0, f.CreateGroup(must(group.New("trial")), group.NewMember("ada", ada)))
+			deposit := func(a *archive.Archive, name string) {
+				staging := t.TempDir()
+				if name != "" {
+					must(0, os.WriteFile(filepath.Join(staging, name), []byte(name), 0o644))
+				}
+				a.Fetcher = f.How.Fetcher
+				must(files.Import(t.Context(), a, staging, files.Importing{As: "/deposits/shared", Private: private, Member: ada}))
+			}
+			want := "x=x, y=y"
+			if !first {
+				deposit(f.Archive, "old")
+				want = "old=old, " + want
+			}
+			send(f, f.Archive)
+			other := copyOfFolder(t, f.Dir)
+			deposit(f.Archive, "y")
+			deposit(other, "x")
+			send(f, other)
+			recoverFolder(f, f.Archive)
+			send(f, f.Archive)
+			if unjoined := must(files.Unjoined(f.Archive)); (len(unjoined) == 1) != (private != "") {
+				t.Errorf("for group %q, these folders lack a deposit: %q", private, unjoined)
+			}
+			if private != "" { // any member's import joins the two, with the staging folder gone
+				recoverFolder(f, other)
+				deposit(other, "")
+				send(f, other)
+				recoverFolder(f, f.Archive)
+			}
+			opener := names.NewOpener(t.Context(), f.Archive, func() ([]group.Keys, error) { return f.GroupKeys(ada) })
+			if got := restoredText(f, "/deposits/shared", files.Restoring{Private: opener}); got != want || len(must(files.Unjoined(f.Archive))) > 0 {
+				t.Errorf("for group %q, the restore gives %q, want %q", private, got, want)
+			}
+		}
+	}
 }
 
 func TestOnlyTheEndOfAnEmbargoPublishesAPrivateFolder(t *testing.T) {

@@ -163,6 +163,8 @@ func (r *Restorer) restore(ctx context.Context, v names.View, folder string) err
 			}
 			return nil
 		case !r.Deleted:
+			r.mu.Lock()
+			defer r.mu.Unlock()
 			r.report.Deleted.Add(f.Path)
 			return nil
 		}
@@ -375,6 +377,10 @@ func (r *Restorer) note(ctx context.Context, w wanted, err error) {
 	if err != nil && ctx.Err() == nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		if errors.Is(err, ErrItemGone) {
+			r.report.Deleted.Add(w.Path)
+			return
+		}
 		list := &r.report.Failed
 		if errors.As(err, new(incompleteError)) {
 			list = &r.report.Incomplete

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,6 +18,9 @@ import (
 
 // An ItemReader writes a range of an item, verified, to w.
 type ItemReader func(ctx context.Context, id mesh.ItemID, offset, length uint64, w io.Writer) error
+
+// ErrItemGone is what a member's ItemReader returns for an item that is proved to have been dropped. Its file is left out as deleted.
+var ErrItemGone = errors.New("its item has been dropped")
 
 // A Meter hears how much work there is, and how much is done, as those of an Archive do.
 type Meter struct{ Expect, Progress func(items, bytes uint64) }

@@ -44,22 +44,28 @@ type indexEntry struct {
 	number uint64
 }
 
-// indexes returns the indexes of a private folder, newest first, and the numbers that any have had.
-func (v View) indexes(folder string) (all []indexEntry, used map[uint64]bool, err error) {
-	used = map[uint64]bool{}
-	err = v.paths.ScanPrefix(folder+indexPrefix, decoded(func(versions []File) error {
-		number, malformed := strconv.ParseUint(versions[0].Path[len(folder+indexPrefix):], 10, 32)
-		if malformed != nil {
-			return nil //nolint:nilerr // it is no index
-		}
-		used[number] = true
-		for _, f := range slices.Backward(versions) { // an undo keeps a rival of the same number as an earlier version
-			if f.Private && !f.Dropped && !f.Unfinished && f.Deleted == 0 {
-				all = append(all, indexEntry{f, number})
+// eachIndex visits every version at the paths of a private folder's indexes, by rising number. Of one path the first comes last.
+func (v View) eachIndex(folder string, visit func(indexEntry)) error {
+	return v.paths.ScanPrefix(folder+indexPrefix, decoded(func(versions []File) error {
+		if number, malformed := strconv.ParseUint(versions[0].Path[len(folder+indexPrefix):], 10, 32); malformed == nil {
+			for _, f := range slices.Backward(versions) {
+				visit(indexEntry{f, number})
 			}
 		}
 		return nil
 	}))
+}
+
+// indexes returns the indexes of a private folder, newest first, and the numbers that any have had.
+// That includes earlier versions, since an undo makes one of a rival with the same number.
+func (v View) indexes(folder string) (all []indexEntry, used map[uint64]bool, err error) {
+	used = map[uint64]bool{}
+	err = v.eachIndex(folder, func(x indexEntry) {
+		used[x.number] = true
+		if x.Private && !x.Dropped && !x.Unfinished && x.Deleted == 0 {
+			all = append(all, x)
+		}
+	})
 	slices.Reverse(all)
 	return all, used, err
 }

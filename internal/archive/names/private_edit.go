@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive/spool"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/group"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -23,12 +24,14 @@ type PrivateEdit struct {
 	folder string
 	keys   group.Keys
 	last   group.Index
-	// foreign are the indexes above last that the group has not made.
-	foreign []File
-	// broken means that members may have seen names which last lacks.
-	broken bool
-	// mayHaveLost means that the folder may have items which were lost before they were placed.
-	mayHaveLost bool
+	// settled are the indexes that are of no further use: those that the group has not made, and overtaken ones that have been joined.
+	settled []File
+	// joined has the items of the files that came from those.
+	joined map[mesh.ItemID]bool
+	// broken means that members may have seen names which last lacks, and anew that the user has given up what cannot be read.
+	broken, anew bool
+	// Superseded are the items whose files have been encrypted again. Finish finds them.
+	Superseded []mesh.ItemID
 }
 
 // EditPrivate calls use with an edit of a private folder, which may be new. With anew, it passes over imports whose names cannot be read.
@@ -42,7 +45,7 @@ func (e *Edit) EditPrivate(o *Opener, folder string, keys group.Keys, sources []
 	case err != nil:
 		return err
 	case last.unread != nil && !anew:
-		return fmt.Errorf("%q: %w; only if they are lost for good, --anew goes on without them", folder, last.unread)
+		return fmt.Errorf("%q: %w; --anew gives that import up for good", folder, last.unread)
 	case len(last.foreign) > 0 && !last.found && !anew:
 		return fmt.Errorf("%q was not encrypted with the keys of group %q; only if a thief has made its names, --anew goes on without them", folder, keys.Name)
 	}
@@ -63,7 +66,11 @@ func (e *Edit) EditPrivate(o *Opener, folder string, keys group.Keys, sources []
 	}
 	defer inner.log.file.Close()
 	broken := inner.next.revision != last.Number+1 || last.unread != nil || len(last.foreign) > 0
-	return use(&PrivateEdit{Edit: inner, outer: e, folder: folder, keys: keys, last: last.Index, foreign: last.foreign, broken: broken})
+	p := &PrivateEdit{Edit: inner, outer: e, folder: folder, keys: keys, last: last.Index, settled: last.foreign, joined: map[mesh.ItemID]bool{}, broken: broken, anew: anew}
+	if err := p.joinOvertaken(o); err != nil {
+		return err
+	}
+	return use(p)
 }
 
 // checkMayBePrivate refuses a folder that has other names already, or that members could not tell from another.
@@ -90,6 +97,8 @@ func (e *Edit) checkMayBePrivate(folder, groupName string, inUse bool) error {
 	}
 	return v.Under(folder, func(f File) error {
 		switch {
+		case !f.Private && !f.IsFolder() && inUse:
+			return fmt.Errorf("%q lies in the clear in a private folder; drop that file with 'auditmesh archive drop --recursive'", f.Path)
 		case !f.Private && !f.IsFolder():
 			return fmt.Errorf("%q has been imported in the clear, so anyone may have read it; drop the folder with 'auditmesh archive drop --recursive', or give it another name with --as", f.Path)
 		case f.Private && f.IsFolder() && f.Path != folder+"/":
@@ -105,24 +114,20 @@ func (p *PrivateEdit) WasDropped(f File) (bool, error) {
 	return !lives, err
 }
 
-// IsKept reports whether providers or the spool have the item of one of a file's versions, intact.
-func (p *PrivateEdit) IsKept(f File) bool {
-	return isStored(p.archive, f.Encrypted.Item) || spool.Has(p.archive, f.Encrypted)
-}
+// IsStored reports whether the catalog lists a copy or a stripe for the item of one of a file's versions.
+func (p *PrivateEdit) IsStored(f File) bool { return isStored(p.archive, f.Encrypted.Item) }
 
 // Finish gives the archive's edit an entry for each new item, and calls added with each.
 func (p *PrivateEdit) Finish(began int64, added func(mesh.ItemID) error) error {
 	if p.snapshot.paths == p.last.Root() && !p.broken {
-		return nil
+		return p.markNeedless(began)
 	}
 	entries, replaced, err := p.changes()
 	if err != nil {
 		return err
 	}
-	if p.broken || p.mayHaveLost {
-		if err := p.giveUpLost(began); err != nil {
-			return err
-		}
+	if err := p.markNeedless(began); err != nil {
+		return err
 	}
 	packs, err := p.log.cutWith(p.log.start, p.saveNames)
 	if err != nil {
@@ -162,11 +167,20 @@ func (p *PrivateEdit) saveNames(data []byte) (nametree.Pack, error) {
 func (p *PrivateEdit) changes() (entries []File, replaced bool, err error) {
 	err = diffVersions(p.paths().At(p.last.Root()), p.paths(), func(_ string, was, is []File) error {
 		for _, f := range is {
-			if ref := f.Encrypted; !ref.IsZero() && !slices.ContainsFunc(was, func(old File) bool { return old.Encrypted == ref }) {
-				entries = append(entries, File{Path: p.folder + filePrefix + ref.Item.String(), ID: ref.Item, Size: ref.Size})
+			ref := f.Encrypted
+			if ref.IsZero() || slices.ContainsFunc(was, func(old File) bool { return old.Encrypted == ref }) {
+				continue
+			}
+			if p.joined[ref.Item] { // the overtaken import has given it an entry
+				continue
+			}
+			entries = append(entries, File{Path: p.folder + filePrefix + ref.Item.String(), ID: ref.Item, Size: ref.Size})
+		}
+		for _, old := range was {
+			if isEncryptedAgain(old, is) {
+				p.Superseded = append(p.Superseded, old.Encrypted.Item)
 			}
 		}
-		p.mayHaveLost = p.mayHaveLost || slices.ContainsFunc(was, func(old File) bool { return isEncryptedAgain(old, is) })
 		before, _ := Standing(was)
 		if now, found := Standing(is); found && now.IsRegular() && now.ID != before.ID {
 			replaced = replaced || slices.ContainsFunc(was, func(old File) bool { return old.IsRegular() && !old.Unfinished && old.ID != now.ID })
@@ -180,19 +194,30 @@ func isEncryptedAgain(old File, versions []File) bool {
 	return old.IsRegular() && !slices.ContainsFunc(versions, func(f File) bool { return f.Encrypted == old.Encrypted })
 }
 
-// giveUpLost marks as deleted the entry of each item that neither providers nor the spool have, so that place stops asking for it.
-// Another machine that has it still uploads it. It marks the foreign indexes too, so that members are not led to those.
-func (p *PrivateEdit) giveUpLost(began int64) error {
+// markNeedless marks as deleted the entries that the folder's names no longer need. Then place stops asking for one
+// that was lost before it had a copy, and members are not led to an index that is false. It drops nothing.
+func (p *PrivateEdit) markNeedless(began int64) error {
+	if len(p.settled)+len(p.Superseded)+len(p.joined) == 0 && !p.anew {
+		return nil
+	}
+	slices.SortFunc(p.Superseded, catalog.CompareIDs)
+	isGivenUp := func(f File) bool {
+		if !p.anew || isStored(p.archive, f.ID) {
+			return false
+		}
+		_, absent := os.Stat(f.LocalPath(p.archive))
+		return absent != nil
+	}
 	v := p.outer.View()
 	return p.outer.amend(func(visit func([]File) error) error { return v.PathsUnder(p.folder, visit) }, func(f *File) error {
-		if slices.Contains(p.foreign, *f) {
+		if !f.Private || !f.IsRegular() || f.Dropped || f.Deleted != 0 {
+			return nil
+		}
+		_, superseded := slices.BinarySearchFunc(p.Superseded, f.ID, catalog.CompareIDs)
+		if superseded || slices.Contains(p.settled, *f) || isGivenUp(*f) {
 			f.Deleted = began
 		}
-		if f.Private && f.IsRegular() && f.IsCurrent() && f.Deleted == 0 && !isStored(p.archive, f.ID) {
-			if _, err := os.Stat(f.LocalPath(p.archive)); err != nil {
-				f.Deleted = began
-			}
-		}
+		f.Unfinished = f.Unfinished && !p.joined[f.ID]
 		return nil
 	})
 }

@@ -97,6 +97,7 @@ func (o *Opener) tree(x group.Index) nametree.Tree {
 // An opened is the newest index of a folder that can be used.
 type opened struct {
 	group.Index
+	keys group.Keys
 	// found is false if there is none.
 	found bool
 	// unread says why a newer one cannot be read, and foreign has the newer ones that were not made with the keys at hand.
@@ -108,7 +109,7 @@ type opened struct {
 // With fetch it gets each pack to be sure of that.
 func (o *Opener) newest(folder string, indexes []indexEntry, keys []group.Keys, fetch bool) (got opened, err error) {
 	for _, entry := range indexes {
-		x, err := o.index(folder, entry, keys)
+		x, k, err := o.index(folder, entry, keys)
 		for _, p := range x.Packs {
 			if err == nil && (fetch || !isStored(o.archive, p.ID)) {
 				err = o.cache(p)
@@ -118,64 +119,73 @@ func (o *Opener) newest(folder string, indexes []indexEntry, keys []group.Keys, 
 		case o.ctx.Err() != nil:
 			return got, o.ctx.Err()
 		case err == nil:
-			got.Index, got.found = x, true
+			got.Index, got.keys, got.found = x, k, true
 			return got, nil
 		case errors.Is(err, group.ErrForeignIndex):
 			got.foreign = append(got.foreign, entry.File)
 		case got.unread == nil:
-			got.unread = fmt.Errorf("the names of its import number %d cannot be read, perhaps since the machine that made them has not run 'archive place': %s", entry.number, err.Error())
+			got.unread = fmt.Errorf("the names of its import number %d cannot be read; if another machine has made them, wait until that has run 'archive place', and try again (%s)", entry.number, err.Error())
 		}
 	}
 	return got, nil
 }
 
-func (o *Opener) index(folder string, entry indexEntry, keys []group.Keys) (group.Index, error) {
+// index reads an index, and returns the keys that open it.
+func (o *Opener) index(folder string, entry indexEntry, keys []group.Keys) (x group.Index, k group.Keys, err error) {
 	if entry.Size > group.MaxIndexBytes {
-		return group.Index{}, group.ErrForeignIndex
+		return x, k, group.ErrForeignIndex
 	}
 	item, err := o.item(entry.ID)
 	if err != nil {
-		return group.Index{}, err
+		return x, k, err
 	}
 	for _, k := range keys {
 		x, err := k.Open(item)
 		if err == nil && (x.Folder != folder || x.Number != entry.number) { // a true index in a false place
 			break
 		} else if !errors.Is(err, group.ErrForeignIndex) {
-			return x, err
+			return x, k, err
 		}
 	}
-	return group.Index{}, group.ErrForeignIndex
+	return x, k, group.ErrForeignIndex
 }
 
-// open returns the view of a private folder, or nil. The error says why that is nil, or is not of the newest import.
-func (o *Opener) open(outer View, folder string) (*View, error) {
+// openIndex returns the newest index of a private folder. The error says why none is found, or why it is not that of the newest import.
+func (o *Opener) openIndex(outer View, folder string) (got opened, err error) {
 	if o == nil {
-		return nil, ErrNoMemberKey
+		return got, ErrNoMemberKey
 	}
 	keys, err := o.keys()
 	if errors.Is(err, archive.ErrNeedsRoot) {
-		return nil, ErrNoMemberKey
+		return got, ErrNoMemberKey
 	} else if err != nil {
-		return nil, err
+		return got, err
 	}
 	indexes, _, err := outer.indexes(folder)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		got, err = o.newest(folder, indexes, keys, false)
 	}
-	got, err := o.newest(folder, indexes, keys, false)
 	switch {
 	case err != nil:
-		return nil, err
+		return opened{}, err
 	case !got.found && len(got.foreign) > 0:
-		return nil, ErrNotMember
+		return got, ErrNotMember
 	case !got.found:
-		return nil, cmp.Or(got.unread, errUnfinished)
+		return got, cmp.Or(got.unread, errUnfinished)
+	}
+	return got, got.unread
+}
+
+// open is openIndex that returns the folder's view, or nil.
+func (o *Opener) open(outer View, folder string) (*View, error) {
+	got, err := o.openIndex(outer, folder)
+	if !got.found {
+		return nil, err
 	}
 	inner := ViewOf(o.tree(got.Index))
 	inner.paths.Damaged = outer.paths.Damaged
 	inner.lives = func(f File) (bool, error) { return outer.hasPrivateFile(folder, f) }
-	return &inner, got.unread
+	return &inner, err
 }
 
 // ViewOf returns a View of a private folder's own tree.
@@ -277,24 +287,4 @@ func Standing(versions []File) (f File, found bool) {
 		return all[0], true
 	}
 	return f, false
-}
-
-// everyVersion returns the items of all the bytes that a path in a private folder has had, under any path of that folder.
-func (o *Opener) everyVersion(outer View, folder, path string, recursive bool) (map[mesh.ItemID]bool, error) {
-	inner, err := o.open(outer, folder)
-	if err != nil {
-		return nil, fmt.Errorf("%q: %w", folder, err)
-	}
-	v, plain, items := ViewOf(inner.paths), map[mesh.ItemID]bool{}, map[mesh.ItemID]bool{}
-	errPath := v.Under(path, func(f File) error {
-		plain[f.ID] = plain[f.ID] || f.IsRegular() && f.Size > 0 && (recursive || f.Path == path)
-		return nil
-	})
-	errTwins := v.Under(folder, func(f File) error {
-		if plain[f.ID] {
-			items[f.Item()] = true
-		}
-		return nil
-	})
-	return items, cmp.Or(errPath, errTwins)
 }

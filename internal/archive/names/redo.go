@@ -149,6 +149,9 @@ func (e *Edit) redoImport(ctx context.Context, h *head) (overtaken bool, err err
 	if err != nil {
 		return false, err
 	} else if !same {
+		if done, err := e.redoDeposit(h, before, after); done || err != nil {
+			return false, err
+		}
 		return true, e.keepAdditions(ctx, h, before, after)
 	}
 	e.changed, e.snapshot.broughtBack = len(was.scopes) > 0, was.broughtBack

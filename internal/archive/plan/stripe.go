@@ -21,8 +21,8 @@ func (c Copy) Present() bool { return !c.State.Gone() || c.Awaited || c.Announce
 
 func (c Copy) served() bool { return c.State <= Unverified }
 
-// shardsWith counts the shards of which some copy suits.
-func (s Stripe) shardsWith(suits func(Copy) bool) (n int) {
+// ShardsWith counts the shards of which some copy suits.
+func (s Stripe) ShardsWith(suits func(Copy) bool) (n int) {
 	for _, copies := range s.Shards {
 		n += count(slices.ContainsFunc(copies, suits))
 	}
@@ -30,10 +30,10 @@ func (s Stripe) shardsWith(suits func(Copy) bool) (n int) {
 }
 
 // Present counts the shards that count.
-func (s Stripe) Present() int { return s.shardsWith(Copy.Present) }
+func (s Stripe) Present() int { return s.ShardsWith(Copy.Present) }
 
 // Served counts the shards against which the verdict and the bulletin have nothing.
-func (s Stripe) Served() int { return s.shardsWith(Copy.served) }
+func (s Stripe) Served() int { return s.ShardsWith(Copy.served) }
 
 // Margin is how many more shards may stop being served before the stripe cannot be read. It is negative if it cannot.
 func (s Stripe) Margin() int { return s.Served() - s.Code.K }
@@ -70,11 +70,11 @@ func (s Stripe) Holders(suits func(Copy) bool) []mesh.ProviderID {
 
 // Audited counts the shards that count, and whose holders have passed for a set time while they were audited for them.
 func (s Stripe) Audited() int {
-	return s.shardsWith(func(c Copy) bool { return c.Present() && c.Audited && !c.Leaving })
+	return s.ShardsWith(func(c Copy) bool { return c.Present() && c.Audited && !c.Leaving })
 }
 
 // Good counts the shards that the newest verdict has verified.
-func (s Stripe) Good() int { return s.shardsWith(Copy.CanCover) }
+func (s Stripe) Good() int { return s.ShardsWith(Copy.CanCover) }
 
 // Settled is the one test by which a stripe may take the place of whole copies, or of another stripe.
 // The states must be those at the moment of signing, and whoever signs must have read the items from the stripe.
@@ -84,7 +84,7 @@ func (s Stripe) Settled() bool {
 
 // Passing is Settled without the wait for audits. It is the test for taking the place of a stripe that the root has withdrawn bytes from.
 func (s Stripe) Passing() bool {
-	return s.shardsWith(func(c Copy) bool { return c.Present() && !c.Leaving }) >= s.Code.Settled() && s.Good() >= s.Code.RebuildAt()
+	return s.ShardsWith(func(c Copy) bool { return c.Present() && !c.Leaving }) >= s.Code.Settled() && s.Good() >= s.Code.RebuildAt()
 }
 
 // A ShardCopy names one copy of a shard.

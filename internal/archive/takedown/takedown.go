@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -25,7 +26,14 @@ type Plan struct {
 	Files archive.Listing[names.File] `json:"files"`
 	// Stock are their copies at stock servers, which go on serving them until somebody deletes the files.
 	Stock []Copy `json:"stock_copies,omitempty"`
+	// Tombstones are recorded as the Items are, so that no private import brings their bytes back.
+	Tombstones []mesh.ItemID `json:"tombstones,omitempty"`
+	// Unsearched are the private folders that may have the same bytes.
+	Unsearched archive.Listing[archive.Problem] `json:"unsearched"`
 }
+
+// IDs returns all that the takedown records.
+func (p *Plan) IDs() []mesh.ItemID { return health.Distinct(slices.Concat(p.Items, p.Tombstones)) }
 
 // A Copy is an item at a provider.
 type Copy struct {
@@ -39,7 +47,7 @@ func Find(a *archive.Archive, recursive bool, targets ...string) (*Plan, error) 
 	return FindWith(a, nil, recursive, targets...)
 }
 
-// FindWith is Find that also takes paths in the private folders which o opens.
+// FindWith is Find that also takes paths in the private folders which o opens, and the twins there.
 func FindWith(a *archive.Archive, o *names.Opener, recursive bool, targets ...string) (*Plan, error) {
 	if !a.Version.Charter().Tagged() {
 		return nil, archive.ErrNeedsUpgrade
@@ -51,7 +59,16 @@ func FindWith(a *archive.Archive, o *names.Opener, recursive bool, targets ...st
 	if err := checkKnown(a, targets); err != nil {
 		return nil, err
 	}
-	p := &Plan{Items: ids}
+	twins, err := names.FindTwins(a, o, ids)
+	if err := cmp.Or(err, names.CheckMayGo(a, twins.Items)); err != nil {
+		return nil, err
+	}
+	ids, named := twins.Items, map[mesh.ItemID]bool{}
+	p := &Plan{Items: ids, Tombstones: twins.Tombstones, Unsearched: twins.Unsearched}
+	for _, f := range twins.Files {
+		p.Files.Add(f)
+		named[f.Item()] = true
+	}
 	providers := a.Version.Providers()
 	err = a.Version.Find(ids, func(_ int, it catalog.Item) {
 		for _, h := range it.Holders {
@@ -60,7 +77,12 @@ func FindWith(a *archive.Archive, o *names.Opener, recursive bool, targets ...st
 			}
 		}
 	})
-	return p, cmp.Or(err, names.FilesOf(a, ids, func(f names.File) error { p.Files.Add(f); return nil }))
+	return p, cmp.Or(err, names.FilesOf(a, ids, func(f names.File) error {
+		if !named[f.ID] {
+			p.Files.Add(f)
+		}
+		return nil
+	}))
 }
 
 // checkKnown refuses an ID that the catalog has never listed, since that is most likely a slip.

@@ -124,6 +124,9 @@ func (f *copyFlags) copies(af *archiveFlags, run copyFunc) changeFunc {
 		if got.Unfreed.Count > 0 {
 			out.shortfall = errors.Join(out.shortfall, fmt.Errorf("the room of %d items or stripes could not be freed", got.Unfreed.Count))
 		}
+		if f.Deposit {
+			out.shortfall = errors.Join(out.shortfall, checkJoined(a))
+		}
 		if got.NamesFailed != "" {
 			out.shortfall = errors.Join(out.shortfall, fmt.Errorf("the names are not stored in the mesh: %s", display.Printable(got.NamesFailed)))
 		}

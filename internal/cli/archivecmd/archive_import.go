@@ -12,12 +12,15 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/service"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 type importFlags struct {
@@ -55,6 +58,7 @@ The names of very many files go to providers first; if that fails, the exit code
 	flags.BoolVar(&how.Anew, "anew", false, "go on without the folder's old names that are in a lost pack")
 	flags.BoolVar(&how.DryRun, "dry-run", false, "list what would become public, and change nothing")
 	flags.StringVar(&how.Private, "private", "", "encrypt the files and their names for this `group`")
+	flags.BoolVar(&how.EncryptAgain, "encrypt-again", false, "with --private, encrypt the unchanged files too, with the group's newest key")
 	flags.BoolVar(&how.Public, "public", false, "import in the clear even what has been imported with --private")
 	flags.StringVar(&how.As, "as", "", "store the folder under this absolute `name`, and only add to that")
 	flags.StringVar(&how.Manifest, "manifest", "", "`file` of checksums, or the BagIt bag that FOLDER is; nothing is imported unless all match")
@@ -78,6 +82,8 @@ func (f *importFlags) check(cmd *cobra.Command) error {
 		wrong = "--private and --as each need a value"
 	case f.Private != "" && f.Public:
 		wrong = "--private and --public exclude each other"
+	case f.EncryptAgain && f.Private == "":
+		wrong = "--encrypt-again needs --private"
 	case f.AllowUnlisted && f.Manifest == "":
 		wrong = "--allow-unlisted needs --manifest"
 	case f.As != "" && f.AssumeDeleted:
@@ -92,6 +98,13 @@ func (f *importFlags) run(cmd *cobra.Command, a *archive.Archive, args []string)
 	how := f.Importing
 	if how.Private != "" {
 		f.names.archive.askNoPhrase(a)
+		how.Lost = func() (func(mesh.ItemID) (bool, error), error) {
+			var h *health.Health
+			if !f.names.archive.noSubmit {
+				h = watchVerdicts(cmd, &f.names.copies.mesh, a).latestOrLate()
+			}
+			return place.Lost(a, cmp.Or(h, &health.Health{Unaudited: true}))
+		}
 		if how.Member, err = f.member.Load(); err != nil {
 			return outcome{}, err
 		}
@@ -153,6 +166,9 @@ func printExposure(w io.Writer, got *files.Imported, how files.Importing, served
 		fmt.Fprintf(w, "Nothing would become public. %d files would be encrypted for group %s.\n", got.Encrypted, display.QuoteIfOdd(how.Private))
 	case how.Private != "":
 		fmt.Fprintf(w, "Encrypted %d files for group %s. Members see them once %s.\n", got.Encrypted, display.QuoteIfOdd(how.Private), uploader)
+		if n := len(got.Superseded); n > 0 {
+			fmt.Fprintf(w, "%d of them had items already, such as %s. Drop those once the new ones are placed; 'archive files' marks them as deleted.\n", n, got.Superseded[0])
+		}
 	case got.Opened.Count > 0:
 		fmt.Fprintf(w, "%d files (%s) %s public when %s.\n", got.Opened.Count, humanize.IBytes(got.OpenedBytes), verb, uploader)
 	case how.DryRun:
@@ -190,4 +206,13 @@ func printImported(w io.Writer, got *files.Imported, dryRun bool) {
 		fmt.Fprintf(w, "%d paths, such as %q, have been deleted. The archive keeps them until you drop them; 'restore --deleted' gets them back.\n",
 			got.Deleted.Count, got.Deleted.First[0])
 	}
+}
+
+// checkJoined fails for as long as a private import of this folder's is overtaken, since its files have no names yet.
+func checkJoined(a *archive.Archive) error {
+	folders, err := files.Unjoined(a)
+	if len(folders) > 0 {
+		return fmt.Errorf("another machine imported into the private folder %q at the same time, so members do not see this one's files yet; import it again", folders[0])
+	}
+	return err
 }

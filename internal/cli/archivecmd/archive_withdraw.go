@@ -62,7 +62,7 @@ func (w *withdrawing) prevail(cmd *cobra.Command, a *archive.Archive, args []str
 		if out, err = w.racing(w.run)(cmd, a, args); err != nil || w.dryRun {
 			return out, err
 		}
-		if recorded, err = takedown.IsRecorded(a, w.plan.Items); err != nil {
+		if recorded, err = takedown.IsRecorded(a, w.plan.IDs()); err != nil {
 			return out, err
 		}
 	}
@@ -80,7 +80,7 @@ func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string)
 	if w.dryRun {
 		return out, nil
 	}
-	if err := takedown.Withdraw(cmd.Context(), a, w.plan.Items, w.reason); err != nil {
+	if err := takedown.Withdraw(cmd.Context(), a, w.plan.IDs(), w.reason); err != nil {
 		return out, err
 	}
 	w.afterwards = func(cmd *cobra.Command, a *archive.Archive) error {
@@ -88,6 +88,9 @@ func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string)
 		return errors.Join(err, out.shortfall)
 	}
 	out.shortfall = errors.Join(w.shortfall(w.store(cmd, a)), w.purge.run(cmd, a, w.plan.Items...))
+	if n := w.plan.Unsearched.Count; n > 0 {
+		out.shortfall = errors.Join(out.shortfall, exit.NegativeError(fmt.Errorf("%d private folders may still have the same bytes; run the command again once their names can be read", n)))
+	}
 	if n := len(w.plan.Stock); n > 0 {
 		out.shortfall = errors.Join(out.shortfall, exit.NegativeError(fmt.Errorf("stock servers go on serving %d copies, until their operators delete the files", n)))
 	}
@@ -100,6 +103,7 @@ func (w *withdrawing) print(to io.Writer) {
 		each, sum = "would withdraw", "Would withdraw"
 	}
 	printFirst(to, w.plan.Files, func(f names.File) string { return each + " " + describeFile(f.Line()) })
+	printProblems(to, "could not search", w.plan.Unsearched)
 	for _, c := range w.plan.Stock { // all of them, since the catalog will no longer say
 		fmt.Fprintf(to, "stock server %q has %s\n", c.Provider, c.Item)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
@@ -50,6 +51,9 @@ func restoreAsMember(cmd *cobra.Command, reach connect.Flags, flag connect.Membe
 	}
 	read := func(ctx context.Context, id mesh.ItemID, offset, length uint64, w io.Writer) error {
 		_, err := c.GetRange(ctx, id, offset, length, w)
+		if errors.Is(err, client.ErrNotFound) {
+			return files.ErrItemGone
+		}
 		return err
 	}
 	progress := display.NewWorkProgress(cmd)

@@ -1,7 +1,9 @@
 package group
 
 import (
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"path"
 
@@ -49,6 +51,7 @@ func (x Index) Root() nametree.Ref {
 // Only a member can make one, so a stolen working key cannot pass files off as the group's.
 func (k Keys) Seal(x Index) []byte {
 	var item, text wire.Writer
+	text.Uint(version)
 	text.Bytes([]byte(x.Folder))
 	text.Uint(x.Number)
 	x.Packs.Encode(&text)
@@ -58,7 +61,6 @@ func (k Keys) Seal(x Index) []byte {
 	})
 	x.fields.Write(&text)
 	generation := len(k.generations) - 1
-	item.Uint(version)
 	item.Count(generation)
 	return cipherFor([]byte(k.generations[generation].String()), "index").Seal(item.Buf, nil, text.Buf, k.ID[:])
 }
@@ -69,11 +71,8 @@ var ErrForeignIndex = errors.New("it was not made with the group's key")
 // Open is the inverse of Seal.
 func (k Keys) Open(item []byte) (x Index, err error) {
 	r := wire.NewReader("index of a private folder", item)
-	r.VersionUpTo(version)
 	generation := r.UintUpTo(uint64(len(k.generations) - 1))
-	if errors.Is(r.Err(), wire.ErrTooNew) {
-		return x, r.Err()
-	} else if r.Err() != nil {
+	if r.Err() != nil {
 		return x, ErrForeignIndex
 	}
 	text, err := cipherFor([]byte(k.generations[generation].String()), "index").Open(nil, nil, r.Take(r.Left()), k.ID[:])
@@ -81,10 +80,16 @@ func (k Keys) Open(item []byte) (x Index, err error) {
 		return x, ErrForeignIndex
 	}
 	r = wire.NewReader("index of a private folder", text)
+	r.VersionUpTo(version)
 	x.Folder, x.Number, x.Packs = string(r.Bytes(r.Left())), r.Uint(), nametree.DecodePacks(r)
 	x.Editions = wire.ReadList(r, r.Left(), func(r *wire.Reader) Edition { return Edition{r.Uint(), nametree.DecodeRef(r)} })
 	x.fields = indexFields.Read(r)
 	return x, r.Close()
+}
+
+// Tombstone returns the ID that a takedown records for the plain bytes with an ID. No item has it, and only the group can tell what it stands for.
+func (k Keys) Tombstone(plain mesh.ItemID) mesh.ItemID {
+	return mesh.ItemID(must(hkdf.Key(sha256.New, []byte(k.generations[0].String()), plain[:], "auditmesh/1/group/tombstone", len(plain))))
 }
 
 // MaxPointed is how many indexes a pointer can list.
