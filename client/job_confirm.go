@@ -48,7 +48,7 @@ type Confirmation struct {
 
 // Confirm is Run at n providers of different owners, drawn at random from all that take jobs. It succeeds only if
 // they give the same result. If one of them gives none, it needs n+1 that agree, of up to four more.
-// So if a share p of those providers collude, a result is wrong with a chance of about pⁿ.
+// So if a share p of those providers collude, a result is wrong with a chance of about pⁿ. It needs rules 7.
 //
 // After ErrDisagreement or ErrTooFew nothing has been written to j.Output. Run the job yourself, and give each wrong
 // record to Verdict.Dispute. Calling Confirm again would give colluders another draw.
@@ -59,6 +59,9 @@ func (c *Client) Confirm(ctx context.Context, key *Key, j Job, n int) (*Confirma
 	prepared, err := c.prepareJob(ctx, key, j)
 	if err != nil {
 		return nil, err
+	}
+	if !prepared.order.Tagged {
+		return nil, fmt.Errorf("%w: confirming needs rules 7, under which any provider fetches the input, and this mesh has rules %d", ErrJobRefused, prepared.params.Rules)
 	}
 	draw, err := c.newDraw(ctx, prepared, n)
 	if err != nil {

@@ -41,7 +41,12 @@ func TestAConfirmedBatchOutlastsACheatAndAKill(t *testing.T) {
 	if code, out, _ := s.try("job", "check", "out.jsonl", jobGenesis); code != 3 || !strings.Contains(out, "jobs have not run yet") {
 		t.Errorf("the check of a batch that was killed exits with %d, and says:\n%s", code, out)
 	}
+	unfinished := s.path("dir", ".auditmesh-unfinished", "job") // as if the kill had come while a folder was written
+	s.check(os.MkdirAll(unfinished, 0o755))
 	s.run(batch...) // It keeps --confirm.
+	if entries := must(os.ReadDir(s.path("dir"))); len(entries) != 1 || len(must(os.ReadDir(s.path("dir", "files")))) != len(files) {
+		t.Errorf("the folder of results has %v, and more or fewer folders than jobs", entries)
+	}
 
 	lines := resultLines([]byte(s.run("job", "check", "out.jsonl", "--print", "--rerun", "10", "--key", "lab.key", jobGenesis)))
 	paths, caught := map[string]bool{}, 0

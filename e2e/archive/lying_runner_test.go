@@ -36,6 +36,9 @@ func newJobSite(s *site, providers int, files [][]byte, conducts []runnerConduct
 	}
 	for i := range providers {
 		name := fmt.Sprint("p", i)
+		if i >= 240 { // the site's subnet is full
+			s.hosts[name] = fmt.Sprint("127.251.0.", i-239)
+		}
 		s.run("keys", "provider", "--name", name, "--out", name, "--url", "http://"+s.host(name)+":7500", "--runs-jobs")
 		records = append(records, name+".json")
 	}

@@ -99,10 +99,12 @@ func (s jobSources) batchList(source string) (list []jobbatch.Entry, err error) 
 	if err == nil {
 		err = eachName(s.ctx, c, how, page, func(file listedName) error {
 			list = append(list, jobbatch.Entry{Input: file.ID, Path: file.Path})
-			return nil
+			return file.CheckForJobs()
 		})
 	}
-	if err != nil {
+	if errors.Is(err, client.ErrPrivate) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%s is no local file, and the published folders cannot be searched for it: %w", source, err)
 	}
 	if len(list) == 0 {

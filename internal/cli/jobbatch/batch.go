@@ -51,7 +51,7 @@ func Run(ctx context.Context, c *client.Client, key *client.Key, j client.Job, l
 	if err := b.open(len(list)); err != nil {
 		return err
 	}
-	err := errors.Join(b.runAll(ctx, list), b.results.close())
+	err := errors.Join(b.runAll(ctx, list), b.folders.tidy(), b.results.close())
 	o.Notice(fmt.Sprintf("%s. Results are in %s.", b.summary(), o.Out))
 	if err == nil && b.failed+b.unrun > 0 {
 		return exit.NegativeError(errors.New("not every job succeeded"))
@@ -100,16 +100,17 @@ func (b *jobBatch) open(jobs int) (err error) {
 		}
 	}
 	b.Confirm = cmp.Or(b.Confirm, saved.Confirm, 1) // A forgotten flag must not leave the rest unconfirmed.
-	outDir := b.folders.relative(b.folders.root)
-	if b.OutDir != "" && outDir != saved.OutDir {
-		if err := bundle.CheckUnused(b.OutDir); err != nil {
-			return err
-		}
-	}
 	if b.results, err = openJobResults(b.Out, b.job, b.Confirm); err != nil {
 		return err
 	}
-	if err := (savedBatch{Jobs: jobs, Confirm: b.Confirm, OutDir: outDir}).save(b.Out, b.job); err != nil {
+	outDir := b.folders.relative(b.folders.root)
+	if b.OutDir != "" && outDir != saved.OutDir && !b.results.hasFilesIn(outDir) {
+		err = bundle.CheckUnused(b.OutDir)
+	}
+	if err == nil {
+		err = errors.Join(savedBatch{Jobs: jobs, Confirm: b.Confirm, OutDir: outDir}.save(b.Out, b.job), b.folders.tidy())
+	}
+	if err != nil {
 		return errors.Join(err, b.results.close())
 	}
 	return nil
@@ -236,7 +237,8 @@ func (b *jobBatch) record(j Entry, run *batchRun, cause error) error {
 		if len(b.results.caught) > known {
 			b.announceCheats(j, run)
 		}
-	case errors.Is(cause, client.ErrInputTooLarge), errors.Is(cause, client.ErrNotFound), errors.Is(cause, client.ErrNoHolder) && len(b.results.cheats) > 0:
+	case errors.Is(cause, client.ErrInputTooLarge), errors.Is(cause, client.ErrNotFound), errors.Is(cause, client.ErrPrivate),
+		errors.Is(cause, client.ErrNoHolder) && len(b.results.cheats) > 0:
 		b.unrun++
 	default:
 		b.unrun++

@@ -15,8 +15,12 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
-// replacedSuffix turns the path of the folder for jobs' files into that of the one for files that no result has any more.
-const replacedSuffix = ".replaced"
+const (
+	// replacedSuffix turns the path of the folder for jobs' files into that of the one for files that no result has any more.
+	replacedSuffix = ".replaced"
+	// stagingFolder, in the folder for jobs' files, has those that are still being written.
+	stagingFolder = ".auditmesh-unfinished"
+)
 
 // jobFolders keeps the files that jobs leave in /out, in a folder for each job. It deletes nothing, since the user may have added to them.
 type jobFolders struct {
@@ -38,7 +42,7 @@ func newJobFolders(out, dir string) (f jobFolders, err error) {
 // save makes a job's folder have just these files. It returns the folder as a line names it, or "" if there are none.
 func (f jobFolders) save(e Entry, files []client.JobFile) (string, error) {
 	name, err := filepath.Localize(e.Path)
-	if err != nil || name == "." || len(e.Args) > 0 {
+	if err != nil || name == "." || strings.HasPrefix(name, stagingFolder) || len(e.Args) > 0 {
 		name = e.name()
 	}
 	dir := filepath.Join(f.root, name)
@@ -47,7 +51,7 @@ func (f jobFolders) save(e Entry, files []client.JobFile) (string, error) {
 		if err := f.setAside(dir); err != nil || len(files) == 0 {
 			return "", err
 		}
-		if err := client.SaveJobFiles(dir, files); err != nil {
+		if err := f.write(e, dir, files); err != nil {
 			return "", err
 		}
 	}
@@ -56,6 +60,21 @@ func (f jobFolders) save(e Entry, files []client.JobFile) (string, error) {
 	}
 	return f.relative(dir), nil
 }
+
+// write makes a folder that is absent. What a kill leaves of it lies where tidy looks, and not among the results.
+func (f jobFolders) write(e Entry, dir string, files []client.JobFile) error {
+	staged := filepath.Join(f.root, stagingFolder, e.name())
+	if err := errors.Join(client.SaveJobFiles(staged, files), durable.MkdirAll(filepath.Dir(dir))); err != nil {
+		return err
+	}
+	if err := os.Rename(staged, dir); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(dir))
+}
+
+// tidy removes unfinished folders, which a program that reads the results could count twice. No save may be under way.
+func (f jobFolders) tidy() error { return os.RemoveAll(filepath.Join(f.root, stagingFolder)) }
 
 // relative returns an absolute path as lines name it, so that the results can be moved with their files.
 func (f jobFolders) relative(path string) string {
@@ -78,8 +97,18 @@ func (f jobFolders) setAside(dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.Rename(dir, filepath.Join(aside, filepath.Base(dir))); err != nil {
-		return err
+	aside = filepath.Join(aside, filepath.Base(dir))
+	if os.Rename(dir, aside) != nil { // The root may be a disk of its own.
+		files, err := readFolder(dir)
+		if err == nil {
+			err = client.SaveJobFiles(aside, files)
+		}
+		if err == nil {
+			err = os.RemoveAll(dir)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return durable.SyncDir(filepath.Dir(dir))
 }

@@ -216,6 +216,16 @@ func (r *jobResults) lineAt(at span) (line jobLine, err error) {
 	return line, err
 }
 
+// hasFilesIn reports whether the files of any result lie under a folder, which is named as in lines.
+func (r *jobResults) hasFilesIn(folder string) bool {
+	for _, result := range r.standing {
+		if strings.HasPrefix(result.folder, folder+"/") {
+			return true
+		}
+	}
+	return false
+}
+
 // convictionsMatterFrom returns the first verdict that could have convicted a provider of a result, or 0 if none rests on a provider.
 func (r *jobResults) convictionsMatterFrom() (from client.Epoch) {
 	for _, result := range r.standing {
