@@ -62,6 +62,7 @@
 - [Acting on a large loss](large-losses.md)
 - [From the certificate to the client](last-hop.md): Clients stop searching for a verdict that is not out yet, and get their row with it.
 - [What makes an auditor late](late-auditors.md): Clients get only the processor time that auditing can spare. A stall that looked like a clock jump.
+- [A late job goes to a second provider, and the first may still finish](late-jobs.md)
 - [A job's record is kept until a verdict counts it](late-records.md): A record is kept until a verdict counts it, and may count two epochs late.
 - [Held pay of a provider that leaves](leaving-with-held-pay.md): The last reports settle the held pay of a provider that is retired or emptied.
 - [What liars and hogs could still take](limits.md): Full queues drop answers before connections, reconnecting has a price, and job places are taken back.
