@@ -18,10 +18,10 @@ The trace and the code showed three more causes.
 
 ## What was built
 
-- **A pure planner,** `inspector/pauses`. It sorts the providers that are due by their wait times their urgency: 16 on trial, 1 for a screening or a provider that is stopped already. The simulation runs the same planner.
+- **A pure planner,** `inspector/pauses`. It sorts the providers that are due by their wait times their urgency: 16 on trial, 4 once it is stopped, and 1 for a screening. The simulation runs the same planner.
 - **A silent provider is only knocked at.** That pauses nobody, so its trial runs at full pace. On stripes it was stopped by epoch 18, and before in none of 60.
 - **A copy that fails is tested again,** once another has passed. A pass then counts for nothing, and a failure never convicts. So the calculated rate of wrong convictions does not change.
-- **Eleven dodged pauses in a row stop a provider,** whatever the auditors said of those epochs.
+- **Eleven dodged pauses in a row stop a provider,** whatever the auditors said of those epochs. Six stop one that has never had a run of passes.
 - **A pause goes along all ways at once.**
 - **Three failed screenings of downloads make the next ones come every 2 to 4 minutes.**
 
@@ -76,5 +76,7 @@ Shorter screenings for everybody would have been simpler. But a client's first r
 - The daemons' own allowance was not the limit on stripes. The service's limit on paused copies was.
 - Repeats at first gained little. The item that had failed then had to rest for minutes, so the fresh draws fell on the items that the cheat kept.
 - Where one daemon holds nearly everything and must rest, a trial still draws again, and so tests only the few items that this daemon lacks. A provider that borrows half of its items passed twelve in a row that way. Waiting for the daemon would slow every other trial, so this stays.
+- With all of that, a run on whole copies still missed the newcomer that borrowed. The guess was that other suspects took the relayed daemon's allowance, so holders were reserved for whoever waited. A test of that showed no gain, 95 pauses against 97, and it was dropped.
+  By its pay and the trace, the newcomer had only one or two items, and each may be paused for a tenth of the time. It failed 14 of its 15 pauses, and auditors failed it for the epochs of five. Hence the lower bar for newcomers.
 - The planner checked the allowance of every holder but the one that the pause was for. With other subjects that one gets an order too. A test against real daemons' caps found it at the 582nd order.
 - Convictions over the daily limit simply waited. With 5% of 10,000 cheating, 38% of those with holes still had full pay after a day, while the larger allowance for stops lay unused. They are now stopped meanwhile, and all were unlisted in three hours.

@@ -29,13 +29,14 @@ var (
 // A town is a Mesh in which every provider is always due.
 type town struct {
 	Planner
-	random  *rand.Rand
-	groups  []Group
-	urgency []rule.Urgency
+	random   *rand.Rand
+	groups   []Group
+	urgency  []rule.Urgency
+	holdings [][]Group
 }
 
 func newTown(seed uint64, providers, groups, holders, need int) *town {
-	w := &town{Planner: Planner{Gap: 6 * answer, Answer: answer}, random: rand.New(rand.NewPCG(seed, 0))}
+	w := &town{Planner: Planner{Gap: 6 * answer, Answer: answer}, random: rand.New(rand.NewPCG(seed, 0)), holdings: make([][]Group, providers)}
 	for range providers {
 		w.Add(time.Now(), time.Now())
 		w.urgency = append(w.urgency, rule.Routine)
@@ -46,15 +47,14 @@ func newTown(seed uint64, providers, groups, holders, need int) *town {
 			g.Copies = append(g.Copies, Copy{Provider: mesh.ProviderID(p), Item: g.Name, Owed: true, Obeys: true})
 		}
 		w.groups = append(w.groups, g)
+		for _, c := range g.Copies {
+			w.holdings[c.Provider] = append(w.holdings[c.Provider], g)
+		}
 	}
 	return w
 }
 
-func (w *town) held(p mesh.ProviderID) []Group {
-	return slices.DeleteFunc(slices.Clone(w.groups), func(g Group) bool {
-		return !slices.ContainsFunc(g.Copies, func(c Copy) bool { return c.Provider == p })
-	})
-}
+func (w *town) held(p mesh.ProviderID) []Group { return w.holdings[p] }
 
 func (w *town) Draw(p mesh.ProviderID) (Group, bool) {
 	if held := w.held(p); len(held) > 0 {

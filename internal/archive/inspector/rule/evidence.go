@@ -53,9 +53,11 @@ const (
 	leastChunks = 3
 	// clearingRun is how many passes in a row show that a provider did not cheat, so that its pay up to then is safe.
 	clearingRun = 8
-	// dodgesToStop is how many pauses in a row a provider may answer just before and not during, in epochs that auditors
-	// fail. It could otherwise go dark whenever it is tested, and be paid for the epochs in which it is not.
+	// dodgesToStop is how many pauses in a row a provider may answer just before and not during, even in epochs that
+	// auditors fail. It could otherwise go dark whenever it is tested, and be paid for the epochs in which it is not.
 	dodgesToStop = 11
+	// firstDodges takes its place until the provider has had a clearing run. A newcomer has few copies, and each can be paused only so often.
+	firstDodges = 6
 )
 
 // A weight says what a test's outcome means for one question.
@@ -188,7 +190,7 @@ type Tally struct {
 	// Screenings is a score of the tests that came while Score was 0. The pace gives a trial away, so
 	// a cheat could fail each screening and pass its trial. An honest provider's spell adds only one to this.
 	Screenings int `json:"screenings,omitzero"`
-	// Dodged counts the excused failures since the last pass.
+	// Dodged counts the dodged pauses since the last pass, excused or not.
 	Dodged int `json:"dodged,omitzero"`
 	// FailedAt is the number of the furthest byte at which a download of this trial has failed, from 1. It is 0 if none has.
 	FailedAt uint64 `json:"failed_at,omitzero"`
@@ -221,10 +223,13 @@ func (t Tally) with(e evidence) Tally {
 		}
 		return t
 	}
-	if e.Weight == excused {
-		if t.Dodged, t.Run = min(t.Dodged+1, dodgesToStop), 0; t.Dodged == dodgesToStop {
+	if e.Dodged && e.Question == HasCopies {
+		if t.Dodged = min(t.Dodged+1, dodgesToStop); t.Dodged == dodgesToStop || t.Dodged >= firstDodges && !t.Cleared {
 			t.Score = t.most(e.Question)
 		}
+	}
+	if e.Weight == excused {
+		t.Run = 0
 		return t
 	}
 	t.FailedAt = max(t.FailedAt, e.FailedAt)

@@ -151,14 +151,11 @@ func (rec *Record) isWatched(test Test) bool {
 
 // Urgency returns that of the provider's next pause.
 func (rec *Record) Urgency(now Conditions) Urgency {
-	if !rec.hurries(Pause, now.Down) {
-		return Routine
-	}
 	switch {
-	case rec.Stop != nil && rec.suspected()[HasCopies].Run > 1:
-		return Mending
-	case rec.Stop != nil:
+	case !rec.hurries(Pause, now.Down):
 		return Routine
+	case rec.Stop != nil:
+		return Review
 	}
 	return Trial
 }

@@ -83,8 +83,8 @@ type Urgency int
 
 // The urgencies.
 const (
-	Routine Urgency = 1 // it is not on trial, or its penalty is certain
-	Mending Urgency = 4 // it is stopped, and has begun to pass
+	Routine Urgency = 1 // it is not on trial, or further failures would change nothing
+	Review  Urgency = 4 // it is stopped, and may be freed or convicted
 	Trial   Urgency = trialsInAGap
 )
 

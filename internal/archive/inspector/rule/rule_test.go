@@ -257,6 +257,12 @@ func TestPayRisesWithTheStatedLimit(t *testing.T) {
 func TestOneThatGoesDarkInEveryPauseIsStoppedAlthoughAuditorsFailThoseEpochs(t *testing.T) {
 	dark := Observation{Test: Pause, Outcome: inspection.WentDark, Awake: true, Asked: Chunks}
 	s := newSubject()
+	s.see(firstDodges, dark)
+	if s.verdict(false); s.Stop == nil {
+		t.Errorf("a newcomer: %+v", s.Record)
+	}
+	s = newSubject()
+	s.see(clearingRun, served)
 	for range 50 { // one that passes in between is only unreliable
 		s.see(dodgesToStop-1, dark)
 		s.see(1, served)
@@ -264,9 +270,9 @@ func TestOneThatGoesDarkInEveryPauseIsStoppedAlthoughAuditorsFailThoseEpochs(t *
 			t.Fatalf("%+v", s.Record)
 		}
 	}
-	for range dodgesToStop {
+	for i := range dodgesToStop {
 		s.see(1, dark)
-		s.verdict(false)
+		s.verdict(i%2 == 0)
 		s.verdict(true)
 	}
 	if s.Stop == nil || s.Conviction != nil {
