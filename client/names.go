@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -49,6 +50,8 @@ func (c *Client) Lookup(ctx context.Context, path string) (*Name, error) {
 				return name, nil
 			}
 		}
+	} else if errors.Is(err, errOnlyHint) {
+		defer c.prefetchNames(ctx, path)()
 	}
 	return readPublished(ctx, c, func(tree nametree.Tree, v *Verdict) (*Name, error) { return lookUpName(tree, v, path) })
 }
@@ -203,12 +206,40 @@ func (c *Client) publishedTree(ctx context.Context, v *Verdict) (nametree.Tree, 
 	if err != nil {
 		return nametree.Tree{}, err
 	}
+	return c.treeUnder(ctx, v, head, &c.names.nodes), nil
+}
+
+func (c *Client) treeUnder(ctx context.Context, v *Verdict, head nametree.PublicHead, nodes *nametree.Cache) nametree.Tree {
 	read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error {
 		data, err := c.readNames(ctx, v, p.ID, offset, uint64(len(into)))
 		copy(into, data)
 		return err
 	})
-	return nametree.Tree{Root: head.Root, Read: read, Cache: &c.names.nodes}, nil
+	return nametree.Tree{Root: head.Root, Read: read, Cache: nodes}
+}
+
+// prefetchNames looks up a path by a hint, while the caller searches. The answer is thrown away. All that stays
+// is in the nameCache, or is kept under the hint's root, so a false hint changes nothing.
+func (c *Client) prefetchNames(ctx context.Context, path string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		r, err := c.shortcut(ctx, askPublished, true)
+		if err != nil {
+			return
+		}
+		head, err := c.fetchPublicHead(ctx, r.verdict)
+		if err != nil {
+			return
+		}
+		if file, found, _ := c.treeUnder(ctx, r.verdict, head, new(nametree.Cache)).File(path); found {
+			_, _ = c.proved.item(ctx, r.verdict, file.ID)
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
 }
 
 // publicHead returns the head of the published names by a verdict. Callers share one fetch.

@@ -27,6 +27,9 @@ const (
 // errNoShortcut means that a search is needed. Its cause does not matter, since the search reports its own.
 var errNoShortcut = errors.New("the auditors must be searched")
 
+// errOnlyHint is errNoShortcut for a caller that takes no hint, when the recorded verdict is not the one that is due.
+var errOnlyHint = fmt.Errorf("%w: a verdict is due", errNoShortcut)
+
 // shortcuts is what a client remembers from one shortcut to the next.
 type shortcuts struct {
 	last   atomic.Pointer[Verdict]
@@ -59,8 +62,11 @@ func (c *Client) shortcut(ctx context.Context, q Question, takesHint bool) (rout
 		return routed{}, errNoShortcut
 	}
 	oldest, err := c.oldestShortcut(known)
-	if err != nil || (fresh || !takesHint) && (known == nil || known.Epoch < oldest) {
+	switch behind := known == nil || known.Epoch < oldest; {
+	case err != nil || behind && fresh:
 		return routed{}, errNoShortcut
+	case behind && !takesHint:
+		return routed{}, errOnlyHint
 	}
 	for range 2 { // the bulletin may tell of a newer verdict
 		r, err := c.askShortcut(ctx, q, known, oldest)
