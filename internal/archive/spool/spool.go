@@ -96,7 +96,7 @@ func NewPart(a *archive.Archive, to *age.HybridRecipient, size uint64) (*Part, e
 // Keep finishes the item, and gives it its place. That is durable after Sync.
 func (p *Part) Keep() (encrypted.Ref, error) {
 	ref, err := p.Finish()
-	if err := errors.Join(err, p.file.Sync(), p.file.Close()); err != nil {
+	if err := errors.Join(err, syncItem(p.file), p.file.Close()); err != nil {
 		return ref, err
 	}
 	path := Path(p.archive, ref.Item, false)
@@ -112,13 +112,10 @@ func (p *Part) Close() {
 	_ = os.Remove(p.file.Name()) // RemoveUnlisted gets what stays
 }
 
-// Sync makes the names of the kept items durable.
+// Sync makes the kept items durable.
 func Sync(a *archive.Archive) error {
 	folders, err := fileFolders(a)
-	for _, folder := range folders {
-		err = errors.Join(err, durable.SyncDir(folder))
-	}
-	return err
+	return errors.Join(err, syncFolders(folders))
 }
 
 func fileFolders(a *archive.Archive) (paths []string, err error) {
