@@ -93,4 +93,14 @@ func TestAFixityReportFollowsADepositThroughDamageAndRepair(t *testing.T) {
 		return code == 0 && rows[whole]["served"] == "2"
 	})
 	want("after repair", 0, whole, map[string]string{"whole_check_result": "passed", "margin": "1", "repairs": "1"})
+
+	const warning = "a service is running"
+	if _, _, said := s.try("archive", "import", "files"); strings.Contains(said, warning) {
+		t.Errorf("with no service, import says:\n%s", said)
+	}
+	s.launch("service", ":7602", "repair", "--follow", "--metrics", s.host("service")+":7602")
+	s.until("import warns of the service", func(*client.Verdict, *client.Table) bool {
+		_, _, said := s.try("archive", "import", "files")
+		return strings.Contains(said, warning)
+	})
 }

@@ -42,6 +42,7 @@
 - [Liars could fail rounds that they lose](failed-rounds.md): Rounds start with a quorum, and proposers repeat what a quorum sought, so liars cannot keep failing rounds. *Superseded by [spread-then-vote](spread-then-vote.md).*
 - [Which layouts a folder believes](false-layouts.md): A folder believes a layout only if it has read the item through it. `import` lists the items that `place` must see stored, and the folder keeps 16 bytes for each layout that it has read.
 - [Fetching a missing batch once, when liars claim to have it](fetching-past-liars.md): A missing batch is asked of one more peer for each that lets it down.
+- [A deposit is checked whole, and the report says only what was seen](fixity.md)
 - [A daemon follows one signed head](following-one-head.md)
 - [A gateway for HTTP and S3](gateway.md)
 - [Checking the promises while the mesh changes](history-changes.md): The checker follows changes of roster, parameters and catalog.
@@ -90,6 +91,7 @@
 - [Pay for what was seen](pay-for-what-was-seen.md)
 - [One TLS connection a pair, with two lanes](peer-transport.md): Each pair of auditors has one TLS connection, with two lanes.
 - [When the peers come back before the providers](peers-before-providers.md): Widespread silence on the return from a break is only disputed.
+- [Private folders have names of their own, and only the root says who reads them](private-folders.md)
 - [Twelve epochs of audits prove a copy](proof-by-audits.md)
 - [Only proof marks a copy lost](proof-of-loss.md)
 - [What it costs to simulate 40,000 providers](provider-farms.md): Simulated providers answer from one loop, and are spread over farms by load.

@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -45,7 +46,7 @@ func remove(a *archive.Archive, ids []mesh.ItemID) (err error) {
 }
 
 // Sweep deletes the items that are safe without the spool: they have so many whole copies, or lie in a stripe
-// from which this folder has read them. A rival could undo the change that says so, so an item goes only
+// from which this folder has read them, or are withdrawn. A rival could undo the change that says so, so an item goes only
 // once a verdict has adopted that, which may take a later call.
 func Sweep(a *archive.Archive, copies int) error {
 	ids, err := items(a)
@@ -72,7 +73,7 @@ func Sweep(a *archive.Archive, copies int) error {
 	return errors.Join(err, a.WriteNote(storedFile, stored{a.Version.Ref(), safe}))
 }
 
-// safeAmong returns, by rising ID, those of some items that the newest version has safely stored.
+// safeAmong returns, by rising ID, those of some items that the newest version has safely stored, or withdrawn.
 func safeAmong(a *archive.Archive, ids []mesh.ItemID, copies int) (safe []mesh.ItemID, err error) {
 	coded := map[unconfirmed.Mark]mesh.ItemID{}
 	for _, id := range ids {
@@ -80,6 +81,9 @@ func safeAmong(a *archive.Archive, ids []mesh.ItemID, copies int) (safe []mesh.I
 		if err != nil {
 			return nil, err
 		} else if !listed {
+			if withdrawn, _ := withdrawal.Has(a.Version, id); withdrawn { // if that cannot be read, the item stays
+				safe = append(safe, id)
+			}
 			continue
 		}
 		if made := slices.DeleteFunc(slices.Clone(it.Holders), func(h catalog.Holder) bool { return h.Due > a.Epoch() }); len(made) >= max(copies, 1) {
