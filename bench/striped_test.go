@@ -130,7 +130,7 @@ func TestStripedArchive(t *testing.T) {
 		run  func()
 	}{
 		{"scans", s.scans}, {"draw", s.draw}, {"proofs", s.proofs}, {"service", s.service}, {"upkeep", s.upkeep}, {"repack", s.repack},
-		{"choose", s.choose}, {"changes", s.changes}, {"place", s.placeLater}, {"import", s.importAnew},
+		{"purge", s.purge}, {"choose", s.choose}, {"changes", s.changes}, {"place", s.placeLater}, {"import", s.importAnew},
 	} {
 		t.Run(part.name, func(t *testing.T) { s.T = t; part.run() })
 	}
@@ -244,6 +244,29 @@ func (s *stripedArchive) repack() {
 		did := must(repack.Tidy(s.Context(), s.Archive, must(packer.New(s.Archive, how)), how, nil))
 		s.expect(did.Retired+did.Waiting+did.Failed.Count == 0, "there is work: %+v", did)
 	}).print("finding nothing to repack or release")
+}
+
+// purge is 'drop --now' up to its uploads. After those it surveys once more.
+func (s *stripedArchive) purge() {
+	var id mesh.ItemID
+	for id == (mesh.ItemID{}) {
+		near := stripetest.AnyID(s.rand)
+		must(0, s.Version.ItemsWithPrefix(near[:2], func(it catalog.Item) error {
+			if len(it.Holders) == 0 {
+				id = it.ID
+			}
+			return nil
+		}))
+	}
+	item, _, _ := s.Version.Item(id)
+	commit := func(d catalog.Draft) { must(0, errors.Join(s.Begin(), s.Commit(d), s.Close())) }
+	commit(catalog.Draft{Drop: []mesh.ItemID{id}})
+	defer commit(catalog.Draft{Items: catalog.Sorted(item)})
+	how := s.dryRun()
+	measure(func() {
+		did := must(repack.Purge(s.Context(), s.Archive, must(packer.New(s.Archive, how)), how, map[mesh.ItemID]bool{id: true}))
+		s.expect(did.Left == 1, "the report is %+v", did)
+	}).print("finding the stripe of a dropped item, and its others")
 }
 
 func (s *stripedArchive) choose() {

@@ -29,6 +29,14 @@ type Counts struct {
 	Lost int64 `json:"lost_copies"`
 }
 
+// Join adds the counts of other items.
+func (c *Counts) Join(other Counts) {
+	for good, items := range other.ByGood {
+		c.ByGood[good] += items
+	}
+	c.Coded, c.ToRepair, c.Unplaced, c.Lost = c.Coded+other.Coded, c.ToRepair+other.ToRepair, c.Unplaced+other.Unplaced, c.Lost+other.Lost
+}
+
 // Urgency says how soon an item needs the planner's attention.
 type Urgency uint8
 

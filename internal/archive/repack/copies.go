@@ -17,7 +17,7 @@ import (
 // releaseCopies gives up the whole copies of the items in some stripes. All of an item's go in one change, since repair keeps up any that are listed.
 func (r *run) releaseCopies(ctx context.Context, s *survey, in map[stripe.ID]bool) error {
 	var claims []claim
-	err := s.each(func(c coded) error {
+	err := s.each(in, func(c coded) error {
 		if best := s.best(c); best != nil && in[best[0].Stripe] && s.hasSpareCopies(c.Item) {
 			claims = append(claims, claim{c.ID, c.Size, best})
 		}

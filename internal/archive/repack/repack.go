@@ -253,7 +253,7 @@ func (r *run) choose(s *survey, tried map[stripe.ID]bool, capacity func(stripe.C
 // neededIn returns the items whose best layouts are in some stripes. Neighbours stay neighbours.
 func (s *survey) neededIn(ids map[stripe.ID]bool) (items []packer.Item, err error) {
 	var claims []claim
-	err = s.each(func(c coded) error {
+	err = s.each(ids, func(c coded) error {
 		if best := s.best(c); len(best) == 1 && ids[best[0].Stripe] {
 			claims = append(claims, claim{c.ID, c.Size, best})
 		}

@@ -108,7 +108,7 @@ func (r *run) readyToRetire(s *survey, ids map[stripe.ID]bool) ([]*old, error) {
 	}
 	var items []coded
 	var layouts []stripe.Layout
-	err := s.each(func(c coded) error {
+	err := s.each(ids, func(c coded) error {
 		for _, record := range c.records {
 			if o := olds[record.Stripe]; o != nil {
 				o.records = append(o.records, record.key)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
@@ -86,9 +87,36 @@ func statusOf(ctx context.Context, a *archive.Archive, judge *health.Judge) (*co
 	if err != nil {
 		return nil, err
 	}
-	var short archive.Listing[mesh.ItemID]
 	judge.Policy.Coding.ExpectScan()
-	err = a.Version.Items(func(it catalog.Item) error {
+	var parts [catalog.Parts]struct {
+		copiesStatus
+		short archive.Listing[mesh.ItemID]
+	}
+	var counters errgroup.Group
+	for i := range parts {
+		counters.Go(func() error { return parts[i].count(a.Version, i, judge, &parts[i].short) })
+	}
+	err = counters.Wait()
+	var short archive.Listing[mesh.ItemID]
+	for i := range parts {
+		s.Join(parts[i].Counts)
+		s.Unreadable.Join(parts[i].Unreadable)
+		s.LastCopy.Join(parts[i].LastCopy)
+		short.Join(parts[i].short)
+	}
+	if err == nil {
+		s.Stuck, err = outlook.Stuck(short.First)
+	}
+	if err == nil {
+		s.Stripes, err = statusOfStripes(a, judge)
+	}
+	return s, err
+}
+
+// count takes in the items of one part of a version, and lists in short those that need repair.
+func (s *copiesStatus) count(v *catalog.Version, part int, judge *health.Judge, short *archive.Listing[mesh.ItemID]) error {
+	providers := v.Providers()
+	return v.ItemsOfPart(part, func(it catalog.Item) error {
 		good, counted := s.Count(judge, it)
 		if s.ToRepair > int64(short.Count) {
 			short.Add(it.ID)
@@ -107,13 +135,6 @@ func statusOf(ctx context.Context, a *archive.Archive, judge *health.Judge) (*co
 		}
 		return nil
 	})
-	if err == nil {
-		s.Stuck, err = outlook.Stuck(short.First)
-	}
-	if err == nil {
-		s.Stripes, err = statusOfStripes(a, judge)
-	}
-	return s, err
 }
 
 func (s *copiesStatus) print(w io.Writer) {

@@ -25,7 +25,7 @@ type Version struct {
 
 	trees, indexes *pack.Mapped
 	// These are nil while they are in use.
-	itemSeeker, recordSeeker atomic.Pointer[trie.Seeker]
+	itemSeekers, recordSeekers [Parts]atomic.Pointer[trie.Seeker]
 }
 
 // Holdings is how much a provider must hold in some epoch.
@@ -140,7 +140,28 @@ func (v *Version) Items(visit func(Item) error) error {
 // ItemsWithPrefix is Items for those whose IDs begin with some bytes. It reads hardly any
 // others, and calls with rising prefixes cost together about as much as Items.
 func (v *Version) ItemsWithPrefix(prefix []byte, visit func(Item) error) error {
-	return v.seekItems(&v.itemSeeker, prefix, visit)
+	return v.seekItems(&v.itemSeekers[partOf(prefix)], prefix, visit)
+}
+
+// Parts is how many ranges the IDs are divided into. Searches in different ones do not slow each other.
+const Parts = 16
+
+func partOf(prefix []byte) int {
+	if len(prefix) == 0 {
+		return 0
+	}
+	return int(prefix[0]) * Parts / 256
+}
+
+// ItemsOfPart is Items for one of the Parts. Those can be read side by side.
+func (v *Version) ItemsOfPart(part int, visit func(Item) error) error {
+	var fresh atomic.Pointer[trie.Seeker]
+	for first := part * 256 / Parts; first < (part+1)*256/Parts; first++ {
+		if err := v.seekItems(&fresh, []byte{byte(first)}, visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (v *Version) seekItems(idle *atomic.Pointer[trie.Seeker], prefix []byte, visit func(Item) error) error {
@@ -180,7 +201,7 @@ func (v *Version) Records(kind uint8, prefix []byte, visit func(RecordID, []byte
 		return nil
 	}
 	whole := trie.Key{kind}
-	return v.seek(&v.recordSeeker, v.tree.Providers, whole[:1+copy(whole[1:], prefix)], func(r trie.Record) error {
+	return v.seek(&v.recordSeekers[partOf(prefix)], v.tree.Providers, whole[:1+copy(whole[1:], prefix)], func(r trie.Record) error {
 		return visit(recordKeyOf(r.Key).ID, bytes.Clone(r.Value))
 	})
 }
