@@ -74,7 +74,18 @@ func TestAWithdrawnFileIsServedByNobodyAndLeavesEveryDisk(t *testing.T) {
 	if said := s.run("archive", "withdraw", "study/patients", "--dry-run"); !strings.Contains(said, "twin") || !strings.Contains(said, "2 items, with 3 names") || len(s.run("archive", "withdrawals")) > 0 {
 		t.Fatalf("a dry run says:\n%s", said)
 	}
-	t.Log(s.run("archive", "withdraw", "study/patients", "--reason", "consent revoked"))
+	// The old stripe rightly waits while the newest verdict is late, or has verified too few holders.
+	for code, waits := 3, 0; code != 0; {
+		var said, why string
+		if code, said, why = s.try("archive", "withdraw", "study/patients", "--reason", "consent revoked"); code == 3 {
+			s.until("a verdict verifies every provider", func(v *client.Verdict, table *client.Table) bool {
+				return !v.Late() && !slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.Unverified })
+			})
+		}
+		if waits++; code != 0 && (code != 3 || waits > 3) {
+			t.Fatalf("withdraw exited with %d:\n%s%s", code, said, why)
+		}
+	}
 	signed := regexp.MustCompile(`"seq": ?(\d+)`).FindStringSubmatch(s.run("archive", "withdraw", "study/patients", "--reason", "again", "--json"))[1]
 	if said := s.run("archive", "withdrawals"); strings.Count(said, "consent revoked") != 2 || strings.Contains(said, "again") {
 		t.Errorf("the record is:\n%s", said)
@@ -175,7 +186,8 @@ func (s *site) filesWith(secret []byte, paths ...string) (found []string) {
 }
 
 func (s *site) status(url string) int {
-	answer := must(http.DefaultClient.Do(must(http.NewRequestWithContext(s.Context(), http.MethodGet, url, nil))))
+	answer, err := http.DefaultClient.Do(must(http.NewRequestWithContext(s.Context(), http.MethodGet, url, nil)))
+	s.check(err)
 	defer answer.Body.Close()
 	return answer.StatusCode
 }

@@ -128,6 +128,20 @@ func readUnlisted(a *archive.Archive) (unlisted, error) {
 	})
 }
 
+// NeverListedWith returns the shards of the stripes that this folder has begun with any of some items, and that
+// no change has listed. One that was listed and set aside is left out, since it may be all that is left of its other items.
+func NeverListedWith(a *archive.Archive, items []mesh.ItemID) (found []mesh.ItemID, _ error) {
+	u, err := readUnlisted(a)
+	for _, id := range items {
+		for _, p := range u.parts[id] {
+			if p.SeenIn.Seq == 0 {
+				found = append(found, p.Stripe.Shards...)
+			}
+		}
+	}
+	return found, err
+}
+
 // ways returns each series of parts that makes up an item's whole stored form. After
 // another folder's change has won, those can be all that is left of the item.
 func (u unlisted) ways(id mesh.ItemID, size uint64) (all [][]part) {

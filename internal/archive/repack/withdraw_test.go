@@ -199,3 +199,36 @@ func TestTheServicesKeyRepacksAndRetires(t *testing.T) {
 	w.WantCoded(0)
 	w.WantNoStrays()
 }
+
+func TestAWithdrawalNamesTheShardsOfAStripeThatWasOnlyBegun(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	id := w.Add("data", 5000, 6000)[0]
+	w.SetDown(true, 0, 1)
+	_, err := w.TryPlace(t.Context(), packertest.Coded())
+	w.Check(err)
+	w.SetDown(false, 0, 1)
+	strays := w.Strays()
+	w.withdraw(id)
+	if named := w.withdrawn().Shards; len(strays) == 0 || slices.ContainsFunc(strays, func(id mesh.ItemID) bool { return !named[id] }) {
+		t.Errorf("providers have %v, and the notice has %v", strays, named)
+	}
+}
+
+func TestThePlanTellsOfFilesThatAreOnlyTwinsOfAnEarlierVersion(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	old := w.Write("data/named", []byte("old"))
+	w.Write("data/bystander", []byte("old"))
+	w.Reimport()
+	w.Write("data/named", []byte("present"))
+	w.Write("data/twin", []byte("present"))
+	w.Reimport()
+	plan, err := takedown.Find(w.Archive, false, w.DataPath("data/named"))
+	if w.Check(err); !slices.Equal(plan.Bystanders.First, []string{w.DataPath("data/bystander")}) {
+		t.Errorf("they are %v", plan.Bystanders)
+	}
+	if plan, err = takedown.Find(w.Archive, false, w.DataPath("data/named"), old.String()); err != nil || plan.Bystanders.Count > 0 {
+		t.Errorf("with that version's ID: %+v, %v", plan, err)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/packer"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
@@ -24,6 +25,8 @@ type Plan struct {
 	Items []mesh.ItemID `json:"items"`
 	// Files are all the names that those have, under whatever path.
 	Files archive.Listing[names.File] `json:"files"`
+	// Bystanders are those of them that lie elsewhere, and whose present bytes are only an earlier or dropped version of what was named.
+	Bystanders archive.Listing[string] `json:"bystanders"`
 	// Stock are their copies at stock servers, which go on serving them until somebody deletes the files.
 	Stock []Copy `json:"stock_copies,omitempty"`
 	// Tombstones are recorded as the Items are, so that no private import brings their bytes back.
@@ -65,8 +68,8 @@ func FindWith(a *archive.Archive, o *names.Opener, recursive bool, targets ...st
 	}
 	ids, named := twins.Items, map[mesh.ItemID]bool{}
 	p := &Plan{Items: ids, Tombstones: twins.Tombstones, Unsearched: twins.Unsearched}
+	files := twins.Files
 	for _, f := range twins.Files {
-		p.Files.Add(f)
 		named[f.Item()] = true
 	}
 	providers := a.Version.Providers()
@@ -77,12 +80,36 @@ func FindWith(a *archive.Archive, o *names.Opener, recursive bool, targets ...st
 			}
 		}
 	})
-	return p, cmp.Or(err, names.FilesOf(a, ids, func(f names.File) error {
+	err = cmp.Or(err, names.FilesOf(a, ids, func(f names.File) error {
 		if !named[f.ID] {
-			p.Files.Add(f)
+			files = append(files, f)
 		}
 		return nil
 	}))
+	p.addFiles(files, targets)
+	return p, err
+}
+
+func (p *Plan) addFiles(files []names.File, targets []string) {
+	meant, paths := map[mesh.ItemID]bool{}, []string{}
+	for _, target := range targets {
+		if id, notID := mesh.ParseItemID(target); notID == nil {
+			meant[id] = true
+		} else if path, err := names.Absolute(target); err == nil {
+			paths = append(paths, path)
+		}
+	}
+	isNamed := func(f names.File) bool {
+		return slices.ContainsFunc(paths, func(path string) bool { return names.Within(f.Path, path) })
+	}
+	for _, f := range files {
+		meant[f.ID] = meant[f.ID] || meant[f.Item()] || f.IsCurrent() && isNamed(f)
+	}
+	for _, f := range files {
+		if p.Files.Add(f); f.IsCurrent() && !meant[f.ID] {
+			p.Bystanders.Add(f.Path)
+		}
+	}
 }
 
 // checkKnown refuses an ID that the catalog has never listed, since that is most likely a slip.
@@ -139,12 +166,13 @@ func record(ctx context.Context, a *archive.Archive, items []mesh.ItemID, reason
 	}
 	return place.Signing(a, func() error {
 		log, errLog := withdrawal.ReadLog(a.Version)
-		if err := cmp.Or(errLog, past.read(ctx, a), names.CheckMayGo(a, items)); err != nil {
+		begun, errBegun := packer.NeverListedWith(a, items)
+		if err := cmp.Or(errLog, errBegun, past.read(ctx, a), names.CheckMayGo(a, items)); err != nil {
 			return err
 		}
 		notice := withdrawal.Notice{Time: a.Now(), Reason: reason}
 		notice.Items = slices.DeleteFunc(slices.Clone(items), func(id mesh.ItemID) bool { return log.Items[id] })
-		notice.Shards = slices.DeleteFunc(slices.SortedFunc(maps.Keys(past.shards), catalog.CompareIDs), func(id mesh.ItemID) bool { return log.Shards[id] })
+		notice.Shards = slices.DeleteFunc(health.Distinct(slices.AppendSeq(begun, maps.Keys(past.shards))), func(id mesh.ItemID) bool { return log.Shards[id] })
 		var d catalog.Draft
 		withdrawal.Put(&d, log.Last, notice)
 		if err := a.Version.Find(notice.Items, func(_ int, it catalog.Item) { d.Drop = append(d.Drop, it.ID) }); err != nil {

@@ -22,6 +22,7 @@ type withdrawing struct {
 	purge
 	reason            string
 	recursive, dryRun bool
+	allTwins          bool
 	plan              *takedown.Plan
 }
 
@@ -52,6 +53,7 @@ Repeat the command to finish it; 'repair' and the service do so too.`,
 	})
 	cmd.Flags().StringVar(&w.reason, "reason", "", "why, for the record that anyone can read")
 	cmd.Flags().BoolVarP(&w.recursive, "recursive", "r", false, "take all that has ever been under a path")
+	cmd.Flags().BoolVar(&w.allTwins, "all-twins", false, "also take other files whose present bytes are only an earlier version of PATH")
 	cmd.Flags().BoolVar(&w.dryRun, "dry-run", false, "only list the files that would go")
 	return cmd
 }
@@ -79,6 +81,10 @@ func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string)
 	a.Reason, out = w.reason, outcome{details: w.plan, text: w.print}
 	if w.dryRun {
 		return out, nil
+	}
+	if others := w.plan.Bystanders; others.Count > 0 && !w.allTwins {
+		return out, fmt.Errorf("nothing was withdrawn: an earlier version has the present bytes of %d other files, such as %q, which would go for good; "+
+			"add --all-twins if they should, or give only the IDs that you mean, which --dry-run lists", others.Count, others.First[0])
 	}
 	if err := takedown.Withdraw(cmd.Context(), a, w.plan.IDs(), w.reason); err != nil {
 		return out, err

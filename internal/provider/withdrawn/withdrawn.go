@@ -12,16 +12,21 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// awaitedFor is how long after its notice a shard may still come to this daemon, by a rebuild or a move. Its stripe is listed until the other items are safe.
+const awaitedFor = 30 * 24 * time.Hour
+
 // A Verdict is what a List needs of one.
 type Verdict struct {
 	// These are versions of the catalog: the newest that it adopts, that of the epoch after its own, and the one that was audited in its own.
 	Adopted, InForce, Audited uint64
+	Now                       time.Time
 	// Records are those of the adopted version, and Placed says which of some items that places on this provider.
 	Records catalog.RecordReader
 	Placed  func(context.Context, []mesh.ItemID) (map[mesh.ItemID]bool, error)
@@ -40,6 +45,8 @@ type State struct {
 	// version from which it is known not to be placed here, or 0 if it is placed.
 	Items  map[mesh.ItemID]uint64 `json:"items"`
 	Shards map[mesh.ItemID]uint64 `json:"shards"`
+	// Awaited has the shards of recent notices that the store lacks, each with the time until which it is looked for.
+	Awaited map[mesh.ItemID]time.Time `json:"awaited,omitempty"`
 }
 
 // A List is safe for concurrent use, but for Follow. The zero value refuses nothing.
@@ -83,7 +90,7 @@ func (l *List) Follow(ctx context.Context, v Verdict, mayStore func(mesh.ItemID)
 		return nil
 	}
 	if v.Adopted > next.Adopted {
-		if err = next.readNotices(v, mayStore); err == nil {
+		if err = next.readNotices(v); err == nil {
 			err = next.checkShards(ctx, v, mayStore)
 		}
 	}
@@ -94,28 +101,34 @@ func (l *List) Follow(ctx context.Context, v Verdict, mayStore func(mesh.ItemID)
 	return err
 }
 
-func (s *State) readNotices(v Verdict, mayStore func(mesh.ItemID) bool) error {
+func (s *State) readNotices(v Verdict) error {
 	for first := s.Notices; ; s.Notices++ {
 		notice, found, err := withdrawal.Get(v.Records, s.Notices+1)
 		if !found {
 			return err
 		}
 		if s.Notices == first {
-			s.Items, s.Shards = copyOf(s.Items), copyOf(s.Shards)
+			s.Items, s.Awaited = copyOf(s.Items), copyOf(s.Awaited)
 		}
 		for _, id := range notice.Items {
 			s.Items[id] = v.Adopted
 		}
 		for _, id := range notice.Shards {
-			if mayStore(id) {
-				s.Shards[id] = 0
-			}
+			s.Awaited[id] = notice.Time.Add(awaitedFor)
 		}
 	}
 }
 
-// checkShards forgets the shards that have been pruned, and asks about the others. An undo can place one again.
+// checkShards takes up the shards that have come, forgets those that have been pruned, and asks about the others. An undo can place one again.
 func (s *State) checkShards(ctx context.Context, v Verdict, mayStore func(mesh.ItemID) bool) error {
+	s.Shards, s.Awaited = copyOf(s.Shards), copyOf(s.Awaited)
+	maps.DeleteFunc(s.Awaited, func(id mesh.ItemID, until time.Time) bool {
+		if mayStore(id) {
+			s.Shards[id] = 0
+			return true
+		}
+		return v.Now.After(until)
+	})
 	if len(s.Shards) == 0 {
 		return nil
 	}
@@ -123,7 +136,6 @@ func (s *State) checkShards(ctx context.Context, v Verdict, mayStore func(mesh.I
 	if err != nil {
 		return err
 	}
-	s.Shards = copyOf(s.Shards)
 	for id, since := range s.Shards {
 		switch {
 		case placed[id]:
@@ -137,8 +149,8 @@ func (s *State) checkShards(ctx context.Context, v Verdict, mayStore func(mesh.I
 	return nil
 }
 
-func copyOf(m map[mesh.ItemID]uint64) map[mesh.ItemID]uint64 {
-	copied := make(map[mesh.ItemID]uint64, len(m))
+func copyOf[V any](m map[mesh.ItemID]V) map[mesh.ItemID]V {
+	copied := make(map[mesh.ItemID]V, len(m))
 	maps.Copy(copied, m)
 	return copied
 }

@@ -63,3 +63,15 @@ func TestNoChallengeIsRefusedAndNothingWithdrawnIsServedLongerThanItMust(t *test
 		}
 	}
 }
+
+func TestAShardThatComesAfterItsNoticeIsRefusedToo(t *testing.T) {
+	var l withdrawn.List
+	for e := uint64(3); e < 9; e++ {
+		v := withdrawn.Verdict{Adopted: e, InForce: e - 1, Audited: e - 2, Records: notices(), Placed: func(context.Context, []mesh.ItemID) (map[mesh.ItemID]bool, error) {
+			return map[mesh.ItemID]bool{shard: e == 5}, nil
+		}}
+		if err := l.Follow(t.Context(), v, func(mesh.ItemID) bool { return e >= 5 }); err != nil || l.Refuses(shard, false) != (e >= 7) {
+			t.Fatalf("verdict %d: it is refused: %t; %v", e, l.Refuses(shard, false), err)
+		}
+	}
+}
