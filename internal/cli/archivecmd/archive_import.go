@@ -117,7 +117,7 @@ func (f *importFlags) run(cmd *cobra.Command, a *archive.Archive, args []string)
 	}
 	served := service.IsRunning(a)
 	if served && how.Private == "" && !how.DryRun {
-		cmd.PrintErrln("warning: a service is running, and uploads the new files as soon as this import ends; anyone can then read them. To keep them back, interrupt it now.")
+		cmd.PrintErrln("warning: a service is running, and uploads the new files as soon as this import ends; anyone can then read them. If that is wrong, interrupt it now, and drop them before the next 'archive place'.")
 	}
 	got, err := files.Import(cmd.Context(), a, args[0], how)
 	if errors.Is(err, files.ErrFixity) {
