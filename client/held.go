@@ -33,7 +33,7 @@ func heldAt(r routed) *heldItem {
 
 // hold returns an item by the latest verdict, which is never a hint.
 func (c *Client) hold(ctx context.Context, h *heldItem) (*Item, error) {
-	if r, err := c.shortcut(ctx, Question{Kind: AskRead, Item: h.id}, false); err == nil {
+	if r, err := c.shortcut(ctx, Question{Kind: AskRead, Item: h.id}, false); err == nil && c.stillLatest(ctx, r.verdict) {
 		return h.by(ctx, r.verdict)
 	}
 	v, err := c.recent(ctx)

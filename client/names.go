@@ -45,8 +45,7 @@ var askPublished = Question{Kind: AskRecord, Record: nametree.Published.Key(cata
 func (c *Client) Lookup(ctx context.Context, path string) (*Name, error) {
 	if r, err := c.shortcut(ctx, askPublished, false); err == nil {
 		if tree, err := c.publishedTree(ctx, r.verdict); err == nil {
-			// The slower auditors have had more time to answer by now.
-			if name, err := lookUpName(tree, r.verdict, path); err == nil && !c.bulletins.Doubts(&r.verdict.head.Header) {
+			if name, err := lookUpName(tree, r.verdict, path); err == nil && c.stillLatest(ctx, r.verdict) {
 				return name, nil
 			}
 		}

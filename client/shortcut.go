@@ -80,7 +80,7 @@ func (c *Client) shortcut(ctx context.Context, q Question, takesHint bool) (rout
 		if r.item != nil {
 			holders = firstHolders(r.item)
 		}
-		if r.routing = c.routing(ctx, r.verdict, holders); r.routing.Bulletin == nil {
+		if r.routing = c.readRouting(ctx, r.verdict, holders); r.routing.Bulletin == nil {
 			break
 		}
 		if oldest = r.routing.Bulletin.Epoch; oldest > r.verdict.Epoch {
@@ -92,6 +92,12 @@ func (c *Client) shortcut(ctx context.Context, q Question, takesHint bool) (rout
 		return r, c.keepShortcut(r.verdict)
 	}
 	return routed{}, errNoShortcut
+}
+
+// stillLatest gives the slowest auditors their time to tell of a newer verdict than a shortcut's. Only a read by ID need not wait for that.
+func (c *Client) stillLatest(ctx context.Context, v *Verdict) bool {
+	c.bulletins.Await(ctx)
+	return ctx.Err() == nil && !c.bulletins.Doubts(&v.head.Header)
 }
 
 // oldestShortcut returns the least epoch that a shortcut may go by. For a moment after a cutoff that

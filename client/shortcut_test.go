@@ -2,11 +2,14 @@ package client_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -24,6 +27,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/publish"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/publish/serve"
+	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // asked lists the requests that auditors got.
@@ -49,7 +55,7 @@ func (w *world) watch(h http.Handler) *asked {
 func (a *asked) has(part string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.ContainsFunc(a.paths, func(path string) bool { return bytes.Contains([]byte(path), []byte(part)) })
+	return slices.ContainsFunc(a.paths, func(path string) bool { return strings.Contains(path, part) })
 }
 
 func (a *asked) searched() bool { return a.has(layout.Latest) }
@@ -418,6 +424,64 @@ func TestASlowClockLetsNoLiarVouchForAnOldVerdict(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A search hears over a third of the auditors, and a shortcut up to eight.
+//
+// Limit (faults): If a client's clock is so slow that its recorded verdict seems the latest, and the six to eight auditors
+// that it hears all replay that verdict, it takes a path or routes a job by it. With a third lying, that is at most one command in 729.
+// To avoid it: Keep the clock right.
+func TestLimitASlowClockAndEightLiarsKeepAWithdrawnPath(t *testing.T) {
+	w, o := newCodedWorld(t), client.Options{StateDir: t.TempDir()}
+	w.publishIn(w.Mesh, "a/b", w.data)
+	w.pass(1)
+	must(w.open(o).Latest(t.Context()))
+	slowClock := w.now()
+	liar, mux := w.frozen(slowClock), http.NewServeMux()
+	w.publishIn(w.Mesh, "a/c", w.small)
+	w.pass(1)
+	w.skew.Add(int64(slowClock.Sub(w.now())))
+	mux.Handle("/", w.Handler())
+	mux.Handle("/"+layout.Route, liar)
+	mux.Handle("/"+layout.Bulletin, liar)
+	w.watch(mux)
+	knownbug.Expect(t, second(w.open(o).Lookup(t.Context(), "a/b")) == nil, "the path is found")
+}
+
+// slowlyHonest has the auditors answer after 700 ms, and all other servers replay at once.
+type slowlyHonest struct{ honest, replayed http.Handler }
+
+func (s slowlyHonest) RoundTrip(r *http.Request) (*http.Response, error) {
+	w, h := httptest.NewRecorder(), s.replayed
+	if strings.HasPrefix(r.URL.Host, "auditor") {
+		if h = s.honest; !wait.For(r.Context(), 700*time.Millisecond) {
+			return nil, r.Context().Err()
+		}
+	}
+	h.ServeHTTP(w, httptest.NewRequestWithContext(r.Context(), r.Method, r.URL.String(), nil))
+	return w.Result(), nil
+}
+
+func TestALookUpWaitsForHonestAuditorsThatAreSlowerThanTheLiars(t *testing.T) {
+	items := catalogtest.Items(2, 3, 2)
+	w := &world{t: t, Mesh: publishtest.New(t, catalogtest.New(t, 7, catalogtest.Providers(3), items))}
+	w.pass(1)
+	slowClock := w.now()
+	liar := w.frozen(slowClock)
+	w.Change(t, catalog.Draft{Drop: []client.ItemID{items[0].ID}})
+	w.pass(3)
+	w.post(client.Down)
+	bubble.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the requests' timers
+		o := client.Options{StateDir: t.TempDir(), Now: func() time.Time { return slowClock }}
+		o.HTTPClient = &http.Client{Transport: slowlyHonest{liar, liar}}
+		must(must(client.New(w.Genesis, o)).Latest(t.Context()))
+		o.HTTPClient = &http.Client{Transport: slowlyHonest{w.Handler(), liar}}
+		for i := range 6 {
+			o.Servers = append(o.Servers, fmt.Sprint("http://liar", i, ".invalid"))
+		}
+		wantError(t, second(must(client.New(w.Genesis, o)).Size(t.Context(), items[0].ID)), client.ErrNotFound)
+	})
 }
 
 func TestAFalseClaimOfANewerBulletinForcesNoSearch(t *testing.T) {

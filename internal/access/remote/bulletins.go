@@ -56,6 +56,19 @@ func (b *Bulletins) Recent() bool {
 	return last != nil && b.pool.Now().Sub(last.began).Abs() < roundLifetime
 }
 
+// Await returns once the servers that were last asked have had all of their time.
+func (b *Bulletins) Await(ctx context.Context) {
+	b.offers.mu.Lock()
+	last, heard := b.offers.round, b.offers.heard
+	b.offers.mu.Unlock()
+	if last != nil && b.pool.Now().Sub(heard).Abs() >= roundLifetime {
+		select {
+		case <-last.ended.Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
 // Cancel ends the requests that run in the background. The reader remains usable.
 func (b *Bulletins) Cancel() { b.offers.cancel() }
 
@@ -67,12 +80,13 @@ func (b *Bulletins) Whole(ctx context.Context, trusted *verdict.Header, floor bu
 
 // About is Whole for a caller that wants the news on a few providers. The first call
 // fetches at most a proof. A caller that comes again is better served by the whole list.
+// With no providers, it gives every entry.
 func (b *Bulletins) About(ctx context.Context, trusted *verdict.Header, floor bulletin.Serial, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
 	return b.about(ctx, bulletinSearch{pool: b.pool, trusted: trusted, floor: floor}, providers)
 }
 
-// ForRouting is About for a read or a job, which waits less for the slowest servers. With no providers, it gives every entry.
-func (b *Bulletins) ForRouting(ctx context.Context, trusted *verdict.Header, floor bulletin.Serial, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
+// ForRead is About for a read, which waits less for the slowest servers.
+func (b *Bulletins) ForRead(ctx context.Context, trusted *verdict.Header, floor bulletin.Serial, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
 	return b.about(ctx, bulletinSearch{pool: b.pool, trusted: trusted, floor: floor, hurried: true}, providers)
 }
 
