@@ -1,4 +1,4 @@
-// Package docs has no code, only the test of the links in the repository's Markdown pages.
+// Package docs has no code, only the tests of the links and examples in the repository's Markdown pages.
 package docs
 
 import (
@@ -20,14 +20,16 @@ var (
 	journal     = filepath.Join("..", "journal")
 )
 
-// prose returns a page without its blocks of code.
-func prose(t *testing.T, path string) string {
+func read(t *testing.T, path string) string {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return code.ReplaceAllString(string(text), "")
+	return string(text)
 }
+
+// prose returns a page without its blocks of code.
+func prose(t *testing.T, path string) string { return code.ReplaceAllString(read(t, path), "") }
 
 // anchors returns the names by which links can lead to a page's headings.
 func anchors(t *testing.T, path string) (names []string) {

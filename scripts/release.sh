@@ -29,7 +29,7 @@ manual=$stage/manual
 mkdir "$manual"
 cp -R README.md CHANGELOG.md LICENSE docs deploy "$manual/"
 rm "$manual"/docs/*_test.go
-for page in README.md CHANGELOG.md docs/*/*.md; do
+for page in README.md CHANGELOG.md docs/README.md docs/*/*.md; do
 	copy_linked "$page" "$manual"
 done
 

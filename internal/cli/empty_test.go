@@ -12,7 +12,7 @@ import (
 
 // begins reports whether a command line gets as far as the command's own work. Two quotes stand for an empty word.
 func begins(t *testing.T, line string) (began bool) {
-	root, args := newRoot(), strings.Fields(strings.ReplaceAll(line, "item", strings.Repeat("ab", 32)))
+	root, args := Root(), strings.Fields(strings.ReplaceAll(line, "item", strings.Repeat("ab", 32)))
 	for i := range args {
 		args[i] = strings.TrimSuffix(args[i], `""`)
 	}

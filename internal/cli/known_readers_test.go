@@ -113,7 +113,7 @@ func TestAListingGoesByOneVerdict(t *testing.T) {
 			m.Close(publishtest.Epoch{})
 			try(t, append([]string{"verdict"}, flags...)...) // which records it in the state folder
 		})}
-		root := newRoot()
+		root := Root()
 		root.SetArgs(append([]string{"ls", "-r"}, flags...))
 		root.SetOut(out)
 		root.SetErr(io.Discard)

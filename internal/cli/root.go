@@ -72,10 +72,11 @@ func Main() int {
 	}
 	ctx, stop := streams.Interruptible()
 	defer stop()
-	return execute(ctx, newRoot())
+	return execute(ctx, Root())
 }
 
-func newRoot() *cobra.Command {
+// Root returns the commands of the program.
+func Root() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "auditmesh",
 		Short: "Audit untrusted storage and compute providers, and route by the verdict",
@@ -168,7 +169,7 @@ func refuseUnknownSubcommands(parent *cobra.Command) {
 // runAsService is Main for a program that Windows has started as a service.
 func runAsService(args []string) int {
 	return winservice.Run(func(ctx context.Context, log io.Writer) int {
-		root := newRoot()
+		root := Root()
 		root.SetArgs(args)
 		root.SetOut(log)
 		root.SetErr(log)

@@ -13,7 +13,7 @@ import (
 
 func try(t *testing.T, args ...string) (code int, output string) {
 	var out strings.Builder
-	root := newRoot()
+	root := Root()
 	root.SetArgs(args)
 	root.SetOut(&out)
 	root.SetErr(&out)
@@ -28,7 +28,7 @@ func eachCommand(parent *cobra.Command, visit func(*cobra.Command)) {
 }
 
 func TestEveryCommandHasAnExampleAndRefusesAnUnknownFlag(t *testing.T) {
-	eachCommand(newRoot(), func(cmd *cobra.Command) {
+	eachCommand(Root(), func(cmd *cobra.Command) {
 		path := strings.Fields(cmd.CommandPath())[1:]
 		if code, help := try(t, append(path, "--help")...); code != 0 || !strings.Contains(help, "Examples:") || !strings.Contains(help, "--json") {
 			t.Errorf("%v exits with %d, and its help is:\n%s", path, code, help)
@@ -40,7 +40,7 @@ func TestEveryCommandHasAnExampleAndRefusesAnUnknownFlag(t *testing.T) {
 }
 
 func TestExamplesUseOnlyFlagsThatExist(t *testing.T) {
-	root := newRoot()
+	root := Root()
 	eachCommand(root, func(cmd *cobra.Command) {
 		for line := range strings.Lines(cmd.Example) {
 			for _, others := range []string{"&&", "$(", " -- "} { // what follows is for another program
@@ -73,7 +73,7 @@ func TestShellsCompleteCommandsAndValues(t *testing.T) {
 
 func TestAnInterruptedCommandSaysSo(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
-	root := newRoot()
+	root := Root()
 	root.AddCommand(&cobra.Command{Use: "work", RunE: func(cmd *cobra.Command, _ []string) error {
 		interrupt()
 		return fmt.Errorf("item 7: %w; 5 bytes are kept", cmd.Context().Err())

@@ -17,7 +17,7 @@ func settled(t *testing.T, config, line, flag string) (string, error) {
 	if err := os.WriteFile(path, []byte(config), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	cmd, args, err := newRoot().Find(strings.Fields(line))
+	cmd, args, err := Root().Find(strings.Fields(line))
 	if err != nil {
 		t.Fatal(err)
 	}

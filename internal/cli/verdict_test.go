@@ -62,7 +62,7 @@ func TestFollowingDoesNotConfirmTheClientsOwnRecord(t *testing.T) {
 	try(t, append([]string{"verdict"}, flags...)...)
 	close(down)
 	var out strings.Builder
-	root := newRoot()
+	root := Root()
 	root.SetArgs(append([]string{"verdict", "--follow", "--json"}, flags...))
 	root.SetOut(&out)
 	root.SetErr(&out)

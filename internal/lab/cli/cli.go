@@ -18,6 +18,15 @@ import (
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	if err := Root(stop).ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "meshlab:", err)
+		return 1
+	}
+	return 0
+}
+
+// Root returns the program's commands. Those that watch no context call releaseSignals first, so that a signal ends them.
+func Root(releaseSignals func()) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "meshlab",
 		Short:         "Run an audit network under faults and attacks, and grade it",
@@ -26,12 +35,8 @@ func Main() int {
 	}
 	root.AddCommand(newRunCommand(), newGradeCommand(), newWaitCommand(), newProcessCommand())
 	for _, calculation := range []*cobra.Command{attacks.Command(), inspectsim.Command()} {
-		calculation.PreRun = func(*cobra.Command, []string) { stop() } // it watches no context, so a signal must end it
+		calculation.PreRun = func(*cobra.Command, []string) { releaseSignals() }
 		root.AddCommand(calculation)
 	}
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "meshlab:", err)
-		return 1
-	}
-	return 0
+	return root
 }
