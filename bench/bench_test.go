@@ -135,9 +135,9 @@ func (d *desk) run(into any, args ...any) (c cost) {
 	began, ended := time.Now(), make(chan error)
 	must(0, cmd.Start())
 	go func() { ended <- cmd.Wait() }()
-	for samples := time.Tick(10 * time.Millisecond); ; {
+	for {
 		select {
-		case <-samples:
+		case <-time.After(min(max(10*time.Millisecond, time.Since(began)/200), time.Second)): // samples take processor time too
 			if process, err := procfs.NewProc(cmd.Process.Pid); err == nil {
 				status, _ := process.NewStatus()
 				traffic, _ := process.IO()

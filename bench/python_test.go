@@ -14,8 +14,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/content"
@@ -31,14 +35,14 @@ var (
 
 const referenceBytes = 20e6
 
-// walkScript reads all of its input and of the reference, and walks through both.
+// walkScript reads all of its input and of the reference, and walks through both in order. Jumps would make its time depend on the machine's other load.
 const walkScript = `import sys, zlib
 
 def main():
     data, reference = sys.stdin.buffer.read(), open("/in/reference", "rb").read()
     at = 0
     for step in range(int(sys.argv[1])):
-        at = (at * 31 + reference[at] + data[step % len(data)]) % len(reference)
+        at = (at * 31 + reference[step % len(reference)] + data[step % len(data)]) % 1000003
     print(zlib.crc32(data), zlib.crc32(reference), at)
 
 main()
@@ -48,7 +52,7 @@ main()
 func walk(data, reference []byte, steps int) string {
 	at := 0
 	for step := range steps {
-		at = (at*31 + int(reference[at]) + int(data[step%len(data)])) % len(reference)
+		at = (at*31 + int(reference[step%len(reference)]) + int(data[step%len(data)])) % 1000003
 	}
 	return fmt.Sprintln(crc32.ChecksumIEEE(data), crc32.ChecksumIEEE(reference), at)
 }
@@ -71,7 +75,10 @@ func TestPythonBatch(t *testing.T) {
 	}
 	reference := write("reference", referenceBytes)
 	must(0, os.WriteFile(s.path("walk.py"), []byte(walkScript), 0o600))
-	steps := s.stepsFor(*pythonWork)
+	s.walkHere(0).print("job run --local, compiling")
+	s.walkHere(0).print("job run --local, with compiled code on disk")
+	const tried = 4_000_000
+	steps := int(tried * pythonWork.Seconds() / s.loopTime(tried).Seconds())
 
 	want, list, total := map[client.ItemID]string{}, []byte{}, 0
 	for i := range *pythonJobs {
@@ -98,20 +105,47 @@ func TestPythonBatch(t *testing.T) {
 	s.expectNoConviction()
 }
 
-// stepsFor returns how many steps of walkScript take so much processor time in the sandbox.
-func (s *site) stepsFor(work time.Duration) int {
-	const tried = 4_000_000
-	run := func(steps int) cost {
-		return s.run(nil, "job", "run", "walk.py", "--local", "walk.py", "--file", "reference", "--python", *pythonRuntime, "--", steps)
+// walkHere runs walkScript on this machine.
+func (s *site) walkHere(steps int) cost {
+	return s.run(nil, "job", "run", "walk.py", "--local", "walk.py", "--file", "reference", "--python", *pythonRuntime, "--", steps)
+}
+
+// loopTime returns the processor time of so many steps in the sandbox, while each core runs them.
+func (s *site) loopTime(steps int) time.Duration {
+	var total atomic.Int64
+	var running sync.WaitGroup
+	for range runtime.NumCPU() {
+		running.Go(func() { total.Add(int64(s.walkHere(steps).cpu - s.walkHere(0).cpu)) })
 	}
-	run(0).print("job run --local, compiling")
-	idle := run(0)
-	idle.print("job run --local, with compiled code on disk")
-	return int(tried * work.Seconds() / (run(tried).cpu - idle.cpu).Seconds())
+	running.Wait()
+	return time.Duration(total.Load()) / time.Duration(runtime.NumCPU())
+}
+
+// meshTimes returns the processor seconds so far of the daemons, the auditors, and the processes that each kind has started.
+func meshTimes() map[string]float64 {
+	const ticks = 100 // in a second
+	times, roles, stats := map[string]float64{}, map[int]string{}, []procfs.ProcStat{}
+	for _, p := range must(procfs.AllProcs()) {
+		stat, _ := p.Stat() // it may have ended
+		if args, _ := p.CmdLine(); stat.PPID == os.Getpid() && len(args) > 1 {
+			roles[p.PID] = args[1]
+			times[args[1]] += stat.CPUTime()
+			times[args[1]+"'s jobs"] += float64(stat.CUTime+stat.CSTime) / ticks
+		}
+		stats = append(stats, stat)
+	}
+	for _, stat := range stats {
+		if role := roles[stat.PPID]; role != "" {
+			times[role+"'s jobs"] += stat.CPUTime()
+		}
+	}
+	return times
 }
 
 func (s *site) runPythonBatch(name, out string, want map[client.ItemID]string, steps int, flags ...any) {
+	before := meshTimes()
 	took := s.run(nil, slices.Concat([]any{"job", "batch", "walk.py", "items.txt", "--file", "reference", "--out", out, "--parallel", 2 * runtime.NumCPU()}, flags, []any{"--", steps})...)
+	after := meshTimes()
 	got := map[client.ItemID]string{}
 	for text := range bytes.Lines(must(os.ReadFile(s.path(out)))) {
 		var line struct {
@@ -125,8 +159,14 @@ func (s *site) runPythonBatch(name, out string, want map[client.ItemID]string, s
 		s.expect(got[id] == want[id], "item %s gave %q, and not %q", id, got[id], want[id])
 	}
 	took.print(name)
-	row("  core-seconds for each job, of all programs", "%.2f", took.wall.Seconds()*float64(runtime.NumCPU())/float64(len(want)))
-	row("  the client wrote, to sockets and files", "%.1f MB", float64(took.written)/1e6)
+	each := func(role string) float64 { return (after[role] - before[role]) / float64(len(want)) }
+	row("  core-seconds for each job", "%.2f: running it %.2f, daemons %.3f, re-runs %.2f, auditors %.3f",
+		took.wall.Seconds()*float64(runtime.NumCPU())/float64(len(want)), each("provider's jobs"), each("provider"), each("auditor's jobs"), each("auditor"))
+	row("  its loop alone, timed again afterwards", "%v", rounded(s.loopTime(steps)))
+	for _, path := range must(filepath.Glob(s.path(out + "*"))) {
+		took.written -= uint64(must(os.Stat(path)).Size())
+	}
+	row("  the client wrote, apart from its results", "%.1f MB", float64(took.written)/1e6)
 }
 
 // expectNoConviction waits for three verdicts, by which time the auditors have re-run their samples.

@@ -81,7 +81,7 @@ func (f *jobRunFlags) run(cmd *cobra.Command, args []string) error {
 		}
 	}
 	kept := bytes.NewBuffer([]byte{})
-	var output io.Writer = cmd.OutOrStdout()
+	output := cmd.OutOrStdout()
 	if display.WantsJSON(cmd) {
 		output = kept
 	}
