@@ -53,6 +53,7 @@
 - [A result is wrong only if no engine that a provider may use gives it](job-engines.md): Modules are compiled only on amd64, and a result is wrong only if neither engine gives it.
 - [Input files and large outputs need no new record format](job-files-and-outputs.md)
 - [Job inputs go to disk first, and pass between auditors](job-inputs.md)
+- [A job's files travel as its module does](job-manifests.md): A manifest stands where the module's hash stood, and files are cut into parts that auditors keep and pass on.
 - [A module is sent once, and starts in under a millisecond](job-modules.md)
 - [Held job pay waits for re-runs of jobs that the verdict draws](job-pay-waits.md)
 - [The client countersigns a job's record, and names the epoch that pays it](job-records.md)
