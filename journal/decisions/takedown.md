@@ -29,6 +29,15 @@ Old shards close one verdict later than whole copies. Auditors re-run jobs by th
 
 This is the one exception to the test that stripes must pass before anything goes for them. It applies only to a stripe whose shards the root has named, so no working key can bring it about.
 
+## What a test under faults found
+
+| fault | change |
+|---|---|
+| A killed run left the root's change unsent, and a service in another folder signed first. The names' draft was signed again, the record was not, and the item stayed listed in silence. | The command repeats until the record stands. The items go with the names too, and a note fails later commands. |
+| An undo brought the names back, since a working key had removed them. | It leaves withdrawn items out. |
+| Shards of a stripe that was begun and never listed were in no notice. | The folder's own are. Another folder's remain a limit. |
+| Any key that may store could make another file's bytes an earlier version of a path, and so have the root destroy them. | That needs `--all-twins`. |
+
 ## The service's key
 
 Repacking needed the right to drop, which the service's key lacks, so short stripes and dropped bytes stayed until a person ran `repair`. Three designs were weighed, and the last was built.

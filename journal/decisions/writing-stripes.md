@@ -22,6 +22,36 @@ Only the first was built. The others were ruled out by these arguments, and were
 
 The first was a surprise. A dozen calls of `bytes.Index` each stopped at every occurrence of their first byte, and together cost seven times as much as BLAKE3.
 
+## Encoding without the copy
+
+A second profile of `place`, for 640 MB of 32-of-80, had 4.8 s: 1.4 s writing temporary files, 0.85 s hashing, 0.7 s coding, 0.65 s reading temporary files, and 0.6 s in sockets. The suspect had been repeated hashing, but each of the four passes checks something else: the file, the shards, what came back, and the items in that.
+And most of the wall time had one core at work, which read, coded, hashed and wrote in turn.
+
+So the second design above was built after all, with the first as its fallback. A batch of a few files is encoded as it is read, and copied first only if that fails. Many small files are always copied, 128 at once. A huge item needs no copy, since each of its stripes can begin again alone.
+
+| change | `place`: wall; processor time, three runs in turn |
+|---|---|
+| before | 4.2 to 4.6 s; 5.7 to 5.8 s |
+| Cells 320 bytes further apart, so that they do not share a cache set. The encoder alone went from 520 to 550 MB/s. | 4.0 to 4.7 s; 5.5 to 5.8 s |
+| That, no copy, three rows under way at once, and a file for each shard. These three were not timed apart. | 2.5 to 3.9 s; 4.5 to 5.3 s |
+| Lost: also sending uploads in pieces of 128 KiB, and not 32 | 2.5 to 3.0 s; 4.6 to 5.1 s, which is within the noise |
+
+With 4-of-8, import and place took 1.9 to 2.3 s, against 2.8 to 3.5 s before and 1.9 to 2.2 s for two copies in SeaweedFS, four runs each in turn. Five minutes earlier, three runs had taken 3.2 to 3.9 s; the machine's load swung between 170 and 300.
+
+**Still a miss.** That is about 120 MB/s a core. Import, hashing, coding, sockets and one read of the files take 3.5 s for 640 MB, so this machine's limit is about 180 MB/s with no temporary file at all. 400 would need less work for each byte: no read-back, and a code with less parity.
+
+## Another folder's stripe
+
+`place` used to leave a file to any layout that gave it once. A thief with a depositor's key and the file's bytes could so have it confirmed in a stripe of 2-of-3, or one with K holders, or wrong parity.
+
+| design | cost for each such file |
+|---|---|
+| Always write an own stripe | an upload, and later a read of a whole stripe to choose between the two |
+| Read the whole stripe and encode it again | 8 GiB, even for a licence text |
+| **Check the code and the holders, and compare the file's rows in all shards** | 2.5 times its rows; neighbours share them |
+
+That also showed that ranking codes by their spare shards put 200-of-256 above 32-of-80, so repacking would have kept the thief's. Nothing shows whether the holders are the thief's own.
+
 ## Crashes
 
 The same items give the same shards, so a note of the holders is all that a second run needs. There is no code for resuming: the run encodes again, asks each noted holder for the end of its shard, and uploads what is missing. After 40 runs were killed within half a second each, the last one sent 45 to 78 MiB of about 300.

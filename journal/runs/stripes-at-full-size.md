@@ -52,6 +52,8 @@ From a tenth of the size, the scans grew 7 to 14 times. Finding a shard's stripe
 | A search stops at its key within a bucket, and stripes are judged on several cores. | together: 60 to 48 s, and 66 to 19 s of wall time |
 | `place` keeps a table of the shards' holders, of 61 MB. | its look for work from 49 to 2.0 s |
 | A command parses the providers' notes and URLs once, and not at each of a dozen looks. | `place` of one file, with 40,000 providers and 4,000 stripes: from 4.8 to 2.3 s |
+| A round of repacking looks up only the items of its own stripes, and a purge surveys only the stripes around the dropped item. | at a tenth: finding that stripe and its other items, from 7.1 and 7.9 s to 2.2 and 2.3 s |
+| `repair status` counts sixteen ranges of IDs side by side. | at a tenth, three runs: from 6.3 to 7.0 s of wall time to 4.1 to 4.6 s, with the same 10 s of processor time |
 | Repacking surveys again only after its own work, and judges 4,096 stripes at a time. | not measured. By the code it took four surveys an hour while others signed, and held all of a conversion's stripes in memory. |
 
 **The table of holders** came from a fix that was right: `place` must not call a file stored whose stripe is lost, so it counted every stripe's shards. The table is never updated, and stays true.
@@ -81,8 +83,8 @@ An item costs about 110 bytes, so a depositor can list at most 9 million a day. 
 - **An auditor's disk.** An hour of that ingest adds 93 MB of trees and index in one change, or 200 MB in a change for each stripe. Whole versions double that. An auditor keeps all of it for 90 days: by calculation 5 to 10 GB for each day of ingest, and 0.3 to 0.6 GB for a day of repair.
   New IDs are random, so each touches its own path. It would have to drop old versions and build them again on demand, as clients do.
 - **A whole version takes about a minute,** about daily during ingest, and the command whose change causes it waits for that.
-- **Nothing leads from a stripe to its items** but a scan of all layouts. So `drop --now`, and each round of 64 stripes in repacking or conversion, takes two or three scans of about 50 s. A round of conversion also reads the whole chain, to find items that are served in place.
-- **`repair status` does both counts:** 96 s of processor time, in about 70 s, by their sum. The first `place` in a folder, or after about half a day of others' ingest with no service in that folder, counts the items twice.
+- **Nothing leads from a stripe to its items** but a scan of all layouts. So each round of 64 stripes in repacking or conversion takes a scan of about 50 s, and `drop --now` seven of about 5 s. A round of conversion also reads the whole chain, to find items that are served in place.
+- **`repair status` does both counts:** 96 s of processor time, in about 45 s on four cores. The first `place` in a folder, or after about half a day of others' ingest with no service in that folder, counts the items twice.
 - **`place` of one file barely meets its 2 s,** at worst 1.8 s of five, and took 2.4 s on a busier machine. What is left grows with the providers, and not the catalog: it judges all of them anew for the names, for the stripe and for the whole copies.
 - A retired stripe costs one full count of the items at the next verdict, since only a scan shows what a stolen key may have left behind.
 - A proof of a stripe is 82 separate proofs, of 112 kB.
