@@ -94,9 +94,6 @@ func TestMeasureCollusion(t *testing.T) {
 					everWrong++
 				}
 			}
-			_, standing, _ := s.try("job", "check", "out", "--print", "--key", "lab.key", jobGenesis)
-			lines := resultLines([]byte(standing))
-			wrong = len(slices.DeleteFunc(slices.Clone(lines), func(line resultLine) bool { return !isWrong(line) }))
 			var barred []string
 			for _, p := range must(must(s.client.Latest(t.Context())).Table(t.Context())).Providers {
 				if p.BarredUntil != 0 {
@@ -105,6 +102,12 @@ func TestMeasureCollusion(t *testing.T) {
 				if p.BarredUntil != 0 && int(p.ID) >= tc.colluders {
 					t.Errorf("%s is honest, and barred", p.Name)
 				}
+			}
+			_, standing, _ := s.try("job", "check", "out", "--print", "--key", "lab.key", jobGenesis)
+			lines := resultLines([]byte(standing))
+			wrong = len(slices.DeleteFunc(slices.Clone(lines), func(line resultLine) bool { return !isWrong(line) }))
+			if slices.ContainsFunc(lines, func(line resultLine) bool { return !line.RanHere && slices.Contains(barred, line.Provider) }) {
+				t.Error("a barred provider's result stands")
 			}
 			t.Logf("in %v: %d runs at providers and %d here; %d wrong results were written; of %d that stand %d are wrong; barred: %v",
 				took, runs, here, everWrong, len(lines), wrong, barred)

@@ -73,4 +73,12 @@ func TestAConfirmedBatchOutlastsACheatAndAKill(t *testing.T) {
 	if code, out, _ := s.try("job", "check", "out.jsonl", jobGenesis); code != 3 || !strings.Contains(out, "files/3: its output or files are not those that were signed") {
 		t.Errorf("the check of an edited file exits with %d, and says:\n%s", code, out)
 	}
+	s.run(batch...)
+	s.run("job", "check", "out.jsonl", jobGenesis)
+	if saved := must(os.ReadFile(s.path("dir", "files", "3", "reference"))); string(saved) != "the reference" {
+		t.Errorf("after the batch has run again, the edited file has %q", saved)
+	}
+	s.check(os.WriteFile(s.path("dir", "files", "stray"), nil, 0o644))
+	s.refused("belong to no result", "job", "check", "out.jsonl", jobGenesis)
+	s.refused("belong to no result", batch...)
 }

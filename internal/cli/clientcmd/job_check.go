@@ -1,6 +1,7 @@
 package clientcmd
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -37,7 +38,8 @@ cheating since. Running the batch's command again replaces those that do not.
 --rerun runs a random share of the jobs on this machine. A result that differs is
 withdrawn in OUT and handed to auditors, and its provider's others no longer stand.
 
-The exit code is 3 unless every job has a result that stands.`,
+The exit code is 3 unless every job has a result that stands, and the batch's
+--out-dir has no other files.`,
 		Example: `  auditmesh job check counts.jsonl
   auditmesh job check counts.jsonl --rerun 5
   auditmesh job check counts.jsonl --print > final.jsonl`,
@@ -78,7 +80,7 @@ func (f *jobCheckFlags) run(cmd *cobra.Command, args []string) error {
 	if err == nil && report.Standing < report.Jobs {
 		return exit.NegativeError(errors.New("not every job has a result that stands; run the batch's command again"))
 	}
-	return err
+	return cmp.Or(err, jobbatch.StrayError(report.Strays))
 }
 
 func printCheck(w io.Writer, r *jobbatch.Report) {

@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +20,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
-	"github.com/auditmesh/auditmesh/internal/job/bundle"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -48,15 +49,18 @@ type Options struct {
 func Run(ctx context.Context, c *client.Client, key *client.Key, j client.Job, list []Entry, o Options) error {
 	b := &jobBatch{Options: o, client: c, key: key, job: j, here: newThisMachine(c), pace: newPace(time.Now()), caughtOne: make(chan struct{}, 1)}
 	defer b.here.Close()
-	if err := b.open(len(list)); err != nil {
+	if err := b.open(list); err != nil {
 		return err
 	}
 	err := errors.Join(b.runAll(ctx, list), b.folders.tidy(), b.results.close())
 	o.Notice(fmt.Sprintf("%s. Results are in %s.", b.summary(), o.Out))
-	if err == nil && b.failed+b.unrun > 0 {
+	if err != nil {
+		return err
+	} else if b.failed+b.unrun > 0 {
 		return exit.NegativeError(errors.New("not every job succeeded"))
 	}
-	return err
+	strays, err := b.folders.strays(maps.Values(b.results.standing))
+	return cmp.Or(err, StrayError(strays))
 }
 
 // DefaultParallel returns how many jobs to run at once in a mesh with so many providers.
@@ -89,30 +93,42 @@ type jobBatch struct {
 }
 
 // open reads the batch's earlier results, and saves its job beside them.
-func (b *jobBatch) open(jobs int) (err error) {
-	if b.folders, err = newJobFolders(b.Out, b.OutDir); err != nil {
-		return err
-	}
+func (b *jobBatch) open(list []Entry) (err error) {
 	var saved savedBatch
 	if _, err := os.Stat(b.Out); err == nil { // otherwise the user is starting over
 		if saved, err = loadSaved(b.Out); err != nil {
 			return err
 		}
 	}
-	b.Confirm = cmp.Or(b.Confirm, saved.Confirm, 1) // A forgotten flag must not leave the rest unconfirmed.
+	// A forgotten flag must not leave the rest unconfirmed, or put their files elsewhere.
+	b.Confirm = cmp.Or(b.Confirm, saved.Confirm, 1)
+	if b.OutDir == "" && saved.OutDir != "" {
+		b.OutDir = locate(filepath.Dir(b.Out), saved.OutDir)
+	}
+	if b.folders, err = newJobFolders(b.Out, b.OutDir); err != nil {
+		return err
+	}
 	if b.results, err = openJobResults(b.Out, b.job, b.Confirm); err != nil {
 		return err
 	}
-	outDir := b.folders.relative(b.folders.root)
-	if b.OutDir != "" && outDir != saved.OutDir && !b.results.hasFilesIn(outDir) {
-		err = bundle.CheckUnused(b.OutDir)
+	now := savedBatch{Jobs: len(list), Confirm: b.Confirm}
+	if b.folders.chosen() {
+		now.OutDir = b.folders.relative(b.folders.root)
+		if b.results.keepFilesIn(now.OutDir) == 0 && now.OutDir != saved.OutDir {
+			err = b.folders.checkUnused()
+		}
 	}
 	if err == nil {
-		err = errors.Join(savedBatch{Jobs: jobs, Confirm: b.Confirm, OutDir: outDir}.save(b.Out, b.job), b.folders.tidy())
+		err = errors.Join(now.save(b.Out, b.job), b.folders.tidy())
 	}
 	if err != nil {
 		return errors.Join(err, b.results.close())
 	}
+	entries := slices.Clone(list)
+	for _, result := range b.results.standing {
+		entries = append(entries, result.job)
+	}
+	b.folders.plan(slices.Values(entries))
 	return nil
 }
 

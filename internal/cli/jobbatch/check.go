@@ -53,7 +53,9 @@ type Report struct {
 	// SettledBy is the verdict up to which auditors may well convict a provider, if that is still to come.
 	SettledBy client.Epoch `json:"settled_by,omitzero"`
 	Problems  []Problem    `json:"problems"`
-	Warnings  []string     `json:"warnings,omitempty"`
+	// Strays are the files in the batch's --out-dir that belong to no result that stands.
+	Strays   []string `json:"strays,omitempty"`
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // A Problem is why one job has no result that stands.
@@ -67,6 +69,7 @@ type check struct {
 	client  *client.Client
 	verdict *client.Verdict
 	saved   savedBatch
+	folders jobFolders
 	results *jobResults
 	report  Report
 	mu      sync.Mutex // guards results and report during re-runs
@@ -83,6 +86,14 @@ func Check(ctx context.Context, c *client.Client, o CheckOptions) (_ *Report, er
 		return nil, err
 	}
 	defer k.results.file.Close()
+	outDir := k.saved.OutDir
+	if outDir != "" {
+		k.results.keepFilesIn(outDir)
+		outDir = locate(k.results.folder, outDir)
+	}
+	if k.folders, err = newJobFolders(o.Out, outDir); err != nil {
+		return nil, err
+	}
 	if k.verdict, err = c.Latest(ctx); err == nil {
 		err = k.verdict.Unconfirmed
 	}
@@ -101,7 +112,8 @@ func Check(ctx context.Context, c *client.Client, o CheckOptions) (_ *Report, er
 		k.report.Warnings = append(k.report.Warnings, err.Error())
 	}
 	k.summarize()
-	return &k.report, errors.Join(incomplete, cheats.gap(), k.print())
+	k.report.Strays, err = k.folders.strays(maps.Values(k.results.standing))
+	return &k.report, errors.Join(incomplete, err, cheats.gap(), k.print())
 }
 
 // inOrder returns the results that stand, in the order of their lines.
@@ -116,7 +128,7 @@ func (k *check) verifyLines(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		why, err := verifyLine(ctx, line, k.results.folder, signers)
+		why, err := verifyLine(ctx, line, signers)
 		if err != nil {
 			return err
 		}
@@ -183,14 +195,10 @@ func (k *check) rerun(ctx context.Context, here *thisMachine, j client.Job, resu
 	if err != nil || own.Record.Result == signed.Result {
 		return err
 	}
-	folders, err := newJobFolders(k.Out, locate(k.results.folder, k.saved.OutDir))
-	if err != nil {
-		return err
-	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.report.Wrong++
-	return errors.Join(k.results.withdraw(result, doubt{provider: signed.Provider, name: line.Provider}, line.Records, folders), k.results.sync())
+	return errors.Join(k.results.withdraw(result, doubt{provider: signed.Provider, name: line.Provider}, line.Records, k.folders), k.results.sync())
 }
 
 func (k *check) dispute(ctx context.Context, cheats *knownCheats) error {

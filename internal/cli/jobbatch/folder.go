@@ -3,7 +3,9 @@ package jobbatch
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
+	"iter"
 	"math"
 	"os"
 	"path/filepath"
@@ -11,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/job/bundle"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -25,7 +28,10 @@ const (
 // jobFolders keeps the files that jobs leave in /out, in a folder for each job. It deletes nothing, since the user may have added to them.
 type jobFolders struct {
 	root    string // absolute
-	results string // the absolute path of the folder that has the batch's results
+	out     string // the absolute path of the batch's results
+	results string // the folder that has those
+	// shared has the paths that cannot name a folder, in lower case: several jobs have them, or one lies under another.
+	shared map[string]bool
 }
 
 // newJobFolders uses dir, or if that is empty the folder for large outputs.
@@ -34,15 +40,79 @@ func newJobFolders(out, dir string) (f jobFolders, err error) {
 		dir = out + outputsSuffix
 	}
 	if f.root, err = filepath.Abs(dir); err == nil {
-		f.results, err = filepath.Abs(filepath.Dir(out))
+		f.out, err = filepath.Abs(out)
 	}
+	f.results = filepath.Dir(f.out)
 	return f, err
+}
+
+// chosen reports whether the root is a folder that the user has asked for.
+func (f jobFolders) chosen() bool { return f.root != f.out+outputsSuffix }
+
+// plan finds the paths that some jobs would share. It ignores case, as some disks do.
+func (f *jobFolders) plan(entries iter.Seq[Entry]) {
+	f.shared = map[string]bool{}
+	owners := map[string]string{}
+	for e := range entries {
+		if p := strings.ToLower(e.Path); p != "" && len(e.Args) == 0 {
+			f.shared[p] = f.shared[p] || owners[p] != "" && owners[p] != e.name()
+			owners[p] = e.name()
+		}
+	}
+	for p := range owners {
+		for end := strings.LastIndexByte(p, '/'); end > 0; end = strings.LastIndexByte(p[:end], '/') {
+			if owners[p[:end]] != "" {
+				f.shared[p], f.shared[p[:end]] = true, true
+			}
+		}
+	}
+}
+
+// strays returns the files under a chosen root that belong to none of some results, named as in lines.
+func (f jobFolders) strays(results iter.Seq[jobResult]) (strays []string, err error) {
+	if !f.chosen() {
+		return nil, nil
+	}
+	known := map[string]bool{f.out: true, f.out + savedSuffix: true, f.out + outputsSuffix: true}
+	for result := range results {
+		known[locate(f.results, result.folder)] = true
+	}
+	err = fs.WalkDir(os.DirFS(f.root), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch path := filepath.Join(f.root, filepath.FromSlash(name)); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil || name == ".":
+			return err
+		case known[path] && entry.IsDir():
+			return fs.SkipDir
+		case !known[path] && !entry.IsDir():
+			strays = append(strays, f.relative(path))
+		}
+		return nil
+	})
+	return strays, err
+}
+
+// checkUnused returns an error if a chosen root has any file but the batch's results.
+func (f jobFolders) checkUnused() error {
+	strays, err := f.strays(slices.Values([]jobResult{}))
+	if len(strays) > 0 {
+		return fmt.Errorf("%s is not empty; a batch's files go into a new or empty folder", f.root)
+	}
+	return err
+}
+
+// StrayError returns an error with exit code 3 if the folder for a batch's files has some that belong to no result.
+func StrayError(strays []string) error {
+	if len(strays) == 0 {
+		return nil
+	}
+	return exit.NegativeError(fmt.Errorf("%d files, such as %q, belong to no result that stands; move them away before a program reads that folder", len(strays), strays[0]))
 }
 
 // save makes a job's folder have just these files. It returns the folder as a line names it, or "" if there are none.
 func (f jobFolders) save(e Entry, files []client.JobFile) (string, error) {
 	name, err := filepath.Localize(e.Path)
-	if err != nil || name == "." || strings.HasPrefix(name, stagingFolder) || len(e.Args) > 0 {
+	if err != nil || name == "." || strings.HasPrefix(name, stagingFolder) || len(e.Args) > 0 || f.shared[strings.ToLower(e.Path)] {
 		name = e.name()
 	}
 	dir := filepath.Join(f.root, name)

@@ -39,6 +39,30 @@ func TestAJobsFolderIsReplacedWithoutDeletingAnything(t *testing.T) {
 	}
 }
 
+func TestJobsWhosePathsClashGetAFolderEach(t *testing.T) {
+	dir := t.TempDir()
+	folders, err := newJobFolders(filepath.Join(dir, "out"), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var entries []Entry
+	for i, path := range []string{"alone", "same", "same", "x", "x/r.txt", "Case", "case"} {
+		entries = append(entries, Entry{Input: client.ItemID{byte(i)}, Path: path})
+	}
+	folders.plan(slices.Values(slices.Concat(entries, entries[:1])))
+	var results []jobResult
+	for _, e := range entries {
+		named, err := folders.save(e, []client.JobFile{{Name: "r.txt", Data: e.Input[:1]}})
+		if err != nil || named == e.Path != (e.Path == "alone") {
+			t.Errorf("%s gets the folder %q: %v", e, named, err)
+		}
+		results = append(results, jobResult{folder: named})
+	}
+	if strays, err := folders.strays(slices.Values(results[1:])); err != nil || !slices.Equal(strays, []string{"alone/r.txt"}) {
+		t.Errorf("without the first result, the strays are %v: %v", strays, err)
+	}
+}
+
 func TestTheSavedJobIsTheBatchs(t *testing.T) {
 	files, err := client.NewJobFiles(client.JobFile{Name: "empty"}, client.JobFile{Name: "a/ref", Data: []byte("ref")}, client.JobFile{Name: "item", Item: client.ItemID{1}, Size: 9})
 	if err != nil {

@@ -3,6 +3,7 @@ package jobbatch
 import (
 	"cmp"
 	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"unicode/utf8"
@@ -45,6 +46,8 @@ type jobLine struct {
 	Confirmed int `json:"confirmed,omitempty"`
 	// RanHere says that this machine gave it, so it rests on no provider.
 	RanHere bool `json:"ran_here,omitzero"`
+	// Digest is what a provider would have signed, in a line that has no record.
+	Digest string `json:"digest,omitempty"`
 	// Records are signed by the providers that gave it, and WrongRecords by those that this machine has caught with another.
 	Records      []signedRecord `json:"records,omitempty"`
 	WrongRecords []signedRecord `json:"wrong_records,omitempty"`
@@ -103,6 +106,9 @@ func (line *jobLine) setRun(run *batchRun) {
 		first := run.agreeing[0]
 		line.Provider, line.Job, line.Due = providerName(first), first.Record.ID().String(), first.Record.Due
 		line.ProviderID, line.Verdict = new(first.Record.Provider), first.Epoch
+	}
+	if run.ranHere && len(run.agreeing) == 0 {
+		line.Digest = hex.EncodeToString(run.Record.Result[:])
 	}
 	if run.compared {
 		line.Confirmed = len(run.agreeing)

@@ -124,7 +124,7 @@ func (r *jobResults) readEarlier() error {
 		switch {
 		case invalid == nil:
 			if err := r.remember(line, span{at + int64(len(text)-len(rest)), int64(len(rest))}); err != nil {
-				return fmt.Errorf("line %d %w; choose another --out", number, err)
+				return fmt.Errorf("line %d %w", number, err)
 			}
 			if whole = at + int64(len(text)); len(rest) < len(text) {
 				holes = append(holes, span{at, int64(len(text) - len(rest))})
@@ -155,7 +155,7 @@ func (r *jobResults) remember(line jobLine, at span) error {
 		r.program = &jobLine{Module: line.Module, Args: line.Args}
 	}
 	if line.Module != r.program.Module || !slices.Equal(line.Args, r.program.Args) {
-		return errors.New("is of another module or other arguments, files, --seed, --time or --disk")
+		return errors.New("is of another module or other arguments, files, --seed, --time or --disk; choose another --out")
 	}
 	r.apply(line, at)
 	e := line.entry()
@@ -173,7 +173,14 @@ func (r *jobResults) remember(line jobLine, at span) error {
 		if _, err := os.Stat(locate(r.folder, named)); errors.Is(err, fs.ErrNotExist) {
 			r.drop(e, named+" is gone")
 		} else if err != nil {
-			return fmt.Errorf("names an output that cannot be found (%w)", err)
+			return fmt.Errorf("names an output that cannot be found (%w); choose another --out", err)
+		}
+	}
+	if _, stands = r.standing[e.name()]; stands {
+		if intact, err := line.intact(r.folder); err != nil {
+			return fmt.Errorf("names an output that cannot be read (%w); move that away", err)
+		} else if !intact {
+			r.drop(e, "its output or files are not those that were signed")
 		}
 	}
 	return nil
@@ -216,14 +223,18 @@ func (r *jobResults) lineAt(at span) (line jobLine, err error) {
 	return line, err
 }
 
-// hasFilesIn reports whether the files of any result lie under a folder, which is named as in lines.
-func (r *jobResults) hasFilesIn(folder string) bool {
+// keepFilesIn drops the results whose files lie outside a folder, which is named as in lines. It returns how many have theirs inside.
+func (r *jobResults) keepFilesIn(folder string) (inside int) {
 	for _, result := range r.standing {
-		if strings.HasPrefix(result.folder, folder+"/") {
-			return true
+		if path, err := filepath.Rel(locate(r.folder, folder), locate(r.folder, result.folder)); result.folder == "" {
+			continue
+		} else if err == nil && filepath.IsLocal(path) {
+			inside++
+		} else {
+			r.drop(result.job, "its files are in another folder")
 		}
 	}
-	return false
+	return inside
 }
 
 // convictionsMatterFrom returns the first verdict that could have convicted a provider of a result, or 0 if none rests on a provider.

@@ -28,7 +28,7 @@ const (
 // savedBatch is the entry savedHead.
 type savedBatch struct {
 	Version int `json:"version"`
-	// Jobs is the length of the list, Confirm the flag, and OutDir the folder for jobs' files, named as in lines.
+	// Jobs is the length of the list, Confirm the flag, and OutDir any --out-dir, named as in lines.
 	Jobs    int    `json:"jobs"`
 	Confirm int    `json:"confirm"`
 	OutDir  string `json:"out_dir"`

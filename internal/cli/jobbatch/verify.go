@@ -3,6 +3,7 @@ package jobbatch
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"io"
 	"os"
 	"slices"
@@ -15,15 +16,10 @@ import (
 )
 
 // verifyLine returns why a line's result is not what its providers signed, or "" if it is or the line has no record.
-func verifyLine(ctx context.Context, line jobLine, resultsFolder string, signers *signers) (why string, _ error) {
+// The line must be intact.
+func verifyLine(ctx context.Context, line jobLine, signers *signers) (why string, _ error) {
 	if len(line.Records) < line.Confirmed {
 		return "its line has too few records", nil
-	} else if len(line.Records) == 0 {
-		return "", nil
-	}
-	digest, err := line.digest(resultsFolder, line.Records[0].record.Features&job.HasManifest != 0)
-	if err != nil {
-		return "its output cannot be read: " + err.Error(), nil
 	}
 	var providers []client.ProviderID
 	for _, signed := range line.Records {
@@ -36,8 +32,8 @@ func verifyLine(ctx context.Context, line jobLine, resultsFolder string, signers
 			return "a record lacks its provider's signature, by any key that can still be looked up", nil
 		case !line.describes(rec) || slices.Contains(providers, rec.Provider):
 			return "a record is repeated, or is of another job", nil
-		case rec.Result != digest:
-			return "its output or files are not those that were signed", nil
+		case rec.Result != line.Records[0].record.Result:
+			return "its records differ", nil
 		}
 		providers = append(providers, rec.Provider)
 	}
@@ -53,7 +49,25 @@ func (line *jobLine) describes(rec client.JobRecord) bool {
 	return rec.Input == line.Input && slices.Equal(rec.Args, args) && (rec.Module == line.Module || line.NoInput)
 }
 
-// digest returns what a provider signs for the line's result, as that now lies on disk.
+// intact reports whether the line's result, as it now lies on disk, has the digest that the line states, if it states one.
+func (line *jobLine) intact(resultsFolder string) (bool, error) {
+	want, forms := line.Digest, []bool{true, false} // Only a record says whether the job had a folder.
+	if len(line.Records) > 0 {
+		first := line.Records[0].record
+		want, forms = hex.EncodeToString(first.Result[:]), []bool{first.Features&job.HasManifest != 0}
+	}
+	if want == "" {
+		return true, nil
+	}
+	for _, hasFolder := range forms {
+		if digest, err := line.digest(resultsFolder, hasFolder); err != nil || hex.EncodeToString(digest[:]) == want {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// digest returns what a provider signs for the line's result.
 func (line *jobLine) digest(resultsFolder string, hasFolder bool) (job.Digest, error) {
 	result, err := line.signedResult()
 	if err != nil {
