@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/cli/jobbatch"
+	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
 const rightOutput = "1 2 8\n"
@@ -128,5 +129,20 @@ func TestACheckSeesALaterConvictionAndAnAlteredLine(t *testing.T) {
 	}
 	if after, _ := os.ReadFile(m.path("out")); !bytes.HasSuffix(after, []byte(`"12`)) {
 		t.Error("the check has changed the results")
+	}
+}
+
+func TestAWrongResultThatIsFoundADayLaterIsStillDisputed(t *testing.T) {
+	m := newBatchMesh(t, 1)
+	m.lies[0].Store(true)
+	m.refuses[1].Store(true)
+	if code, out := m.batch(); code != 0 {
+		t.Fatal(out)
+	}
+	for range 24 {
+		m.Close(publishtest.Epoch{})
+	}
+	if code, r := m.checked("--rerun", "100"); code != 3 || r.Wrong != 1 || m.disputes[0].Load() == 0 {
+		t.Errorf("the check exits with %d, makes %d disputes, and reports %+v", code, m.disputes[0].Load(), r)
 	}
 }

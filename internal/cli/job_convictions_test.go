@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
@@ -85,7 +86,7 @@ func newBatchMeshOf(t *testing.T, jobs, n int) *batchMesh {
 	auditor.HandleFunc("POST "+job.Path, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	auditor.HandleFunc("POST "+job.DisputePath, func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		if rec, err := job.DecodeRecord(body); err == nil {
+		if rec, err := job.DecodeRecord(body); err == nil && rec.Due+docket.Lifetime > m.Published.Latest().Epoch+1 { // or no claim could follow
 			m.disputes[rec.Provider].Add(1)
 		}
 	})

@@ -67,3 +67,25 @@ func TestABarIsForgottenInTheEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordThatIsSignedAnewConvictsOnceAndIsNotPaidAgain(t *testing.T) {
+	c := newCourtWithShortBars(t, 7)
+	rec := c.record(1, "a")
+	c.add(0, 0, batch.Evidence{Jobs: batch.NewJobList(rec)})
+	for range 20 {
+		c.settle()
+	}
+	for _, barred := range []bool{true, false} {
+		if err := rec.Countersign(c.Archive, c.id, c.epoch); err != nil {
+			t.Fatal(err)
+		}
+		c.add(0, 5, batch.Evidence{Jobs: batch.NewJobList(rec)})
+		c.vote(c.accuse(9, 0, batch.ClaimOnJob(batch.WrongJob, &rec)), 1, 7, 0)
+		if p := c.settle().Providers[1]; p.OutUntil != 0 != barred || p.Jobs != 0 {
+			t.Errorf("verdict %d finds %+v", c.epoch-1, p)
+		}
+		for range 8 {
+			c.settle()
+		}
+	}
+}

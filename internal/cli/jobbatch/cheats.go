@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/format/job"
 )
 
 // disputesAtOnce is how many disputes are sent at the same time.
@@ -126,7 +126,8 @@ func (k *knownCheats) gap() error {
 // undisputed returns the wrong results that have not been disputed since v, and still can be.
 func (k *knownCheats) undisputed(v *client.Verdict) (due []client.JobRecord) {
 	for p, rec := range k.caught {
-		if k.disputed[p] < v.Epoch && v.Epoch < rec.Due+docket.Lifetime {
+		convicted := k.convictions != nil && k.convictions.Against(p, rec.Epoch) != nil
+		if !convicted && k.disputed[p] < v.Epoch && v.Epoch < rec.Epoch+job.MaxDelay {
 			due = append(due, rec)
 		}
 	}
