@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -144,7 +146,9 @@ func TestASmallCodedItemIsReadPastASilentOrSuspendedHolder(t *testing.T) {
 	w.post(client.Down)
 	own := wantItem(t, w.open(client.Options{}), data).Attempts[0].Provider
 	w.providers[own].serve(silent)
-	wantItem(t, w.open(client.Options{}), data)
+	if a := wantItem(t, w.open(client.Options{}), data).Attempts[0]; a.Error != "" {
+		t.Errorf("the read waited for the silent holder to fail: %+v", a)
+	}
 	w.post(client.Down, manyAnd(own)...)
 	if transfer := wantItem(t, w.open(client.Options{}), data); tried(transfer.Attempts)[0] == own && len(transfer.Attempts) == 1 {
 		t.Errorf("the read went by %+v", transfer)
@@ -213,7 +217,8 @@ func TestLiarsCannotKeepAReadOnASupersededVerdict(t *testing.T) {
 		honest      []string // what the honest auditor answers
 	}{
 		"the clock tells":    {30 * time.Second, []string{layout.Latest, layout.Epochs + "/"}},
-		"the bulletin tells": {-time.Minute, []string{layout.Latest, layout.Epochs + "/", layout.Bulletin}},
+		"the bulletin tells": {2 * time.Second, []string{layout.Latest, layout.Epochs + "/", layout.Bulletin}},
+		"the clock is slow":  {-time.Minute, []string{layout.Latest, layout.Epochs + "/", layout.Bulletin}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -281,19 +286,31 @@ func TestPromise5NothingGoesBackBehindAVerdictThatRoutedARead(t *testing.T) {
 	}
 }
 
+// claimingSize is a daemon that begins each slice with a false size. The bytes of an early range verify all the same.
+func claimingSize(daemon http.Handler, size uint64) http.Handler {
+	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		honest := httptest.NewRecorder()
+		if daemon.ServeHTTP(honest, r); honest.Code == http.StatusOK {
+			binary.LittleEndian.PutUint64(honest.Body.Bytes(), size)
+		}
+		maps.Copy(out.Header(), honest.Header())
+		out.WriteHeader(honest.Code)
+		_, _ = honest.Body.WriteTo(out)
+	})
+}
+
 func TestRetiredKeysCannotChangeWhatAReadGives(t *testing.T) {
 	const offset, length = 1000, 2000
-	for name, size := range map[string]uint64{"absent": 1, "shorter": 280_000, "before the range": 500, "longer": 400_000, "elsewhere": 300_000} {
+	for name, size := range map[string]uint64{"absent": 1, "shorter": 280_000, "before the range": 500, "up to the range": offset, "longer": 400_000, "elsewhere": 300_000} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			forged, id := w.fork(), content.ID(w.data)
 			forged.Change(t, catalog.Draft{Drop: []client.ItemID{id}})
-			if holder := client.ProviderID(0); name != "absent" {
-				if name == "elsewhere" {
-					holder = 3
-					w.providers[3].stop()
-				}
-				forged.Change(t, catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: id, Size: size, Holders: []catalog.Holder{{Provider: holder}}})})
+			if name != "absent" {
+				forged.Change(t, catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: id, Size: size, Holders: []catalog.Holder{{Provider: 3}}})})
+			}
+			if w.providers[3].serve(claimingSize(w.daemons[3], size)); name == "elsewhere" {
+				w.providers[3].stop()
 			}
 			w.retire(forged)
 			wantItem(t, w.open(client.Options{}), w.data)
@@ -340,11 +357,11 @@ func TestAForgedHintHoldsNoClientAheadOfTheMesh(t *testing.T) {
 			w := newWorld(t)
 			forged := w.fork()
 			w.retire(forged)
+			w.skew.Add(int64(c.late) * int64(w.Genesis.Schedule.EpochLength()))
+			forged.Published.Bulletins.Post(forged.Bulletin(w.now()))
 			for range c.ahead {
 				forged.Close(publishtest.Epoch{})
 			}
-			w.skew.Add(int64(c.late) * int64(w.Genesis.Schedule.EpochLength()))
-			forged.Published.Bulletins.Post(forged.Bulletin(w.now()))
 			o := client.Options{StateDir: t.TempDir()}
 			if got := wantItem(t, w.open(o), w.data).Epoch; got != w.Last.Epoch+client.Epoch(c.late) {
 				t.Error("the read went by verdict", got)
