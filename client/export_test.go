@@ -3,6 +3,7 @@ package client
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 // CallEveryCatalogLarge lasts until the test ends.
@@ -10,6 +11,13 @@ func CallEveryCatalogLarge(t *testing.T) {
 	was := smallCatalog
 	smallCatalog = 0
 	t.Cleanup(func() { smallCatalog = was })
+}
+
+// DoubtHintsSoon has reads by a hint search almost at once, until the test ends.
+func DoubtHintsSoon(t *testing.T) {
+	was := hintPatience
+	hintPatience = time.Millisecond
+	t.Cleanup(func() { hintPatience = was })
 }
 
 // Other tests expect equal holders in the order of their IDs.

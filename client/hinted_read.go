@@ -12,8 +12,8 @@ import (
 )
 
 // hintPatience is how long a read goes by a hint before the auditors are searched beside it.
-// A false hint could otherwise hold it at a provider that drips.
-const hintPatience = 30 * time.Second
+// A false hint could otherwise hold it at a provider that drips. Tests shorten it.
+var hintPatience = 30 * time.Second
 
 // readByShortcut is readFrom for a verdict that no search has confirmed. It reports whether the read is over.
 // If not, the latest verdict is another one, and the read must go on by that.

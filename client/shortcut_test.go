@@ -326,6 +326,19 @@ func TestRetiredKeysCannotChangeWhatAReadGives(t *testing.T) {
 	}
 }
 
+func TestAFalseHintDoesNotHoldAReadAtItsProvider(t *testing.T) {
+	client.DoubtHintsSoon(t)
+	w := newWorld(t)
+	forged, id := w.fork(), content.ID(w.data)
+	forged.Change(t, catalog.Draft{Drop: []client.ItemID{id}})
+	forged.Change(t, catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: id, Size: uint64(len(w.data)), Holders: []catalog.Holder{{Provider: 3}}})})
+	w.retire(forged)
+	w.providers[3].serve(silent)
+	if a := wantItem(t, w.open(client.Options{}), w.data).Attempts[0]; a.Error != "" {
+		t.Errorf("the read stayed until the provider had failed: %+v", a)
+	}
+}
+
 func TestRetiredKeysThatRoutedAReadGiveNoNameVerdictOrJob(t *testing.T) {
 	w := newCodedWorld(t)
 	forged := w.fork()

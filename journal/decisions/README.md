@@ -105,6 +105,7 @@
 - [A quick check, and a shorter CI](quick-tests.md)
 - [Reading from several holders](reading-from-several.md): A read uses several holders, and races one that is slow.
 - [Reading stripes](reading-stripes.md)
+- [Reads without searching](reads-without-searching.md)
 - [Rebuilding stripes](rebuilding-stripes.md)
 - [Rechecks within a tenth of the plan](recheck-budget.md): Rechecks go in waves, within a tenth of the plan. *Its test is superseded by [evidence-of-loss](evidence-of-loss.md), and its waves by [spending-rechecks](spending-rechecks.md).*
 - [An append-only log for the auditor's records](record-log.md): The auditor's records go in an append-only log.
@@ -133,6 +134,7 @@
 - [Seals as differences, and proposals that are rarely sent](seals-as-differences.md): Seals travel as differences, and proposals are rarely sent.
 - [A second verifier, written from the protocol pages](second-verifier.md): A second verifier, written from the protocol pages, tests those pages.
 - [The tests of steady jobs run in lockstep](seeded-steady-jobs.md)
+- [Serving 100,000 clients](serving-many-clients.md)
 - [Serving proofs](serving-proofs.md): Proofs are built from the mapped file, with nothing decoded ahead.
 - [Reading settings as they were typed](settings.md): A setting is read as it was typed, never through a number.
 - [One hung disk of several](several-disks.md): Each disk has its own lanes, found without touching it, so one that hangs holds up no other.

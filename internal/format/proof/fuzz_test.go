@@ -67,3 +67,12 @@ func FuzzStatement(f *testing.F) {
 		}
 	})
 }
+
+func FuzzDecodeRoute(f *testing.F) {
+	f.Add(proof.Route{Head: site{}.head(eventful).Encode(), Proof: []byte{1}, Suspensions: []byte{2}}.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if route, err := proof.DecodeRoute(data); err == nil && !bytes.Equal(route.Append(nil), data) {
+			t.Fatal("a route has two encodings")
+		}
+	})
+}
