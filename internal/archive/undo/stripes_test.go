@@ -207,3 +207,15 @@ func TestAnUndoBringsBackNoWithdrawnNameAndCountsTheShards(t *testing.T) {
 		t.Errorf("the names are %s", left)
 	}
 }
+
+func TestAnUndoLeavesOutTheStandInsOfStrayShards(t *testing.T) {
+	t.Parallel()
+	r, file, standIn := newRobbed(t, 0), content.ID([]byte{255}), mesh.ItemID{7}
+	r.beginTheft()
+	r.by(r.thief, catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: file, Size: 1}, catalog.Item{ID: standIn, Size: 1})})
+	r.by(r.thief, catalog.Draft{Drop: []mesh.ItemID{file, standIn}})
+	r.undo()
+	if items := r.items(); items[file].Size != 1 || items[standIn].Size != 0 {
+		t.Errorf("the items are %v", items)
+	}
+}
