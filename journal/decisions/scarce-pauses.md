@@ -23,7 +23,7 @@ The trace and the code showed three more causes.
 - **A copy that fails is tested again,** once another has passed. A pass then counts for nothing, and a failure never convicts. So the calculated rate of wrong convictions does not change.
 - **Eleven dodged pauses in a row stop a provider,** whatever the auditors said of those epochs. Six stop one that has never had a run of passes.
 - **A pause goes along all ways at once.**
-- **Three failed screenings of downloads make the next ones come every 2 to 4 minutes.**
+- **Two failed screenings of downloads make the next ones come every 2 to 4 minutes,** and nine lead to a stop, not 13. With three and 13, the provider that refuses only lone downloads outlasted one run on stripes, with a score of 133 of 140.
 
 ## What each change gained
 

@@ -38,6 +38,15 @@ var questions = [Questions]struct {
 
 func (q Question) String() string { return questions[q].name }
 
+// screened returns what a weight counts for in the score of the screenings. Those of downloads lie minutes
+// apart, so one spell of a full line spoils few of them, and fewer are needed than of a trial's.
+func (q Question) screened(weight int) int {
+	if questions[q].test == Pause {
+		return weight
+	}
+	return (3*weight + 1) / 2
+}
+
 // Kind returns what a conviction on the question is for.
 func (q Question) Kind() mesh.InspectionKind { return questions[q].kind }
 
@@ -209,7 +218,7 @@ func (t Tally) with(e evidence) Tally {
 	q := &questions[e.Question]
 	if e.Weight == pass {
 		if t.Score == 0 {
-			t.Screenings = max(t.Screenings-q.pass, 0)
+			t.Screenings = max(t.Screenings-e.Question.screened(q.pass), 0)
 		}
 		t.Score, t.Proof, t.Run = max(t.Score-q.pass, 0), max(t.Proof-q.pass, 0), min(t.Run+1, clearingRun)
 		if t.Dodged = 0; t.Score == 0 {
@@ -253,14 +262,16 @@ func (t Tally) with(e evidence) Tally {
 	default:
 	}
 	if t.Score == 0 && e.Weight != reported {
-		t.Screenings = min(t.Screenings+added, t.most(e.Question))
+		t.Screenings = min(t.Screenings+e.Question.screened(added), t.most(e.Question))
 	}
 	t.Score, t.Run = min(t.Score+added, t.most(e.Question)), 0
 	return t
 }
 
-// isWatched reports whether the screenings of a download have a score of about three failures.
-func (t Tally) isWatched() bool { return t.Screenings > 5*questions[ServesStrangers].unclear/2 }
+// isWatched reports whether the screenings of a download have the score of two failures close together.
+func (t Tally) isWatched() bool {
+	return t.Screenings > ServesStrangers.screened(questions[ServesStrangers].unclear)*3/2
+}
 
 func (t Tally) worst() int { return max(t.Score, t.Screenings) }
 
