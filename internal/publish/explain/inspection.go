@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/format/inspection/grounds"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -25,6 +27,9 @@ func (x *Explanation) writeTests(w io.Writer) {
 			counted = "against it"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d of %d %s\t%.1fs\t%s\n", stamp(t.Time), t.Kind, t.Outcome, counted, t.Served, t.Asked, unit, float64(t.Millis)/1000, t.Item)
+	}
+	if !x.Provider.Convicted() && slices.ContainsFunc(x.Tests, func(t grounds.Test) bool { return t.Failed && t.Kind == "pause" }) {
+		fmt.Fprintf(w, "In a pause it must serve a copy while the other holders do not. %s\n", mesh.Keeping.Remedy())
 	}
 }
 
