@@ -30,6 +30,7 @@
 - [Slowing clients down while an epoch closes](client-floods.md): Clients are slowed down while an epoch closes.
 - [Attacks in combination: ask less, and read less](combined-attacks.md): Requests are rationed, and a peer that sends what nobody asked for is left unread.
 - [Our agreement against embedded CometBFT](cometbft.md): Our own agreement stays, after a race with embedded CometBFT.
+- [A result is confirmed by providers drawn at random, and one more after any failure](confirmed-jobs.md)
 - [Contests are called once, for the last slot, from two counts a provider](contests.md): Contests are called once, for the last slot, from two counts a provider. *Its timing is superseded by [load](load.md).*
 - [Hosting the protocol machine](daemon-host.md): One queue holds effects behind a sync, and a failed write is handled like a crash.
 - [Halving what a challenge costs the daemon](daemon-speed.md): Fewer wake-ups and less hashing halve a cached challenge, and a repeated download is not verified again.
