@@ -201,6 +201,7 @@ func (s *Server) run(ctx context.Context, call *jobCall, output *spool.Buffer) (
 	}
 	defer release()
 	result, err := s.sandbox.Run(ctx, call.manifest.Narrow(call.params), call.Job, call.named, data, output)
+	stderr := job.StderrOf(err) // a refusal hides its cause
 	tooLong := errors.Is(err, sandbox.ErrTimeout) || errors.Is(err, sandbox.ErrStack)
 	switch {
 	case errors.Is(err, sandbox.ErrUnconfined):
@@ -216,7 +217,7 @@ func (s *Server) run(ctx context.Context, call *jobCall, output *spool.Buffer) (
 	case tooLong || errors.Is(err, sandbox.ErrModule) || errors.Is(err, sandbox.ErrMemory):
 		err = fault.WithStatus(http.StatusUnprocessableEntity, err)
 	}
-	return result, err
+	return result, job.WithStderr(err, stderr)
 }
 
 // requestsFolder, in Config.Notes, has the job requests that were taken.
