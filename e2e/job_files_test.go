@@ -28,6 +28,7 @@ func (u *user) runJobsWithFiles() {
 	item := u.run(0, "", "get %s", id)
 	writeTestFile(u.T, filepath.Join(u.dir, "item"), item)
 
+	u.awaitVerdicts(2) // for the published path, if this step runs alone
 	flags := fmt.Sprintf("--file reference --file a/item=%s --file a/named=%s", id, published)
 	first := u.run(0, fmt.Sprintf(`(?s)\A%d 5000 .*module: 3 rows dropped`, len(item)), "job run gather.wasm %s %s --out-dir first -- %s", id, flags, long)
 	u.run(0, `\A0 0 `, "job run gather.wasm --file first --out-dir second")

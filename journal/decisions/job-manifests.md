@@ -73,3 +73,11 @@ Processor seconds for two scripts, in two rounds on a machine with a load of 330
 | nor in loops, so that no job could be stopped | 7.3, 5.1 | 3.0, 2.3 |
 
 We guessed that the checks of fuel were the main cost. They are at most a third, and the rest is the engine's code, so we left them.
+
+## A batch on real daemons
+
+`TestPythonBatch`, with eight daemons, four auditors and the client on four cores of a machine with a load of 130 to 430. [Performance](../../docs/reference/performance.md#python-jobs) has the second and third runs.
+
+The first run took 6 min 36 s for 200 jobs, or 7.9 core-seconds for each, and the client seemed to send 63 MB. We suspected a second upload, but 31 MB of that was the batch's own copy of its files on disk.
+The time went to the jobs' processes. That script jumped about in the 20 MB file and had been timed on an otherwise idle core, so it probably measured the processor's cache; we did not prove that.
+We stopped that run before its confirmed half, made the script read in order, and had the test split the time by role. The same loop still took 2.0 s, 2.7 s and 3 s within a quarter of an hour.
