@@ -259,4 +259,12 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	if left := must(filepath.Glob(s.path("archive/encrypted/files/*/*"))); len(left) > 0 {
 		t.Errorf("the archive's folder still has %v", left)
 	}
+
+	// A folder that cannot know of a removal must not encrypt for the old members.
+	s.write("later", []byte("a file that is imported after the removal"))
+	s.check(os.CopyFS(s.path("other"), os.DirFS(s.path("archive"))))
+	s.run("archive", "group", "remove", "trial", "cy", "--phrase-file", "phrase", "--archive", "other", "--archive-secret", "archive/archive.key")
+	s.refused("out of date", "archive", "import", "ward", "--private", "trial", "--member-key", "ada.key", "--no-submit")
+	s.kill("a0", "a1", "a2", "a3")
+	s.refused("too few auditors", "archive", "import", "ward", "--private", "trial", "--member-key", "ada.key")
 }

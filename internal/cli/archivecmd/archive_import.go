@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
@@ -94,6 +95,16 @@ func (f *importFlags) check(cmd *cobra.Command) error {
 	return exit.UsageError(errors.New(wrong))
 }
 
+// checkGroupsAreCurrent fails unless a quorum says that the folder has every change. One that it lacked could have removed
+// a member, whose key would then open the new files.
+func checkGroupsAreCurrent(cmd *cobra.Command, a *archive.Archive) error {
+	confirmed, err := deliver.CheckCurrent(cmd.Context(), a, false)
+	if err == nil && !confirmed {
+		return errors.New("too few auditors answered to be sure that no member has been removed from the group, so nothing was imported; try again later")
+	}
+	return err
+}
+
 func (f *importFlags) run(cmd *cobra.Command, a *archive.Archive, args []string) (_ outcome, err error) {
 	how := f.Importing
 	if how.Private != "" {
@@ -106,6 +117,9 @@ func (f *importFlags) run(cmd *cobra.Command, a *archive.Archive, args []string)
 			return place.Lost(a, cmp.Or(h, &health.Health{Unaudited: true}))
 		}
 		if how.Member, err = f.member.Load(); err != nil {
+			return outcome{}, err
+		}
+		if err := checkGroupsAreCurrent(cmd, a); err != nil && !how.DryRun {
 			return outcome{}, err
 		}
 	}
