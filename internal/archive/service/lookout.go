@@ -91,11 +91,12 @@ func (s *Service) noteDrops(a *archive.Archive, change archive.Summary, replaced
 		if err != nil {
 			return err
 		}
+		before, _ := a.Store.At(change.Change - 1) // without it every drop is reported
 		err = a.Store.ItemsEditedBy(change.Change, func(it catalog.Item, dropped bool) {
 			if !dropped {
 				return
 			}
-			if _, own := s.needless.LoadAndDelete(it.ID); own || replaced[it.ID] || withdrawn.Items[it.ID] || withdrawn.Shards[it.ID] {
+			if _, own := s.needless.LoadAndDelete(it.ID); own || replaced[it.ID] || withdrawn.Items[it.ID] || withdrawn.Shards[it.ID] || wasStandIn(before, it.ID) {
 				change.Dropped--
 			}
 		})
@@ -110,6 +111,15 @@ func (s *Service) noteDrops(a *archive.Archive, change archive.Summary, replaced
 			"change", change.Change, "key", change.Signer, "items", change.Dropped)
 	}
 	return nil
+}
+
+// wasStandIn reports whether a version lists an item only so that it can be dropped, as after a place that was killed. v may be nil.
+func wasStandIn(v *catalog.Version, id mesh.ItemID) bool {
+	if v == nil {
+		return false
+	}
+	it, listed, _ := v.Item(id)
+	return listed && len(it.Holders) == 0 && archive.IsStandIn(id, it.Size)
 }
 
 func (s *Service) notePayees(before []catalog.Provider, v *catalog.Version) {

@@ -43,6 +43,14 @@ func TestOnlyADropOfMoreThanReplacedNamesRaisesTheWarning(t *testing.T) {
 	if dropped == 0 {
 		t.Fatal("publishing has replaced nothing")
 	}
+	standIn := catalog.Item{ID: mesh.ItemID{1}, Size: 1}
+	for _, draft := range []catalog.Draft{{Items: catalog.Sorted(standIn)}, {Drop: []mesh.ItemID{standIn.ID}}} {
+		must(0, r.Begin())
+		must(0, r.Commit(draft))
+	}
+	if warns() {
+		t.Errorf("sweeping the shards of a stripe that was never signed logs %s", &log)
+	}
 	public, _, err := names.PublicItems(r.Archive)
 	for _, id := range []mesh.ItemID{r.item, must(public, err)[0].ID} {
 		must(0, r.Begin())

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -160,7 +160,7 @@ func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, erro
 		if !t.listed && !t.dropped {
 			continue // another key has dropped it
 		}
-		if withdrawn.Items[id] || !t.listed && len(t.removed) == 0 && isStandIn(id, t.size) {
+		if withdrawn.Items[id] || !t.listed && len(t.removed) == 0 && archive.IsStandIn(id, t.size) {
 			continue
 		} else if withdrawn.Shards[id] && !t.listed {
 			r.WithdrawnShards++
@@ -175,17 +175,6 @@ func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, erro
 	}
 	r.Draft.Items = catalog.Sorted(items...)
 	return r, nil
-}
-
-// isStandIn reports whether an item was listed only to be dropped, as package packer does with shards that daemons
-// should prune. It gives those a size of 1, and no file of one byte has such an ID.
-func isStandIn(id mesh.ItemID, size uint64) bool {
-	for b := 0; size == 1 && b < 256; b++ {
-		if content.ID([]byte{byte(b)}) == id {
-			return false
-		}
-	}
-	return size == 1
 }
 
 // restoreItem reports whether the change must list an item. Copies that were only assigned get no more time than a new one.

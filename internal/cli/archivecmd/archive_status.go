@@ -9,10 +9,15 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/service"
 	"github.com/auditmesh/auditmesh/internal/archive/status"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 func (f *archiveFlags) statusCommand() *cobra.Command {
@@ -33,7 +38,7 @@ Exits with 3 if a person is needed. Files that are being placed need nobody.`,
 				return err
 			}
 			r.archive = *f
-			a, judge, err := r.judge(cmd)
+			a, judge, err := r.judgeBesideService(cmd)
 			if err != nil {
 				return err
 			}
@@ -51,6 +56,19 @@ Exits with 3 if a person is needed. Files that are being placed need nobody.`,
 	}
 	r.copies.mesh.Add(cmd)
 	return cmd
+}
+
+// judgeBesideService is judge. If the folder lacks a change and a service runs there, it gives that time to fetch it.
+func (f *repairFlags) judgeBesideService(cmd *cobra.Command) (*archive.Archive, *health.Judge, error) {
+	for until := time.Now().Add(time.Minute); ; {
+		a, judge, err := f.judge(cmd)
+		if !errors.Is(err, deliver.ErrStale) || time.Now().After(until) {
+			return a, judge, err
+		}
+		if folder, unopened := f.archive.open(cmd); unopened != nil || !service.IsRunning(folder) || !wait.For(cmd.Context(), time.Second) {
+			return nil, nil, err
+		}
+	}
 }
 
 func printStatus(w io.Writer, s *status.Status) {

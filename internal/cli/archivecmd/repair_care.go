@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/service"
 	"github.com/auditmesh/auditmesh/internal/archive/status"
@@ -125,7 +126,9 @@ func (c *carer) counting() func(context.Context) {
 		}
 		epoch = c.service.Epoch()
 		counted, err := c.count()
-		due = time.Now().Add(restsPerCount * time.Since(began))
+		if due = time.Now(); counted != nil || err != nil {
+			due = due.Add(restsPerCount * time.Since(began))
+		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.err = err; err == nil && counted != nil {
@@ -134,14 +137,19 @@ func (c *carer) counting() func(context.Context) {
 	}
 }
 
-// count returns nil before the mesh's first verdict.
+// count returns nil before the mesh's first verdict, and while the service has yet to fetch a change that the newest adopts.
 func (c *carer) count() (*status.Status, error) {
 	a, err := c.service.Open()
 	if err != nil {
 		return nil, err
 	}
 	defer a.Close()
-	h := c.service.Verdicts.LatestOrLate(a)
+	h, err := c.service.Verdicts.Latest(a)
+	if errors.Is(err, deliver.ErrStale) {
+		return nil, nil
+	} else if err != nil {
+		h = c.service.Verdicts.LatestOrLate(a)
+	}
 	if h == nil || h.Unaudited {
 		return nil, nil
 	}
