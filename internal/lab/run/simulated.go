@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -58,10 +59,10 @@ func (s *supervisor) castSimulated() error {
 			p.env, p.catalog = oneCore, s.catalogs.complete
 			if joins := w.ActsOf(scenario.Join, scenario.Leave); len(joins) > 0 {
 				s.tasks = append(s.tasks, func(ctx context.Context) error {
-					return s.submitChanges(ctx, func(uint64) time.Time { return joins[0].From.Time(w.Schedule) })
+					return s.submitChanges(ctx, func(uint64) time.Time { return joins[0].From.Time(w.Schedule) }, false)
 				})
 			} else {
-				s.tasks = append(s.tasks, func(ctx context.Context) error { return s.submitChanges(ctx, w.IngestTime) })
+				s.tasks = append(s.tasks, func(ctx context.Context) error { return s.submitChanges(ctx, w.IngestTime, true) })
 			}
 		case p.role == Outsider && s.Plan.Self != "":
 			p.catalog = s.catalogs.complete
@@ -97,16 +98,16 @@ func (s *supervisor) allHaveTheLastVerdict() bool {
 }
 
 // submitChanges sends the changes after the founding one, each at its time. The first of them has the number 1.
-func (s *supervisor) submitChanges(ctx context.Context, timeOf func(uint64) time.Time) error {
+func (s *supervisor) submitChanges(ctx context.Context, timeOf func(uint64) time.Time, toAll bool) error {
 	store, err := catalog.Open(s.catalogs.complete)
 	for seq := uint64(2); err == nil && seq <= store.Head().Seq; seq++ {
-		err = s.submit(ctx, store, seq, timeOf(seq-1))
+		err = s.submit(ctx, store, seq, timeOf(seq-1), toAll)
 	}
 	return err
 }
 
-// submit gives a change to one auditor. The others must learn of it from their peers.
-func (s *supervisor) submit(ctx context.Context, store *catalog.Store, seq uint64, at time.Time) error {
+// submit gives a change to all auditors, as the archive does, or to one. The others must then learn of it from their peers.
+func (s *supervisor) submit(ctx context.Context, store *catalog.Store, seq uint64, at time.Time, toAll bool) error {
 	path, err := store.ChangeFile(seq)
 	if err != nil {
 		return err
@@ -114,6 +115,16 @@ func (s *supervisor) submit(ctx context.Context, store *catalog.Store, seq uint6
 	change, err := os.ReadFile(path)
 	if err != nil {
 		return err
+	}
+	if toAll && wait.Until(ctx, at) {
+		brief, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		var sending sync.WaitGroup
+		for to := range mesh.AuditorID(s.world.Auditors) {
+			server := remote.Server{URL: s.world.AuditorURL(to), HTTP: http.DefaultClient}
+			sending.Go(func() { _, _ = server.Send(brief, http.MethodPost, layout.Changes, change) }) // its peers tell one that is down
+		}
+		sending.Wait()
 	}
 	for try := 0; wait.Until(ctx, at); try, at = try+1, time.Now().Add(100*time.Millisecond) {
 		to := mesh.AuditorID(try % s.world.Auditors)
