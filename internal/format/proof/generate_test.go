@@ -185,7 +185,6 @@ func (s *story) prove(e mesh.Epoch, question string) []byte {
 
 func writeVectors(t *testing.T) {
 	s, root := newStory(t), filepath.Join(vectorDir, "site")
-	must(0, os.RemoveAll(root))
 	must(0, os.CopyFS(filepath.Join(root, "v1"), os.DirFS(filepath.Join(s.Root, "v1"))))
 	write := func(path string, data []byte) {
 		must(0, os.MkdirAll(filepath.Dir(path), 0o755))

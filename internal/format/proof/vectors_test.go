@@ -25,8 +25,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/score"
 )
 
-// The shapes of the vectors are described in their README.md. Those of released
-// rules, 1, 3 and 4, are never written again.
+// The shapes of the vectors are described in their README.md. None of them is ever written again.
 const (
 	firstVectors  = "../../../testdata/vectors"
 	secondVectors = firstVectors + "/rules3"
@@ -37,7 +36,7 @@ const (
 // vectorDir is the set that is being read.
 var vectorDir = newestVectors
 
-var update = flag.Bool("update", false, "write testdata/vectors/rules7 anew")
+var writeTo = flag.String("write", "", "write vectors under the newest rules to this `folder`, which must not exist")
 
 type hexBytes []byte
 
@@ -173,12 +172,12 @@ func sameJSON(a []byte, v any) bool {
 		bytes.Equal(undisputed.ReplaceAll(compact.Bytes(), nil), undisputed.ReplaceAll(must(json.Marshal(v)), nil))
 }
 
-// The vectors are checked as they are in the repository. After a change to a
-// format or to rules that are not yet released, run
+// The vectors are checked as they are in the repository. For a new version of the rules, add a folder with
 //
-//	go test ./internal/format/proof -run Vectors -update
+//	go test ./internal/format/proof -run Vectors -write "$PWD/testdata/vectors/rules8"
 func TestVectors(t *testing.T) {
-	if *update {
+	if vectorDir = *writeTo; vectorDir != "" {
+		must(0, os.Mkdir(vectorDir, 0o755))
 		writeVectors(t)
 	}
 	for _, vectorDir = range []string{firstVectors, secondVectors, thirdVectors, newestVectors} {
@@ -188,9 +187,7 @@ func TestVectors(t *testing.T) {
 			t.Run("proofs", checkProofs)
 			t.Run("files", checkFiles)
 			t.Run("evidence", checkEvidence)
-			if vectorDir != newestVectors { // those rules may still be amended
-				t.Run("verdicts", checkVerdicts)
-			}
+			t.Run("verdicts", checkVerdicts)
 		})
 	}
 }

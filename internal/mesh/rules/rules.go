@@ -1,8 +1,8 @@
 // Package rules is the one table of what differs between the versions of the rules. A charter names the
 // version for its epochs. Other code reads a field of that version's row, and never compares versions.
 //
-// A released row never changes, or published verdicts would no longer recompute. To change the rules, add
-// a field that is false in the released rows and set it in the last row. docs/reference/old-rules.md describes the released ones.
+// Every row is frozen, or published verdicts would no longer recompute. To change the rules, add
+// a row, and a field that is false in the earlier ones. docs/reference/old-rules.md describes the earlier ones.
 package rules
 
 // Newest is the version that new meshes get, and that auditors offer to the archive.
