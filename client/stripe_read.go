@@ -11,8 +11,8 @@ import (
 )
 
 // directPatience is how long the holders of a small item's own shards have, before the rest of its stripe is looked up.
-// That proof is some 200 kB, so it allows for a holder behind a relay.
-const directPatience = 500 * time.Millisecond
+// That proof is 80 kB or more, so it allows for a holder behind a relay, which takes five round trips.
+const directPatience = time.Second
 
 // A stripeRead is one download's use of an item's stripes.
 type stripeRead struct {
