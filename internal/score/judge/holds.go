@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -65,10 +66,27 @@ func (d *decider) heldInputs() (holders map[mesh.ItemID]int, err error) {
 	return holders, cmp.Or(err, errLayouts)
 }
 
+// withdrawnInputs returns the held inputs that the root has taken down.
+func (d *decider) withdrawnInputs(holders map[mesh.ItemID]int) (withdrawn map[mesh.ItemID]bool, err error) {
+	withdrawn = map[mesh.ItemID]bool{}
+	for _, h := range d.next.Holds {
+		if _, listed := holders[h.Record.Input]; h.Owed && !listed {
+			if withdrawn[h.Record.Input], err = withdrawal.Has(d.Plan.Catalog, h.Record.Input); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return withdrawn, nil
+}
+
 // settleHolds ends the holds for which no re-run is needed or possible. Time alone ends none,
 // since an honest provider on a slow line and a cheat that stalls look alike for any length of it.
 func (d *decider) settleHolds(missing map[heldPart]bool) error {
 	holders, err := d.heldInputs()
+	if err != nil {
+		return err
+	}
+	withdrawn, err := d.withdrawnInputs(holders)
 	if err != nil {
 		return err
 	}
@@ -84,6 +102,8 @@ func (d *decider) settleHolds(missing map[heldPart]bool) error {
 		case !h.Owed && !listed && h.Record.HasInput():
 			// The input was for others to serve, and they need not keep it. A drop excuses no
 			// holder: a cheat could destroy the only copy, and wait for the archive to give it up.
+			return true
+		case withdrawn[h.Record.Input]: // Its holder is forbidden to serve it.
 			return true
 		case d.next.Barred(p, d.Plan.Epoch), missing[partOf(&h.Record, batch.JobModule)],
 			h.Owed && copies == 0 && (d.cannotServe(&h.Record) || missing[partOf(&h.Record, batch.JobInput)]):
