@@ -79,8 +79,9 @@ func (s *Server) keepParts(ctx context.Context, call *jobCall) error {
 	group.SetLimit(partsAtOnce)
 	for _, part := range lacking {
 		group.Go(func() error {
-			// The key has the client, so that none can delay another's jobs, and the epoch, which the part is kept for.
-			return parts.Shared(ctx, &s.keptJobs.fetching, fmt.Sprint(call.Client, call.Epoch, part.Hash), func() error {
+			// The key has the client, so that none can delay another's jobs, the epoch, which the part is kept for,
+			// and the size, which the fetch checks.
+			return parts.Shared(ctx, &s.keptJobs.fetching, fmt.Sprint(call.Client, call.Epoch, part.Hash, part.Size), func() error {
 				return s.keepPart(ctx, call, part)
 			})
 		})
