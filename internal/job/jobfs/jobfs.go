@@ -113,10 +113,12 @@ func (f *FS) overQuota() Overflow {
 	return Overflow(fmt.Sprintf("the files in /tmp and /out passed the quota of %d bytes", f.quota))
 }
 
+// charge counts nothing that it refuses, so that closing a stopped job's files cannot panic again.
 func (f *FS) charge(bytes int64) {
-	if f.used += bytes; f.used > f.quota {
+	if f.used+bytes > f.quota {
 		panic(f.overQuota())
 	}
+	f.used += bytes
 }
 
 // resize takes any size that is not negative.

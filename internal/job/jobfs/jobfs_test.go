@@ -158,3 +158,24 @@ func TestMovingFoldersCannotMakeAPathThatTheClientRefuses(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// The engine closes a job's files after the job has ended, where nothing recovers from a panic.
+func TestARemovedFileClosesAfterTheQuotaHasStoppedTheJob(t *testing.T) {
+	on := newFS(4 * pageBytes)
+	scratch, _ := on.OpenFile("tmp/scratch", wasi.O_CREAT|wasi.O_RDWR, 0)
+	out, _ := on.OpenFile("out/result", wasi.O_CREAT|wasi.O_RDWR, 0)
+	if errno := on.Unlink("tmp/scratch"); errno != 0 {
+		t.Fatal(errno)
+	}
+	panicOf := func(do func()) (value any) {
+		defer func() { value = recover() }()
+		do()
+		return nil
+	}
+	if _, stopped := panicOf(func() { _, _ = out.Write(make([]byte, 4*pageBytes)) }).(Overflow); !stopped {
+		t.Fatal("the quota did not stop the job")
+	}
+	if again := panicOf(func() { _ = scratch.Close() }); again != nil {
+		t.Errorf("closing panicked: %v", again)
+	}
+}
