@@ -3,9 +3,10 @@ package modulecache
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -25,11 +26,6 @@ type Key struct {
 	Hash   mesh.Hash
 }
 
-type keptModule struct {
-	key   Key
-	bytes []byte
-}
-
 // An awaitedModule is one that was asked for, or is arriving.
 type awaitedModule struct {
 	ended  chan struct{}
@@ -40,7 +36,7 @@ type awaitedModule struct {
 // The zero value is ready. It is safe for concurrent use.
 type Cache struct {
 	mu      sync.Mutex
-	kept    []keptModule // the most recently used last
+	kept    *simplelru.LRU[Key, []byte] // nil until the first use
 	bytes   int
 	awaited map[Key]*awaitedModule
 }
@@ -80,12 +76,11 @@ func (m *Cache) Add(key Key, module []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.use(key) == nil && len(module) > 0 {
-		m.kept = append(m.kept, keptModule{key, module})
+		m.kept.Add(key, module)
 		m.bytes += len(module)
 	}
-	for len(m.kept) > keptModules || len(m.kept) > 1 && m.bytes > MaxBytes {
-		m.bytes -= len(m.kept[0].bytes)
-		m.kept = slices.Delete(m.kept, 0, 1)
+	for m.bytes > MaxBytes && m.kept.Len() > 1 {
+		m.kept.RemoveOldest()
 	}
 	m.endWait(key)
 }
@@ -101,13 +96,11 @@ func (m *Cache) giveUp(key Key, awaited *awaitedModule) {
 // The methods below need the lock.
 
 func (m *Cache) use(key Key) []byte {
-	i := slices.IndexFunc(m.kept, func(k keptModule) bool { return k.key == key })
-	if i < 0 {
-		return nil
+	if m.kept == nil {
+		m.kept, _ = simplelru.NewLRU(keptModules, func(_ Key, module []byte) { m.bytes -= len(module) }) // it refuses only a size below 1
 	}
-	used := m.kept[i]
-	m.kept = append(slices.Delete(m.kept, i, i+1), used)
-	return used.bytes
+	module, _ := m.kept.Get(key)
+	return module
 }
 
 func (m *Cache) await(key Key) *awaitedModule {

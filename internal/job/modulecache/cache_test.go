@@ -19,11 +19,11 @@ func TestKeptModulesAreBoundedAndAreEachClientsOwn(t *testing.T) {
 		module := all[:1+r.IntN(len(all)>>(i/150))]
 		m.Add(key, module)
 		total := 0
-		for _, k := range m.kept {
-			total += len(k.bytes)
+		for _, k := range m.kept.Values() {
+			total += len(k)
 		}
-		if len(m.kept) > keptModules || total > max(MaxBytes, len(module)) {
-			t.Fatalf("%d modules take %d bytes", len(m.kept), total)
+		if m.kept.Len() > keptModules || total > max(MaxBytes, len(module)) {
+			t.Fatalf("%d modules take %d bytes", m.kept.Len(), total)
 		}
 		if len(m.use(key)) != len(module) || m.use(Key{job.ClientTag{1}, key.Hash}) != nil {
 			t.Fatal("the newest module is gone, or another client has it")

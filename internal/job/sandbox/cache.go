@@ -3,9 +3,9 @@ package sandbox
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
 
@@ -20,13 +20,14 @@ const (
 	cachedBytes   = 8 << 20
 )
 
-// moduleCache keeps compiled modules, the most recently used last.
+// moduleCache keeps the compiled modules that were used most recently.
 type moduleCache struct {
 	runtime   wazero.Runtime
 	compiling chan struct{} // one at a time: a compilation takes much memory
 
 	mu      sync.Mutex
-	entries []cached
+	entries *simplelru.LRU[cacheKey, cached]
+	bytes   int
 }
 
 type cacheKey struct {
@@ -37,13 +38,17 @@ type cacheKey struct {
 func keyOf(p job.Program) cacheKey { return cacheKey{p.Module, p.MemoryBytes / pageSize} }
 
 type cached struct {
-	key      cacheKey
 	size     int
 	compiled wazero.CompiledModule
 }
 
 func newModuleCache(runtime wazero.Runtime) *moduleCache {
-	return &moduleCache{runtime: runtime, compiling: make(chan struct{}, 1)}
+	c := &moduleCache{runtime: runtime, compiling: make(chan struct{}, 1)}
+	c.entries, _ = simplelru.NewLRU(cachedModules, func(_ cacheKey, e cached) { // it refuses only a size below 1
+		c.bytes -= e.size
+		_ = e.compiled.Close(context.Background()) // documented to be safe, and it cannot fail
+	})
+	return c
 }
 
 // instantiate returns a fresh instance that has run none of its code.
@@ -78,7 +83,7 @@ func (c *moduleCache) compile(ctx context.Context, key cacheKey, module []byte) 
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrModule, err)
 	}
-	c.add(ctx, cached{key, len(module), compiled})
+	c.add(key, cached{len(module), compiled})
 	return nil
 }
 
@@ -86,29 +91,23 @@ func (c *moduleCache) compile(ctx context.Context, key cacheKey, module []byte) 
 func (c *moduleCache) fromCache(ctx context.Context, key cacheKey, config wazero.ModuleConfig) (instance api.Module, found bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	i := slices.IndexFunc(c.entries, func(e cached) bool { return e.key == key })
-	if i < 0 {
+	entry, found := c.entries.Get(key)
+	if !found {
 		return nil, false, nil
 	}
-	entry := c.entries[i]
-	c.entries = append(slices.Delete(c.entries, i, i+1), entry)
 	if instance, err = c.runtime.InstantiateModule(ctx, entry.compiled, config); err != nil {
 		return nil, true, fmt.Errorf("%w: %w", ErrModule, err)
 	}
 	return instance, true, nil
 }
 
-func (c *moduleCache) add(ctx context.Context, entry cached) {
+// add takes a module that is not in the cache.
+func (c *moduleCache) add(key cacheKey, entry cached) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	total := entry.size
-	for _, e := range c.entries {
-		total += e.size
+	c.entries.Add(key, entry)
+	c.bytes += entry.size
+	for c.bytes > cachedBytes && c.entries.Len() > 1 {
+		c.entries.RemoveOldest()
 	}
-	for len(c.entries) > 0 && (len(c.entries) >= cachedModules || total > cachedBytes) {
-		total -= c.entries[0].size
-		_ = c.entries[0].compiled.Close(ctx) // documented to be safe, and it cannot fail
-		c.entries = slices.Delete(c.entries, 0, 1)
-	}
-	c.entries = append(c.entries, entry)
 }

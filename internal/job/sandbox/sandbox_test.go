@@ -160,8 +160,8 @@ func TestEvictionSparesRunningJobs(t *testing.T) {
 			}
 		})
 	}
-	if group.Wait(); len(shared.modules.entries) > cachedModules {
-		t.Errorf("%d modules are cached", len(shared.modules.entries))
+	if group.Wait(); shared.modules.entries.Len() > cachedModules {
+		t.Errorf("%d modules are cached", shared.modules.entries.Len())
 	}
 }
 
