@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/agenda"
+	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/challenge/trial"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -112,7 +114,7 @@ func (m *Machine) admitUncounted() bool { return !m.crowded() && m.link.Admit(fa
 func (m *Machine) patrolEnded(s *openSlot, now time.Time) {
 	if m.patrol.yielded != s {
 		m.patrol.yielded = s
-		m.yieldPatrol(s)
+		s.yieldPatrol(m.exams)
 	}
 	each := m.Genesis.Schedule.SlotLength() / time.Duration(s.plan.Runs()+1)
 	for ; len(s.round) > 0 && len(m.out.Reads) < readsPerStep; s.round = s.round[1:] {
@@ -128,32 +130,32 @@ func (m *Machine) patrolEnded(s *openSlot, now time.Time) {
 
 // yieldPatrol gives the slot's patrol reads to the examiner, at each provider whose losses it is behind with.
 // They would only meet more missing copies than votes can mark. One is kept, to see whether the provider answers.
-func (m *Machine) yieldPatrol(s *openSlot) {
+func (s *openSlot) yieldPatrol(exams *exam.Examiner) {
 	if s.Charter.Rules().AsksAfterFailures {
-		m.patrolWithinLoad(s)
+		s.patrolWithinLoad(exams)
 		return
 	}
 	kept := map[mesh.ProviderID]bool{}
 	s.round = slices.DeleteFunc(s.round, func(run int32) bool {
 		p := s.plan.Provider(int(run))
-		if s.runs.state[run] != ended || !m.exams.Behind(p) {
+		if s.runs.state[run] != ended || !exams.Behind(p) {
 			return false
 		}
 		if !kept[p] {
 			kept[p] = true
 			return false
 		}
-		m.exams.Inherit(p)
+		exams.Inherit(p)
 		return true
 	})
 }
 
 // patrolWithinLoad is yieldPatrol from rules 7 on, under which a patrol read is one of its run's three and not a fourth.
 // A run that has a challenge needs none. Where the examiner is behind, it gets every read.
-func (m *Machine) patrolWithinLoad(s *openSlot) {
+func (s *openSlot) patrolWithinLoad(exams *exam.Examiner) {
 	s.round = slices.DeleteFunc(s.round, func(run int32) bool {
 		p := s.plan.Provider(int(run))
-		return s.marks[run].challenges > 0 || m.exams.Behind(p) || !m.exams.Spend(p)
+		return s.marks[run].challenges > 0 || exams.Behind(p) || !exams.Spend(p)
 	})
 }
 
@@ -165,7 +167,7 @@ func (m *Machine) readFor(s *openSlot, r trial.Read, kind Kind, now time.Time) {
 			return
 		}
 	}
-	target, err := m.drawUncounted(s, r.Provider)
+	target, err := m.patrol.drawUncounted(s, m.agenda, r.Provider)
 	if err != nil {
 		if !errors.Is(err, challenge.ErrNothingToAsk) {
 			m.note(err)
@@ -177,25 +179,24 @@ func (m *Machine) readFor(s *openSlot, r trial.Read, kind Kind, now time.Time) {
 }
 
 // drawUncounted draws as a challenge does, from a lot that is never revealed.
-func (m *Machine) drawUncounted(s *openSlot, p mesh.ProviderID) (target batch.Target, err error) {
-	if s.plan.RunsOf(p) == 0 || m.agenda.Remaining(s.plan, p) == 0 {
+func (p *patrol) drawUncounted(s *openSlot, claims *agenda.Agenda, id mesh.ProviderID) (target batch.Target, err error) {
+	if s.plan.RunsOf(id) == 0 || claims.Remaining(s.plan, id) == 0 {
 		return target, challenge.ErrNothingToAsk
 	}
 	for range refusedDraws {
 		var lot challenge.Lot
 		for i := 0; i < len(lot); i += 8 {
-			binary.BigEndian.PutUint64(lot[i:], m.patrol.rand.Uint64())
+			binary.BigEndian.PutUint64(lot[i:], p.rand.Uint64())
 		}
-		if target, _, err = s.drawing.Draw(p, lot, s.gone); err != nil || !m.patrol.refused[copyID{p, target.Item}] {
+		if target, _, err = s.drawing.Draw(id, lot, s.gone); err != nil || !p.refused[copyID{id, target.Item}] {
 			break
 		}
 	}
 	return target, err
 }
 
-// tellTrials passes on what a challenge, or a read for the trials, met.
-func (m *Machine) tellTrials(now time.Time, f *flight, outcome mesh.Outcome) {
-	p := m.patrol
+// tell passes on what a challenge, or a read for the trials, met. A nil patrol ignores it.
+func (p *patrol) tell(now time.Time, f *flight, outcome mesh.Outcome) {
 	if p == nil {
 		return
 	} else if !outcome.Failed() {

@@ -65,7 +65,7 @@ const LoadFactor = exam.LoadFactor
 
 // NoteWays takes how a read went. Call it before Answer.
 func (m *Machine) NoteWays(id ReadID, ways Ways) {
-	m.flights[id].hearsay, m.flights[id].declined = ways.Hearsay, ways.Declined
+	m.flights.byID[id].hearsay, m.flights.byID[id].declined = ways.Hearsay, ways.Declined
 	m.Charge(id, ways.ExtraTries)
 }
 
@@ -74,7 +74,7 @@ func (m *Machine) NoteWays(id ReadID, ways Ways) {
 // It displaces no challenge, or a slow relay could keep a slandered provider from
 // its contest. A trial read's extra tries count towards the trials' own cap.
 func (m *Machine) Charge(id ReadID, extraTries int) {
-	if f := &m.flights[id]; f.Kind == Trial {
+	if f := &m.flights.byID[id]; f.Kind == Trial {
 		m.patrol.Charge(f.Provider, extraTries)
 	} else if !f.Kind.forBulletins() {
 		for range extraTries {
