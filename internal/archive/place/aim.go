@@ -84,7 +84,7 @@ func (c *copier) step(a aim, h *health.Health, it catalog.Item, proved proofs) (
 		j = h.Judge(a.policy)
 		c.judge.Store(j)
 	}
-	copies, step := a.step(j, &c.own, it, proved)
+	copies, step := a.step(j, &c.verifier.own, it, proved)
 	if c.onlyAdds {
 		step.Release, step.Prove = nil, 0
 	}

@@ -93,9 +93,10 @@ type copier struct {
 	over      map[mesh.ProviderID]int64 // see excess
 	inPlace   *inPlace
 	policy    health.Policy // likewise
-	own       ownFindings
+	verifier  verifier
+	unsigned  unsignedResults
 	pool      *pool
-	networks  map[string]string // by host
+	networks  locator
 	reader    *transfer.Reader
 	originals Originals                         // of this round's items
 	audited   map[mesh.ItemID][]mesh.ProviderID // see findAudited
@@ -110,20 +111,16 @@ type copier struct {
 	// superseded reports whether a later round has taken over the items that this one has not begun.
 	superseded func() bool
 	probed     bool
-	// looksUpAll makes it renew networksFile. Repair does, so that other commands need not.
-	looksUpAll bool
 	// unattended marks the service's copier; see placingLock.
 	unattended bool
 
 	mu                sync.Mutex
 	known             []catalog.Provider
 	report            Copied
-	uploads, uploaded uint64   // the count and bytes of those confirmed, listed or not
-	changed           bool     // whether this pass has done or learnt anything
-	chooseAgain       bool     // whether a move has failed for the first time, while some provider is over its capacity
-	awaiting          int      // the items that this pass failed at only for want of a verdict
-	done              []result // since signed
-	signed            time.Time
+	uploads, uploaded uint64                 // the count and bytes of those confirmed, listed or not
+	changed           bool                   // whether this pass has done or learnt anything
+	chooseAgain       bool                   // whether a move has failed for the first time, while some provider is over its capacity
+	awaiting          int                    // the items that this pass failed at only for want of a verdict
 	stuck             map[mesh.ItemID]string // why recorded moves have failed, in any pass
 }
 
@@ -154,7 +151,9 @@ func (c *copier) leavesToPlace(t task) bool {
 	return c.unattended && len(t.item.Holders) == 0 && IsPlacing(c.archive)
 }
 
-func (c *copier) stall() time.Duration { return cmp.Or(c.Stall, DefaultStall) }
+func (c *copier) stall() time.Duration { return stallOf(&c.Copying) }
+
+func stallOf(how *transfer.Copying) time.Duration { return cmp.Or(how.Stall, DefaultStall) }
 
 // lessenByNews plans a task again if it now needs fewer copies, as when its holders have returned during a long pass.
 func (c *copier) lessenByNews(t task) task {
@@ -196,7 +195,10 @@ func newCopier(a *archive.Archive, how transfer.Copying) *copier {
 
 // newPlanner returns a copier that can plan tasks, and cannot reach a provider.
 func newPlanner(a *archive.Archive, how transfer.Copying) *copier {
-	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq, signed: a.Now(), networks: map[string]string{}}
+	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq}
+	c.networks = locator{how: &c.Copying, archive: a, resolved: c.noteAliases, byHost: map[string]string{}}
+	c.verifier = verifier{how: &c.Copying, archive: a, began: c.began, health: &c.health, provider: c.provider, noteChanged: c.noteChanged}
+	c.unsigned = unsignedResults{now: func() time.Time { return a.Now() }, taken: a.Now()}
 	c.tasks, c.budget, c.superseded = new(Tasks), NewBudget(how.MaxBytes), func() bool { return false }
 	c.pool = &pool{insist: how.Insist, busyPatience: cmp.Or(how.Busy, defaultBusy), records: map[mesh.ProviderID]*record{}}
 	c.stuck = map[mesh.ItemID]string{}
@@ -215,7 +217,7 @@ func (c *copier) refresh(ctx context.Context) error {
 	if err := c.askInPlace(ctx); err != nil {
 		return err
 	}
-	c.findNetworks(ctx, c.known)
+	c.networks.find(ctx, c.known)
 	return c.fillPool(h)
 }
 
@@ -235,6 +237,7 @@ func (c *copier) readNewest() (err error) {
 	c.onlyAdds = a.Secret != nil && !a.May(mesh.MayRelease)
 	c.newest.startAt(a)
 	c.reader, err = transfer.NewReader(a, c.Fetcher, nil)
+	c.verifier.reader = c.reader
 	return err
 }
 

@@ -2,7 +2,6 @@ package place
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -39,46 +38,23 @@ func WithOwnKnowledge(a *archive.Archive, h *health.Health) *health.Health {
 	return &all
 }
 
-// readRange reads part of one copy, over the archive's own line.
-func (c *copier) readRange(ctx context.Context, t task, holder mesh.ProviderID, offset, length uint64) error {
-	if err := t.place.take(ctx); err != nil {
-		return err
-	}
-	failedAt, err := c.reader.Verify(ctx, c.provider(holder), t.item.ID, t.item.Size, offset, length)
-	c.noteIfDamaged(ctx, t.item, holder, failedAt, err)
-	return err
-}
-
-// challenge fails if a copy's file is longer than its item, or its daemon knows it to be damaged.
-// A download takes the right bytes from such a copy, but auditors will mark it lost.
-func (c *copier) challenge(ctx context.Context, it catalog.Item, holder mesh.ProviderID) error {
-	p := c.provider(holder)
-	_, outcome, err := c.Fetcher.Challenge(ctx, fetch.Source{URL: p.URL, Stock: p.Kind == catalog.Stock}, it.ID, it.Size, it.Size-1, 1)
-	if outcome != mesh.BadData && !errors.Is(err, fetch.ErrUnnamedMissing) {
-		c.noteIfSilent(ctx, holder, err)
-		return nil
-	}
-	c.noteIfDamaged(ctx, it, holder, it.Size-1, err)
-	return err
-}
-
 // recheck reads a copy at an offset where damage is suspected.
-func (c *copier) recheck(ctx context.Context, t task, holder mesh.ProviderID, offset uint64) error {
+func (v *verifier) recheck(ctx context.Context, t task, holder mesh.ProviderID, offset uint64) error {
 	offset = min(offset, t.item.Size-min(t.item.Size, recheckBytes))
-	return c.readRange(ctx, t, holder, offset, min(t.item.Size, recheckBytes))
+	return v.readRange(ctx, t, holder, offset, min(t.item.Size, recheckBytes))
 }
 
 // noteIfDamaged takes the failure of one of the archive's reads. If that shows damage, it leaves a note and tells the auditors.
-func (c *copier) noteIfDamaged(ctx context.Context, it catalog.Item, holder mesh.ProviderID, offset uint64, failure error) {
-	h, placed := c.health.Load(), health.Placed{Item: it.ID, Provider: holder}
+func (v *verifier) noteIfDamaged(ctx context.Context, it catalog.Item, holder mesh.ProviderID, offset uint64, failure error) {
+	h, placed := v.health.Load(), health.Placed{Item: it.ID, Provider: holder}
 	if listed, _ := it.Holder(holder); fetch.OutcomeOf(failure) != mesh.BadData || h.Lost[placed] || !h.Finished(listed) {
 		return
 	}
-	if transfer.DamageNotes.Write(c.archive, placed, offset); !h.Damaged[placed] {
-		c.noteChanged()
+	if transfer.DamageNotes.Write(v.archive, placed, offset); !h.Damaged[placed] {
+		v.noteChanged()
 	}
-	if c.ReportDamage != nil {
-		c.ReportDamage(ctx, placed, offset)
+	if v.how.ReportDamage != nil {
+		v.how.ReportDamage(ctx, placed, offset)
 	}
 }
 
@@ -94,25 +70,25 @@ func toRecheck(h *health.Health, it catalog.Item) (holders []mesh.ProviderID) {
 
 // recheckDamage reads the noted copies of a task's item again. Damage that is still there is reported again, and
 // a copy that is whole loses its note. It reports whether one is whole, so that the item must be planned again.
-func (c *copier) recheckDamage(ctx context.Context, t task) (cleared bool) {
-	if c.DryRun {
+func (v *verifier) recheckDamage(ctx context.Context, t task) (cleared bool) {
+	if v.how.DryRun {
 		return false
 	}
 	for _, holder := range t.recheck {
-		offset := transfer.DamageNotes.Read(c.archive, health.Placed{Item: t.item.ID, Provider: holder})
-		cleared = c.recheck(ctx, t, holder, offset) == nil && c.readWhole(ctx, t, holder) == nil || cleared
+		offset := transfer.DamageNotes.Read(v.archive, health.Placed{Item: t.item.ID, Provider: holder})
+		cleared = v.recheck(ctx, t, holder, offset) == nil && v.readWhole(ctx, t, holder) == nil || cleared
 	}
 	return cleared
 }
 
 // recheckSources reads where a daemon says that it met damage, since its word alone proves nothing.
-func (c *copier) recheckSources(ctx context.Context, t task, sources []assign.SourceReport) {
-	h := c.health.Load()
+func (v *verifier) recheckSources(ctx context.Context, t task, sources []assign.SourceReport) {
+	h := v.health.Load()
 	for _, holder := range archive.HolderIDs(t.item) {
-		placed, name := health.Placed{Item: t.item.ID, Provider: holder}, c.provider(holder).Name
+		placed, name := health.Placed{Item: t.item.ID, Provider: holder}, v.provider(holder).Name
 		i := slices.IndexFunc(sources, func(s assign.SourceReport) bool { return s.Damaged && s.Name == name })
 		if i >= 0 && !h.Lost[placed] && !h.Damaged[placed] {
-			_ = c.recheck(ctx, t, holder, sources[i].FailedAt) // it notes and reports what it finds
+			_ = v.recheck(ctx, t, holder, sources[i].FailedAt) // it notes and reports what it finds
 		}
 	}
 }

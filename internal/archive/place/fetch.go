@@ -109,7 +109,7 @@ func (c *copier) assignInTurn(ctx context.Context, s *source, to *catalog.Provid
 	f := &fetching{source: s, target: to.ID}
 	err := f.inTurn(ctx, to, serving)
 	if f.order != nil {
-		c.recheckSources(ctx, s.task, f.order.last.Sources)
+		c.verifier.recheckSources(ctx, s.task, f.order.last.Sources)
 	}
 	if err != nil {
 		return fmt.Errorf("provider %q: %w", to.Name, err)

@@ -194,7 +194,7 @@ func (l *launcher) start(ctx context.Context, t task, b bottleneck) error {
 	claimed := l.tasks.add(k, l.copier)
 	end := func(r *result) {
 		if r != nil {
-			l.leaveToSign(*r, k)
+			l.unsigned.add(*r, k)
 		} else if claimed {
 			l.tasks.remove(k)
 		}
@@ -329,7 +329,7 @@ func (c *copier) signWhile(ctx context.Context, wait func(context.Context) error
 }
 
 func (c *copier) signIfDue() error {
-	if !c.changeIsDue() {
+	if !c.unsigned.due(cmp.Or(c.SignEvery, timePerChange)) {
 		return nil
 	}
 	return c.signAndTell()

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -27,28 +29,39 @@ const (
 	networksLast = 24 * time.Hour
 )
 
-// findNetworks adds to c.networks the hosts of providers that it lacks. A name that
+// A locator finds the network of each provider's host.
+type locator struct {
+	how     *transfer.Copying
+	archive *archive.Archive
+	// resolved is told the addresses that each round of lookups has found.
+	resolved func(map[string][]netip.Addr)
+	// looksUpAll makes it renew networksFile. Repair does, so that other commands need not.
+	looksUpAll bool
+	byHost     map[string]string
+}
+
+// find adds to l.byHost the hosts of providers that it lacks. A name that
 // cannot be looked up stands for its own network.
-func (c *copier) findNetworks(ctx context.Context, providers []catalog.Provider) {
+func (l *locator) find(ctx context.Context, providers []catalog.Provider) {
 	var names []string
 	for _, p := range providers {
 		host := relayed.OwnHost(p.URL)
-		if _, known := c.networks[host]; known || p.Retired || host == "" {
+		if _, known := l.byHost[host]; known || p.Retired || host == "" {
 			continue
 		}
 		if address, err := netip.ParseAddr(host); err == nil {
-			c.networks[host] = mesh.Network(address).String()
+			l.byHost[host] = mesh.Network(address).String()
 		} else {
-			c.networks[host], names = host, append(names, host)
+			l.byHost[host], names = host, append(names, host)
 		}
 	}
-	if c.Lookup == nil {
+	if l.how.Lookup == nil {
 		return
 	}
 	if len(names) <= lookupsAtOnce {
-		maps.Copy(c.networks, c.lookUp(ctx, names))
+		maps.Copy(l.byHost, l.lookUp(ctx, names))
 	} else {
-		maps.Copy(c.networks, c.lookUpMany(ctx, names))
+		maps.Copy(l.byHost, l.lookUpMany(ctx, names))
 	}
 }
 
@@ -58,25 +71,25 @@ type notedNetworks struct {
 	Networks map[string]string `json:"networks"` // by name
 }
 
-// lookUpMany is lookUp for the names that networksFile lacks, or for all if c.looksUpAll. It adds their networks to that file.
-func (c *copier) lookUpMany(ctx context.Context, names []string) map[string]string {
+// lookUpMany is lookUp for the names that networksFile lacks, or for all if l.looksUpAll. It adds their networks to that file.
+func (l *locator) lookUpMany(ctx context.Context, names []string) map[string]string {
 	var noted notedNetworks
-	found, _ := c.archive.ReadNote(networksFile, &noted) // a damaged cache is made anew
+	found, _ := l.archive.ReadNote(networksFile, &noted) // a damaged cache is made anew
 	networks := map[string]string{}
 	maps.Copy(networks, noted.Networks) // an old answer is better than none
-	if now := c.archive.Now(); c.looksUpAll || !found || noted.Networks == nil || now.Sub(noted.Since).Abs() > networksLast {
+	if now := l.archive.Now(); l.looksUpAll || !found || noted.Networks == nil || now.Sub(noted.Since).Abs() > networksLast {
 		noted = notedNetworks{now, map[string]string{}}
 	}
-	fresh := c.lookUp(ctx, slices.DeleteFunc(names, func(name string) bool { return noted.Networks[name] != "" }))
-	if maps.Copy(noted.Networks, fresh); len(fresh) > 0 && !c.DryRun {
-		_ = c.archive.WriteNote(networksFile, noted) // otherwise the next command looks them up again
+	fresh := l.lookUp(ctx, slices.DeleteFunc(names, func(name string) bool { return noted.Networks[name] != "" }))
+	if maps.Copy(noted.Networks, fresh); len(fresh) > 0 && !l.how.DryRun {
+		_ = l.archive.WriteNote(networksFile, noted) // otherwise the next command looks them up again
 	}
 	maps.Copy(networks, noted.Networks)
 	return networks
 }
 
 // lookUp returns each name's network, or the name itself if that has no address. It leaves out those that got no answer.
-func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
+func (l *locator) lookUp(ctx context.Context, names []string) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, allLookupsTime)
 	defer cancel()
 	var mu sync.Mutex
@@ -87,7 +100,7 @@ func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
 		lookups.Go(func() error {
 			brief, cancel := context.WithTimeout(ctx, lookupTime)
 			defer cancel()
-			addresses, err := c.Lookup(brief, name)
+			addresses, err := l.how.Lookup(brief, name)
 			mu.Lock()
 			defer mu.Unlock()
 			if resolved[name] = addresses; len(addresses) > 0 { // the least address, so that the order of the answer does not matter
@@ -99,7 +112,7 @@ func (c *copier) lookUp(ctx context.Context, names []string) map[string]string {
 		})
 	}
 	_ = lookups.Wait()
-	c.noteAliases(resolved)
+	l.resolved(resolved)
 	return networks
 }
 
@@ -109,13 +122,13 @@ func Unanswered(err error) bool {
 	return ok && !lookup.IsNotFound
 }
 
-// whereIs returns a provider's network, and its relays if only those reach it. The network of
-// such a provider is the one that its requests come from. If it has made none, it has one to itself.
-func (c *copier) whereIs(p catalog.Provider) (network string, relays []string) {
+// whereIs returns a provider's network, and its relays if only those reach it. The network of such a provider
+// is the one that its requests come from. One that has sent no request counts as its own network.
+func (l *locator) whereIs(p catalog.Provider, requestsFrom map[mesh.ProviderID]netip.Prefix) (network string, relays []string) {
 	if host := relayed.OwnHost(p.URL); host != "" {
-		return c.networks[host], nil
+		return l.byHost[host], nil
 	}
-	if noted := c.members.networks[p.ID]; noted.IsValid() {
+	if noted := requestsFrom[p.ID]; noted.IsValid() {
 		return noted.String(), relayed.Relays(p.URL)
 	}
 	return relayed.Home(p.URL), relayed.Relays(p.URL)

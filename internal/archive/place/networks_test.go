@@ -37,7 +37,7 @@ func TestCommandsLookUpOnlyTheNamesThatNoRecentOneHas(t *testing.T) {
 		lookups.Store(0)
 		c := newCopier(f.Archive, f.How)
 		check(t, c.refresh(t.Context()))
-		if got := c.networks["home1.invalid"]; lookups.Load() != count || got != network || c.networks["home0.invalid"] != "home0.invalid" {
+		if got := c.networks.byHost["home1.invalid"]; lookups.Load() != count || got != network || c.networks.byHost["home0.invalid"] != "home0.invalid" {
 			t.Errorf("%s: %d lookups gave %q; want %d and %q", when, lookups.Load(), got, count, network)
 		}
 	}

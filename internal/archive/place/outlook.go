@@ -48,7 +48,7 @@ func LookAhead(ctx context.Context, a *archive.Archive, j *health.Judge) (Outloo
 	if err := c.readWishes(); err != nil {
 		return Outlook{}, err
 	}
-	c.findNetworks(ctx, c.known)
+	c.networks.find(ctx, c.known)
 	if err := c.fillPool(j.Health); err != nil {
 		return Outlook{}, err
 	}

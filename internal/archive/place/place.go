@@ -164,7 +164,7 @@ func Move(ctx context.Context, a *archive.Archive, from string, ids []mesh.ItemI
 			}
 			return &c.report, cmp.Or(err, ctx.Err())
 		}
-		c.own.silent.Clear()
+		c.verifier.own.silent.Clear()
 		c.report.Failed = archive.Listing[archive.Problem]{}
 	}
 }

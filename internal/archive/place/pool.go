@@ -81,7 +81,7 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 	for id, host := range p.providers {
 		offer := &offers[id]
 		*offer = plan.Provider{Payee: cmp.Or(host.Payee, host.Name), Owner: c.members.owners[host.ID], Home: p.homes[id], Passed: h.Passed(host.ID), RunsJobs: host.RunsJobs, Room: plan.Unlimited}
-		offer.Network, offer.Relays = c.whereIs(host)
+		offer.Network, offer.Relays = c.networks.whereIs(host, c.members.networks)
 		if id < len(h.Sleeps) {
 			offer.Sleeps = h.Sleeps[id]
 		}

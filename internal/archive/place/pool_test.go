@@ -79,8 +79,8 @@ func TestNamesWithOneAddressShareANetwork(t *testing.T) {
 		return nil, fmt.Errorf("no such host %s", host)
 	}
 	c := newCopier(f.Archive, f.How)
-	c.findNetworks(t.Context(), []catalog.Provider{{URL: "http://home1.example:1"}, {URL: "https://HOME2.example./x"}, {URL: "http://192.0.2.200"}, {URL: "http://gone.example"}})
-	if got := fmt.Sprint(c.networks); got != "map[192.0.2.200:192.0.2.0/24 gone.example:gone.example home1.example:192.0.2.0/24 home2.example:192.0.2.0/24]" {
+	c.networks.find(t.Context(), []catalog.Provider{{URL: "http://home1.example:1"}, {URL: "https://HOME2.example./x"}, {URL: "http://192.0.2.200"}, {URL: "http://gone.example"}})
+	if got := fmt.Sprint(c.networks.byHost); got != "map[192.0.2.200:192.0.2.0/24 gone.example:gone.example home1.example:192.0.2.0/24 home2.example:192.0.2.0/24]" {
 		t.Error(got)
 	}
 }

@@ -10,11 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditmesh/auditmesh/internal/access/assign"
-	"github.com/auditmesh/auditmesh/internal/access/line"
 	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
-	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -124,7 +122,7 @@ func (p *prover) readUnaudited(ctx context.Context, allowed bool) (enough bool) 
 		if lacking <= 0 {
 			return copies != nil
 		}
-		if !allowed && !p.copier.mayRead(uint64(lacking)*p.task.item.Size) {
+		if !allowed && !p.copier.verifier.mayRead(uint64(lacking)*p.task.item.Size) {
 			break
 		}
 		p.readWhole(ctx, plan.Holders(copies, func(c plan.Copy) bool { return c.CanCover() && !c.Counts() })[0])
@@ -162,7 +160,7 @@ func (p *prover) verifyAudited(ctx context.Context) (sound bool) {
 		lacking--
 	}
 	for _, holder := range unchecked[:min(len(unchecked), max(lacking, 0))] {
-		if c.mayRead(p.task.item.Size) && !p.readWhole(ctx, holder) {
+		if c.verifier.mayRead(p.task.item.Size) && !p.readWhole(ctx, holder) {
 			return false
 		}
 	}
@@ -171,15 +169,13 @@ func (p *prover) verifyAudited(ctx context.Context) (sound bool) {
 }
 
 func (p *prover) readWhole(ctx context.Context, holder mesh.ProviderID) (whole bool) {
-	if err := p.copier.readWhole(ctx, p.task, holder); err != nil {
+	if err := p.copier.verifier.readWhole(ctx, p.task, holder); err != nil {
 		p.failure = err
 		return false
 	}
 	p.read = append(p.read, holder)
 	return true
 }
-
-func (c *copier) mayRead(bytes uint64) bool { return c.MayRead == nil || c.DryRun || c.MayRead(bytes) }
 
 // errCannotCheck means that a holder cannot be asked to verify its copy. It says nothing against the copy.
 var errCannotCheck = errors.New("the holder cannot verify its own copy")
@@ -196,62 +192,14 @@ func (c *copier) askToCheck(ctx context.Context, t task, holder mesh.ProviderID)
 		return err
 	}
 	o := c.newOrder(t.item, to, (&source{copier: c, task: t}).sourcesFor(holder, nil, t.serving(nil)), true)
-	err = c.awaitCheck(ctx, o, holder)
-	c.noteIfSilent(ctx, holder, err)
+	err = c.verifier.awaitCheck(ctx, o, holder)
+	c.verifier.noteIfSilent(ctx, holder, err)
 	leave()
-	c.recheckSources(ctx, t, o.last.Sources)
+	c.verifier.recheckSources(ctx, t, o.last.Sources)
 	if errors.Is(err, assign.ErrUnsupported) || errors.Is(err, upload.ErrNoRoom) {
 		return errCannotCheck
 	}
 	return err
-}
-
-// awaitCheck gives the order, and waits until the daemon has read its copy.
-func (c *copier) awaitCheck(ctx context.Context, o *order, holder mesh.ProviderID) error {
-	if c.own.isSilent(holder) {
-		return errSilent
-	}
-	return awaitFetch(ctx, o.assignment.Size, c.stall(), o.ask, func(uint64, float64) bool { return false })
-}
-
-var errSilent = errors.New("it has stopped answering")
-
-// noteIfSilent takes a holder's failure. If that is a timeout, and the least of requests has one too, the holder's copies cover no more releases.
-func (c *copier) noteIfSilent(ctx context.Context, holder mesh.ProviderID, failure error) {
-	if !line.TimedOut(failure) || c.own.isSilent(holder) {
-		return
-	}
-	calling, cancel := context.WithTimeout(ctx, c.stall())
-	defer cancel()
-	client := c.Fetcher.HTTPClient()
-	defer client.CloseIdleConnections()
-	if transfer.Silence(calling, client, c.provider(holder).URL) != nil && ctx.Err() == nil {
-		c.own.silent.Store(holder, true)
-	}
-}
-
-// readWhole reads all of one copy, and remembers what it finds. A dry run takes every copy to be whole.
-func (c *copier) readWhole(ctx context.Context, t task, holder mesh.ProviderID) error {
-	if c.DryRun {
-		return nil
-	}
-	placed := health.Placed{Item: t.item.ID, Provider: holder}
-	err := errSilent
-	if !c.own.isSilent(holder) {
-		err = c.readRange(ctx, t, holder, 0, t.item.Size)
-		c.noteIfSilent(ctx, holder, err)
-	}
-	if err == nil && t.item.Size > 0 {
-		err = c.challenge(ctx, t.item, holder)
-	}
-	if err == nil {
-		c.noteWhole(placed)
-		return nil
-	}
-	if ctx.Err() == nil {
-		c.own.note(placed, false)
-	}
-	return fmt.Errorf("the copy at %q cannot be read whole: %w", c.provider(holder).Name, err)
 }
 
 // findRestored returns the holders whose lost copies are whole again, up to the number that a task lacks.
@@ -264,8 +212,8 @@ func (c *copier) findRestored(ctx context.Context, t task) (restored []mesh.Prov
 		p := c.provider(held.Provider)
 		mayBeUp := p.Kind == catalog.Stock || h.Usable(p.ID) || h.Untested(p.ID) && !c.pool.struckOut(p.ID)
 		// A daemon with a key refuses at once to serve a copy that is still lost, so this costs it one request.
-		if mayBeUp && !c.reader.Line.Silent(p.URL) && c.readWhole(ctx, t, p.ID) == nil {
-			c.own.note(health.Placed{Item: t.item.ID, Provider: p.ID}, true)
+		if mayBeUp && !c.reader.Line.Silent(p.URL) && c.verifier.readWhole(ctx, t, p.ID) == nil {
+			c.verifier.own.note(health.Placed{Item: t.item.ID, Provider: p.ID}, true)
 			restored = append(restored, p.ID)
 		}
 	}

@@ -107,7 +107,7 @@ func (r *release) plan(ctx context.Context, provider string, ids []mesh.ItemID) 
 		return nil, err
 	}
 	r.askVerdict()
-	r.findNetworks(ctx, r.known) // which finds the aliases too
+	r.networks.find(ctx, r.known) // which finds the aliases too
 	holders := map[mesh.ProviderID]bool{}
 	for _, t := range tasks {
 		for _, holder := range t.item.Holders {
@@ -128,7 +128,7 @@ func (r *release) gatherProofs(ctx context.Context, provider string, ids []mesh.
 	tasks, err := r.plan(ctx, provider, ids)
 	cleared := false
 	for _, t := range tasks {
-		cleared = t.step.Prove == 0 && r.recheckDamage(ctx, t) || cleared
+		cleared = t.step.Prove == 0 && r.verifier.recheckDamage(ctx, t) || cleared
 	}
 	if cleared {
 		tasks, err = r.plan(ctx, provider, ids)
@@ -173,8 +173,8 @@ func (r *release) lookAgain(ctx context.Context) error {
 		challenges.Go(func() error {
 			it, listed, err := r.reader.Version.Item(id)
 			for _, holder := range slices.Compact(slices.Concat(proved.read, proved.checked)) {
-				if listed && it.Size > 0 && !r.own.isSilent(holder) && r.challenge(ctx, it, holder) != nil {
-					r.own.note(health.Placed{Item: id, Provider: holder}, false)
+				if listed && it.Size > 0 && !r.verifier.own.isSilent(holder) && r.verifier.challenge(ctx, it, holder) != nil {
+					r.verifier.own.note(health.Placed{Item: id, Provider: holder}, false)
 				}
 			}
 			return cmp.Or(err, ctx.Err())

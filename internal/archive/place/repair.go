@@ -29,7 +29,7 @@ func Repair(ctx context.Context, a *archive.Archive, h *health.Health, policy he
 		how.Verdict = func() *health.Health { return h }
 	}
 	c := newCopier(a, how)
-	c.looksUpAll = true
+	c.networks.looksUpAll = true
 	return &c.report, c.repairAndKeepUp(ctx, goal{each: eachItem(a), aim: aim{policy: policy}}, 0)
 }
 
@@ -67,7 +67,7 @@ func RepairSome(ctx context.Context, a *archive.Archive, r Round, how transfer.C
 		return &c.report, c.reach(ctx, g)
 	}
 	keepUpNames(ctx, a, how)
-	c.looksUpAll = true
+	c.networks.looksUpAll = true
 	return &c.report, c.repairAndKeepUp(ctx, g, r.FillBelow)
 }
 

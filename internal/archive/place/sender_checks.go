@@ -26,10 +26,10 @@ func (s *Sender) Secret() *keys.Secret { return s.c.uploader.Secret }
 
 // ReadWhole reads all of a listed copy. It notes and reports damage, and takes back such a note if the copy is whole.
 func (s *Sender) ReadWhole(ctx context.Context, it catalog.Item, holder mesh.ProviderID) error {
-	return s.c.readWhole(ctx, task{item: it}, holder)
+	return s.c.verifier.readWhole(ctx, task{item: it}, holder)
 }
 
 // Recheck reads a listed copy where another has met damage. It notes and reports what it finds.
 func (s *Sender) Recheck(ctx context.Context, it catalog.Item, holder mesh.ProviderID, offset uint64) error {
-	return s.c.recheck(ctx, task{item: it}, holder, offset)
+	return s.c.verifier.recheck(ctx, task{item: it}, holder, offset)
 }

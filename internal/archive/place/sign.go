@@ -38,11 +38,36 @@ type result struct {
 	claim claim
 }
 
-func (c *copier) leaveToSign(r result, k claim) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// unsignedResults gathers results until they make a change. It is safe for concurrent use.
+type unsignedResults struct {
+	now func() time.Time
+
+	mu    sync.Mutex
+	done  []result
+	taken time.Time
+}
+
+func (u *unsignedResults) add(r result, k claim) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	r.claim = k
-	c.done = append(c.done, r)
+	u.done = append(u.done, r)
+}
+
+// due reports whether enough results have gathered, or the last ones were taken at least so long ago.
+func (u *unsignedResults) due(every time.Duration) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return len(u.done) >= itemsPerChange || len(u.done) > 0 && u.now().Sub(u.taken) >= every
+}
+
+// take returns the results, and forgets them.
+func (u *unsignedResults) take() []result {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	done := u.done
+	u.done, u.taken = nil, u.now()
+	return done
 }
 
 // An edit is what a result changes in the newest version.
@@ -51,19 +76,10 @@ type edit struct {
 	added, released []mesh.ProviderID
 }
 
-func (c *copier) changeIsDue() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.done) >= itemsPerChange || len(c.done) > 0 && c.archive.Now().Sub(c.signed) >= cmp.Or(c.SignEvery, timePerChange)
-}
-
 // sign lists the copies that are confirmed so far, and releases those that they cover.
 // Other tasks go on meanwhile.
 func (c *copier) sign() error {
-	c.mu.Lock()
-	done, a := c.done, c.archive
-	c.done, c.signed = nil, a.Now()
-	c.mu.Unlock()
+	done, a := c.unsigned.take(), c.archive
 	if len(done) == 0 {
 		return nil
 	}

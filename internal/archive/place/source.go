@@ -115,7 +115,7 @@ func (s *source) download(ctx context.Context) error {
 		shares, err := download.Range(ctx, s.copier.reader.Fetcher, it, 0, it.Size, file)
 		for _, share := range shares {
 			if holder, found := s.copier.holderNamed(s.task.item, it.Holders[share.Holder].Name); found {
-				s.copier.noteIfDamaged(ctx, s.task.item, holder, share.FailedAt, share.Err)
+				s.copier.verifier.noteIfDamaged(ctx, s.task.item, holder, share.FailedAt, share.Err)
 			}
 		}
 		return shares, err

@@ -76,9 +76,9 @@ func TestAnOutageOfTheResolverIsNotCached(t *testing.T) {
 	}
 	for i, want := range []string{"home1.invalid", "127.0.1.0/24", "127.0.1.0/24"} {
 		c := newCopier(f.Archive, f.How)
-		down, c.looksUpAll = i != 1, i == 2
-		if c.findNetworks(t.Context(), providers); c.networks["home1.invalid"] != want {
-			t.Errorf("command %d finds the network %q", i, c.networks["home1.invalid"])
+		down, c.networks.looksUpAll = i != 1, i == 2
+		if c.networks.find(t.Context(), providers); c.networks.byHost["home1.invalid"] != want {
+			t.Errorf("command %d finds the network %q", i, c.networks.byHost["home1.invalid"])
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (t task) doubtful() []mesh.ProviderID {
 // run makes a task's copies, and proves those that a release would rely on. It decides
 // nothing about the catalog: it returns a result for sign, or nil.
 func (c *copier) run(ctx context.Context, t task) *result {
-	if c.recheckDamage(ctx, t) {
+	if c.verifier.recheckDamage(ctx, t) {
 		c.unreserve(t, t.chosen)
 		c.noteChanged()
 		return nil
@@ -173,7 +173,7 @@ func (c *copier) noteCopies(t task, made, uploaded []mesh.ProviderID) {
 		}
 		placed := health.Placed{Item: t.item.ID, Provider: id}
 		if _, holds := t.item.Holder(id); holds || h.Lost[placed] || h.Unavailable[placed] != 0 {
-			c.own.note(placed, true)
+			c.verifier.own.note(placed, true)
 		}
 		if h.Damaged[placed] {
 			transfer.DamageNotes.Remove(c.archive, placed)

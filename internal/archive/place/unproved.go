@@ -34,11 +34,11 @@ func isProved(a *archive.Archive, c health.Placed, u settings.Unproved) bool {
 }
 
 // noteWhole takes a whole read of a copy.
-func (c *copier) noteWhole(placed health.Placed) {
-	if c.health.Load().Damaged[placed] {
-		transfer.ProofNotes.Write(c.archive, placed, c.began)
+func (v *verifier) noteWhole(placed health.Placed) {
+	if v.health.Load().Damaged[placed] {
+		transfer.ProofNotes.Write(v.archive, placed, v.began)
 	}
-	transfer.DamageNotes.Remove(c.archive, placed)
+	transfer.DamageNotes.Remove(v.archive, placed)
 }
 
 // RecordProofs signs a change that takes copies off the list of unproved ones, if they have been read whole or are no longer listed.
