@@ -21,7 +21,6 @@ import (
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -34,7 +33,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/audit/exam"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
-	"github.com/auditmesh/auditmesh/internal/challenge/rerun"
 	"github.com/auditmesh/auditmesh/internal/challenge/route"
 	"github.com/auditmesh/auditmesh/internal/exchange"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
@@ -42,8 +40,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/uptime"
 	"github.com/auditmesh/auditmesh/internal/job/cache"
-	"github.com/auditmesh/auditmesh/internal/job/carry"
-	"github.com/auditmesh/auditmesh/internal/job/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -113,12 +109,10 @@ type node struct {
 	stamped atomic.Bool
 
 	// latest is the newest final verdict, which is on the shelf.
-	latest atomic.Pointer[held]
-	shelf  *shelf
-	gaps   chan struct{} // history may be missing
-	// historyTried is set while every kept verdict has been fetched or asked for: see noteProgress.
-	historyTried atomic.Bool
-	decided      atomic.Pointer[mesh.Hash] // the root of the last input set agreed
+	latest  atomic.Pointer[held]
+	shelf   *shelf
+	history *history
+	decided atomic.Pointer[mesh.Hash] // the root of the last input set agreed
 
 	catalog    *catalog.Store
 	pending    handover.Pending
@@ -134,12 +128,10 @@ type node struct {
 	revoked        revocations
 	revocationsDue chan struct{}
 
-	network *peer.Network
-	pool    *remote.Pool
-	heads   *headInbox
-	proofs  atomic.Value // the machine's Proofs, or the stored ones before the first session
-	// pastPool also has the auditors that have left, who may be the only ones with old verdicts.
-	pastPool   *remote.Pool
+	network    *peer.Network
+	pool       *remote.Pool
+	heads      *headInbox
+	proofs     atomic.Value // the machine's Proofs, or the stored ones before the first session
 	rosterHTTP *http.Client
 	auditors   [2]*fetch.Fetcher // under the pool: the roster's URLs, the operator's
 	providers  *route.Network
@@ -152,19 +144,15 @@ type node struct {
 	clock      clockGuard   // only the runner's goroutine touches it
 	vouchers   docket.Vouchers
 	tips       exam.Tips
-	disputes   rerun.Disputes
 	admissions admissionTests
 	fetches    statementFetches
-	modules    jobfiles.Modules
-	jobInputs  *cache.Cache
-	pulls      singleflight.Group // of modules and parts, from their keepers
-	pulling    *semaphore.Weighted
+	receipts   receiptFolder
+
+	jobs      *jobIntake
+	modules   *moduleStore
+	jobInputs *cache.Cache
 
 	bulletins bulletins
-
-	records     *carry.Book
-	recordFiles jobfiles.Records
-	receipts    chan *exchange.Receipt
 
 	served   meter
 	brake    *brake.Brake
@@ -186,13 +174,9 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 	}
 	return &node{
 		cfg: cfg, seams: seams, log: cfg.Log, mesh: cfg.Genesis.ID(), schedule: cfg.Genesis.Schedule, began: time.Now(),
-		gaps: make(chan struct{}, 1), catalogDue: make(chan struct{}, 1), revocationsDue: make(chan struct{}, 1), replayed: make(chan struct{}),
-		own:         make(chan *batch.Batch, maxUnsavedBatches),
-		receipts:    make(chan *exchange.Receipt, maxUnwrittenReceipts),
-		modules:     jobfiles.Modules{Dir: filepath.Join(cfg.DataDir, ModulesDir)},
-		pulling:     semaphore.NewWeighted(maxPulls),
-		records:     carry.New(cfg.Genesis.Schedule),
-		recordFiles: jobfiles.Records{Dir: filepath.Join(cfg.DataDir, recordsDir)},
+		catalogDue: make(chan struct{}, 1), revocationsDue: make(chan struct{}, 1), replayed: make(chan struct{}),
+		own:      make(chan *batch.Batch, maxUnsavedBatches),
+		receipts: receiptFolder{dir: filepath.Join(cfg.DataDir, ReceiptsDir), log: cfg.Log, unwritten: make(chan *exchange.Receipt, maxUnwrittenReceipts)},
 		stamp: stamp.File{
 			Mesh: cfg.Genesis.ID(), Path: filepath.Join(cfg.DataDir, stampFile),
 			Trace: filepath.Join(cfg.DataDir, stampTrace), Canary: filepath.Join(cfg.DataDir, stampCanary),
@@ -229,11 +213,11 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer n.network.Close()
-	n.openJobInputs()
+	n.openJobs()
 	n.openRunner()
 	n.report("some providers cannot be read from this machine", fetch.Config{Sources: n.cfg.Sources}.Check())
 	n.advance(base)
-	n.restoreRecords()
+	n.jobs.restoreRecords()
 	n.refreshPool()
 
 	var tasks sync.WaitGroup
@@ -252,9 +236,9 @@ func (n *node) run(ctx context.Context) error {
 	if n.seams.Started != nil {
 		n.seams.Started(n)
 	}
-	wait.Signal(n.gaps)
+	wait.Signal(n.history.gaps)
 	for _, task := range []func(context.Context){
-		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.keepHistory, n.scrubHistory, n.keepRetention, n.keepShrinking,
+		n.keepSession, n.keepAuditing, n.keepCatalog, n.pullChanges, n.history.keepHistory, n.history.scrubHistory, n.keepRetention, n.keepShrinking,
 		n.keepReceipts, n.expireJobInputs, n.removeWithdrawnInputs, n.probeAuditors, n.keepBulletins, n.keepSavingBulletins, n.keepHearingAlarms, n.keepSteady,
 		n.spreadRevocations,
 	} {
@@ -291,7 +275,7 @@ func (n *node) freeDisk() error {
 		return nil
 	}
 	horizon := n.shelf.Horizon(latest.Epoch)
-	err := n.pruneReceipts(horizon)
+	err := n.receipts.prune(horizon)
 	if head, missing := n.shelf.Head(horizon); missing == nil {
 		err = errors.Join(err, n.catalog.Prune(head.Readable[0].Seq))
 	}
@@ -311,8 +295,8 @@ func (n *node) advance(h *held) {
 	}
 	wait.Signal(n.catalogDue)
 	wait.Signal(n.bulletins.due)
-	if !n.historyTried.Load() {
-		wait.Signal(n.gaps)
+	if !n.history.tried.Load() {
+		wait.Signal(n.history.gaps)
 	}
 }
 

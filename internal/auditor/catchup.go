@@ -39,7 +39,7 @@ func (n *node) catchUp(ctx context.Context, base *held, hints []mesh.Auditor) (*
 		return nil, err
 	}
 	// An input set may be left from before a crash or damage, and would be served again.
-	n.dropDamagedInputs(found.Head)
+	n.history.dropDamagedInputs(found.Head)
 	return fetched, n.shelf.publish(fetched)
 }
 
@@ -98,7 +98,7 @@ func (s *session) hearFetched(h *held) {
 	}
 	s.log.Info("caught up", "from", s.final.table.Epoch, "to", h.table.Epoch)
 	if h.table.Epoch > s.final.table.Epoch+1 {
-		s.historyTried.Store(false)
+		s.history.tried.Store(false)
 	}
 	s.stopComputing()
 	s.report(troubleCompute, nil)
@@ -111,5 +111,5 @@ func (s *session) hearFetched(h *held) {
 	if namesOthers {
 		s.searchAgain()
 	}
-	wait.Signal(s.gaps)
+	wait.Signal(s.history.gaps)
 }

@@ -54,7 +54,7 @@ func (n *node) syncCatalog(ctx context.Context) error {
 	}
 	n.refreshPool()
 	// The oldest goes back when history is fetched, and its versions are built again.
-	if oldest := n.shelf.OldestCatalog(); oldest > 0 && oldest != n.prunedTo && n.historyTried.Load() {
+	if oldest := n.shelf.OldestCatalog(); oldest > 0 && oldest != n.prunedTo && n.history.tried.Load() {
 		if err := n.catalog.Prune(oldest); errors.Is(err, catalog.ErrDamaged) {
 			return err
 		} else if err != nil {
@@ -103,7 +103,7 @@ const oldestCatalogPatience = 2 * time.Second
 func (n *node) oldestCatalogNeeded(ctx context.Context, latest *verdict.Head) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, oldestCatalogPatience)
 	defer cancel()
-	for e, stride := n.oldestKept(), mesh.Epoch(1); e < latest.Epoch; e, stride = e+stride, 2*stride {
+	for e, stride := n.history.oldestKept(), mesh.Epoch(1); e < latest.Epoch; e, stride = e+stride, 2*stride {
 		if head, err := n.shelf.Head(e); err == nil {
 			return head.Readable[0].Seq
 		}

@@ -6,12 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/auditmesh/auditmesh/internal/access/remote"
+	"github.com/auditmesh/auditmesh/internal/auditor/brake"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -33,11 +39,38 @@ const (
 	fetchRest = 2
 )
 
+// history looks after what the auditor keeps of the past. It checks those files, and fetches any that are missing or damaged.
+type history struct {
+	schedule     mesh.Schedule
+	log          *slog.Logger
+	diskFailures prometheus.Counter
+	brake        *brake.Brake
+	latest       func() *held
+	shelf        *shelf
+	catalog      *catalog.Store
+	pool         *remote.Pool
+
+	// pastPool also has the auditors that have left, who may be the only ones with old verdicts.
+	pastPool *remote.Pool
+	gaps     chan struct{} // files may be missing
+	// tried is set while every kept verdict has been fetched or asked for: see noteProgress.
+	tried atomic.Bool
+}
+
+// openHistory needs the disk and the pool.
+func (n *node) openHistory(pastPool *remote.Pool) {
+	n.history = &history{
+		schedule: n.schedule, log: n.log, diskFailures: n.metrics.diskFailures, brake: n.brake,
+		latest: n.latest.Load, shelf: n.shelf, catalog: n.catalog, pool: n.pool,
+		pastPool: pastPool, gaps: make(chan struct{}, 1),
+	}
+}
+
 // A mender fetches whatever this auditor should hold and does not: the kept verdicts with
 // their inputs and catalog versions, and every charter, handover and change. It deletes
 // nothing, and replaces a file only by a checked copy. Only keepHistory's goroutine touches it.
 type mender struct {
-	*node
+	*history
 	// misses has the files that could not be fetched, by name. A pass moves those that
 	// are still wanted from earlier, so that the rest are forgotten.
 	misses, earlier map[string]miss
@@ -55,13 +88,13 @@ type miss struct {
 }
 
 // keepHistory mends in passes. Nothing waits for it but a handover, and pruning the catalog.
-func (n *node) keepHistory(ctx context.Context) {
-	m := &mender{node: n, misses: map[string]miss{}}
+func (h *history) keepHistory(ctx context.Context) {
+	m := &mender{history: h, misses: map[string]miss{}}
 	for again := time.After(maxHistoryPause); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-n.gaps:
+		case <-h.gaps:
 		case <-again:
 		}
 		m.pass(ctx)
@@ -70,7 +103,7 @@ func (n *node) keepHistory(ctx context.Context) {
 			pause = min(pause, time.Until(missed.again))
 		}
 		if again = time.After(pause); m.failure != nil && ctx.Err() == nil {
-			n.log.Info("history is incomplete", "files", len(m.misses), "error", m.failure, "retry_in", pause.Round(time.Second))
+			h.log.Info("history is incomplete", "files", len(m.misses), "error", m.failure, "retry_in", pause.Round(time.Second))
 		}
 	}
 }
@@ -126,7 +159,7 @@ func (m *mender) fetchExpired(ctx context.Context) error {
 // noteProgress says whether history has been fetched, as far as any server has it. An auditor
 // that only follows the mesh is always one input set behind, and that does not count against it.
 func (m *mender) noteProgress(from *verdict.Head) {
-	m.historyTried.Store(!m.awaited && m.shelf.Latest().Epoch <= from.Epoch+1)
+	m.tried.Store(!m.awaited && m.shelf.Latest().Epoch <= from.Epoch+1)
 }
 
 // try is attempt for a file that is fetched.
@@ -219,69 +252,69 @@ func (m *mender) fetchChange(ctx context.Context, seq uint64) error {
 }
 
 // refreshPastPool lists every auditor that the mesh has ever had.
-func (n *node) refreshPastPool() error {
-	charters, err := n.shelf.Charters()
+func (h *history) refreshPastPool() error {
+	charters, err := h.shelf.Charters()
 	byURL := map[string]mesh.Auditor{}
-	for _, charter := range append(charters, n.latest.Load().next, n.latest.Load().after) {
+	for _, charter := range append(charters, h.latest().next, h.latest().after) {
 		for _, a := range charter.Roster {
 			byURL[a.URL] = a
 		}
 	}
-	n.pastPool.SetRoster(slices.Collect(maps.Values(byURL)))
+	h.pastPool.SetRoster(slices.Collect(maps.Values(byURL)))
 	return err
 }
 
 // fetchHead also stores the handovers and charters that lead to the head.
-func (n *node) fetchHead(ctx context.Context, e mesh.Epoch) (*verdict.Head, error) {
-	found, err := n.pastPool.HeadBelow(ctx, n.shelf.Latest(), n.shelf.CertifiedHead, e)
+func (h *history) fetchHead(ctx context.Context, e mesh.Epoch) (*verdict.Head, error) {
+	found, err := h.pastPool.HeadBelow(ctx, h.shelf.Latest(), h.shelf.CertifiedHead, e)
 	if err != nil {
 		return nil, err
 	}
-	return found.Head, n.shelf.AddPath(found.Path)
+	return found.Head, h.shelf.AddPath(found.Path)
 }
 
 // fetchEpoch gets the files of an epoch that cannot be read here. If no server has
 // the input set, it stores the verdict all the same.
-func (n *node) fetchEpoch(ctx context.Context, e mesh.Epoch) error {
-	head, err := n.shelf.KeptHead(e)
+func (h *history) fetchEpoch(ctx context.Context, e mesh.Epoch) error {
+	head, err := h.shelf.KeptHead(e)
 	if err != nil {
-		if head, err = n.fetchHead(ctx, e); err != nil {
+		if head, err = h.fetchHead(ctx, e); err != nil {
 			return err
 		}
 	}
 	var table *verdict.Table
-	if n.shelf.CheckTableOf(head) != nil {
-		if table, err = n.pastPool.Table(ctx, e, head.Certificate.Root); err != nil {
+	if h.shelf.CheckTableOf(head) != nil {
+		if table, err = h.pastPool.Table(ctx, e, head.Certificate.Root); err != nil {
 			return err
 		}
 	}
-	set, noInputs := n.fetchInputs(ctx, head)
+	set, noInputs := h.fetchInputs(ctx, head)
 	if noInputs != nil {
-		n.dropDamagedInputs(head) // or the head would have them served
+		h.dropDamagedInputs(head) // or the head would have them served
 	}
-	n.brake.Wait(ctx) // The disk is needed for the verdict that is being signed.
-	if err := errors.Join(noInputs, n.shelf.Mend(head, table, set)); err != nil {
+	h.brake.Wait(ctx) // The disk is needed for the verdict that is being signed.
+	if err := errors.Join(noInputs, h.shelf.Mend(head, table, set)); err != nil {
 		return err
 	}
-	n.shelf.doubts.Delete(layout.Epoch(e))
+	h.shelf.doubts.Delete(layout.Epoch(e))
 	return nil
 }
 
 // fetchInputs returns nil if the published input set is intact.
-func (n *node) fetchInputs(ctx context.Context, head *verdict.Head) (*inputs.Set, error) {
-	charter, err := n.shelf.Charter(head.Terms.Charter)
+func (h *history) fetchInputs(ctx context.Context, head *verdict.Head) (*inputs.Set, error) {
+	charter, err := h.shelf.Charter(head.Terms.Charter)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := n.shelf.Inputs(head, n.pool.Scope(charter)); err == nil {
+	if _, err := h.shelf.Inputs(head, h.pool.Scope(charter)); err == nil {
 		return nil, nil
 	}
-	if set, err := n.shelf.SpareInputs(head, n.pool.Scope(charter)); err == nil {
+	if set, err := h.shelf.SpareInputs(head, h.pool.Scope(charter)); err == nil {
 		return set, nil
 	}
-	return n.pastPool.Inputs(ctx, &head.Header, charter)
+	return h.pastPool.Inputs(ctx, &head.Header, charter)
 }
 
-func (n *node) oldestKept() mesh.Epoch {
-	return max(n.shelf.Promised(n.shelf.Latest().Epoch), n.schedule.First)
+func (h *history) oldestKept() mesh.Epoch {
+	return max(h.shelf.Promised(h.shelf.Latest().Epoch), h.schedule.First)
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/revocation"
 	"github.com/auditmesh/auditmesh/internal/format/statement"
 	"github.com/auditmesh/auditmesh/internal/job/cache"
-	"github.com/auditmesh/auditmesh/internal/job/jobfiles"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -33,32 +32,20 @@ const (
 // intakeRoutes adds all that others may send. Each is signed, or named by
 // something signed, or checked before it is believed, so the connection itself needs no authentication.
 func (n *node) intakeRoutes(mux *http.ServeMux) {
-	changes, modules := semaphore.NewWeighted(maxChangeUploads), semaphore.NewWeighted(maxModuleUploads)
+	changes := semaphore.NewWeighted(maxChangeUploads)
 	mux.HandleFunc("POST /"+layout.Changes, func(w http.ResponseWriter, r *http.Request) { n.takeChange(w, r, changes) })
 	mux.HandleFunc("POST /"+vouch.Path, n.takeWord)
 	mux.HandleFunc("POST /"+revocation.Path, n.takeRevocations)
-	mux.Handle("POST "+job.Path, n.whenReady(http.HandlerFunc(n.takeRecord)))
-	mux.Handle("POST "+job.RepeatPath, n.whenReady(http.HandlerFunc(n.takeRepeat)))
-	mux.Handle("POST "+job.DisputePath, n.whenReady(http.HandlerFunc(n.takeDispute)))
+	mux.Handle("POST "+job.Path, n.whenReady(http.HandlerFunc(n.jobs.takeRecord)))
+	mux.Handle("POST "+job.RepeatPath, n.whenReady(http.HandlerFunc(n.jobs.takeRepeat)))
+	mux.Handle("POST "+job.DisputePath, n.whenReady(http.HandlerFunc(n.jobs.takeDispute)))
 	mux.HandleFunc("POST /"+batch.AdmissionsPath, n.takeAdmission)
 	mux.HandleFunc("POST /"+statement.Path, n.takeNotice)
 	mux.HandleFunc("POST /"+batch.DamagePath, n.takeDamage)
 	mux.Handle("GET "+cache.Path+"/", n.jobInputs)
-	mux.HandleFunc("PUT "+job.ModulePath+"{hash}", func(w http.ResponseWriter, r *http.Request) {
-		if hash, ok := moduleHash(w, r); ok {
-			n.takeModule(w, r, hash, modules)
-		}
-	})
-	mux.HandleFunc("GET "+job.ModulePath+"{hash}", func(w http.ResponseWriter, r *http.Request) {
-		if hash, ok := moduleHash(w, r); ok {
-			n.serveModule(w, r, hash)
-		}
-	})
-	mux.HandleFunc("POST "+job.ModulePath+"{hash}", func(w http.ResponseWriter, r *http.Request) {
-		if hash, ok := moduleHash(w, r); ok {
-			n.takeOffer(w, r, hash)
-		}
-	})
+	mux.HandleFunc("PUT "+job.ModulePath+"{hash}", withModuleHash(n.modules.take))
+	mux.HandleFunc("GET "+job.ModulePath+"{hash}", withModuleHash(n.modules.serve))
+	mux.HandleFunc("POST "+job.ModulePath+"{hash}", withModuleHash(n.modules.takeOffer))
 }
 
 func (n *node) takeChange(w http.ResponseWriter, r *http.Request, uploads *semaphore.Weighted) {
@@ -95,47 +82,15 @@ func (n *node) takeChange(w http.ResponseWriter, r *http.Request, uploads *semap
 	}
 }
 
-func moduleHash(w http.ResponseWriter, r *http.Request) (hash mesh.Hash, ok bool) {
-	if err := hash.UnmarshalText([]byte(r.PathValue("hash"))); err != nil {
-		answer(w, http.StatusBadRequest, err.Error())
-		return hash, false
-	}
-	return hash, true
-}
-
-func (n *node) takeModule(w http.ResponseWriter, r *http.Request, hash mesh.Hash, uploads *semaphore.Weighted) {
-	if n.modules.Touch(hash) {
-		w.WriteHeader(http.StatusNoContent)
-		return
-	}
-	if !n.modules.IsInvited(hash) {
-		answer(w, http.StatusForbidden, "no job record or permit names this module; send one first")
-		return
-	}
-	limit := n.latest.Load().largestModule()
-	if r.ContentLength >= 0 {
-		limit = min(limit, r.ContentLength)
-	}
-	weight := min(limit, maxModuleUploads)
-	if !uploads.TryAcquire(weight) {
-		busy(w, "too many modules are arriving at once")
-		return
-	}
-	defer uploads.Release(weight)
-	data, ok := readUpload(w, r, limit)
-	if !ok {
-		return
-	}
-	switch err := n.modules.Put(hash, data); {
-	case err == nil:
-		w.WriteHeader(http.StatusNoContent)
-	case errors.Is(err, jobfiles.ErrWrongModule):
-		answer(w, http.StatusUnprocessableEntity, err.Error())
-	case errors.Is(err, jobfiles.ErrNoRoom):
-		answer(w, http.StatusInsufficientStorage, err.Error())
-	default:
-		n.log.Warn("cannot keep a module", "module", hash.Short(), "error", err)
-		answer(w, http.StatusInternalServerError, "this auditor could not store the module")
+// withModuleHash gives a handler the hash in its request's path.
+func withModuleHash(next func(http.ResponseWriter, *http.Request, mesh.Hash)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var hash mesh.Hash
+		if err := hash.UnmarshalText([]byte(r.PathValue("hash"))); err != nil {
+			answer(w, http.StatusBadRequest, err.Error())
+			return
+		}
+		next(w, r, hash)
 	}
 }
 

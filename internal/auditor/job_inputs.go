@@ -57,7 +57,7 @@ func (n *node) expireJobInputs(ctx context.Context) {
 	for epoch := n.schedule.EpochLength(); wait.For(ctx, epoch); {
 		n.jobInputs.Expire(time.Now().Add(-inputEpochs * epoch))
 		turn, end := context.WithTimeout(ctx, epoch)
-		n.keepHeldModules(turn)
+		n.modules.keepHeld(turn)
 		end()
 	}
 }

@@ -108,7 +108,7 @@ func (n *node) collect(out chan<- prometheus.Metric) {
 	count("alarms_heard_total", "Alarms from peers.", s.Audit.Trials.Heard, nil)
 	count("alarms_deferred_total", "Alarms from peers that started no trial, because no ration paid for one.", s.Audit.Trials.Deferred, nil)
 	count("trials_total", "Trials of providers that this auditor took part in.", s.Audit.Trials.Trials, nil)
-	records := n.records.Counts()
+	records := n.jobs.records.Counts()
 	for fate, total := range map[string]uint64{"accepted": records.Accepted, "refused": records.Refused, "missed": records.Missed, "untraced": records.Untraced} {
 		count("job_records_total", "Job records accepted, refused for lack of room, accepted but counted by no verdict, and due in verdicts that this auditor was away for.", total, prometheus.Labels{"fate": fate})
 	}

@@ -48,9 +48,9 @@ func TestManyLiarsThatDripDelayAModuleByUnderAMinute(t *testing.T) {
 		for i := range liars.servers {
 			o.Servers = append(o.Servers, fmt.Sprint("http://", i))
 		}
-		n := &node{pool: remote.New(g, o), modules: jobfiles.Modules{Dir: t.TempDir()}}
+		n := &moduleStore{pool: remote.New(g, o), Modules: jobfiles.Modules{Dir: t.TempDir()}}
 		began := time.Now()
-		must(n.module(t.Context(), job.ModuleHash(job.WordCount), g.Charter.Params.JobModuleBytes))
+		must(n.fetch(t.Context(), job.ModuleHash(job.WordCount), g.Charter.Params.JobModuleBytes))
 		took = time.Since(began)
 	})
 	if took > time.Minute {
@@ -61,10 +61,12 @@ func TestManyLiarsThatDripDelayAModuleByUnderAMinute(t *testing.T) {
 func TestAnAuditorFetchesTheModulesOfHeldJobs(t *testing.T) {
 	g, hash := meshtest.New(4).Genesis, job.ModuleHash(job.WordCount)
 	o := remote.Options{Only: true, Servers: []string{"http://24"}, HTTP: &http.Client{Transport: &drippingMesh{job.WordCount}}}
-	n := &node{pool: remote.New(g, o), modules: jobfiles.Modules{Dir: t.TempDir()}}
+	n := &moduleStore{pool: remote.New(g, o), Modules: jobfiles.Modules{Dir: t.TempDir()}}
 	state := docket.State{Holds: []docket.Hold{docket.NewHold(job.Record{Job: job.Job{Program: job.Program{Module: hash}}}, 1)}}
-	n.latest.Store(&held{table: verdict.NewTable(verdict.Origin(g).Header, state.Sections()), next: g.Charter, after: g.Charter})
-	if n.keepHeldModules(t.Context()); !n.modules.Touch(hash) {
+	n.latest = func() *held {
+		return &held{table: verdict.NewTable(verdict.Origin(g).Header, state.Sections()), next: g.Charter, after: g.Charter}
+	}
+	if n.keepHeld(t.Context()); !n.Touch(hash) {
 		t.Error("it lacks the module")
 	}
 }

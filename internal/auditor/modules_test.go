@@ -47,12 +47,12 @@ func TestAuditorsThatDripModulesDelayARerunOnlyBriefly(t *testing.T) {
 		for i := range 25 {
 			o.Servers = append(o.Servers, fmt.Sprint("http://", i))
 		}
-		n := &node{pool: remote.New(g, o)}
-		n.latest.Store(&held{next: g.Charter, after: g.Charter})
+		n := &moduleStore{pool: remote.New(g, o)}
+		n.latest = func() *held { return &held{next: g.Charter, after: g.Charter} }
 		for range 30 {
-			n.modules.Dir = t.TempDir()
+			n.Dir = t.TempDir()
 			began := time.Now()
-			if got, err := n.module(t.Context(), job.ModuleHash(job.WordCount), g.Charter.Params.JobModuleBytes); err != nil || !bytes.Equal(got, job.WordCount) || time.Since(began) > 5*time.Second {
+			if got, err := n.fetch(t.Context(), job.ModuleHash(job.WordCount), g.Charter.Params.JobModuleBytes); err != nil || !bytes.Equal(got, job.WordCount) || time.Since(began) > 5*time.Second {
 				t.Fatalf("got %d bytes and %v after %v", len(got), err, time.Since(began))
 			}
 		}
@@ -66,9 +66,9 @@ func TestAModuleIsFetchedUnderItsJobsLimitAndNotTodays(t *testing.T) {
 	g, module := meshtest.New(4).Genesis, make([]byte, 2000)
 	g.Charter.Params.JobModuleBytes = 1 << 10
 	o := remote.Options{Only: true, Servers: []string{"http://24"}, HTTP: &http.Client{Transport: &drippingMesh{module}}}
-	n := &node{pool: remote.New(g, o), modules: jobfiles.Modules{Dir: t.TempDir()}}
-	n.latest.Store(&held{next: g.Charter, after: g.Charter})
-	if _, err := n.module(t.Context(), job.ModuleHash(module), 8<<20); err != nil {
+	n := &moduleStore{pool: remote.New(g, o), Modules: jobfiles.Modules{Dir: t.TempDir()}}
+	n.latest = func() *held { return &held{next: g.Charter, after: g.Charter} }
+	if _, err := n.fetch(t.Context(), job.ModuleHash(module), 8<<20); err != nil {
 		t.Error(err)
 	}
 }

@@ -23,9 +23,10 @@ func (n *node) openNetwork(ctx context.Context) error {
 	n.auditors[1] = fetch.New(fetch.Config{Allow: anywhere, Dial: n.seams.DialAuditor})
 	n.rosterHTTP = n.readingLater(remote.CatchingUp(n.auditors[0].HTTPClient()))
 	options := remote.Options{Servers: n.cfg.Bootstrap, Self: n.isSelf, Now: n.seams.Now, RosterHTTP: n.rosterHTTP, HTTP: n.readingLater(remote.CatchingUp(n.auditors[1].HTTPClient()))}
-	n.pastPool = remote.New(n.cfg.Genesis, options)
+	pastPool := remote.New(n.cfg.Genesis, options)
 	options.Observer = n.heads
 	n.pool = remote.New(n.cfg.Genesis, options)
+	n.openHistory(pastPool)
 	listener, err := n.listen(ctx, n.cfg.PeerListen, peer.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)

@@ -16,6 +16,7 @@ func writingSession(t *testing.T) *session {
 	cfg, seams := newCluster(t, nil).setup(0)
 	n := newNode(cfg, seams, newMetrics())
 	s := &session{node: n, final: must(n.openDisk()), wake: time.NewTimer(0), outbox: outbox{steps: make([]step, 1), writing: 1}}
+	n.openHistory(nil)
 	s.machine = replica.New(replica.Config{Genesis: cfg.Genesis}, s.final.summary(), replica.Log{})
 	return s
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,56 +18,80 @@ import (
 // maxUnwrittenReceipts bounds the receipts that wait for the disk.
 const maxUnwrittenReceipts = 256
 
-func (n *node) receiptPath(e mesh.Epoch, slot mesh.Slot) string {
-	return filepath.Join(n.cfg.DataDir, ReceiptsDir, strconv.FormatUint(uint64(e), 10), strconv.Itoa(int(slot)))
+// A receiptFolder has the receipts for this auditor's batches. The protocol never reads them, so it does not wait for the disk.
+type receiptFolder struct {
+	dir       string
+	log       *slog.Logger
+	unwritten chan *exchange.Receipt
 }
 
-// keep queues a receipt for the disk, and never waits.
-func (n *node) keep(receipt *exchange.Receipt) {
-	n.metrics.receipts.Inc()
-	n.runner.Acknowledged(receipt.Batch.Header)
-	if b := &receipt.Batch; n.seams.Observe != nil {
-		n.observe(Event{Step: ReceiptObtained, Epoch: b.Epoch, Slot: b.Slot, Hash: b.ID(n.mesh), Receipt: receipt.Encode()})
-	}
+func (f *receiptFolder) path(e mesh.Epoch, slot mesh.Slot) string {
+	return filepath.Join(f.dir, strconv.FormatUint(uint64(e), 10), strconv.Itoa(int(slot)))
+}
+
+// add queues a receipt for the disk, and never waits.
+func (f *receiptFolder) add(receipt *exchange.Receipt) {
 	select {
-	case n.receipts <- receipt:
+	case f.unwritten <- receipt:
 	default:
-		n.log.Warn("dropped a receipt, since the disk is too slow", "epoch", receipt.Batch.Epoch, "slot", receipt.Batch.Slot)
+		f.log.Warn("dropped a receipt, since the disk is too slow", "epoch", receipt.Batch.Epoch, "slot", receipt.Batch.Slot)
 	}
 }
 
-// keepReceipts writes the receipts for this auditor's batches, and keeps them
-// as long as the verdicts that they can be held against. The protocol never
-// reads them, so it does not wait for this.
-func (n *node) keepReceipts(ctx context.Context) {
+// keepWriting writes the queued receipts, and deletes those from before the oldest kept epoch.
+func (f *receiptFolder) keepWriting(ctx context.Context, oldestKept func() mesh.Epoch) {
 	var pruned mesh.Epoch
 	for {
 		var receipt *exchange.Receipt
 		select {
 		case <-ctx.Done():
 			return
-		case receipt = <-n.receipts:
+		case receipt = <-f.unwritten:
 		}
-		err := durable.WriteFile(n.receiptPath(receipt.Batch.Epoch, receipt.Batch.Slot), receipt.Encode())
-		if horizon := n.shelf.Horizon(n.latest.Load().table.Epoch); horizon > pruned {
-			err, pruned = errors.Join(err, n.pruneReceipts(horizon)), horizon
+		err := durable.WriteFile(f.path(receipt.Batch.Epoch, receipt.Batch.Slot), receipt.Encode())
+		if horizon := oldestKept(); horizon > pruned {
+			err, pruned = errors.Join(err, f.prune(horizon)), horizon
 		}
 		if err != nil {
-			n.log.Warn("cannot keep a receipt", "error", err)
+			f.log.Warn("cannot keep a receipt", "error", err)
 		}
 	}
 }
 
-func (n *node) pruneReceipts(horizon mesh.Epoch) error {
-	dir := filepath.Join(n.cfg.DataDir, ReceiptsDir)
-	entries, err := os.ReadDir(dir)
+func (f *receiptFolder) prune(horizon mesh.Epoch) error {
+	entries, err := os.ReadDir(f.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, entry := range entries {
 		if e, notNumber := strconv.ParseUint(entry.Name(), 10, 64); notNumber == nil && mesh.Epoch(e) < horizon {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+			err = errors.Join(err, os.RemoveAll(filepath.Join(f.dir, entry.Name())))
 		}
 	}
 	return err
+}
+
+func (f *receiptFolder) serve(w http.ResponseWriter, r *http.Request) {
+	epoch, epochErr := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
+	slot, slotErr := strconv.ParseUint(r.PathValue("slot"), 10, 8)
+	if epochErr != nil || slotErr != nil {
+		answer(w, http.StatusBadRequest, "an epoch and a slot are numbers")
+		return
+	}
+	serveFile(w, r, f.path(mesh.Epoch(epoch), mesh.Slot(slot)))
+}
+
+// keep takes a receipt for one of this auditor's batches, and never waits.
+func (n *node) keep(receipt *exchange.Receipt) {
+	n.metrics.receipts.Inc()
+	n.runner.Acknowledged(receipt.Batch.Header)
+	if b := &receipt.Batch; n.seams.Observe != nil {
+		n.observe(Event{Step: ReceiptObtained, Epoch: b.Epoch, Slot: b.Slot, Hash: b.ID(n.mesh), Receipt: receipt.Encode()})
+	}
+	n.receipts.add(receipt)
+}
+
+// keepReceipts keeps receipts for as long as the verdicts that they can be held against.
+func (n *node) keepReceipts(ctx context.Context) {
+	n.receipts.keepWriting(ctx, func() mesh.Epoch { return n.shelf.Horizon(n.latest.Load().table.Epoch) })
 }

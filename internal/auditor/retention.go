@@ -98,7 +98,7 @@ func (n *node) keepShrinking(ctx context.Context) {
 			return
 		}
 		wait.For(ctx, n.schedule.SlotLength())
-		rested := n.resting(ctx)
+		rested := n.history.resting(ctx)
 		if err := n.shelf.Shrink(publish.LargeTable, rested); err != nil {
 			n.log.Warn("an old table stays whole for now", "error", err)
 		}

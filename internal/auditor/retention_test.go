@@ -42,11 +42,12 @@ func TestDowntimeAgesVerdictsThoughAJumpOfTheClocksDoesNot(t *testing.T) {
 			m.Close(c.meanwhile)
 		}
 		n.shelf = must(n.openShelf())
+		n.openHistory(n.pool)
 		once, cancel := context.WithCancel(t.Context())
 		cancel()
 		n.keepRetention(once)
-		if kept := must(n.shelf.Stored()); kept[0] != c.oldest || n.oldestKept() != 7 {
-			t.Errorf("%s: it keeps %v, and would fetch from %d", name, kept, n.oldestKept())
+		if kept := must(n.shelf.Stored()); kept[0] != c.oldest || n.history.oldestKept() != 7 {
+			t.Errorf("%s: it keeps %v, and would fetch from %d", name, kept, n.history.oldestKept())
 		}
 	}
 }
@@ -60,13 +61,14 @@ func TestTheScrubFindsADamagedHandoverBehindAnother(t *testing.T) {
 		}
 	}
 	n.shelf = must(n.openShelf())
-	handovers := slices.DeleteFunc(must(n.shelf.Stored()), func(e mesh.Epoch) bool { return e >= n.oldestKept() })
+	n.openHistory(n.pool)
+	handovers := slices.DeleteFunc(must(n.shelf.Stored()), func(e mesh.Epoch) bool { return e >= n.history.oldestKept() })
 	for _, e := range handovers {
 		head := must(os.ReadFile(n.shelf.Path(layout.Head(e))))
 		head[len(head)-40] ^= 1
 		must(0, os.WriteFile(n.shelf.Path(layout.Head(e)), head, 0))
 	}
-	n.scrub(t.Context())
+	n.history.scrub(t.Context())
 	if left := slices.DeleteFunc(slices.Clone(handovers), func(e mesh.Epoch) bool { return !n.shelf.Has(layout.Head(e)) }); len(handovers) != 2 || len(left) > 0 {
 		t.Errorf("of the damaged handovers %v, %v are still served", handovers, left)
 	}

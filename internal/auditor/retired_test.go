@@ -65,7 +65,8 @@ func asking(m *publishtest.Mesh, folder *publish.Dir, servers sites) *node {
 	now := func() time.Time { return m.Genesis.Schedule.Cutoff(m.Last.Epoch).Add(time.Millisecond) }
 	pool := remote.New(m.Genesis, remote.Options{Servers: urls, Only: true, HTTP: &http.Client{Transport: servers}, Now: now})
 	n := newNode(Config{Genesis: m.Genesis, Secret: m.Auditors[0], Bootstrap: urls, Log: slog.New(slog.DiscardHandler)}, Seams{}, newMetrics())
-	n.shelf, n.catalog, n.pool, n.pastPool = &shelf{Dir: folder}, m.Store, pool, pool
+	n.shelf, n.catalog, n.pool = &shelf{Dir: folder}, m.Store, pool
+	n.openHistory(pool)
 	return n
 }
 
@@ -112,7 +113,7 @@ func TestAnAuditorFillsNoGapWithVerdictsOfRetiredOnes(t *testing.T) {
 	}
 	n := asking(m, m.Published, sites{"retired": forged.Handler()})
 	n.latest.Store(n.newestReadable())
-	(&mender{node: n}).pass(t.Context())
+	(&mender{history: n.history}).pass(t.Context())
 	if i := slices.IndexFunc(lost, func(e mesh.Epoch) bool { return n.shelf.Has(layout.Head(e)) }); i >= 0 {
 		t.Errorf("it stores their verdict %d", lost[i])
 	}

@@ -28,104 +28,104 @@ const (
 // scrubHistory reads through all that is kept, after each start and then now and again,
 // using a tenth of the time. It deletes only a published file that it has read and found
 // wrong, which is of use to nobody. Whatever it cannot vouch for, it leaves to keepHistory.
-func (n *node) scrubHistory(ctx context.Context) {
-	for n.scrub(ctx); wait.For(ctx, scrubPause); {
-		n.scrub(ctx)
+func (h *history) scrubHistory(ctx context.Context) {
+	for h.scrub(ctx); wait.For(ctx, scrubPause); {
+		h.scrub(ctx)
 	}
 }
 
-func (n *node) scrub(ctx context.Context) {
-	latest := n.shelf.Latest()
+func (h *history) scrub(ctx context.Context) {
+	latest := h.shelf.Latest()
 	if latest == nil {
 		return
 	}
-	rested := n.resting(ctx)
+	rested := h.resting(ctx)
 	// What is kept for good comes first, since every newcomer needs all of it.
 	// They are found by their folders, since a damaged head does not say which came before it.
-	stored, err := n.shelf.Stored()
+	stored, err := h.shelf.Stored()
 	if err != nil {
-		n.log.Warn("cannot list the kept verdicts, so old handovers go unchecked", "error", err)
+		h.log.Warn("cannot list the kept verdicts, so old handovers go unchecked", "error", err)
 	}
 	for _, e := range stored {
-		if e < n.oldestKept() && rested() {
-			n.checkHead(e)
+		if e < h.oldestKept() && rested() {
+			h.checkHead(e)
 		}
 	}
-	for seq := n.catalog.Head().Seq; seq > 0 && rested(); seq-- {
-		if err := n.catalog.CheckChange(ctx, seq); err != nil && ctx.Err() == nil {
-			n.doubt(layout.Change(seq), err)
+	for seq := h.catalog.Head().Seq; seq > 0 && rested(); seq-- {
+		if err := h.catalog.CheckChange(ctx, seq); err != nil && ctx.Err() == nil {
+			h.doubt(layout.Change(seq), err)
 		}
 	}
-	for e := latest.Epoch; e >= n.oldestKept() && rested(); e-- {
-		if head := n.checkHead(e); head != nil {
-			n.judgeFile(e, layout.Table(e), n.shelf.CheckTable(e))
-			n.dropDamagedInputs(head)
+	for e := latest.Epoch; e >= h.oldestKept() && rested(); e-- {
+		if head := h.checkHead(e); head != nil {
+			h.judgeFile(e, layout.Table(e), h.shelf.CheckTable(e))
+			h.dropDamagedInputs(head)
 		}
 	}
 }
 
 // resting returns a function to call between steps of background work. It keeps that to a tenth
 // of the time, starts no step while an epoch closes, and reports false once ctx has ended.
-func (n *node) resting(ctx context.Context) func() bool {
+func (h *history) resting(ctx context.Context) func() bool {
 	began := time.Now()
 	return func() bool {
 		wait.For(ctx, scrubRest*time.Since(began))
-		n.brake.Wait(ctx)
+		h.brake.Wait(ctx)
 		began = time.Now()
 		return ctx.Err() == nil
 	}
 }
 
 // checkHead returns a stored head, or nil unless it is intact.
-func (n *node) checkHead(e mesh.Epoch) *verdict.Head {
-	head, err := n.shelf.CertifiedHead(e)
-	n.judgeFile(e, layout.Head(e), err)
+func (h *history) checkHead(e mesh.Epoch) *verdict.Head {
+	head, err := h.shelf.CertifiedHead(e)
+	h.judgeFile(e, layout.Head(e), err)
 	return head
 }
 
 // dropDamagedInputs deletes an epoch's input set if it does not match a trusted head.
-func (n *node) dropDamagedInputs(head *verdict.Head) {
-	charter, err := n.shelf.Charter(head.Terms.Charter)
+func (h *history) dropDamagedInputs(head *verdict.Head) {
+	charter, err := h.shelf.Charter(head.Terms.Charter)
 	if err != nil {
-		n.doubt(layout.Epoch(head.Epoch), err)
+		h.doubt(layout.Epoch(head.Epoch), err)
 		return
 	}
-	_, err = n.shelf.Inputs(head, n.pool.Scope(charter))
-	n.judgeFile(head.Epoch, layout.Inputs(head.Epoch), err)
+	_, err = h.shelf.Inputs(head, h.pool.Scope(charter))
+	h.judgeFile(head.Epoch, layout.Inputs(head.Epoch), err)
 }
 
 // judgeFile acts on the result of reading one of an epoch's files.
-func (n *node) judgeFile(e mesh.Epoch, name string, err error) {
+func (h *history) judgeFile(e mesh.Epoch, name string, err error) {
 	switch {
 	case err == nil || errors.Is(err, fs.ErrNotExist):
 	case errors.Is(err, publish.ErrDamaged):
-		n.log.Error("a published file is damaged, and will be fetched again", "file", n.shelf.Path(name))
-		n.metrics.diskFailures.Inc()
-		if err := n.shelf.Withdraw(e, name); err != nil {
-			n.doubt(layout.Epoch(e), err)
+		h.log.Error("a published file is damaged, and will be fetched again", "file", h.shelf.Path(name))
+		h.diskFailures.Inc()
+		if err := h.shelf.Withdraw(e, name); err != nil {
+			h.doubt(layout.Epoch(e), err)
 		}
-		wait.Signal(n.gaps)
+		wait.Signal(h.gaps)
 	default:
-		n.doubt(layout.Epoch(e), err)
+		h.doubt(layout.Epoch(e), err)
 	}
 }
 
 // doubt has keepHistory read a change or an epoch's files again, and replace them if need be.
-func (n *node) doubt(name string, why error) {
-	n.log.Warn("a kept file could not be checked; it stays until it can, or until a good copy is fetched", "name", name, "error", why)
-	n.metrics.diskFailures.Inc()
-	n.shelf.doubts.Store(name, why)
-	wait.Signal(n.gaps)
+func (h *history) doubt(name string, why error) {
+	h.log.Warn("a kept file could not be checked; it stays until it can, or until a good copy is fetched", "name", name, "error", why)
+	h.diskFailures.Inc()
+	h.shelf.doubts.Store(name, why)
+	wait.Signal(h.gaps)
 }
 
 // doubtProblem describes the kept files that are in doubt, or returns "" if there are none.
 // An epoch that has become too old to keep is no longer mended, and does not count.
-func (n *node) doubtProblem() string {
+func (h *history) doubtProblem() string {
 	causes := map[string]error{}
-	for name, why := range n.shelf.doubts.Range {
+	for name, why := range h.shelf.doubts.Range {
 		causes[name.(string)] = why.(error)
 	}
-	maps.DeleteFunc(causes, func(name string, _ error) bool { return n.hasExpired(name) })
+	maps.DeleteFunc(causes, func(name string, _ error) bool { return h.hasExpired(name) })
 	if len(causes) == 0 {
 		return ""
 	}
@@ -134,7 +134,7 @@ func (n *node) doubtProblem() string {
 }
 
 // hasExpired reports whether name is that of an epoch from before the oldest that is kept.
-func (n *node) hasExpired(name string) bool {
+func (h *history) hasExpired(name string) bool {
 	e, err := strconv.ParseUint(strings.TrimPrefix(name, layout.Epochs+"/"), 10, 64)
-	return err == nil && mesh.Epoch(e) < n.oldestKept()
+	return err == nil && mesh.Epoch(e) < h.oldestKept()
 }

@@ -112,7 +112,7 @@ func (n *node) publicRoutes() http.Handler {
 	mux.Handle("GET /"+layout.Latest, n.withProof(n.whenReady(published)))
 	mux.Handle("GET /"+layout.Route, n.whenReady(published))
 	mux.Handle("GET /"+layout.Epochs+"/{epoch}/{file}", n.whenHeld(published))
-	mux.HandleFunc("GET /v1/receipts/{epoch}/{slot}", n.serveReceipt)
+	mux.HandleFunc("GET /v1/receipts/{epoch}/{slot}", n.receipts.serve)
 	mux.Handle("POST /"+remote.CertificatePath, n.certificateHandler())
 	n.intakeRoutes(mux)
 	new(complaints.Box).Routes(mux, readUpload, senders)
@@ -163,16 +163,6 @@ func (n *node) statusHandler() http.HandlerFunc {
 		w.Header().Set("Cache-Control", "no-store")
 		_, _ = w.Write(body)
 	}
-}
-
-func (n *node) serveReceipt(w http.ResponseWriter, r *http.Request) {
-	epoch, epochErr := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
-	slot, slotErr := strconv.ParseUint(r.PathValue("slot"), 10, 8)
-	if epochErr != nil || slotErr != nil {
-		answer(w, http.StatusBadRequest, "an epoch and a slot are numbers")
-		return
-	}
-	serveFile(w, r, n.receiptPath(mesh.Epoch(epoch), mesh.Slot(slot)))
 }
 
 // serveFile answers with a file that never changes, but may not be there yet.

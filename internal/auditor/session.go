@@ -150,7 +150,7 @@ func (n *node) resumeFromShelf() {
 	if h := n.shelf.unannounced.Swap(nil); h != nil && h.table.Epoch > n.latest.Load().table.Epoch {
 		n.giveNotice(h)
 		n.advance(h)
-		wait.Signal(n.gaps)
+		wait.Signal(n.history.gaps)
 		n.observe(Event{Step: Final, Epoch: h.table.Epoch, Hash: h.certificate.Root, Traffic: n.Traffic()})
 	}
 }

@@ -88,13 +88,13 @@ func (n *node) name() string {
 func (n *node) status() Status {
 	latest := n.latest.Load()
 	s := Status{
-		Mesh: n.cfg.Genesis.Name, Genesis: n.mesh, Keys: n.cfg.signKeys(), Ready: n.ready(), FetchingHistory: !n.historyTried.Load(),
+		Mesh: n.cfg.Genesis.Name, Genesis: n.mesh, Keys: n.cfg.signKeys(), Ready: n.ready(), FetchingHistory: !n.history.tried.Load(),
 		NewestRules: cmp.Or(n.seams.NewestRules, score.NewestRules), Imported: n.catalog.Head().Seq, Adopted: latest.table.After.Catalog.Seq,
 		Problems: n.problems(), Audit: n.runner.Stats(), Link: n.runner.Health(), Traffic: n.Traffic(),
 		Bulletins: new(n.bulletins.current()),
 	}
 	s.Problems = append(s.Problems, networkProblems(s.Link, s.Audit.CutOff)...)
-	if why := n.doubtProblem(); why != "" {
+	if why := n.history.doubtProblem(); why != "" {
 		s.Problems = append(s.Problems, why)
 	}
 	if asksNobody(s.Audit, n.schedule.Slots) {
