@@ -230,8 +230,8 @@ func (n *node) run(ctx context.Context) error {
 	n.log.Info("started", "mesh", n.cfg.Genesis.Name, "genesis", n.mesh.String(), "final_epoch", base.table.Epoch,
 		"peer", n.cfg.PeerListen, "http", n.cfg.HTTPListen)
 	if rules := base.after.Params.Rules; rules < newestRules {
-		n.log.Warn("the mesh scores by older rules, which have known faults; the archive's next change raises them once every auditor has upgraded, unless it chose them, and a command can once a quorum has",
-			"rules", rules, "command", fmt.Sprint("auditmesh archive params rules=", newestRules))
+		n.log.Warn("the mesh scores by older rules, which have known faults; the archive can raise them once its auditors have upgraded",
+			"rules", rules, "command", "auditmesh archive upgrade")
 	}
 	if n.seams.Started != nil {
 		n.seams.Started(n)
