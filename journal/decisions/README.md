@@ -63,6 +63,7 @@
 - [Knock, and count a refusal at once](knocks-and-refusals.md)
 - [Simulating 40,000 providers with real proofs](laboratory.md): 40,000 providers are simulated, with real proofs.
 - [Acting on a large loss](large-losses.md)
+- [Splitting large types, and which libraries replace our code](large-types-and-libraries.md)
 - [From the certificate to the client](last-hop.md): Clients stop searching for a verdict that is not out yet, and get their row with it.
 - [What makes an auditor late](late-auditors.md): Clients get only the processor time that auditing can spare. A stall that looked like a clock jump.
 - [A late job goes to a second provider, and the first may still finish](late-jobs.md)
