@@ -127,3 +127,29 @@ func TestLosingAHeldInputCostsNoPayFromBeforeTheHold(t *testing.T) {
 		t.Errorf("it is %d short, and %d holds are left", short, len(m.state.Holds))
 	}
 }
+
+func TestAHeldJobOnAnothersInputShieldsNoProviderThatWithholdsItsOwn(t *testing.T) {
+	for _, withholdsOwn := range []bool{true, false} {
+		m := newJobTwins(t)
+		own, others := m.input, catalog.Item{ID: mesh.ItemID{7}, Size: m.input.Size, Holders: []catalog.Holder{{Provider: 1, Due: 20}}}
+		m.Change(t, catalog.Draft{Items: catalog.Sorted(others)})
+		for range 3 {
+			m.close(publishtest.Epoch{}, true)
+		}
+		var held []batch.Claim
+		for _, m.input = range []catalog.Item{own, others} {
+			if m.close(publishtest.Epoch{}, true); withholdsOwn || m.input.ID == others.ID {
+				held = append(held, batch.ClaimOnJob(batch.Unserved, new(m.last)))
+			}
+		}
+		m.close(publishtest.Epoch{Confirmed: held}, false)
+		deducted := false
+		for range 2 * docket.Lifetime {
+			m.close(publishtest.Epoch{}, false)
+			deducted = deducted || m.rows[0].Share < m.rows[1].Share
+		}
+		if len(m.state.Holds) < len(held) || deducted != withholdsOwn {
+			t.Errorf("with %d holds, of which one is on its own input: %v; pay is deducted: %v", len(m.state.Holds), withholdsOwn, deducted)
+		}
+	}
+}

@@ -26,8 +26,8 @@ func TestPromise3VerdictsUnderRules7Recompute(t *testing.T) {
 		}
 	}
 	for e, want := range map[*eventful]string{
-		plain:             "cc12f5395cedca26fc022600a9cdbf9e6104ec2dcaf299feb462a6a5f1c0aab8",
-		changing.eventful: "f3c339fa4606749764258c1c0a67db5f191ed52d3ed9430c6d0e67554c9c6dcb",
+		plain:             "0548636366eff394e515f8b71cf6dceb3e0774a50c6a14d4ebc8b040be52ea01",
+		changing.eventful: "bdba8a4b8caa22fc4b6a0159d0a1cd8703ae0e861be84ac6f6394f5e7b064917",
 	} {
 		if got := e.last.Root().String(); got != want {
 			t.Errorf("the last root is %s, and was %s", got, want)

@@ -103,6 +103,8 @@ type Jobs struct {
 	DrawsByCountersignature bool
 	// LengthensBars bars a provider from jobs for longer each time that it is convicted.
 	LengthensBars bool
+	// DeductsByOwnInputs judges whether a provider withholds by the held inputs that it was a holder of. Otherwise any other held job excuses it.
+	DeductsByOwnInputs bool
 }
 
 // Pay is the differences in scores and in pay for storage.
@@ -181,6 +183,7 @@ var table = build(
 		r.ListsMissingParts = true
 		r.DrawsByCountersignature = true
 		r.LengthensBars = true
+		r.DeductsByOwnInputs = true
 
 		// Pay:
 		r.AsksAfterFailures = true

@@ -22,20 +22,23 @@ func (e *scoring) takeBackJobPay() error {
 // nobody, and ends with the hold. Clients would otherwise go on getting results that nobody can check.
 //
 // It returns those that withhold: they passed in the last verdict too, and by the catalog and
-// the findings they have every held input. The others may have lost one, and so forfeit what is held.
+// the findings they have every held input that was theirs to serve. The others may have lost one, and so forfeit what is held.
 func (e *scoring) stopJobs(rows *epoch.Rows, state *docket.State) (withholding map[mesh.ProviderID]bool, err error) {
 	withholding = map[mesh.ProviderID]bool{}
+	counts := func(h docket.Hold) bool { return h.Owed || !e.rules.DeductsByOwnInputs }
 	for _, h := range state.Holds {
 		if row := &rows.Providers[h.Record.Provider]; h.Since < state.ClaimsFrom() && row.Standing.Passes() {
 			var last verdict.ProviderRow
 			if err := last.DecodeNumbers(e.Prev.Section(verdict.Providers).At(int(row.ID)).Value); err != nil {
 				return nil, err
 			}
-			row.RunsJobs, withholding[row.ID] = false, last.Audited().Standing.Passes()
+			if row.RunsJobs = false; counts(h) {
+				withholding[row.ID] = last.Audited().Standing.Passes()
+			}
 		}
 	}
 	for _, h := range state.Holds {
-		if p := h.Record.Provider; withholding[p] {
+		if p := h.Record.Provider; withholding[p] && counts(h) {
 			item, _, err := e.Newest.Catalog.Item(h.Record.Input)
 			if err != nil {
 				return nil, err
