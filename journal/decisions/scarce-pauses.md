@@ -23,7 +23,7 @@ The trace and the code showed three more causes.
 - **A copy that fails is tested again,** once another has passed. A pass then counts for nothing, and a failure never convicts. So the calculated rate of wrong convictions does not change.
 - **Eleven dodged pauses in a row stop a provider,** whatever the auditors said of those epochs. Six stop one that has never had a run of passes.
 - **A pause goes along all ways at once.**
-- **Two failed screenings of downloads make the next ones come every 2 to 4 minutes,** and nine lead to a stop, not 13. With three and 13, the provider that refuses only lone downloads outlasted one run on stripes, with a score of 133 of 140.
+- **Two failed screenings of downloads make the next ones come every 2 to 4 minutes,** and nine lead to a stop, not 13. That costs a disk that stalls a tenth of the time 6 stops a year, and not 2. With three and 13, the provider that refuses only lone downloads outlasted one run on stripes, with a score of 133 of 140.
 
 ## What each change gained
 
@@ -75,7 +75,8 @@ Shorter screenings for everybody would have been simpler. But a client's first r
 
 - The daemons' own allowance was not the limit on stripes. The service's limit on paused copies was.
 - Repeats at first gained little. The item that had failed then had to rest for minutes, so the fresh draws fell on the items that the cheat kept.
-- Where one daemon holds nearly everything and must rest, a trial still draws again, and so tests only the few items that this daemon lacks. A provider that borrows half of its items passed twelve in a row that way. Waiting for the daemon would slow every other trial, so this stays.
+- Where one daemon holds nearly everything and must rest, a trial drew again, and so tested mostly the items that this daemon lacks. That first seemed a harmless bias. But those were the items with no honest holder, which the borrower had to keep.
+  It failed 7 of about 50 fresh copies in one run, and was not caught. A provider with a mixed record now waits for the copy that comes up. In a test of the planner alone, one that borrowed half had passed 1,751 and failed 85 without that.
 - With all of that, a run on whole copies still missed the newcomer that borrowed. The guess was that other suspects took the relayed daemon's allowance, so holders were reserved for whoever waited. A test of that showed no gain, 95 pauses against 97, and it was dropped.
   By its pay and the trace, the newcomer had only one or two items, and each may be paused for a tenth of the time. It failed 14 of its 15 pauses, and auditors failed it for the epochs of five. Hence the lower bar for newcomers.
 - The planner checked the allowance of every holder but the one that the pause was for. With other subjects that one gets an order too. A test against real daemons' caps found it at the 582nd order.

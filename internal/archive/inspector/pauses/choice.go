@@ -23,6 +23,8 @@ type choice struct {
 	Group
 	// hindered says that some were left out only because they must rest.
 	hindered bool
+	// resting says that the item itself must.
+	resting bool
 }
 
 // plan chooses a pause for a provider that is due.
@@ -34,8 +36,17 @@ func (pl *Planner) plan(m Mesh, w waiting, now time.Time) (*Pause, obstacle) {
 	if p.silent {
 		return knock(m, w.id)
 	}
-	best, repeated := pl.chooseDoubted(m, w, now)
+	if w.urgency < rule.Trial {
+		p.doubts, p.failures, p.passes = nil, 0, 0
+	}
+	// One that fails some copies and passes others waits for the copy that comes up. If it got
+	// another, it could keep just those whose holders can always pause, and pass as often as it liked.
+	insists := p.failures > 1 && p.passes > 0 && !pl.isOverdue(w, now)
+	best, repeated := pl.chooseDoubted(m, w, insists, now)
 	found := repeated
+	if !found && insists {
+		best, found = pl.chooseAwaited(m, w, now)
+	}
 	if !found {
 		best, found = pl.chooseFresh(m, w, now)
 	}
@@ -64,20 +75,35 @@ func knock(m Mesh, id mesh.ProviderID) (*Pause, obstacle) {
 
 // chooseDoubted returns a copy that has failed, once another has passed. A stall does not follow a copy
 // around, and a provider that borrows only some items must otherwise be drawn on those by chance.
-func (pl *Planner) chooseDoubted(m Mesh, w waiting, now time.Time) (_ choice, found bool) {
+func (pl *Planner) chooseDoubted(m Mesh, w waiting, insists bool, now time.Time) (_ choice, found bool) {
 	p := &pl.providers[w.id]
-	if w.urgency < rule.Trial {
-		p.doubts = nil
-	}
 	for i := 0; i < len(p.doubts) && p.passed; i++ {
 		if g, owed := m.GroupOf(p.doubts[i].Copy); owed {
-			if c := pl.without(m, g, w, now); c.Need > 0 {
+			if c := pl.without(m, g, w, now); c.Need > 0 || insists && c.awaitsHolders() {
 				return c, true
 			}
 		}
 	}
 	return choice{}, false
 }
+
+// chooseAwaited draws one copy, and keeps to it for as long as only its other holders stand in the way.
+func (pl *Planner) chooseAwaited(m Mesh, w waiting, now time.Time) (_ choice, found bool) {
+	p := &pl.providers[w.id]
+	var g Group
+	if p.awaited != nil {
+		g, found = m.GroupOf(*p.awaited)
+	} else if g, found = m.Draw(w.id); found {
+		p.awaited = &g.Copies[slices.IndexFunc(g.Copies, func(c Copy) bool { return c.Provider == w.id && c.Owed })]
+	}
+	if c := pl.without(m, g, w, now); found && (c.Need > 0 || c.awaitsHolders()) {
+		return c, true
+	}
+	p.awaited = nil
+	return choice{}, false
+}
+
+func (c choice) awaitsHolders() bool { return c.hindered && !c.resting }
 
 func (pl *Planner) chooseFresh(m Mesh, w waiting, now time.Time) (best choice, found bool) {
 	for try := 0; try < draws && best.Need <= 0; try++ {
@@ -103,7 +129,7 @@ func (pl *Planner) without(m Mesh, g Group, w waiting, now time.Time) choice {
 	if w.urgency == rule.Trial { // or the copies that have failed would rest, and only the others be drawn
 		ahead = itemBurst
 	}
-	c, resting := choice{Group: g}, pl.ledger.isResting(g.Name, ahead, now, pl.Answer)
+	c := choice{Group: g, resting: pl.ledger.isResting(g.Name, ahead, now, pl.Answer)}
 	c.Copies = make([]Copy, 0, len(g.Copies))
 	for _, held := range g.Copies {
 		switch {
@@ -111,7 +137,7 @@ func (pl *Planner) without(m Mesh, g Group, w waiting, now time.Time) choice {
 			c.Copies = append(c.Copies, held)
 		case !held.Obeys:
 			c.Need--
-		case resting || pl.ledger.isTired(m, held.Provider, now, burst):
+		case c.resting || pl.ledger.isTired(m, held.Provider, now, burst):
 			c.Need--
 			c.hindered = true
 		default:

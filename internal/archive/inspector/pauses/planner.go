@@ -97,6 +97,10 @@ type provider struct {
 	// silent says that it did not answer its last test, and passed that it passed the last of a fresh copy.
 	silent, passed bool
 	doubts         []doubt
+	// failures and passes count the tests of fresh copies, from the first failure of its trial.
+	failures, passes int
+	// awaited is a fresh copy that was drawn, and whose holders must rest first. It is nil if there is none.
+	awaited *Copy
 }
 
 // A doubt is a copy that has failed, and may be tested so many more times.
@@ -186,7 +190,7 @@ func (pl *Planner) nextTry(w waiting, now time.Time) time.Time {
 func (pl *Planner) begin(planned *Pause, now time.Time) {
 	for _, s := range planned.Subjects {
 		p := &pl.providers[s.Provider]
-		p.running, p.last, p.putOff = true, now, time.Time{}
+		p.running, p.last, p.putOff, p.awaited = true, now, time.Time{}, nil
 	}
 	pl.ledger.spend(planned, now, pl.Answer)
 }
@@ -212,7 +216,12 @@ func (pl *Planner) End(pause *Pause, s Subject, o rule.Observation, wait time.Du
 		}
 		return
 	}
-	if p.passed = o.Passed(); o.CastsDoubt() && i < 0 {
+	if p.passed = o.Passed(); o.CastsDoubt() {
+		p.failures++
+	} else if p.passed && p.failures > 0 {
+		p.passes++
+	}
+	if o.CastsDoubt() && i < 0 {
 		p.doubts = append(p.doubts[max(len(p.doubts)+1-mostDoubts, 0):], doubt{s.Copy, repeats})
 	}
 }

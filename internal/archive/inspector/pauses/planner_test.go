@@ -135,6 +135,41 @@ func TestWherePausesAreScarceATrialGetsMoreAndNoScreeningStarves(t *testing.T) {
 	})
 }
 
+// Provider 0 can pause only so often, and has three-quarters of the suspect's items. The suspect borrows most of those.
+func TestASuspectGainsNothingByKeepingTheItemsWhoseHoldersCanAlwaysPause(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTown(1, 52, 0, 0, 1)
+		for i := range 200 {
+			g, lender := Group{Name: mesh.ItemID{byte(i)}, Need: 1}, mesh.ProviderID(0)
+			if i%4 == 0 {
+				lender = mesh.ProviderID(2 + i/4)
+			}
+			for _, p := range []mesh.ProviderID{1, lender} {
+				g.Copies = append(g.Copies, Copy{Provider: p, Item: g.Name, Owed: true, Obeys: true})
+			}
+			w.groups, w.holdings[1], w.holdings[lender] = append(w.groups, g), append(w.holdings[1], g), append(w.holdings[lender], g)
+		}
+		clear(w.urgency)
+		w.urgency[1] = rule.Trial
+		var failed, passed int
+		w.run(2*time.Hour, func(*Pause) {}, func(s Subject) rule.Observation {
+			o := served
+			if s.Item[0]%4 > 1 {
+				o = borrowed
+			}
+			if o.Foreseen = s.Repeated; o.Passed() {
+				passed++
+			} else if !s.Repeated {
+				failed++
+			}
+			return o
+		})
+		if passed > 3*failed/2 {
+			t.Errorf("it borrows half of its items, and of fresh copies failed %d and passed %d", failed, passed)
+		}
+	})
+}
+
 func TestAProviderThatDoesNotAnswerCostsItsLendersNothingAndIsTestedAtFullPace(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, knocks, seen := newTown(1, 3, 1, 3, 1), 0, silent
