@@ -3,10 +3,13 @@ package inspector
 import (
 	"math/rand/v2"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -154,4 +157,34 @@ func TestAProxyThatSpoilsOneTestForEverybodyIsHeldAgainstNobody(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The service tests only what its newest catalog lists. If it is cut off from the auditors just before a
+// verdict adopts a takedown, it goes on for a slot, and daemons refuse copies that it still takes for owed.
+func TestATakedownThatTheServiceLearnsOfASlotLateLeadsToNoPenalty(t *testing.T) {
+	t.Parallel()
+	inTown(t, func(w *town) {
+		time.Sleep(5 * time.Minute)
+		var refusals atomic.Int64
+		for p := range mesh.ProviderID(3) {
+			w.behave(p, func(rw http.ResponseWriter, r *http.Request) bool {
+				id, isRead := strings.CutPrefix(r.URL.Path, content.SlicePrefix)
+				withdrawn := isRead && id < "c" // three-quarters of all items
+				if withdrawn {
+					refusals.Add(1)
+					rw.WriteHeader(http.StatusUnavailableForLegalReasons)
+				}
+				return withdrawn
+			})
+		}
+		time.Sleep(w.archive.Genesis.Schedule.SlotLength())
+		for _, d := range w.daemons {
+			d.front.Store(nil) // in place of the newer catalog, after which it asks for none of those
+		}
+		for range 56 {
+			if time.Sleep(time.Minute); len(w.sanctions()) > 0 {
+				t.Fatalf("after %d refusals the catalog has %v", refusals.Load(), w.sanctions())
+			}
+		}
+	})
 }
