@@ -73,6 +73,14 @@ func DefaultParams() (p Params) {
 	return p
 }
 
+// HighestParams returns the most that a mesh can set each parameter to.
+func HighestParams() (p Params) {
+	for _, f := range p.table() {
+		*f.value = f.high
+	}
+	return p
+}
+
 // AnswerTime returns the time a provider has to answer a challenge.
 func (p Params) AnswerTime() time.Duration { return time.Duration(p.AnswerMillis) * time.Millisecond }
 

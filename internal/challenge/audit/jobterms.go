@@ -65,7 +65,8 @@ func (t *jobTerms) viewFor(rec *job.Record) (jobView, error) {
 	for _, c := range ordered {
 		charter.Params = job.Widest(charter.Params, c.Charter().Params)
 	}
-	own := job.Widest(charter.Params, mesh.Params{JobInputBytes: rec.InputSize, JobMemoryBytes: rec.MemoryBytes, JobOutputBytes: rec.OutputBytes})
+	// A record does not state the sizes of its module and files, and the limits that allowed them may be among the unseen.
+	own := job.Widest(job.AnySize(charter.Params), mesh.Params{JobOutputBytes: rec.OutputBytes})
 	if outlasted && own.Check(t.genesis.Schedule, t.genesis.Test) == nil {
 		charter.Params = own
 	}

@@ -132,6 +132,28 @@ func TestAHeldJobIsRerunOnceItsVerdictsAreGone(t *testing.T) {
 	}
 }
 
+// The record states none of these sizes, and the verdicts that had the higher limits are gone.
+func TestAHeldJobsManifestOutlastsTheLimitsThatItWasOrderedUnder(t *testing.T) {
+	rec, terms := oldJob(t, 1)
+	rec.Features |= job.HasManifest
+	terms.held = true
+	terms.header = func(mesh.Epoch) (*verdict.Header, error) { return nil, fs.ErrNotExist }
+	now, part := terms.term.Charter.Params, job.Part{Hash: mesh.Hash{1}, Size: job.PartBytes}
+	for name, m := range map[string]job.Manifest{
+		"module":       {Module: job.Part{Size: 2 * now.JobModuleBytes}},
+		"quota":        {Module: part, DiskBytes: 2 * now.JobMemoryBytes},
+		"mounted item": {Module: part, Files: []job.File{{Path: "a", Size: 2 * now.JobInputBytes, Item: mesh.ItemID{1}}}},
+	} {
+		if _, err := rec.ManifestIn(m.Encode(), now); err == nil {
+			t.Fatalf("the %s is within today's limits", name)
+		}
+		params := must(terms.viewFor(rec)).Charter.Params
+		if _, err := rec.ManifestIn(m.Encode(), params); err != nil || params.JobMillis != now.JobMillis {
+			t.Errorf("the job with a large %s gets %d ms, and the error: %v", name, params.JobMillis, err)
+		}
+	}
+}
+
 // steadyWorld has every input. Each job gives Digest{1}, if it has so many milliseconds.
 type steadyWorld struct{ needs uint64 }
 

@@ -128,7 +128,5 @@ func (r *Runner) fetch(ctx context.Context, f job.File, buffer *spool.Buffer) (*
 
 // Params returns a mesh's default parameters, with the limits on jobs as high as any mesh can set them. The time stays, unless the job asks for more.
 func Params(j client.Job) mesh.Params {
-	return job.Widest(mesh.DefaultParams(), mesh.Params{
-		JobMillis: uint64(max(j.TimeLimit.Milliseconds(), 0)) + 1, JobMemoryBytes: 4 << 30, JobInputBytes: 4 << 30, JobModuleBytes: 64 << 20,
-	})
+	return job.Widest(job.AnySize(mesh.DefaultParams()), mesh.Params{JobMillis: uint64(max(j.TimeLimit.Milliseconds(), 0)) + 1})
 }

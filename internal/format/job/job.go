@@ -162,6 +162,12 @@ func Widest(params, other mesh.Params) mesh.Params {
 	return params
 }
 
+// AnySize returns params with the limits on a job's memory, input and module as high as any mesh can set them.
+func AnySize(params mesh.Params) mesh.Params {
+	most := mesh.HighestParams()
+	return Widest(params, mesh.Params{JobMemoryBytes: most.JobMemoryBytes, JobInputBytes: most.JobInputBytes, JobModuleBytes: most.JobModuleBytes})
+}
+
 // CheckModule returns the reason, if any, why module is not j's or is too large.
 func (j Job) CheckModule(module []byte, params mesh.Params) error {
 	if err := CheckModuleSize(module, params); err != nil {
