@@ -24,7 +24,7 @@ type Duty string
 const (
 	// Operator is that of the archive's main key, which may do all but what only the root may.
 	Operator Duty = "operator"
-	// Service makes and releases copies, repacks stripes, and answers providers. It cannot drop files, invite or set the policy.
+	// Service makes and releases copies, repacks stripes, and answers providers. It cannot invite or set the policy, and drops only what a stripe names as its shards.
 	Service Duty = "service"
 	// Depositor imports, places and publishes. It can take no item or copy away, and edit no provider.
 	Depositor Duty = "depositor"

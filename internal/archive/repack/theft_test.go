@@ -171,3 +171,25 @@ func TestAMadeUpItemDoesNotHideATakedown(t *testing.T) {
 	w.passDays(2)
 	w.WantInNoShard(takenDown...)
 }
+
+// An undo leaves such a stripe listed. The file has the size of a shard, so it passes for one.
+func TestAStripeThatNamesAFileAsItsShardGoesWithoutIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	forged := stripetest.Pack(t, packertest.Code, stripetest.Bytes(77, 150_000)).Stripe
+	data := stripetest.Bytes(78, int(forged.ShardSize()))
+	file := w.Write("file", data)
+	w.Bytes[file], w.Paths[file], forged.Shards[0] = data, w.DataPath("file"), file
+	var d catalog.Draft
+	stripe.Put(&d, forged)
+	w.sign(d)
+	w.Reimport()
+	w.Place(packertest.Coded())
+	w.RemoveFiles()
+	w.How.TrimAll = true
+	w.passDays(1)
+	if _, listed := w.Stripes()[forged.ID()]; listed {
+		t.Error("the forged stripe is left")
+	}
+	w.wantReadable()
+}

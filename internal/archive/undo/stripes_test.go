@@ -219,3 +219,25 @@ func TestAnUndoLeavesOutTheStandInsOfStrayShards(t *testing.T) {
 		t.Errorf("the items are %v", items)
 	}
 }
+
+// The thief names a file's ID as a shard before another key lists the file, and then retires that stripe.
+// The stripe comes back too, since it could be honest. Package repack tests that the file does not go with it again.
+func TestAnUndoBringsBackAFileThatWasDroppedAsAShard(t *testing.T) {
+	t.Parallel()
+	r, want := newRobbed(t, 2), stripetest.Bytes(1, 1000)
+	file := catalog.Item{ID: content.ID(want), Size: 1000, Holders: []catalog.Holder{{Provider: 1}}}
+	forged := stripetest.Pack(t, stripe.Code{K: 2, N: 4}, stripetest.Bytes(2, 1000)).Stripe
+	forged.Shards[0] = file.ID
+	trap, drop := catalog.Draft{}, catalog.Draft{Drop: []mesh.ItemID{file.ID}}
+	stripe.Put(&trap, forged)
+	stripe.Delete(&drop, forged)
+	r.beginTheft()
+	r.by(r.thief, trap)
+	r.by(r.honest, catalog.Draft{Items: catalog.Sorted(file)})
+	r.by(r.thief, drop)
+	r.undo()
+	item := r.items()[file.ID]
+	if _, held := item.Holder(1); !held || item.Size != file.Size {
+		t.Errorf("the file is listed as %+v", item)
+	}
+}

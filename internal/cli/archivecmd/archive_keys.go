@@ -71,7 +71,7 @@ func (f *archiveFlags) addKeyCommand() *cobra.Command {
 		Short: "Add a working key",
 		Long: `The key is made on the machine that will use it, with 'auditmesh keys archive'.
 
-  service    makes and releases copies, and answers providers; cannot drop items
+  service    makes and releases copies, repacks stripes, and answers providers
   depositor  imports, places and publishes; cannot take an item or a copy away
   inspector  gives daemons orders, and records results; cannot read the names
   operator   does all that the archive's main key does`,

@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestStripesAndLayoutsAreFoundInAVersionAndByProofs(t *testing.T) {
@@ -146,4 +147,33 @@ func TestTheRightToRetireDropsOnlyTheShardsOfAStripeThatGoesWithThem(t *testing.
 		}
 	}
 	m.Change(t, retiring())
+}
+
+// The catalog cannot tell a shard from a file, so it refuses only a stripe that names an item which is listed already.
+//
+// Limit (keys): A stolen service key that knows a file's ID before the file is listed can name it as a stripe's shard, and later drop it with that stripe.
+// To avoid it: Run `archive undo` within seven days of the drop.
+func TestLimitAStolenServiceKeyDropsAFileWhoseIDItKnewBeforehand(t *testing.T) {
+	file := catalog.Item{ID: content.ID(stripetest.Bytes(1, 1000)), Size: 1000}
+	forged := stripetest.Pack(t, stripe.Code{K: 2, N: 4}, stripetest.Bytes(2, 1000)).Stripe
+	forged.Shards[0] = file.ID
+	founders, depositor := meshtest.New(4), meshtest.Key("depositor")
+	founders.Genesis.Charter.SetAuthority(mesh.Authority{Root: meshtest.Key("root").Public().Sign, Working: []mesh.WorkingKey{
+		{Name: "depositor", Key: depositor.Public().Sign, Rights: mesh.MayStore},
+		{Name: "service", Key: founders.Archive.Public().Sign, Rights: mesh.MayStore | mesh.MayRetire, Kinds: mesh.KindsWhere(func(uint8) bool { return true })},
+	}})
+	m := catalogtest.Found(t, founders, catalogtest.Providers(1), nil)
+	var trap catalog.Draft
+	stripe.Put(&trap, forged)
+	m.Change(t, trap)
+	if _, err := m.Store.Commit(depositor, catalog.Draft{Items: catalog.Sorted(file)}); err != nil {
+		t.Fatal(err)
+	}
+	drop := catalog.Draft{Drop: []mesh.ItemID{file.ID}}
+	if _, err := m.Store.Commit(m.Archive, drop); !errors.Is(err, catalog.ErrNoRight) {
+		t.Fatalf("dropping the file alone: %v", err)
+	}
+	stripe.Delete(&drop, forged)
+	_, err := m.Store.Commit(m.Archive, drop)
+	knownbug.Expect(t, err == nil, "dropping the file with the stripe gives the error %v", err)
 }
