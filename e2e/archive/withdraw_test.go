@@ -4,6 +4,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -13,11 +14,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // The file has an earlier version in whole copies. Its present one is in a stripe, is published, and is in the caches of a gateway, a runner and the auditors.
@@ -77,12 +80,13 @@ func TestAWithdrawnFileIsServedByNobodyAndLeavesEveryDisk(t *testing.T) {
 	// The old stripe rightly waits while the newest verdict is late, or has verified too few holders.
 	for code, waits := 3, 0; code != 0; {
 		var said, why string
-		if code, said, why = s.try("archive", "withdraw", "study/patients", "--reason", "consent revoked"); code == 3 {
-			s.until("a verdict verifies every provider", func(v *client.Verdict, table *client.Table) bool {
-				return !v.Late() && !slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.Unverified })
-			})
+		mayWait := s.doubtsDuring(func() {
+			code, said, why = s.try("archive", "withdraw", "study/patients", "--reason", "consent revoked")
+		})
+		if code == 3 {
+			s.until("a verdict verifies every provider", verifiesAllInTime)
 		}
-		if waits++; code != 0 && (code != 3 || waits > 3) {
+		if waits++; code != 0 && (code != 3 || !mayWait || waits > 3) {
 			t.Fatalf("withdraw exited with %d:\n%s%s", code, said, why)
 		}
 	}
@@ -200,4 +204,30 @@ func (s *site) wantStatus(want int, id client.ItemID, holders []client.Holder, l
 			s.Errorf("%s answers a read of %d bytes of %s with %d, want %d", h.Provider.Name, length, id, got, want)
 		}
 	}
+}
+
+func verifiesAllInTime(v *client.Verdict, table *client.Table) bool {
+	return !v.Late() && !slices.ContainsFunc(table.Providers, func(p client.Provider) bool { return p.Unverified })
+}
+
+// doubtsDuring runs work, and reports whether the newest verdict was meanwhile late, or left a provider unverified.
+func (s *site) doubtsDuring(work func()) bool {
+	ctx := s.Context()
+	doubts := func() bool {
+		v := must(s.client.Latest(ctx))
+		return !verifiesAllInTime(v, must(v.Table(ctx)))
+	}
+	working, done := context.WithCancel(ctx)
+	defer done()
+	seen, before := make(chan bool, 1), doubts()
+	go func() {
+		found := before
+		for !found && wait.For(working, 50*time.Millisecond) {
+			found = doubts()
+		}
+		seen <- found
+	}()
+	work()
+	done()
+	return <-seen || doubts()
 }

@@ -104,6 +104,7 @@ func TestAFolderThatIsOutOfDateGivesNoAnswers(t *testing.T) {
 	}
 	m.want(exit.Failure, deliver.ErrStale.Error(), rival, "get", file)
 	m.want(0, "warning", rival, "get", file, "--stale")
+	m.want(exit.Failure, "give --published", rival, "get", "study/notes.txt", "--stale")
 	m.want(0, m.item.String(), behind, "archive", "export", "--stale")
 	m.want(0, file, rival, "archive", "files", "--stale")
 

@@ -18,6 +18,8 @@ type Status struct {
 	Epoch mesh.Epoch `json:"epoch"`
 	// Late means that a newer verdict should have come.
 	Late bool `json:"late,omitempty"`
+	// Thin means that the verdict verifies under half of the providers.
+	Thin bool `json:"thin,omitempty"`
 
 	// Stored is the size of the items that are placed, and Rented that of all their copies and shards.
 	Stored uint64     `json:"stored_bytes"`
@@ -54,7 +56,7 @@ type Providers struct {
 
 // Take reads the whole catalog, and the names under a folder. The data sets are what the deepest folder that has all of those contains.
 func Take(a *archive.Archive, judge *health.Judge, folder string, now time.Time) (*Status, error) {
-	s := &Status{Mesh: a.Genesis.Name, Time: now, Epoch: judge.Health.Epoch, Late: judge.Health.Late, Rented: a.Version.Totals().Bytes}
+	s := &Status{Mesh: a.Genesis.Name, Time: now, Epoch: judge.Health.Epoch, Late: judge.Health.Late, Thin: judge.Health.Thin, Rented: a.Version.Totals().Bytes}
 	troubled, err := s.countItems(a, judge)
 	if err != nil {
 		return nil, err

@@ -80,6 +80,20 @@ func TestAServiceThatHasStoppedOrKeepsFailingNeedsAPerson(t *testing.T) {
 	}
 }
 
+func TestTheSummarySaysThatAVerdictIsThin(t *testing.T) {
+	w := packertest.New(t, providers)
+	archivetest.FoundMesh(t, w.Archive)
+	for _, thin := range []bool{false, true} {
+		h := archivetest.NewHealth(make([]uint32, providers)...)
+		h.Thin = thin
+		s, err := Take(w.Archive, h.Judge(health.Policy{}), "/", time.Now())
+		w.Check(err)
+		if says := strings.Contains(fmt.Sprint(s.Summary()), "under half"); says != thin {
+			t.Errorf("if thin is %v, the summary is %v", thin, s.Summary())
+		}
+	}
+}
+
 func TestDataSetsAreTheFoldersInTheDeepestCommonOne(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 1))

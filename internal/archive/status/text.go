@@ -36,6 +36,9 @@ func (s *Status) Summary() []Line {
 		{"convicted", some(s.Providers.Convicted)},
 		{"service", s.serviceText()},
 	}
+	if s.Thin {
+		lines = append(lines, Line{"verdict", "verifies under half of the providers, so these figures may be old"})
+	}
 	if s.Service != nil && s.Service.LastDrop != nil {
 		lines = append(lines, Line{"last drop", s.Service.LastDrop.String()})
 	}

@@ -140,10 +140,12 @@ func (f *getFlags) resolve(cmd *cobra.Command, name string) (c *client.Client, i
 }
 
 // isPublished reports whether a path is to be looked up in the published names.
-// Those paths are relative and have a folder, which tells them from imported paths and mistyped IDs.
 func (f *getFlags) isPublished(cmd *cobra.Command, path string) bool {
-	return f.published || !archivecmd.HasFolder(cmd, f.folder) && strings.Index(path, "/") > 0
+	return f.published || !archivecmd.HasFolder(cmd, f.folder) && mayBePublished(path)
 }
+
+// mayBePublished reports whether a path is relative and has a folder, which tells it from imported paths and mistyped IDs.
+func mayBePublished(path string) bool { return strings.Index(path, "/") > 0 }
 
 // lookUp returns the item at a path. A folder that is behind v may have only an earlier version.
 func (f *getFlags) lookUp(cmd *cobra.Command, a *archive.Archive, v *client.Verdict, path string) (id client.ItemID, err error) {
@@ -158,7 +160,10 @@ func (f *getFlags) lookUp(cmd *cobra.Command, a *archive.Archive, v *client.Verd
 		return id, err
 	}
 	a.Fetcher = fetcher
-	return f.lookUpImported(cmd, a, path)
+	if id, err = f.lookUpImported(cmd, a, path); err != nil && mayBePublished(path) {
+		err = fmt.Errorf("%w; to read a published path here, give --published", err)
+	}
+	return id, err
 }
 
 func (f *getFlags) read(cmd *cobra.Command, c *client.Client, id client.ItemID) (transfer *client.Transfer, err error) {

@@ -4,10 +4,12 @@ import (
 	"html/template"
 	"net/http"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/auditmesh/auditmesh/internal/archive/status"
 )
 
-var archiveLayout = template.Must(template.New("archive.html").Funcs(formats).ParseFS(files, "archive.html"))
+var archiveLayout = template.Must(template.New("archive.html").Funcs(template.FuncMap{"bytes": humanize.IBytes}).ParseFS(files, "archive.html"))
 
 // OfArchive returns the handler of the page of the archive's service. latest returns nil until there is a status, and why the last try failed.
 func OfArchive(latest func() (*status.Status, error)) http.Handler {
