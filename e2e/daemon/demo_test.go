@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/rand"
 	"encoding/json"
@@ -133,11 +134,27 @@ func TestTheDemoTakesAUsersFilesAndKeepsRunning(t *testing.T) {
 	}
 }
 
+func TestTheDemoCleansUpWhenItsOutputIsClosed(t *testing.T) {
+	s := &show{Cmd: exec.Command(program, "demo", "--keep-running"), t: t, tmp: t.TempDir()}
+	s.Env = append(os.Environ(), "TMPDIR="+s.tmp)
+	story, err := s.StdoutPipe()
+	check(t, err)
+	check(t, s.Start())
+	t.Cleanup(func() { _ = s.Process.Kill() })
+	lines := bufio.NewScanner(story)
+	for lines.Scan() && !strings.HasPrefix(lines.Text(), "== 3.") {
+	}
+	check(t, story.Close())
+	s.finish(1)
+}
+
 // Most providers then hold nothing.
 func TestTheDemoWorksOnOneFile(t *testing.T) {
 	from := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(from, "only"), []byte("one line\n"), 0o600))
 	s := startDemo(t, "--from", from)
+	s.await("== 2.")
+	check(t, s.Process.Signal(syscall.SIGPIPE)) // as when a reader hangs up on one of the demo's own sockets
 	got := s.finish(0)
 	if got.Suspended != got.Corrupted || !got.LossFound {
 		t.Errorf("it switched off %s, and %s holds the file; the loss was found: %v", got.Suspended, got.Corrupted, got.LossFound)

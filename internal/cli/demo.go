@@ -1,17 +1,17 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/cli/demo"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/cli/streams"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -41,13 +41,29 @@ All files go into a new folder under $TMPDIR, which is deleted at the end. With
 				options.Out = cmd.ErrOrStderr()
 			}
 			options.Shown = func(s demo.Summary) error { return display.Show(cmd, s, func(io.Writer) {}) }
-			// A closed pipe must also stop the processes.
-			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGPIPE)
+			// A closed pipe must also stop the processes. SIGPIPE cannot say so, since the demo's sockets raise it too.
+			streams.OutliveReaders()
+			ctx, stop := context.WithCancel(cmd.Context())
 			defer stop()
+			options.Out = stoppingWriter{options.Out, stop}
 			return demo.Run(ctx, options)
 		},
 	}
 	cmd.Flags().StringVar(&options.From, "from", "", "store the files of this `folder` in place of samples")
 	cmd.Flags().BoolVar(&options.KeepRunning, "keep-running", false, "leave the mesh up until interrupted, and print commands to try")
 	return cmd
+}
+
+// A stoppingWriter calls stop when a write fails.
+type stoppingWriter struct {
+	to   io.Writer
+	stop func()
+}
+
+func (w stoppingWriter) Write(p []byte) (int, error) {
+	n, err := w.to.Write(p)
+	if err != nil {
+		w.stop()
+	}
+	return n, err
 }
