@@ -47,6 +47,7 @@ Medians for a new client, with 5% silent, unless said. Each is from one run of 6
 | one answer with the head, the proof and the bulletin | 3.15 s; 314 requests; 387 kB | 0.56 s; 8; 16 kB |
 | the other six send only the bulletin's head | 16 kB | 11 kB |
 | a small coded item is proved with its own shards, and not all 80 | about 80 kB a proof | 18 kB in all |
+| the whole stripe is looked up after 1 s, and not 0.5 s; coded, behind relays | 114 kB | 39 kB |
 | a daemon begins with ten segments, and not two | 0.57 s | 0.44 s |
 | the state folder keeps the names, and a record's route has the whole bulletin; by path, returning | 1.62 s; 17 requests | 1.16 s; 10 |
 | the ten segments, for the same | 1.16 s | 0.96 s |

@@ -19,10 +19,10 @@ A route is 5.5 kB and a bulletin's head 0.6 kB with its headers, so seven answer
 |---|---|---|
 | no clients; epochs of a minute, so the auditor's own work is above an hourly one's | 0.115; 0 | 0.10; 0 |
 | two routes and six heads | 0.46; 31 | 0.18; 4.0 |
-| one route for 20 s after a cutoff, shorter heads, no keep-alive, and a short path for the range | 0.38; 19 | 0.17; 3.4 |
+| one route for 20 s after a cutoff, shorter heads, no keep-alive, and a short path for the range | 0.38 to 0.47; 18 to 19, in three runs | 0.17 to 0.20; 3.5 |
 
 Those four changes were measured only together. The single route is nearly all of the gain in bytes. It costs the 5% of those reads that meet a silent auditor 0.2 s.
-So clients take 0.07 of a core, and 0.27 in the rush, which is 1.8 times the limit. What is left is spread over `net/http` and the growth of each connection's stack. A server of our own for two paths did not seem worth its risk.
+So clients take under 0.1 of a core, and 0.27 to 0.35 in the rush. That misses the target, and is about twice the limit. What is left is spread over `net/http` and the growth of each connection's stack. A server of our own for two paths did not seem worth its risk.
 
 Routes, bulletins and their proofs may stay in a shared cache for a second. `v1/latest` may not, since a quorum's answers to it show that no newer verdict exists.
 
@@ -36,5 +36,6 @@ The governor and the brake did that, unchanged.
 ## The gateway
 
 Hot files by path had fallen by a third. Before each answer the client reads the state folder's record, in case another process has seen a newer verdict, and a request by path did so three times, under one lock.
-It now asks only for the file's time and size, and reads it if those changed, or are too recent to tell. That took a request from 261 µs of processor time to about 100.
+It now asks only for the file's time and size, and reads it if those changed, or are too recent to tell. That took a request from 193 to 293 µs of processor time to 88 to 137. `1cde446b` takes 90 to 103.
+Looking at the file outside the lock gained nothing that three runs could show, and was dropped.
 Skipping the check while the clock says that no newer verdict can exist would be quicker still, and would let a slow clock take a gateway back.
