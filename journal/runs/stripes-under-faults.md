@@ -52,6 +52,9 @@ The median read from stripes took 0.07 s through the gateway. About 3% of the sm
 An earlier run, with epochs of 8 s, shared its cores with three other meshes. For 14 epochs all 100 providers then answered too late, and were failed. `place`, `drop` and jobs failed meanwhile, and releasing and pruning missed the run's deadlines.
 All 2,503 reads were right, and nothing was lost. Its check of takedowns was empty, by a mistake in the script.
 
+**After the fixes,** the patched run was repeated once at `602d3fe2`, with the same script, deadlines and seeds, and with the packer that encodes files as it reads them. **No check broke,** the takedown's included.
+All 3,860 reads and jobs were right. It killed `place` 20 times, the service 25 times, the worker twice and a daemon 142 times, and retired 35 stripes.
+
 ## With the real wait
 
 The large run was repeated at `91b005db` with **no patch**: 300 runs in ten slots, so 18 epochs of audits. A challenge cost about 0.37 ms of processor time at both ends together, so four cores needed epochs of 50 s. The run took 82 epochs, or 69 minutes.
