@@ -46,13 +46,50 @@ Each cell has the first epoch whose verdict failed the provider for its inspecti
 | refuses, under a new key | joins when the cheating begins | not run | got no shard | 15; 0% |
 | borrower, under a new key | the same | not run | got no shard | **12, and freed again; 72%** |
 
-The five rows from `first-only` on are [cheats that are known to remain](../../docs/concepts/inspections.md#cheats-that-remain). Those in bold should have been caught, so the last two runs failed.
+The five rows from `first-only` on were [known to remain](../../docs/concepts/inspections.md#cheats-that-remain). Those in bold should have been caught, so the last two runs failed.
 On stripes the trial of `hides` got a pause only every 50 to 120 s, since each spent the holders' allowance although no order went out. Such a pause is now refunded.
-Why two borrowers ended the overloaded run with nothing against them is not known. In a mesh of eleven with no other cheat, both were convicted within 30 epochs.
+Why two borrowers ended the overloaded run with nothing against them was [found later](../decisions/scarce-pauses.md). In a mesh of eleven with no other cheat, both were convicted within 30 epochs.
 
 No honest provider was stopped or convicted in any run. Those were twelve plain ones, and one each with 2 Mbit/s, a 600 ms line, a full uplink, a disk of 3 MB/s, a disk that stalls, sleep, a monthly cap, a cap on its rate, a hostile first relay, and lies as a witness.
 In the first two runs each got the full share, but for the sleeper and the cap on the rate, which costs 10%. Under overload the auditors failed some for up to three epochs.
 Every read of an item with an honest holder succeeded, 1,338 in all. The median took 115 to 144 ms, and the worst 8.2 s, which is one pause.
+
+## After trials got the pauses first
+
+These are all the runs that ended, with a change of the product between any two in a column. Three more were stopped early: one was overloaded, and the code of two had changed meanwhile.
+`keeps-most` must be caught from the second row on.
+
+| product | whole copies | stripes |
+|---|---|---|
+| the planner, repeats and stalls | passed | stopped |
+| more pauses at once, and three repeats | **missed the newcomer that borrows** | stopped |
+| six dodged pauses stop a newcomer | passed | **missed `first-knock`** |
+| screenings of downloads weigh more | **missed `keeps-some-items`** | passed |
+| a suspect waits for the copy that is drawn | caught all, and **failed:** the provider with a cap on its rate got 87% of the pay, not 90% | passed |
+
+The last run on whole copies shared its four cores with up to three other meshes, and auditors failed most honest providers for one to three epochs. It was not repeated. Inspections penalized no honest provider in any of these runs.
+
+The first epoch that failed each cheat in the last two runs:
+
+| provider | whole copies | stripes |
+|---|---|---|
+| borrower, goes-dark, deaf-to-tests, disowns, claims-pause, hides | 8 to 13 | 10 to 15 |
+| feigns-slow; keeps-most; keeps-half | 15; 13; 23 | 22; 27; 27 |
+| keeps-some-items | 54 | 33 |
+| first-knock | 40 | 46 |
+| the other refusers, and holes | 2 to 9 | 1 to 17 |
+| borrower; refuses, under new keys | 48; 7 | not run |
+
+Three of those come close to the 60 epochs, so both tests can still fail by chance.
+
+Smaller meshes were run once each:
+
+| mesh | what happened |
+|---|---|
+| two of a borrower's twelve possible lenders only said that they paused | It was stopped in the seventh epoch. |
+| a daemon on a SeaweedFS bucket, nginx, and a public bucket with no daemon | All passed their tests at full pay. One byte of one copy of 4 MiB was then changed at each, and all three lost the pay for one copy within ten epochs. With a cycle of 60 s, the whole read found the two at stock servers in 7 and 30 s. |
+| a daemon that sent every download at 16 KiB/s | The service measured 15.5 kB/s, and signed a cut of 25%. |
+| a borrower from a gateway whose cache held a third of the items | The gateway's fetches filled the honest holders' lines, and auditors failed those, twice. So it showed nothing. |
 
 ## What the cheats and faults showed
 
