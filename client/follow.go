@@ -23,6 +23,7 @@ const (
 
 // Latest returns the newest verdict that it can find. If no server has one as
 // new as the client's own record, it returns that record, with Unconfirmed set.
+// If a read has since gone by a newer verdict, it fails with an UnconfirmedRouteError.
 // Check Age or Late to tell whether the result is fresh enough.
 func (c *Client) Latest(ctx context.Context) (*Verdict, error) {
 	return c.surveyPastRoutes(ctx, func(trusted *verdict.Header) (*remote.Found, error) { return c.pool.LatestOfAll(ctx, trusted) })

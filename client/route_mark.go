@@ -109,6 +109,30 @@ func (c *Client) behindRoutes(v *Verdict) bool {
 	return err != nil || routed != nil && routed.Epoch > v.Epoch
 }
 
+// An UnconfirmedRouteError is the ErrNoVerdict of a client whose newest verdict has only routed a read, while no server
+// confirms it. It holds what can be shown of that verdict. Nothing can be looked up in it, since retired keys may have signed it.
+type UnconfirmedRouteError struct {
+	Summary
+	// Overdue is as Verdict.Overdue.
+	Overdue bool
+	cause   error
+}
+
+func (e *UnconfirmedRouteError) Error() string {
+	return fmt.Sprintf("a read has gone by verdict %d, which no server confirms: %v", e.Epoch, e.cause)
+}
+
+func (e *UnconfirmedRouteError) Unwrap() error { return e.cause }
+
+func (c *Client) unconfirmedRoute(routed *verdict.Head, cause error) error {
+	charter, err := c.state.readCharter(routed)
+	if err != nil || routed.Mesh != c.pool.Origin().Mesh {
+		return errors.Join(cause, err)
+	}
+	v := c.newVerdict(routed, charter)
+	return &UnconfirmedRouteError{v.Summary, v.Overdue(), cause}
+}
+
 // surveyPastRoutes is survey, and returns no verdict that is older than one that has routed a read.
 func (c *Client) surveyPastRoutes(ctx context.Context, search func(trusted *verdict.Header) (*remote.Found, error)) (*Verdict, error) {
 	v, failure := c.survey(ctx, search)
@@ -118,6 +142,8 @@ func (c *Client) surveyPastRoutes(ctx context.Context, search func(trusted *verd
 		v, failure = c.survey(ctx, search)
 	}
 	switch {
+	case errors.Is(failure, ErrNoVerdict) && routed != nil:
+		return nil, c.unconfirmedRoute(routed, failure)
 	case failure != nil:
 		return nil, failure
 	case err != nil:
@@ -127,7 +153,7 @@ func (c *Client) surveyPastRoutes(ctx context.Context, search func(trusted *verd
 	case routed.Mesh != v.head.Mesh:
 		return nil, c.otherGenesis(v.Epoch, routed)
 	case v.Unconfirmed != nil:
-		return nil, fmt.Errorf("%w: a read has gone by verdict %d, which no server confirms: %w", ErrNoVerdict, routed.Epoch, v.Unconfirmed)
+		return nil, c.unconfirmedRoute(routed, fmt.Errorf("%w: %w", ErrNoVerdict, v.Unconfirmed))
 	}
 	found, err := c.pool.LatestBeside(ctx, &v.head.Header, routed)
 	switch {
@@ -136,7 +162,7 @@ func (c *Client) surveyPastRoutes(ctx context.Context, search func(trusted *verd
 			return v, err
 		}
 	case !errors.Is(err, remote.ErrFalseRoute):
-		return nil, fmt.Errorf("%w: a read has gone by verdict %d, which cannot be checked: %w", ErrNoVerdict, routed.Epoch, err)
+		return nil, c.unconfirmedRoute(routed, fmt.Errorf("%w: %w", ErrNoVerdict, err))
 	}
 	c.shortcuts.last.Store(nil)
 	if err := c.routed.forget(routed); err != nil {

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -279,6 +280,11 @@ func TestPromise5NothingGoesBackBehindAVerdictThatRoutedARead(t *testing.T) {
 				t.Errorf("the servers %s, and %s gives verdict %d", servers, name, got)
 			}
 		}
+	}
+	w.watch(http.NotFoundHandler())
+	_, err := w.open(o).Latest(t.Context())
+	if routed, ok := errors.AsType[*client.UnconfirmedRouteError](err); !ok || routed.Epoch != 2 || !errors.Is(err, client.ErrNoVerdict) {
+		t.Errorf("with no server, Latest fails with %v", err)
 	}
 	w.watch(older)
 	if got, err := epoch(running.Recent(t.Context())); got != 2 {

@@ -54,9 +54,9 @@ func untested(report string) (rules []string) {
 }
 
 func TestPromisesHoldInTheRecordOfAMinuteOfFaults(t *testing.T) {
-	// This scenario has no flood, shirker, erasure or change. Only by chance does it meet its one
+	// This scenario has no flood, shirker, wrong job result, erasure or change. Only by chance does it meet its one
 	// lost copy, have an epoch with no trouble near it, judge its dropper without a quorum, have a provider dead for a whole epoch, or record a suspension.
-	optional := regexp.MustCompile("^(flood-|shirkers-|changes-|los[st]|challenges-are-made|dead-are-not-spared|splits-flatter-nobody|sound-never-suspended)")
+	optional := regexp.MustCompile("^(flood-|shirkers-|bars-grow|changes-|los[st]|challenges-are-made|dead-are-not-spared|splits-flatter-nobody|sound-never-suspended)")
 	for _, rule := range untested(play(t, "minute.yaml", 6)) {
 		if !optional.MatchString(rule) {
 			t.Errorf("the run did not put %s to the test", rule)

@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +71,27 @@ func TestFollowingDoesNotConfirmTheClientsOwnRecord(t *testing.T) {
 	execute(ctx, root)
 	if got := strings.ReplaceAll(out.String(), " ", ""); !strings.Contains(got, `"confirmed":false`) || !strings.Contains(got, "warning") {
 		t.Error(out.String())
+	}
+}
+
+func TestWithNoServerTheVerdictThatRoutedAReadIsShownUnconfirmed(t *testing.T) {
+	var down atomic.Bool
+	flags := stalledMesh(t, func(m *publishtest.Mesh, w http.ResponseWriter, r *http.Request) {
+		if down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		m.Handler().ServeHTTP(w, r)
+	})
+	try(t, append([]string{"verdict"}, flags...)...)
+	state := flags[slices.Index(flags, "--state")+1]
+	if err := os.Rename(filepath.Join(state, "highest"), filepath.Join(state, "routed")); err != nil { // as if a read had left it
+		t.Fatal(err)
+	}
+	down.Store(true)
+	code, out := try(t, append([]string{"verdict", "--json"}, flags...)...)
+	if got := strings.ReplaceAll(out, " ", ""); code != exit.Negative || !strings.Contains(got, `"epoch":1`) || !strings.Contains(got, `"confirmed":false`) {
+		t.Errorf("it exits with %d:\n%s", code, out)
 	}
 }
 

@@ -1,6 +1,7 @@
 package clientcmd
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -41,7 +42,12 @@ verifies under half of the providers, as when the auditors were split.`,
 				return f.followVerdicts(cmd, c, follow)
 			}
 			v, err := f.Choose(cmd, c)
-			if err != nil {
+			if routed, ok := errors.AsType[*client.UnconfirmedRouteError](err); ok {
+				if err = showRouted(cmd, routed); err == nil && routed.Overdue {
+					err = overdueAfter(routed.Epoch)
+				}
+				return err
+			} else if err != nil {
 				return err
 			}
 			return f.answerVerdict(cmd, v, f.Epoch == 0 && v.Late())
@@ -71,7 +77,12 @@ func overdueAfter(e client.Epoch) error {
 func (f *verdictFlags) followVerdicts(cmd *cobra.Command, c *client.Client, follow bool) error {
 	var seen client.Epoch
 	v, err := c.Latest(cmd.Context())
-	if err != nil {
+	if routed, ok := errors.AsType[*client.UnconfirmedRouteError](err); ok && follow {
+		if err := showRouted(cmd, routed); err != nil { // and again if a server confirms it
+			return err
+		}
+		seen = routed.Epoch - 1
+	} else if err != nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "waiting, because %v\n", err)
 	} else {
 		seen = v.Epoch
@@ -96,18 +107,34 @@ func (f *verdictFlags) followVerdicts(cmd *cobra.Command, c *client.Client, foll
 	}
 }
 
+type verdictView struct {
+	client.Summary
+	AgeSeconds float64 `json:"age_s"`
+	Late       bool    `json:"late"`
+	Confirmed  bool    `json:"confirmed"`
+	news
+}
+
+// showRouted shows the newest verdict that the state folder knows of, when that has only routed a read.
+func showRouted(cmd *cobra.Command, routed *client.UnconfirmedRouteError) error {
+	cmd.PrintErrf("warning: %v\n", routed)
+	age := time.Since(routed.Cutoff)
+	view := verdictView{Summary: routed.Summary, AgeSeconds: age.Round(time.Millisecond).Seconds(), Late: routed.Overdue}
+	return display.Show(cmd, view, func(w io.Writer) {
+		printSummary(w, routed.Summary)
+		printAge(w, age, routed.Overdue)
+	})
+}
+
+func printAge(w io.Writer, age time.Duration, overdue bool) {
+	fmt.Fprintf(w, "age\t%v%s\n", display.RoundAge(age), map[bool]string{true: " (the next is LATE)"}[overdue])
+}
+
 func (f *verdictFlags) showVerdict(cmd *cobra.Command, v *client.Verdict, late bool) error {
-	age := v.Age()
-	view := struct {
-		client.Summary
-		AgeSeconds float64 `json:"age_s"`
-		Late       bool    `json:"late"`
-		Confirmed  bool    `json:"confirmed"`
-		news
-	}{v.Summary, age.Round(time.Millisecond).Seconds(), late, v.Unconfirmed == nil, f.news(cmd, v)}
+	view := verdictView{v.Summary, v.Age().Round(time.Millisecond).Seconds(), late, v.Unconfirmed == nil, f.news(cmd, v)}
 	return display.Show(cmd, view, func(w io.Writer) {
 		printSummary(w, v.Summary)
-		fmt.Fprintf(w, "age\t%v%s\n", display.RoundAge(age), map[bool]string{true: " (the next is LATE)"}[late && v.Overdue()])
+		printAge(w, v.Age(), late && v.Overdue())
 		if f.Epoch == 0 {
 			fmt.Fprintf(w, "bulletin\t%s\n", view.summary())
 		}
