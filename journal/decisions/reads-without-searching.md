@@ -72,3 +72,8 @@ Medians for a new client, with 5% silent, unless said. Each is from one run of 6
 
 The run on 150 machines left 36 failed reads of 84,084 untraced. In its two bad epochs 8% of the providers answer no client, so all three holders of an item do so once in 1,950 reads.
 That is 22 of the 42,000 reads in those epochs, and the minute in which a region is dark adds about 7 (calculated). So they were probably the scenario's own doing. The load's log now says when that is so.
+
+## With no server reachable
+
+The first version made `verdict` fail when a read had gone by a newer verdict than the recorded one, and no server answered. We took that for harmless. The history checker did not: `changes.yaml` broke `clients-keep-verdict` once in 253 commands.
+Showing the recorded verdict would go backwards. Returning the routed one from `Latest` would let callers look up paths in a verdict that retired keys may have signed. So `Latest` returns an error that holds only its summary, and `verdict` shows that as unconfirmed.
