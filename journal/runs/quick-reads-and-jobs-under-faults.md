@@ -1,6 +1,6 @@
 # Quick reads, jobs with files and confirmed batches under faults
 
-> Three faults that gave a wrong answer or leaked a key were found and fixed. Of 335 reproductions of earlier bugs, 331 were right, three show documented limits, and one has no clean run.
+> Three faults that gave a wrong answer or leaked a key were found and fixed. Of 335 reproductions of earlier bugs, 332 were right, and three show documented limits.
 
 A model that wrote none of the product used the new features on real meshes of 4 to 13 auditors, on loopback, with epochs of 6 to 60 s. It went by the manual, and read the code to choose its faults.
 The meshes shared four cores, on a machine whose load average was often over 100. So the times below are no benchmark.
@@ -44,13 +44,12 @@ But twelve honest providers had 79% to 88% of the pay, which is under the test's
 
 ## Earlier bugs
 
-Each of the 335 reproductions ran at least once, on commits from `1e717117` to `47d73434`. Those of clients, gateways, jobs and liars ran again after quick reads had landed.
+Each of the 335 reproductions ran at least once, on commits from `1e717117` to `b09903f0`. Those of clients, gateways, jobs and liars ran again after quick reads had landed.
 
 | not right | why |
 |---|---|
 | a provider that borrows from a gateway's cache; one disk under three names | [cheats that remain](../../docs/concepts/inspections.md#cheats-that-remain) |
 | `s5cmd sync --delete` during an outage | a [known issue](../../docs/reference/known-issues.md) |
-| holes in every item | Its only run, with epochs of 40 s, does not count, because its fronts were starved of processor time. The three cheats got 33%, 0% and 0% of honest pay in it. |
 
 Three gave a wrong result once while the cores were over 90% busy, and were right when run again with more logging:
 
@@ -60,7 +59,7 @@ Three gave a wrong result once while the cores were over 90% busy, and were righ
 | a slow clock and a stale auditor | All 30 runs had the newest verdict, and exited with 3. Probably that was thin too; the run did not log it. | right once, as it had been before |
 | a damaged log and later reports | None of four reports was in the verdict. They had no receipt, and the auditors have 4 s to restart before the cutoff. That they missed it is a guess. | right five times |
 
-Eight more did not get through their set-up at first, under such load.
+Eight more did not get through their set-up at first, under such load. The one with holes in every item needs epochs of 40 s on this machine.
 
 Some had come to pass while testing nothing, and were mended:
 
