@@ -154,6 +154,8 @@ func (f *importFlags) shortfall(got *files.Imported) error {
 		return fmt.Errorf("%d files hold or may hold a secret key, and are not imported", got.Refused.Count)
 	case got.Withdrawn.Count > 0:
 		return fmt.Errorf("%d files have been withdrawn, and are not imported; delete them, or move them out of the folder", got.Withdrawn.Count)
+	case got.Dropped.Count > 0 && f.Manifest != "":
+		return fmt.Errorf("the deposit is incomplete, since %d of its files have been dropped before; give --bring-back to import them", got.Dropped.Count)
 	case got.Unreadable.Count+got.Taken.Count > 0:
 		return fmt.Errorf("%d files or folders are not imported", got.Unreadable.Count+got.Taken.Count)
 	}
