@@ -177,7 +177,7 @@ func TestATakedownThatTheServiceLearnsOfASlotLateLeadsToNoPenalty(t *testing.T) 
 				return withdrawn
 			})
 		}
-		time.Sleep(w.archive.Genesis.Schedule.SlotLength())
+		time.Sleep(w.schedule.SlotLength())
 		for _, d := range w.daemons {
 			d.front.Store(nil) // in place of the newer catalog, after which it asks for none of those
 		}

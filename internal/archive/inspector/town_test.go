@@ -56,6 +56,8 @@ type town struct {
 	items   map[mesh.ItemID]content.Item
 	holders map[mesh.ItemID][]catalog.Holder
 	daemons []*daemon
+	// schedule can be read without the archive's handle.
+	schedule mesh.Schedule
 	// fails, unless nil, says whether a connection from somebody to a daemon fails.
 	fails atomic.Pointer[func(from string, to mesh.ProviderID) bool]
 	stop  func()
@@ -86,6 +88,7 @@ func inTown(t *testing.T, test func(*town)) {
 		}
 		w.listItems()
 		genesis := must(founding.Found(w.archive, founding.Founding{Name: "m"}))
+		w.schedule = genesis.Schedule
 		must(0, errors.Join(w.archive.Reload(), w.archive.Close()))
 		for _, d := range w.daemons {
 			w.serve(d, genesis)
