@@ -24,6 +24,7 @@
 - [Full scale, with every challenge real](full-scale.md): Every challenge real, on shared machines: 6.5 minutes held, and 5 overloaded the providers. *Continued in [thousand-machines](thousand-machines.md).*
 - [Growth to 1,000 auditors, and to ten times the observations](growth.md): How an auditor's cost grows with the roster and the observations.
 - [The history checker's runs on the first release](history-runs.md): The checker's runs on the first version.
+- [Do knocks hold a struggling machine down?](knocks-on-real-machines.md)
 - [What the last records under load showed](last-records.md)
 - [Two untraced late verdicts, tried in simulation](late-verdicts-in-simulation.md)
 - [Three hundred auditors on one machine](one-machine.md): 300 auditors fit on 32 threads once timers stop talking to everyone and closing comes first.
