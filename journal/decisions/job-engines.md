@@ -39,6 +39,16 @@ Providers on arm64 are 70 times slower at jobs. At the default 10 s they count w
 holder. That is a real loss for small boards, and we preferred it to barring them at random. Auditors on arm64 only interpret, so they cannot vouch for an amd64
 compiler's bug, and time out on long jobs; the rule needs most auditors on amd64.
 
+## Python on both engines
+
+`TestPythonRunsAlikeOnBothEngines` runs 13 scripts on CPython with each engine, on amd64. They cover floats with NaNs and subnormals, hashes of strings and the order of sets, random numbers, clocks, files, exceptions, exhausted memory, both quotas and two traps.
+Equal outputs could hide two runs that part ways. So it also compares each call to the host, with its arguments and the fuel that is left, and a checksum of the whole memory at the last write.
+
+Twelve agreed in all of that, so nothing needed a fix. The thirteenth takes `repr` of a list nested 100,000 deep. The compiler traps when Python's stack in memory runs out, and the interpreter runs out of its own 2,000 frames first.
+That is no result, so it accuses nobody, and a provider that interprets passes the job on. A list nested 900 deep works on both.
+
+The test needs a runtime, which takes a download from Debian, so CI skips it. It was not run on arm64.
+
 ## Time spent waiting for input
 
 Raising the input limit from 64 MiB to 1 GiB, for items of 160 MB, showed a second hole. A provider reads its disk, and an auditor a
