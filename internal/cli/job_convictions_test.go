@@ -51,6 +51,9 @@ func (m *batchMesh) check(err error) {
 	}
 }
 
+// otherInput is stored too, and is in no job of the list.
+var otherInput = []byte("three\n")
+
 func newBatchMesh(t *testing.T, jobs int) *batchMesh { return newBatchMeshOf(t, jobs, 2) }
 
 func newBatchMeshOf(t *testing.T, jobs, n int) *batchMesh {
@@ -81,7 +84,8 @@ func newBatchMeshOf(t *testing.T, jobs, n int) *batchMesh {
 	for p := range mesh.ProviderID(n) {
 		item.Holders = append(item.Holders, catalog.Holder{Provider: p})
 	}
-	m.Mesh = publishtest.New(t, catalogtest.Found(t, founders, providers, []catalog.Item{item}))
+	other := catalog.Item{ID: content.ID(otherInput), Size: uint64(len(otherInput)), Holders: item.Holders}
+	m.Mesh = publishtest.New(t, catalogtest.Found(t, founders, providers, []catalog.Item{item, other}))
 	auditor.Handle("/", m.Handler())
 	auditor.HandleFunc("POST "+job.Path, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	auditor.HandleFunc("POST "+job.DisputePath, func(_ http.ResponseWriter, r *http.Request) {
@@ -94,6 +98,7 @@ func newBatchMeshOf(t *testing.T, jobs, n int) *batchMesh {
 		store, err := folderstore.Open(t.TempDir())
 		m.check(err)
 		m.check(storage.Put(t.Context(), store, item.ID, item.Size, bytes.NewReader(data)))
+		m.check(storage.Put(t.Context(), store, other.ID, other.Size, bytes.NewReader(otherInput)))
 		daemons[i] = provider.NewServer(provider.Config{
 			Store: store, Secret: catalogtest.ProviderKey(mesh.ProviderID(i)), Authority: provider.NewAuthority(m.Genesis), Jobs: 2, Log: slog.New(slog.DiscardHandler),
 		})

@@ -112,6 +112,9 @@ func (b *jobBatch) open(list []Entry) (err error) {
 		return err
 	}
 	now := savedBatch{Jobs: len(list), Confirm: b.Confirm}
+	for _, e := range list {
+		now.Listed = append(now.Listed, e.name())
+	}
 	if b.folders.chosen() {
 		now.OutDir = b.folders.relative(b.folders.root)
 		if b.results.keepFilesIn(now.OutDir) == 0 && now.OutDir != saved.OutDir {
@@ -120,6 +123,9 @@ func (b *jobBatch) open(list []Entry) (err error) {
 	}
 	if err == nil {
 		err = errors.Join(now.save(b.Out, b.job), b.folders.tidy())
+	}
+	if err == nil {
+		err = b.followList(newRoll(now.Listed))
 	}
 	if err != nil {
 		return errors.Join(err, b.results.close())
@@ -130,6 +136,21 @@ func (b *jobBatch) open(list []Entry) (err error) {
 	}
 	b.folders.plan(slices.Values(entries))
 	return nil
+}
+
+// followList takes back the results whose paths now name other inputs, since a second job would count those paths twice.
+func (b *jobBatch) followList(listed roll) error {
+	displaced := listed.displaced(b.results)
+	if err := b.results.displace(displaced, b.folders); err != nil {
+		return err
+	}
+	if len(displaced) > 0 {
+		b.Notice(fmt.Sprintf("%d earlier jobs no longer count, since their paths now name other inputs.", len(displaced)))
+	}
+	if count := listed.unlisted(b.results); count > 0 {
+		b.Notice(fmt.Sprintf("warning: %s also has %d results of jobs that this list lacks. They and their files stay.", b.Out, count))
+	}
+	return b.results.sync()
 }
 
 func (b *jobBatch) summary() string {

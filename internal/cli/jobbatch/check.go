@@ -69,6 +69,7 @@ type check struct {
 	client  *client.Client
 	verdict *client.Verdict
 	saved   savedBatch
+	listed  roll // empty if an earlier release ran the batch
 	folders jobFolders
 	results *jobResults
 	report  Report
@@ -86,6 +87,10 @@ func Check(ctx context.Context, c *client.Client, o CheckOptions) (_ *Report, er
 		return nil, err
 	}
 	defer k.results.file.Close()
+	k.listed = newRoll(k.saved.Listed)
+	for _, e := range k.listed.displaced(k.results) {
+		k.results.drop(e, whyDisplaced)
+	}
 	outDir := k.saved.OutDir
 	if outDir != "" {
 		k.results.keepFilesIn(outDir)
@@ -234,7 +239,10 @@ func (k *check) summarize() {
 		r.Problems = append(r.Problems, k.results.lacking[name])
 	}
 	r.Verdict, r.Standing = k.verdict.Epoch, len(k.results.standing)
-	r.NotRun = max(0, k.saved.Jobs-r.Standing-len(r.Problems))
+	r.NotRun = max(k.listed.withoutLine(k.results), k.saved.Jobs-r.Standing-len(r.Problems))
+	if count := k.listed.unlisted(k.results); count > 0 && len(k.saved.Listed) > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d results are of jobs that the batch's latest list lacks", count))
+	}
 	r.Jobs = r.Standing + len(r.Problems) + r.NotRun
 	if settled := k.results.settledBy(); settled > r.Verdict {
 		r.SettledBy = settled

@@ -56,6 +56,8 @@ type jobLine struct {
 	// Convicted is the epoch of its conviction, if auditors found that. Earlier releases wrote only Convicted.
 	Withdrawn bool         `json:"withdrawn,omitzero"`
 	Convicted client.Epoch `json:"convicted,omitempty"`
+	// Displaced comes with Error, in a line that ends a job whose path now names another input.
+	Displaced bool `json:"displaced,omitzero"`
 }
 
 // jobSettings are the flags that can make a module fail. Zero stands for a flag that was not given.

@@ -161,7 +161,7 @@ func (r *jobResults) remember(line jobLine, at span) error {
 	e := line.entry()
 	result, stands := r.standing[e.name()]
 	switch {
-	case !stands && !line.Withdrawn && line.Convicted == 0:
+	case !stands && !line.Withdrawn && !line.Displaced && line.Convicted == 0:
 		r.misses[e.name()]++
 	case !stands:
 	case result.failed && !r.anySettings && line.jobSettings != r.program.jobSettings:
@@ -196,6 +196,11 @@ func (r *jobResults) apply(line jobLine, at span) {
 		r.shun(wrong.record.Provider)
 	}
 	e := line.entry()
+	if line.Displaced {
+		delete(r.standing, e.name())
+		delete(r.lacking, e.name())
+		return
+	}
 	if line.ExitCode == nil {
 		r.drop(e, line.Error)
 		return
@@ -298,6 +303,31 @@ func (r *jobResults) withdraw(result jobResult, why doubt, wrong []signedRecord,
 	line.Provider, line.ProviderID, line.Withdrawn, line.Convicted = why.name, &why.provider, true, why.convicted
 	line.Error, line.WrongRecords = fmt.Sprint("the result is withdrawn, since ", why), wrong
 	return r.write(line)
+}
+
+// whyDisplaced is the error of a job whose path names another input in the batch's list.
+const whyDisplaced = "the batch's list has another input under its path"
+
+// displace writes the last lines of such jobs. The files of their results go first, as in withdraw, unless another result has them too.
+func (r *jobResults) displace(jobs []Entry, folders jobFolders) error {
+	users := map[string]int{}
+	for _, result := range r.standing {
+		users[result.folder]++
+	}
+	for _, e := range jobs {
+		folder := r.standing[e.name()].folder
+		if users[folder]--; folder != "" && users[folder] == 0 {
+			if err := folders.setAside(locate(folders.results, folder)); err != nil {
+				return err
+			}
+		}
+		line := r.program.about(e)
+		line.Error, line.Displaced = whyDisplaced, true
+		if err := r.write(line); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *jobResults) write(line jobLine) error {

@@ -32,6 +32,8 @@ type savedBatch struct {
 	Jobs    int    `json:"jobs"`
 	Confirm int    `json:"confirm"`
 	OutDir  string `json:"out_dir"`
+	// Listed has the names of the list's jobs. Earlier releases did not write it.
+	Listed []string `json:"listed,omitempty"`
 
 	Program   client.Hash      `json:"program"`
 	Args      []string         `json:"args,omitempty"`

@@ -49,6 +49,7 @@
 - [A module could read a raw NaN, and get an honest provider convicted](nan-leak.md)
 - [One lying auditor could swallow a job's record](one-liar-swallows-record.md)
 - [An outage of the auditors ran out an honest provider's hold](outage-runs-out-hold.md)
+- [A batch kept two results for one path, and a check believed any path](path-counted-twice.md)
 - [Every job got the same random bytes](random-bytes-are-zeros.md)
 - [The fetchers of a held input could starve each other for good](readers-starve-a-held-input.md)
 - [Job records that only cut-off auditors hold are never paid](record-cut-off.md)
