@@ -35,7 +35,9 @@ One stays: `job check` passes two lines whose `path` fields were swapped by hand
 
 With two silent or trickling auditors, a read by path took 2.1 to 3.5 s whenever it had to search, against a target of 1.5 s. That was at `97b3adf3`.
 
-In two early batches one colluder was never barred. The one that was traced ran no job that a verdict counted, and no result of its was found wrong. Why it got none is not known.
+In two early batches one colluder was never barred. The one that was traced ran no job that a verdict counted, and no result of its was found wrong. Why it got none is not known, and those runs' files are gone.
+By the code, a draw passes over a provider only if the verdict gives it no jobs, a bulletin suspends it, the batch has caught it, or it was late within the last hour. The last fits: a busy machine makes a first job late,
+a batch that is killed hands in no late record, and the next run remembers who was late. That is not proved. A provider that gets no job gives no wrong result.
 
 ## Many cheats at once
 
