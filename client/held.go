@@ -31,11 +31,8 @@ func heldAt(r routed) *heldItem {
 	return h
 }
 
-// hold returns an item by the latest verdict, which is never a hint.
+// hold returns an item by the latest verdict.
 func (c *Client) hold(ctx context.Context, h *heldItem) (*Item, error) {
-	if r, err := c.shortcut(ctx, Question{Kind: AskRead, Item: h.id}, false); err == nil && c.stillLatest(ctx, r.verdict) {
-		return h.by(ctx, r.verdict)
-	}
 	v, err := c.recent(ctx)
 	if err != nil {
 		return nil, err

@@ -210,10 +210,7 @@ func (c *Client) routeJob(ctx context.Context, j Job) (*Verdict, *Item, Routing,
 	}
 	item := new(Item)
 	_, _ = rand.Read(item.ID[:]) // documented never to fail
-	// Any record will do, since its route has the whole bulletin.
-	if r, err := c.shortcut(ctx, askPublished, false); err == nil && c.stillLatest(ctx, r.verdict) {
-		return r.verdict, item, c.routing(ctx, r.verdict, nil), nil
-	}
+	c.PrefetchBulletin()
 	v, err := c.recent(ctx)
 	if err != nil {
 		return nil, nil, Routing{}, err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -43,14 +44,10 @@ var askPublished = Question{Kind: AskRecord, Record: nametree.Published.Key(cata
 // Lookup returns the published file at a path, or ErrNotFound if it is proved that there is none.
 // The latest verdict vouches for the answer, and Get reads the file by its ID.
 func (c *Client) Lookup(ctx context.Context, path string) (*Name, error) {
-	if r, err := c.shortcut(ctx, askPublished, false); err == nil {
-		if tree, err := c.publishedTree(ctx, r.verdict); err == nil {
-			if name, err := lookUpName(tree, r.verdict, path); err == nil && c.stillLatest(ctx, r.verdict) {
-				return name, nil
-			}
+	if c.lately() == nil {
+		if err := c.searchBesideNames(ctx, path); err != nil {
+			return nil, err
 		}
-	} else if errors.Is(err, errOnlyHint) {
-		defer c.prefetchNames(ctx, path)()
 	}
 	return readPublished(ctx, c, func(tree nametree.Tree, v *Verdict) (*Name, error) { return lookUpName(tree, v, path) })
 }
@@ -217,27 +214,36 @@ func (c *Client) treeUnder(ctx context.Context, v *Verdict, head nametree.Public
 	return nametree.Tree{Root: head.Root, Read: read, Cache: nodes}
 }
 
-// prefetchNames looks up a path by a hint, while the caller searches. The answer is thrown away. All that stays
-// is in the nameCache, or is kept under the hint's root, so a false hint changes nothing.
-func (c *Client) prefetchNames(ctx context.Context, path string) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
+// searchBesideNames finds the latest verdict, and meanwhile fetches what a look-up of a path needs by a shortcut's.
+// If those are the same verdict, it lets that finish.
+func (c *Client) searchBesideNames(ctx context.Context, path string) error {
+	fetching, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var guess atomic.Pointer[Verdict]
 	var running sync.WaitGroup
 	running.Go(func() {
-		r, err := c.shortcut(ctx, askPublished, true)
-		if err != nil {
-			return
-		}
-		head, err := c.fetchPublicHead(ctx, r.verdict)
-		if err != nil {
-			return
-		}
-		if file, found, _ := c.treeUnder(ctx, r.verdict, head, new(nametree.Cache)).File(path); found {
-			_, _ = c.proved.item(ctx, r.verdict, file.ID)
+		if r, err := c.shortcut(fetching, askPublished); err == nil {
+			guess.Store(r.verdict)
+			c.prefetchName(fetching, r.verdict, path)
 		}
 	})
-	return func() {
+	latest, err := c.recent(ctx)
+	if v := guess.Load(); err != nil || v == nil || v.Root != latest.Root {
 		cancel()
-		running.Wait()
+	}
+	running.Wait()
+	return err
+}
+
+// prefetchName looks up a path, and throws the answer away. All that stays is in the
+// nameCache, or is kept under the verdict's root, so a false or old verdict changes nothing.
+func (c *Client) prefetchName(ctx context.Context, v *Verdict, path string) {
+	head, err := c.fetchPublicHead(ctx, v)
+	if err != nil {
+		return
+	}
+	if file, found, _ := c.treeUnder(ctx, v, head, new(nametree.Cache)).File(path); found {
+		_, _ = c.proved.item(ctx, v, file.ID)
 	}
 }
 

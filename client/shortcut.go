@@ -14,8 +14,8 @@ import (
 // A search for the latest verdict asks a third of the auditors or all of them. A shortcut asks two, and
 // takes a verdict that is certified, is due by the clock, and is the newest that the bulletins of six more know of.
 //
-// If that is the recorded verdict, it will do for any look-up that finds something. A newer one is a hint:
-// retired keys may have signed it. It routes only reads by ID, whose bytes the ID verifies.
+// They may all be lying, and the clock may be slow. So a shortcut routes only reads by ID, whose bytes the ID verifies.
+// A verdict that is newer than the recorded one is a hint: retired keys may have signed it.
 
 const (
 	// shortcutPatience bounds the wait for the first answer.
@@ -26,9 +26,6 @@ const (
 
 // errNoShortcut means that a search is needed. Its cause does not matter, since the search reports its own.
 var errNoShortcut = errors.New("the auditors must be searched")
-
-// errOnlyHint is errNoShortcut for a caller that takes no hint, when the recorded verdict is not the one that is due.
-var errOnlyHint = fmt.Errorf("%w: a verdict is due", errNoShortcut)
 
 // shortcuts is what a client remembers from one shortcut to the next.
 type shortcuts struct {
@@ -45,13 +42,10 @@ type routed struct {
 
 // shortcut answers a Read or Record question without a search. The item is nil for a record, whose
 // proof is kept for Verdict.Records. An item that is not listed needs a search.
-func (c *Client) shortcut(ctx context.Context, q Question, takesHint bool) (routed, error) {
-	c.mu.Lock()
-	newest := c.newest
-	c.mu.Unlock()
+func (c *Client) shortcut(ctx context.Context, q Question) (routed, error) {
 	// With a fresh verdict there is no search to save. A route still spares an idle reader the whole bulletin.
-	fresh := newest != nil && c.heardLately(newest)
-	if fresh && (!takesHint || c.bulletins.Recent() || c.proved.items.Contains(provedKey[ItemID]{newest.Root, q.Item})) {
+	fresh := c.lately()
+	if fresh != nil && (c.bulletins.Recent() || c.proved.items.Contains(provedKey[ItemID]{fresh.Root, q.Item})) {
 		return routed{}, errNoShortcut
 	}
 	known, err := c.recorded(ctx)
@@ -62,19 +56,13 @@ func (c *Client) shortcut(ctx context.Context, q Question, takesHint bool) (rout
 		return routed{}, errNoShortcut
 	}
 	oldest, err := c.oldestShortcut(known)
-	switch behind := known == nil || known.Epoch < oldest; {
-	case err != nil || behind && fresh:
+	if behind := known == nil || known.Epoch < oldest; err != nil || behind && fresh != nil {
 		return routed{}, errNoShortcut
-	case behind && !takesHint:
-		return routed{}, errOnlyHint
 	}
 	for range 2 { // the bulletin may tell of a newer verdict
 		r, err := c.askShortcut(ctx, q, known, oldest)
 		if err != nil {
 			return routed{}, err
-		}
-		if r.verdict.hint && !takesHint {
-			break
 		}
 		var holders []ProviderID
 		if r.item != nil {
@@ -94,10 +82,15 @@ func (c *Client) shortcut(ctx context.Context, q Question, takesHint bool) (rout
 	return routed{}, errNoShortcut
 }
 
-// stillLatest gives the slowest auditors their time to tell of a newer verdict than a shortcut's. Only a read by ID need not wait for that.
-func (c *Client) stillLatest(ctx context.Context, v *Verdict) bool {
-	c.bulletins.Await(ctx)
-	return ctx.Err() == nil && !c.bulletins.Doubts(&v.head.Header)
+// lately returns the newest verdict in memory if the servers were heard lately, and else nil.
+func (c *Client) lately() *Verdict {
+	c.mu.Lock()
+	newest := c.newest
+	c.mu.Unlock()
+	if newest == nil || !c.heardLately(newest) {
+		return nil
+	}
+	return newest
 }
 
 // oldestShortcut returns the least epoch that a shortcut may go by. For a moment after a cutoff that

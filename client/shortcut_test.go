@@ -156,28 +156,30 @@ func TestASmallCodedItemIsReadPastASilentOrSuspendedHolder(t *testing.T) {
 	}
 }
 
-func TestLookUpsAndJobsMakeNoSearchWhileTheRecordedVerdictIsTheLatest(t *testing.T) {
+func TestALookUpFetchesTheNamesBesideItsSearch(t *testing.T) {
 	w, o := newCodedWorld(t), client.Options{StateDir: t.TempDir()}
 	w.publishIn(w.Mesh, "a/b", w.data)
 	w.pass(1)
 	w.post(client.Down)
-	for round, searches := range []bool{true, false} {
-		for name, call := range map[string]func(*client.Client) error{
-			"Lookup": func(c *client.Client) error { return second(c.Lookup(t.Context(), "a/b")) },
-			"Size":   func(c *client.Client) error { return second(c.Size(t.Context(), content.ID(w.data))) },
-			"Run with no input": func(c *client.Client) error {
-				_, _ = c.Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, NoInput: true}) // these auditors take no manifest
-				return nil
-			},
-			"Run": func(c *client.Client) error {
-				return second(c.Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.data)}))
-			},
-		} {
-			auditors := w.watch(new(intake).before(w.Handler()))
-			err := call(w.open(client.Options{StateDir: filepath.Join(o.StateDir, name)}))
-			if err != nil || auditors.searched() != searches {
-				t.Errorf("%s, round %d: %v, after asking for %q", name, round, err, auditors.paths)
+	for _, who := range []string{"new", "returning"} {
+		must(0, os.RemoveAll(filepath.Join(o.StateDir, "names")))
+		read, mux := make(chan struct{}), http.NewServeMux()
+		noteRead := sync.OnceFunc(func() { close(read) })
+		w.providers[0].serve(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			noteRead()
+			w.daemons[0].ServeHTTP(out, r)
+		}))
+		mux.Handle("/", w.Handler())
+		mux.HandleFunc("/"+layout.Latest, func(out http.ResponseWriter, r *http.Request) {
+			select {
+			case <-read:
+				w.Handler().ServeHTTP(out, r)
+			case <-r.Context().Done():
 			}
+		})
+		auditors := w.watch(mux)
+		if v, err := w.open(o).Lookup(t.Context(), "a/b"); err != nil || v.ID != content.ID(w.data) || !auditors.searched() {
+			t.Errorf("a %s client gets %+v and %v", who, v, err)
 		}
 	}
 }
@@ -462,26 +464,64 @@ func TestASlowClockLetsNoLiarVouchForAnOldVerdict(t *testing.T) {
 	}
 }
 
-// A search hears over a third of the auditors, and a shortcut up to eight.
-//
-// Limit (faults): If a client's clock is so slow that its recorded verdict seems the latest, and the six to eight auditors
-// that it hears all replay that verdict, it takes a path or routes a job by it. With a third lying, that is at most one command in 729.
-// To avoid it: Keep the clock right.
-func TestLimitASlowClockAndEightLiarsKeepAWithdrawnPath(t *testing.T) {
-	w, o := newCodedWorld(t), client.Options{StateDir: t.TempDir()}
-	w.publishIn(w.Mesh, "a/b", w.data)
-	w.pass(1)
-	must(w.open(o).Latest(t.Context()))
+// replayToShortcuts records a verdict in a state folder, and lets change lead to another. The clients' clock then stays behind,
+// and whoever is asked for a route or a bulletin replays the recorded verdict. So only a search hears of the new one.
+func (w *world) replayToShortcuts(change func()) (open func() *client.Client) {
+	recorded := w.t.TempDir()
+	must(w.open(client.Options{StateDir: recorded}).Latest(w.t.Context()))
 	slowClock := w.now()
 	liar, mux := w.frozen(slowClock), http.NewServeMux()
-	w.publishIn(w.Mesh, "a/c", w.small)
+	change()
 	w.pass(1)
 	w.skew.Add(int64(slowClock.Sub(w.now())))
-	mux.Handle("/", w.Handler())
+	mux.Handle("/", new(intake).before(w.Handler()))
 	mux.Handle("/"+layout.Route, liar)
 	mux.Handle("/"+layout.Bulletin, liar)
 	w.watch(mux)
-	knownbug.Expect(t, second(w.open(o).Lookup(t.Context(), "a/b")) == nil, "the path is found")
+	return func() *client.Client {
+		state := filepath.Join(w.t.TempDir(), "state")
+		must(0, os.CopyFS(state, os.DirFS(recorded)))
+		return w.open(client.Options{StateDir: state})
+	}
+}
+
+func TestNoPathSizeOrJobGoesByASupersededVerdictThoughTheClockIsSlow(t *testing.T) {
+	w := newCodedWorld(t)
+	id := content.ID(w.data)
+	w.publishIn(w.Mesh, "a/b", w.data)
+	w.pass(1)
+	open := w.replayToShortcuts(func() {
+		w.publishIn(w.Mesh, "a/c", w.small)
+		w.Change(t, catalog.Draft{Drop: []client.ItemID{id}})
+	})
+	for name, err := range map[string]error{
+		"Lookup": second(open().Lookup(t.Context(), "a/b")),
+		"Size":   second(open().Size(t.Context(), id)),
+		"Open":   second(open().Open(t.Context(), id)),
+		"Run":    second(open().Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: id})),
+	} {
+		if !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("%s of what is gone gives %v", name, err)
+		}
+	}
+	c := open()
+	_, _ = c.Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, NoInput: true}) // these auditors take no manifest
+	if c.RecordedEpoch() != w.Last.Epoch {
+		t.Error("a job with no input went by verdict", c.RecordedEpoch())
+	}
+}
+
+// A search hears over a third of the auditors, and a shortcut at least nine of eleven.
+//
+// Limit (faults): If a client's clock is so slow that an old verdict seems the latest, and all the auditors that a read by ID hears
+// replay it, that read can still fetch an item which has been dropped since. Its bytes are right. With a third lying, that is at most one read in 729.
+// To avoid it: Keep the clock right.
+func TestLimitASlowClockAndLiarsLetAReadByIDFetchADroppedItem(t *testing.T) {
+	w := newWorld(t)
+	id := content.ID(w.data)
+	w.pass(1)
+	open := w.replayToShortcuts(func() { w.Change(t, catalog.Draft{Drop: []client.ItemID{id}}) })
+	knownbug.Expect(t, second(open().Get(t.Context(), id, io.Discard)) == nil, "the item is read")
 }
 
 // slowlyHonest has the auditors answer after 700 ms, and all other servers replay at once.

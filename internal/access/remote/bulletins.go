@@ -56,19 +56,6 @@ func (b *Bulletins) Recent() bool {
 	return last != nil && b.pool.Now().Sub(last.began).Abs() < roundLifetime
 }
 
-// Await returns once the servers that were last asked have had all of their time.
-func (b *Bulletins) Await(ctx context.Context) {
-	b.offers.mu.Lock()
-	last, heard := b.offers.round, b.offers.heard
-	b.offers.mu.Unlock()
-	if last != nil && b.pool.Now().Sub(heard).Abs() >= roundLifetime {
-		select {
-		case <-last.ended.Done():
-		case <-ctx.Done():
-		}
-	}
-}
-
 // Cancel ends the requests that run in the background. The reader remains usable.
 func (b *Bulletins) Cancel() { b.offers.cancel() }
 
