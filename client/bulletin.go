@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
-	"github.com/auditmesh/auditmesh/internal/format/verdict"
 )
 
 // ErrNoBulletin means that no server gave a bulletin as new as the newest that the client has used.
@@ -182,22 +181,11 @@ func firstHolders(item *Item) (providers []ProviderID) {
 
 // routing returns what a fresh bulletin says of some providers, or with none of all.
 func (c *Client) routing(ctx context.Context, v *Verdict, providers []ProviderID) Routing {
-	return c.routingBy(ctx, v, providers, c.bulletins.About)
-}
-
-// readRouting is routing for a read, which loses less at a suspended holder than by waiting for a silent auditor.
-func (c *Client) readRouting(ctx context.Context, v *Verdict, providers []ProviderID) Routing {
-	return c.routingBy(ctx, v, providers, c.bulletins.ForRead)
-}
-
-func (c *Client) routingBy(
-	ctx context.Context, v *Verdict, providers []ProviderID, find func(context.Context, *verdict.Header, bulletin.Serial, []ProviderID) (*bulletin.Excerpt, error),
-) Routing {
 	ctx, cancel := context.WithTimeout(ctx, bulletinPatience)
 	defer cancel()
 	var b *Bulletin
 	err := c.advanceBulletin(func(floor bulletin.Serial) (bulletin.Serial, error) {
-		excerpt, err := find(ctx, &v.head.Header, floor, providers)
+		excerpt, err := c.bulletins.About(ctx, &v.head.Header, floor, providers)
 		if err != nil {
 			return floor, err
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // A search for the latest verdict asks a third of the auditors or all of them. A shortcut asks two, and
-// takes a verdict that is certified, is due by the clock, and is the newest that the bulletins of six more know of.
+// takes a verdict that is certified, is due by the clock, and is the newest that the bulletins of nine more know of.
 //
 // They may all be lying, and the clock may be slow. So a shortcut routes only reads by ID, whose bytes the ID verifies.
 // A verdict that is newer than the recorded one is a hint: retired keys may have signed it.
@@ -68,7 +68,7 @@ func (c *Client) shortcut(ctx context.Context, q Question) (routed, error) {
 		if r.item != nil {
 			holders = firstHolders(r.item)
 		}
-		if r.routing = c.readRouting(ctx, r.verdict, holders); r.routing.Bulletin == nil {
+		if r.routing = c.routing(ctx, r.verdict, holders); r.routing.Bulletin == nil {
 			break
 		}
 		if oldest = r.routing.Bulletin.Epoch; oldest > r.verdict.Epoch {

@@ -109,7 +109,7 @@ func (r *stripeRead) find(ctx context.Context, id StripeID) (_ shards.Stripe, er
 func (r *stripeRead) lookUp(ctx context.Context, id StripeID) (*Stripe, error) {
 	if b := r.routing.Bulletin; b != nil && len(b.Entries) < b.Listed {
 		news := make(chan Routing)
-		go func() { news <- r.verdict.client.readRouting(ctx, r.verdict, nil) }()
+		go func() { news <- r.verdict.client.routing(ctx, r.verdict, nil) }()
 		defer func() { r.routing = <-news }()
 	}
 	return r.held.stripe(ctx, r.verdict, id)

@@ -69,8 +69,8 @@ type offers struct {
 
 // refresh begins a round, unless the last one is under way or began just now.
 // A round that asked an earlier roster does not count.
-// If the caller is asking for a route, which will bring the list or a proof, the others need send only heads.
-func (o *offers) refresh(headsOnly bool) {
+// If the caller is asking for a route, the round is wide. That will bring the list or a proof, so the others need send only heads.
+func (o *offers) refresh(withRoute bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := o.pool.options.Now()
@@ -90,11 +90,11 @@ func (o *offers) refresh(headsOnly bool) {
 	round := newOfferRound(o.pool)
 	o.round, o.causes = round, map[Server]error{}
 	size := offerBytes
-	if headsOnly || o.long {
+	if withRoute || o.long {
 		size = min(headBytes+(3*o.pool.faultyCount()+10)/8, offerBytes)
 	}
 	var requests sync.WaitGroup
-	for _, s := range o.choose(now) {
+	for _, s := range o.choose(now, round, withRoute) {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		o.flying[s] = cancel
 		requests.Go(func() {
@@ -111,8 +111,12 @@ func (o *offers) refresh(headsOnly bool) {
 	}()
 }
 
-// choose returns the servers to ask. An auditor that has yet to answer the last round is replaced.
-func (o *offers) choose(now time.Time) []Server {
+// choose gives a round its servers, and returns those to ask for an offer. An auditor that has yet to answer the last round is replaced.
+func (o *offers) choose(now time.Time, round *offerRound, wide bool) []Server {
+	size := maxWatched
+	if wide {
+		size = wideSample
+	}
 	if now.Sub(o.drawn).Abs() > sampleLifetime {
 		o.sample, o.drawn = nil, now
 	}
@@ -121,11 +125,15 @@ func (o *offers) choose(now time.Time) []Server {
 	o.sample = slices.DeleteFunc(o.sample, func(s Server) bool { return !slices.Contains(servers, s) })
 	shuffle(servers)
 	for _, s := range servers {
-		if len(o.sample) < maxWatched && !slices.Contains(o.sample, s) && !slices.Contains(named, s) {
+		if len(o.sample) < size && !slices.Contains(o.sample, s) && !slices.Contains(named, s) {
 			o.sample = append(o.sample, s)
 		}
 	}
-	return slices.DeleteFunc(slices.Concat(named, o.sample), busy)
+	round.drawn = slices.Clone(o.sample[:min(size, len(o.sample))])
+	asked := round.drawn[:min(wideEnough, len(round.drawn))]
+	round.routers = round.drawn[len(asked):]
+	round.awaited = slices.DeleteFunc(slices.Clone(named), busy)
+	return slices.Concat(round.awaited, asked)
 }
 
 func (o *offers) hear(ctx context.Context, s Server, got offer, err error) {
@@ -160,8 +168,8 @@ func (o *offers) add(got offer) {
 }
 
 // recent reports whether callers can use the offers without waiting.
-func (o *offers) recent(headsOnly bool) (*offerRound, bool) {
-	o.refresh(headsOnly)
+func (o *offers) recent(withRoute bool) (*offerRound, bool) {
+	o.refresh(withRoute)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.round, o.pool.options.Now().Sub(o.heard).Abs() < roundLifetime
@@ -182,23 +190,19 @@ func (o *offers) reject(s Server, cause error) {
 
 // await returns once the offers are recent. It leaves a caller with a deadline
 // a quarter of its time, in which to use the earlier offers.
-func (o *offers) await(ctx context.Context, hurried bool) error {
+func (o *offers) await(ctx context.Context) error {
 	round, recent := o.recent(false)
 	if recent {
 		return ctx.Err()
-	}
-	ended := round.ended
-	if hurried {
-		ended = round.mostlyEnded
 	}
 	var short <-chan time.Time
 	if deadline, ok := ctx.Deadline(); ok {
 		short = time.After(time.Until(deadline) / 4 * 3)
 	}
 	select {
-	case <-ended.Done():
+	case <-round.ended.Done():
 		if round.roster != o.pool.rosterNumber() {
-			return o.await(ctx, hurried)
+			return o.await(ctx)
 		}
 	case <-short:
 	case <-ctx.Done():

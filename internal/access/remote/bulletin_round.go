@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,11 +14,12 @@ import (
 // The first answer is not enough, since it may be a liar's old bulletin.
 const roundPatience = 750 * time.Millisecond
 
-// A read that meets a suspended holder loses a quarter of a second, so it should not wait long for a silent auditor.
-// Each offer after the first takes patienceStep off its wait, down to leastPatience once it has maxWatched.
+// A read should not wait for a silent auditor, and liars may be the quickest. So a round that comes with a route draws
+// wideSample auditors, and ends once wideEnough have made an offer. If a third are faulty, that many of
+// them are so for one client in 729, just as all of maxWatched are.
 const (
-	patienceStep  = roundPatience / (maxWatched - 1)
-	leastPatience = 60 * time.Millisecond
+	wideSample = wideEnough + routesAtOnce
+	wideEnough = 9
 )
 
 // An offerRound decides when callers have waited long enough for one round of requests.
@@ -26,52 +28,51 @@ type offerRound struct {
 	roster int // the pool's rosterNumber then
 	ended  context.Context
 	end    context.CancelFunc
-	// mostlyEnded is for a caller in a hurry. It ends no later than ended.
-	mostlyEnded context.Context
-	endMostly   context.CancelFunc
 	// answered is closed at the first answer.
 	answered chan struct{}
 	// enough servers that offer the same bulletin end the round at once.
 	enough int
+	// drawn are the random auditors whose offers count towards wideEnough.
+	// The last of them, routers, are asked only for a route, which brings an offer.
+	drawn, routers []Server
 
 	mu      sync.Mutex
 	first   time.Time // of the answers
 	offered map[Server]bulletin.Serial
+	awaited []Server // the named servers that have yet to answer or fail
+	counted int      // offers by the drawn
 }
 
 func newOfferRound(p *Pool) *offerRound {
 	r := &offerRound{began: p.Now(), roster: p.rosterNumber(), enough: p.allButFaulty(), answered: make(chan struct{}), offered: map[Server]bulletin.Serial{}}
 	r.ended, r.end = context.WithCancel(context.Background())
-	r.mostlyEnded, r.endMostly = context.WithCancel(r.ended)
 	return r
 }
 
 // hear takes the result of one request.
 func (r *offerRound) hear(s Server, got offer, err error) {
-	if _, refused := errors.AsType[*StatusError](err); err != nil && !refused {
-		return
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.first.IsZero() {
+	r.awaited = slices.DeleteFunc(r.awaited, func(named Server) bool { return named == s })
+	if _, refused := errors.AsType[*StatusError](err); (err == nil || refused) && r.first.IsZero() {
 		r.first = time.Now()
 		close(r.answered)
 		time.AfterFunc(roundPatience, r.end)
 	}
-	if err != nil {
-		return
-	}
-	r.offered[s] = got.head.Serial
 	same := 0
-	for _, serial := range r.offered {
-		if serial == got.head.Serial {
-			same++
+	if err == nil {
+		if _, again := r.offered[s]; !again && slices.Contains(r.drawn, s) {
+			r.counted++
+		}
+		r.offered[s] = got.head.Serial
+		for _, serial := range r.offered {
+			if serial == got.head.Serial {
+				same++
+			}
 		}
 	}
-	if same >= r.enough {
+	if same >= r.enough || r.counted >= wideEnough && len(r.awaited) == 0 {
 		r.end()
-	} else if others := time.Duration(len(r.offered) - 1); others > 0 {
-		time.AfterFunc(max(roundPatience-others*patienceStep, leastPatience)-time.Since(r.first), r.endMostly)
 	}
 }
 

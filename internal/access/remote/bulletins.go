@@ -69,15 +69,7 @@ func (b *Bulletins) Whole(ctx context.Context, trusted *verdict.Header, floor bu
 // fetches at most a proof. A caller that comes again is better served by the whole list.
 // With no providers, it gives every entry.
 func (b *Bulletins) About(ctx context.Context, trusted *verdict.Header, floor bulletin.Serial, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
-	return b.about(ctx, bulletinSearch{pool: b.pool, trusted: trusted, floor: floor}, providers)
-}
-
-// ForRead is About for a read, which waits less for the slowest servers.
-func (b *Bulletins) ForRead(ctx context.Context, trusted *verdict.Header, floor bulletin.Serial, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
-	return b.about(ctx, bulletinSearch{pool: b.pool, trusted: trusted, floor: floor, hurried: true}, providers)
-}
-
-func (b *Bulletins) about(ctx context.Context, search bulletinSearch, providers []mesh.ProviderID) (*bulletin.Excerpt, error) {
+	search := bulletinSearch{pool: b.pool, trusted: trusted, floor: floor}
 	b.mu.Lock()
 	if len(providers) > 0 && len(providers) <= bulletin.MaxAsked {
 		search.providers, search.asksForProof, b.proved = providers, !b.proved, true
@@ -96,7 +88,7 @@ func (b *Bulletins) about(ctx context.Context, search bulletinSearch, providers 
 // find fetches the newest offer that is newer than the kept bulletin. The kept one answers
 // if there is none, if none is made good, or while another caller is fetching.
 func (b *Bulletins) find(ctx context.Context, search bulletinSearch) (fetchedBulletin, error) {
-	if err := b.offers.await(ctx, search.hurried); err != nil {
+	if err := b.offers.await(ctx); err != nil {
 		return fetchedBulletin{}, err
 	}
 	select {
@@ -191,7 +183,6 @@ type bulletinSearch struct {
 	providers []mesh.ProviderID // if there are any, a proof about them will do
 	// asksForProof allows a request for that. Otherwise it must have come with a route.
 	asksForProof bool
-	hurried      bool
 }
 
 func (q bulletinSearch) admits(head *bulletin.Head) error {

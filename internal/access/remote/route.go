@@ -57,6 +57,9 @@ func (b *Bulletins) Route(ctx context.Context, search RouteSearch) (Route, error
 		err    error
 	}
 	round, _ := b.offers.recent(true)
+	// An answer that comes too late for the route still counts as an offer.
+	requests, endRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(round.ended, endRequests)
 	results, failures := make(chan result, routeTries), new(Unserved)
 	var asked []Server
 	askNext := func(candidates []Server) {
@@ -66,8 +69,12 @@ func (b *Bulletins) Route(ctx context.Context, search RouteSearch) (Route, error
 		}
 		asked = append(asked, candidates[i])
 		go func() {
-			route, err := b.askRoute(ctx, candidates[i], search)
-			results <- result{candidates[i], route, err}
+			r := result{server: candidates[i]}
+			var sent proof.Route
+			if sent, r.err = b.askRoute(requests, r.server, search.Question); r.err == nil && ctx.Err() == nil {
+				r.route, r.err = b.checkRoute(ctx, r.server, search, sent)
+			}
+			results <- r
 		}()
 	}
 	atOnce := routesAtOnce
@@ -75,13 +82,13 @@ func (b *Bulletins) Route(ctx context.Context, search RouteSearch) (Route, error
 		atOnce = 1
 	}
 	for range atOnce {
-		askNext(b.pool.Servers())
+		askNext(b.firstForRoutes(round))
 	}
 	go b.pool.Prepare(search.Trusted)
 	for answered, hedge := round.answered, (<-chan time.Time)(nil); len(failures.Causes) < len(asked); {
 		select {
 		case r := <-results:
-			if r.err != nil && ctx.Err() != nil {
+			if ctx.Err() != nil {
 				return Route{}, ctx.Err()
 			}
 			if b.pool.rank(r.server, r.err == nil); r.err == nil {
@@ -101,6 +108,15 @@ func (b *Bulletins) Route(ctx context.Context, search RouteSearch) (Route, error
 	return Route{}, failures
 }
 
+// firstForRoutes returns the servers, beginning with the named ones that rank first, and then a round's routers.
+func (b *Bulletins) firstForRoutes(round *offerRound) []Server {
+	servers, named := b.pool.Servers(), b.pool.Named()
+	if i := slices.IndexFunc(servers, func(s Server) bool { return !slices.Contains(named, s) }); i >= 0 {
+		return slices.Insert(servers, i, round.routers...)
+	}
+	return servers
+}
+
 // likeliest returns the servers, beginning with those that have offered the newest bulletin. They are up, and connected.
 func (b *Bulletins) likeliest() (servers []Server) {
 	for _, o := range b.offers.newestFirst() {
@@ -109,19 +125,24 @@ func (b *Bulletins) likeliest() (servers []Server) {
 	return append(servers, b.pool.Servers()...)
 }
 
-func (b *Bulletins) askRoute(ctx context.Context, s Server, search RouteSearch) (Route, error) {
-	data, err := s.Get(ctx, layout.Route+"?"+search.Question.String(), proof.MaxRouteBytes)
+// askRoute returns a server's answer unchecked, and takes its bulletin as an offer.
+func (b *Bulletins) askRoute(ctx context.Context, s Server, q proof.Question) (proof.Route, error) {
+	data, err := s.Get(ctx, layout.Route+"?"+q.String(), proof.MaxRouteBytes)
 	if err != nil {
-		return Route{}, err
+		return proof.Route{}, err
 	}
 	sent, err := proof.DecodeRoute(data)
 	if err != nil {
-		return Route{}, err
+		return proof.Route{}, err
 	}
 	if got, err := s.offerIn(sent); err == nil {
 		b.offers.add(got)
 	}
-	route := Route{Charter: search.Charter}
+	return sent, nil
+}
+
+func (b *Bulletins) checkRoute(ctx context.Context, s Server, search RouteSearch, sent proof.Route) (route Route, err error) {
+	route.Charter = search.Charter
 	if route.Head, err = verdict.DecodeHead(sent.Head); err != nil {
 		return Route{}, err
 	}

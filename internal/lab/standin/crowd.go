@@ -33,7 +33,7 @@ const (
 	rushFactor = 8
 	coldShare  = 0.7
 	// What one look-up asks of the mesh, as client.Get does from a new process.
-	routesEach, routesInRush, offersEach = 2, 1, 6
+	routesEach, routesInRush, offersEach = 2, 1, 9
 	clientsRush                          = 20 * time.Second // after a cutoff
 	offerRange                           = "bytes=0-230"
 	// suspendedShare of the providers are in the bulletin.
