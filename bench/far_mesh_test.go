@@ -77,6 +77,7 @@ type farMesh struct {
 	auditors      [farAuditors]atomic.Pointer[http.Handler]
 	// What the auditors were asked, and the bytes both ways above TCP.
 	requests, bytes atomic.Int64
+	hung            atomic.Pointer[hangingListener]
 }
 
 // newFarMesh starts the servers. If it is guarded, the auditors use TLS, and the daemons are behind relays.
@@ -94,8 +95,9 @@ func newFarMesh(t *testing.T, guarded bool) *farMesh {
 		founders.Genesis.Charter.Roster[i].URL = m.startAuditor(i, secure)
 	}
 	store, providers := must(folderstore.Open(t.TempDir())), stripetest.Daemons(m.rand, *farProviders)
-	m.startHolders(store, providers[:farHolders], guarded)
+	listeners := m.listenAsHolders(providers[:farHolders], guarded)
 	m.Mesh = publishtest.New(t, must(catalogtest.Build(t.TempDir(), founders, providers, catalogtest.Uneven(*farItems, len(providers), 3))))
+	m.startHolders(store, listeners)
 	m.addFiles(store)
 
 	for epoch := range epochs - 1 {
@@ -111,9 +113,10 @@ func newFarMesh(t *testing.T, guarded bool) *farMesh {
 	site := httptest.NewServer(mux)
 	t.Cleanup(site.Close)
 	m.pass()
-	m.honest, m.outdated, m.outdatedURL = m.Handler(), mux, site.URL
+	m.honest, m.outdated, m.outdatedURL = takingRecords(m.Handler()), takingRecords(mux), site.URL
 	m.env = append(m.env, "AUDITMESH_GENESIS="+m.Published.Path(layout.Genesis), "AUDITMESH_ALLOW="+farNetwork)
 	m.postBulletins()
+	m.prepareJobs()
 	return m
 }
 
@@ -192,12 +195,11 @@ func (c countedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// startHolders starts a daemon for each provider, and lists its address. All share one store.
-func (m *farMesh) startHolders(store storage.Store, holders []catalog.Provider, relayed bool) {
+// listenAsHolders gives each provider its key and its address.
+func (m *farMesh) listenAsHolders(holders []catalog.Provider, relayed bool) (listeners []net.Listener) {
 	known := map[keys.SignKey]bool{}
-	for i := range holders {
-		holders[i].Key = catalogtest.ProviderKey(holders[i].ID).Public().Sign
-		known[holders[i].Key] = true
+	for _, h := range catalogtest.WithJobs(holders) {
+		known[h.Key] = true
 	}
 	var relays []string
 	for relayed && len(relays) < 2 {
@@ -211,18 +213,31 @@ func (m *farMesh) startHolders(store storage.Store, holders []catalog.Provider, 
 	for i := range holders {
 		secret := catalogtest.ProviderKey(holders[i].ID)
 		listener, address := listenFar()
-		daemon := provider.NewServer(provider.Config{Store: store, Secret: secret, Authority: provider.ArchiveOnly(holders[i].Key), Log: discard})
 		holders[i].URL = "http://" + address
 		if relayed {
 			reached[i] = reach.Start(reach.Config{Secret: secret, Listener: listener, Pinned: relays, Allow: must(fetch.ParseAllow([]string{farNetwork})), Log: discard})
 			listener = reached[i]
 		}
-		go func() { _ = daemon.Serve(m.Context(), listener, nil) }()
+		if *farHang {
+			listener = &hangingListener{listener, &m.hung}
+		}
+		listeners = append(listeners, listener)
 	}
 	for i, l := range reached {
 		if l != nil {
 			holders[i].URL = must(l.Next(m.Context(), ""))
 		}
+	}
+	return listeners
+}
+
+// startHolders starts a daemon at each provider's listener. All share one store.
+func (m *farMesh) startHolders(store storage.Store, listeners []net.Listener) {
+	authority := provider.NewAuthority(m.Genesis)
+	for i, listener := range listeners {
+		secret := catalogtest.ProviderKey(mesh.ProviderID(i))
+		daemon := provider.NewServer(provider.Config{Store: store, Secret: secret, Authority: authority, Jobs: 1, Log: discard})
+		go func() { _ = daemon.Serve(m.Context(), listener, nil) }()
 	}
 }
 

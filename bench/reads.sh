@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# reads.sh [FLAGS...]: times whole 'get' commands against 300 auditors' addresses, with round trips of 100 ms.
-# The flags are those of far_mesh_test.go, and -program. It needs root, and works in a network namespace of its own.
+# reads.sh [FLAGS...]: times whole 'get' and 'job run' commands against 300 auditors' addresses, with round trips of 100 ms.
+# The flags are those of far_*_test.go and reads_test.go, and -program. It needs root, and works in a network namespace of its own.
 set -euo pipefail
 cd "$(dirname "$0")"
 built=$(mktemp -d)

@@ -25,7 +25,7 @@ var (
 	farRows  = flag.String("rows", "", "a regular expression that selects rows of TestSmallReads")
 )
 
-// TestSmallReads times whole 'get' commands for files of up to 10 kB, and counts what each asks of the auditors.
+// TestSmallReads times whole 'get' and 'job run' commands for files of up to 10 kB, and counts what each asks of the auditors.
 func TestSmallReads(t *testing.T) {
 	if !*far {
 		t.Skip("reads.sh runs it")
@@ -43,7 +43,7 @@ func TestSmallReads(t *testing.T) {
 	} {
 		t.Run(day.name, func(t *testing.T) {
 			var m *farMesh
-			for _, what := range []string{"copies", "coded", "path"} {
+			for _, what := range []string{"copies", "coded", "path", "job"} {
 				for _, who := range []string{"returning", "after a verdict", "new"} {
 					name := fmt.Sprintf("%s; %s; %s", day.name, what, who)
 					if !regexp.MustCompile(*farRows).MatchString(name) {
@@ -90,6 +90,9 @@ func (m *farMesh) spoil(count int, bad func(*farMesh) http.Handler) {
 func (m *farMesh) stateOf(who, what string) string {
 	dir := m.TempDir()
 	m.spoil(0, nil)
+	if what == "job" { // no job runs by an old verdict, and a path leaves the same record
+		what = "path"
+	}
 	switch who {
 	case "returning":
 		m.run(io.Discard, "get", m.nameOf(what, 0), "--state", dir)
@@ -113,6 +116,17 @@ func (m *farMesh) nameOf(what string, i int) any {
 	return content.ID(m.fileOf(what, i))
 }
 
+// use runs one command on file i, and checks its output.
+func (m *farMesh) use(what string, i int) cost {
+	if what == "job" {
+		return m.countWords(m.fileOf(what, i))
+	}
+	got := &checker{left: m.fileOf(what, i)}
+	took := m.run(got, "get", m.nameOf(what, i))
+	m.expect(got.right(), "get gave wrong bytes")
+	return took
+}
+
 // timeReads gives each command its own copy of a state folder.
 func (m *farMesh) timeReads(name, what, state string, spoil func()) {
 	var walls, cpus []time.Duration
@@ -123,10 +137,7 @@ func (m *farMesh) timeReads(name, what, state string, spoil func()) {
 		must(0, os.CopyFS(m.path("state"), os.DirFS(state)))
 		m.requests.Store(0)
 		m.bytes.Store(0)
-		i := 1 + m.rand.IntN(farFiles-1)
-		got := &checker{left: m.fileOf(what, i)}
-		took := m.run(got, "get", m.nameOf(what, i))
-		m.expect(got.right(), "get gave wrong bytes")
+		took := m.use(what, 1+m.rand.IntN(farFiles-1))
 		time.Sleep(60 * time.Millisecond) // its last requests are on their way
 		walls, cpus = append(walls, took.wall), append(cpus, took.cpu)
 		requests, bytes = append(requests, m.requests.Load()), append(bytes, m.bytes.Load())
