@@ -59,7 +59,7 @@ func (b *Bulletins) Route(ctx context.Context, search RouteSearch) (Route, error
 	round, _ := b.offers.recent(true)
 	// An answer that comes too late for the route still counts as an offer.
 	requests, endRequests := context.WithCancel(context.WithoutCancel(ctx))
-	defer context.AfterFunc(round.ended, endRequests)
+	defer func() { context.AfterFunc(round.ended, endRequests) }()
 	results, failures := make(chan result, routeTries), new(Unserved)
 	var asked []Server
 	askNext := func(candidates []Server) {
