@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -19,11 +20,18 @@ import (
 func (g *Gateway) serveItem(w *answer, r *http.Request, file client.Name, changed time.Time) error {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	size := int64(file.Size)
+	size, ranges := int64(file.Size), parseRanges(r.Header.Get("Range"))
+	body := g.newReader(ctx, file.ID, size, rangeEnds(ranges))
+	// A name can outlast its item, as when a withdrawal is cut short. No cache may then serve it, here or at a proxy.
+	if size > 0 {
+		if _, err := body.open(); errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
 	w.Header().Set("ETag", etag(file.ID))
 	w.Header().Set("Content-Type", inertType(cmp.Or(w.Header().Get("Content-Type"), mime.TypeByExtension(path.Ext(file.Path)))))
-	out, ranges := &contentWriter{answer: w}, parseRanges(r.Header.Get("Range"))
-	http.ServeContent(out, forServeContent(r, ranges), "", changed, g.newReader(ctx, file.ID, size, rangeEnds(ranges)))
+	out := &contentWriter{answer: w}
+	http.ServeContent(out, forServeContent(r, ranges), "", changed, body)
 
 	// ServeContent ignores every range of an empty file. Amazon's SDK for Go then asks for the next one, without end.
 	ifRange := r.Header.Get("If-Range")

@@ -243,3 +243,20 @@ func TestCachesMayKeepAFileBrieflyButNoListingOrError(t *testing.T) {
 		}
 	}
 }
+
+// A withdrawal may be cut short after its record, and so leave the name.
+func TestAPathWhoseItemIsGoneIsNotServedFromTheCache(t *testing.T) {
+	g := newRig(t, 8*blockSize)
+	id := g.publish("b/f", randomBytes(1000))
+	for range 3 {
+		get(g.s3 + "/b/f")
+	}
+	g.change(func() { delete(g.items, id) })
+	for _, url := range []string{g.plain + "/files/b/f", g.s3 + "/b/f"} {
+		for name, got := range map[string]reply{"GET": get(url), "HEAD": ask(http.MethodHead, url), "a proxy's check": get(url, "If-None-Match", etag(id))} {
+			if got.status != http.StatusServiceUnavailable || got.header.Get("Cache-Control") != "no-store" {
+				t.Errorf("%s of %s gave %d with %v", name, url, got.status, got.header)
+			}
+		}
+	}
+}

@@ -68,7 +68,6 @@ func (r *reader) readOnce(p []byte) (int, error) {
 		return 0, err
 	}
 	if r.stream == nil {
-		// It is opened even if the cache has these bytes, since a later verdict may not list it.
 		item, err := r.open()
 		if n := r.gateway.cache.read(p, r.id, r.offset); n > 0 {
 			return n, nil
