@@ -70,3 +70,27 @@ So invariants 5 and 7 have no seeded test that fails, and neither have the read-
 
 Two invariants are not as first stated. The same items give a retired stripe's ID again. And a retired stripe's shards are pruned on the archive's word, after a week.
 Recovery from the key has a seeded test, but no code of its own to remove. That an old client gives an error, and never "absent", has no test for stripes: it cannot read the charter at all.
+
+### The check repeated
+
+Another tester, who wrote none of the stripes' code either, repeated this at `dcae3c9b` with other removals. Invariants 4 and 5 had seeded tests by then.
+The read-back, the check of a rebuilt shard's ID and invariant 12 had only fixed cases, so the three tests marked † were added. **Each invariant now has a seeded test that fails without its protection.**
+
+| invariant | removed or broken | the seeded test that fails |
+|---|---|---|
+| 1 | one bit of decoding | `TestAnyKShardsGiveEveryByteAndEveryOtherShard` |
+| 2 | the check against the item's ID | `TestNoWrongByteIsGivenOut` |
+| 3 | the result of the read-back | `TestNoStripeIsListedWithParityThatWasNotReadBack` † |
+| | the proof before a release | `TestNoTheftOfLayoutsMakesTheArchiveGiveUpAnItem` |
+| 4 | the test at signing; its count of audited shards; its count of verified ones | `TestNothingGoesUnlessItsNewStripeIsSettledAtTheMomentOfSigning`, for each |
+| 5 | the result of the daemon's read | `TestNoCopyIsPrunedOnTheCatalogsWord` |
+| 6 | homes in the choice | `TestNoHomeGetsTwoShardsOfAStripe` |
+| 7 | the check of a rebuilt shard's ID | `TestNoShardIsRebuiltUnderItsIDFromAWrongByte` † |
+| 8 | the use of a damaged shard's other rows | `TestADamagedShardsSoundRowsCount` |
+| 9 | the wait of 72 epochs | `TestNoNightAndNoDarkDayStartsARebuild` |
+| 10 | layouts in an inventory | `TestAnArchiveThatStartsAgainFromAnExportHasEveryLayout` |
+| | the archive's reading through layouts | that, and `TestTheKeyAndTheGenesisRecoverEveryLayout` |
+| 11 | repacking for an item that was dropped by its ID | `TestNoHistoryLosesAnItemOrKeepsATakedown` |
+| 12. No private bytes or hashes leave the archive | encryption of a file's start | `TestNoHistoryLetsAPrivateFilesBytesHashOrNameLeaveTheArchive` † |
+
+Three parts still rest on fixed cases: the shards' IDs in 1, which are fixed vectors by nature; the spread over networks and relays in 6; and the ban on changing a stripe's record in 7. The old client's error in 10 has no test.

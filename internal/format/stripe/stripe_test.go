@@ -182,6 +182,29 @@ func TestWrongBytesAreNeverEncodedOrRebuiltInSilence(t *testing.T) {
 	}
 }
 
+func TestNoShardIsRebuiltUnderItsIDFromAWrongByte(t *testing.T) {
+	for seed := range uint64(20) {
+		rng := rand.New(rand.NewPCG(seed, 7))
+		code := []stripe.Code{{K: 1, N: 2}, {K: 2, N: 4}, {K: 8, N: 24}, {K: 32, N: 80}}[seed%4]
+		c := stripetest.Pack(t, code, stripetest.Bytes(seed, 2+rng.IntN(300_000)))
+		order := rng.Perm(code.N)
+		sources := func(at, length uint64, blocks [][]byte) error {
+			for _, i := range order[:code.K] {
+				blocks[i] = c.Bytes[i][at:][:length]
+			}
+			return nil
+		}
+		missing := map[int]io.Writer{order[code.K]: nil}
+		if err := rebuild(c.Stripe, sources, missing); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		c.Bytes[order[0]][stripe.HeaderSize+rng.IntN(stripe.CellSize)]++
+		if err := rebuild(c.Stripe, sources, missing); !errors.Is(err, content.ErrMismatch) {
+			t.Errorf("seed %d: rebuilding shard %d from a damaged shard %d: %v", seed, order[code.K], order[0], err)
+		}
+	}
+}
+
 func TestTheTableOfContentsIsVerified(t *testing.T) {
 	c := stripetest.Pack(t, stripe.Code{K: 2, N: 4}, stripetest.Bytes(1, 10), stripetest.Bytes(2, 99_000))
 	payload := c.Code.AppendPayload(nil, c.Bytes, 0, 0, c.Length)
