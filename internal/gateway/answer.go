@@ -26,6 +26,12 @@ func refuse(status int, code, format string, args ...any) *refusal {
 	return &refusal{status, code, fmt.Sprintf(format, args...)}
 }
 
+// isOutage reports whether an error would be answered with 503.
+func isOutage(err error) bool {
+	_, refused := errors.AsType[*refusal](err)
+	return err != nil && !refused
+}
+
 func badRequest(format string, args ...any) *refusal {
 	return refuse(http.StatusBadRequest, "InvalidArgument", format, args...)
 }

@@ -9,8 +9,10 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 // S3's own limits on a page.
@@ -18,6 +20,9 @@ const (
 	maxKeys    = 1000
 	maxBuckets = 10_000
 )
+
+// listAgainAfter is how often a listing that waits is tried.
+const listAgainAfter = time.Second
 
 const s3Time = "2006-01-02T15:04:05.000Z"
 
@@ -117,17 +122,42 @@ func parseLimit(query url.Values, name string, least, most int) (int, error) {
 
 func (g *Gateway) listObjects(w *answer, r *http.Request, bucket string, query url.Values) error {
 	q, err := parseListRequest(bucket, query)
-	page, root := new(client.Page), bucket+"/"
-	if err == nil && q.limit > 0 {
-		page, err = g.continueList(r, client.ListOptions{Prefix: root + q.prefix, After: root + q.after, Delimiter: q.delimiter, Recursive: q.delimiter == "", Limit: q.limit}, q.token)
+	if err != nil {
+		return err
 	}
-	if err == nil && len(page.Names) == 0 {
-		err = g.requireBucketAt(r, bucket, page.Epoch)
+	page, err := g.listPage(r, q)
+	for tries := 0; isOutage(err) && mayBeS5cmdSync(r, query); tries++ {
+		if tries == 0 {
+			g.log.Warn("a listing waits until it can be answered", "bucket", bucket, "error", err)
+			_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Time{}) // the first write sets another
+		}
+		if !wait.For(r.Context(), listAgainAfter) {
+			break
+		}
+		page, err = g.listPage(r, q)
 	}
 	if err != nil {
 		return err
 	}
 	return writeXML(w, q.answer(page))
+}
+
+// mayBeS5cmdSync reports whether a listing looks like that of `s5cmd sync`, which takes any error for
+// the end of the list, and with --delete then deletes the reader's other files. It has no timeout, so it can be made to wait.
+// It does not give its name. It uses version 1 of Amazon's SDK for Go, and asks for all keys with no size of page.
+func mayBeS5cmdSync(r *http.Request, query url.Values) bool {
+	return strings.HasPrefix(r.UserAgent(), "aws-sdk-go/") && !query.Has("delimiter") && !query.Has("max-keys")
+}
+
+func (g *Gateway) listPage(r *http.Request, q listRequest) (page *client.Page, err error) {
+	page, root := new(client.Page), q.bucket+"/"
+	if q.limit > 0 {
+		page, err = g.continueList(r, client.ListOptions{Prefix: root + q.prefix, After: root + q.after, Delimiter: q.delimiter, Recursive: q.delimiter == "", Limit: q.limit}, q.token)
+	}
+	if err == nil && len(page.Names) == 0 {
+		err = g.requireBucketAt(r, q.bucket, page.Epoch)
+	}
+	return page, err
 }
 
 // requireBucketAt is requireBucket after an empty page of some epoch, or 0 if none was fetched.

@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
@@ -72,25 +76,94 @@ func TestWgetMirrorsAPublishedIndexAndLaterFiles(t *testing.T) {
 	}
 }
 
-// No other answer helps. With the codes AccessDenied and NoSuchBucket s5cmd exits with 1, but keeps the files only if the error
-// comes before it has listed its own folder. It also deletes them if the connection breaks.
-//
-// Known issue (harm): `s5cmd sync --delete` takes a listing that fails for an empty bucket, and deletes all of the reader's copies.
-// That happens in s5cmd 2.3.0 while the gateway answers 503 or is down.
-// To avoid it: Leave out `--delete`, or use `rclone sync`.
-func TestKnownBugS5cmdDeletesAllCopiesWhenAListingFails(t *testing.T) {
+// s5cmdSync syncs the folder "data" with --delete and no retries, and returns how many files are left.
+func s5cmdSync(t *testing.T, endpoint, local string) (files int, _ error) {
+	err := runTool(t, local, "s5cmd", "--no-sign-request", "--endpoint-url", endpoint, "--retry-count", "0", "sync", "--delete", "s3://data/*", local+"/")
+	return len(must(os.ReadDir(local))), err
+}
+
+func TestS5cmdWaitsOutAnOutageAndDeletesOnlyWhatWasWithdrawn(t *testing.T) {
+	t.Parallel()
 	source, local := newSource(), t.TempDir()
 	source.publish("data/notes", []byte("notes"))
+	source.publish("data/draft", []byte("draft"))
 	server := httptest.NewServer(newGateway(source, 0).S3())
 	defer server.Close()
-	syncs := func() (files int, _ error) {
-		err := runTool(t, local, "s5cmd", "--no-sign-request", "--endpoint-url", server.URL, "--retry-count", "0", "sync", "--delete", "s3://data/*", local+"/")
-		return len(must(os.ReadDir(local))), err
-	}
-	if files, err := syncs(); files != 1 || err != nil {
+	if files, err := s5cmdSync(t, server.URL, local); files != 2 || err != nil {
 		t.Fatalf("the first sync gives %d files: %v", files, err)
 	}
-	source.change(func() { source.fault = func() error { return errOutage } })
-	files, err := syncs()
+	source.withdraw("data/draft")
+	calls := 0
+	source.change(func() {
+		source.fault = func() error {
+			if calls++; calls <= 2 {
+				return errOutage
+			}
+			return nil
+		}
+	})
+	files, err := s5cmdSync(t, server.URL, local)
+	if _, errNotes := os.Stat(filepath.Join(local, "notes")); files != 1 || err != nil || errNotes != nil {
+		t.Errorf("%d files are left: %v, %v", files, err, errNotes)
+	}
+}
+
+func TestOnlyAListingLikeS5cmdsWaitsAndOnlyWhileItsClientDoes(t *testing.T) {
+	const sdk, patience = "aws-sdk-go/1.44.298 (go1.22; linux; amd64)", time.Hour
+	for _, c := range []struct {
+		agent, target string
+		outage        bool
+		want          int // the status, or 0 for no answer
+	}{
+		{sdk, "/data?list-type=2&prefix=", true, 0},
+		{sdk, "/data?list-type=2&prefix=&delimiter=/", true, http.StatusServiceUnavailable},
+		{sdk, "/data?list-type=2&max-keys=1000", true, http.StatusServiceUnavailable},
+		{"aws-sdk-go-v2/1.30.0", "/data?list-type=2", true, http.StatusServiceUnavailable},
+		{sdk, "/absent?list-type=2", false, http.StatusNotFound},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source, began := newSource(), time.Now()
+			if source.publish("data/notes", []byte("notes")); c.outage {
+				source.fault = func() error { return errOutage }
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			request, status := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost"+c.target, nil), 0
+			request.Header.Set("User-Agent", c.agent)
+			defer func() {
+				aborted := recover() != nil
+				if took := time.Since(began); status != c.want || aborted != (c.want == 0) || aborted != (took == patience) {
+					t.Errorf("%s asks for %s, and gets %d after %v", c.agent, c.target, status, took)
+				}
+			}()
+			answer := httptest.NewRecorder()
+			newGateway(source, 0).S3().ServeHTTP(answer, request)
+			status = answer.Code
+		})
+	}
+}
+
+// A gateway that runs makes s5cmd wait. See journal/bugs/gateway/readers-tools.md.
+//
+// Known issue (harm): `s5cmd sync --delete` takes a listing that fails for an empty bucket, and deletes all of the reader's copies.
+// That happens in s5cmd 2.3.0 if the gateway is down or cannot be reached, or if a proxy before it gives up during an outage.
+// To avoid it: Leave out `--delete`, or use `rclone sync`.
+func TestKnownBugS5cmdDeletesAllCopiesWhenTheGatewayIsDown(t *testing.T) {
+	source, local := newSource(), t.TempDir()
+	source.publish("data/notes", []byte("notes"))
+	var down atomic.Bool
+	gateway := newGateway(source, 0).S3()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if down.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		gateway.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	if files, err := s5cmdSync(t, server.URL, local); files != 1 || err != nil {
+		t.Fatalf("the first sync gives %d files: %v", files, err)
+	}
+	down.Store(true)
+	files, err := s5cmdSync(t, server.URL, local)
 	knownbug.Expect(t, files == 0, "%d files are left, and its error is %v", files, err)
 }
