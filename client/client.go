@@ -39,7 +39,8 @@ var (
 	ErrNoVerdict = errors.New("no verdict is available")
 	// ErrTwoHistories means that servers prove different changes of roster. Retired keys have signed one.
 	ErrTwoHistories = remote.ErrTwoHistories
-	// ErrState means that the state folder is damaged, unusable or of another mesh, so asking again will not help.
+	// ErrState means that the state folder is damaged, unusable or of another mesh, or that a paused process has locked it.
+	// Asking again will not help until somebody mends that.
 	ErrState = errors.New("recording the highest epoch")
 	// ErrNoHolder means that the verdict passes no provider that could do the work.
 	ErrNoHolder = errors.New("no passing holder")

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/gofrs/flock"
-
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -79,23 +77,6 @@ type state struct {
 	file     watchedFile // of the mark
 	unfiled  sync.Map    // by hash, each *mesh.Charter that could not be written
 	spare    *state      // of Options.SpareStateDir, or nil
-}
-
-// lock excludes other users of the named lock, in any process, until unlock. checkDir is Options.CheckStateDir.
-func lock(dir, name string, checkDir func() error) (unlock func(), err error) {
-	if checkDir != nil {
-		if err := checkDir(); err != nil {
-			return nil, err
-		}
-	}
-	if err := durable.MkdirAll(dir); err != nil {
-		return nil, err
-	}
-	l := flock.New(filepath.Join(dir, name))
-	if err := l.Lock(); err != nil {
-		return nil, err
-	}
-	return func() { _ = l.Unlock() }, nil // closing the file releases it anyway
 }
 
 func (s *state) markPath() string { return filepath.Join(s.dir, "highest") }

@@ -37,6 +37,7 @@
 - [Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed](one-answer-believed.md)
 - [Readers of a dead holder waited for trials whose results were ignored](outdated-trials.md)
 - [A daemon whose clock had stood still could follow a retired quorum](paused-daemon-follows-retired-keys.md)
+- [A paused gateway hung another with the same state folder](paused-lock.md)
 - [A daemon with a wrong clock took the first head that it was given](poll-takes-first-head.md)
 - [The gateway's readers starved each other on a slow line](readers-starve.md)
 - [A client that had checked the handover was stranded when the whole roster was replaced](roster-strands-client.md)
