@@ -79,3 +79,15 @@ func TestABorrowerIsCaughtAlthoughSomeLendersOnlySayThatTheyPause(t *testing.T) 
 	defer w.report()
 	w.follow("the borrower is caught", 50, func() bool { return len(w.uncaught()) == 0 })
 }
+
+// One machine has three names and one name's disk. That name goes on lending in a pause, which is enough for
+// whole copies, but gives the others only one of the four shards that they need.
+// The report also shows a borrower whose shards are all in a gateway's cache, which remains.
+func TestNamesThatShareOneDiskAreCaughtOnStripes(t *testing.T) {
+	needAllCheats(t)
+	roles := append(plainProviders(10), cached, role{name: "ann", line: homeline.Fibre, conduct: always(cheat.IgnorePauses())})
+	for _, name := range []string{"bob", "cyd"} {
+		roles = append(roles, borrower(name, always(cheat.Chain())))
+	}
+	watchEverybody(newTown(emptySite(t), layout{files: 160, size: 128 << 10, code: "4-of-8", answer: 2 * time.Second, gap: 12 * time.Second}, roles))
+}

@@ -146,8 +146,8 @@ var cached = role{name: "from-gateway", line: homeline.Fibre, cheats: true, rema
 	t := r.town
 	t.start("gateway", ":7900", "gateway", "--genesis", "archive/genesis.json", "--s3-listen", t.host("gateway")+":7901")
 	url := "http://" + t.host("gateway") + ":7900"
-	for _, id := range t.items {
-		for i := 0; i < 2 && slices.Contains(t.founding.holders[id], r.name); i++ {
+	for id, holders := range t.founding.holders {
+		for i := 0; i < 2 && slices.Contains(holders, r.name); i++ {
 			fetchWhole(url + "/items/" + id.String())
 		}
 	}
