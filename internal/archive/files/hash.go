@@ -68,7 +68,7 @@ func hashAtSize(ctx context.Context, f *names.File, taps []tap) error {
 		}
 		data = io.TeeReader(data, to)
 	}
-	f.ID, err = intake.Hash(data, f.Size, nil)
+	f.ID, err = intake.HashFile(data, file, f.Size)
 	// Bytes from before and after a write would be a version that the file never had.
 	if after, errStat := file.Stat(); errStat != nil {
 		return errStat

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/intake"
@@ -40,6 +42,16 @@ func (im *importer) reportFailure(e *entry) (skipped bool, err error) {
 	}
 	im.note(list, onDisk(*e.found), why)
 	return skipped, nil
+}
+
+// searchedInPart returns a function that reports whether an earlier release may have missed a key in a current version.
+// A record does not say for which formats its file was searched. But the first import after the conversion confirms it, unless that refuses the file.
+func searchedInPart(v names.View) func(names.File) bool {
+	isUnconfirmed := v.Unconfirmed()
+	return func(f names.File) bool {
+		extension := path.Ext(f.Path)
+		return (strings.EqualFold(extension, ".7z") || strings.EqualFold(extension, ".lz4")) && !f.Earlier && isUnconfirmed(f)
+	}
 }
 
 // isOnlySecret reports whether a file is a key file, or one that opens an archive's names, and does not just contain one.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -100,23 +101,48 @@ func TestAFileThatIsWrittenToWhileItIsReadIsNotListed(t *testing.T) {
 	wantError(t, files.HashFile(ctx, &names.File{Path: path, Size: 3}), "changed while it was read")
 }
 
+// importedByAnEarlierRelease returns an archive whose converted names say that two lz4 files were searched. The one of that name has a key.
+func importedByAnEarlierRelease(t *testing.T, name string) *archivetest.Fixture {
+	f := archivetest.NewFixture(t, 0)
+	manifest := []byte(`{"manifest_version":3}`)
+	for _, file := range []struct {
+		name string
+		data []byte
+	}{{"a.lz4", []byte("no key")}, {name, must(os.ReadFile(f.Path(archive.KeyFile)))}} {
+		var packed bytes.Buffer
+		w := lz4.NewWriter(&packed)
+		must(w.Write(file.data))
+		check(t, w.Close())
+		id, path, size := f.Write(file.name, packed.Bytes()), f.DataPath(file.name), uint64(packed.Len())
+		check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
+		line := names.File{Path: path, ID: id, Size: size, Mode: 0o100644, Modified: 1e18, Stamp: stamp.Of(path, must(os.Stat(path))), Searched: true, Revision: 1}
+		manifest = append(append(manifest, '\n'), must(json.Marshal(line))...)
+	}
+	f.UseManifest(manifest)
+	check(t, names.Upgrade(t.Context(), f.Archive, false))
+	return f
+}
+
+func TestAKeyThatAnEarlierSearchMissedIsReportedByEveryImport(t *testing.T) {
+	t.Parallel()
+	f := importedByAnEarlierRelease(t, "key.lz4")
+	for range 2 {
+		if got := f.Reimport(); got.Refused.Count != 1 || got.Files != 1 {
+			t.Errorf("got %+v", got)
+		}
+	}
+}
+
 // A record says that its file was searched, but not for which formats. See journal/bugs/keys/key-in-lz4-and-7z.md.
 //
-// Known issue (harm): `import` does not report a secret key in an unchanged `.7z` or `.lz4` file that an earlier release imported, and may have published.
-// An archive's key loses all power in `archive upgrade`, but still opens the names from before. The key of a provider, auditor or client stays valid.
+// Known issue (harm): `import` does not report a secret key that an earlier release missed, and may have published, if the file is unchanged and its name does not end in `.7z` or `.lz4`.
+// That can be a tar file with a `.7z` file inside. An archive's key loses all power in `archive upgrade`, but still opens the names from before. The key of a provider, auditor or client stays valid.
 // To avoid it: `touch` such files, and import them again.
-func TestKnownBugAKeyThatAnEarlierSearchMissedIsNotReported(t *testing.T) {
+func TestKnownBugAKeyThatAnEarlierSearchMissedUnderAnotherNameIsNotReported(t *testing.T) {
 	t.Parallel()
-	f := archivetest.NewFixture(t, 0)
-	var packed bytes.Buffer
-	w := lz4.NewWriter(&packed)
-	must(w.Write(must(os.ReadFile(f.Path(archive.KeyFile)))))
-	check(t, w.Close())
-	id, path, size := f.Write("key.lz4", packed.Bytes()), f.DataPath("key.lz4"), uint64(packed.Len())
-	check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
-	f.PutNames(names.File{Path: path, ID: id, Size: size, Mode: 0o100644, Modified: 1e18, Stamp: stamp.Of(path, must(os.Stat(path))), Searched: true})
+	f := importedByAnEarlierRelease(t, "backup")
 	unchanged := f.Reimport()
-	check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9+1, 0)))
+	check(t, os.Chtimes(f.DataPath("backup"), time.Time{}, time.Unix(1e9+1, 0)))
 	if touched := f.Reimport(); touched.Refused.Count != 1 {
 		t.Fatalf("once the file is touched: %+v", touched)
 	}

@@ -88,7 +88,7 @@ func TestRegularDataThatLooksLikeGitObjectsIsNotRefused(t *testing.T) {
 
 // The file is a key with a seed of zeros, as `7z a -m0=ppmd` packs it.
 //
-// Known issue (harm): `import` publishes a secret under compression that it does not know, such as PPMd in zip or `.7z`, a `.7z` filter such as delta, lz4's legacy format, or zstd with a dictionary.
+// Known issue (harm): `import` publishes a secret under compression that it does not know, such as PPMd in zip or `.7z`, lz4's legacy format, or zstd with a dictionary.
 // So it does past the first 256 KiB of a compressed file that is no container, such as a disk image, in the last block of one that was cut short, or if a Git pack has the key only as its difference from a file with no key.
 // That exposes the key of a provider, auditor or client, or a recovery phrase that was saved in a file. An archive's working key is exposed only together with its wrapping secret, and the root can undo what it signs.
 // To avoid it: Keep keys, and backups of them, out of the folders that you import.

@@ -34,8 +34,17 @@ func (e *SizeError) Error() string {
 // ErrUnsearchable the ID is valid, so that the caller can withdraw the item. If data does
 // not have the stated size, the error is a *SizeError.
 func Hash(data io.Reader, size uint64, tree io.WriterAt) (mesh.ItemID, error) {
+	return hashAndSearch(data, nil, size, tree)
+}
+
+// HashFile is Hash for data that can be read again from file. It searches all of a long 7z file, where Hash may miss its middle.
+func HashFile(data io.Reader, file io.ReaderAt, size uint64) (mesh.ItemID, error) {
+	return hashAndSearch(data, file, size, nil)
+}
+
+func hashAndSearch(data io.Reader, again io.ReaderAt, size uint64, tree io.WriterAt) (mesh.ItemID, error) {
 	s := newSearch(size)
-	in := &source{data: data, searched: &layer{search: s}}
+	in := &source{data: data, searched: &layer{search: s, again: again}}
 	id, err := content.Hash(in, size, tree)
 	in.searched.end()
 	if in.searched = nil; err == nil {

@@ -2,12 +2,13 @@ package intake
 
 import (
 	"bytes"
+	"io"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
-// The search parses no archive. It looks for a seed in every byte, which covers tar and
+// The search parses no archive, but for a second look at 7z files. It looks for a seed in every byte, which covers tar and
 // every other format that stores files as they are. Wherever the bytes look like the start
 // of compressed data, it also unpacks them, and searches the result in the same way.
 // So it needs no file name or index, and a damaged member does not hide the next one.
@@ -34,7 +35,7 @@ type search struct {
 	budget  uint64 // bytes that members may still read and write
 	open    int    // members
 	windows uint64 // bytes that their windows take
-	result  error  // nil, ErrSecretKey or ErrUnsearchable; the first one ends the search
+	result  error  // nil, ErrSecretKey, ErrUnsearchable or that of a read; the first one ends the search
 }
 
 func newSearch(size uint64) *search { return &search{budget: baseBudget + budgetPerByte*size} }
@@ -61,6 +62,9 @@ type layer struct {
 	// continued has the offsets of members that the member before them has taken over.
 	continued map[uint64]bool
 	base64    base64Words
+	// looks wait for the ends of 7z files. They read the layer from again, if that is not nil.
+	looks []*secondLook
+	again io.ReaderAt
 	// data means that the whole layer is one file of compressed data, so that the later streams in it are only more of that.
 	data bool
 }
@@ -91,6 +95,7 @@ func (l *layer) write(p []byte) {
 			}
 		}
 	}
+	l.looks = slices.DeleteFunc(l.looks, func(s *secondLook) bool { return s.pass(l, p) })
 	l.findGitObjects(p)
 	l.base64.write(l.search, p)
 	last := seam
@@ -128,6 +133,9 @@ func (l *layer) end() {
 	for _, m := range l.members {
 		m.stop()
 	}
-	l.members = nil
+	for _, s := range l.looks {
+		s.free(l)
+	}
+	l.members, l.looks = nil, nil
 	l.base64.end(l.search)
 }

@@ -40,13 +40,16 @@ func unpackXZ(m *member) bool {
 // copyLZMA2 unpacks the data that comes next, and undoes delta filters with some distances. It reports whether it reached the end.
 func (m *member) copyLZMA2(wanted uint64, deltas []byte) bool {
 	return m.withWindow(min(wanted, sizeOfOnlyChunk(m.in)), func(window uint64) bool {
-		var data io.Reader
 		data, err := lzma.Reader2Config{DictCap: max(int(window), lzma.MinDictCap)}.NewReader2(m.in)
-		for _, distance := range deltas {
-			data = &deltaReader{in: data, distance: distance}
-		}
-		return err == nil && m.copy(data)
+		return err == nil && m.copy(undoDeltas(data, deltas))
 	})
+}
+
+func undoDeltas(data io.Reader, distances []byte) io.Reader {
+	for _, distance := range distances {
+		data = &deltaReader{in: data, distance: distance}
+	}
+	return data
 }
 
 // A deltaReader undoes the filter of section 5.3.3. A distance of 0 stands for 256.

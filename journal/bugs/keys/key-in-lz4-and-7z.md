@@ -7,8 +7,21 @@ A 7z file names its methods at its end, and the search reads once, from the star
 
 **Cost.** Two more signatures are sought in every file. 7z files are imported at the speed of xz files. As with those, one that looks back over 128 MiB is refused.
 
-**What remains.** 7z with other methods or with LZMA's properties changed, and all after its first LZMA stream; lz4's legacy format; dictionaries; the last block of a cut file; Git's differences. None of those was tried, and no list of formats is complete.
-An independent test of the clients, by a model, published a key in a later stream, with files that 7-Zip made: `TestKnownBugAKeyInALaterStreamOfA7zFileIsNotFound`. Only the end of the file says where such streams begin, so a whole fix needs a second reading.
+**What remained.** 7z with other methods or with LZMA's properties changed, and all after its first LZMA stream; lz4's legacy format; dictionaries; the last block of a cut file; Git's differences. None of those was tried, and no list of formats is complete.
+An independent test of the clients, by a model, published a key in a later stream, with files that 7-Zip made. Only the end of the file says where such streams begin, so a whole fix needs a second reading.
 A build looked on through the file for the header of an LZMA2 stream. It found the key in one of that test's two files, since LZMA has no header. It also failed `TestStoredZerosInA7zFileAreNotTakenForLZMA`, with 100,026 bytes of work against a limit of 1,000, so it was not kept.
+
+**A second look.** Once the index at the file's end has passed, the search reads from it where each stream begins and how it is packed. It then unpacks those that the first reading could not, with LZMA, LZMA2 or Deflate, and the delta filter.
+`import` reads them from the file again. Where that cannot be done, as inside a compressed file or in `provider hash`, the last 16 MiB are kept in memory, since 7-Zip adds files at the end.
+
+| not chosen | why |
+|---|---|
+| `bodgit/sevenzip` | It would add PPMd. But it needs the whole file, so it cannot search one inside another, and its decoders would be outside the search's bounds on memory. It was not run. |
+| refusing each file with a stream that was not searched | An archive could not store old 7z files that are not solid, and those are harmless nearly always. |
+
+PPMd, later volumes and the middle of a long file that is read once stay known issues.
+
+**Files that were imported before.** A record does not say for which formats its file was searched, but the names do say which records were converted and not imported since.
+So the first import after `archive upgrade` reads files named `.7z` or `.lz4` again. Reading every file again would cost a large archive weeks, so other names stay a known issue.
 
 **Tests.** `TestAKeyIsFoundInBzip2XZAndZstdWhereverAReadEnds` has files from the programs lz4, xz and 7-Zip. `TestKnownBugAKeyUnderOtherCompressionIsNotFound` now uses PPMd.
