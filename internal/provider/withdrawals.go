@@ -38,6 +38,9 @@ func (s *Server) FollowWithdrawals(ctx context.Context, v withdrawn.Verdict) err
 	return errors.Join(err, s.writeNote(withdrawnNote, state))
 }
 
+// IsWithdrawn reports whether the daemon refuses downloads of an item or shard, because of a takedown.
+func (s *Server) IsWithdrawn(id mesh.ItemID) bool { return s.withdrawn.Refuses(id, false) }
+
 // recallWithdrawals keeps a restart from serving withdrawn bytes until the auditors can be reached.
 func (s *Server) recallWithdrawals() {
 	var saved withdrawn.State

@@ -30,6 +30,8 @@ Each of those fixes was checked on a real mesh. One more, for a shard that moves
 
 **Pruning can begin a day late.** In 5 of 12 runs of one script, a withdrawn shard stayed on disk beyond `--keep`, though its daemon refused to serve it. We first blamed the load, wrongly.
 `provider prune` would have deleted it, and the daemon's own list of its copies was many epochs old. By the code it fetches that again when their number changes, or after 24 hours. Repacking can swap one shard for another, which leaves the number as it was.
+Pruning now asks each verdict about the withdrawn copies that the daemon stores, whatever its list says: `TestAWithdrawnCopyDoesNotWaitForANewListing`. That script was not run again.
+Any other copy that is swapped can still stay a day longer. Fetching the list at each change of the catalog would have every daemon do so in most epochs.
 
 ## Private folders
 

@@ -92,6 +92,7 @@ func (f *providerServeFlags) newKeeper(cmd *cobra.Command, server *provider.Serv
 	return prune.NewKeeper(prune.KeeperConfig{
 		Config: prune.Config{Client: f.verdicts.client, Store: folder, Fetcher: server.NewFetcher()},
 		Key:    f.config.Secret.Public().Sign, Keep: f.care.keep, Identify: server.Identify, Notes: f.config.Notes, Now: time.Now, Log: f.config.Log,
+		Withdrawn: server.IsWithdrawn,
 	})
 }
 

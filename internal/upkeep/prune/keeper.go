@@ -40,6 +40,9 @@ type KeeperConfig struct {
 	Keep time.Duration
 	// Identify returns nil if the store is the daemon's own, and not another disk in its place.
 	Identify func(context.Context) error
+	// Withdrawn, if set, reports whether the archive has withdrawn an item or shard. The Keeper asks each
+	// verdict about those, since a Listing can be a day old.
+	Withdrawn func(mesh.ItemID) bool
 	// Notes is the folder for the counts. With none, a restart begins them again.
 	Notes string
 	Now   func() time.Time
@@ -205,7 +208,9 @@ func (k *Keeper) countNext(ctx context.Context) error {
 func (k *Keeper) addUnplaced(ctx context.Context, v *client.Verdict, listing *Listing, stored map[mesh.ItemID]aside.File) error {
 	l := k.ledger
 	for _, p := range listing.Placements {
-		delete(stored, p.Item)
+		if k.Withdrawn == nil || !k.Withdrawn(p.Item) {
+			delete(stored, p.Item)
+		}
 	}
 	for id := range l.Copies {
 		delete(stored, id)

@@ -169,6 +169,21 @@ func TestACopyGoesInTheFirstVerdictAfterTheKeepTime(t *testing.T) {
 	}
 }
 
+func TestAWithdrawnCopyDoesNotWaitForANewListing(t *testing.T) {
+	for _, withdrawn := range []bool{false, true} {
+		w := released(t)
+		w.keeper.Withdrawn = func(mesh.ItemID) bool { return withdrawn }
+		old := &Listing{Epoch: w.Last.Epoch, Placements: []catalog.Placement{{Item: id(1)}}}
+		for epoch := 1; epoch <= keepEpochs+1; epoch++ {
+			w.Close(publishtest.Epoch{})
+			must(0, w.keeper.Look(t.Context(), must(w.keeper.Client.Latest(t.Context())), old))
+			if stays := !withdrawn || epoch <= keepEpochs; w.holds(1) != stays {
+				t.Fatalf("after %d epochs, withdrawn is %v, and held is %v", epoch, withdrawn, !stays)
+			}
+		}
+	}
+}
+
 func TestAPlacementWhileTheDaemonWasOffStartsTheKeepTimeAgain(t *testing.T) {
 	for _, gone := range []bool{false, true} {
 		w := released(t)
