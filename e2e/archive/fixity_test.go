@@ -69,6 +69,12 @@ func TestAFixityReportFollowsADepositThroughDamageAndRepair(t *testing.T) {
 		"sha256": fmt.Sprintf("%x", sha256.Sum256(data[whole])), "blake3": content.ID(data[whole]).String(), "holders": "2", "margin": "1", "last_whole_check": "", "repairs": "0",
 	})
 	want("after a check", 0, coded, map[string]string{"code": "2-of-4", "holders": "4", "margin": "2", "whole_check_result": "passed", "repairs": "0"}, "--check")
+	for says, flags := range map[string][]string{"Checked 2 items.": nil, "Checked 0 items.": {"--skip-checked", "1d"}} {
+		code, _, said := s.try(append([]string{"archive", "fixity", "/deposits", "--check", "-o", "fixity.csv"}, flags...)...)
+		if code != 0 || !strings.Contains(said, says+"\nfixity.csv lists 2 files, of which 0 ") {
+			t.Errorf("a check into a file exits with %d, and says:\n%s", code, said)
+		}
+	}
 
 	var holder string
 	s.until("the copies are audited", func(v *client.Verdict, _ *client.Table) bool {

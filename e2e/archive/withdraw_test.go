@@ -77,7 +77,9 @@ func TestAWithdrawnFileIsServedByNobodyAndLeavesEveryDisk(t *testing.T) {
 	if said := s.run("archive", "withdraw", "study/patients", "--dry-run"); !strings.Contains(said, "twin") || !strings.Contains(said, "2 items, with 3 names") || len(s.run("archive", "withdrawals")) > 0 {
 		t.Fatalf("a dry run says:\n%s", said)
 	}
-	// The old stripe rightly waits while the newest verdict is late, or has verified too few holders.
+	// The old stripe rightly waits while the newest verdict is late, or has verified too few holders. Nothing else may be left undone.
+	// TestAWithdrawalTakesEveryVersionTwinAndFormerStripeAndNeedsNoAudit allows no wait, since no verdict can be late there.
+	const stripeWaits = "auditmesh: the dropped bytes are in no new stripe, but the old ones stay listed until enough holders of the new ones have passed\n"
 	for code, waits := 3, 0; code != 0; {
 		var said, why string
 		mayWait := s.doubtsDuring(func() {
@@ -86,8 +88,11 @@ func TestAWithdrawnFileIsServedByNobodyAndLeavesEveryDisk(t *testing.T) {
 		if code == 3 {
 			s.until("a verdict verifies every provider", verifiesAllInTime)
 		}
-		if waits++; code != 0 && (code != 3 || !mayWait || waits > 3) {
+		if waits++; code != 0 && (code != 3 || !mayWait || waits > 3 || !strings.HasSuffix(why, stripeWaits)) {
 			t.Fatalf("withdraw exited with %d:\n%s%s", code, said, why)
+		}
+		if record := s.run("archive", "withdrawals"); waits == 1 && (strings.Count(record, "consent revoked") != 2 || !strings.Contains(said, "Readers see the change once")) {
+			t.Errorf("the first run says:\n%s\nand the record is:\n%s", said, record)
 		}
 	}
 	signed := regexp.MustCompile(`"seq": ?(\d+)`).FindStringSubmatch(s.run("archive", "withdraw", "study/patients", "--reason", "again", "--json"))[1]

@@ -74,7 +74,7 @@ func (n *node) heldUpRoster() string {
 		return why
 	}
 	if !c.Charter.Params.MayFollow(old.Params.Rules) {
-		return fmt.Sprintf("change %d waits, since it would lower the rules from %d; the archive's next change restores them, and so does 'archive params rules=%[2]d'", c.Ref.Seq, old.Params.Rules)
+		return fmt.Sprintf("change %d waits, since it would lower the rules from %d; the archive's next change restores them, and so does 'auditmesh archive upgrade'", c.Ref.Seq, old.Params.Rules)
 	}
 	unasked := slices.ContainsFunc(c.Charter.Roster, func(a mesh.Auditor) bool { _, asked := seen[a]; return !asked })
 	if unasked && n.schedule.Upcoming(n.steadyTime()) <= c.KnownFrom {

@@ -72,6 +72,8 @@ type Checking struct {
 	Parallel int
 	// ReportDamage, unless nil, tells the auditors of damage at an offset.
 	ReportDamage func(context.Context, health.Placed, uint64)
+	// Checked, if set, is called for each item that has been read, on any goroutine.
+	Checked func()
 }
 
 // CheckAll reads some files whole, and logs the results. It notes any damage, so that repair replaces that copy.
@@ -110,6 +112,9 @@ func CheckAll(ctx context.Context, a *archive.Archive, files []names.File, how C
 			defer room.Release(weight)
 			if result := c.check(ctx, it); ctx.Err() == nil {
 				c.record(result, it.Size)
+				if how.Checked != nil {
+					how.Checked()
+				}
 			}
 		})
 	}

@@ -136,6 +136,8 @@ type outcome struct {
 	// delivery and undelivered are both nil, unless the command has delivered its changes itself.
 	delivery    *deliver.Delivery
 	undelivered error
+	// forReaders marks a change that readers go by as soon as a verdict adopts it, before it takes force for auditors.
+	forReaders bool
 }
 
 // changing returns a RunE that makes a change, delivers it and reports both.
@@ -213,7 +215,12 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 			return
 		}
 		fmt.Fprintf(w, "Signed change %d (root %s).\n", result.Catalog.Seq, result.Catalog.Root.Short())
-		printDelivery(w, a, result.Delivery)
+		if out.forReaders && undelivered == nil && result.Delivery != nil {
+			printHolders(w, result.Delivery)
+			fmt.Fprintln(w, "Readers see the change once a verdict adopts it, which is usually the next.")
+		} else {
+			printDelivery(w, a, result.Delivery)
+		}
 		if s := outlook.Scheduled; s != nil {
 			fmt.Fprintf(w, "Scheduled for epoch %d: %s.\n", s.From, s.Params.Differences(outlook.Charter.Params))
 		}
@@ -232,12 +239,16 @@ func submitChanges(cmd *cobra.Command, a *archive.Archive) (*deliver.Delivery, e
 	return d, err
 }
 
+func printHolders(w io.Writer, d *deliver.Delivery) {
+	printProblems(w, "not delivered to", archive.Listing[archive.Problem]{Count: len(d.Failed), First: d.Failed})
+	fmt.Fprintf(w, "%d auditors hold change %d.\n", d.Accepted, d.Change)
+}
+
 func printDelivery(w io.Writer, a *archive.Archive, d *deliver.Delivery) {
 	if d == nil {
 		return
 	}
-	printProblems(w, "not delivered to", archive.Listing[archive.Problem]{Count: len(d.Failed), First: d.Failed})
-	fmt.Fprintf(w, "%d auditors hold change %d.\n", d.Accepted, d.Change)
+	printHolders(w, d)
 	if d.Enough && d.Change > a.Genesis.Catalog.Seq {
 		fmt.Fprintf(w, "A change delivered now takes force in epoch %d at the earliest.\n", a.Soonest())
 	}

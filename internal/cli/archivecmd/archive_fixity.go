@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -76,8 +77,10 @@ func (r *fixityFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	watch := watchVerdicts(cmd, &r.reach, a)
 	h, err := healthForReport(watch)
+	var checked atomic.Int64
 	if err == nil && r.check {
 		how := fixity.Checking{Fetcher: a.Fetcher, Health: h, Within: time.Duration(r.within), Parallel: r.parallel, ReportDamage: watch.reportDamage}
+		how.Checked = func() { checked.Add(1) }
 		if err = cmp.Or(fixity.CheckAll(cmd.Context(), a, files, how), a.HoldNewest()); err == nil { // the check may have taken days
 			h, err = healthForReport(watch)
 		}
@@ -98,6 +101,12 @@ func (r *fixityFlags) run(cmd *cobra.Command, args []string) error {
 	})
 	if err != nil {
 		return err
+	}
+	if !streams.ToStdout(r.out) {
+		if r.check {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Checked %d items.\n", checked.Load())
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s lists %d files, of which %d are unreadable or have failed their last check.\n", r.out, len(files), unsound.Count)
 	}
 	if unsound.Count > 0 {
 		incomplete = errors.Join(fmt.Errorf("%d of %d files, such as %q, cannot be read or have failed their last check", unsound.Count, len(files), unsound.First[0]), incomplete)

@@ -32,7 +32,7 @@ func (k *nameKeeper) publishing(edit func(context.Context, *archive.Archive, str
 			return k.refused(cmd, a, err)
 		}
 		got.NamesKept = k.store(cmd, a)
-		return outcome{details: got, shortfall: k.shortfall(got.NamesKept), text: func(w io.Writer) {
+		return outcome{details: got, shortfall: k.shortfall(got.NamesKept), forReaders: got.NamesFailed == "", text: func(w io.Writer) {
 			fmt.Fprintln(w, text(got))
 			if got.NamesFailed != "" {
 				fmt.Fprintln(w, "Readers see no change until 'archive place' has stored the names.")

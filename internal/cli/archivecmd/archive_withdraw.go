@@ -78,7 +78,7 @@ func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string)
 			return out, err
 		}
 	}
-	a.Reason, out = w.reason, outcome{details: w.plan, text: w.print}
+	a.Reason, out = w.reason, outcome{details: w.plan, text: w.print, forReaders: true}
 	if w.dryRun {
 		return out, nil
 	}
