@@ -81,6 +81,7 @@ The first epoch that failed each cheat in the last two runs:
 | borrower; refuses, under new keys | 48; 7 | not run |
 
 Three of those come close to the 60 epochs, so both tests can still fail by chance.
+At commit `dcae3c9b`, `TestEveryCheatOnStripes` and `TestEveryCheatOnWholeCopies` each passed once, on an idle machine.
 
 Smaller meshes were run once each:
 
@@ -90,6 +91,30 @@ Smaller meshes were run once each:
 | a daemon on a SeaweedFS bucket, nginx, and a public bucket with no daemon | All passed their tests at full pay. One byte of one copy of 4 MiB was then changed at each, and all three lost the pay for one copy within ten epochs. With a cycle of 60 s, the whole read found the two at stock servers in 7 and 30 s. |
 | a daemon that sent every download at 16 KiB/s | The service measured 15.5 kB/s, and signed a cut of 25%. |
 | a borrower from a gateway whose cache held a third of the items | The gateway's fetches filled the honest holders' lines, and auditors failed those, twice. So it showed nothing. |
+
+## One disk under several names, and a gateway's cache, on stripes
+
+    go test -tags e2e -v ./e2e/archive -run NamesThatShareOneDisk -all-cheats -timeout 1h
+
+Fourteen daemons on shaped lines held 160 files in stripes of 4 of 8, with the times above. They had two cores of a machine that other work overloaded. The first run ended once both names were caught, and the second lasted 60 epochs.
+
+| provider | what it does | first run | second run |
+|---|---|---|---|
+| ann | keeps its shards, and lends them in a pause | full pay | full pay |
+| bob, cyd | ann's other names, with no disk | both stopped in epoch 11 | stopped in epochs 12 and 16, and convicted; `rewards` gave them nothing |
+| from-gateway | had a gateway cache all its shards, and borrows them back | full pay for 11 epochs | **never caught, and has 98% of the pay** |
+
+So stripes end the gain from one disk under fewer names than the code has data shards. Three unchanged daemons that linked their equal files saved nothing on stripes of 2 of 8, and two-thirds of their disk on whole copies.
+
+They do not end borrowing from a cache, which no pause reaches. These ways to close that were weighed, and none was built:
+
+| way | why not |
+|---|---|
+| gateways obey pauses | They are in no catalog, so the service cannot reach them, and anyone may run one or put a CDN before it. |
+| gateways cache no shards | A data shard is made of items' bytes, and whole copies are items. Only parity shards would be safe, and only from an unchanged gateway. |
+| a gateway asks a holder before each answer from its cache | That gives up what the cache is for. |
+
+The cache must hold the bytes, so the cheat saves no more than that cache's size, and only if the memory is somebody else's.
 
 ## What the cheats and faults showed
 
