@@ -139,6 +139,15 @@ func OpenEmpty(dir, keyPath string) (*Archive, error) {
 
 // Reload reads the folder afresh. If that fails, the archive stays as it was.
 func (a *Archive) Reload() error {
+	const tries = 10 // each failure means that another command has gone back by a change meanwhile
+	err := a.reload()
+	for i := 1; i < tries && errors.Is(err, catalog.ErrDisplaced); i++ {
+		err = a.reload()
+	}
+	return err
+}
+
+func (a *Archive) reload() error {
 	open := a.Store.Reopen
 	if a.Store == nil {
 		open = func() (*catalog.Store, error) { return catalog.Open(a.Path(CatalogDir)) }

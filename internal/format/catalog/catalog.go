@@ -43,6 +43,8 @@ var (
 	ErrUnknown = errors.New("no such change")
 	// ErrPruned means that a version is gone. Its change is still there.
 	ErrPruned = errors.New("catalog version was pruned")
+	// ErrDisplaced means that another process has set a change aside while it was being read.
+	ErrDisplaced = errors.New("another command has just set this change aside for a rival; try again")
 	// ErrDamaged means that stored data is not what was written.
 	ErrDamaged = pack.ErrDamaged
 	// ErrPastEnd means that a provider has no such placement or byte due.

@@ -48,6 +48,25 @@ func TestAnAdoptedChainDisplacesARivalOnlyWhenTold(t *testing.T) {
 	}
 }
 
+func TestAChangeThatAnotherProcessHasSetAsideIsNotDamage(t *testing.T) {
+	m, items := small(t)
+	rival, _ := small(t)
+	m.Change(t, catalog.Draft{Drop: []mesh.ItemID{items[0].ID}})
+	for i := range 2 {
+		rival.Change(t, catalog.Draft{Drop: []mesh.ItemID{items[10+i].ID}})
+	}
+	s, dir := follower(t, rival, 3)
+	reader := must(catalog.Open(dir))
+	check(t, s.Fetch(t.Context(), catalog.Goal{Ref: m.Store.Head(), Displace: true}, sourceOf(m.Store)))
+	if _, err := reader.Latest(); !errors.Is(err, catalog.ErrDisplaced) || errors.Is(err, catalog.ErrDamaged) {
+		t.Errorf("a change that was set aside gives: %v", err)
+	}
+	check(t, os.Remove(must(s.ChangeFile(2))))
+	if _, err := catalog.Open(dir); !errors.Is(err, catalog.ErrDamaged) {
+		t.Errorf("a lost change that once had a rival gives: %v", err)
+	}
+}
+
 func TestADisplacedChainIsTakenBackThoughNoSourceHasIt(t *testing.T) {
 	m, items := small(t)
 	rival, _ := small(t)

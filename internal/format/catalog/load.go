@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog/holdings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/pack"
@@ -104,6 +105,9 @@ func (s *Store) openChange(seq uint64) (*os.File, *Header, error) {
 	f, err := osfile.Open(s.path(changesDir, seq))
 	// Only a change that has just been displaced may be absent.
 	if errors.Is(err, fs.ErrNotExist) && (s.head.Load() == nil || s.has(seq) == nil) {
+		if s.wasDisplaced(seq) {
+			return nil, nil, fmt.Errorf("%w: %w", ErrDisplaced, err)
+		}
 		err = damaged(err)
 	}
 	if err != nil {
@@ -118,6 +122,14 @@ func (s *Store) openChange(seq uint64) (*os.File, *Header, error) {
 		return nil, nil, fmt.Errorf("%s: %w", f.Name(), damaged(err))
 	}
 	return f, h, nil
+}
+
+// wasDisplaced reports whether a change was absent because another process had set it aside.
+// That process removes its index and all later changes first, and may since have stored the rival.
+func (s *Store) wasDisplaced(seq uint64) bool {
+	aside, _ := fs.Glob(os.DirFS(filepath.Join(s.dir, rivalsDir)), fmt.Sprintf("%d-*", seq)) // the pattern is valid
+	isGone := !exists(s.path(indexDir, seq)) && !exists(s.path(changesDir, seq+1))
+	return len(aside) > 0 && (isGone || exists(s.path(changesDir, seq)))
 }
 
 func (s *Store) readHeader(seq uint64) (*Header, error) {

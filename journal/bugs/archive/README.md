@@ -68,6 +68,7 @@
 - [The manual had each auditor throw its state away](service-starts-empty.md)
 - [The service uploaded new files while `place` did](service-uploads-beside-place.md)
 - [A service with an old folder never ended a long outage](service-waited-with-an-old-folder.md)
+- [A change that another command had set aside was called damage](set-aside-called-damage.md)
 - [Settings that were read in another way than they were meant](settings-misread.md)
 - [Items whose last holder had a thin uplink were never repaired](slow-holder-never-repaired.md)
 - [Commands that only read an out-of-date folder gave wrong answers in silence](stale-folder-answers.md)
