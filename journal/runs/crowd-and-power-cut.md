@@ -58,6 +58,6 @@ This ran once, on the same machines and commit. [The manual](../../docs/referenc
 - In that minute 21 of 23 clients that tried one of its providers first were slow and went on to another, against about half at other times. So it seems that reads did fail, before they reached the farm that would have logged them.
 - The laboratory makes each provider a home of its own, so the cap on trials did not protect the machine, as it would a real host. Once its reads were late, each of its providers got a trial, and [knocks](../decisions/knocks-and-refusals.md) came on top.
 
-The run before knocks, on other machines, suspended none. **We do not know whether knocks tipped this machine over.** Two runs, with and without them, would show that.
+The run before knocks, on other machines, suspended none. We did not know whether knocks tipped this machine over. [Two later runs](knocks-on-real-machines.md) looked into that.
 
 The two runs held 640 cores for 45 minutes.

@@ -79,8 +79,18 @@ func ListenOverflows() int {
 		return 0
 	}
 	stat, err := self.Netstat()
-	if err != nil || stat.ListenOverflows == nil {
+	if err != nil {
 		return 0
 	}
-	return int(*stat.ListenOverflows)
+	return overflows(stat.TcpExt)
+}
+
+// overflows counts both of a listener's queues. A machine that answers too late for any handshake to end fills only that of half-open connections.
+func overflows(tcp procfs.TcpExt) (n int) {
+	for _, count := range []*float64{tcp.ListenOverflows, tcp.TCPReqQFullDoCookies, tcp.TCPReqQFullDrop} {
+		if count != nil {
+			n += int(*count)
+		}
+	}
+	return n
 }
