@@ -8,16 +8,18 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// lookBacks is how many earlier verdicts passed epochs are counted from. Each is twice as old as
-// the last, so that a provider that is off at night gets its epochs together too.
-const lookBacks = 4
+// lookBacks are the ages of the earlier verdicts that passed epochs are counted from, in thirds of the epochs that are needed.
+// The second is for a provider that has missed a few epochs, and the later ones for one that is off at night.
+var lookBacks = []uint64{3, 4, 6, 12, 24}
 
 // LookBack returns the epochs for the Audits of verdict now, newest first.
 func LookBack(now, first mesh.Epoch, needed uint64) (epochs []mesh.Epoch) {
-	for back := mesh.Epoch(needed); len(epochs) < lookBacks && first+back <= now; back *= 2 {
-		epochs = append(epochs, now-back)
+	for _, thirds := range lookBacks {
+		if back := mesh.Epoch(needed * thirds / 3); first+back <= now {
+			epochs = append(epochs, now-back)
+		}
 	}
-	return epochs
+	return slices.Compact(epochs)
 }
 
 // Audits has some earlier verdicts, newest first.
