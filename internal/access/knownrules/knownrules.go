@@ -1,4 +1,4 @@
-// Package knownrules has both ends of the question which rules a daemon or a relay knows.
+// Package knownrules has both ends of the question which rules a daemon, a relay or the reception knows.
 package knownrules
 
 import (
@@ -20,7 +20,7 @@ func Answer(w http.ResponseWriter, _ *http.Request) {
 	fmt.Fprint(w, content.HealthAnswer)
 }
 
-// Ask returns the newest rules that the daemon or relay at a base URL knows. That is 0 for
+// Ask returns the newest rules that the program at a base URL knows. That is 0 for
 // an earlier release, which does not say. Any other answer, such as a proxy's, is an error.
 func Ask(ctx context.Context, client *http.Client, url string) (uint64, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+content.HealthPath, nil)

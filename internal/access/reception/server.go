@@ -18,6 +18,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditmesh/auditmesh/internal/access/knownrules"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/invitation"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
@@ -84,6 +86,7 @@ func NewServer(config Config) *Server {
 	s.route("POST "+testPath, s.test)
 	s.route("POST "+requestPath, s.request)
 	s.route("POST "+pollPath, s.poll)
+	s.routes.HandleFunc("GET "+content.HealthPath, knownrules.Answer)
 	return s
 }
 

@@ -126,6 +126,17 @@ func (s *state) needless(ids []mesh.ItemID) (drop []mesh.ItemID, err error) {
 	return slices.DeleteFunc(drop, func(id mesh.ItemID) bool { return needed[id] }), cmp.Or(err, errFiles)
 }
 
+// ReplacedItems returns the listed items that the signed names have replaced and no file needs, such as an earlier release's head. Retire drops them.
+func ReplacedItems(a *archive.Archive) (ids []mesh.ItemID, err error) {
+	err = with(a, func(s *state) (err error) {
+		if s.old == nil && !s.isUnread() {
+			ids, err = s.needless(s.signed().replaces)
+		}
+		return err
+	})
+	return ids, err
+}
+
 func isEmptyDraft(d catalog.Draft) bool { return d.Items == nil && len(d.Drop)+len(d.Records) == 0 }
 
 // pointsAt reports whether the catalog points readers at some published names.

@@ -20,6 +20,7 @@ type lookout struct {
 	seen      mesh.CatalogRef
 	providers []catalog.Provider
 	// public has the listed items that came into the catalog as parts of the published names. Publishing drops those that it replaces.
+	// It also has the items that the names had replaced before the first look, as an upgrade leaves them.
 	public map[mesh.ItemID]bool
 }
 
@@ -59,6 +60,13 @@ func (l *lookout) replacedNames(a *archive.Archive) map[mesh.ItemID]bool {
 	}
 	if l.public == nil {
 		l.public = map[mesh.ItemID]bool{}
+	}
+	if l.seen.Seq == 0 {
+		if leftovers, err := names.ReplacedItems(a); err == nil {
+			for _, id := range leftovers {
+				l.public[id] = true
+			}
+		}
 	}
 	replaced := maps.Clone(l.public)
 	for _, p := range items {

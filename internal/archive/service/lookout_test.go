@@ -60,3 +60,23 @@ func TestOnlyADropOfMoreThanReplacedNamesRaisesTheWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppingTheNamesOfAnEarlierReleaseRaisesNoWarning(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t), t.Context()
+	manifest := []byte(`{"manifest_version":2}` + "\n" + fmt.Sprintf(`{"path":%q,"id":"%s","size":%d}`, r.DataPath("0"), r.item, r.Item(r.item).Size) + "\n")
+	r.UseManifest(manifest)
+	old := r.StoreManifest(manifest)
+	must(0, names.CheckUpgrade(ctx, r.Archive, r.How.Fetcher))
+	must(0, names.Upgrade(ctx, r.Archive, false))
+	var log bytes.Buffer
+	var l lookout
+	r.service.Log = slog.New(slog.NewTextHandler(&log, nil))
+	must(0, r.service.lookOut(ctx, &l, r.Archive))
+	wasListed := lists(r.Version, old)
+	must(place.StoreNames(ctx, r.Archive, 3, r.How))
+	must(0, r.service.lookOut(ctx, &l, r.Archive))
+	if !wasListed || lists(r.Version, old) || log.Len() > 0 {
+		t.Errorf("the old names were listed: %v, are listed: %v, and the log has %s", wasListed, lists(r.Version, old), &log)
+	}
+}

@@ -12,6 +12,7 @@ var steps = []step{
 	publishedStep,
 
 	relaysStep,
+	receptionStep,
 
 	addressesStep,
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/knownrules"
+	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
@@ -38,6 +39,8 @@ type oldMesh struct {
 	keepers  []*archivetest.Keeper
 	relay    string
 	relayOld atomic.Bool
+	// reception is nil while that does not answer.
+	reception atomic.Pointer[http.HandlerFunc]
 }
 
 // oldEntry returns a setting that had one entry, as the earlier releases listed it.
@@ -58,6 +61,14 @@ func newOldMesh(t *testing.T) *oldMesh {
 	}))
 	t.Cleanup(relay.Close)
 	m.relay = strings.TrimPrefix(relay.URL, "http://")
+	desk := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if answer := m.reception.Load(); answer != nil {
+			answer.ServeHTTP(w, r)
+		} else {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	t.Cleanup(desk.Close)
 	keepers, records := archivetest.NewKeepers(t, 5)
 	m.keepers = keepers
 	must(0, errors.Join(m.Update(records[:4]...), m.Add(records[4])))
@@ -66,7 +77,7 @@ func newOldMesh(t *testing.T) *oldMesh {
 	d.Charter.Params.Rules, d.Charter.Fields = 6, mesh.Charter{}.Fields
 	d.Items = catalog.Sorted(oldEntry(1, 2), oldEntry(3, 40), oldEntry(4, 1), oldEntry(4, 2, 7, 7))
 	edits := settings.Edits{}
-	edits.ReplacePolicy(settings.Policy{}, settings.Policy{Reception: "http://reception.example", Relays: []string{m.relay}, PerPayee: 3, ApproveJoins: true})
+	edits.ReplacePolicy(settings.Policy{}, settings.Policy{Reception: desk.URL, Relays: []string{m.relay}, PerPayee: 3, ApproveJoins: true})
 	edits.PutMember(3, settings.Member{Invitation: 1, LastRequest: 99, Leaving: true, Left: true})
 	edits.PutNetwork(3, netip.MustParsePrefix("192.0.2.0/24"), m.Secret)
 	edits.PutInvitation(1, settings.Invitation{Uses: 4, Expires: time.Unix(2e9, 0)})
@@ -184,6 +195,21 @@ func TestTheRefusalNamesAllWhoAreMissing(t *testing.T) {
 	policy := must(settings.ReadPolicy(m.Version))
 	if _, seated := m.Version.Charter().Roster.Seat(1); seated || len(policy.Relays) > 0 || policy.PerPayee != 3 {
 		t.Errorf("auditor 1 has a seat, or the policy is %+v", policy)
+	}
+}
+
+func TestAnOldReceptionHoldsUpTheUpgradeAndASilentOneIsNamed(t *testing.T) {
+	t.Parallel()
+	m := newOldMesh(t)
+	m.reception.Store(new(http.HandlerFunc(http.NotFound)))
+	m.refuses(Options{}, "the reception at http://127.0.0.1", "must upgrade")
+	current := reception.NewServer(reception.Config{Genesis: m.Genesis})
+	for isSilent, answer := range map[bool]*http.HandlerFunc{true: nil, false: new(http.HandlerFunc(current.ServeHTTP))} {
+		m.reception.Store(answer)
+		said := ""
+		if err := m.upgrade(Options{Check: true, Say: func(text string) { said += text }}); err != nil || strings.Contains(said, "reception") != isSilent {
+			t.Errorf("silent is %v, and the check says %q: %v", isSilent, said, err)
+		}
 	}
 }
 

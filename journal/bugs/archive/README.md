@@ -35,6 +35,7 @@
 - [A new copy counted as long audited](new-copy-counted-as-audited.md)
 - [One file counted as two copies](one-address-two-copies.md)
 - [With one copy of each item, an emptied provider could never pass again](one-copy-no-trial.md)
+- [One missed epoch doubled the wait of a conversion](one-missed-epoch-doubled-the-wait.md)
 - [One server counted as two copies, by its name and by its IP address](one-server-by-name-and-address.md)
 - [Damage in a provider's only copy was never marked](only-copy-never-marked.md)
 - [`place` beside `move` left items a copy short, and exited with 0](place-beside-move.md)
@@ -83,3 +84,4 @@
 - [Items that could not be read held up the repair of all others](unreadable-items-delay-repair.md)
 - [An update dropped the terms that its record left out](update-replaces-record.md)
 - [An upgrade raised the archive's number of copies](upgrade-raises-copies.md)
+- [The upgrade overlooked the reception, and then raised the alarm for a theft](upgrade-reception-and-alarm.md)
