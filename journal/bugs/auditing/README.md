@@ -27,6 +27,7 @@
 - [More than three times a provider's plan could arrive in one slot](load-on-arrival.md)
 - [After a break of the auditors, their make-ups failed a faultless provider](make-ups-overload.md)
 - [A provider whose listed address was dead passed at its old one](old-address-passes.md)
+- [A loss whose claim ran out of time waited through the backlog again](overdue-loss-waited-twice.md)
 - [Auditors with a broken resolver or no IPv6 failed a perfect provider](own-network-accuses.md)
 - [An auditor's own stall counted against slow providers](own-stall-blamed-slow-providers.md)
 - [The test of a panic in auditing failed at random](ping-rounds-after-panic.md)

@@ -80,6 +80,7 @@ type Agenda struct {
 	handed           handed
 	own              mesh.AuditorID // as of the latest Raise
 	expired          []batch.Claim
+	overdue          map[subject]mesh.Epoch // losses whose claim ran out of time, by that epoch's verdict
 	lapses           lapses
 	admissions       map[mesh.Epoch]*admissions
 	losses
@@ -94,7 +95,7 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 		slanderers: map[mesh.AuditorID]mesh.Epoch{}, alarmists: map[mesh.AuditorID]mesh.Epoch{}, suspicions: map[subject]*suspicion{},
 		backlog: map[mesh.ProviderID]int{}, pending: map[mesh.ProviderID]int{}, screenings: map[mesh.ProviderID]*screening{},
 		repaired: map[mesh.ProviderID]mesh.Epoch{}, claimed: map[subject]*entry{}, handed: newHanded(), lapses: newLapses(), losses: newLosses(),
-		admissions: map[mesh.Epoch]*admissions{}, skips: newSkips(),
+		admissions: map[mesh.Epoch]*admissions{}, skips: newSkips(), overdue: map[subject]mesh.Epoch{},
 	}
 }
 
@@ -193,6 +194,7 @@ func (a *Agenda) Learn(epoch mesh.Epoch, state *docket.State, owed func(batch.Ta
 		carried[i] = e
 	}
 	a.noteExpired(carried)
+	a.noteOverdue(carried)
 	late := a.admittedLate()
 	a.dropThrough(epoch)
 	for _, e := range carried {

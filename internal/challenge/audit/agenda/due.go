@@ -2,7 +2,9 @@ package agenda
 
 import (
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -105,7 +107,7 @@ func newHanded() handed {
 //
 // Every accuser in good standing has an equal share of the budget, so liars cannot bury
 // a true claim. Those that have passed their screening go first, and then those that this auditor screens.
-// Losses go before restorations. Otherwise the oldest go first, so that all
+// Losses go before restorations, and overdue losses before others. Otherwise the oldest go first, so that all
 // auditors work on the same claims.
 //
 // What is left goes to shaky claims, since liars and a few unlucky rechecks can make a
@@ -140,6 +142,7 @@ func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 	d.deal(trusted, share, func(c Case) bool { // first losses, and restorations where no loss waits
 		return undecided(c) && a.handed.copies[c.Provider] == 0 && (c.Kind == batch.Restored && a.backlog[c.Provider] == 0 || a.Losses(c.Provider) == 0)
 	})
+	d.deal(trusted, share, func(c Case) bool { return loss(c) && a.overdue[subjectOf(c.Claim)] != 0 })
 	d.deal(trusted, share, loss)
 	d.deal(trusted, share, undecided)
 	d.deal(trusted, budget.Reads, undecided)
@@ -152,6 +155,22 @@ func (a *Agenda) Due(at Occasion, budget Budget) []Case {
 	d.deal(trusted, share, func(c Case) bool { return a.screenedOut(c) && last(c) })
 	d.deal(doubted, share, last)
 	return d.due
+}
+
+// noteOverdue remembers the losses whose claims the latest verdict has dropped with too few votes and none against.
+// A second claim of one would otherwise wait through the whole backlog again. Carried is what that verdict keeps.
+func (a *Agenda) noteOverdue(carried []*entry) {
+	maps.DeleteFunc(a.overdue, func(_ subject, in mesh.Epoch) bool { return in+docket.Lifetime <= a.settled })
+	for _, e := range a.entries {
+		if !e.pinned || slices.Contains(carried, e) || a.doubts(e.Author, a.settled) {
+			continue
+		}
+		for i := range docket.Members(e.losses & e.undecided() &^ e.refuted) {
+			if e.refutations(i) == 0 {
+				a.overdue[subjectOf(&e.Claims[i])] = a.settled
+			}
+		}
+	}
 }
 
 func (e *entry) waiting() uint32 {
