@@ -28,6 +28,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/demo"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/format/job/jobtest"
 	"github.com/auditmesh/auditmesh/internal/publish/export"
 	"github.com/auditmesh/auditmesh/internal/system/userconfig"
 )
@@ -105,6 +106,11 @@ func (u *user) epoch(line string, args ...any) client.Epoch {
 }
 
 func TestAClientsCommandsAgainstARunningMesh(t *testing.T) {
+	// A compiler takes every core, and one thin verdict fails the test. So all is compiled before the mesh starts.
+	outsider := buildOutsider(t)
+	for _, module := range []string{"faulty", "gather", "tail"} {
+		jobtest.Build(t, "./testdata/"+module) // which fills Go's cache for the steps
+	}
 	u := newUser(t)
 	step := func(name string, run func(*user)) {
 		t.Run(name, func(t *testing.T) {
@@ -126,7 +132,7 @@ func TestAClientsCommandsAgainstARunningMesh(t *testing.T) {
 	step("export", (*user).export)
 	step("mistakes", (*user).makeMistakes)
 	step("the API is as described", (*user).followOpenAPI)
-	step("from another module", (*user).useFromAnotherModule)
+	step("from another module", func(u *user) { u.useFromAnotherModule(outsider) })
 	step("a mirror outlives the mesh", (*user).useMirror)
 }
 
@@ -260,7 +266,7 @@ func (u *user) followOpenAPI() {
 	}
 }
 
-const outsider = `package main
+const outsiderSource = `package main
 
 import (
 	"context"
@@ -288,16 +294,27 @@ func main() {
 }
 `
 
-func (u *user) useFromAnotherModule() {
+// buildOutsider compiles a program of another module that imports the client, and returns its path.
+func buildOutsider(t *testing.T) string {
+	u := &user{T: t}
 	root, err := filepath.Abs("..")
 	u.check(err)
 	dir, ours := u.TempDir(), "github.com/auditmesh/auditmesh"
 	module := strings.Replace(string(u.read(filepath.Join(root, "go.mod"))), "module "+ours, "module example.org/outsider", 1)
 	writeTestFile(u.T, filepath.Join(dir, "go.mod"), fmt.Appendf(nil, "%s\nrequire %s v0.0.0\nreplace %[2]s => %q\n", module, ours, root))
 	writeTestFile(u.T, filepath.Join(dir, "go.sum"), u.read(filepath.Join(root, "go.sum")))
-	writeTestFile(u.T, filepath.Join(dir, "main.go"), []byte(outsider))
-	cmd := exec.Command("go", "run", ".", filepath.Join(u.dir, "genesis.json"), u.mesh.Item.String())
-	cmd.Dir = dir
+	writeTestFile(u.T, filepath.Join(dir, "main.go"), []byte(outsiderSource))
+	build := exec.Command("go", "build", "-o", "outsider", ".")
+	build.Dir = dir
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return filepath.Join(dir, "outsider")
+}
+
+func (u *user) useFromAnotherModule(program string) {
+	cmd := exec.Command(program, filepath.Join(u.dir, "genesis.json"), u.mesh.Item.String())
+	cmd.Dir = filepath.Dir(program)
 	if out, err := cmd.CombinedOutput(); string(out) != "true true\n" {
 		u.Errorf("%v: %s", err, out)
 	}
@@ -313,7 +330,7 @@ func (u *user) useMirror() {
 	fresh.run(0, "verified bytes", "get %s -o again %s", m.Item, only)
 
 	// Processes that share a state folder never fall back to the stale mirror's epoch.
-	for u.epoch("show totals") <= mirrored.Latest { // the next may be thin, since the last step's compiler took every core
+	for u.epoch("show totals") <= mirrored.Latest {
 		time.Sleep(100 * time.Millisecond)
 	}
 	newer := u.epoch("verdict --wait")

@@ -11,7 +11,8 @@ params: {min_runs: 16, answer_ms: 600}
 clients: {processes: 2, think: 800ms}
 acts:
   - {do: drop, providers: [2], percent: 30, from: start 1}
-  - {do: drop, providers: [5], from: start 2 + 3s, until: start 4}
+  # It counts as dead in epoch 3 only if it also refuses that epoch's late reads.
+  - {do: drop, providers: [5], from: start 2 + 3s, until: start 4 + 1500ms}
   - {do: lose_one, providers: [7], from: start 1}
 
   - {do: kill, auditors: [0], from: cutoff 1 + 5ms, until: cutoff 1 + 1s, how: empty_disk}

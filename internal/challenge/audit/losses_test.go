@@ -159,7 +159,20 @@ func TestTroubleIsNotLoss(t *testing.T) {
 	}
 }
 
+// Auditors draw at random, so the losses that one run confirms vary by about 3 around 86. The test asks for a mean.
 func TestReadsBesideChallengesStayWithinATenthOfThePlan(t *testing.T) {
+	const runs, leastMean = 4, 81
+	confirmed := 0
+	for range runs {
+		confirmed += lossesConfirmedWithinTheBudget(t)
+	}
+	if confirmed < runs*leastMean {
+		t.Errorf("the budget confirmed only %d losses in %d runs", confirmed, runs)
+	}
+}
+
+// lossesConfirmedWithinTheBudget has a fifth of the providers lose copies, and checks every auditor's reads.
+func lossesConfirmedWithinTheBudget(t *testing.T) (confirmed int) {
 	const providers, epochs = 800, 2
 	withRig(t, providers, 10, 1, func(r *rig) {
 		r.answer = func(_ int, t batch.Target) mesh.Outcome {
@@ -176,10 +189,9 @@ func TestReadsBesideChallengesStayWithinATenthOfThePlan(t *testing.T) {
 				r.t.Errorf("auditor %d made %+v", seat, reads)
 			}
 		}
-		if len(r.lostItems()) < providers/10 {
-			r.t.Errorf("the budget confirmed only %d losses", len(r.lostItems()))
-		}
+		confirmed = len(r.lostItems())
 	})
+	return confirmed
 }
 
 func TestOneReportOfDamageLeadsToTheProvidersOtherLosses(t *testing.T) {

@@ -12,4 +12,5 @@
 - [The test of pruning could share a health check that began too early](prune-test-shares-a-health-check.md)
 - [The soak test took a stall for a leak](soak-test-stall.md)
 - [The tests of real meshes failed now and then](test-meshes-starved.md)
+- [Three tests could fail by chance](three-tests-failed-by-chance.md)
 - [Wine failed to start now and then](wine-fails-to-start.md)
