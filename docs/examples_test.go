@@ -21,7 +21,7 @@ var (
 	// shellToken is a comment, an operator that ends a command, or a word.
 	shellToken = regexp.MustCompile(`#.*|\$\(|[|&;<>()]+|(?:'[^']*'|"[^"]*"|[^\s|&;<>()'"])+`)
 	// programs are the words with which a command that can be checked begins.
-	programs = regexp.MustCompile(`^(go|(\S*/)?(auditmesh|meshlab)(\.exe)?)$`)
+	programs = regexp.MustCompile(`^(go|make|(\S*[/\\])?(auditmesh|meshlab)(\.exe)?)$`)
 	// wrappers may stand before a command.
 	wrappers = regexp.MustCompile(`^(\$|sudo|xargs|time|until|while|do|!|\w+=.*)$`)
 	// sections of a verdict whose names look like commands.
@@ -35,6 +35,13 @@ func manual(t *testing.T) []string {
 		t.Fatal("no pages:", err)
 	}
 	return append(pages, "README.md", "../README.md")
+}
+
+// withExamples returns every page that describes today's product.
+func withExamples(t *testing.T) []string {
+	return slices.DeleteFunc(allPages(t), func(page string) bool {
+		return strings.HasPrefix(page, journal) || strings.HasPrefix(page, filepath.Join("..", "experiments")) || filepath.Base(page) == "CHANGELOG.md"
+	})
 }
 
 // examples returns the lines of a page's code blocks, and its code spans.
@@ -99,6 +106,17 @@ func checkArguments(cmd *cobra.Command, args []string) error {
 	return nil
 }
 
+// checkTargets says whether the Makefile has the targets that the arguments of "make" name.
+func checkTargets(args []string) error {
+	rules, err := os.ReadFile("../Makefile")
+	for _, arg := range args {
+		if err == nil && !strings.Contains(arg, "=") && !strings.Contains(string(rules), "\n"+arg+":") {
+			err = fmt.Errorf("the Makefile has no target %s", arg)
+		}
+	}
+	return err
+}
+
 // checker knows the commands of both programs.
 type checker struct {
 	roots  map[string]*cobra.Command
@@ -124,8 +142,10 @@ func (c checker) index(parent *cobra.Command) {
 
 // whole checks a command that begins with its program.
 func (c checker) whole(words []string) error {
-	program := strings.TrimSuffix(filepath.Base(words[0]), ".exe")
+	program := strings.TrimSuffix(filepath.Base(strings.ReplaceAll(words[0], `\`, "/")), ".exe")
 	switch {
+	case program == "make":
+		return checkTargets(words[1:])
 	case program != "go":
 		return checkArguments(c.roots[program], words[1:])
 	case len(words) > 2 && words[1] == "test":
@@ -176,7 +196,7 @@ func (c checker) page(text string) (errs []error) {
 
 func TestEveryExampleNamesWhatExists(t *testing.T) {
 	c := newChecker()
-	for _, page := range manual(t) {
+	for _, page := range withExamples(t) {
 		for _, err := range c.page(read(t, page)) {
 			t.Errorf("%s: %v", page, err)
 		}
@@ -188,6 +208,8 @@ func TestWrongExamplesAreFound(t *testing.T) {
 	for page, wrong := range map[string]int{
 		"`auditmesh archive place --copies 3 --json`":                      0,
 		"`auditmesh archive plaice`":                                       1,
+		"`make build VERSION=1`, `make none`":                              1,
+		"`.\\auditmesh plaice`":                                            1,
 		"`auditmesh plaice`":                                               1,
 		"`auditmesh repair statistics`":                                    1,
 		"`place --copy 3` and `archive plaice`":                            2,

@@ -57,22 +57,54 @@ func checkLinks(t *testing.T, page string) {
 	}
 }
 
-func TestEveryLinkLeadsSomewhere(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the generated pages may be out of date between merges, so only CI checks the links")
-	}
+// filesWhere returns the repository's files whose names match.
+func filesWhere(t *testing.T, matches func(name string) bool) (paths []string) {
 	err := filepath.WalkDir("..", func(path string, file fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
 		case file.IsDir() && path != ".." && (file.Name() == "node_modules" || file.Name()[0] == '.'):
 			return fs.SkipDir
-		case filepath.Ext(path) == ".md":
-			checkLinks(t, path)
+		case !file.IsDir() && matches(file.Name()):
+			paths = append(paths, path)
 		}
 		return nil
 	})
-	if err != nil {
-		t.Fatal(err)
+	if err != nil || len(paths) == 0 {
+		t.Fatal("no files:", err)
+	}
+	return paths
+}
+
+func allPages(t *testing.T) []string {
+	return filesWhere(t, func(name string) bool { return filepath.Ext(name) == ".md" })
+}
+
+func TestEveryLinkLeadsSomewhere(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the generated pages may be out of date between merges, so only CI checks the links")
+	}
+	for _, page := range allPages(t) {
+		checkLinks(t, page)
+	}
+}
+
+func TestEveryTestThatAPageNamesExists(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the generated pages may be out of date between merges")
+	}
+	var tests []string
+	for _, file := range filesWhere(t, func(name string) bool { return strings.HasSuffix(name, "_test.go") }) {
+		for _, m := range testName.FindAllStringSubmatch(read(t, file), -1) {
+			tests = append(tests, m[1])
+		}
+	}
+	named := regexp.MustCompile("`((?:Test|Benchmark|Fuzz)[A-Z]\\w*)")
+	for _, page := range withExamples(t) {
+		for _, m := range named.FindAllStringSubmatch(read(t, page), -1) {
+			if !slices.ContainsFunc(tests, func(name string) bool { return strings.HasPrefix(name, m[1]) }) { // pages shorten long names
+				t.Errorf("%s names %s, which does not exist", page, m[1])
+			}
+		}
 	}
 }
