@@ -15,7 +15,7 @@ DIST ?= dist
 ON_WINDOWS := ./cmd/auditmesh ./client/... ./internal/system/... ./internal/provider \
 	$(addprefix ./internal/provider/,folderstore bucketstore jobqueue) ./internal/job/modulecache
 
-.PHONY: build python-runtime release page quick vet short test unit real-time web evidence e2e scenarios bench soak known-bugs lint tidy tools
+.PHONY: build python-runtime release page quick vet short test unit real-time web evidence compile-ahead e2e e2e-long e2e-others scenarios bench soak known-bugs lint tidy tools
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./history
@@ -46,7 +46,7 @@ short:
 # First the stages that have no clock run side by side, with any in ALSO. Those
 # that keep real time follow, since they fail on a machine with no idle time.
 test: tools $(NODE_MODULES)
-	$(MAKE) -j $(LANES) $(ALSO) timed-unit timed-evidence timed-web
+	$(MAKE) -j $(LANES) $(ALSO) timed-unit timed-evidence timed-web timed-compile-ahead
 	$(MAKE) timed-real-time
 	$(MAKE) timed-e2e
 	$(MAKE) timed-scenarios
@@ -70,13 +70,27 @@ web: $(NODE_MODULES)
 evidence: tools
 	nice $(GO_TEST) -tags e2e -v ./e2e/evidence
 
-# A compiler with an empty cache takes every core, and makes the meshes beside it late. So the
-# program is compiled first, and the suites that compile it in other ways do that at a low priority.
-# By default Go would start a mesh for each core, and each takes up to three.
-e2e: tools $(NODE_MODULES)
-	go build ./cmd/...
-	GOFLAGS="$(GOFLAGS) -toolexec=nice" $(GO_TEST) -tags e2e -p $(LANES) ./e2e/install ./e2e/upgrade ./e2e/windows
-	$(GO_TEST) -tags e2e -p $(LANES) -parallel $$((2 * $(LANES))) $$(go list -tags e2e ./e2e/... | grep -Ev '/(evidence|history|scenarios|install|upgrade|windows)$$')
+compile-ahead:
+	nice scripts/compile-ahead.sh $(PLATFORMS)
+
+# These suites mostly wait for epochs, so the longest start first. See journal/decisions/ci-in-twenty-minutes.md.
+# Go starts parallel tests in any order, so the longest ones of e2e/archive get a process of their own.
+LONG_TESTS := ^Test(CheatsAreCaughtAndLookAlikes|AFolderGoesFromCopiesToStripes|AWithdrawnFileIsServedByNobody|AConfirmedBatchOutlasts)
+LONG_SUITES := ./e2e/upgrade ./e2e/archive ./e2e ./e2e/daemon ./e2e/install ./e2e/windows ./e2e/explorer
+OTHER_SUITES = $(filter-out $(LONG_SUITES) ./e2e/evidence ./e2e/history ./e2e/scenarios, \
+	$(shell go list -tags e2e ./e2e/... | sed 's|.*/auditmesh/|./|'))
+# A compiler can take every core, and make the meshes beside it late. Those that the suites start get few, at a low priority.
+E2E_TEST = GOFLAGS="$$(go env GOFLAGS) -toolexec=nice -p=$(LANES)" $(GO_TEST) -tags e2e
+
+e2e: tools $(NODE_MODULES) compile-ahead
+	$(MAKE) -k -j $(LANES) e2e-long e2e-others
+
+e2e-long:
+	$(E2E_TEST) -parallel $$(($(LANES) + 1)) -run '$(LONG_TESTS)' ./e2e/archive
+
+# By default Go would start a mesh for each core. Most take one core, and the demo's takes three.
+e2e-others:
+	$(E2E_TEST) -p $$((7 * $(LANES) / 4)) -parallel $$(((3 * $(LANES) + 1) / 2)) -skip '$(LONG_TESTS)' $(LONG_SUITES) $(OTHER_SUITES)
 
 # These keep real time. Small ones run side by side, as far as pace.Reserve finds cores for them.
 scenarios: tools

@@ -8,7 +8,7 @@ cd "$(dirname "$0")/.."
 # Tests in virtual time cannot run in parallel within a process. So each slow package is split over
 # several processes, about one for each 20 s that its short tests take on a core. The slowest come first.
 slow=(
-	./internal/challenge/audit:8 ./internal/auditor:8 ./internal/score:5 ./internal/agree/replica:4
+	./internal/challenge/audit:12 ./internal/auditor:8 ./internal/score:5 ./internal/agree/replica:4
 	./internal/lab/attacks:3 ./client:3 ./history/check:2 ./internal/lab/auditsim:2
 )
 # The disk is the subject of these. All others keep their temporary files in memory.

@@ -24,6 +24,7 @@
 - [Challenges go by datagram, and a secret sample does not](challenge-path.md): With short epochs challenges went by datagram, and a secret sample did not. [That has ended](../bugs/auditing/reaching-providers.md).
 - [The history checker bounds late returns by what the proxy logged](checking-late-returns.md)
 - [Choosing the number of copies and the patience](choosing-the-defaults.md)
+- [CI in under twenty minutes](ci-in-twenty-minutes.md): The suites that wait for epochs now wait side by side, longest first, and their compilers run in the first phase.
 - [Keeping votes on claims linear in auditors](claim-budget.md): The mesh has a fixed budget of batches with claims, and a few auditors claim first.
 - [Claims are spelled out, and votes on them are bits](claims-and-votes.md): Claims about copies and jobs are spelled out, and votes on them are bits. *Who rechecks, and how many votes decide, is superseded by [recheck-budget](recheck-budget.md).*
 - [Splitting the commands, the provider and the auditor into packages](cli-provider-auditor-packages.md)

@@ -1,0 +1,67 @@
+# CI in under twenty minutes
+
+> The suites that wait for epochs now wait side by side, longest first, and their compilers run in the first phase.
+
+This follows [tests-in-memory](tests-in-memory.md). CI took 1,341 s on 32 idle cores, against a target of 1,200.
+
+## Stages
+
+| stage, s | before, with warm caches | after |
+|---|---|---|
+| side by side: lint; web; evidence; unit | 153; 324; 389; 445 | |
+| `compile-ahead`, beside those | none | |
+| real-time | 34 | |
+| e2e | 587 | |
+| scenarios | 245 | |
+| in all | 1,311 | |
+
+## Where the time went
+
+These figures come from a shared machine under a load of 200 to 900, mostly from three cores with temporary files in memory. So they are too high for an idle one.
+A run of the whole stage on that machine starved its meshes, and was stopped.
+
+| suite | wall time, s | cores busy |
+|---|---|---|
+| `upgrade`, whose recorded meshes share addresses and so run in turn | 387 | 1.0 |
+| `explorer` | 330 | 0.6 |
+| `nat` | 45 | 1.4 |
+| `archive`: cheats and look-alikes | 235 | 0.7 |
+| `archive`: conversion; withdrawal; a confirmed batch | 210; 146; 306 | 1.4; 2.2; 0.8 |
+| `archive`: its 38 other tests, together | 1,222 | 0.8 each |
+
+The conversion and the batch failed in that run, on three cores that they shared with other meshes. `install`, `windows`, `daemon` and the suite at the root of `e2e` were not timed.
+
+The stage had two long chains, one after the other. `upgrade` and two more suites ran first, since they compile, and left most cores idle. Then came `archive`, eight tests at a time.
+Go starts parallel tests in any order, so a test of 200 s could begin last.
+
+## Changes
+
+None was timed by itself on an idle machine.
+
+| change | expected gain |
+|---|---|
+| All suites of `e2e` run in one go, seven at a time, longest first. | The shorter of the two chains, about 250 s. |
+| The four longest tests of `archive` start at once, in a process of their own. The others run six at a time. | That suite takes about as long as `upgrade`, whatever the order. |
+| `compile-ahead` fills Go's cache for five platforms, the changed clock and the modules, when lint has ended. | It shortens `install` and `upgrade`. It uses the cores that were idle for the last minute of the first phase. |
+| Compilers that a suite starts run four at a time, at a low priority. | None. It protects the meshes. |
+| The unit tests of `challenge/audit` are split in twelve, and not eight. | Its longest part took 257 s of processor time, on one thread under the race detector. |
+
+By the figures above, and three cores for each demo, the stage keeps at most about 26 cores busy. No test's limits, timing or workload changed for this.
+
+## Not done
+
+- **Splitting more unit tests.** They take 6,550 s of processor time, and the dearest packages already run their tests in parallel: `archive/files` 438 s, `challenge/rerun` 298, `archive/repack` 279 and `archive/place` 274.
+  We had guessed that one slow process set the first phase's length. It is mostly the sum.
+- **Scenarios or `real-time` beside `e2e`.** That would gain up to 130 s, but leave the machine [no idle time](../bugs/tests/test-meshes-starved.md).
+- **The files of `e2e` in memory.** Those meshes are where real syncs meet real kills.
+
+## What CI checks in the docs
+
+Every relative link and heading, and every command, flag and `go test` pattern of the manual were checked already. These checks are new:
+
+- The other READMEs get the manual's checks, and so do `make` targets, PowerShell commands and the names of tests.
+- Every block of Go compiles, and every block of JSON or Python parses.
+- The steps of the small mesh run as written, as the worked example of the client's guide already did.
+- The Python example's two scripts run under the machine's own Python. On a mesh they run only with `-python`, since the runtime takes two minutes to build.
+
+Links to other sites are not fetched, and the other shell examples are not run.
