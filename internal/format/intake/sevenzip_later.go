@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxKept is how much of the end of a 7z file is kept in memory, if the file cannot be read again.
-	// 7-Zip puts what is added to a file at its end.
+	// 7-Zip puts what is added to a file after the other streams with the same filter, so mostly at its end.
 	maxKept = 16 << 20
 	// indexWindow is the most that is allocated to unpack an index. 7-Zip packs those with 1 MiB.
 	indexWindow = 16 << 20

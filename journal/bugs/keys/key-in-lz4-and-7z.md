@@ -12,7 +12,10 @@ An independent test of the clients, by a model, published a key in a later strea
 A build looked on through the file for the header of an LZMA2 stream. It found the key in one of that test's two files, since LZMA has no header. It also failed `TestStoredZerosInA7zFileAreNotTakenForLZMA`, with 100,026 bytes of work against a limit of 1,000, so it was not kept.
 
 **A second look.** Once the index at the file's end has passed, the search reads from it where each stream begins and how it is packed. It then unpacks those that the first reading could not, with LZMA, LZMA2 or Deflate, and the delta filter.
-`import` reads them from the file again. Where that cannot be done, as inside a compressed file or in `provider hash`, the last 16 MiB are kept in memory, since 7-Zip adds files at the end.
+`import` reads them from the file again. Where that cannot be done, as inside a compressed file or in `provider hash`, the last 16 MiB are kept in memory, since 7-Zip mostly adds files there.
+
+7-Zip 26.02 packed 102 MB of source code and one program in eight ways, and then added a key to each. `import` refused three of those before, and all eight now. It refused none without the key.
+Streams that were passed over now take the time of any other: the file with LZMA that is not solid took 6.1 s, and 0.1 s before. With 7-Zip's default method it is 3.9 s, as it was. Each is one run on a busy machine.
 
 | not chosen | why |
 |---|---|
