@@ -114,8 +114,8 @@ func TestAFolderThatLacksAnUnadoptedChangeCatchesUpToGiveTheWord(t *testing.T) {
 	must(0, archivetest.Touch(other, 8))
 	must(deliver.Submit(t.Context(), other))
 
-	first, second := r.service.vouch(t.Context(), time.Now), r.service.vouch(t.Context(), time.Now)
-	if second != nil || must(r.service.Open()).Store.Head() != other.Store.Head() {
-		t.Errorf("it has not caught up: first %v, then %v", first, second)
+	// One call must do, since another folder may sign before the next.
+	if err := r.service.vouch(t.Context(), time.Now); err != nil || must(r.service.Open()).Store.Head() != other.Store.Head() {
+		t.Errorf("it has not caught up: %v", err)
 	}
 }

@@ -56,8 +56,16 @@ func (s *Service) noteVerdict(e mesh.Epoch) error {
 }
 
 // vouch gives the word, dated by now, if the mesh waits for it, that is safe, and the providers confirm the time.
-// A folder that is out of date catches up instead, and the next call gives the word.
+// A folder that is out of date catches up and tries again at once, since a depositor may sign before each later call.
 func (s *Service) vouch(ctx context.Context, now func() time.Time) error {
+	err := s.vouchOnce(ctx, now)
+	for tries := 0; errors.Is(err, errOvertaken) && tries < maxCatchUps; tries++ {
+		err = s.vouchOnce(ctx, now)
+	}
+	return err
+}
+
+func (s *Service) vouchOnce(ctx context.Context, now func() time.Time) error {
 	a, err := s.Open()
 	if err != nil {
 		return err

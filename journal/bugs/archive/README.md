@@ -15,6 +15,7 @@
 - [A copy that is damaged in the middle was marked restored](damaged-copy-restored.md)
 - [Every dead provider that `repair` had emptied added 5 seconds to later repairs](dead-emptied-slow-repair.md)
 - [A file that was deleted before it was placed failed every `place` and `repair`](deleted-before-placed.md)
+- [A busy depositor kept the mesh stopped after a long outage](depositor-held-up-the-word.md)
 - [Dropped files were still uploaded, and leavers still filled](dropped-still-uploaded.md)
 - [Starting again made assigned copies due](export-finishes-assigned-copies.md)
 - [Newer rules froze an auditor of the first release](first-release-left-behind.md)
