@@ -47,6 +47,14 @@ func TestUploadsOutlastThrottlingAndCarryAChecksum(t *testing.T) {
 	d.add(randomBytes(4, 50_000))
 }
 
+func TestTheUploadOfAnEmptyFileStatesItsLength(t *testing.T) {
+	s3, d := startBucket(t, randomBytes(1, 100))
+	s3.meddle(s3Refusal(http.StatusLengthRequired, "MissingContentLength", func(r *http.Request) bool {
+		return r.Method == http.MethodPut && r.ContentLength < 0
+	}))
+	d.add(nil)
+}
+
 func TestKeysThatAreLimitedToAPrefixAndRenewedInAFileOpenTheBucket(t *testing.T) {
 	s3 := &fakeS3{objects: map[string][]byte{}}
 	s3.meddle(s3Refusal(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool {

@@ -163,7 +163,9 @@ func (b *Bucket) write(ctx context.Context, key string, data io.ReaderAt, size i
 	var err error
 	whileThrottled(ctx, func() bool {
 		// A bucket with Object Lock takes no upload without a checksum.
-		info, err = b.s3.Client.PutObject(ctx, b.name, key, io.NewSectionReader(data, 0, size), size, minio.PutObjectOptions{SendContentMd5: true})
+		// With a streaming signature an empty one would have no Content-Length, which some servers refuse.
+		options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: size == 0}
+		info, err = b.s3.Client.PutObject(ctx, b.name, key, io.NewSectionReader(data, 0, size), size, options)
 		answer := minio.ToErrorResponse(err)
 		throttled = isThrottling(answer.StatusCode, answer.Code)
 		return throttled

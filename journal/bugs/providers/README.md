@@ -22,6 +22,7 @@
 - [Duplicates on absent disks were lost, unlinked or awaited for ever](duplicates-on-absent-disks.md)
 - [Auditors dropped the admissions of daemons that had not been upgraded](earlier-daemons-admissions-dropped.md)
 - [A dead provider with no copy left stayed listed as answering](emptied-provider-answering.md)
+- [A bucket refused the empty file](empty-file-had-no-length.md)
 - [An empty volume was taken for the deletion of all its files](empty-volume.md)
 - [A firewall at most auditors failed good providers undisputed](firewall-admits-only-peers.md)
 - [A forgotten daemon could still get intact copies marked lost](forgotten-daemons-admission.md)
