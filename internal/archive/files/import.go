@@ -393,7 +393,7 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 		if f.IsRegular() && !f.Linked && !last.Linked { // a device's number may change at a reboot, which is no reason to record every file again
 			last.Device = f.Device
 		}
-		if *f == last && len(superseded) == 1 && !lists && f.Revision > 0 {
+		if *f == last && len(superseded) == 1 && !lists && f.Revision > 0 && !im.searchedInPart(last) {
 			return nil
 		}
 	}
@@ -438,7 +438,6 @@ func (im *importer) pair(ctx context.Context, files lister, entries chan<- *entr
 	var around oldFolders
 	var hashers errgroup.Group
 	hashers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
-	searchAgain := searchedInPart(im.before)
 	before := func(visit func([]names.File) error) error { return im.before.PathsUnder(im.name, visit) }
 	return names.PairPaths(before, files, func(old, found []names.File) error {
 		e := &entry{old: old}
@@ -455,7 +454,7 @@ func (im *importer) pair(ctx context.Context, files lister, entries chan<- *entr
 			e.gone = slices.DeleteFunc(names.Current(old), func(f names.File) bool { return !im.walk.wasDeleted(f, around) })
 		case !found[0].IsRegular():
 			e.found = &found[0]
-		case im.manifest == nil && im.private == nil && !slices.ContainsFunc(old, searchAgain) && recall(old, &found[0]):
+		case im.manifest == nil && im.private == nil && !slices.ContainsFunc(old, im.searchedInPart) && recall(old, &found[0]):
 			e.found = im.count(&found[0])
 		default:
 			e.found, e.read = &found[0], true

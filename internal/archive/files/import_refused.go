@@ -44,14 +44,11 @@ func (im *importer) reportFailure(e *entry) (skipped bool, err error) {
 	return skipped, nil
 }
 
-// searchedInPart returns a function that reports whether an earlier release may have missed a key in a current version.
-// A record does not say for which formats its file was searched. But the first import after the conversion confirms it, unless that refuses the file.
-func searchedInPart(v names.View) func(names.File) bool {
-	isUnconfirmed := v.Unconfirmed()
-	return func(f names.File) bool {
-		extension := path.Ext(f.Path)
-		return (strings.EqualFold(extension, ".7z") || strings.EqualFold(extension, ".lz4")) && !f.Earlier && isUnconfirmed(f)
-	}
+// searchedInPart reports whether an earlier release may have missed a key in a current version. A record does not say
+// for which formats its file was searched. So such a file is read again, and recorded anew unless it is refused.
+func (im *importer) searchedInPart(f names.File) bool {
+	extension := path.Ext(f.Path)
+	return (strings.EqualFold(extension, ".7z") || strings.EqualFold(extension, ".lz4")) && f.IsRegular() && !f.Earlier && im.before.IsConverted(f)
 }
 
 // isOnlySecret reports whether a file is a key file, or one that opens an archive's names, and does not just contain one.

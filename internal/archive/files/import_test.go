@@ -120,6 +120,7 @@ func importedByAnEarlierRelease(t *testing.T, name string) *archivetest.Fixture 
 	}
 	f.UseManifest(manifest)
 	check(t, names.Upgrade(t.Context(), f.Archive, false))
+	check(t, names.Confirm(t.Context(), f.Archive, f.Data)) // as the imports of the fifth release do
 	return f
 }
 
@@ -131,6 +132,14 @@ func TestAKeyThatAnEarlierSearchMissedIsReportedByEveryImport(t *testing.T) {
 			t.Errorf("got %+v", got)
 		}
 	}
+	check(t, names.Read(f.Archive, names.Newest, func(v names.View) error {
+		return v.Under(f.DataPath("a.lz4"), func(file names.File) error {
+			if v.IsConverted(file) {
+				t.Error("the file with no key would be read by every import")
+			}
+			return nil
+		})
+	}))
 }
 
 // A record says that its file was searched, but not for which formats. See journal/bugs/keys/key-in-lz4-and-7z.md.

@@ -24,7 +24,8 @@ Streams that were passed over now take the time of any other: the file with LZMA
 
 PPMd, later volumes and the middle of a long file that is read once stay known issues.
 
-**Files that were imported before.** A record does not say for which formats its file was searched, but the names do say which records were converted and not imported since.
+**Files that were imported before.** A record does not say for which formats its file was searched, but the names do say which records were converted and not changed since.
 So the first import after `archive upgrade` reads files named `.7z` or `.lz4` again. Reading every file again would cost a large archive weeks, so other names stay a known issue.
+The first form of this fix asked whether any import had confirmed the record. The fifth release's own imports do that, so it missed that release, and its test had only a manifest. An independent test, by a model, found that with the released program.
 
 **Tests.** `TestAKeyIsFoundInBzip2XZAndZstdWhereverAReadEnds` has files from the programs lz4, xz and 7-Zip. `TestKnownBugAKeyUnderOtherCompressionIsNotFound` now uses PPMd.
