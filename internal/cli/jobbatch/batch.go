@@ -173,6 +173,7 @@ func (b *jobBatch) runAll(ctx context.Context, list []Entry) error {
 			todo = append(todo, j)
 		}
 	}
+	todo = interleave(todo, b.Parallel)
 	// Items that gave no result go last, so that they never keep the others from their turn.
 	slices.SortStableFunc(todo, func(x, y Entry) int { return cmp.Compare(b.results.misses[x.name()], b.results.misses[y.name()]) })
 	watch := batchWatch{batch: b}
@@ -192,6 +193,19 @@ func (b *jobBatch) runAll(ctx context.Context, list []Entry) error {
 		b.Progress(fmt.Sprintf("waiting for verdicts to count %d job records", len(watch.uncounted)))
 		wait.For(ctx, b.client.Genesis().Schedule.SlotLength())
 	}
+}
+
+// interleave cuts a list into so many lanes, and takes a job from each in turn. Neighbours in a folder share a stripe,
+// whose holders run their jobs and serve their inputs, so the list's own order would keep only a few providers at work.
+// A lane stays with one stripe for long, which a shuffle would not, so the client still has that stripe's proof.
+func interleave(list []Entry, lanes int) []Entry {
+	mixed, length := make([]Entry, 0, len(list)), (len(list)+lanes-1)/lanes
+	for step := range length {
+		for i := step; i < len(list); i += length {
+			mixed = append(mixed, list[i])
+		}
+	}
+	return mixed
 }
 
 // runEach runs some jobs, several at once, and writes a line for each.
