@@ -106,7 +106,8 @@ Fourteen daemons on shaped lines held 160 files in stripes of 4 of 8, with the t
 
 So stripes end the gain from one disk under fewer names than the code has data shards. Three unchanged daemons that linked their equal files saved nothing on stripes of 2 of 8, and two-thirds of their disk on whole copies.
 
-They do not end borrowing from a cache, which no pause reaches. These ways to close that were weighed, and none was built:
+They do not end borrowing from a cache, which no pause reaches. On whole copies, a stock server that forwarded each range to a gateway had full pay for all of 12 epochs, with 6 MB of items.
+With `gateway --cache 0` it passed five, and `rewards` gave it nothing. Each is one run on loopback. These ways to close the gap were weighed, and none was built:
 
 | way | why not |
 |---|---|
