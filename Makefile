@@ -75,7 +75,7 @@ compile-ahead:
 
 # These suites mostly wait for epochs, so the longest start first. See journal/decisions/ci-in-twenty-minutes.md.
 # Go starts parallel tests in any order, so the longest ones of e2e/archive get a process of their own.
-LONG_TESTS := ^Test(CheatsAreCaughtAndLookAlikes|AFolderGoesFromCopiesToStripes|AWithdrawnFileIsServedByNobody|AConfirmedBatchOutlasts)
+LONG_TESTS := ^Test(CheatsAreCaughtAndLookAlikes|AFolderGoesFromCopiesToStripes|AWithdrawnFileIsServedByNobody)
 LONG_SUITES := ./e2e/upgrade ./e2e/archive ./e2e ./e2e/daemon ./e2e/install ./e2e/windows ./e2e/explorer
 OTHER_SUITES = $(filter-out $(LONG_SUITES) ./e2e/evidence ./e2e/history ./e2e/scenarios, \
 	$(shell go list -tags e2e ./e2e/... | sed 's|.*/auditmesh/|./|'))
