@@ -25,12 +25,16 @@ A run of the whole stage on that machine starved its meshes, and was stopped.
 | `upgrade`, whose recorded meshes share addresses and so run in turn | 387 | 1.0 |
 | `explorer` | 330 | 0.6 |
 | `install`; `windows`, both with much to compile | 532; 353 | 1.2; 0.9 |
+| `daemon` | 258 | 1.4 |
 | `nat` | 45 | 1.4 |
 | `archive`: cheats and look-alikes | 235 | 0.7 |
-| `archive`: conversion; withdrawal | 210; 146 | 1.4; 2.2 |
+| `archive`: conversion; withdrawal, both with cores to spare | 81; 29 | 4.5; 4.0 |
 | `archive`: its 39 other tests, together | 1,247 | 0.8 each |
 
-The conversion timed out on three cores that it shared with other meshes. So did a confirmed batch, whose cheat was too busy to take a job; alone it passed in 25 s. `daemon` and the suite at the root of `e2e` were not timed.
+A confirmed batch timed out on three shared cores, since its cheat was too busy to take a job; alone it passed in 25 s. The suite at the root of `e2e` was not timed.
+
+Starved meshes mislead. On three shared cores the conversion timed out, and the withdrawal took 146 s. We took both for long and light, and started them together.
+On twelve busy cores both then timed out, with challenges that count as not asked. They are short and heavy, so the withdrawal went back among the others.
 
 The stage had two long chains, one after the other. `upgrade` and two more suites ran first, since they compile, and left most cores idle. Then came `archive`, eight tests at a time.
 Go starts parallel tests in any order, so a test of 200 s could begin last.
@@ -42,12 +46,12 @@ None was timed by itself on an idle machine.
 | change | expected gain |
 |---|---|
 | All suites of `e2e` run in one go, seven at a time, longest first. | The shorter of the two chains, about 250 s. |
-| The three longest tests of `archive` start at once, in a process of their own. The others run six at a time. | That suite takes about as long as `upgrade`, whatever the order. |
+| The test of cheats and the conversion start at once, in a process of their own. The others run six at a time. | That suite takes about as long as `upgrade`, whatever the order. |
 | `compile-ahead` fills Go's cache for five platforms, the changed clock and the modules, when lint has ended. | It shortens `install` and `upgrade`. It uses the cores that were idle for the last minute of the first phase. |
 | Compilers that a suite starts run four at a time, at a low priority. | None. It protects the meshes. |
 | The unit tests of `challenge/audit` are split in twelve, and not eight. | Its longest part took 257 s of processor time, on one thread under the race detector. |
 
-By the figures above, and three cores for each demo, the stage keeps at most about 26 cores busy. No test's limits, timing or workload changed for this.
+By the figures above, and three cores for each demo, the stage keeps at most about 24 cores busy. No test's limits, timing or workload changed for this.
 
 ## Not done
 
