@@ -74,8 +74,10 @@ compile-ahead:
 	nice scripts/compile-ahead.sh $(PLATFORMS)
 
 # These suites mostly wait for epochs, so the longest start first. See journal/decisions/ci-in-twenty-minutes.md.
-# Go starts parallel tests in any order, so the longest ones of e2e/archive get a process of their own.
-LONG_TESTS := ^Test(CheatsAreCaughtAndLookAlikes|AFolderGoesFromCopiesToStripes)
+# Go starts parallel tests in any order, so the longest one of e2e/archive gets a process of its own.
+# Two that take over four cores each follow it in turn, once the suites' demos have ended.
+LONG_TEST := ^TestCheatsAreCaughtAndLookAlikes
+HEAVY_TESTS := ^TestAFolderGoesFromCopiesToStripes|^TestAWithdrawnFileIsServedByNobody
 LONG_SUITES := ./e2e/upgrade ./e2e/archive ./e2e ./e2e/daemon ./e2e/install ./e2e/windows ./e2e/explorer
 OTHER_SUITES = $(filter-out $(LONG_SUITES) ./e2e/evidence ./e2e/history ./e2e/scenarios, \
 	$(shell go list -tags e2e ./e2e/... | sed 's|.*/auditmesh/|./|'))
@@ -86,11 +88,12 @@ e2e: tools $(NODE_MODULES) compile-ahead
 	$(MAKE) -k -j $(LANES) e2e-long e2e-others
 
 e2e-long:
-	$(E2E_TEST) -parallel 2 -run '$(LONG_TESTS)' ./e2e/archive
+	$(E2E_TEST) -run '$(LONG_TEST)' ./e2e/archive
+	$(E2E_TEST) -parallel 1 -run '$(HEAVY_TESTS)' ./e2e/archive
 
-# By default Go would start a mesh for each core. Most take one core, the demo's three, and two with stripes over four.
+# By default Go would start a mesh for each core. Most take one core, and the demo's takes three.
 e2e-others:
-	$(E2E_TEST) -p $$((7 * $(LANES) / 4)) -parallel $$(((3 * $(LANES) + 1) / 2)) -skip '$(LONG_TESTS)' $(LONG_SUITES) $(OTHER_SUITES)
+	$(E2E_TEST) -p $$((7 * $(LANES) / 4)) -parallel $$(((3 * $(LANES) + 1) / 2)) -skip '$(LONG_TEST)|$(HEAVY_TESTS)' $(LONG_SUITES) $(OTHER_SUITES)
 
 # These keep real time. Small ones run side by side, as far as pace.Reserve finds cores for them.
 scenarios: tools

@@ -34,7 +34,8 @@ A run of the whole stage on that machine starved its meshes, and was stopped.
 A confirmed batch timed out on three shared cores, since its cheat was too busy to take a job; alone it passed in 25 s. The suite at the root of `e2e` was not timed.
 
 Starved meshes mislead. On three shared cores the conversion timed out, and the withdrawal took 146 s. We took both for long and light, and started them together.
-On twelve busy cores both then timed out, with challenges that count as not asked. They are short and heavy, so the withdrawal went back among the others.
+On twelve busy cores both then timed out, with challenges that count as not asked. The client's commands met thin verdicts beside them, and failed too. The two are short and heavy, so they now run late, in turn.
+In that run the stage took 880 s, three suites at a time, and every other test passed.
 
 The stage had two long chains, one after the other. `upgrade` and two more suites ran first, since they compile, and left most cores idle. Then came `archive`, eight tests at a time.
 Go starts parallel tests in any order, so a test of 200 s could begin last.
@@ -46,12 +47,12 @@ None was timed by itself on an idle machine.
 | change | expected gain |
 |---|---|
 | All suites of `e2e` run in one go, seven at a time, longest first. | The shorter of the two chains, about 250 s. |
-| The test of cheats and the conversion start at once, in a process of their own. The others run six at a time. | That suite takes about as long as `upgrade`, whatever the order. |
+| The test of cheats starts at once, in a process of its own, and the conversion and the withdrawal follow it. The others run six at a time. | That suite takes about as long as `upgrade`, whatever the order. |
 | `compile-ahead` fills Go's cache for five platforms, the changed clock and the modules, when lint has ended. | It shortens `install` and `upgrade`. It uses the cores that were idle for the last minute of the first phase. |
 | Compilers that a suite starts run four at a time, at a low priority. | None. It protects the meshes. |
 | The unit tests of `challenge/audit` are split in twelve, and not eight. | Its longest part took 257 s of processor time, on one thread under the race detector. |
 
-By the figures above, and three cores for each demo, the stage keeps at most about 24 cores busy. No test's limits, timing or workload changed for this.
+By the figures above, and three cores for each demo, the stage keeps at most about 20 cores busy. No test's limits, timing or workload changed for this.
 
 ## Not done
 
