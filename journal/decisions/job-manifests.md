@@ -76,7 +76,8 @@ We guessed that the checks of fuel were the main cost. They are at most a third,
 
 ## A batch on real daemons
 
-`TestPythonBatch`, with eight daemons, four auditors and the client on four cores of a machine with a load of 130 to 430. [Performance](../../docs/reference/performance.md#python-jobs) has the second and third runs.
+`TestPythonBatch`, with eight daemons, four auditors and the client on four cores of a machine with a load of 130 to 430. In its second run, 200 jobs of 3 s took 4 min 1 s, and 8 min 38 s with `--confirm 3`. In its third, 800 jobs with no work took 67 s and 2 min 21 s.
+[Ten thousand jobs](../runs/ten-thousand-python-jobs.md) ran later, on real machines.
 
 The first run took 6 min 36 s for 200 jobs, or 7.9 core-seconds for each, and the client seemed to send 63 MB. We suspected a second upload, but 31 MB of that was the batch's own copy of its files on disk.
 The time went to the jobs' processes. That script jumped about in the 20 MB file and had been timed on an otherwise idle core, so it probably measured the processor's cache; we did not prove that.
