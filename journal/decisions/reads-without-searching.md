@@ -9,6 +9,8 @@ The floor is four round trips, two to an auditor and two to a holder: 0.4 s at 1
 `bench/reads.sh` times the real command against 300 addresses that serve real verdicts and proofs, and 80 real daemons. A TUN device delays each packet, so TCP's handshake and slow start count.
 The earlier study delayed requests in the server, and so missed the daemon's window, below. All figures are from a busy machine.
 
+The sections up to [the last](#two-promises-restored) describe the first design. That section changes it for paths, jobs and bulletins.
+
 ## What a read may rest on
 
 The ID verifies every byte, so a false list of holders costs only time. A read takes one certified head that is due by the clock, unless some auditor's bulletin tells of a later one.
@@ -77,3 +79,54 @@ That is 22 of the 42,000 reads in those epochs, and the minute in which a region
 
 The first version made `verdict` fail when a read had gone by a newer verdict than the recorded one, and no server answered. We took that for harmless. The history checker did not: `changes.yaml` broke `clients-keep-verdict` once in 253 commands.
 Showing the recorded verdict would go backwards. Returning the routed one from `Latest` would let callers look up paths in a verdict that retired keys may have signed. So `Latest` returns an error that holds only its summary, and `verdict` shows that as unconfirmed.
+
+## Two promises restored
+
+No promise to clients was to get weaker, and the first design weakened two. We had written both down as limits, which was no fix.
+
+| `581b1067` promised | the first design |
+|---|---|
+| "It hears more than a third of the auditors", so one is honest, whatever its clock says. | With a slow clock, the six to eight that it heard could all replay the recorded verdict. A withdrawn path was then found, a dropped item had a size, and a job ran on it. |
+| It waits 750 ms for six auditors' bulletins, so "one client in 729" hears only liars. | It went on after six answers of up to eight. Liars that answer first supply those for up to one read in 51 (calculated). |
+
+### Paths and jobs
+
+A client that cannot trust its clock learns that a verdict is the latest only from `f`+1 answers. A certificate shows when something was signed, and not that nothing came after.
+
+| option | |
+|---|---|
+| Keep the time of the last search in the state folder. | Lost. That time is by the clock that is in doubt. |
+| Go by the dates in the servers' answers. | Lost. The same liars send them. |
+| Search first, as `581b1067` did. | Chosen for jobs, `Size` and `Open`. A shortcut beside it would save one round trip. |
+| **Search, and meanwhile fetch the names by a shortcut.** | Chosen for paths. The answer comes from the searched verdict, out of caches that are keyed by hash. |
+
+A returning client's read by path kept its median, 0.98 s against 0.96 on another machine. Its 99th percentile went from 1.3 to over 2 s, and its requests from 16 to about 230.
+`TestNoPathSizeOrJobGoesByASupersededVerdictThoughTheClockIsSlow` failed in all five of its cases before the change.
+
+A read by ID can still go by a superseded verdict, at most once in 729 with a slow clock. Its bytes are right, and it can fetch an item that was dropped since. The guarantees list that.
+
+### Bulletins
+
+Liars choose their speed. So a rule that goes on after `k` of `n` answers fails whenever `k` of those asked are liars. All of this table is calculated, and the last two columns are for 300 auditors.
+
+| `k` of `n` | fails, if a third lie | waits 750 ms, if 15 are silent | if 99 trickle |
+|---|---|---|---|
+| 6 of 6, as `581b1067` | 1 in 729 | 27% | 91% |
+| 6 of 8, the first design's quickest exit | 1 in 51 | | |
+| 8 of 9 | 1 in 1,036 | 6.9% | 86% |
+| 9 of 10, as for 20 s after a cutoff | 1 in 2,812 | 8.3% | 90% |
+| **9 of 11, chosen** | 1 in 729 | 1.3% | 76% |
+| 10 of 13 | 1 in 607 | 0.2% | 67% |
+| 11 of 14 | 1 in 1,447 | 0.3% | 74% |
+
+So the promise, ten requests and 0.6 s at 99% cannot all hold. Eleven comes nearest to both targets. Fourteen would meet the time, and load auditors further, which already miss their target.
+The two routes count among the eleven. So they go to auditors of the same random draw, and the slower is no longer cancelled.
+`TestAReadHasTheNewestBulletinHoweverQuickEightLiarsAre` took the older bulletin before the change.
+
+| a new client's read by ID, s | first design, one run on a busy machine | now, the two runs that had their processors |
+|---|---|---|
+| 5% silent: median; 99% | 0.46; 0.58 | 0.46; 0.51 and 1.21 |
+| 99 trickle | 0.94; 1.35 | 1.44; 1.65 and 1.67 |
+
+By time alone the first design was better: an older bulletin costs a read 0.25 s at worst for each dead holder, and the wait costs 0.75 s.
+But the times for which a dead provider stays listed run until 99% of reads avoid it, and 2% with an older bulletin would undo those.

@@ -2,6 +2,7 @@
 
 <!-- Written by `go test ./journal -update`. -->
 
+- [A gateway served a withdrawn file from its cache, under a name that was left](cache-outlasts-withdrawal.md)
 - [The explorer refused an honest mirror whose front page came as a range](front-page-as-range.md)
 - [A gateway with a full disk forgot its downloads at a restart](full-disk-joins-versions.md)
 - [A gateway let the old roster confirm its last verdict](gateway-asks-the-old-roster.md)
