@@ -93,4 +93,4 @@ The read-back, the check of a rebuilt shard's ID and invariant 12 had only fixed
 | 11 | repacking for an item that was dropped by its ID | `TestNoHistoryLosesAnItemOrKeepsATakedown` |
 | 12. No private bytes or hashes leave the archive | encryption of a file's start | `TestNoHistoryLetsAPrivateFilesBytesHashOrNameLeaveTheArchive` † |
 
-Three parts still rest on fixed cases: the shards' IDs in 1, which are fixed vectors by nature; the spread over networks and relays in 6; and the ban on changing a stripe's record in 7. The old client's error in 10 has no test.
+Three parts still rest on fixed cases: the shards' IDs in 1, which are fixed vectors by nature; the spread over networks and relays in 6; and the ban on changing a stripe's record in 7. The old client's error in 10 has no test. Tried once, all five earlier releases refused a new mesh's genesis, with exit code 1.

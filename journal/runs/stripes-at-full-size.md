@@ -78,6 +78,20 @@ The real tests were not run at this size. By calculation they make 110 × 64 sig
 A stripe's change has 12 kB and counts as 64 KiB. A day of 43 TB is 5,000 stripes, so 60 to 330 MB of a depositor's 1 GiB. Rebuilding signs once a minute at most, which is 94 MB of the service's 2 GiB.
 An item costs about 110 bytes, so a depositor can list at most 9 million a day. For 43 TB they must average 5 MB.
 
+## The year, repeated
+
+The year model was run again at `dcae3c9b`, after the planner's last changes, with the same seed. Three scenarios ran at full scale, in 8 to 19 minutes each on a busy machine, and five at a tenth.
+**Every figure in [the manual's table](../../docs/concepts/stripes.md#what-a-year-costs) came out the same.** At full scale:
+
+| | target | as assumed | 15% leave in a week | that, and 10% store nothing |
+|---|---|---|---|---|
+| rented bytes for each stored | 2.4 | 2.26 | 2.26 | 2.26 |
+| items lost a year (calculated) | 0.001 | 1e-36 | 5e-19 | 7e-7 |
+| unreadable with 30% dark: mean; worst hour | 1% | 0.08%; 0.46% | 0.10%; **4.5%** | **1.5%; 18%** |
+| of the data, read; written a month | | 24%; 12% | 29%; 15% | 29%; 15% |
+
+No scenario has borrowers without the exodus.
+
 ## What stands in the way
 
 - **An auditor's disk.** An hour of that ingest adds 93 MB of trees and index in one change, or 200 MB in a change for each stripe. Whole versions double that. An auditor keeps all of it for 90 days: by calculation 5 to 10 GB for each day of ingest, and 0.3 to 0.6 GB for a day of repair.

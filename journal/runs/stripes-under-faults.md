@@ -1,6 +1,6 @@
 # Stripes under faults
 
-> A mesh of 100 daemons on shaped lines went from copies to stripes while every party was killed. No byte was wrong or lost. That held with the real wait for audits too. A takedown was late, and smaller meshes found five more faults; all are fixed.
+> A mesh of 100 daemons on shaped lines went from copies to stripes while every party was killed. No byte was wrong or lost. That held with the real wait for audits too. A takedown and conversion were late, and smaller meshes found five more faults; all are fixed.
 
 The runs were written from the manual and the study's invariants, by somebody who wrote none of the code.
 
@@ -79,10 +79,49 @@ The steps and deadlines, counted in epochs, were those above, with 34 epochs for
 
 It killed `place` 23 times, the service 26 times, a daemon 215 times, an auditor seven times and the worker once. It listed 39 stripes, retired seven, and gave 263 shards a new holder.
 
-**No copy had been released after 34 epochs.** Other meshes shared the cores, and four verdicts in that time verified almost nobody. Audits are counted only from 18, 36, 72 or 144 epochs back, so one such epoch makes the wait 36. The manual now says so; the rule is unchanged.
+**No copy had been released after 34 epochs.** Other meshes shared the cores, and four verdicts in that time verified almost nobody. Audits are counted only from 18, 36, 72 or 144 epochs back, so one such epoch makes the wait 36. The [next run](#the-real-wait-again) broke the same deadline with no such verdict.
 The first copies went in epochs 39 to 43. The churn then replaced shards, and the rest went in epochs 69 to 76. So three quarters of the reads began while the file still had its copies.
 
 The median read through the gateway took 0.03 s. Of those reads 1.3% took 2 to 16 s, from copies and stripes alike.
+
+## The real wait again
+
+Another tester repeated that run at `dcae3c9b`, which has the new packer and the split copier and auditor. The script was lost, so it was written again from this entry, with the same deadlines and no patch.
+It took 99 epochs of 50 s, on five cores that it kept 60 to 97% busy, while the machine's load was 38 to 916. The files had 96 MiB. Each daemon had its own network namespace, with 5, 20 or 1,000 Mbit/s up and 16, 200 or 1,000 down, and **no added delay**.
+
+The checker looked at each new change, and every 8 s. It hashed the listed copies and shards on the disks. For each release it counted the holders' passed epochs itself, from the verdicts' rows.
+
+| promise | checks | broken |
+|---|---|---|
+| no wrong byte or job result; each read or job succeeds | 16,441 | |
+| every listed copy and shard is whole on its disk, unless the script destroyed it | 598 | |
+| each placed file survives three more losses, or after the churn can be read | 598 | |
+| a new stripe is listed with all its shards stored | 31 | |
+| no provider has two shards of a stripe | 849 | |
+| a file's copies or old layout go only for a stripe with 18 passed epochs, and enough verified shards | 588 | |
+| `place` finishes after a crash | 20 | |
+| stripes at the threshold are rebuilt; a dark spell starts no rebuild | 1; 196 | |
+| converted copies are released within 34 epochs | 1 | **yes: they took 39** |
+| within 36 calm epochs, no listed shard has bytes that were taken down | 1 | no, but it took 35 |
+| `recover` finds every layout, and `restore` gives every byte | 1; 66 | |
+| no honest provider is convicted or stopped | 8,432 | |
+
+It killed `place` 20 times, at least three times at each of the six steps. It killed the service 29 times, 24 of them as it read, wrote or signed; a daemon 189 times, 15 of them as it pruned; an auditor seven times; and the worker once.
+Of the reads, 9,644 began when the file had no whole copy. The median through the gateway took 0.03 s. About 2.5% took 2 to 36 s, from copies and stripes alike.
+
+All the released copies were pruned. Eight stripes were retired in epochs 92 and 93, and the run ended before their keep time did, so **it did not show their shards being pruned.** Nothing was retired while parties were being killed, either.
+To free the cores, the tester killed all four auditors during the last 22 restores. The 72 reads and jobs that then failed are left out above.
+
+**Why conversion was late.** No verdict of the wait was thin, so that earlier guess was at most part of the cause. In each epoch about seven of the 100 providers passed unverified, and at most 42.
+Only two of those 241 rows were of a daemon that had been killed. An inspection's pause lasts 20 s, which is four slots here, and a paused read counts as not asked.
+In nine epochs of the next run a probe looked for pauses. All 54 unverified rows were of holders of something paused, as were 79% of all rows. In one epoch, all 14 were among 33 such holders. No run left the inspections out.
+Passed epochs were counted only from 18 or 36 epochs back, and a stripe needs 72 of its 80 holders. These are the most providers that had 18 passes within one window, up to epoch 31:
+
+| epochs in the window | 18 | 20 | 22 | 24 |
+|---|---|---|---|---|
+| of 100 providers | 41 | 73 | 99 | 100 |
+
+So the archive [now looks 24 epochs back too](../bugs/archive/one-missed-epoch-doubled-the-wait.md).
 
 ## A stolen key, false layouts and a large catalog
 
