@@ -21,6 +21,7 @@
 - [Putting back the tests that were eased](eased-tests.md)
 - [Everyday commands at 40,000 providers](everyday-commands.md)
 - [What 300 separate machines showed](first-300-machines.md): What 300 separate machines showed that virtual time had not.
+- [Five releases through the upgrade](five-releases-upgraded.md): A mesh of each release taken through the changelog's steps under load, and the guides followed from a fresh clone: nothing lost, and four faults found.
 - [Full scale, with every challenge real](full-scale.md): Every challenge real, on shared machines: 6.5 minutes held, and 5 overloaded the providers. *Continued in [thousand-machines](thousand-machines.md).*
 - [Growth to 1,000 auditors, and to ten times the observations](growth.md): How an auditor's cost grows with the roster and the observations.
 - [The history checker's runs on the first release](history-runs.md): The checker's runs on the first version.
