@@ -32,6 +32,7 @@
 - [What pings and probes cost](ping-cost.md)
 - [Quick reads, jobs with files and confirmed batches under faults](quick-reads-and-jobs-under-faults.md): Three faults that gave a wrong answer or leaked a key were found and fixed. Of 335 reproductions of earlier bugs, 332 were right, and three show documented limits.
 - [Readers' figures, in turn with 581b1067](readers-in-turn.md)
+- [Records under load, with stripes, depositors and liars](records-under-rules-7.md): Twelve meshes under faults, four of them on the frozen commit, lost nothing, gave no wrong byte and had one root in each epoch. Four faults were found and fixed. A small one is open, and `place` can take minutes on overloaded cores.
 - [Reviewing where rules 7 left their design](review-of-rules-7.md): The change to standing is sound. Two rules of pay are not, a daemon's missing copy is found too slowly, and an emptied daemon can be left idle.
 - [Reviewing stripes for ways to lose bytes](review-of-stripes.md): Two faults that need no theft are fixed. With a stolen working key, the archive's own repair could be led to give up an item's only bytes in five ways, past `archive undo`. Those are fixed, and three more were fixed afterwards.
 - [The fault scenarios outside CI, under rules 6](scenario-runs.md)
