@@ -35,7 +35,7 @@ Its second pair began while the first was ending, so four meshes overloaded the 
 
 | rule | cases | what happened |
 |---|---|---|
-| a convict gets no new copies | 1 | **This is open, and has no test.** While all auditors were down, `place` warned that it chose among all providers, and gave a convict three files. The conviction was in its own catalog. The two that the change listed had three or four other holders. |
+| a convict gets no new copies | 1 | **This is a [known issue](../../docs/reference/known-issues.md).** While all auditors were down, `place` warned that it chose among all providers, and gave a convict three files. The conviction was in its own catalog. The two that the change listed had three or four other holders. |
 | a command ends | 3 | `place` was still running after 200 s, in the overloaded pair, and was killed. Two were a depositor's, which were still copying. The cause is not proved. Everything was stored by the end. |
 | no copy goes to a leaver | 1 | The copy was made in that outage, before the provider asked to leave, and was listed after it had asked. |
 | nothing is released by a late verdict | 1 | The checker's mistake: the release came after the last verdict that it reads. The mirror's next ones show it timely, with three verified holders. |
