@@ -123,6 +123,10 @@ Passed epochs were counted only from 18 or 36 epochs back, and a stripe needs 72
 
 So the archive [now looks 24 epochs back too](../bugs/archive/one-missed-epoch-doubled-the-wait.md).
 
+**With that fix,** a shorter form ran at `1297426c`, and **the copies went in epochs 27 and 28,** within the deadline. Its first five verdicts were thin, since the long run was ending on the same cores.
+It converted before the first epoch, and had the same kills: `place` 13 times, the service 11, a daemon 81 and an auditor three times. It ended after the release, with 30 daemons killed, all folders restored, and the archive's folder recovered. So it had no pruning, drop, churn or rebuilding.
+No check broke, and 4,746 reads and jobs were right. Three more had waited for 10 to 13 s when the script ended them; why is not known.
+
 ## A stolen key, false layouts and a large catalog
 
 These had 6 to 14 daemons on loopback. The first three rows had the patch, except where they say otherwise.
