@@ -8,12 +8,19 @@ This follows [tests-in-memory](tests-in-memory.md). CI took 1,341 s on 32 idle c
 
 | stage, s | before, with warm caches | after |
 |---|---|---|
-| side by side: lint; web; evidence; unit | 153; 324; 389; 445 | |
-| `compile-ahead`, beside those | none | |
-| real-time | 34 | |
-| e2e | 587 | |
-| scenarios | 245 | |
-| in all | 1,311 | |
+| side by side: lint; web; evidence; unit | 153; 324; 389; 445 | 198; 289; 348; 351 |
+| `compile-ahead`, beside those | none | 57 |
+| real-time | 34 | unchanged |
+| e2e | 587 | 325 |
+| scenarios | 245 | unchanged |
+| in all | 1,311 | about 955, by adding those |
+
+The first phase and `e2e` were each timed once, on 32 cores. At least a quarter of those stayed idle during `e2e`.
+
+**Two unit tests failed in that first phase,** at a load of up to 190. Both race real time, and both are unchanged.
+
+- `TestOneHonestServerOutweighsOldAndForgedBulletins` used the old bulletin, and then passed 324 times under load. Delaying the honest server gives the same result every time: the newest bulletin gets only 0.4 s before an older one may win. `581b1067` has the same code. It is now a [known issue](../../docs/reference/known-issues.md#cost-only-time-or-availability).
+- `TestReleaseReadsAnotherCopyIfTheOneThatItReadIsMovedMeanwhile` runs a whole `move` inside a provider's answer. It took 11 s while those 324 runs added to the load. The release had by then gone on, and met the lock that the move still held.
 
 ## Where the time went
 
