@@ -172,7 +172,8 @@ func (f *Fetcher) readAt(ctx context.Context, w io.Writer, from Source, id mesh.
 	s.deadline, s.key = deadline, from.Key
 	defer s.hangUp()
 	s.resume(from.URL)
-	out := w
+	out := &countingWriter{w: w}
+	w = out
 	if s.salvage = download; download || r.Length > content.GroupSize {
 		w = renewingWriter{w, s}
 	}
@@ -188,8 +189,8 @@ func (f *Fetcher) readAt(ctx context.Context, w io.Writer, from Source, id mesh.
 			// A daemon refuses a damaged copy's sound parts to any read that could be a challenge, which one of whole groups cannot.
 			// Nor does it name an absent copy to any other.
 			if download && (s.damaged || errors.Is(err, ErrUnnamedMissing)) && !part.Grouped {
-				r.Grouped = true
-				return f.readAt(ctx, out, from, id, size, r, time.Now().Add(f.config.Timeout), download)
+				rest := content.Range{Offset: r.Offset + out.n, Length: r.Length - out.n, Grouped: true}
+				return f.readAt(ctx, out.w, from, id, size, rest, time.Now().Add(f.config.Timeout), download)
 			}
 			return err
 		}

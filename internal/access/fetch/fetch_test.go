@@ -91,6 +91,26 @@ func TestReadsReturnTheItemsBytes(t *testing.T) {
 	}
 }
 
+// A short read across a multiple of MaxRead is two requests. If the second is refused, it is asked for again in whole groups.
+func TestAShortReadThatIsAskedForAgainGivesEachByteOnce(t *testing.T) {
+	it := newItem(content.MaxRead + 70_000)
+	for status, text := range map[int]string{http.StatusGone: content.DamagedText, http.StatusNotFound: content.MissingText} {
+		from := fetch.Source{URL: serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if _, want, _ := content.ParseRead(strings.TrimPrefix(r.URL.Path, "/base"), r.URL.RawQuery); want.Offset == content.MaxRead && !want.Grouped {
+				http.Error(w, text, status)
+				return
+			}
+			it.ServeHTTP(w, r)
+		}))}
+		var got bytes.Buffer
+		const offset, length = content.MaxRead - 3000, 5000
+		n, err := fetch.New(patient()).Read(t.Context(), &got, from, it.id, it.size, offset, length)
+		if err != nil || n != length || !bytes.Equal(got.Bytes(), it.data[offset:][:length]) {
+			t.Errorf("after status %d, a read of %d bytes gave %d, and the error %v", status, length, got.Len(), err)
+		}
+	}
+}
+
 func TestTLSAndServersThatCloseAfterEachAnswer(t *testing.T) {
 	it := newItem(3 << 20)
 	server := httptest.NewUnstartedServer(it)
