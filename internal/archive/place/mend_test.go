@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -148,9 +149,10 @@ func TestReleaseReadsAnotherCopyIfTheOneThatItReadIsMovedMeanwhile(t *testing.T)
 	t.Parallel()
 	f, id := withOneCopy(t)
 	must(Place(t.Context(), f.Archive, 2, only(f.How, 1)))
+	f.How.Fetcher = f.How.Fetcher.Within(time.Hour) // the read waits for a whole move, however slow this machine is
 	var moved atomic.Bool
 	front(f, "p1", func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodGet && !moved.Swap(true) {
+		if strings.HasPrefix(r.URL.Path, content.SlicePrefix) && !moved.Swap(true) {
 			must(Move(t.Context(), must(archive.Open(f.Dir, "")), "p1", nil, 0, only(by(f, calm()), 2)))
 		}
 		return false
