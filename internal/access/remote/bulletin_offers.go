@@ -195,19 +195,23 @@ func (o *offers) await(ctx context.Context) error {
 	if recent {
 		return ctx.Err()
 	}
-	var short <-chan time.Time
-	if deadline, ok := ctx.Deadline(); ok {
-		short = time.After(time.Until(deadline) / 4 * 3)
-	}
 	select {
 	case <-round.ended.Done():
 		if round.roster != o.pool.rosterNumber() {
 			return o.await(ctx)
 		}
-	case <-short:
+	case <-time.After(mostOfTimeLeft(ctx)):
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// mostOfTimeLeft returns three quarters of the time until a context's deadline, or an hour if it has none.
+func mostOfTimeLeft(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline) / 4 * 3
+	}
+	return time.Hour
 }
 
 // newestFirst returns the last offer of each server. Among equals, those that need no further request come first.

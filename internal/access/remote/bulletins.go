@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
@@ -17,6 +18,10 @@ import (
 
 // maxEntryBytes is the most that one entry adds to a bulletin's file.
 const maxEntryBytes = bulletin.MaxBytes / bulletin.MaxEntries
+
+// listPatience is how long the list of a certified bulletin may take, while an older bulletin is at hand.
+// It bounds the delay that a liar causes by offering a head that nobody else has yet, and holding back its list.
+const listPatience = 2200 * time.Millisecond
 
 var errOlderBulletin = fmt.Errorf("%w: a newer bulletin has been seen", ErrStale)
 
@@ -137,7 +142,8 @@ func (b *Bulletins) usable(search bulletinSearch) *bulletin.Bulletin {
 	return b.kept
 }
 
-// fetch races the offers, newest first. Servers that come before the winner have failed or stalled, and are rejected.
+// fetch races the offers, newest first. An older one waits for the newer ones that a quorum has signed, until
+// they have failed or listPatience is over. So servers that come before the winner have failed or stalled, and are rejected.
 func (b *Bulletins) fetch(ctx context.Context, search bulletinSearch, kept *bulletin.Bulletin, offered []offer) (fetchedBulletin, error) {
 	servers := make([]Server, len(offered))
 	for i, o := range offered {
@@ -151,13 +157,30 @@ func (b *Bulletins) fetch(ctx context.Context, search bulletinSearch, kept *bull
 		fetchedBulletin
 		place int
 	}
-	winner, err := race(ctx, new(Pool), servers, Small, func(ctx context.Context, s Server) (won, error) {
-		place := slices.Index(servers, s)
-		if kept != nil && offered[place].head.Compare(kept.Head.Serial) <= 0 {
-			return won{fetchedBulletin{whole: kept}, place}, nil
+	failed := make([]chan struct{}, len(offered))
+	for i := range failed {
+		failed[i] = make(chan struct{})
+	}
+	patient, cancel := context.WithTimeout(ctx, min(listPatience, mostOfTimeLeft(ctx)))
+	defer cancel()
+	winner, err := race(ctx, new(Pool), servers, Small, func(ctx context.Context, s Server) (w won, err error) {
+		w.place = slices.Index(servers, s)
+		ours := offered[w.place]
+		if kept != nil && ours.head.Compare(kept.Head.Serial) <= 0 {
+			w.whole = kept
+		} else if w.fetchedBulletin, err = search.take(ctx, ours); err != nil {
+			close(failed[w.place])
+			return w, err
 		}
-		got, err := search.take(ctx, offered[place])
-		return won{got, place}, err
+		for i, newer := range offered[:w.place] {
+			if newer.head.Compare(ours.head.Serial) > 0 && search.certifies(&newer.head) {
+				select {
+				case <-failed[i]:
+				case <-patient.Done():
+				}
+			}
+		}
+		return w, nil
 	})
 	losers, cause := servers, err
 	if err == nil {
@@ -190,6 +213,12 @@ func (q bulletinSearch) admits(head *bulletin.Head) error {
 		return errOlderBulletin
 	}
 	return head.Follows(q.trusted)
+}
+
+// certifies reports whether the caller would take a head, and a quorum has signed it. It makes no request.
+func (q bulletinSearch) certifies(head *bulletin.Head) bool {
+	panel := q.pool.Remembered(head.Charter)
+	return q.admits(head) == nil && panel != nil && head.Verify(panel) == nil
 }
 
 func (q bulletinSearch) verify(ctx context.Context, o offer, head *bulletin.Head) error {
