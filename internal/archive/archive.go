@@ -81,6 +81,8 @@ type Archive struct {
 	Phrase func() (keys.Phrase, error)
 	// ReadsAsRoot says that recovery opens the names with the root key, so that it needs no working key.
 	ReadsAsRoot bool
+	// AcceptsStale says that the user has asked to read the names that the folder has, even if the catalog has newer ones.
+	AcceptsStale bool
 	// NewPhrase is the recovery phrase that Init has made, to be shown to the user.
 	NewPhrase keys.Phrase
 	// Skew is how far the auditors' clocks seemed ahead of Now at the last survey.

@@ -114,6 +114,24 @@ func TestAFolderThatIsOutOfDateGivesNoAnswers(t *testing.T) {
 	m.want(0, "nothing needs repair", current, "repair", "list") // being ahead is no fault
 }
 
+func TestExportOpensTheNamesThatAnArchiveWouldStartAgainFrom(t *testing.T) {
+	m, file := serveMesh(t, 2.5), filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(file, []byte("a deposit"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	folder := m.folder()
+	m.want(0, "Signed change 2", folder, "archive", "import", file, "--no-submit")
+	cache := filepath.Join(folder, "names")
+	if err := os.RemoveAll(cache); err != nil { // as if it had fetched another folder's change
+		t.Fatal(err)
+	}
+	m.want(exit.Failure, "--stale", folder, "archive", "export", "--archive-secret", filepath.Join(t.TempDir(), "absent"))
+	m.want(0, m.item.String(), folder, "archive", "export")
+	if heads, _ := filepath.Glob(filepath.Join(cache, "*.names")); len(heads) != 1 {
+		t.Errorf("the folder has the heads %v", heads)
+	}
+}
+
 func TestMoveReleasesNothingByALateVerdictOrWithoutOne(t *testing.T) {
 	for _, c := range []struct {
 		epochs float64

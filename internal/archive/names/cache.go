@@ -149,6 +149,7 @@ func mendCache(ctx context.Context, a *archive.Archive) error {
 		spare, errSpare := os.ReadFile(path + spareSuffix)
 		switch sound, soundSpare := content.ID(data) == id, content.ID(spare) == id; {
 		case err != nil && !oserr.Is(err, syscall.EIO):
+			err = archive.IgnoreAbsent(err) // another command may have tidied it away
 		case !sound && soundSpare:
 			err = writePrivate(path, spare)
 		case !sound:

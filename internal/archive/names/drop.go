@@ -137,7 +137,7 @@ func (d *drop) apply(e *Edit, names []string) error {
 		return err
 	}
 	concerned := slices.Collect(maps.Keys(d.paths))
-	unread := pathsOf(d.archive, slices.Collect(maps.Keys(d.items)), func(versions []File) error {
+	unread := pathsOf(d.archive, with, slices.Collect(maps.Keys(d.items)), func(versions []File) error {
 		if slices.ContainsFunc(versions, func(f File) bool { return d.items[f.ID] != nil }) {
 			concerned = append(concerned, versions[0].Path)
 		}

@@ -27,6 +27,12 @@ var ErrUnreadNames = errors.New("cannot be read")
 // ErrMissingPack means that the folder has the whole history, but not all of its log. Only the paths in that pack cannot be read.
 var ErrMissingPack = errors.New("a pack of the names is missing")
 
+// IsUnread reports whether an error means that some names could not be read. What the reader
+// did get is true but may be incomplete, so it never shows that an item has no name.
+func IsUnread(err error) bool {
+	return errors.Is(err, ErrUnreadNames) || errors.Is(err, ErrMissingPack)
+}
+
 // loadOpened is load, which opens the catalog's head if the folder has not, and takes the packs that changes carry. It needs no provider.
 func loadOpened(a *archive.Archive) (*state, error) {
 	s, err := load(a)
@@ -63,7 +69,7 @@ func (s *state) open() (*state, error) {
 		err = noteUnconverted(a, h)
 	}
 	if err := cmp.Or(err, h.save(a)); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the names in the catalog %w: %w", ErrUnreadNames, err)
 	}
 	return loadAt(a, a.Version)
 }
@@ -112,6 +118,14 @@ func CatchUp(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) er
 		return nil
 	}
 	return fmt.Errorf("%w: the mesh has names that it may lack: %w", deliver.ErrStale, err)
+}
+
+// CatchUpAndMend is CatchUp for a caller that is about to copy the cache. It first hashes every pack, so that a damaged one is fetched again.
+func CatchUpAndMend(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
+	if err := mendCache(ctx, a); err != nil {
+		return err
+	}
+	return CatchUp(ctx, a, fetcher)
 }
 
 // Recover checks the cache, fetches all that it lacks, and makes the displaced drafts again. It signs nothing. The caller holds the names' lock.

@@ -47,11 +47,11 @@ type indexRun struct {
 
 // pathsOf visits the versions of each path that has one of some items, and perhaps of others.
 // It reads all the names if the items are very many, or if the index cannot be written, as on a full disk.
-func pathsOf(a *archive.Archive, ids []mesh.ItemID, visit func(versions []File) error) error {
+func pathsOf(a *archive.Archive, with loader, ids []mesh.ItemID, visit func(versions []File) error) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	return withIndex(a, func(v View, x *index) error {
+	return withIndex(a, with, func(v View, x *index) error {
 		if x != nil && len(ids) <= maxRunKeys {
 			paths, err := x.find(ids)
 			if err == nil {
@@ -64,16 +64,18 @@ func pathsOf(a *archive.Archive, ids []mesh.ItemID, visit func(versions []File) 
 }
 
 // withIndex calls use with the newest names, and with their index or nil.
-func withIndex(a *archive.Archive, use func(View, *index) error) error {
+func withIndex(a *archive.Archive, with loader, use func(View, *index) error) error {
 	x := &index{dir: a.Path(indexDir)}
 	lock := flock.New(filepath.Join(x.dir, indexLockFile))
 	defer lock.Close()
 	locked := ownsFolder(a) && os.MkdirAll(x.dir, 0o700) == nil && lock.Lock() == nil
-	return Read(a, Newest, func(v View) error {
-		if !locked || v.old != nil || x.catchUp(v.paths) != nil {
-			return use(v, nil)
-		}
-		return use(v, x)
+	return with(a, func(s *state) error {
+		return s.read(Newest, func(v View) error {
+			if !locked || v.old != nil || x.catchUp(v.paths) != nil {
+				return use(v, nil)
+			}
+			return use(v, x)
+		})
 	})
 }
 

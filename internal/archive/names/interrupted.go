@@ -50,7 +50,7 @@ func putUnfinished(versions []File, read File, put func(string, []File) error) e
 
 // HasInterruptedImport reports whether Settle would list the files of an import that was interrupted, and that no later edit has gone on from.
 func HasInterruptedImport(a *archive.Archive) (found bool, err error) {
-	err = with(a, func(s *state) error {
+	err = withKnown(a, func(s *state) error {
 		found = s.hasInterruptedImport()
 		return nil
 	})

@@ -135,7 +135,7 @@ func CheckUpgrade(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetche
 	if unread != nil && !errors.Is(unread, ErrUnreadNames) && !errors.Is(unread, ErrMissingPack) {
 		return unread
 	}
-	return with(a, func(s *state) error {
+	return withKnown(a, func(s *state) error {
 		if s.old == nil {
 			return nil
 		}
@@ -387,7 +387,7 @@ func CopiesOfOwnNames(a *archive.Archive, extra map[mesh.ItemID]int) (copies int
 			holders[it.ID] = len(it.Holders) - extra[it.ID]
 		}
 	}
-	err = FilesOf(a, slices.Collect(maps.Keys(holders)), func(f File) error {
+	err = KnownFilesOf(a, slices.Collect(maps.Keys(holders)), func(f File) error {
 		delete(holders, f.ID)
 		return nil
 	})

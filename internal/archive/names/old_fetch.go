@@ -97,7 +97,7 @@ func (o *oldNames) unmergedManifests() (heads []mesh.ItemID, notes *stored, err 
 		return nil, nil, err
 	}
 	heads = slices.DeleteFunc(heads, notes.knows)
-	err = FilesOf(a, slices.Clone(heads), func(f File) error { // an imported file may look like a head
+	err = KnownFilesOf(a, slices.Clone(heads), func(f File) error { // an imported file may look like a head
 		heads = slices.DeleteFunc(heads, func(id mesh.ItemID) bool { return id == f.ID })
 		return nil
 	})

@@ -237,6 +237,9 @@ func (e *Edit) TidySpool() error {
 	return spool.RemoveUnlisted(e.archive, func(ids []mesh.ItemID) ([]mesh.ItemID, error) {
 		named := map[mesh.ItemID]bool{}
 		err := FilesOf(e.archive, ids, func(f File) error { named[f.ID] = true; return nil })
+		if IsUnread(err) { // any of them may be a file's only copy
+			return nil, nil
+		}
 		return slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return named[id] }), err
 	})
 }

@@ -33,7 +33,7 @@ func (own *ownEdit) answersFor(h *head) bool {
 
 // discard deletes the edit's draft, unless the catalog has it after all.
 func (own *ownEdit) discard(a *archive.Archive) error {
-	return with(a, func(s *state) (err error) {
+	return withKnown(a, func(s *state) (err error) {
 		for _, h := range s.drafts {
 			if own.is(h) && !s.signed().includes(h.newest()) {
 				err = errors.Join(err, h.remove(a))

@@ -64,7 +64,7 @@ func signDrafts(ctx context.Context, a *archive.Archive, own *ownEdit) (listed u
 
 func afterSigning(a *archive.Archive) error {
 	tidy(a)
-	_ = withIndex(a, func(View, *index) error { return nil }) // if it fails, the next reader tries again
+	_ = withIndex(a, withKnown, func(View, *index) error { return nil }) // if it fails, the next reader tries again
 	return setManifestAside(a)
 }
 

@@ -134,8 +134,24 @@ func treeIn(a *archive.Archive, log nametree.Packs, root nametree.Ref, top []byt
 	}}
 }
 
-// with calls use with the present state.
+// A loader is with or withKnown.
+type loader func(*archive.Archive, func(*state) error) error
+
+// with calls use with the state that has the catalog's head, which it opens if the folder has not.
+// It fails with ErrUnreadNames if it cannot, unless the user has accepted stale names.
 func with(a *archive.Archive, use func(*state) error) error {
+	s, err := load(a)
+	if err == nil && s.isUnread() && !a.AcceptsStale {
+		s, err = loadOpened(a)
+	}
+	if err != nil {
+		return err
+	}
+	return withAdvice(use(s))
+}
+
+// withKnown calls use with what the folder has read, which may be older than the catalog's head; see isUnread.
+func withKnown(a *archive.Archive, use func(*state) error) error {
 	s, err := load(a)
 	if err != nil {
 		return err
@@ -145,7 +161,7 @@ func with(a *archive.Archive, use func(*state) error) error {
 
 // Identify returns the ID of the snapshot that commands read, or zero if there is none. It changes with every edit.
 func Identify(a *archive.Archive) (id mesh.Hash, err error) {
-	err = with(a, func(s *state) error {
+	err = withKnown(a, func(s *state) error {
 		id = s.current.newest().ID
 		return nil
 	})

@@ -17,7 +17,7 @@ import (
 
 // Items returns the packs in the cache that the catalog lists for providers to hold. Those of the published names come last.
 func Items(a *archive.Archive) (items []catalog.Item, err error) {
-	err = with(a, func(s *state) error {
+	err = withKnown(a, func(s *state) error {
 		packs, err := s.packsForProviders()
 		for _, p := range packs {
 			it, listed, errItem := a.Version.Item(p.ID)
@@ -34,7 +34,7 @@ func Items(a *archive.Archive) (items []catalog.Item, err error) {
 // Unstored reports whether an edit waits for providers: a draft that is too large to be signed before
 // they hold its packs, or published names that readers are not pointed at yet.
 func Unstored(a *archive.Archive) (unstored bool, err error) {
-	err = with(a, func(s *state) error {
+	err = withKnown(a, func(s *state) error {
 		seen, err := s.pointsAt(s.signed().public)
 		unstored = s.old == nil && !s.isUnread() && (!seen || s.hasUnsigned() && !s.hasInterruptedImport())
 		return err
@@ -60,14 +60,14 @@ func Retire(a *archive.Archive, wanted int, copies func(catalog.Item) int) error
 		d, err = s.retirement(wanted, copies)
 		return err
 	}
-	if err := with(a, decide); err != nil || isEmptyDraft(d) {
+	if err := withKnown(a, decide); err != nil || isEmptyDraft(d) {
 		return err
 	}
 	defer a.Close()
 	if err := a.Begin(); err != nil {
 		return err
 	}
-	if err := with(a, decide); err != nil { // by the catalog that the change follows
+	if err := withKnown(a, decide); err != nil { // by the catalog that the change follows
 		return err
 	}
 	if err := a.Commit(d); !errors.Is(err, archive.ErrNoChange) {
@@ -123,12 +123,15 @@ func (s *state) needless(ids []mesh.ItemID) (drop []mesh.ItemID, err error) {
 		needed[f.ID] = true
 		return nil
 	})
+	if IsUnread(errFiles) { // they stay, which costs only space
+		return nil, err
+	}
 	return slices.DeleteFunc(drop, func(id mesh.ItemID) bool { return needed[id] }), cmp.Or(err, errFiles)
 }
 
 // ReplacedItems returns the listed items that the signed names have replaced and no file needs, such as an earlier release's head. Retire drops them.
 func ReplacedItems(a *archive.Archive) (ids []mesh.ItemID, err error) {
-	err = with(a, func(s *state) (err error) {
+	err = withKnown(a, func(s *state) (err error) {
 		if s.old == nil && !s.isUnread() {
 			ids, err = s.needless(s.signed().replaces)
 		}
@@ -148,7 +151,7 @@ func (s *state) pointsAt(public publication.State) (bool, error) {
 // ReadersSee returns the imported folder behind each public name that the catalog points readers at, and reports
 // whether those are the newest published names. If they are older, it knows them only while it has their head.
 func ReadersSee(a *archive.Archive) (folders map[string]string, newest bool, err error) {
-	err = with(a, func(s *state) error {
+	err = withKnown(a, func(s *state) error {
 		newest = s.isUnread() // the folder is the one that is behind
 		others, err := loadHeads(a, headSuffix)
 		for _, h := range slices.Concat([]*head{s.current}, s.drafts, others) {
@@ -171,7 +174,7 @@ func (e *Edit) repeatsUnpublish(name string) (bool, error) {
 
 // PublicItems returns the items of the newest published names that are signed. It reports false if the folder has not read those.
 func PublicItems(a *archive.Archive) (items nametree.Packs, read bool, err error) {
-	err = with(a, func(s *state) error {
+	err = withKnown(a, func(s *state) error {
 		if read = s.old == nil && !s.isUnread(); read {
 			items = s.signed().public.Items()
 		}

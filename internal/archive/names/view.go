@@ -31,22 +31,25 @@ var Newest mesh.Hash
 
 // Read calls use with a View of a snapshot. The view passes over the names in a missing pack,
 // so use gets all the others. Read then fails with ErrMissingPack, if it met any.
+// If the catalog has a head that the folder cannot open, Read fails with ErrUnreadNames and does not call use.
 func Read(a *archive.Archive, snapshot mesh.Hash, use func(View) error) error {
-	return with(a, func(s *state) (err error) {
-		found := s.current.newest()
-		if snapshot != Newest {
-			if found, err = s.current.snapshot(snapshot); err != nil {
-				return err
-			}
-		} else if s.old != nil && s.current.isEmpty() {
-			return use(View{old: allLines(a)})
+	return with(a, func(s *state) error { return s.read(snapshot, use) })
+}
+
+func (s *state) read(snapshot mesh.Hash, use func(View) error) (err error) {
+	found := s.current.newest()
+	if snapshot != Newest {
+		if found, err = s.current.snapshot(snapshot); err != nil {
+			return err
 		}
-		v := View{paths: s.paths.At(found.paths), history: s.current.snapshots, number: found.Number}
-		var first atomic.Pointer[nametree.NodeError]
-		v.paths.Damaged = func(node *nametree.NodeError) { first.CompareAndSwap(nil, node) }
-		err = use(v)
-		return errors.Join(lacksError(first.Load()), err)
-	})
+	} else if s.old != nil && s.current.isEmpty() {
+		return use(View{old: allLines(s.archive)})
+	}
+	v := View{paths: s.paths.At(found.paths), history: s.current.snapshots, number: found.Number}
+	var first atomic.Pointer[nametree.NodeError]
+	v.paths.Damaged = func(node *nametree.NodeError) { first.CompareAndSwap(nil, node) }
+	err = use(v)
+	return errors.Join(lacksError(first.Load()), err)
 }
 
 // lacksError describes a node that could not be read, unless it is nil.
@@ -201,20 +204,35 @@ func Files(a *archive.Archive, visit func(File) error) error {
 	})
 }
 
-// FilesOf is Entries for the versions that hold some items. It finds them by the index, and passes over the names in a missing pack.
+// FilesOf is Entries for the versions that hold some items. It finds them by the index.
+// If an item may have a name that cannot be read, it visits the others and returns an error for which IsUnread holds.
 func FilesOf(a *archive.Archive, ids []mesh.ItemID, visit func(File) error) error {
-	wanted := make(map[mesh.ItemID]bool, len(ids))
-	for _, id := range ids {
-		wanted[id] = true
+	return pathsOf(a, with, ids, holding(ids, visit))
+}
+
+// KnownFilesOf is FilesOf for a search for the sources of items, which can use a part of the names.
+// It passes over those that cannot be read, so its caller must not take a lack of names for an answer.
+func KnownFilesOf(a *archive.Archive, ids []mesh.ItemID, visit func(File) error) error {
+	err := FilesOf(a, ids, visit)
+	if errors.Is(err, ErrUnreadNames) {
+		err = pathsOf(a, withKnown, ids, holding(ids, visit))
 	}
-	err := pathsOf(a, ids, eachVersion(func(f File) error {
-		if !f.IsRegular() || !wanted[f.ID] {
-			return nil
-		}
-		return visit(f)
-	}))
 	if errors.Is(err, ErrMissingPack) {
 		return nil
 	}
 	return err
+}
+
+// holding adapts a visitor of the versions that hold some items to one of paths.
+func holding(ids []mesh.ItemID, visit func(File) error) func([]File) error {
+	wanted := make(map[mesh.ItemID]bool, len(ids))
+	for _, id := range ids {
+		wanted[id] = true
+	}
+	return eachVersion(func(f File) error {
+		if !f.IsRegular() || !wanted[f.ID] {
+			return nil
+		}
+		return visit(f)
+	})
 }

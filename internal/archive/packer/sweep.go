@@ -115,7 +115,9 @@ func dropStrays(a *archive.Archive, how transfer.Copying) error {
 		}
 		var drop catalog.Draft
 		var list []catalog.Item
-		if drop.Drop, list, err = unneeded(a, ids); err != nil {
+		if drop.Drop, list, err = unneeded(a, ids); names.IsUnread(err) {
+			return nil // any of them may be a file, so they stay recorded for a later run
+		} else if err != nil {
 			return err
 		}
 		if len(list) > 0 {

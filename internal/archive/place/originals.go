@@ -45,7 +45,7 @@ func FindOriginals(ctx context.Context, a *archive.Archive, ids []mesh.ItemID, d
 		}
 	}
 	isOthers := files.ImportedElsewhere(a)
-	return o, names.FilesOf(a, imported, func(f names.File) error {
+	return o, names.KnownFilesOf(a, imported, func(f names.File) error {
 		if f.Searched {
 			o.Searched[f.ID] = true
 		}

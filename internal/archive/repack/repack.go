@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/packer"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
@@ -168,7 +170,9 @@ func (r *run) inRounds(ctx context.Context, suits func(*use) bool, work func(con
 			tried[id] = true
 		}
 		r.worked = true
-		if err := work(ctx, s, ids); err != nil {
+		if err := work(ctx, s, ids); names.IsUnread(err) {
+			r.fail(fmt.Sprintf("%d stripes", len(ids)), err)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -80,7 +80,11 @@ func FindWith(a *archive.Archive, o *names.Opener, recursive bool, targets ...st
 			}
 		}
 	})
-	err = cmp.Or(err, names.FilesOf(a, ids, func(f names.File) error {
+	filesOf := names.FilesOf
+	if !slices.ContainsFunc(targets, isPath) { // all the names of an ID are meant, so none that is unread can be a bystander
+		filesOf = names.KnownFilesOf
+	}
+	err = cmp.Or(err, filesOf(a, ids, func(f names.File) error {
 		if !named[f.ID] {
 			files = append(files, f)
 		}
@@ -88,6 +92,11 @@ func FindWith(a *archive.Archive, o *names.Opener, recursive bool, targets ...st
 	}))
 	p.addFiles(files, targets)
 	return p, err
+}
+
+func isPath(target string) bool {
+	_, notID := mesh.ParseItemID(target)
+	return notID != nil
 }
 
 func (p *Plan) addFiles(files []names.File, targets []string) {

@@ -15,7 +15,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
-	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -75,28 +74,6 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 	cmd.Flags().BoolVar(&how.DryRun, "dry-run", false, "check and count, but change nothing")
 	cmd.Flags().BoolVar(&bringBack, "bring-back", false, "list also the items that have been dropped by their IDs")
 	new(connect.ArchiveFlags).Add(cmd) // it reaches no provider, but scripts give it the same flags as import
-	return cmd
-}
-
-func (f *archiveFlags) exportCommand() *cobra.Command {
-	var stale bool
-	cmd := &cobra.Command{
-		Use:     "export",
-		Short:   "Print every copy in the catalog as an inventory in CSV, or JSON Lines with --json",
-		Example: "  auditmesh archive export > inventory.csv",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			a, err := f.open(cmd)
-			if err != nil {
-				return err
-			}
-			if err := RefuseStale(cmd, checkCurrent(cmd, a, true), stale); err != nil {
-				return err
-			}
-			return a.ExportInventory(cmd.OutOrStdout(), display.WantsJSON(cmd))
-		},
-	}
-	cmd.Flags().BoolVar(&stale, "stale", false, "print what the folder knows, even if the mesh has newer changes")
 	return cmd
 }
 

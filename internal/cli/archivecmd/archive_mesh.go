@@ -107,7 +107,7 @@ func (f *archiveFlags) found(cmd *cobra.Command, how founding.Founding, stale bo
 	defer a.Close()
 	a.Guard = func(mesh.Roster) error { return nil } // a new mesh does not depend on the old one's auditors
 	if how.Anew && a.Genesis != nil {
-		if err := RefuseStale(cmd, checkCurrent(cmd, a, true), stale); err != nil {
+		if err := RefuseStale(cmd, a, checkCurrent(cmd, a, true), stale); err != nil {
 			return err
 		}
 		keepSchedule(cmd.Flags(), &how, a.Genesis.Schedule)

@@ -144,13 +144,14 @@ func checkNames(cmd *cobra.Command, a *archive.Archive, fetcher *fetch.Fetcher) 
 
 // RefuseStale passes on the error of a check, unless it is that the folder is out of
 // date and the user has accepted that.
-func RefuseStale(cmd *cobra.Command, err error, accepted bool) error {
+func RefuseStale(cmd *cobra.Command, a *archive.Archive, err error, accepted bool) error {
 	switch {
 	case cmd.Context().Err() != nil:
 		return errInterrupted
 	case !errors.Is(err, deliver.ErrStale):
 		return err
 	case accepted:
+		a.AcceptsStale = true
 		cmd.PrintErrf("warning: %s\n", display.Printable(err.Error()))
 		return nil
 	}

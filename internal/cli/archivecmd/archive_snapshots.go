@@ -41,7 +41,7 @@ func (r *namesReader) open(cmd *cobra.Command) (*archive.Archive, error) {
 		return nil, err
 	}
 	a.Fetcher = fetcher
-	return a, RefuseStale(cmd, checkNames(cmd, a, fetcher), r.stale)
+	return a, RefuseStale(cmd, a, checkNames(cmd, a, fetcher), r.stale)
 }
 
 func (f *archiveFlags) snapshotsCommand() *cobra.Command {

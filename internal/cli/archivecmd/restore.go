@@ -33,7 +33,7 @@ func NewRestoreCommand() *cobra.Command {
 		if how.Fetcher, err = reach.Fetcher(a); err != nil {
 			return nil, err
 		}
-		if err := RefuseStale(cmd, checkNames(cmd, a, how.Fetcher), stale); err != nil {
+		if err := RefuseStale(cmd, a, checkNames(cmd, a, how.Fetcher), stale); err != nil {
 			return nil, err
 		}
 		if how.Snapshot, err = at.choose(cmd, a); err != nil {

@@ -156,7 +156,7 @@ func (f *getFlags) lookUp(cmd *cobra.Command, a *archive.Archive, v *client.Verd
 	if err = connect.CheckAdopted(a, v); err == nil {
 		err = names.CatchUp(cmd.Context(), a, fetcher)
 	}
-	if err := archivecmd.RefuseStale(cmd, err, f.stale); err != nil {
+	if err := archivecmd.RefuseStale(cmd, a, err, f.stale); err != nil {
 		return id, err
 	}
 	a.Fetcher = fetcher
