@@ -43,11 +43,7 @@ func (f *providerServeFlags) recallMember(cmd *cobra.Command) error {
 	note := f.joinedNote() // before the saved flags, which are gone with the disk
 	folder, err := member.Open(f.store.dir)
 	if errors.Is(err, member.ErrNotJoined) {
-		// With no key the daemon would take an empty mount point for a new store, and call every copy lost.
-		if _, absent := os.Stat(note); absent == nil && f.key == "" {
-			return fmt.Errorf("%s had a provider's key and has none now; mount its disk, or delete %s to serve it without one", f.store.dir, note)
-		}
-		return nil
+		return f.checkNeverJoined()
 	} else if err != nil {
 		return err
 	}
@@ -66,6 +62,16 @@ func (f *providerServeFlags) recallMember(cmd *cobra.Command) error {
 		}
 	}
 	return applyMemberSettings(cmd, folder)
+}
+
+// checkNeverJoined is for a store with no member's folder. It fails if the store once had one, as when its disk is not mounted.
+// Without that folder the daemon would have no relays and make no requests, and join would fill the mount point as a new store.
+func (f *providerServeFlags) checkNeverJoined() error {
+	note := f.joinedNote()
+	if _, absent := os.Stat(note); absent != nil {
+		return nil
+	}
+	return fmt.Errorf("%s had a provider's key and has none now; mount its disk, or delete %s if that is gone for good", f.store.dir, note)
 }
 
 // joinedNote returns the path of a file outside the store that says that the store has a key, or "" if there is no such place.
