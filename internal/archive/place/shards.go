@@ -7,7 +7,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
-	"github.com/auditmesh/auditmesh/internal/challenge/trial"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -29,42 +28,6 @@ func Stripes(a *archive.Archive, h *health.Health) (*health.Stripes, error) {
 		Judge: judge, Store: a.Store, Version: a.Version, Homes: m.homes(a.Version.Providers()), Leaves: wishes.Leaves,
 		Await: func(ids []stripe.ID) { noteAwaited(a, ids) }, Awaited: readAwaited(a),
 	}, nil
-}
-
-// homes groups the providers that joined with one personal invitation, share a line, or serve one store.
-func (m members) homes(providers []catalog.Provider) health.Homes {
-	homes := make(health.Homes, len(providers))
-	lowest := func(p uint32) uint32 {
-		for ; homes[p] != p+1; p = homes[p] - 1 {
-			homes[p] = homes[homes[p]-1]
-		}
-		return p
-	}
-	type bond struct{ owner, line, store uint64 }
-	first := make(map[bond]uint32, len(providers))
-	join := func(p uint32, b bond) {
-		if other, seen := first[b]; seen {
-			x, y := lowest(p), lowest(other)
-			homes[max(x, y)] = min(x, y) + 1
-		} else if b != (bond{}) {
-			first[b] = p
-		}
-	}
-	for p := range uint32(len(providers)) {
-		listed := &providers[p]
-		if homes[p] = p + 1; listed.Retired {
-			continue
-		}
-		join(p, bond{owner: uint64(m.owners[listed.ID])})
-		join(p, bond{line: trial.At(listed).Home})
-		if shared := m.addresses[listed.ID]; len(shared) > 0 {
-			join(p, bond{store: uint64(shared[0]) + 1})
-		}
-	}
-	for p := range homes {
-		homes[p] = lowest(uint32(p)) + 1
-	}
-	return homes
 }
 
 // shardStep is the step for a shard. It gets a second copy only to move, and only while one of its own can be read.
