@@ -8,7 +8,8 @@
 //	catalog/        the chain of changes
 //	genesis.json    once the mesh is founded
 //	names/          a cache of the names, which say which path held which item, and the drafts of edits to them
-//	imports-seen.json, overtaken.json, adopted.json  what its own imports have found, which did not stand, and which change is final
+//	signed/         the journal: which command signed each of the folder's own changes, and which edits did not stand
+//	imports-seen.json, adopted.json  what its own imports have found, and which change is final
 //	encrypted/      the encrypted items of private folders, until providers hold them
 //	private-folders.json  the folders that it was asked to import as private
 //	names-index/    which paths each item has; it is made anew if it is missing
@@ -93,14 +94,20 @@ type Archive struct {
 	GivesWay bool
 	// Fetcher reaches providers for the names that an edit needs, after another folder's has won. It may be nil.
 	Fetcher *fetch.Fetcher
-	// Edit is the command of the last edit of the names that this process has made.
-	Edit string
+	// Edit is the command of the last edit of the names that this process has made, and EditStamp the stamp of its snapshot, or zero if it made none.
+	Edit      string
+	EditStamp [16]byte
+	// Command is the running command, as the journal has it. Unattended means that it is the service.
+	Command    string
+	Unattended bool
 	// Reason is the user's word on why this process edits the names. Its snapshots keep it.
 	Reason string
-	// own has this process's changes; see LostOwn.
-	own []mesh.CatalogRef
+	// signed has all of this process's changes, and own the last of each chain that it depends on; see LostOwn.
+	signed, own []mesh.CatalogRef
 	// Signed reports whether this process has signed a change.
 	Signed bool
+	// MayHaveSigned is also true after a commit that failed. That change may be on disk, and the next command then sends it.
+	MayHaveSigned bool
 	// Upgrading lets this process sign changes for a mesh that is on older rules.
 	Upgrading bool
 

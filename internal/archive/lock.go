@@ -48,7 +48,10 @@ func (a *Archive) Exclude() error {
 		return err
 	}
 	a.lock = lock
-	return a.Reload()
+	if err := a.Reload(); err != nil {
+		return err
+	}
+	return a.beginJournal()
 }
 
 // LockNames takes the names until the returned lock is closed.

@@ -119,6 +119,7 @@ func (a *Archive) Sign(d catalog.Draft) error {
 			return err
 		}
 	}
+	d.BeforeCommit = a.enterSigned
 	v, err := a.Store.Commit(signer, d)
 	if errors.Is(err, ErrNoChange) {
 		return err

@@ -44,7 +44,7 @@ func TestOnlyTheSameDropClearsTheNoteThatOneWasOvertaken(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := overtakenDrop(t, c.first)
 			c.second(f)
-			if err := recovery.ReportOvertaken(f.Archive); (err == nil) != c.repeats {
+			if err := recovery.CheckNothingLost(f.Archive); (err == nil) != c.repeats {
 				t.Errorf("after the second drop, the report is %v", err)
 			}
 		})

@@ -127,6 +127,15 @@ func snapshotsOf(a *archive.Archive) (all []names.Snapshot) {
 	return all
 }
 
+// takeOvertaken returns the commands that the folder says must be repeated, and gives them up.
+func takeOvertaken(a *archive.Archive) (commands []string) {
+	for _, e := range must(a.Overtaken()) {
+		commands = append(commands, e.Command)
+		must(0, a.ClearOvertaken(e.Command))
+	}
+	return commands
+}
+
 // sync brings a folder up to date, and sends what it has. Each of its deposits is then in the history, or has been reported.
 func (m *model) sync(i int) {
 	a := m.folder(i)
@@ -135,7 +144,7 @@ func (m *model) sync(i int) {
 	if !must(deliver.Submit(m.T.Context(), a)).Enough || got.NamesFailed != "" && len(m.hidden) == 0 {
 		m.fail("place gave %+v", got)
 	}
-	reported := must(names.TakeOvertaken(a, nil))
+	reported := takeOvertaken(a)
 	for at, d := range m.deposits {
 		if d.by != i || !d.owed {
 			continue
@@ -198,7 +207,7 @@ func (m *model) fresh() *archive.Archive {
 	check(m.T, errors.Join(os.RemoveAll(filepath.Join(dir, names.CacheDir)), os.RemoveAll(filepath.Join(dir, "names-index"))))
 	a := must(archive.Open(dir, ""))
 	recoverFolder(m.Fixture, a)
-	_, _ = names.TakeOvertaken(a, nil)
+	takeOvertaken(a)
 	return a
 }
 

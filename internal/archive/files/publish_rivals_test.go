@@ -55,7 +55,7 @@ func wantRepeated(f *archivetest.Fixture, edit func() error, paths string) {
 	if got, _ := f.ReadPublic(); strings.Join(got, " ") != paths {
 		f.T.Errorf("readers see %q, want %q", got, paths)
 	}
-	check(f.T, recovery.ReportOvertaken(f.Archive))
+	check(f.T, recovery.CheckNothingLost(f.Archive))
 }
 
 func TestARepeatedPublishFailsIfTheDraftThatHadItsWorkIsOvertaken(t *testing.T) {
@@ -86,7 +86,7 @@ func TestAPublishUnderAnotherNameDoesNotHideThatOneWasOvertaken(t *testing.T) {
 	killAndOvertake(f, other, func() error { return publishOpen(f, "first") })
 	recoverFolder(f, f.Archive)
 	check(t, publishOpen(f, "second"))
-	if err := recovery.ReportOvertaken(f.Archive); err == nil || !strings.Contains(err.Error(), "--as first") {
+	if err := recovery.CheckNothingLost(f.Archive); err == nil || !strings.Contains(err.Error(), "--as first") {
 		t.Errorf("the first publish did not stand, and the report is %v", err)
 	}
 }

@@ -187,7 +187,10 @@ func (e *Edit) Commit(ctx context.Context, command string) (listed uint64, err e
 	if err := e.save(command); err != nil {
 		return 0, err
 	}
-	e.archive.Edit = command
+	e.archive.Edit, e.archive.EditStamp = command, [16]byte{}
+	if !e.isEmpty() {
+		e.archive.EditStamp = e.snapshot.stamp
+	}
 	own := &ownEdit{stamp: e.snapshot.stamp, command: command}
 	listed, err = signDrafts(context.WithoutCancel(ctx), e.archive, own) // the work is done, and signing it is brief
 	if kind := e.next.draft.kind; err != nil && kind != kindImport {     // the user hears that it failed, so no later command may sign it
@@ -197,6 +200,5 @@ func (e *Edit) Commit(ctx context.Context, command string) (listed uint64, err e
 	} else if own.overtaken {
 		return listed, ErrOvertaken
 	}
-	_, err = TakeOvertaken(e.archive, func(earlier string) bool { return earlier == command }) // it has now been repeated
-	return listed, err
+	return listed, e.archive.ClearOvertaken(command) // it has now been repeated
 }

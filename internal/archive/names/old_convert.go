@@ -229,7 +229,7 @@ func noteUnconverted(a *archive.Archive, converted *head) error {
 		}
 		for _, s := range history.snapshots {
 			if !converted.includes(s) {
-				err = cmp.Or(err, noteOvertaken(a, s.Command))
+				err = cmp.Or(err, a.NoteOvertaken(s.Command))
 			}
 		}
 	}

@@ -120,7 +120,7 @@ func (e *Edit) redo(ctx context.Context, h *head, isOwn bool) (overtaken bool, e
 		overtaken = true
 	}
 	if err == nil && overtaken && !isOwn {
-		err = noteOvertaken(e.archive, was.Command)
+		err = e.archive.NoteOvertaken(was.Command)
 	}
 	if err != nil {
 		return false, err
@@ -252,35 +252,17 @@ func (f File) sameRecord(other File) bool {
 	return f == other
 }
 
-// overtakenFile has the commands that were overtaken, until a person has been told.
-const overtakenFile = "overtaken.json"
-
-func noteOvertaken(a *archive.Archive, command string) error {
-	var commands []string
-	if _, err := a.ReadNote(overtakenFile, &commands); err != nil || slices.Contains(commands, command) {
-		return err
+// EditStands reports whether the history has this process's last edit of the names, and no other folder has overtaken that.
+func EditStands(a *archive.Archive) (stands bool, err error) {
+	overtaken, err := a.Overtaken()
+	if err != nil || slices.ContainsFunc(overtaken, func(e archive.Entry) bool { return e.Command == a.Edit }) {
+		return false, err
 	}
-	return a.WriteNote(overtakenFile, append(commands, command))
-}
-
-// TakeOvertaken returns, once, the commands whose edits did not stand since another folder changed the same names first.
-// If only is not nil, it takes only those that it selects.
-func TakeOvertaken(a *archive.Archive, only func(command string) bool) (taken []string, err error) {
-	var commands, left []string
-	if found, err := a.ReadNote(overtakenFile, &commands); !found {
-		return nil, err
-	}
-	for _, command := range commands {
-		if only == nil || only(command) {
-			taken = append(taken, command)
-		} else {
-			left = append(left, command)
-		}
-	}
-	if len(left) == 0 {
-		return taken, a.RemoveNote(overtakenFile)
-	}
-	return taken, a.WriteNote(overtakenFile, left)
+	err = with(a, func(s *state) error {
+		stands = s.current.includes(Snapshot{stamp: a.EditStamp})
+		return nil
+	})
+	return stands && a.EditStamp != [16]byte{}, err
 }
 
 // ForgetDrafts deletes every draft and every head but the catalog's, so that nothing from after a change that

@@ -48,11 +48,14 @@ func relistCopies(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetche
 // relistRival lists each of a rival's copies that its provider still serves. A release is not repeated, and a person is told of it.
 // If a copy cannot be read now and its item has no other, the rival is kept for a later try.
 func relistRival(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, r recovery.Rival) error {
+	if r.Shared.Seq == 0 {
+		return recovery.Settled(a, r)
+	}
 	if err := cmp.Or(a.HoldNewest(), leaveOutDecided(a, r, r.Shared.Seq)); err != nil {
 		return err
 	}
 	probedAt := a.Version.Ref().Seq
-	served, stranded, err := probeRival(ctx, a, fetcher, &r)
+	served, stranded, err := probeRival(ctx, a, fetcher, r)
 	if err != nil {
 		return err
 	}
@@ -84,7 +87,7 @@ func leaveOutDecided(a *archive.Archive, r recovery.Rival, seq uint64) (err erro
 }
 
 // probeRival returns the holders that a rival added and that serve their copies. It reports whether an item is left with none.
-func probeRival(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, r *recovery.Rival) (served map[mesh.ItemID][]catalog.Holder, stranded bool, err error) {
+func probeRival(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, r recovery.Rival) (served map[mesh.ItemID][]catalog.Holder, stranded bool, err error) {
 	reader, err := transfer.NewReader(a, fetcher, nil)
 	if err != nil {
 		return nil, false, err
@@ -99,12 +102,14 @@ func probeRival(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher,
 		if unlisted != nil || now.Size != had.Size {
 			continue
 		}
-		r.More = r.More || slices.ContainsFunc(now.Holders, func(h catalog.Holder) bool { return !slices.Contains(had.Holders, h) })
+		if slices.ContainsFunc(now.Holders, func(h catalog.Holder) bool { return !slices.Contains(had.Holders, h) }) {
+			r.LeaveToPerson(id)
+		}
 		for _, h := range had.Holders {
-			if _, holds := now.Holder(h.Provider); holds {
+			if _, holds := now.Holder(h.Provider); holds || r.IsForeign(id, h.Provider) {
 				continue
 			} else if h.Due > 0 || int(h.Provider) >= len(providers) || r.Providers[h.Provider] || providers[h.Provider].Retired {
-				r.More = true
+				r.LeaveToPerson(id)
 				continue
 			}
 			if len(now.Holders) == 0 {

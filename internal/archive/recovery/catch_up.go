@@ -14,7 +14,7 @@ import (
 
 // CatchUp is the part of Recover that a sound folder needs after another has signed: it fetches
 // the changes that the folder lacks. It needs no key, and its work depends only on those changes.
-// It reports whether the folder had signed rivals, which are now in catalog/rivals.
+// It reports whether the folder had rivals of those, which are now in catalog/rivals.
 func CatchUp(ctx context.Context, a *archive.Archive, servers []string) (setAside bool, err error) {
 	if err := a.Exclude(); err != nil {
 		return false, errors.Join(err, a.Close())
@@ -35,14 +35,12 @@ func CatchUpHolding(ctx context.Context, a *archive.Archive, servers []string) (
 func fetchChanges(ctx context.Context, a *archive.Archive, servers []string) (setAside bool, err error) {
 	pool := remote.New(a.Genesis, remote.Options{Servers: servers, HTTP: deliver.AuditorClient, RosterHTTP: deliver.AuditorClient, Now: a.Now})
 	pool.SetRoster(slices.Concat(a.Genesis.Charter.Roster, a.Version.Charter().Roster))
-	setAside, err = notingSetAside(a, func() error {
-		adopted, err := fetchAdopted(ctx, a, pool)
-		if err == nil {
-			_, err = fetchPending(ctx, a, adopted)
-		}
-		return err
-	})
-	return setAside, errors.Join(err, a.Reload())
+	before := a.Store.Head()
+	adopted, err := fetchAdopted(ctx, a, pool)
+	if err == nil {
+		_, err = fetchPending(ctx, a, adopted)
+	}
+	return before.Seq > 0 && a.Store.Expect(before) != nil, errors.Join(err, a.Reload())
 }
 
 // maxCatchUps is how often a folder catches up before one change, while others keep signing.

@@ -25,7 +25,7 @@ func GoBack(ctx context.Context, a *archive.Archive, seq uint64, fetcher *fetch.
 	if first, last := a.Genesis.Catalog.Seq, a.Store.Head().Seq; seq < first || seq > last {
 		err = fmt.Errorf("cannot go back to change %d: the mesh was founded at change %d, and the folder is at change %d", seq, first, last)
 	} else if err = names.ForgetDrafts(a); err == nil {
-		err = errors.Join(a.Store.GoBack(seq), saveSetAside(a, nil, nil), a.Reload(), names.ForgetDrafts(a))
+		err = errors.Join(a.Store.GoBack(seq), forgetSetAside(a), a.Reload(), names.ForgetDrafts(a))
 	}
 	if err := errors.Join(err, a.Close()); err != nil {
 		return nil, err

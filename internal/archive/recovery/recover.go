@@ -34,9 +34,9 @@ type Recovery struct {
 // Recovered says what Recover found.
 type Recovered struct {
 	Catalog mesh.CatalogRef `json:"catalog"`
-	// SetAside reports that the folder had signed rivals to the mesh's changes.
-	// They are now in catalog/rivals, and place signs their imports, drops and copies again.
-	SetAside bool `json:"set_aside"`
+	// SetAside reports that the mesh lacks some of what was signed in this folder, and Lost says what.
+	SetAside bool   `json:"set_aside"`
+	Lost     Losses `json:"-"`
 	// Unsalvaged reports that DamagedDir has changes that could not be used, and that the mesh lacks.
 	Unsalvaged bool `json:"unsalvaged"`
 	// DamagedManifest is where a manifest with damaged lines has been kept. Their names are lost, unless the mesh has them.
@@ -89,8 +89,7 @@ func makeRoomFor(a *archive.Archive, g *mesh.Genesis) error {
 	if err := a.Exclude(); err != nil {
 		return err
 	}
-	_, err := notingSetAside(a, func() error { return a.Store.GoBack(g.Catalog.Seq - 1) })
-	return errors.Join(err, a.Reload())
+	return errors.Join(a.Store.GoBack(g.Catalog.Seq-1), a.Reload())
 }
 
 // checkSuccessor fails unless g was founded anew in place of the folder's mesh. If its key
@@ -161,13 +160,10 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 	}
 	unmended := a.CheckChanges(ctx, pool.Servers()) // it may be a rival, which is about to go
 	pool.SetRoster(a.Genesis.Charter.Roster)
-	_, err = notingSetAside(a, func() error {
-		adopted, err := fetchAdopted(ctx, a, pool)
-		if err == nil {
-			got.Confirmed, err = fetchPending(ctx, a, adopted)
-		}
-		return err
-	})
+	adopted, err := fetchAdopted(ctx, a, pool)
+	if err == nil {
+		got.Confirmed, err = fetchPending(ctx, a, adopted)
+	}
 	if err == nil {
 		got.Unsalvaged, err = a.Salvage(ctx)
 	}
@@ -178,13 +174,12 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 		return nil, err
 	}
 	got.Catalog = a.Store.Head()
-	if got.SetAside, err = takeSetAside(a); err != nil {
-		return got, err
+	if got.DamagedManifest, err = names.MendManifest(a); err == nil {
+		err = recoverNames(ctx, a, how.Fetcher, got)
 	}
-	if got.DamagedManifest, err = names.MendManifest(a); err != nil {
-		return got, err
-	}
-	return got, recoverNames(ctx, a, how.Fetcher, got)
+	lost, _, errLost := tell(a)
+	got.Lost, got.SetAside = lost, lost.Count() > 0
+	return got, errors.Join(err, errLost)
 }
 
 // fetchAdopted fetches the changes that the latest verdict adopted, and returns the last.

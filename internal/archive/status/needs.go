@@ -30,6 +30,7 @@ func (s *Status) needs() []Need {
 	need(s.Late || runs && service.EpochsBehind > 1, "late", "Verdicts are late, or cannot be fetched, so these figures are old. Run 'auditmesh status'.")
 	need(s.LongUnplaced > 0, "unplaced", "%d files were imported over a day ago, and have no copy. Run 'auditmesh archive place' where they were imported, or drop them.", s.LongUnplaced)
 	need(s.Room.Unlimited == 0 && s.Room.Free < s.Rented/100*leastRoomPercent, "room", "The free room is under %d%% of what is rented. Invite more providers.", leastRoomPercent)
+	need(s.LostChanges > 0, "lost_changes", "%d changes that were signed in this folder did not stand. 'auditmesh archive submit' names the commands to repeat.", s.LostChanges)
 	if service == nil {
 		need(s.Items.Repairing > 0, "no_service", "%d items wait for repair, and no service runs in this folder. Run 'auditmesh repair --follow', unless it runs elsewhere.", s.Items.Repairing)
 		return needs

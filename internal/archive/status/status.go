@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -36,6 +37,8 @@ type Status struct {
 	NoDataSets string                   `json:"data_sets_error,omitempty"`
 	// LongUnplaced counts the files that were imported over a day ago, and have no copy.
 	LongUnplaced int64 `json:"unplaced_for_a_day,omitempty"`
+	// LostChanges counts what people have signed in this folder, and the mesh lacks.
+	LostChanges int `json:"lost_changes,omitempty"`
 
 	Providers Providers `json:"providers"`
 	// Service is nil if none has run in this folder.
@@ -67,8 +70,9 @@ func Take(a *archive.Archive, judge *health.Judge, folder string, now time.Time)
 	s.countProviders(a, judge.Health)
 	room, errRoom := place.FreeRoom(a, judge.Health)
 	service, errService := ReadService(a)
-	s.Room = room
-	return s.With(service, now), cmp.Or(errRoom, errService)
+	lost, errLost := recovery.Lost(a)
+	s.Room, s.LostChanges = room, lost.Count()
+	return s.With(service, now), cmp.Or(errRoom, errService, errLost)
 }
 
 // With returns the status with a newer state of the service.

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -106,6 +108,8 @@ func (f *archiveFlags) connect(cmd *cobra.Command, a *archive.Archive) *archive.
 	progress := display.NewWorkProgress(cmd)
 	a.Progress, a.Expect = progress.Report, progress.Expect
 	a.Warn = func(text string) { cmd.PrintErrf("warning: %s\n", display.Printable(text)) }
+	a.Command = commandLine(cmd)
+	a.Unattended, _ = cmd.Flags().GetBool("follow")
 	a.Phrase = sync.OnceValues(func() (keys.Phrase, error) { return f.askPhrase(cmd) })
 	var waiting sync.Once
 	a.Wait = func() bool {
@@ -116,6 +120,20 @@ func (f *archiveFlags) connect(cmd *cobra.Command, a *archive.Archive) *archive.
 		a.Guard = func(roster mesh.Roster) error { return deliver.Vet(cmd.Context(), a, roster) }
 	}
 	return a
+}
+
+// incidentalFlags do not change what a command signs, or only the words that go with it.
+var incidentalFlags = []string{"archive", "archive-secret", "phrase-file", "no-submit", "json", "genesis", "server", "allow", "parallel", "reason"}
+
+// commandLine returns the running command, in one form for all runs that ask for the same.
+func commandLine(cmd *cobra.Command) string {
+	words := append(strings.Fields(cmd.CommandPath())[1:], cmd.Flags().Args()...)
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if !slices.Contains(incidentalFlags, flag.Name) {
+			words = append(words, "--"+flag.Name+"="+flag.Value.String())
+		}
+	})
+	return strings.Join(words, " ")
 }
 
 // submitting returns what delivers the changes that long work signs on its way.
@@ -188,7 +206,9 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 	var undelivered error
 	// Even if nothing was signed now, a run that was killed may have left its change unsent.
 	switch dryRun, _ := cmd.Flags().GetBool("dry-run"); {
-	case a.Genesis == nil || f.noSubmit:
+	case a.Genesis == nil:
+	case f.noSubmit:
+		undelivered = a.NoteDone()
 	case dryRun: // no delivery will show that the plan is for an old catalog
 		if err := checkCurrent(cmd, a, false); err != nil {
 			return err
@@ -201,6 +221,7 @@ func (f *archiveFlags) report(cmd *cobra.Command, a *archive.Archive, signed boo
 		if undelivered == nil && deliver.OwesFoundingWord(a) { // this is the mesh's first delivery
 			_, undelivered = deliver.Vouch(cmd.Context(), a, 0)
 		}
+		undelivered = errors.Join(undelivered, a.NoteDone())
 		out.shortfall = errors.Join(out.shortfall, recovery.ReportSetAside(a))
 	}
 	err = display.Show(cmd, result, func(w io.Writer) {

@@ -65,7 +65,7 @@ func (k *nameKeeper) racing(edit changeFunc) changeFunc {
 		if err := place.SignAgain(cmd.Context(), a, k.copies.Fetcher); err != nil {
 			return false, err
 		}
-		if overtaken, err := names.TakeOvertaken(a, func(other string) bool { return other == a.Edit }); len(overtaken) > 0 || err != nil {
+		if stands, err := names.EditStands(a); !stands || err != nil {
 			return false, err
 		}
 		if err := k.shortfall(k.store(cmd, a)); err != nil || k.afterwards == nil {

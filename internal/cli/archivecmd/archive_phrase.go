@@ -76,8 +76,12 @@ Check your copy with 'auditmesh archive keys check-phrase'.
 
 // voidingPhrase adds to the failure of a command that has shown a new phrase whether that phrase counts.
 func voidingPhrase(a *archive.Archive, failure error) error {
-	if failure == nil || a.Signed {
+	switch {
+	case failure == nil || a.Signed:
 		return failure
+	case a.MayHaveSigned:
+		return fmt.Errorf("%w; the next command may still send the change, so keep the phrase above, and any earlier one; "+
+			"after 'archive submit', 'archive keys check-phrase' tells which is the root key", failure)
 	}
 	return fmt.Errorf("%w; the phrase above is void, so destroy any copy of it", failure)
 }

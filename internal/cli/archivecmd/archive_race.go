@@ -25,7 +25,7 @@ const (
 type changeFunc = func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error)
 
 // A resumeFunc signs again what a command's changes did, after they were set aside.
-// It reports whether all of that stands. If not, the command is run again.
+// It reports whether all of that stands. If not, the command is run again. If so, an error is a shortfall of the command.
 type resumeFunc = func(cmd *cobra.Command, a *archive.Archive) (stands bool, err error)
 
 func isLostRace(err error) bool {
@@ -40,7 +40,7 @@ func (f *archiveFlags) racing(change changeFunc, resume resumeFunc) changeFunc {
 			return change(cmd, a, args)
 		}
 		a.Guard, a.GivesWay = recovery.Following(cmd.Context(), a), true
-		r := &race{cmd: cmd, archive: a, began: a.Store.Head().Seq, resume: resume}
+		r := &race{cmd: cmd, archive: a, resume: resume}
 		r.change = func() (outcome, error) { return change(cmd, a, args) }
 		err := r.try()
 		for losses := 1; isLostRace(err) && losses < maxRaces; losses++ {
@@ -57,7 +57,6 @@ func (f *archiveFlags) racing(change changeFunc, resume resumeFunc) changeFunc {
 type race struct {
 	cmd     *cobra.Command
 	archive *archive.Archive
-	began   uint64 // the folder's newest change when the command began
 	change  func() (outcome, error)
 	resume  resumeFunc
 
@@ -69,10 +68,10 @@ type race struct {
 // try catches up, does what is left of the work, and delivers it. A delivery that fails for another reason than a race is left to the report.
 func (r *race) try() error {
 	a := r.archive
-	if err := errors.Join(a.Ready(), recovery.Repeating(a, r.began)); err != nil {
+	if err := errors.Join(a.Ready(), a.Repeating()); err != nil {
 		return err
 	}
-	if err := errors.Join(r.work(), a.Close(), recovery.Repeating(a, r.began)); err != nil {
+	if err := errors.Join(r.work(), a.Close(), a.Repeating()); err != nil {
 		return err
 	}
 	if r.noteLoss() {
@@ -96,15 +95,18 @@ func (r *race) noteLoss() bool {
 func (r *race) work() (err error) {
 	if r.noteLoss() && r.done {
 		stands, err := r.resume(r.cmd, r.archive)
-		if err != nil {
+		if err != nil && (!stands || isLostRace(err) || r.cmd.Context().Err() != nil) {
 			return err
 		}
-		r.done = stands
+		r.done, r.out.shortfall = stands, errors.Join(r.out.shortfall, err) // what it has signed is still to be sent
 	}
 	r.lost = false
 	if !r.done {
 		r.out, err = r.change()
 		r.done = err == nil
+	}
+	if r.done {
+		r.archive.RelyOnChain() // the command may have found its work done, in a change that can still lose
 	}
 	return err
 }

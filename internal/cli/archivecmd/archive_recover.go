@@ -74,13 +74,10 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags, 
 	if owed, _ := a.Owed(); !owed.IsZero() {
 		a.Warn("the mesh has only the first changes of an interrupted command; 'archive submit' signs the rest")
 	}
-	if overtaken := recovery.ReportOvertaken(a); overtaken != nil {
-		a.Warn(overtaken.Error())
-	}
 	return errors.Join(err, display.Show(cmd, got, func(w io.Writer) {
 		fmt.Fprintf(w, "%s is at change %d (root %s), and has the names of %d files.\n", f.dir, got.Catalog.Seq, got.Catalog.Root.Short(), got.Files)
 		if got.SetAside {
-			fmt.Fprintln(w, "It had signed changes that the mesh does not have. They are set aside in catalog/rivals. 'archive place' signs their imports, drops and copies again, except any that a warning names; repeat their other commands.")
+			fmt.Fprintf(w, "It had signed changes that the mesh does not have: %s.\n", display.Printable(got.Lost.Err().Error()))
 		}
 		if got.Unsalvaged {
 			fmt.Fprintf(w, "Its damaged catalog, now %s, has changes that the mesh does not have; run their commands again.\n", archive.DamagedDir)

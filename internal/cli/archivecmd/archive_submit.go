@@ -30,6 +30,8 @@ func (f *archiveFlags) submitCommand() *cobra.Command {
 		Use:   "submit",
 		Short: "Send each auditor the changes that it lacks",
 		Long: `Safe to repeat. It fails unless a quorum of auditors ends up with the newest change.
+It also fails for as long as the mesh lacks a change that a command has signed in
+this folder, and names the command. Run that again, or give --forget-lost.
 
 Auditors that start late, or after a long outage of the whole mesh, wait for the
 archive's word. This command gives it to a new mesh, and later if every auditor
@@ -44,6 +46,8 @@ word needs the key. For the other cases see 'archive vouch'.`,
 		},
 	}
 	addStartWaitFlag(cmd, &patience)
+	cmd.Flags().Bool(forgetLostFlag, false, "give up this folder's commands whose changes were set aside")
+	cobra.CheckErr(cmd.Flags().SetAnnotation(forgetLostFlag, option.NoSetting, nil))
 	return cmd
 }
 
@@ -123,7 +127,21 @@ func (f *archiveFlags) submit(cmd *cobra.Command, patience time.Duration, vouch 
 		if printDelivery(w, a, result.Delivery); result.Word != nil {
 			fmt.Fprintf(w, "%d auditors have the archive's word to go on from epoch %d.\n", result.Word.Given, result.Word.Epoch+1)
 		}
-	}), err, recovery.ReportSetAside(a), retireRoot(cmd, a))
+	}), err, checkLosses(cmd, a), retireRoot(cmd, a))
+}
+
+const forgetLostFlag = "forget-lost"
+
+// checkLosses fails if the mesh lacks something that was signed in the folder, unless the user gives that up.
+func checkLosses(cmd *cobra.Command, a *archive.Archive) error {
+	if forget, _ := cmd.Flags().GetBool(forgetLostFlag); forget {
+		lost, err := recovery.ForgetLost(a)
+		if err != nil {
+			return err
+		}
+		cmd.PrintErrf("Gave up %d lost changes.\n", lost.Count())
+	}
+	return errors.Join(a.NoteDone(), recovery.CheckNothingLost(a))
 }
 
 func (f *archiveFlags) signWords(cmd *cobra.Command, final mesh.Epoch) error {

@@ -44,7 +44,7 @@ first. If this command is interrupted, run it again.`,
 			options.Say = func(text string) { cmd.PrintErrln(display.Printable(text)) }
 			shown := false
 			options.ShowPhrase = func(phrase keys.Phrase) error {
-				shown, a.Signed = true, false // only the switch makes the phrase count
+				shown, a.Signed, a.MayHaveSigned = true, false, false // only the switch makes the phrase count
 				return printPhrase(cmd.ErrOrStderr(), phrase)
 			}
 			if options.Anew { // the old mesh will take no change

@@ -35,6 +35,8 @@ type Draft struct {
 	Drop []mesh.ItemID
 	// Records are added or replaced, and deleted where the value is empty. They need a tagged charter. See RecordKind.
 	Records map[RecordKey][]byte
+	// BeforeCommit, if set, is called when the change is signed, and none of it is in the store yet. An error abandons the draft.
+	BeforeCommit func(mesh.CatalogRef) error
 }
 
 // SetRecord adds or replaces a record, or deletes it if value is empty.
@@ -86,6 +88,11 @@ func (s *Store) Commit(signer *keys.Secret, d Draft) (*Version, error) {
 	h.Signature = signer.Sign(h.digest())
 	if _, err := st.change.WriteAt(h.encode(), 0); err != nil {
 		return nil, err
+	}
+	if d.BeforeCommit != nil {
+		if err := d.BeforeCommit(h.Ref()); err != nil {
+			return nil, err
+		}
 	}
 	if err := st.commit(h); err != nil {
 		return nil, err

@@ -77,7 +77,7 @@ func (s *Store) Fetch(ctx context.Context, goal Goal, open Source) error {
 }
 
 func (s *Store) rivalPath(ref mesh.CatalogRef) string {
-	return filepath.Join(s.dir, rivalsDir, fmt.Sprintf("%d-%s", ref.Seq, ref.Root.Short()))
+	return filepath.Join(s.dir, rivalsDir, RivalName(ref))
 }
 
 // rival returns a source of one change, if that was displaced here. There may be no other copy.

@@ -4,10 +4,29 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
+
+// RivalName returns the name of a change's file in the folder "rivals".
+func RivalName(ref mesh.CatalogRef) string { return fmt.Sprintf("%d-%s", ref.Seq, ref.Root.Short()) }
+
+// RivalNames returns the RivalName of each change that has ever been displaced here. Some may have come back since.
+func (s *Store) RivalNames() (names []string, err error) {
+	files, err := os.ReadDir(filepath.Join(s.dir, rivalsDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, f := range files {
+		names = append(names, f.Name())
+	}
+	return names, err
+}
 
 // LastShared returns the last change of the store's chain that a change is, or descends from.
 // It follows the changes that were displaced here, and returns zero if one of those cannot be read.
@@ -32,10 +51,11 @@ func (s *Store) walkBack(ref mesh.CatalogRef, use func(*Header, io.Reader) error
 	return mesh.CatalogRef{}, nil
 }
 
-// ReadDisplaced is LastShared, which also reads the displaced changes, newest first. charter hears of each that
-// sets a charter, others of providers and records, and item of each item that one lists.
-func (s *Store) ReadDisplaced(ref mesh.CatalogRef, charter func(), others Visitor, item func(Item)) (mesh.CatalogRef, error) {
+// ReadDisplaced is LastShared, which also reads the displaced changes, newest first. begin hears of each before it is read,
+// charter of each that sets a charter, others of providers and records, and item of each item that one lists.
+func (s *Store) ReadDisplaced(ref mesh.CatalogRef, begin func(mesh.CatalogRef), charter func(), others Visitor, item func(Item)) (mesh.CatalogRef, error) {
 	return s.walkBack(ref, func(h *Header, body io.Reader) error {
+		begin(h.Ref())
 		var malformed error
 		changed, err := readRecords(h, body, others, func(id mesh.ItemID, value []byte) {
 			if len(value) > 0 {
