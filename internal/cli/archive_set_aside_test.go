@@ -2,8 +2,13 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
@@ -38,7 +43,7 @@ func TestAnUnsentDropIsTestedAfreshAndSignedAgain(t *testing.T) {
 }
 
 // Limit (delay): A change that is signed and not sent, as with `--no-submit`, is set aside if another folder of the archive sends one first.
-// Imports, drops and copies are signed again by themselves. After any other command, the next one that sends changes fails, and says to repeat it.
+// Imports, drops and copies are signed again by themselves. After any other command, the next one that sends changes fails, and says to repeat it. `archive submit` fails until then.
 // To avoid it: Stop the services in other folders while such a change waits to be sent.
 func TestLimitAnUnsentChangeOfTheRosterOrTheSettingsMustBeRepeated(t *testing.T) {
 	f := withTwoPublished(t)
@@ -50,4 +55,48 @@ func TestLimitAnUnsentChangeOfTheRosterOrTheSettingsMustBeRepeated(t *testing.T)
 	inArchive(f, exit.Failure, "another folder signed first", "place")
 	inArchive(f, 0, "", "place")
 	knownbug.Expect(t, f.Version.Charter().Params.CheatEpochs == 7, "the parameter is the other folder's")
+}
+
+func TestALostChangeFailsSubmitUntilItIsRepeatedOrGivenUp(t *testing.T) {
+	f := withTwoPublished(t)
+	lose := func(n uint64, args ...string) {
+		other := archivetest.BackUp(t, f.Archive)
+		inArchive(f, 0, "", append(args, "--no-submit")...)
+		errSigning := archivetest.Touch(other, n)
+		if _, err := deliver.Submit(t.Context(), other); err != nil || errSigning != nil {
+			t.Fatal(err, errSigning)
+		}
+		inArchive(f, 0, "set aside", "recover")
+		inArchive(f, 0, args[0], "place")
+		inArchive(f, exit.Failure, args[0], "submit")
+		inArchive(f, exit.Failure, args[0], "submit")
+	}
+	lose(7, "place", "--copies", "1", "--fewer")
+	inArchive(f, 0, "", "place", "--fewer", "--copies=1")
+	inArchive(f, 0, "", "submit")
+
+	lose(8, "place", "--copies", "2")
+	inArchive(f, 0, "Gave up", "submit", "--forget-lost")
+	inArchive(f, 0, "", "submit")
+}
+
+// The change's own file is in place when the commit fails, so the next command sends it.
+func TestAPhraseIsNotCalledVoidWhileItsChangeMayBeSent(t *testing.T) {
+	f := withTwoPublished(t)
+	root := f.Version.Charter().Root()
+	obstacle := filepath.Join(f.Path(archive.CatalogDir), "trees", fmt.Sprint(f.Store.Head().Seq+1))
+	if err := os.Mkdir(obstacle, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	code, out := try(t, "archive", "--archive", f.Dir, "keys", "new-phrase")
+	if err := os.Remove(obstacle); err != nil {
+		t.Fatal(err)
+	}
+	inArchive(f, 0, "", "submit")
+	if f.Version.Charter().Root() == root {
+		t.Fatal("the change was not left behind")
+	}
+	if code != exit.Failure || strings.Contains(out, "void") || !strings.Contains(out, "keep the phrase") {
+		t.Errorf("the phrase has become the root, after exit code %d and:\n%s", code, out)
+	}
 }

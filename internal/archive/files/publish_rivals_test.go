@@ -90,3 +90,23 @@ func TestAPublishUnderAnotherNameDoesNotHideThatOneWasOvertaken(t *testing.T) {
 		t.Errorf("the first publish did not stand, and the report is %v", err)
 	}
 }
+
+func TestAnOvertakenEditDoesNotStandOnceAnotherCommandHasNamedIt(t *testing.T) {
+	t.Parallel()
+	f, other := twoFolders(t, "open/a")
+	check(t, errors.Join(publishOpen(f, ""), f.Close()))
+	if !must(names.EditStands(f.Archive)) {
+		t.Error("a signed edit does not stand")
+	}
+	f.Write("more/b", []byte("b"))
+	must(files.ImportFolder(t.Context(), other, f.DataPath("more")))
+	send(f, other)
+	beside := must(archive.Open(f.Dir, ""))
+	recoverFolder(f, beside)
+	send(f, beside)
+	wantError(t, recovery.CheckNothingLost(beside), "publish")
+	check(t, f.Reload())
+	if must(names.EditStands(f.Archive)) {
+		t.Error("the edit stands, though nothing is published")
+	}
+}
