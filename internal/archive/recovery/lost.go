@@ -82,8 +82,8 @@ func (l Losses) amend(a *archive.Archive, edit func(*archive.Entry)) (err error)
 	return err
 }
 
-// tell returns the folder's losses, and notes that the caller names them. It reports whether that is news.
-func tell(a *archive.Archive) (l Losses, news bool, err error) {
+// Tell returns the folder's losses, and notes that the caller names them. It reports whether that is news.
+func Tell(a *archive.Archive) (l Losses, news bool, err error) {
 	l, err = Lost(a)
 	news = slices.ContainsFunc(l.entries, func(e archive.Entry) bool { return !e.Told })
 	return l, news, errors.Join(err, l.amend(a, func(e *archive.Entry) { e.Told = true }))
@@ -91,14 +91,14 @@ func tell(a *archive.Archive) (l Losses, news bool, err error) {
 
 // CheckNothingLost fails for as long as the folder has a loss.
 func CheckNothingLost(a *archive.Archive) error {
-	l, _, err := tell(a)
+	l, _, err := Tell(a)
 	return errors.Join(err, l.Err(), names.CheckWithdrawals(a, false))
 }
 
 // ReportSetAside is CheckNothingLost for a command that has other work. It fails for a loss only if
 // no command has named that before, and otherwise warns.
 func ReportSetAside(a *archive.Archive) error {
-	l, news, err := tell(a)
+	l, news, err := Tell(a)
 	if news {
 		err = errors.Join(err, l.Err())
 	} else if l.Count() > 0 {

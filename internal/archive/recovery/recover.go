@@ -34,9 +34,8 @@ type Recovery struct {
 // Recovered says what Recover found.
 type Recovered struct {
 	Catalog mesh.CatalogRef `json:"catalog"`
-	// SetAside reports that the mesh lacks some of what was signed in this folder, and Lost says what.
-	SetAside bool   `json:"set_aside"`
-	Lost     Losses `json:"-"`
+	// SetAside reports that the mesh lacks some of what was signed in this folder; see Lost.
+	SetAside bool `json:"set_aside"`
 	// Unsalvaged reports that DamagedDir has changes that could not be used, and that the mesh lacks.
 	Unsalvaged bool `json:"unsalvaged"`
 	// DamagedManifest is where a manifest with damaged lines has been kept. Their names are lost, unless the mesh has them.
@@ -177,8 +176,8 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 	if got.DamagedManifest, err = names.MendManifest(a); err == nil {
 		err = recoverNames(ctx, a, how.Fetcher, got)
 	}
-	lost, _, errLost := tell(a)
-	got.Lost, got.SetAside = lost, lost.Count() > 0
+	lost, errLost := Lost(a)
+	got.SetAside = lost.Count() > 0
 	return got, errors.Join(err, errLost)
 }
 

@@ -74,10 +74,11 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags, 
 	if owed, _ := a.Owed(); !owed.IsZero() {
 		a.Warn("the mesh has only the first changes of an interrupted command; 'archive submit' signs the rest")
 	}
-	return errors.Join(err, display.Show(cmd, got, func(w io.Writer) {
+	lost, _, errLost := recovery.Tell(a)
+	return errors.Join(err, errLost, display.Show(cmd, got, func(w io.Writer) {
 		fmt.Fprintf(w, "%s is at change %d (root %s), and has the names of %d files.\n", f.dir, got.Catalog.Seq, got.Catalog.Root.Short(), got.Files)
-		if got.SetAside {
-			fmt.Fprintf(w, "It had signed changes that the mesh does not have: %s.\n", display.Printable(got.Lost.Err().Error()))
+		if lost.Count() > 0 {
+			fmt.Fprintf(w, "It had signed changes that the mesh does not have: %s.\n", display.Printable(lost.Err().Error()))
 		}
 		if got.Unsalvaged {
 			fmt.Fprintf(w, "Its damaged catalog, now %s, has changes that the mesh does not have; run their commands again.\n", archive.DamagedDir)
