@@ -430,7 +430,9 @@ func (im *importer) leaveOut(e *entry, put func(string, []names.File) error) err
 	if im.how.As != "" {
 		return nil
 	}
-	return im.markDeleted(e.old, slices.DeleteFunc(names.Current(e.old), func(f names.File) bool { return !e.found.Supersedes(f) }), put)
+	// A dropped private file is still current in its folder's own names. It stays so, since an undo can bring its item back.
+	stays := func(f names.File) bool { return !e.found.Supersedes(f) || e.dropped && f.SameContent(*e.found) }
+	return im.markDeleted(e.old, slices.DeleteFunc(names.Current(e.old), stays), put)
 }
 
 // pair sends an entry for each path in order, and has new and changed files hashed.

@@ -19,7 +19,7 @@ import (
 )
 
 // The history only grows, so a theft is undone by one more snapshot. That begins with the paths as they were before
-// the theft. It takes each later edit of another key as it is, and of a stolen key's edit only what that adds.
+// the theft. Of each later edit by another key it takes what that changed, and of a stolen key's edit only what that adds.
 
 // A Theft says which changes stolen keys have signed. All come after change After.
 type Theft struct {
@@ -34,6 +34,11 @@ type Leftovers struct {
 	// Added has the new paths of files that the stolen keys imported, and Published the public names that they began to publish.
 	Added     archive.Listing[string] `json:"added_paths"`
 	Published archive.Listing[string] `json:"published_names"`
+	// Doubts has the paths of which the undo cannot tell what the archive wants. It keeps their bytes, and does not publish them.
+	Doubts archive.Listing[archive.Problem] `json:"doubts"`
+	// Unlisted has the items that the names need, and that another key dropped while the thief had taken a name away.
+	// The caller lists them again, and repeats the undo.
+	Unlisted []mesh.ItemID `json:"-"`
 }
 
 // A laterHead is one that a change has written since the theft began, and that continues the history before it.
@@ -52,6 +57,11 @@ type undoing struct {
 	base  *head
 	later []laterHead
 	lost  map[mesh.ItemID]bool // packs that cannot be fetched
+	// robbed has the paths that stolen keys have edited, and drops what other keys have given up.
+	robbed map[string]bool
+	drops  ownDrops
+	// trusted are the published names that readers may be pointed at until providers hold the new ones.
+	trusted publication.State
 	Leftovers
 }
 
@@ -59,7 +69,7 @@ type undoing struct {
 // The newest version must list the items that the thief dropped again.
 // The caller holds the names' lock and the folder, and calls ForgetDrafts once the draft is signed.
 func Undo(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, theft Theft, d *catalog.Draft) (Leftovers, error) {
-	u := &undoing{theft: theft, records: newSoundRecords(), lost: map[mesh.ItemID]bool{}}
+	u := &undoing{theft: theft, records: newSoundRecords(), lost: map[mesh.ItemID]bool{}, robbed: map[string]bool{}}
 	reader, err := transfer.NewReader(a, fetcher, nil)
 	if err != nil {
 		return u.Leftovers, err
@@ -69,6 +79,7 @@ func Undo(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher, theft
 		return u.Leftovers, err
 	}
 	newest := u.newest()
+	u.drops, u.trusted = newOwnDrops(u.base), newest.public
 	if err := u.records.mend(d, a.Version, newest); err != nil {
 		return u.Leftovers, err
 	}
@@ -91,6 +102,8 @@ func (u *undoing) newest() *head {
 func (u *undoing) skip(seq uint64, why error) {
 	u.Skipped.Add(archive.Problem{What: fmt.Sprint("change ", seq), Why: why.Error()})
 }
+
+func (u *undoing) doubt(path, why string) { u.Doubts.Add(archive.Problem{What: path, Why: why}) }
 
 // readHeads finds the base and the later heads.
 func (u *undoing) readHeads(ctx context.Context) error {
@@ -182,9 +195,11 @@ func (u *undoing) edit(ctx context.Context) (undone *head, err error) {
 			}
 			before = h.head
 		}
+		if err := u.matchItems(e); err != nil {
+			return err
+		}
 		e.snapshot.broughtBack = u.takenDownByThief()
-		e.next.public = u.public(ctx)
-		u.notePublished(e.next.public)
+		e.next.public = u.public(ctx, e.View())
 		if err := e.finish(fmt.Sprint("undo --after ", u.theft.After)); err != nil {
 			return err
 		}
@@ -192,56 +207,6 @@ func (u *undoing) edit(ctx context.Context) (undone *head, err error) {
 		return nil
 	})
 	return undone, err
-}
-
-// follow repeats the edit that led from one head to the next.
-func (u *undoing) follow(ctx context.Context, e *Edit, before *head, h laterHead) error {
-	if h.stolen {
-		e.markAs(h.head)
-	} else {
-		e.followMarks(before, h.head)
-		for _, folder := range slices.Concat(slices.Collect(maps.Keys(before.copies)), slices.Collect(maps.Keys(h.copies))) {
-			if before.copies[folder] != h.copies[folder] {
-				e.setCopies(folder, h.copies[folder])
-			}
-		}
-		for _, folder := range slices.Concat(slices.Collect(maps.Keys(before.codes)), slices.Collect(maps.Keys(h.codes))) {
-			if before.codes[folder] != h.codes[folder] {
-				e.setCode(folder, h.codes[folder])
-			}
-		}
-	}
-	ours := e.paths()
-	return e.Update(func(put func(string, []File) error) error {
-		return diffVersions(ours.At(before.newest().paths), ours.At(h.newest().paths), func(path string, _, is []File) error {
-			if !h.stolen {
-				return cmp.Or(ctx.Err(), put(path, is))
-			}
-			now, err := versionsAt(ours, path)
-			all := slices.DeleteFunc(withAdditions(now, is), func(f File) bool { return f.IsRegular() && isWithdrawn(u.archive, f.ID) })
-			if err == nil && !slices.EqualFunc(all, now, File.SameContent) {
-				err = put(path, all)
-				if len(now) == 0 && !all[0].IsFolder() {
-					u.Added.Add(path)
-				}
-			}
-			return cmp.Or(err, ctx.Err())
-		})
-	})
-}
-
-// withAdditions returns the versions of a path, and those of some others that are new. A new one replaces none.
-func withAdditions(now, others []File) []File {
-	all := slices.Clone(now)
-	for _, f := range others {
-		if f.Dropped || slices.ContainsFunc(all, f.SameContent) {
-			continue
-		}
-		f.Earlier = f.Earlier || len(now) > 0
-		all = append(all, f)
-	}
-	slices.SortStableFunc(all, readFirst)
-	return all
 }
 
 // takenDownByThief returns the items that were dropped by their IDs, and that the undo has listed again.
@@ -252,64 +217,6 @@ func (u *undoing) takenDownByThief() []mesh.ItemID {
 		return unlisted != nil
 	})
 	return slices.SortedFunc(maps.Keys(byThief), catalog.CompareIDs)
-}
-
-// public returns the newest published names with those that the thief withdrew. If that fails, it returns the last that another key left.
-func (u *undoing) public(ctx context.Context) publication.State {
-	a, newest, earlier := u.archive, u.newest().public, u.base.public
-	trusted := u.trustedPublic()
-	if newest.Head() == earlier.Head() {
-		return newest
-	}
-	earlier.Folders = maps.Clone(earlier.Folders)
-	before := u.base
-	for _, h := range u.later {
-		for name := range before.public.Published() {
-			if _, known := earlier.Folders[name]; known && !h.stolen && h.public.Folders[name] == "" {
-				earlier.Folders[name] = ""
-			}
-		}
-		before = h.head
-	}
-	err := u.packs(ctx, lacked(a, newest.Items()))
-	if err == nil {
-		newest, err = newest.Restore(publicStore{a}, earlier, func(id mesh.ItemID) bool { return isStored(a, id) })
-	}
-	if err != nil {
-		u.skip(u.later[len(u.later)-1].seq, fmt.Errorf("its published names: %w", err))
-		return trusted
-	}
-	return newest
-}
-
-// notePublished lists those names of a state that a stolen key has published.
-func (u *undoing) notePublished(public publication.State) {
-	byThief, before := map[string]bool{}, u.base
-	for _, h := range u.later {
-		for name, folder := range h.public.Published() {
-			if before.public.Folders[name] != folder {
-				byThief[name] = h.stolen
-			}
-		}
-		before = h.head
-	}
-	for _, name := range slices.Sorted(maps.Keys(public.Published())) {
-		if byThief[name] && public.Folders[name] != u.base.public.Folders[name] {
-			u.Published.Add(name)
-		}
-	}
-}
-
-// trustedPublic returns the published names as the last edit of them by another key left them.
-func (u *undoing) trustedPublic() publication.State {
-	trusted, before := u.base.public, u.base
-	for _, h := range u.later {
-		if !h.stolen && h.public.Head() != before.public.Head() {
-			trusted = h.public
-		}
-		before = h.head
-	}
-	return trusted
 }
 
 // sign makes a draft replace the catalog's head. It points readers at the newest published names that providers hold and no thief has cut down.
@@ -323,7 +230,7 @@ func (u *undoing) sign(d *catalog.Draft, h *head) error {
 		return err
 	}
 	unheld := func(p nametree.Pack) bool { return Holders(a, p.ID) == 0 }
-	for _, public := range []publication.State{u.trustedPublic(), h.public} {
+	for _, public := range []publication.State{u.trusted, h.public} {
 		if public.Head() == (mesh.ItemID{}) {
 			nametree.Published.Delete(d, catalog.RecordID{})
 		} else if !slices.ContainsFunc(public.Items(), unheld) {

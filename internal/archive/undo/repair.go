@@ -2,9 +2,8 @@ package undo
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -38,12 +37,14 @@ type Restored struct {
 	Copies    int `json:"copies"`
 	Providers int `json:"providers"`
 	Records   int `json:"records"`
-	// Unproved counts the copies that the stolen keys listed.
+	// Unproved counts the copies that the stolen keys listed, and those that are back after another key released them.
 	Unproved int `json:"unproved_copies"`
 	// WithdrawnShards counts the shards with withdrawn bytes that are back, since their stripes' other items may need them.
 	WithdrawnShards int `json:"withdrawn_shards"`
 	// Listed has the providers that they listed.
 	Listed []mesh.ProviderID `json:"listed_providers"`
+	// Recalled has the providers that another key has retired, and that are in service again.
+	Recalled []mesh.ProviderID `json:"recalled_providers"`
 	names.Leftovers
 }
 
@@ -57,96 +58,15 @@ type repair struct {
 	ofNames bool
 }
 
-// history has the trail of each entry that a stolen key has edited.
-type history struct {
-	changes   int
-	items     map[mesh.ItemID]*itemTrail
-	providers map[mesh.ProviderID]*providerTrail
-	records   map[catalog.RecordKey]*recordTrail
-}
-
-// watch gives a trail to each entry that a change edits. Of another key's change it takes only the items, stripes and layouts.
-func (h *history) watch(store *catalog.Store, seq uint64, stolen bool) error {
-	return store.Replay(seq, catalog.Visitor{
-		Provider: func(p catalog.Provider) {
-			if stolen {
-				h.providers[p.ID] = new(providerTrail)
-			}
-		},
-		Record: func(key catalog.RecordKey, _ []byte) {
-			if stolen || isOfStripes(key) {
-				h.records[key] = new(recordTrail)
-			}
-		},
-	}, func(it catalog.Item, _ bool) { h.items[it.ID] = new(itemTrail) })
-}
-
-// trace reads the stolen keys' changes to find what they edited, and then the whole chain for those entries.
-// So it needs no old version of the catalog, and its memory depends only on the theft.
-func trace(ctx context.Context, store *catalog.Store, theft Theft) (*history, error) {
-	h := &history{items: map[mesh.ItemID]*itemTrail{}, providers: map[mesh.ProviderID]*providerTrail{}, records: map[catalog.RecordKey]*recordTrail{}}
-	misled, taken := map[uint64]bool{}, takings{items: map[string]bool{}}
-	err := eachHeader(ctx, store, theft.After, func(header *catalog.Header) (err error) {
-		if theft.covers(header) {
-			h.changes++
-			return cmp.Or(taken.add(store, header.Seq), h.watch(store, header.Seq, true))
-		}
-		if misled[header.Seq], err = taken.misled(store, header.Seq); err != nil || !misled[header.Seq] {
-			return err
-		}
-		return h.watch(store, header.Seq, false)
-	})
-	if err != nil || h.changes == 0 {
-		return h, err
-	}
-	return h, eachHeader(ctx, store, 0, func(header *catalog.Header) error {
-		return h.follow(store, header.Seq, theft.covers(header), misled[header.Seq])
-	})
-}
-
-func eachHeader(ctx context.Context, store *catalog.Store, after uint64, visit func(*catalog.Header) error) error {
-	for seq := after + 1; seq <= store.Head().Seq && ctx.Err() == nil; seq++ {
-		h, err := store.Header(seq)
-		if err == nil {
-			err = visit(h)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// follow takes in a change. What one that was misled has given up counts as taken by the thief.
-func (h *history) follow(store *catalog.Store, seq uint64, stolen, misled bool) error {
-	return store.Replay(seq, catalog.Visitor{
-		Provider: func(p catalog.Provider) {
-			if t := h.providers[p.ID]; t != nil {
-				t.edit(p, stolen)
-			}
-		},
-		Record: func(key catalog.RecordKey, value []byte) {
-			if t := h.records[key]; t != nil {
-				t.edit(value, stolen || misled && isOfStripes(key))
-			}
-		},
-	}, func(it catalog.Item, dropped bool) {
-		if t := h.items[it.ID]; t != nil {
-			t.edit(it, dropped, stolen || misled && (dropped || t.listed))
-		}
-	})
-}
-
 // repair returns the change that follows v, the newest version, and can take force from an epoch on.
 func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, error) {
 	r := &repair{Restored: Restored{Changes: h.changes}}
-	providers := r.restoreProviders(v.Providers(), h.providers)
 	for key, t := range h.records {
 		if names.IsRecord(key.Kind) {
 			r.ofNames = true
 			continue
 		}
-		if value := settings.Undone(key, t.trusted, t.first, t.now); t.stolen && !bytes.Equal(value, t.now) {
+		if value := t.undone(key); !bytes.Equal(value, t.now) {
 			r.SetRecord(key, value)
 			r.Restored.Records++
 		}
@@ -155,21 +75,27 @@ func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, erro
 	if err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(h.items, func(id mesh.ItemID, t *itemTrail) bool {
+		droppedByOthers := !t.listed && !t.dropped
+		return droppedByOthers || withdrawn.Items[id] || !t.listed && len(t.removed) == 0 && archive.IsStandIn(id, t.size)
+	})
+	providers := r.restoreProviders(v.Providers(), h)
+	for _, id := range r.Recalled {
+		if err := settings.Recall(&r.Draft, v, id); err != nil {
+			return nil, err
+		}
+	}
 	var items []catalog.Item
 	for id, t := range h.items {
-		if !t.listed && !t.dropped {
-			continue // another key has dropped it
-		}
-		if withdrawn.Items[id] || !t.listed && len(t.removed) == 0 && archive.IsStandIn(id, t.size) {
-			continue
-		} else if withdrawn.Shards[id] && !t.listed {
+		if withdrawn.Shards[id] && !t.listed {
 			r.WithdrawnShards++
 		}
 		it := catalog.Item{ID: id, Size: t.size, Holders: t.restored(providers)}
 		if r.restoreItem(it, t, earliest, earliest+mesh.Epoch(v.Charter().Params.CopyEpochs)) {
 			items = append(items, it)
 		}
-		if err := r.doubt(v, it, t.unproved); err != nil {
+		ofThief := slices.DeleteFunc(providersOf(it.Holders), func(p mesh.ProviderID) bool { return h.providers[p] == nil || !h.providers[p].listedByThief })
+		if err := r.doubt(v, it, slices.Concat(t.unproved, ofThief)); err != nil {
 			return nil, err
 		}
 	}
@@ -199,9 +125,9 @@ func (r *repair) restoreItem(it catalog.Item, t *itemTrail, earliest, latestDue 
 	return true
 }
 
-// doubt marks those of an item's holders as unproved that a stolen key listed, now or in an earlier theft.
-func (r *repair) doubt(v *catalog.Version, it catalog.Item, listedByThief []mesh.ProviderID) error {
-	if len(listedByThief) == 0 {
+// doubt marks some of an item's holders as unproved, beside those of an earlier theft.
+func (r *repair) doubt(v *catalog.Version, it catalog.Item, unproved []mesh.ProviderID) error {
+	if len(unproved) == 0 {
 		return nil
 	}
 	earlier, err := settings.FindUnproved(v, &r.Draft, it.ID)
@@ -210,7 +136,7 @@ func (r *repair) doubt(v *catalog.Version, it catalog.Item, listedByThief []mesh
 	}
 	u := settings.Unproved{Item: it.ID, Since: v.Ref().Seq + 1}
 	for _, h := range it.Holders {
-		if slices.Contains(listedByThief, h.Provider) || slices.Contains(earlier.Holders, h.Provider) {
+		if slices.Contains(unproved, h.Provider) || slices.Contains(earlier.Holders, h.Provider) {
 			u.Holders = append(u.Holders, h.Provider)
 		}
 	}
@@ -220,16 +146,19 @@ func (r *repair) doubt(v *catalog.Version, it catalog.Item, listedByThief []mesh
 }
 
 // restoreProviders returns all providers as the change leaves them. Of two that would have one name, the older gets it.
-func (r *repair) restoreProviders(now []catalog.Provider, trails map[mesh.ProviderID]*providerTrail) []catalog.Provider {
+func (r *repair) restoreProviders(now []catalog.Provider, h *history) []catalog.Provider {
 	all, taken := slices.Clone(now), map[string]bool{}
+	for _, id := range slices.Sorted(maps.Keys(h.providers)) {
+		if all[id] = h.providers[id].restored(); h.providers[id].listedByThief {
+			r.Listed = append(r.Listed, id)
+		}
+	}
+	r.Recalled = h.toRecall(all)
+	for _, id := range r.Recalled {
+		all[id].Retired = false
+	}
 	for id := range all {
 		p := &all[id]
-		if t := trails[p.ID]; t != nil {
-			*p = t.restored()
-			if t.listedByThief {
-				r.Listed = append(r.Listed, p.ID)
-			}
-		}
 		for name, try := p.Name, 0; taken[p.Name]; try++ {
 			const room = 24 // for the two numbers
 			p.Name = fmt.Sprintf("%s-%d-%d", strings.ToValidUTF8(name[:min(len(name), mesh.MaxName-room)], ""), p.ID, try)
@@ -241,4 +170,26 @@ func (r *repair) restoreProviders(now []catalog.Provider, trails map[mesh.Provid
 	}
 	r.Restored.Providers = len(r.Draft.Providers)
 	return all
+}
+
+// toRecall returns the providers whose retirement by another key ends: those that may have the only true copy of an item,
+// those that left on the thief's word, and those that the thief has put back in service, which may hold copies by now.
+func (h *history) toRecall(providers []catalog.Provider) []mesh.ProviderID {
+	recall := map[mesh.ProviderID]bool{}
+	for _, t := range h.items {
+		for _, id := range t.needsRetired(providers) {
+			recall[id] = true
+		}
+	}
+	for key, t := range h.records {
+		if id, _ := settings.RequestedBy(key); settings.HasLeft(key, t.now) && !settings.HasLeft(key, t.undone(key)) && int(id) < len(providers) && providers[id].Retired {
+			recall[id] = true
+		}
+	}
+	for id, t := range h.providers {
+		if t.trusted.Retired && !t.now.Retired {
+			recall[id] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(recall))
 }

@@ -71,9 +71,6 @@ func Run(ctx context.Context, a *archive.Archive, request Request) (Result, erro
 	if _, divided := a.Version.Charter().Authority(); !divided {
 		return Result{}, fmt.Errorf("this archive has no root key; %w", archive.ErrNeedsUpgrade)
 	}
-	if request.After != 0 && request.After < a.Genesis.Catalog.Seq {
-		return Result{}, fmt.Errorf("cannot undo after change %d, since the mesh was founded at change %d", request.After, a.Genesis.Catalog.Seq)
-	}
 	r := &run{Request: request, archive: a}
 	a.Guard = func(mesh.Roster) error { return nil } // auditors may hold the thief's changes, which are void
 	if err := r.findKeys(); err != nil {
@@ -272,45 +269,4 @@ func (r *run) replaceMain() error {
 	}
 	r.main, r.NewKey = keys.Generate(), a.KeyPath
 	return a.ReplaceKeyFile(r.main, r.theft.Keys...)
-}
-
-// prepare works out the repair, and returns what is left of it for the change that takes the keys away.
-//
-// Some parts must be signed before that. No one change can correct an item's size. The names can be read only once their
-// packs are listed again, and a change drawn up only once a thief's garbage is gone from the records that each reads.
-// Those first changes are never due, so a verdict adopts them only together with the last.
-func (r *run) prepare(ctx context.Context) (*repair, error) {
-	a := r.archive
-	if head := a.Store.Head().Seq; r.After > head {
-		return nil, fmt.Errorf("the keys are revoked, but there is no change %d to go back to; the newest is %d", r.After, head)
-	}
-	past, err := trace(ctx, a.Store, r.theft)
-	if err != nil {
-		return nil, err
-	}
-	fix, err := past.repair(a.Version, a.Earliest())
-	if err != nil {
-		return nil, err
-	}
-	if len(fix.misListed) > 0 {
-		if err := a.Sign(catalog.Draft{NotBefore: catalog.Eventually, Drop: fix.misListed}); err != nil {
-			return nil, err
-		}
-	}
-	_, errOwed := a.Owed()
-	_, errNetworks := a.Networks()
-	if !fix.ofNames && errOwed == nil && errNetworks == nil {
-		return fix, nil
-	}
-	first := fix.Draft
-	first.NotBefore, fix.Draft = catalog.Eventually, catalog.Draft{NotBefore: fix.NotBefore}
-	if err := a.Sign(first); err != nil || !fix.ofNames {
-		return fix, err
-	}
-	signed := func(seq uint64) bool {
-		h, err := a.Store.Header(seq)
-		return err != nil || r.theft.covers(h)
-	}
-	fix.Leftovers, err = names.Undo(ctx, a, r.Fetcher, names.Theft{After: r.After, Signed: signed}, &fix.Draft)
-	return fix, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func (f *archiveFlags) undoCommand() *cobra.Command {
@@ -28,9 +29,13 @@ func (f *archiveFlags) undoCommand() *cobra.Command {
 One change by the root adds back the items, copies, names, payees and settings that the
 keys took away or overwrote, also those that you did with them. It takes nothing
 away: copies that the keys listed stay, and count once the archive has read them
-whole. What other keys did stays as it is. If the main key is among them, a new
-one takes its place in archive.key. A name stands for every key that has had it
-since change N, so each run replaces the main key anew.
+whole. What other keys did stays, but for the copies that repair released in answer
+to the thief. If the main key is among them, a new one takes its place in
+archive.key. A name stands for every key that has had it since change N, so each
+run replaces the main key anew.
+
+If it cannot tell what you want of a path, it keeps the bytes, does not publish
+them, names the path and exits with 3.
 
 It needs only the recovery phrase, and returns once a verdict has adopted the
 change, which can take two epochs. If it is interrupted, run it again.`,
@@ -67,7 +72,7 @@ func (f *archiveFlags) theftCommand(request *undo.Request, cmd *cobra.Command) *
 		case *all == (len(names) > 0):
 			return exit.UsageError(errors.New("name the stolen keys, or give --all-keys"))
 		case cmd.Flags().Changed("after") && request.After == 0:
-			return exit.UsageError(errors.New("--after must be the change at which the mesh was founded, or a later one"))
+			return exit.UsageError(errors.New("--after must be 1 or more"))
 		case f.noSubmit:
 			return exit.UsageError(errors.New("this command must reach the auditors, so it takes no --no-submit"))
 		}
@@ -85,7 +90,10 @@ func (f *archiveFlags) theftCommand(request *undo.Request, cmd *cobra.Command) *
 		} else if err != nil {
 			return err
 		}
-		return display.Show(cmd, result, func(w io.Writer) { printUndone(w, a, result) })
+		if err := display.Show(cmd, result, func(w io.Writer) { printUndone(w, a, result) }); err != nil || !result.Restored.NeedsPerson() {
+			return err
+		}
+		return exit.NegativeError(errors.New("the theft is undone, but the report names something that you must look at"))
 	}
 	return cmd
 }
@@ -95,20 +103,24 @@ func printUndone(w io.Writer, a *archive.Archive, result undo.Result) {
 	if r := result.Restored; r != nil {
 		fmt.Fprintf(w, "Undid %d changes: %d items, %d copies, %d providers and %d records are back.\n", r.Changes, r.Items, r.Copies, r.Providers, r.Records)
 		if r.Unproved > 0 {
-			fmt.Fprintf(w, "%d copies that those keys listed count once repair has read them whole.\n", r.Unproved)
+			fmt.Fprintf(w, "%d copies that those keys listed, or that repair released meanwhile, count once repair has read them whole.\n", r.Unproved)
 		}
 		if r.WithdrawnShards > 0 {
 			fmt.Fprintf(w, "%d shards with withdrawn bytes are listed and served again, until repair has checked their stripes' other items. Run 'auditmesh repair' now.\n", r.WithdrawnShards)
 		}
 		printProblems(w, "left out the names of", r.Skipped)
+		printProblems(w, "look at", r.Doubts)
 		printFirst(w, r.Published, func(name string) string {
 			return fmt.Sprintf("Those keys published %q, which anyone can still read. Unpublish it if that was the thief.", name)
 		})
 		printFirst(w, r.Added, func(path string) string {
 			return fmt.Sprintf("Those keys added %q. Drop it if it is the thief's.", path)
 		})
-		printFirst(w, archive.Listing[string]{Count: len(r.Listed), First: providerNames(a, r)}, func(name string) string {
+		printFirst(w, providerNames(a, r.Listed), func(name string) string {
 			return fmt.Sprintf("Those keys listed provider %q. Retire it if it is the thief's.", name)
+		})
+		printFirst(w, providerNames(a, r.Recalled), func(name string) string {
+			return fmt.Sprintf("Provider %q is no longer retired, since the archive may need its copies.", name)
 		})
 	}
 	if result.NewKey != "" {
@@ -117,9 +129,9 @@ func printUndone(w io.Writer, a *archive.Archive, result undo.Result) {
 	}
 }
 
-func providerNames(a *archive.Archive, r *undo.Restored) (names []string) {
-	for _, id := range r.Listed {
-		names = append(names, a.Version.Providers()[id].Name)
+func providerNames(a *archive.Archive, ids []mesh.ProviderID) (names archive.Listing[string]) {
+	for _, id := range ids {
+		names.Add(a.Version.Providers()[id].Name)
 	}
 	return names
 }

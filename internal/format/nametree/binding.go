@@ -29,6 +29,9 @@ func Bind(path string, id mesh.ItemID) Binding {
 	return Binding{[16]byte(hash[:]), id}
 }
 
+// IsBinding reports whether a key of the published tree is a binding's, and no path.
+func IsBinding(key string) bool { return key < firstPath }
+
 func (b Binding) key() string { return bindingPrefix + string(b.pathHash[:]) }
 
 // AddBindings returns the root of the tree that also has some bindings. It sorts them.
