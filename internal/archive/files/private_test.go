@@ -458,7 +458,10 @@ func TestTheSpoolKeepsAnItemUntilAVerdictHasItsCopies(t *testing.T) {
 	path := spool.Path(w.Archive, w.itemOf("a"), false)
 	wantKept := func(when string, copies int, kept bool) {
 		t.Helper()
-		must(0, spool.Sweep(w.Archive, copies))
+		how := w.How
+		how.Verdict = func() *health.Health { return archivetest.NewHealth(make([]uint32, len(w.Hosts))...) }
+		must(0, place.SetCopies(w.Archive, copies))
+		must(0, place.SweepSpool(t.Context(), w.Archive, how))
 		if _, err := os.Stat(path); (err == nil) != kept {
 			t.Errorf("%s, the spool's file gives %v", when, err)
 		}

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/health"
-	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -50,10 +48,7 @@ func (t *trail) follow(seq uint64, it catalog.Item) {
 
 // countRepairs reads every change once.
 func (s *survey) countRepairs(ctx context.Context, stored map[mesh.ItemID]Storage) (map[mesh.ItemID]Repairs, error) {
-	policy, err := place.PolicyToJudge(s.archive, health.Policy{})
-	if err != nil {
-		return nil, err
-	}
+	policy := s.storage.Judge.Policy
 	policy.Coding = nil // the copies from before a conversion were wanted then
 	trails := map[mesh.ItemID]*trail{}
 	for id, storage := range stored {

@@ -6,7 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
+
 	"slices"
 	"time"
 
@@ -100,8 +100,7 @@ func Report(ctx context.Context, a *archive.Archive, h *health.Health, files []n
 // A survey judges items, and each stripe only once.
 type survey struct {
 	archive *archive.Archive
-	judge   *health.Stripes
-	coding  *health.Coding
+	storage *health.Storage
 	stripes map[stripe.ID]stripeState
 }
 
@@ -109,12 +108,15 @@ type stripeState struct {
 	record  stripe.Stripe
 	holders []mesh.ProviderID
 	served  []mesh.ProviderID
-	margin  int
 }
 
 func newSurvey(a *archive.Archive, h *health.Health) (*survey, error) {
-	judge, err := place.Stripes(a, h)
-	return &survey{archive: a, judge: judge, coding: health.CodingOf(a.Version), stripes: map[stripe.ID]stripeState{}}, err
+	policy, err := place.PolicyToJudge(a, health.Policy{})
+	if err != nil {
+		return nil, err
+	}
+	storage, err := place.StorageOf(a, place.WithOwnKnowledge(a, h).Judge(policy))
+	return &survey{archive: a, storage: storage, stripes: map[stripe.ID]stripeState{}}, err
 }
 
 func isServed(c plan.Copy) bool { return c.State <= plan.Unverified }
@@ -125,22 +127,25 @@ func (s *survey) storageOf(id mesh.ItemID) (got Storage, err error) {
 		return got, err
 	}
 	var holders, served []mesh.ProviderID
-	for _, c := range s.judge.Judge.AppendCopies(nil, it) {
+	for _, c := range s.storage.Judge.AppendCopies(nil, it) {
 		got.Copies = append(got.Copies, Copy{c.Provider, s.archive.Version.Providers()[c.Provider].Name, c.State.String()})
 		if holders = append(holders, c.Provider); isServed(c) {
 			served = append(served, c.Provider)
 		}
 	}
-	got.Margin = len(served) - 1
+	grade, err := s.storage.Of(it)
+	got.Margin = grade.Margin
 	if id == catalog.EmptyItem { // which takes no holder to read
-		got.Margin = max(got.Margin, 0)
+		got.Margin = max(len(served)-1, 0)
 	}
-	layout, margin, err := s.bestLayout(it)
-	for _, extent := range layout {
-		state := s.stripes[extent.Stripe]
+	for _, extent := range grade.Layout {
+		state, err := s.stateOf(extent.Stripe)
+		if err != nil {
+			return got, err
+		}
 		got.Stripes, got.Code = append(got.Stripes, extent.Stripe), state.record.Code
 		holders, served = append(holders, state.holders...), append(served, state.served...)
-		got.Margin = max(got.Margin, margin)
+
 	}
 	got.Stripes, got.Holders, got.Served = slices.Compact(got.Stripes), countDistinct(holders), countDistinct(served)
 	return got, err
@@ -151,32 +156,14 @@ func countDistinct(providers []mesh.ProviderID) int {
 	return len(slices.Compact(providers))
 }
 
-// bestLayout returns the layout of an item whose weakest stripe has the best margin, or nil.
-func (s *survey) bestLayout(it catalog.Item) (best stripe.Layout, bestMargin int, err error) {
-	for _, layout := range s.coding.Layouts(it) {
-		margin := math.MaxInt
-		for _, extent := range layout {
-			state, err := s.stateOf(extent.Stripe)
-			if err != nil {
-				return nil, 0, err
-			}
-			margin = min(margin, state.margin)
-		}
-		if best == nil || margin > bestMargin {
-			best, bestMargin = layout, margin
-		}
-	}
-	return best, bestMargin, nil
-}
-
 func (s *survey) stateOf(id stripe.ID) (stripeState, error) {
 	if known, ok := s.stripes[id]; ok {
 		return known, nil
 	}
-	st, err := s.judge.Get(id)
+	st, err := s.storage.Stripes.Get(id)
 	if st == nil || err != nil {
 		return stripeState{}, cmp.Or(err, fmt.Errorf("stripe %s is not listed", id))
 	}
-	s.stripes[id] = stripeState{st.Record, st.Holders(func(plan.Copy) bool { return true }), st.Holders(isServed), st.Margin()}
+	s.stripes[id] = stripeState{st.Record, st.Holders(func(plan.Copy) bool { return true }), st.Holders(isServed)}
 	return s.stripes[id], nil
 }

@@ -49,8 +49,8 @@ type Exceptions struct {
 
 // Wanted returns how many copies an item should have. A shard should have one, though only its stripe's need brings a lost one back.
 //
-// A coded item gets none, unless its folder has a number. Those that it has from before are kept
-// up until they are released, since only whoever does that has proved its layout.
+// A coded item gets none, unless its folder has a number. If it has copies from before, it wants the archive's
+// number until all are released at once, since only whoever does that has proved its layout.
 func (p Policy) Wanted(it catalog.Item) int {
 	if p.AsListed {
 		p.Copies = max(p.Copies, len(it.Holders))
@@ -64,8 +64,8 @@ func (p Policy) Wanted(it catalog.Item) int {
 		return 0
 	case p.Coding.IsShard(it):
 		return 1
-	case (ofFolder > 0 || len(it.Holders) < p.Copies) && p.Coding.IsCoded(it):
-		return cmp.Or(ofFolder, len(it.Holders))
+	case (ofFolder > 0 || len(it.Holders) == 0) && p.Coding.IsCoded(it):
+		return ofFolder
 	}
 	return max(p.Copies, ofFolder)
 }
@@ -123,6 +123,8 @@ type Health struct {
 	ArchiveKey keys.SignKey
 	// Damaged has the copies that the archive's own reads have found missing or wrong.
 	Damaged map[Placed]bool
+	// Unanswered has the copies that the running command has asked for, and has not got.
+	Unanswered map[Placed]bool
 	// Overdue has the providers that nobody scrubs, and whose copies the archive has not read whole in time.
 	Overdue map[mesh.ProviderID]bool
 	// SharedAddresses is from the archive's newest catalog.
@@ -187,6 +189,9 @@ func (h *Health) Untested(p mesh.ProviderID) bool {
 	row := h.Row(p)
 	return !h.Usable(p) && row.Unverified && !row.Convicted() || lapsed(row)
 }
+
+// HasLapsed reports whether a provider used to pass, and auditors can no longer ask it.
+func (h *Health) HasLapsed(p mesh.ProviderID) bool { return lapsed(h.Row(p)) }
 
 // TakesCopies reports whether a provider may be given copies that an item relies on.
 func (h *Health) TakesCopies(p mesh.ProviderID) bool {

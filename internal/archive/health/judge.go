@@ -57,9 +57,9 @@ func (h *Health) Judge(policy Policy) *Judge {
 
 // A finding is what is known against one copy. It is zero for most.
 type finding struct {
-	lost, claimed, damaged bool
-	unavailableSince       mesh.Epoch
-	missedEpochs           uint32 // counts only while the copy is unavailable
+	lost, claimed, damaged, unanswered bool
+	unavailableSince                   mesh.Epoch
+	missedEpochs                       uint32 // counts only while the copy is unavailable
 }
 
 func (h *Health) eachFinding(visit func(Placed)) {
@@ -73,6 +73,9 @@ func (h *Health) eachFinding(visit func(Placed)) {
 		visit(c)
 	}
 	for c := range h.Damaged {
+		visit(c)
+	}
+	for c := range h.Unanswered {
 		visit(c)
 	}
 }
@@ -108,7 +111,7 @@ func (j *Judge) Copy(id *mesh.ItemID, holder catalog.Holder) plan.Copy {
 	c := s.plain
 	if s.findings || holder.Due != 0 {
 		h, placed := j.Health, Placed{*id, holder.Provider}
-		c = j.judge(holder.Provider, finding{h.Lost[placed], h.Claimed[placed], h.Damaged[placed], h.Unavailable[placed], h.MissedEpochs[placed]}, h.Finished(holder))
+		c = j.judge(holder.Provider, finding{h.Lost[placed], h.Claimed[placed], h.Damaged[placed], h.Unanswered[placed], h.Unavailable[placed], h.MissedEpochs[placed]}, h.Finished(holder))
 	}
 	c.Provider = holder.Provider
 	return c
@@ -132,6 +135,8 @@ func (j *Judge) judge(p mesh.ProviderID, f finding, finished bool) plan.Copy {
 		// An absence explains only a provider that has failed as a whole, and for as long as the copy.
 		announced := h.Away.Until[p] >= h.Epoch && suspected == 0 && missing == h.unserved(p, finding{}) && missing <= h.Epochs(h.Away.Longest)
 		return plan.Copy{State: plan.Absent, Awaited: missing < j.longPatience, Announced: announced}
+	case f.unanswered:
+		return plan.Copy{State: plan.Absent, Awaited: true}
 	case !finished:
 		return plan.Copy{State: plan.Assigned}
 	case suspected > 0 || h.outlastsReboot(p, f) && !news.Answering:

@@ -90,11 +90,16 @@ func (s *Stripes) State(id stripe.ID, record stripe.Stripe) (*Stripe, error) {
 	s.Homes.discountSharedHomes(st.Shards)
 	s.discountUnserved(st)
 	s.giveUpDoubted(st)
+	st.StopWaiting()
 	return st, err
 }
 
 func (s *Stripes) copy(shard *mesh.ItemID, holder catalog.Holder) plan.Copy {
 	c := s.Judge.Copy(shard, holder)
+	if h := s.Judge.Health; c.State > plan.Assigned && s.Judge.standing(c.Provider).findings {
+		placed := Placed{*shard, c.Provider}
+		c.Partial = (h.Usable(c.Provider) || h.Untested(c.Provider)) && (h.Lost[placed] || h.Damaged[placed] || h.Unavailable[placed] != 0)
+	}
 	if s.Judge.Health.Row(c.Provider).Standing == verdict.FailedDownloads {
 		c.Awaited = false // unlike a holder that is away, it may have no shard to come back with
 	}
@@ -108,11 +113,13 @@ func (s *Stripes) copy(shard *mesh.ItemID, holder catalog.Holder) plan.Copy {
 	return c
 }
 
-// discountUnserved stops waiting for the shards that their holders do not serve, once the stripe has few others.
-// A daemon that says so may have only an unplugged disk, but is no sleeper, and the shard may well be damaged or gone.
+// discountUnserved stops waiting for the shards that their holders do not serve, or that nobody audits, once the stripe has few others.
+// A daemon that does not serve one may have only an unplugged disk, but is no sleeper, and the shard may well be damaged or gone.
+// A holder whose pass has lapsed never fails, even if it is dead. In a thin verdict that may be the auditors' fault.
 func (s *Stripes) discountUnserved(st *Stripe) {
+	h := s.Judge.Health
 	unserved := func(shard int, c plan.Copy) bool {
-		return s.Judge.standing(c.Provider).findings && s.Judge.Health.Unavailable[Placed{st.Items[shard].ID, c.Provider}] != 0
+		return c.State == plan.Lapsed && !h.Thin || s.Judge.standing(c.Provider).findings && h.Unavailable[Placed{st.Items[shard].ID, c.Provider}] != 0
 	}
 	others := 0
 	for shard, copies := range st.Shards {
@@ -123,7 +130,7 @@ func (s *Stripes) discountUnserved(st *Stripe) {
 	for shard := 0; shard < len(st.Shards) && others <= st.Halfway(); shard++ {
 		for i, c := range st.Shards[shard] {
 			if c.Present() && unserved(shard, c) {
-				st.Shards[shard][i] = plan.Copy{Provider: c.Provider, State: plan.Absent}
+				st.Shards[shard][i] = plan.Copy{Provider: c.Provider, State: plan.Absent, Partial: c.Partial}
 			}
 		}
 	}
@@ -300,11 +307,17 @@ type StripeNeed struct {
 	Served  int `json:"served"`
 	// Missing is how many shards to rebuild.
 	Missing int `json:"missing"`
+	// Unserved has the holders that do not serve their shards, if the stripe can spare no other.
+	Unserved []mesh.ProviderID `json:"unserved,omitempty"`
 }
 
 // Need sums up the stripe.
 func (st *Stripe) Need() StripeNeed {
-	return StripeNeed{st.ID, st.Code, st.Present(), st.Served(), len(st.Missing())}
+	need := StripeNeed{ID: st.ID, Code: st.Code, Present: st.Present(), Served: st.Served(), Missing: len(st.Missing())}
+	if need.Served <= st.Code.K {
+		need.Unserved = st.Holders(func(c plan.Copy) bool { return c.State > plan.Unverified })
+	}
+	return need
 }
 
 // Compare puts first the stripe that can lose the fewest further shards, and then the one that serves the fewest to spare.
@@ -321,7 +334,9 @@ type StripeSurvey struct {
 	// LeastMargin is the lowest plan.Stripe.Margin, and Unreadable counts the stripes whose margin is negative.
 	LeastMargin int `json:"least_margin"`
 	Unreadable  int `json:"unreadable"`
-	// Needs has the stripes that are to be rebuilt or are unreadable, worst first, and ToRebuild counts the former.
+	// AtRisk counts those whose margin is 0.
+	AtRisk int `json:"at_risk"`
+	// Needs has the stripes that are to be rebuilt, at risk or unreadable, worst first, and ToRebuild counts the former.
 	Needs     []StripeNeed `json:"-"`
 	ToRebuild int          `json:"to_rebuild"`
 	// Untidy has the stripes that may have a copy to spare.
@@ -329,8 +344,11 @@ type StripeSurvey struct {
 }
 
 // Survey looks at every stripe.
-func (s *Stripes) Survey() (survey StripeSurvey, err error) {
+func (s *Stripes) Survey() (StripeSurvey, error) { return s.survey(func(*Stripe) {}) }
+
+func (s *Stripes) survey(also func(*Stripe)) (survey StripeSurvey, err error) {
 	err = s.Each(func(st *Stripe) error {
+		also(st)
 		survey.add(st)
 		return nil
 	})
@@ -347,11 +365,13 @@ func (s *StripeSurvey) add(st *Stripe) {
 	s.Stripes, s.Bytes, s.Rented = s.Stripes+1, s.Bytes+st.Record.Length, s.Rented+uint64(need.Present)*st.ID.ShardSize()
 	if margin < 0 {
 		s.Unreadable++
+	} else if margin == 0 {
+		s.AtRisk++
 	}
 	if need.Missing > 0 {
 		s.ToRebuild++
 	}
-	if margin < 0 || need.Missing > 0 {
+	if st.Level() < Stored {
 		s.Needs = append(s.Needs, need)
 	}
 	for _, copies := range st.Shards {

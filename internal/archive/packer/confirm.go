@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/access/shards"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
@@ -22,16 +25,17 @@ const confirmsAtOnce = 16
 
 var errUnconfirmed = errors.New("the stripe that the catalog names does not give it or is not safe, and it has no code for a new one; store it with 'place --folder F --copies N'")
 
-// confirm sees that each coded item which this folder has imported has a layout that the folder has read. It gives the others a new stripe,
-// and so it does for a file that has the bytes of a shard.
-func (p *Packer) confirm(ctx context.Context) error {
+// confirm judges the items of some imports by what this command has seen, and puts those that are not stored in p.unplaced.
+// It gives a new stripe to a coded one that no sound layout gives, and to a file that has the bytes of a shard.
+func (p *Packer) confirm(ctx context.Context, imports unconfirmed.Lists) error {
 	if p.how.DryRun {
 		return nil
 	}
 	return p.run(ctx, func() (*writer, []Batch, error) {
 		s := p.selection(nil)
 		s.again = true
-		err := unlessEnough(unconfirmed.Sift(p.archive, func(ids []mesh.ItemID) (map[mesh.ItemID]bool, error) { return s.addUnreadable(ctx, ids) }))
+		clear(p.unplaced)
+		err := unlessEnough(imports.Sift(p.archive, func(ids []mesh.ItemID) (map[mesh.ItemID]bool, error) { return s.addUnreadable(ctx, ids) }))
 		if err != nil || len(s.items) == 0 {
 			return nil, nil, err
 		}
@@ -55,70 +59,86 @@ func (p *Packer) confirmUnlisted(ctx context.Context) error {
 	u, err := readUnlisted(p.archive)
 	for _, n := range u.notes {
 		if n.SeenIn.Seq > 0 && err == nil {
-			return p.confirm(ctx)
+			imports, err := unconfirmed.Open(p.archive)
+			return cmp.Or(err, p.confirm(ctx, imports))
 		}
 	}
 	return err
 }
 
-// addUnreadable returns those of some items that are stored, and selects the shards and coded items that no layout gives.
+// addUnreadable returns those of some items that are stored, and selects the shards and coded items that no sound layout gives.
 func (s *selection) addUnreadable(ctx context.Context, ids []mesh.ItemID) (map[mesh.ItemID]bool, error) {
-	v := s.archive.Version
-	stored, byMark := map[mesh.ItemID]bool{}, map[unconfirmed.Mark]mesh.ItemID{}
-	var coded []shards.Item
+	var items []catalog.Item
 	for _, id := range ids {
 		if s.passed.of[id] == notCoded { // so that no layout which is listed from now on takes the failure back
 			s.passed.of[id] = notRepacked
 		}
-		it, listed, err := v.Item(id)
-		if err != nil {
+		if it, listed, err := s.archive.Version.Item(id); err != nil {
 			return nil, err
-		} else if !listed { // its import may still be running, or have lost a race
-			continue
+		} else if listed { // otherwise its import may still be running, or have lost a race
+			items = append(items, it)
 		}
-		layouts := s.coding.Layouts(it)
-		for _, l := range layouts {
-			if !slices.ContainsFunc(l, func(e stripe.Extent) bool { _, lost := s.lost[e.Stripe]; return lost }) {
-				byMark[unconfirmed.MarkOf(id, l)] = id
+	}
+	grades, err := s.grade(ctx, items)
+	if err != nil {
+		return nil, err
+	}
+	stored := map[mesh.ItemID]bool{}
+	for i, it := range items {
+		if grades[i].Level < health.Stored {
+			s.unplaced[it.ID] = grades[i].Level
+		}
+		if !s.lacksStripe(it, grades[i]) {
+			stored[it.ID] = grades[i].Level >= health.Stored
+		} else if s.mayRenew(it.ID) {
+			if err := s.add(Item{ID: it.ID, Size: it.Size}); err != nil {
+				return stored, err
 			}
-		}
-		if len(layouts) > 0 || s.coding.IsShard(it) { // a shard has one holder, and is not brought back until its stripe needs that
-			coded = append(coded, shards.Item{ID: id, Size: it.Size, Layouts: layouts})
-		} else if len(it.Holders) > 0 {
-			stored[id] = true
+			delete(s.passed.of, it.ID)
 		}
 	}
-	if len(coded) == 0 {
-		return stored, nil
-	}
-	err := unconfirmed.EachRead(s.archive, func(m unconfirmed.Mark) {
-		if id, is := byMark[m]; is {
-			stored[id] = true
-		}
-	})
-	coded = slices.DeleteFunc(coded, func(it shards.Item) bool {
-		return stored[it.ID] || s.passed.has(it.ID) && s.passed.of[it.ID] != forgiven
-	})
-	if err != nil || len(coded) == 0 {
-		return stored, err
-	}
-	if err := s.readThrough(ctx, coded, stored); err != nil {
-		return stored, err
-	}
-	for _, it := range coded {
-		if stored[it.ID] {
-			continue
-		}
-		if err := s.add(Item{ID: it.ID, Size: it.Size}); err != nil {
-			return stored, err
-		}
-		delete(s.passed.of, it.ID)
-	}
+	maps.DeleteFunc(stored, func(_ mesh.ItemID, is bool) bool { return !is })
 	return stored, nil
 }
 
-// readThrough reads some items from their stripes, and adds to stored those that it gets whole, from stripes that it can trust.
-func (p *Packer) readThrough(ctx context.Context, items []shards.Item, stored map[mesh.ItemID]bool) error {
+// lacksStripe reports whether an item needs a stripe, and has none that will do. A shard needs one if it is
+// a file too, since it has one holder, and is not brought back until its own stripe needs that.
+func (s *selection) lacksStripe(it catalog.Item, g health.Grade) bool {
+	return g.OfLayout < health.Stored && (s.coding.IsCoded(it) || s.coding.IsShard(it))
+}
+
+func (s *selection) mayRenew(id mesh.ItemID) bool {
+	return !s.renewed[id] && (!s.passed.has(id) || s.passed.of[id] == forgiven)
+}
+
+// grade judges some items. It reads those whose only sound layouts may be ones that another folder has listed.
+func (s *selection) grade(ctx context.Context, items []catalog.Item) (grades []health.Grade, err error) {
+	copies := s.copies
+	if copies == 0 {
+		if copies, err = place.UsualCopies(s.archive); err != nil {
+			return nil, err
+		}
+	}
+	grades, err = s.witness.Grade(ctx, s.archive, s.how, copies, items)
+	var unread []shards.Item
+	for i, g := range grades {
+		it := items[i]
+		others := slices.DeleteFunc(s.coding.Layouts(it), func(l stripe.Layout) bool { return slices.Equal(l, g.Layout) })
+		if g.OfLayout < health.Stored && len(others) > 0 && s.mayRenew(it.ID) {
+			unread = append(unread, shards.Item{ID: it.ID, Size: it.Size, Layouts: others})
+		}
+	}
+	if len(unread) == 0 {
+		return grades, err
+	}
+	if err := s.readThrough(ctx, unread); err != nil {
+		return nil, err
+	}
+	return s.witness.Grade(ctx, s.archive, s.how, copies, items)
+}
+
+// readThrough reads some items from their stripes, and notes the layouts that give them whole and that it can trust.
+func (p *Packer) readThrough(ctx context.Context, items []shards.Item) error {
 	var ids []mesh.ItemID
 	for _, it := range items {
 		ids = append(ids, it.ID)
@@ -156,7 +176,7 @@ func (p *Packer) readThrough(ctx context.Context, items []shards.Item, stored ma
 	trust.keepSound(ctx, read)
 	var marks []unconfirmed.Mark
 	for id, layout := range read {
-		stored[id], marks = true, append(marks, unconfirmed.MarkOf(id, layout))
+		marks = append(marks, unconfirmed.MarkOf(id, layout))
 	}
 	return cmp.Or(unconfirmed.NoteRead(p.archive, marks), ctx.Err())
 }

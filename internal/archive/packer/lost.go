@@ -9,13 +9,12 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
-	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A stripe with under K shards cannot be rebuilt, but its items' files may still be there, or be imported again.
+// A stripe with under K shards cannot be rebuilt, but its items may have files, whole copies, or rows that can still be read.
 // Those get a new stripe. Package repack retires the lost one once no item is left in it.
 
 // lostStripes returns the codes of the stripes that have under K shards. It looks only once.
@@ -30,23 +29,16 @@ func (p *Packer) lostStripes() (map[stripe.ID]stripe.Code, error) {
 	if err != nil {
 		return nil, err
 	}
-	counts := func(c plan.Copy) bool { return !c.State.Gone() || !p.placing && c.Present() }
 	p.lost = map[stripe.ID]stripe.Code{}
 	return p.lost, place.EachMaybeLost(p.archive, stripes, p.how.DryRun, func(s *health.Stripe) error {
-		left := 0
-		for _, copies := range s.Shards {
-			if slices.ContainsFunc(copies, counts) {
-				left++
-			}
-		}
-		if left < s.Code.K {
+		if s.Present() < s.Code.K || p.placing && s.IsLost() {
 			p.lost[s.ID] = s.Code
 		}
 		return nil
 	})
 }
 
-// gatherLost returns the batches of the items that have no whole copy, and a lost stripe in each of their layouts.
+// gatherLost returns the batches of the items that have a lost stripe in each of their layouts.
 func (p *Packer) gatherLost(ctx context.Context) (*writer, []Batch, error) {
 	lost, err := p.lostStripes()
 	if len(lost) == 0 || err != nil {
@@ -73,7 +65,7 @@ func (p *Packer) gatherLost(ctx context.Context) (*writer, []Batch, error) {
 		return v.ItemsWithPrefix(prefix, func(it catalog.Item) error {
 			layouts, err := stripe.Layouts(v, it.ID, it.Size)
 			isSound := func(l stripe.Layout) bool { return !slices.ContainsFunc(l, isGone) }
-			if err != nil || len(it.Holders) > 0 || len(layouts) == 0 || slices.ContainsFunc(layouts, isSound) || p.passed.has(it.ID) {
+			if err != nil || len(layouts) == 0 || slices.ContainsFunc(layouts, isSound) || p.passed.has(it.ID) {
 				return err
 			}
 			had[it.ID] = lost[e.Stripe]

@@ -32,6 +32,10 @@ type failure struct {
 
 func (o *outcomes) has(id mesh.ItemID) bool { return o.of[id] != 0 }
 
+func (o *outcomes) hasFailed(id mesh.ItemID) bool {
+	return o.of[id] == notCoded || o.of[id] == notRepacked
+}
+
 // add takes those of a batch's items that it lacks. why is nil unless they have failed.
 func (o *outcomes) add(b Batch, is outcome, why error) {
 	for _, it := range b.Items {

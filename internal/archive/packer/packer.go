@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
@@ -48,7 +49,14 @@ type Packer struct {
 	how     transfer.Copying
 	spent   uint64 // of MaxBytes
 	placing bool   // it works for the command place
+	copies  int    // that place was asked for, or 0
 	lost    map[stripe.ID]stripe.Code
+	witness *place.Witness
+	// unplaced has the items that the command answers for, and that the last look found not stored.
+	// awaiting has those that got no whole copies since they are to have a stripe, and renewed those that have been given a further one.
+	unplaced map[mesh.ItemID]health.Level
+	awaiting []mesh.ItemID
+	renewed  map[mesh.ItemID]bool
 
 	mu     sync.Mutex
 	report Report
@@ -63,7 +71,10 @@ type Packer struct {
 // New returns a Packer that goes by the archive's codes.
 func New(a *archive.Archive, how transfer.Copying) (*Packer, error) {
 	codes, err := ReadCodes(a)
-	return &Packer{Codes: codes, Budget: place.NewBudget(how.MaxBytes), archive: a, how: how, passed: outcomes{of: map[mesh.ItemID]outcome{}}, left: map[mesh.ItemID]bool{}}, err
+	return &Packer{
+		Codes: codes, Budget: place.NewBudget(how.MaxBytes), archive: a, how: how, witness: place.NewWitness(),
+		passed: outcomes{of: map[mesh.ItemID]outcome{}}, left: map[mesh.ItemID]bool{}, unplaced: map[mesh.ItemID]health.Level{}, renewed: map[mesh.ItemID]bool{},
+	}, err
 }
 
 // Report returns what it has done so far.
@@ -166,6 +177,8 @@ func (p *Packer) admit(batches []Batch, giveUp bool) (admitted []Batch) {
 		switch {
 		case giveUp:
 			p.fail(b, errKeepsChanging)
+		case p.how.MaxBytes > 0 && cost > p.how.MaxBytes && !p.placing: // no later run would have room for it either
+			p.fail(b, errors.New("its shards are larger than --max-bytes"))
 		case p.how.MaxBytes > 0 && !p.Budget.Take(cost):
 			p.report.Deferred += uint64(len(b.Items))
 			p.passed.add(b, putOff, nil)

@@ -5,11 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -28,7 +34,7 @@ type Request struct {
 
 // Place is place.PlaceWithNames in an archive that may have stripes. If it refuses a request, it has signed nothing.
 func (p *Packer) Place(ctx context.Context, copies int, r Request) (*place.Copied, error) {
-	p.placing = true
+	p.placing, p.copies = true, copies
 	if r.PreferCopies && !p.Codes.Archive.Stated {
 		p.Codes.Archive = settings.WholeCopies
 	}
@@ -43,9 +49,13 @@ func (p *Packer) Place(ctx context.Context, copies int, r Request) (*place.Copie
 	if err := p.remember(ctx, r); err != nil {
 		return nil, err
 	}
-	how := p.how
+	how := p.witness.Watching(p.archive, p.how)
 	how.Coded = func(id mesh.ItemID, homes int, paths []string) bool { // the homes may have changed since Pack counted them
-		return !p.left[id] && (p.passed.has(id) || p.Codes.Coded(id, homes, paths))
+		coded := !p.left[id] && (p.passed.has(id) || p.Codes.Coded(id, homes, paths))
+		if coded && !p.passed.has(id) {
+			p.awaiting = append(p.awaiting, id)
+		}
+		return coded
 	}
 	how.Pack = func(ctx context.Context, each transfer.EachItem) (uint64, error) {
 		before := p.spent
@@ -55,17 +65,76 @@ func (p *Packer) Place(ctx context.Context, copies int, r Request) (*place.Copie
 		}
 		return p.spent - before, err
 	}
-	got, err := place.PlaceWithNames(ctx, p.archive, copies, how)
-	if err == nil { // last, since the steps before take any layout for true
-		err = p.confirm(ctx)
-	}
+	got, err := p.placeUntilStored(ctx, how)
 	if err == nil && !p.how.DryRun {
-		err = place.SweepSpool(p.archive)
+		err = place.SweepSpool(ctx, p.archive, p.how)
 	}
 	if got != nil {
 		p.Report().AddTo(got)
 	}
 	return got, err
+}
+
+// placeTries is how often place starts over, if its last look finds items that are not stored and that no step has reported.
+const placeTries = 3
+
+// placeUntilStored places, and then tests what the folder had imported when it began. Whatever is not stored at the end is in a report.
+func (p *Packer) placeUntilStored(ctx context.Context, how transfer.Copying) (got *place.Copied, err error) {
+	imports, err := unconfirmed.Open(p.archive)
+	if err != nil {
+		return nil, err
+	}
+	for try, earlier := 1, new(place.Copied); ; try, earlier = try+1, got {
+		if got, err = place.PlaceWithNames(ctx, p.archive, p.copies, how); got != nil {
+			got.AddEarlier(earlier)
+		}
+		if err != nil || p.how.DryRun {
+			return got, err
+		}
+		if err := p.confirm(ctx, imports); err != nil { // last, since the steps before take any holder and any layout for true
+			return got, err
+		}
+		left, err := p.unreported(ctx, got)
+		if err != nil || len(left) == 0 || got.Deferred+p.report.Deferred > 0 {
+			return got, err
+		}
+		if try == placeTries {
+			for id, problem := range left {
+				got.Fail(id, problem)
+			}
+			return got, nil
+		}
+		if p.awaiting = nil; how.MaxBytes > 0 {
+			how.MaxBytes = max(p.how.MaxBytes-min(p.how.MaxBytes, got.Bytes+p.spent), 1)
+		}
+	}
+}
+
+// unreported returns the items that are not stored, and that neither report has. It leaves
+// out the versions of files that were replaced or deleted before they were placed, which are counted apart.
+func (p *Packer) unreported(ctx context.Context, got *place.Copied) (map[mesh.ItemID]archive.Problem, error) {
+	coding := health.CodingOf(p.archive.Version)
+	err := place.EachOf(p.archive.Version, p.awaiting, func(it catalog.Item) error {
+		if len(it.Holders) == 0 && !coding.IsCoded(it) {
+			p.unplaced[it.ID] = health.Unplaced
+		}
+		return nil
+	})
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(p.unplaced)), func(id mesh.ItemID) bool { return got.HasFailed(id) || p.passed.hasFailed(id) })
+	if len(ids) == 0 || err != nil {
+		return nil, err
+	}
+	originals, err := place.FindOriginals(ctx, p.archive, ids, false)
+	left := map[mesh.ItemID]archive.Problem{}
+	for _, id := range ids {
+		if p.unplaced[id] != health.Unplaced || !originals.IsOutdated(id) {
+			left[id] = archive.Problem{
+				What: append(originals.Paths[id], id.String())[0],
+				Why:  fmt.Sprintf("by the newest verdict and its holders' answers it is %v; keep the file, and run the command again", p.unplaced[id]),
+			}
+		}
+	}
+	return left, err
 }
 
 // check refuses a request that cannot be met.

@@ -72,7 +72,7 @@ func (w *writer) shardsToList(b written, stays func(mesh.ProviderID) bool, homes
 		if listed, err := n.isListed(v); err != nil {
 			return nil, err
 		} else if listed {
-			// Another command has its own holders, which this one has not read from. It has listed the layouts too, unless the item's other parts differ.
+			// It keeps its own holders. If too few of those answer, confirm gives the items another stripe.
 			continue
 		}
 		for i, id := range n.Stripe.Shards {
@@ -128,7 +128,15 @@ func (b written) put(d *catalog.Draft) (marks []unconfirmed.Mark) {
 func (w *writer) noteListed(listed []written) (err error) {
 	for _, b := range listed {
 		w.count(b.Batch, len(b.notes))
+		for _, it := range b.Items {
+			if b.Repacks {
+				w.renewed[it.ID] = true
+			}
+		}
 		for _, n := range b.notes {
+			for i, p := range n.Holders {
+				w.witness.Saw(n.Stripe.Shards[i], w.sender.Reader().Version.Providers()[p].Name)
+			}
 			err = cmp.Or(err, n.seen(w.archive))
 		}
 	}

@@ -36,7 +36,7 @@ type Item struct {
 	Searched bool
 	// local is place.Originals.Local.
 	local map[string]string
-	// lost means that its stripes are.
+	// lost means that its stripes are. They may still give it, since damage costs only the rows that it is in.
 	lost bool
 }
 
@@ -64,8 +64,8 @@ func (w *writer) sources(it Item) (all []source) {
 	reader := w.sender.Reader()
 	listed, _, _ := reader.Version.Item(it.ID) // reading from it meets the same error
 	layouts, _ := stripe.Layouts(reader.Version, it.ID, it.Size)
-	stored, patience := len(listed.Holders)+len(layouts) > 0 && !it.lost, transfer.LastPatience
-	if stored {
+	stored, patience := len(listed.Holders)+len(layouts) > 0, transfer.LastPatience
+	if stored && !it.lost {
 		patience = transfer.OriginalPatience
 	}
 	for _, path := range it.Paths {

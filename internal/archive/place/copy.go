@@ -52,6 +52,27 @@ type Copied struct {
 	NamesFailed string `json:"names_failed,omitempty"`
 	// StruckOut is the providers that were given up on, each with its last error.
 	StruckOut archive.Listing[archive.Problem] `json:"struck_out"`
+
+	failed map[mesh.ItemID]bool // the items of Fail
+}
+
+// Fail adds an item to Failed.
+func (r *Copied) Fail(id mesh.ItemID, p archive.Problem) {
+	if r.failed == nil {
+		r.failed = map[mesh.ItemID]bool{}
+	}
+	r.failed[id] = true
+	r.Failed.Add(p)
+}
+
+// HasFailed reports whether an item was given to Fail.
+func (r *Copied) HasFailed(id mesh.ItemID) bool { return r.failed[id] }
+
+// AddEarlier adds what an earlier try of the same command has done. What that left undone is out of date.
+func (r *Copied) AddEarlier(earlier *Copied) {
+	r.Copies.Join(earlier.Copies)
+	r.Bytes, r.Uploaded, r.Released = r.Bytes+earlier.Bytes, r.Uploaded+earlier.Uploaded, r.Released+earlier.Released
+	r.Restored, r.Relisted, r.NamesStored = r.Restored+earlier.Restored, r.Relisted+earlier.Relisted, r.NamesStored || earlier.NamesStored
 }
 
 // Striped says which stripes were signed into the catalog, or in a dry run would be.

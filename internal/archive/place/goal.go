@@ -99,10 +99,10 @@ func (c *copier) pass(ctx context.Context, g goal, giveUp bool) (again bool, err
 	if err != nil || r.Failed.Count > 0 && short == r.Failed.Count+int(r.Deferred+r.Outdated+r.Elsewhere) && (!c.chooseAgain || giveUp) {
 		return false, err // what the last pass failed at is not tried twice
 	}
-	r.Failed, r.Deferred, r.Outdated, r.Elsewhere = archive.Listing[archive.Problem]{}, 0, 0, 0
+	r.Failed, r.failed, r.Deferred, r.Outdated, r.Elsewhere = archive.Listing[archive.Problem]{}, nil, 0, 0, 0
 	if giveUp {
 		return false, todo.each(func(id mesh.ItemID) error {
-			r.Failed.Add(archive.Problem{What: id.String(), Why: "other commands keep changing the catalog; run this one again"})
+			r.Fail(id, archive.Problem{What: id.String(), Why: "other commands keep changing the catalog; run this one again"})
 			return nil
 		})
 	}

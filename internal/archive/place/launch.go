@@ -251,14 +251,15 @@ func (l *launcher) prepare(ctx context.Context, t *task) (goes bool, err error) 
 // leaves any for later.
 func (l *launcher) admit(ctx context.Context, t task) (int, error) {
 	size, wanted := t.item.Size, t.step.Add
+	noSource := size > 0 && len(t.item.Holders)+len(l.originals.Paths[t.item.ID]) == 0 && !t.aim.policy.Coding.IsCoded(t.item)
 	switch {
-	case len(t.item.Holders)+len(l.originals.Paths[t.item.ID]) == 0 && size > 0 && l.originals.elsewhere[t.item.ID]:
+	case noSource && l.originals.elsewhere[t.item.ID]:
 		l.edit(func(r *Copied) { r.Elsewhere++ })
 		return 0, nil
-	case len(t.item.Holders)+len(l.originals.Paths[t.item.ID]) == 0 && size > 0 && l.originals.outdated[t.item.ID]:
+	case noSource && l.originals.outdated[t.item.ID]:
 		l.edit(func(r *Copied) { r.Outdated++ })
 		return 0, nil
-	case len(t.item.Holders)+len(l.originals.Paths[t.item.ID]) == 0 && size > 0:
+	case noSource:
 		l.fail(t, "no local file or holder is left to read it from")
 		return 0, nil
 	case l.MaxBytes == 0 || size == 0 || wanted == 0:
@@ -293,7 +294,7 @@ func (c *copier) fail(t task, why string) {
 	problem := c.problem(t, why)
 	c.edit(func(r *Copied) {
 		if !t.aim.recorded {
-			r.Failed.Add(problem)
+			r.Fail(t.item.ID, problem)
 			return
 		}
 		r.Stuck.Add(problem)

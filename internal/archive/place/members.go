@@ -61,6 +61,12 @@ func readMembers(a *archive.Archive) (m members, err error) {
 	return m, err
 }
 
+// takes is the one test of whether a provider may be listed for new bytes: it is in service, has not asked to leave, and is no convict.
+func (m members) takes(p *catalog.Provider) bool {
+	_, convicted := p.Conviction()
+	return !p.Retired && !m.leaving[p.ID] && !convicted
+}
+
 // shareOwner reports whether a provider joined with the same personal invitation as one of some others, or has the same address.
 func (m members) shareOwner(p mesh.ProviderID, others []mesh.ProviderID) bool {
 	for _, other := range others {

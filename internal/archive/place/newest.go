@@ -16,7 +16,7 @@ import (
 var errDropped = errors.New("it was dropped meanwhile")
 
 // errLeaves means that a provider may get no more copies.
-var errLeaves = errors.New("it is leaving, or was retired meanwhile")
+var errLeaves = errors.New("it is leaving, or was retired or convicted meanwhile")
 
 // A newestVersion lets tasks see what any command has signed in the folder, without the folder's lock.
 // While nothing is signed, a look costs one system call. It is safe for concurrent use.
@@ -57,7 +57,7 @@ func (n *newestVersion) item(id mesh.ItemID) (catalog.Item, error) {
 	return it, err
 }
 
-// checkStays returns errLeaves if a provider has asked to leave, or is retired.
+// checkStays returns errLeaves if a provider may not be listed for new bytes.
 func (n *newestVersion) checkStays(id mesh.ProviderID) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -71,7 +71,7 @@ func (n *newestVersion) checkStays(id mesh.ProviderID) error {
 		}
 		n.leaving = leavers(n.version, stored)
 	}
-	if providers := n.version.Providers(); n.leaving[id] || int(id) >= len(providers) || providers[id].Retired {
+	if providers := n.version.Providers(); int(id) >= len(providers) || !(members{leaving: n.leaving}).takes(&providers[id]) {
 		return errLeaves
 	}
 	return nil

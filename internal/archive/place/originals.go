@@ -63,6 +63,9 @@ func FindOriginals(ctx context.Context, a *archive.Archive, ids []mesh.ItemID, d
 	})
 }
 
+// IsOutdated reports whether an item is only an earlier or deleted version of a file.
+func (o Originals) IsOutdated(id mesh.ItemID) bool { return o.outdated[id] && len(o.Paths[id]) == 0 }
+
 // OnDisk returns where to open one of the Paths.
 func (o Originals) OnDisk(path string) string { return cmp.Or(o.Local[path], path) }
 

@@ -94,7 +94,7 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 			return err
 		}
 		p.holding[id] = complete.Placements > 0
-		if c.Targets != nil && !c.Targets(host.ID) || p.struckOut(host.ID) || c.members.leaving[host.ID] {
+		if c.Targets != nil && !c.Targets(host.ID) || p.struckOut(host.ID) || !c.members.takes(&host) {
 			continue
 		}
 		offer.Open, offer.Held = p.insist || h.TakesCopies(host.ID), held.Bytes

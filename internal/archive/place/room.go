@@ -24,7 +24,7 @@ func FreeRoom(a *archive.Archive, h *health.Health) (room Room, _ error) {
 		return room, err
 	}
 	for _, p := range a.Version.Providers() {
-		if p.Retired || p.Kind != catalog.Daemon || members.leaving[p.ID] || !h.TakesCopies(p.ID) {
+		if p.Kind != catalog.Daemon || !members.takes(&p) || !h.TakesCopies(p.ID) {
 			continue
 		}
 		held, err := a.Version.Holdings(p.ID, catalog.Eventually)

@@ -118,9 +118,9 @@ func HomesOf(a *archive.Archive) (health.Homes, error) {
 	return m.homes(a.Version.Providers()), err
 }
 
-// Staying returns a test of whether a provider may be listed for new bytes, by the archive's version: it is in service, and has not asked to leave.
+// Staying returns a test of whether a provider may be listed for new bytes, by the archive's version: it is in service, has not asked to leave, and is no convict.
 func Staying(a *archive.Archive) (func(mesh.ProviderID) bool, error) {
 	m, err := readMembers(a)
 	providers := a.Version.Providers()
-	return func(p mesh.ProviderID) bool { return int(p) < len(providers) && !providers[p].Retired && !m.leaving[p] }, err
+	return func(p mesh.ProviderID) bool { return int(p) < len(providers) && m.takes(&providers[p]) }, err
 }

@@ -167,7 +167,7 @@ func (c *copier) apply(h *health.Health, m members, it catalog.Item, r result) e
 	copies, step := c.step(r.aim, h, e.item, r.proved)
 	for _, p := range r.added {
 		kept := plan.Holders(copies, func(held plan.Copy) bool { return !held.Unwanted() })
-		if _, holds := e.item.Holder(p); step.Add > 0 && !holds && !c.provider(p).Retired && !m.leaving[p] && !m.shareOwner(p, kept) {
+		if _, holds := e.item.Holder(p); step.Add > 0 && !holds && m.takes(c.provider(p)) && !m.shareOwner(p, kept) {
 			e.item.Holders, e.added = append(e.item.Holders, catalog.Holder{Provider: p}), append(e.added, p)
 			copies, step = c.step(r.aim, h, e.item, r.proved)
 		}

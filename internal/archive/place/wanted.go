@@ -49,14 +49,22 @@ func UsualCopies(a *archive.Archive) (int, error) {
 	switch {
 	case !w.Inferred || w.Copies > 1 || err != nil && !errors.Is(err, ErrCopiesUnknown):
 		return w.Copies, err
-	case w.Copies == 0 && countDaemons(a) >= DefaultCopies:
-		return DefaultCopies, nil
+	case w.Copies == 0:
+		return defaultCopies(a), nil
 	case w.Copies == 1: // which any inventory gives, whatever the archive wants
 		if chosen, unread := placedMost(a); chosen || unread != nil {
 			return w.Copies, cmp.Or(unread, err)
 		}
 	}
 	return DefaultCopies - 1, nil
+}
+
+// defaultCopies returns the number for an archive that has neither stated one, nor made any whole copy.
+func defaultCopies(a *archive.Archive) int {
+	if countDaemons(a) < DefaultCopies {
+		return DefaultCopies - 1
+	}
+	return DefaultCopies
 }
 
 // placedMost reports whether the archive itself made the copies of most items. IDs are hashes, so the first are a fair sample.
@@ -165,8 +173,14 @@ func WantedCopies(a *archive.Archive, asked int) (Wanted, error) {
 // countHolders returns the number of holders that most items have, and the highest. Both are 0 if no item has any.
 func countHolders(a *archive.Archive) (usual, highest int, err error) {
 	items := map[int]int{} // by their number of holders
-	superseded := supersededCopies(a)
-	err = a.Version.Items(func(it catalog.Item) error { items[len(it.Holders)-superseded[it.ID]]++; return nil })
+	superseded, coding := supersededCopies(a), health.CodingOf(a.Version)
+	coding.ExpectScan()
+	err = a.Version.Items(func(it catalog.Item) error {
+		if !coding.IsShard(it) { // which has one holder, whatever the archive wants
+			items[len(it.Holders)-superseded[it.ID]]++
+		}
+		return nil
+	})
 	if delete(items, 0); err != nil || len(items) == 0 {
 		return 0, 0, err
 	}
@@ -202,8 +216,15 @@ func AdoptPolicy(a *archive.Archive, asked health.Policy, dryRun bool) (health.P
 	policy := asked
 	adopt := func(s *settings.Settings) error {
 		w, err := WantedCopies(a, asked.Copies)
-		policy.Copies = w.Copies
-		if !dryRun && !a.May(mesh.MayRelease) && s.Copies == w.Copies { // a depositor leaves the service's settings alone
+		if w.Copies == 0 && err == nil { // no item has whole copies yet
+			policy.Copies = defaultCopies(a)
+			if a.Totals().Items > 0 { // otherwise providers may still be joining
+				w = Wanted{Copies: policy.Copies}
+			}
+		} else {
+			policy.Copies = w.Copies
+		}
+		if !dryRun && !a.May(mesh.MayRelease) && (s.Copies == w.Copies || s.Copies == 0 || s.Inferred) { // a depositor leaves the service's settings alone
 			return err
 		}
 		s.Copies, s.Inferred, s.Patience = w.Copies, w.Inferred, longerThanDefault(policy.Patience)

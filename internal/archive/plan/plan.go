@@ -84,6 +84,8 @@ type Copy struct {
 	Awaited bool
 	// Announced marks an Absent copy whose holder has said that it is away, and will be back.
 	Announced bool
+	// Partial marks a copy of a shard that is damaged or not served, at a holder that is up. Most of it may still be read.
+	Partial bool
 	// Leaving marks a copy that a command was asked to give up.
 	Leaving bool
 	// Proved means that the archive has just read the copy whole.

@@ -41,6 +41,30 @@ func (s Stripe) Margin() int { return s.Served() - s.Code.K }
 // Halfway is the number of shards that lies halfway from the threshold to K, rounded down.
 func (s Stripe) Halfway() int { return (s.Code.K + s.Code.RebuildAt()) / 2 }
 
+// NearK is the number of shards at which a stripe waits for no holder: K, and an eighth of its spare shards.
+// A night and a dark day together leave a stripe of a default code more than that.
+func (s Stripe) NearK() int { return s.Code.K + (s.Code.N-s.Code.K)/8 }
+
+// StopWaiting stops counting the copies that are down, once the others are down to NearK. As for an item's last
+// copy, that takes an outage which one reboot cannot explain. A stripe of which nothing can be read goes on waiting.
+func (s Stripe) StopWaiting() {
+	isUp := func(c Copy) bool { return !c.State.Gone() && c.Outage == NoOutage }
+	up := s.ShardsWith(isUp)
+	if up > s.NearK() || s.ShardsWith(func(c Copy) bool { return isUp(c) || c.Partial }) < s.Code.K {
+		return
+	}
+	if rebooting := s.ShardsWith(func(c Copy) bool { return c.Outage == BriefOutage }); rebooting == 1 && up+1 == s.Code.N {
+		return
+	}
+	for _, copies := range s.Shards {
+		for i, c := range copies {
+			if !isUp(c) && c.Present() {
+				copies[i] = Copy{Provider: c.Provider, State: Absent, Partial: c.Partial, Leaving: c.Leaving}
+			}
+		}
+	}
+}
+
 // Missing returns the shards to rebuild now. There are none until the stripe is down to its threshold, and then all that do not count.
 // An awaited one is rebuilt as soon as it has too few to settle.
 func (s Stripe) Missing() (missing []int) {
@@ -93,19 +117,23 @@ type ShardCopy struct {
 	Provider mesh.ProviderID
 }
 
-// Spare returns the copies that the stripe can give up. It has none unless it is above its threshold
-// without them, and the newest verdict has verified more than Halfway.
+// Spare returns the copies that the stripe can give up. A shard keeps its first audited good copy, and gives up any
+// other such, and any that is leaving, lost or abandoned. An absent one stays, as it may return.
 //
-// A copy that is lost or abandoned then goes, since its shard may not be rebuilt for months. A shard keeps its first
-// audited good copy, and gives up any other such, and any that is Leaving. An absent one stays, as it may return.
+// A stripe that is to be rebuilt gives those up at once, since each bars a home, and so it does a second copy that a holder
+// which is up does not serve. Any other waits until the newest verdict has verified more than Halfway. It then gives
+// up even a shard's only copy if that is lost or abandoned, since the shard may not be rebuilt for months.
 func (s Stripe) Spare() (spare []ShardCopy) {
-	if s.Present() <= s.Code.RebuildAt() || s.Good() <= s.Halfway() {
+	short := s.Missing() != nil
+	safe := s.Present() > s.Code.RebuildAt() && s.Good() > s.Halfway()
+	if !short && !safe {
 		return nil
 	}
 	for i, copies := range s.Shards {
 		kept := slices.IndexFunc(copies, Copy.Counts)
 		for j, c := range copies {
-			if c.State >= Abandoned && !c.Leaving || kept >= 0 && j != kept && (c.Counts() || c.Leaving) {
+			replaced := kept >= 0 && j != kept && (c.Counts() || c.Unwanted() || short && c.Partial)
+			if replaced || safe && c.State >= Abandoned && !c.Leaving {
 				spare = append(spare, ShardCopy{i, c.Provider})
 			}
 		}

@@ -80,8 +80,12 @@ func (j *job) run(ctx context.Context) error {
 }
 
 // mayServe reports whether a copy that does not count is at a provider that may be up, and has nothing against it as a whole.
-func (j *job) mayServe(c plan.Copy) bool {
+// One that is replaced because nobody audits it would be no better for being read or written again.
+func (j *job) mayServe(shard int, c plan.Copy) bool {
 	h := j.stripes.Judge.Health
+	if holder, _ := j.Items[shard].Holder(c.Provider); j.stripes.Judge.Copy(&j.Items[shard].ID, holder).State == plan.Lapsed {
+		return false
+	}
 	return !c.Leaving && (h.Usable(c.Provider) || h.Untested(c.Provider))
 }
 
@@ -95,7 +99,7 @@ func (j *job) findWhole(ctx context.Context) {
 	for _, shard := range j.Missing() {
 		reads.Go(func() {
 			for i, c := range j.Shards[shard] {
-				if j.mayServe(c) && j.sender.ReadWhole(ctx, j.Items[shard], c.Provider) == nil {
+				if j.mayServe(shard, c) && j.sender.ReadWhole(ctx, j.Items[shard], c.Provider) == nil {
 					j.mu.Lock()
 					defer j.mu.Unlock()
 					j.Shards[shard][i].State, j.whole = plan.Unverified, append(j.whole, plan.ShardCopy{Shard: shard, Provider: c.Provider})
@@ -110,6 +114,9 @@ func (j *job) findWhole(ctx context.Context) {
 // chooseAll reserves a first target for each missing shard, as far as there are any and the budget goes. The error says why some have none.
 func (j *job) chooseAll() (wanted []int, short error) {
 	j.targets = map[int]mesh.ProviderID{}
+	if j.how.MaxBytes > 0 && j.ID.ShardSize() > j.how.MaxBytes { // no later round would have room for one either
+		return nil, errors.New("each of its shards is larger than --max-bytes")
+	}
 	for _, shard := range j.Missing() {
 		if j.how.MaxBytes > 0 && !j.budget.Take(j.ID.ShardSize()) {
 			return wanted, errBudget
@@ -150,7 +157,7 @@ func (j *job) choose(shard int) (mesh.ProviderID, error) {
 	var err error
 	j.sender.WithChooser(func(c *plan.Chooser) { chosen, err = c.ChooseShards(r) })
 	for _, c := range j.Shards[shard] {
-		rewritable := j.mayServe(c) && j.provider(c.Provider).Kind == catalog.Daemon && !slices.Contains(j.barred, c.Provider)
+		rewritable := j.mayServe(shard, c) && j.provider(c.Provider).Kind == catalog.Daemon && !slices.Contains(j.barred, c.Provider)
 		if err != nil && rewritable && !j.stripes.Homes.Shares(c.Provider, r.Holders) {
 			chosen, err = []mesh.ProviderID{c.Provider}, nil
 		}

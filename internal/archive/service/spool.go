@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -14,7 +15,9 @@ func (s *Service) keepSweeping(ctx context.Context) {
 			done = epoch
 			a, err := s.Open()
 			if err == nil {
-				err = place.SweepSpool(a)
+				how := s.How
+				how.Verdict = func() *health.Health { return s.Verdicts.LatestOrLate(a) }
+				err = place.SweepSpool(ctx, a, how)
 			}
 			if err != nil && ctx.Err() == nil {
 				s.Log.Warn("stored items stay in the folder of encrypted files", "error", err)

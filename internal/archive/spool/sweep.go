@@ -8,9 +8,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
-	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -45,15 +43,17 @@ func remove(a *archive.Archive, ids []mesh.ItemID) (err error) {
 	return err
 }
 
-// Sweep deletes the items that are safe without the spool: they have so many whole copies, or lie in a stripe
-// from which this folder has read them, or are withdrawn. A rival could undo the change that says so, so an item goes only
-// once a verdict has adopted that, which may take a later call.
-func Sweep(a *archive.Archive, copies int) error {
+// A Prover returns those of some listed items that are at health.Proved now.
+type Prover func([]catalog.Item) ([]mesh.ItemID, error)
+
+// Sweep deletes the items that are proved or withdrawn. A rival could undo the change that says so,
+// so an item goes only once a verdict has adopted that, which may take a later call.
+func Sweep(a *archive.Archive, proved Prover) error {
 	ids, err := items(a)
 	if err != nil || len(ids) == 0 {
 		return err
 	}
-	safe, err := safeAmong(a, ids, copies)
+	safe, err := safeAmong(a, ids, proved)
 	if err != nil {
 		return err
 	}
@@ -73,37 +73,21 @@ func Sweep(a *archive.Archive, copies int) error {
 	return errors.Join(err, a.WriteNote(storedFile, stored{a.Version.Ref(), safe}))
 }
 
-// safeAmong returns, by rising ID, those of some items that the newest version has safely stored, or withdrawn.
-func safeAmong(a *archive.Archive, ids []mesh.ItemID, copies int) (safe []mesh.ItemID, err error) {
-	coded := map[unconfirmed.Mark]mesh.ItemID{}
+// safeAmong returns, by rising ID, those of some items that are proved, or that the newest version has withdrawn.
+func safeAmong(a *archive.Archive, ids []mesh.ItemID, proved Prover) ([]mesh.ItemID, error) {
+	var listed []catalog.Item
+	var withdrawn []mesh.ItemID
 	for _, id := range ids {
-		it, listed, err := a.Version.Item(id)
-		if err != nil {
+		if it, is, err := a.Version.Item(id); err != nil {
 			return nil, err
-		} else if !listed {
-			if withdrawn, _ := withdrawal.Has(a.Version, id); withdrawn { // if that cannot be read, the item stays
-				safe = append(safe, id)
-			}
-			continue
-		}
-		if made := slices.DeleteFunc(slices.Clone(it.Holders), func(h catalog.Holder) bool { return h.Due > a.Epoch() }); len(made) >= max(copies, 1) {
-			safe = append(safe, id)
-		}
-		layouts, err := stripe.Layouts(a.Version, id, it.Size)
-		if err != nil {
-			return nil, err
-		}
-		for _, l := range layouts {
-			coded[unconfirmed.MarkOf(id, l)] = id
+		} else if is {
+			listed = append(listed, it)
+		} else if gone, _ := withdrawal.Has(a.Version, id); gone { // if that cannot be read, the item stays
+			withdrawn = append(withdrawn, id)
 		}
 	}
-	err = unconfirmed.EachRead(a, func(m unconfirmed.Mark) {
-		if id, ours := coded[m]; ours {
-			safe = append(safe, id)
-		}
-	})
-	slices.SortFunc(safe, catalog.CompareIDs)
-	return slices.Compact(safe), err
+	safe, err := proved(listed)
+	return slices.SortedFunc(slices.Values(append(safe, withdrawn...)), catalog.CompareIDs), err
 }
 
 // RemoveUnlisted deletes what failed imports and drops have left: parts, and the items that the catalog

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -28,7 +29,7 @@ type dataSets struct {
 	sets map[string]*DataSet
 }
 
-func (d *dataSets) add(path string, size uint64, state condition) {
+func (d *dataSets) add(path string, size uint64, level health.Level) {
 	folder := path[:strings.LastIndexByte(path, '/')+1]
 	if d.sets == nil {
 		d.top, d.sets = folder, map[string]*DataSet{}
@@ -46,7 +47,7 @@ func (d *dataSets) add(path string, size uint64, state condition) {
 		d.sets[folder] = &DataSet{Folder: folder}
 	}
 	d.sets[folder].Bytes += size
-	*d.sets[folder].fields()[state]++
+	*d.sets[folder].of(level)++
 }
 
 func (d *dataSets) worstFirst() (sets []DataSet) {
@@ -59,18 +60,21 @@ func (d *dataSets) worstFirst() (sets []DataSet) {
 	return sets
 }
 
-func (s *Status) countFiles(a *archive.Archive, folder string, troubled map[mesh.ItemID]condition) error {
+func (s *Status) countFiles(a *archive.Archive, folder string, troubled map[mesh.ItemID]health.Level) error {
 	var found dataSets
 	err := names.Read(a, names.Newest, func(v names.View) error {
 		return v.Under(folder, func(f names.File) error {
 			if !f.IsRegular() {
 				return nil
 			}
-			state := troubled[f.Item()]
-			if state == unplaced && s.Time.Sub(time.Unix(0, f.Imported)) > placeWithin {
+			level, is := troubled[f.Item()]
+			if !is {
+				level = health.Stored
+			}
+			if level == health.Unplaced && s.Time.Sub(time.Unix(0, f.Imported)) > placeWithin {
 				s.LongUnplaced++
 			}
-			found.add(f.Path, f.Size, state)
+			found.add(f.Path, f.Size, level)
 			return nil
 		})
 	})

@@ -5,20 +5,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-)
-
-// A condition is how safe an item is. The best comes first.
-type condition uint8
-
-const (
-	sound condition = iota
-	repairing
-	placing
-	atRisk
-	unreadable
-	unplaced // counts as placing
 )
 
 // Counts has items, or files, by how safe they are.
@@ -33,101 +20,76 @@ type Counts struct {
 	Unreadable int64 `json:"unreadable"`
 }
 
-func (c *Counts) fields() [6]*int64 {
-	return [...]*int64{sound: &c.Sound, repairing: &c.Repairing, placing: &c.Placing, atRisk: &c.AtRisk, unreadable: &c.Unreadable, unplaced: &c.Placing}
+// of returns the count that a level belongs to.
+func (c *Counts) of(level health.Level) *int64 {
+	return [...]*int64{
+		health.Unplaced: &c.Placing, health.Unreadable: &c.Unreadable, health.AtRisk: &c.AtRisk, health.Placing: &c.Placing,
+		health.Repairing: &c.Repairing, health.Stored: &c.Sound, health.Proved: &c.Sound,
+	}[level]
 }
 
 func (c *Counts) add(other Counts) {
-	for i, n := range other.fields() {
-		if condition(i) != unplaced {
-			*c.fields()[i] += *n
-		}
+	for level := health.Unreadable; level <= health.Stored; level++ {
+		*c.of(level) += *other.of(level)
 	}
 }
 
 // All returns their sum.
 func (c Counts) All() int64 { return c.Sound + c.Repairing + c.Placing + c.AtRisk + c.Unreadable }
 
-// countItems returns the condition of each item that is not sound.
-func (s *Status) countItems(a *archive.Archive, judge *health.Judge) (map[mesh.ItemID]condition, error) {
-	stripes, err := s.countStripes(a, judge.Health)
+// countItems returns the level of each item that is not stored.
+func (s *Status) countItems(a *archive.Archive, judge *health.Judge) (map[mesh.ItemID]health.Level, error) {
+	storage, err := place.StorageOf(a, judge)
 	if err != nil {
 		return nil, err
 	}
-	troubled, coding := map[mesh.ItemID]condition{}, judge.Policy.Coding
-	coding.ExpectScan()
-	return troubled, a.Version.Items(func(it catalog.Item) error {
-		var one health.Counts
-		good, hasCopies := one.Count(judge, it)
-		if !hasCopies && one.Coded == 0 {
-			return nil // a shard, a setting or the empty item
+	stripes, err := storage.Survey()
+	if err != nil {
+		return nil, err
+	}
+	s.Stripes, s.StripesToRebuild = stripes.Stripes, stripes.ToRebuild
+	troubled, unplaced := map[mesh.ItemID]health.Level{}, map[mesh.ItemID]bool{}
+	err = a.Version.Items(func(it catalog.Item) error {
+		grade, err := storage.Of(it)
+		if grade.Exempt || err != nil {
+			return err
 		}
-		state := ofCopies(one, good, judge.Policy.Wanted(it))
-		if !hasCopies || state != sound {
-			state = withLayouts(state, hasCopies, coding.Layouts(it), stripes)
+		if *s.Items.of(grade.Level)++; grade.Level < health.Stored {
+			troubled[it.ID] = grade.Level
 		}
-		if *s.Items.fields()[state]++; state != sound {
-			troubled[it.ID] = state
-		}
-		if state != unplaced {
+		if grade.Level == health.Unplaced {
+			unplaced[it.ID] = true
+		} else {
 			s.Stored += it.Size
 		}
 		return nil
 	})
-}
-
-// ofCopies judges an item by its whole copies alone. one has counted only it.
-func ofCopies(one health.Counts, good, wanted int) condition {
-	switch {
-	case one.Unplaced > 0:
-		return unplaced
-	case one.Placing[0]+one.Placing[1] > 0:
-		return placing
-	case good == 0:
-		return unreadable
-	case good == 1 && wanted > 1:
-		return atRisk
-	case one.ToRepair > 0:
-		return repairing
-	}
-	return sound
-}
-
-// withLayouts judges an item by the best way to read it. One whose copies are short is never sound.
-func withLayouts(state condition, hasCopies bool, layouts []stripe.Layout, stripes map[stripe.ID]condition) condition {
-	for _, layout := range layouts {
-		worst := sound
-		if hasCopies {
-			worst = repairing
-		}
-		for _, extent := range layout {
-			worst = max(worst, stripes[extent.Stripe])
-		}
-		state = min(state, worst)
-	}
-	return state
-}
-
-// countStripes returns the condition of each stripe that is not sound.
-func (s *Status) countStripes(a *archive.Archive, h *health.Health) (map[stripe.ID]condition, error) {
-	troubled := map[stripe.ID]condition{}
-	if health.CodingOf(a.Version) == nil {
-		return troubled, nil
-	}
-	stripes, err := place.Stripes(a, h)
 	if err != nil {
 		return nil, err
 	}
-	return troubled, stripes.Each(func(st *health.Stripe) error {
-		if s.Stripes++; st.Need().Missing > 0 {
-			s.StripesToRebuild++
-			troubled[st.ID] = repairing
-		}
-		if margin := st.Margin(); margin < 0 {
-			troubled[st.ID] = unreadable
-		} else if margin == 0 {
-			troubled[st.ID] = atRisk
-		}
-		return nil
-	})
+	released, err := onceHeld(a, unplaced)
+	for _, id := range released {
+		troubled[id], s.Items.Placing, s.Items.Unreadable = health.Unreadable, s.Items.Placing-1, s.Items.Unreadable+1
+	}
+	return troubled, err
+}
+
+// onceHeld returns those of some items with no holder that have had one since they were last dropped. It empties items.
+// It reads the changes from the newest back, and only a few if no copy has been released since the items were listed.
+func onceHeld(a *archive.Archive, items map[mesh.ItemID]bool) (held []mesh.ItemID, err error) {
+	var lastRelease uint64
+	for _, p := range a.Version.Providers() {
+		lastRelease = max(lastRelease, a.Version.LastRelease(p.ID))
+	}
+	for seq := a.Version.Ref().Seq; seq > 0 && lastRelease > 0 && len(items) > 0 && err == nil; seq-- {
+		err = a.Store.ItemsEditedBy(seq, func(it catalog.Item, dropped bool) {
+			if items[it.ID] && len(it.Holders) > 0 {
+				held = append(held, it.ID)
+			}
+			if dropped || len(it.Holders) > 0 || seq > lastRelease {
+				delete(items, it.ID)
+			}
+		})
+	}
+	return held, err
 }

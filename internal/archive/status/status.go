@@ -19,6 +19,8 @@ type Status struct {
 	Epoch mesh.Epoch `json:"epoch"`
 	// Late means that a newer verdict should have come.
 	Late bool `json:"late,omitempty"`
+	// NoVerdict means that none could be fetched, so the figures go by the catalog alone.
+	NoVerdict bool `json:"no_verdict,omitempty"`
 	// Thin means that the verdict verifies under half of the providers.
 	Thin bool `json:"thin,omitempty"`
 
@@ -46,12 +48,15 @@ type Status struct {
 	Needs   []Need   `json:"needs"`
 
 	serviceRuns bool
+	auditor     string // the URL of one, for advice
 }
 
 // Providers counts those that are not retired.
 type Providers struct {
 	Passing int `json:"passing"`
 	Failing int `json:"failing"`
+	// Lapsed used to pass, and auditors can no longer ask them.
+	Lapsed int `json:"lapsed,omitempty"`
 	// Stopped and Convicted are by the archive's inspections, and are in neither count.
 	Stopped   archive.Listing[string] `json:"stopped"`
 	Convicted archive.Listing[string] `json:"convicted"`
@@ -60,6 +65,9 @@ type Providers struct {
 // Take reads the whole catalog, and the names under a folder. The data sets are what the deepest folder that has all of those contains.
 func Take(a *archive.Archive, judge *health.Judge, folder string, now time.Time) (*Status, error) {
 	s := &Status{Mesh: a.Genesis.Name, Time: now, Epoch: judge.Health.Epoch, Late: judge.Health.Late, Thin: judge.Health.Thin, Rented: a.Version.Totals().Bytes}
+	if s.NoVerdict = s.Late && len(judge.Health.Providers) == 0; len(a.Version.Charter().Roster) > 0 {
+		s.auditor = a.Version.Charter().Roster[0].URL
+	}
 	troubled, err := s.countItems(a, judge)
 	if err != nil {
 		return nil, err
@@ -92,6 +100,9 @@ func (s *Status) countProviders(a *archive.Archive, h *health.Health) {
 			s.Providers.Convicted.Add(p.Name)
 		case limited && limit.PayPercent == 0:
 			s.Providers.Stopped.Add(p.Name)
+		case s.NoVerdict:
+		case h.HasLapsed(p.ID):
+			s.Providers.Lapsed++
 		case h.Usable(p.ID):
 			s.Providers.Passing++
 		default:

@@ -105,7 +105,7 @@ func TestDataSetsAreTheFoldersInTheDeepestCommonOne(t *testing.T) {
 				path += []string{"a/", "a/", "a/", "ab/"}[r.IntN(4)]
 			}
 			paths = append(paths, path+"file")
-			sets.add(path+"file", 1, sound)
+			sets.add(path+"file", 1, health.Stored)
 		}
 		depth := 1
 		for start := func(path string, n int) string { return fmt.Sprint(strings.SplitAfter(path, "/")[:n]) }; depth < strings.Count(paths[0], "/") &&

@@ -2,7 +2,6 @@ package status
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -31,7 +30,7 @@ func (s *Status) Summary() []Line {
 		{"free room", room},
 		{"to repair", fmt.Sprintf("%d items, and %d of %d stripes", s.Items.Repairing+s.Items.AtRisk+s.Items.Unreadable, s.StripesToRebuild, s.Stripes)},
 		{"being placed", fmt.Sprintf("%d items", s.Items.Placing)},
-		{"providers", fmt.Sprintf("%d pass, and %d fail", s.Providers.Passing, s.Providers.Failing)},
+		{"providers", s.providersText()},
 		{"stopped", some(s.Providers.Stopped)},
 		{"convicted", some(s.Providers.Convicted)},
 		{"service", s.serviceText()},
@@ -47,6 +46,17 @@ func (s *Status) Summary() []Line {
 
 func (d *Drop) String() string {
 	return fmt.Sprintf("change %d, signed by %s, dropped %d items; if it is not yours, run 'auditmesh archive undo' within a week", d.Change, d.Key, d.Items)
+}
+
+func (s *Status) providersText() string {
+	switch p := s.Providers; {
+	case s.NoVerdict:
+		return "not known"
+	case p.Lapsed > 0:
+		return fmt.Sprintf("%d pass, %d fail, and auditors can no longer ask %d", p.Passing, p.Failing, p.Lapsed)
+	default:
+		return fmt.Sprintf("%d pass, and %d fail", p.Passing, p.Failing)
+	}
 }
 
 func (s *Status) serviceText() string {
@@ -75,10 +85,12 @@ func some(l archive.Listing[string]) string {
 // String returns the counts that are not zero, worst first.
 func (c Counts) String() string {
 	var parts []string
-	words := [...]string{sound: "sound", repairing: "to repair", placing: "being placed", atRisk: "at risk", unreadable: "unreadable"}
-	for state, word := range slices.Backward(words[:]) {
-		if n := *c.fields()[state]; n > 0 {
-			parts = append(parts, fmt.Sprintf("%d %s", n, word))
+	for _, part := range []struct {
+		n    int64
+		word string
+	}{{c.Unreadable, "unreadable"}, {c.AtRisk, "at risk"}, {c.Placing, "being placed"}, {c.Repairing, "to repair"}, {c.Sound, "sound"}} {
+		if part.n > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", part.n, part.word))
 		}
 	}
 	return strings.Join(parts, ", ")

@@ -95,18 +95,25 @@ func (im *Import) Save(a *archive.Archive) error {
 	return l.save(a.Path(filepath.Join(dir, rand.Text()+suffix)))
 }
 
+// Lists names the imports that were unconfirmed at one moment.
+type Lists []string
+
+// Open returns the imports that are unconfirmed now.
+func Open(a *archive.Archive) (lists Lists, _ error) {
+	files, err := os.ReadDir(a.Path(dir))
+	for _, file := range files {
+		if filepath.Ext(file.Name()) == suffix {
+			lists = append(lists, filepath.Join(dir, file.Name()))
+		}
+	}
+	return lists, archive.IgnoreAbsent(err)
+}
+
 // Sift shows check the unconfirmed items, some at a time, until it returns an error. Those that it finds stored in the
 // archive's version are not shown again, unless that version loses a race. Commands may sift side by side.
-func Sift(a *archive.Archive, check func([]mesh.ItemID) (stored map[mesh.ItemID]bool, err error)) error {
-	files, err := os.ReadDir(a.Path(dir))
-	if err != nil {
-		return archive.IgnoreAbsent(err)
-	}
-	for _, file := range files {
-		if filepath.Ext(file.Name()) != suffix {
-			continue
-		}
-		if err := siftList(a, a.Path(filepath.Join(dir, file.Name())), check); err != nil {
+func (lists Lists) Sift(a *archive.Archive, check func([]mesh.ItemID) (stored map[mesh.ItemID]bool, err error)) error {
+	for _, name := range lists {
+		if err := siftList(a, a.Path(name), check); err != nil {
 			return err
 		}
 	}

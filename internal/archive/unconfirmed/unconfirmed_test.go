@@ -27,7 +27,8 @@ func TestAStoredItemIsShownAgainOnlyIfItsVersionLosesARace(t *testing.T) {
 	wantShown := func(stored byte, want ...mesh.ItemID) {
 		t.Helper()
 		var shown []mesh.ItemID
-		check(t, unconfirmed.Sift(f.Archive, func(ids []mesh.ItemID) (map[mesh.ItemID]bool, error) {
+		lists, err := unconfirmed.Open(f.Archive)
+		check(t, err, lists.Sift(f.Archive, func(ids []mesh.ItemID) (map[mesh.ItemID]bool, error) {
 			shown = append(shown, ids...)
 			return map[mesh.ItemID]bool{{stored}: true}, nil
 		}))

@@ -61,7 +61,7 @@ Exits with 3 if a person is needed. Files that are being placed need nobody.`,
 // judgeBesideService is judge. If the folder lacks a change and a service runs there, it gives that time to fetch it.
 func (f *repairFlags) judgeBesideService(cmd *cobra.Command) (*archive.Archive, *health.Judge, error) {
 	for until := time.Now().Add(time.Minute); ; {
-		a, judge, err := f.judge(cmd)
+		a, judge, err := f.judge(cmd, true)
 		if !errors.Is(err, deliver.ErrStale) || time.Now().After(until) {
 			return a, judge, err
 		}
@@ -72,7 +72,11 @@ func (f *repairFlags) judgeBesideService(cmd *cobra.Command) (*archive.Archive, 
 }
 
 func printStatus(w io.Writer, s *status.Status) {
-	fmt.Fprintf(w, "The archive %q, by the verdict of epoch %d:\n\n", s.Mesh, s.Epoch)
+	if s.NoVerdict {
+		fmt.Fprintf(w, "The archive %q, by its catalog alone:\n\n", s.Mesh)
+	} else {
+		fmt.Fprintf(w, "The archive %q, by the verdict of epoch %d:\n\n", s.Mesh, s.Epoch)
+	}
 	for _, line := range s.Summary() {
 		fmt.Fprintf(w, "%s\t%s\n", line.Label, display.Printable(line.Text))
 	}

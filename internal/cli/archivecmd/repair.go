@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
@@ -51,7 +52,8 @@ for three weeks, and count again if it returns. The command also finishes moves,
 trims extra copies where room is short. It is safe to interrupt and to repeat.
 
 A stripe is rebuilt once a third of its spare shards are lost, or have been away for 72
-epochs. This machine, or a --worker, then reads it and uploads the missing shards.
+epochs, and at once if it has hardly any to spare. This machine, or a --worker, then
+reads it and uploads the missing shards.
 The command also releases the copies of converted files, and repacks stripes that are
 short, or of which a quarter is dropped.
 
@@ -122,13 +124,17 @@ func (f *repairFlags) watch(cmd *cobra.Command, a *archive.Archive) *verdictWatc
 }
 
 // judge opens the archive, and judges its copies by the latest verdict and bulletin.
-func (f *repairFlags) judge(cmd *cobra.Command) (*archive.Archive, *health.Judge, error) {
+// With orLate, it judges by the catalog alone if no verdict can be fetched.
+func (f *repairFlags) judge(cmd *cobra.Command, orLate bool) (*archive.Archive, *health.Judge, error) {
 	a, err := f.archive.open(cmd)
 	if err != nil {
 		return nil, nil, err
 	}
 	state, err := f.watch(cmd, a).latest()
-	if err != nil {
+	if err != nil && orLate && !errors.Is(err, deliver.ErrStale) && cmd.Context().Err() == nil && a.Genesis != nil && deliver.VerdictIsDue(a) {
+		cmd.PrintErrf("warning: %v\n", err)
+		state = &health.Health{Epoch: a.Epoch(), Late: true}
+	} else if err != nil {
 		return nil, nil, err
 	}
 	policy, err := place.PolicyToJudge(a, f.policy)
@@ -136,7 +142,7 @@ func (f *repairFlags) judge(cmd *cobra.Command) (*archive.Archive, *health.Judge
 }
 
 func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
-	a, judge, err := f.judge(cmd)
+	a, judge, err := f.judge(cmd, false)
 	if err != nil {
 		return err
 	}
@@ -145,21 +151,23 @@ func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	stripes, err := statusOfStripes(a, judge)
+	storage, err := place.StorageOf(a, judge)
+	if err != nil {
+		return err
+	}
+	stripes, err := statusOfStripes(storage)
 	if err != nil {
 		return err
 	}
 	result, short := map[string]any{"epoch": state.Epoch, "items": needs}, archive.Listing[health.StripeNeed]{}
 	if stripes != nil {
 		for _, need := range stripes.Needs {
-			if need.Missing > 0 {
-				short.Add(need)
-			}
+			short.Add(need)
 		}
 		result["stripes"] = short
 	}
 	err = display.Show(cmd, result, func(w io.Writer) {
-		defer printStripeNeeds(w, short)
+		defer printStripeNeeds(w, short, a.Version.Providers())
 		if len(needs) > 0 {
 			fmt.Fprintln(w, "ITEM\tSIZE\tGOOD\tMISSING\tWHY")
 		} else if short.Count == 0 {
@@ -172,7 +180,7 @@ func (f *repairFlags) list(cmd *cobra.Command, _ []string) error {
 	if err == nil && len(needs) > 0 {
 		err = exit.NegativeError(fmt.Errorf("by the verdict of epoch %d, %d items need repair", state.Epoch, len(needs)))
 	} else if err == nil && short.Count > 0 {
-		err = exit.NegativeError(fmt.Errorf("by the verdict of epoch %d, %d stripes need rebuilding", state.Epoch, short.Count))
+		err = exit.NegativeError(fmt.Errorf("by the verdict of epoch %d, %d stripes need rebuilding, or have no shard to spare", state.Epoch, short.Count))
 	}
 	return err
 }

@@ -36,7 +36,7 @@ type copiesStatus struct {
 	Moving map[string]int `json:"moving,omitempty"`
 	// Stuck has the items that cannot get a copy, or cannot move.
 	Stuck archive.Listing[archive.Problem] `json:"stuck,omitzero"`
-	// Unreadable and LastCopy have the items with no good copy, and with one where more are wanted.
+	// Unreadable has the items that cannot be read, and LastCopy those that cannot if one more holder goes down.
 	Unreadable archive.Listing[itemCopies] `json:"no_good_copy"`
 	LastCopy   archive.Listing[itemCopies] `json:"one_good_copy"`
 	Stripes    *stripesStatus              `json:"stripes,omitempty"`
@@ -46,6 +46,8 @@ type itemCopies struct {
 	ID     mesh.ItemID       `json:"id"`
 	Size   uint64            `json:"size"`
 	Copies map[string]string `json:"copies"` // the state of each, by provider
+	// Stripes are those of its best layout.
+	Stripes []stripe.ID `json:"stripes,omitempty"`
 }
 
 func (f *repairFlags) statusCommand() *cobra.Command {
@@ -53,13 +55,13 @@ func (f *repairFlags) statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Count the items by their good copies, and list those that are down to one",
 		Long: `A copy is good here if the latest verdict and bulletin have nothing against it, and the
-archive has met no damage in it. Exits with 3 if an item has none, as a file does that is
-imported and not yet placed, or has one while the archive wants more. It also sums up
-the stripes, and exits with 3 if one cannot be read.`,
+archive has met no damage in it. It also sums up the stripes. Exits with 3 if an item or a
+stripe cannot be read, as a file cannot that is imported and not yet placed, or could not
+if one more holder went down.`,
 		Example: "  auditmesh repair status",
 		Args:    cobra.MatchAll(cobra.NoArgs, f.check),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			a, judge, err := f.judge(cmd)
+			a, judge, err := f.judge(cmd, false)
 			if err != nil {
 				return err
 			}
@@ -68,9 +70,9 @@ the stripes, and exits with 3 if one cannot be read.`,
 				err = display.Show(cmd, s, s.print)
 			}
 			if err == nil && s.Unreadable.Count+s.LastCopy.Count > 0 {
-				err = exit.NegativeError(fmt.Errorf("%d items have no good copy, and %d are down to one", s.Unreadable.Count, s.LastCopy.Count))
-			} else if err == nil && s.Stripes != nil && s.Stripes.Unreadable > 0 {
-				err = exit.NegativeError(fmt.Errorf("%d stripes have too few shards that are served", s.Stripes.Unreadable))
+				err = exit.NegativeError(fmt.Errorf("%d items have no good copy, and %d are down to one or to a stripe with no shard to spare", s.Unreadable.Count, s.LastCopy.Count))
+			} else if err == nil && s.Stripes != nil && s.Stripes.Unreadable+s.Stripes.AtRisk > 0 {
+				err = exit.NegativeError(fmt.Errorf("%d stripes have too few shards that are served, and %d have none to spare", s.Stripes.Unreadable, s.Stripes.AtRisk))
 			}
 			return err
 		},
@@ -87,14 +89,21 @@ func statusOf(ctx context.Context, a *archive.Archive, judge *health.Judge) (*co
 	if err != nil {
 		return nil, err
 	}
-	judge.Policy.Coding.ExpectScan()
+	storage, err := place.StorageOf(a, judge)
+	if err == nil {
+		s.Stripes, err = statusOfStripes(storage)
+	}
+	if err != nil {
+		return nil, err
+	}
 	var parts [catalog.Parts]struct {
 		copiesStatus
 		short archive.Listing[mesh.ItemID]
 	}
+	stripesSound := s.Stripes == nil || s.Stripes.LeastMargin > 0
 	var counters errgroup.Group
 	for i := range parts {
-		counters.Go(func() error { return parts[i].count(a.Version, i, judge, &parts[i].short) })
+		counters.Go(func() error { return parts[i].count(a.Version, i, storage, stripesSound, &parts[i].short) })
 	}
 	err = counters.Wait()
 	var short archive.Listing[mesh.ItemID]
@@ -107,28 +116,35 @@ func statusOf(ctx context.Context, a *archive.Archive, judge *health.Judge) (*co
 	if err == nil {
 		s.Stuck, err = outlook.Stuck(short.First)
 	}
-	if err == nil {
-		s.Stripes, err = statusOfStripes(a, judge)
-	}
+
 	return s, err
 }
 
 // count takes in the items of one part of a version, and lists in short those that need repair.
-func (s *copiesStatus) count(v *catalog.Version, part int, judge *health.Judge, short *archive.Listing[mesh.ItemID]) error {
-	providers := v.Providers()
+// If every stripe has a shard to spare, it looks up no layout of an item that has no copies.
+func (s *copiesStatus) count(v *catalog.Version, part int, storage *health.Storage, stripesSound bool, short *archive.Listing[mesh.ItemID]) error {
+	providers, judge := v.Providers(), storage.Judge
 	return v.ItemsOfPart(part, func(it catalog.Item) error {
+		coded := s.Coded
 		good, counted := s.Count(judge, it)
 		if s.ToRepair > int64(short.Count) {
 			short.Add(it.ID)
 		}
-		if !counted || good > 1 || good >= judge.Policy.Wanted(it) {
+		if counted && good > 1 || !counted && (s.Coded == coded || stripesSound) {
 			return nil
 		}
-		entry := itemCopies{it.ID, it.Size, map[string]string{}}
+		grade, err := storage.Of(it)
+		if grade.Level >= health.Stored || grade.Margin > 0 || err != nil {
+			return err
+		}
+		entry := itemCopies{ID: it.ID, Size: it.Size, Copies: map[string]string{}}
+		for _, e := range grade.Layout {
+			entry.Stripes = append(entry.Stripes, e.Stripe)
+		}
 		for _, c := range judge.AppendCopies(nil, it) {
 			entry.Copies[providers[c.Provider].Name] = c.State.String()
 		}
-		if good == 0 {
+		if grade.Margin < 0 {
 			s.Unreadable.Add(entry)
 		} else {
 			s.LastCopy.Add(entry)
@@ -156,6 +172,12 @@ func (s *copiesStatus) print(w io.Writer) {
 	for _, list := range []archive.Listing[itemCopies]{s.Unreadable, s.LastCopy} {
 		printFirst(w, list, func(it itemCopies) string {
 			states := cmp.Or(strings.Join(sortedLines(it.Copies, "%s is %s"), "; "), "none is listed")
+			if len(it.Stripes) > 0 {
+				states += fmt.Sprintf("; it lies in stripe %s", it.Stripes[0])
+			}
+			if len(it.Stripes) > 1 {
+				states += fmt.Sprintf(" and %d more", len(it.Stripes)-1)
+			}
 			return fmt.Sprintf("%s\t%s\t%s", it.ID, humanize.IBytes(it.Size), states)
 		})
 	}

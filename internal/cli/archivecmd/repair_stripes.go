@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -20,6 +21,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -55,18 +57,19 @@ func (f *repairFlags) checkWorkers() error {
 // stripesStatus is the part of 'repair status' that is about stripes.
 type stripesStatus struct {
 	health.StripeSurvey
-	// Worst has the stripes that are to be rebuilt, or cannot be read.
+	// Worst has the stripes that are to be rebuilt, have no shard to spare, or cannot be read.
 	Worst archive.Listing[health.StripeNeed] `json:"worst"`
+
+	providers []catalog.Provider
 }
 
 // statusOfStripes returns nil if the archive has none.
-func statusOfStripes(a *archive.Archive, j *health.Judge) (*stripesStatus, error) {
-	if health.CodingOf(a.Version) == nil {
+func statusOfStripes(storage *health.Storage) (*stripesStatus, error) {
+	if storage.Judge.Policy.Coding == nil {
 		return nil, nil
 	}
-	rebuilder := &rebuild.Rebuilder{Patience: j.Policy.Patience}
-	found, err := rebuilder.Survey(a, j.Health)
-	s := &stripesStatus{StripeSurvey: found}
+	found, err := storage.Survey()
+	s := &stripesStatus{StripeSurvey: found, providers: storage.Stripes.Version.Providers()}
 	for _, need := range found.Needs {
 		s.Worst.Add(need)
 	}
@@ -76,18 +79,24 @@ func statusOfStripes(a *archive.Archive, j *health.Judge) (*stripesStatus, error
 func (s *stripesStatus) print(w io.Writer, coded int64) {
 	fmt.Fprintf(w, "\n%d stripes hold %s in %s of shards, and %d items lie only in them. %d need rebuilding, and %d cannot be read.\n",
 		s.Stripes, humanize.IBytes(s.Bytes), humanize.IBytes(s.Rented), coded, s.ToRebuild, s.Unreadable)
-	if s.Unreadable == 0 {
+	if s.AtRisk > 0 {
+		fmt.Fprintf(w, "%d cannot be read if one more of their holders goes down.\n", s.AtRisk)
+	} else if s.Unreadable == 0 {
 		fmt.Fprintf(w, "Each stays readable if %d more of its holders go down.\n", s.LeastMargin)
 	}
-	printStripeNeeds(w, s.Worst)
+	printStripeNeeds(w, s.Worst, s.providers)
 }
 
-func printStripeNeeds(w io.Writer, needs archive.Listing[health.StripeNeed]) {
+func printStripeNeeds(w io.Writer, needs archive.Listing[health.StripeNeed], providers []catalog.Provider) {
 	if needs.Count > 0 {
-		fmt.Fprint(w, "\nSTRIPE\tCODE\tSHARDS\tSERVED\tTO REBUILD\n")
+		fmt.Fprint(w, "\nSTRIPE\tCODE\tSHARDS\tSERVED\tTO REBUILD\tNOT SERVED BY\n")
 	}
 	printFirst(w, needs, func(n health.StripeNeed) string {
-		return fmt.Sprintf("%s\t%s\t%d\t%d\t%d", n.ID, n.Code, n.Present, n.Served, n.Missing)
+		var down []string
+		for _, p := range n.Unserved {
+			down = append(down, providers[p].Name)
+		}
+		return fmt.Sprintf("%s\t%s\t%d\t%d\t%d\t%s", n.ID, n.Code, n.Present, n.Served, n.Missing, strings.Join(down, ", "))
 	})
 }
 
