@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -17,11 +19,18 @@ import (
 // A stripe with under K shards cannot be rebuilt, but its items may have files, whole copies, or rows that can still be read.
 // Those get a new stripe. Package repack retires the lost one once no item is left in it.
 
-// lostStripes returns the codes of the stripes that have under K shards. It looks only once.
+// A lostStripe is one with under K shards.
+type lostStripe struct {
+	code stripe.Code
+	// silent is as in Item. It is nil if damaged shards may make up the number in some rows.
+	silent *atomic.Bool
+}
+
+// lostStripes returns the stripes that have under K shards. It looks only once.
 //
 // Whoever runs place may delete the files afterwards, so that counts no shard whose holder has failed for longer than
 // a reboot takes. The service waits as long as it does for a rebuild, so that a dark day starts no uploads.
-func (p *Packer) lostStripes() (map[stripe.ID]stripe.Code, error) {
+func (p *Packer) lostStripes() (map[stripe.ID]lostStripe, error) {
 	if p.lost != nil || health.CodingOf(p.archive.Version) == nil {
 		return p.lost, nil
 	}
@@ -29,10 +38,14 @@ func (p *Packer) lostStripes() (map[stripe.ID]stripe.Code, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.lost = map[stripe.ID]stripe.Code{}
+	p.lost = map[stripe.ID]lostStripe{}
 	return p.lost, place.EachMaybeLost(p.archive, stripes, p.how.DryRun, func(s *health.Stripe) error {
 		if s.Present() < s.Code.K || p.placing && s.IsLost() {
-			p.lost[s.ID] = s.Code
+			lost := lostStripe{code: s.Code}
+			if s.ShardsWith(func(c plan.Copy) bool { return !c.State.Gone() || c.Partial }) < s.Code.K {
+				lost.silent = new(atomic.Bool)
+			}
+			p.lost[s.ID] = lost
 		}
 		return nil
 	})
@@ -68,8 +81,12 @@ func (p *Packer) gatherLost(ctx context.Context) (*writer, []Batch, error) {
 			if err != nil || len(layouts) == 0 || slices.ContainsFunc(layouts, isSound) || p.passed.has(it.ID) {
 				return err
 			}
-			had[it.ID] = lost[e.Stripe]
-			return s.add(Item{ID: it.ID, Size: it.Size, lost: true})
+			had[it.ID] = lost[e.Stripe].code
+			item := Item{ID: it.ID, Size: it.Size, lost: true}
+			if len(it.Holders) == 0 && len(layouts) == 1 && len(layouts[0]) == 1 {
+				item.silent = lost[e.Stripe].silent
+			}
+			return s.add(item)
 		})
 	}))
 	if err != nil || len(s.items) == 0 {

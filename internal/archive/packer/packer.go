@@ -50,7 +50,7 @@ type Packer struct {
 	spent   uint64 // of MaxBytes
 	placing bool   // it works for the command place
 	copies  int    // that place was asked for, or 0
-	lost    map[stripe.ID]stripe.Code
+	lost    map[stripe.ID]lostStripe
 	witness *place.Witness
 	// unplaced has the items that the command answers for, and that the last look found not stored.
 	// awaiting has those that got no whole copies since they are to have a stripe, and renewed those that have been given a further one.

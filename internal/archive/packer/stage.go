@@ -8,10 +8,12 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
+	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/intake"
@@ -38,6 +40,9 @@ type Item struct {
 	local map[string]string
 	// lost means that its stripes are. They may still give it, since damage costs only the rows that it is in.
 	lost bool
+	// silent, unless nil, is shared by the items of a stripe that has too few holders left for any row. Once
+	// one has failed there, the others do not wait for the same holders.
+	silent *atomic.Bool
 }
 
 // A source gives a range of an item's bytes. Whoever uses one checks them.
@@ -72,13 +77,16 @@ func (w *writer) sources(it Item) (all []source) {
 		path = cmp.Or(it.local[path], path)
 		all = append(all, source{fmt.Sprintf("file %q", path), transfer.Original{Path: path, Patience: patience}.OpenRange, it.Searched})
 	}
-	if stored {
+	if stored && (it.silent == nil || !it.silent.Load()) {
 		all = append(all, source{"its holders", opening(func(ctx context.Context, to io.Writer, offset, length uint64) error {
 			var err error
 			for end := offset + length; offset < end && err == nil; offset += readStep {
 				err = reader.Read(it.ID, nil, func(from download.Item) ([]download.Share, error) {
 					return download.Range(ctx, reader.Fetcher, from, offset, min(readStep, end-offset), to)
 				})
+			}
+			if err != nil && it.silent != nil && errors.Is(err, shards.ErrTooFew) {
+				it.silent.Store(true)
 			}
 			return err
 		}), true})

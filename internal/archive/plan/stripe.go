@@ -41,9 +41,9 @@ func (s Stripe) Margin() int { return s.Served() - s.Code.K }
 // Halfway is the number of shards that lies halfway from the threshold to K, rounded down.
 func (s Stripe) Halfway() int { return (s.Code.K + s.Code.RebuildAt()) / 2 }
 
-// NearK is the number of shards at which a stripe waits for no holder: K, and an eighth of its spare shards.
-// A night and a dark day together leave a stripe of a default code more than that.
-func (s Stripe) NearK() int { return s.Code.K + (s.Code.N-s.Code.K)/8 }
+// NearK is the number of shards at which a stripe waits for no holder: K, and a sixteenth of its spare shards.
+// It is low, so that neither a night nor a dark day starts a rebuild.
+func (s Stripe) NearK() int { return s.Code.K + (s.Code.N-s.Code.K)/16 }
 
 // StopWaiting stops counting the copies that are down, once the others are down to NearK. As for an item's last
 // copy, that takes an outage which one reboot cannot explain. A stripe of which nothing can be read goes on waiting.

@@ -37,13 +37,14 @@ func TestAStripeSparesNoShardThatItNeeds(t *testing.T) {
 	for seed := range uint64(5000) {
 		s := randomStripe(rand.New(rand.NewPCG(seed, 1)))
 		present, good, audited, spare := s.Present(), s.Good(), s.Audited(), s.Spare()
+		needy := s.Missing() != nil || good <= s.Code.K
 		for _, gone := range spare {
 			s.Shards[gone.Shard] = slices.DeleteFunc(s.Shards[gone.Shard], func(c plan.Copy) bool { return c.Provider == gone.Provider })
 		}
 		if spared += len(spare); s.Present() != present || s.Good() != good || s.Audited() != audited {
 			t.Fatalf("seed %d: giving up %v leaves fewer shards", seed, spare)
 		}
-		if len(spare) > 0 && (s.Missing() != nil || good <= s.Code.K) {
+		if needy && slices.ContainsFunc(spare, func(c plan.ShardCopy) bool { return !slices.ContainsFunc(s.Shards[c.Shard], plan.Copy.Counts) }) {
 			t.Fatalf("seed %d: a stripe with %d shards, %d of them good, gives up %v", seed, present, good, spare)
 		}
 	}

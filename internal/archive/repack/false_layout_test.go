@@ -86,24 +86,25 @@ func TestPlaceReadsThroughAnotherFoldersLayoutOnceAndThroughItsOwnNever(t *testi
 	ownStripe := w.Stripes()[w.Layouts(own)[0][0].Stripe]
 	other := w.Add("other", 100_000)[0]
 	otherStripe := w.StoreStripe(packertest.Code, 0, w.Bytes[other])
-	var reads atomic.Int64
+	var ownReads, reads atomic.Int64
 	w.Intercept(func(_ mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
 		id, _ := mesh.ParseItemID(strings.TrimPrefix(r.URL.Path, content.SlicePrefix))
 		if slices.Contains(ownStripe.Shards, id) {
-			t.Error("it reads its own stripe again")
+			ownReads.Add(1)
 		} else if slices.Contains(otherStripe.Shards, id) {
 			reads.Add(1)
 		}
 		return false
 	})
-	if got := w.Place(packertest.Coded()); got.Stripes.Count > 0 || reads.Swap(0) == 0 {
+	probes := int64(packertest.Code.N) // each command asks each holder once, to see that it is still there
+	if got := w.Place(packertest.Coded()); got.Stripes.Count > 0 || reads.Swap(0) <= probes || ownReads.Swap(0) != probes {
 		t.Errorf("it should read the item, and store nothing: %+v", got.Stripes)
 	}
 	w.Write("twins/own", w.Bytes[own])
 	w.Write("twins/other", w.Bytes[other])
 	w.Reimport()
-	if w.Place(packertest.Coded()); reads.Load() > 0 {
-		t.Errorf("it makes %d reads for items that it has seen stored", reads.Load())
+	if w.Place(packertest.Coded()); reads.Load() != probes || ownReads.Load() != probes {
+		t.Errorf("it makes %d and %d reads for items that it has seen stored", reads.Load(), ownReads.Load())
 	}
 }
 

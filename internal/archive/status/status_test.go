@@ -1,6 +1,7 @@
 package status
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,10 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/archive/packer"
 	"github.com/auditmesh/auditmesh/internal/archive/packer/packertest"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -123,5 +127,38 @@ func TestDataSetsAreTheFoldersInTheDeepestCommonOne(t *testing.T) {
 		if len(got) != len(want) || slices.ContainsFunc(got, func(set DataSet) bool { return set.Sound != want[set.Folder] || set.Bytes != uint64(set.Sound) }) {
 			t.Fatalf("%q make the data sets %v, want %v", paths, sets.sets, want)
 		}
+	}
+}
+
+func TestAFileThatHasLostEveryCopyIsUnreadableAndANewOneIsBeingPlaced(t *testing.T) {
+	w := packertest.New(t, providers)
+	lost := w.Add("films", 30_000)
+	archivetest.FoundMesh(t, w.Archive)
+	if s := take(w, time.Now()); s.Items != (Counts{Placing: 1}) || len(s.Needs) > 0 {
+		t.Errorf("after the first import the items are %+v, and the needs %q", s.Items, s.kinds())
+	}
+	w.Place(packer.Request{})
+	w.Add("maps", 7_000)
+	for _, p := range archive.HolderIDs(w.Item(lost[0])) {
+		w.Check(errors.Join(place.ForceRelease(w.Archive, fmt.Sprint("p", p), lost), w.Close()))
+	}
+	w.Add("notes", 100)
+	if s := take(w, time.Now()); s.Items != (Counts{Unreadable: 1, Placing: 2}) || s.kinds() != "unreadable" || s.DataSets.First[0].Unreadable != 1 {
+		t.Errorf("the items are %+v, and the needs %q", s.Items, s.kinds())
+	}
+}
+
+func TestNoProviderIsSaidToPassWithoutAVerdictForIt(t *testing.T) {
+	w := packertest.New(t, 2)
+	archivetest.FoundMesh(t, w.Archive)
+	h := archivetest.NewHealth(0, 0)
+	h.Providers[1] = verdict.ProviderRow{Standing: verdict.Unproven, Unverified: true, Runs: 1, Score: 1}
+	s, err := Take(w.Archive, h.Judge(health.Policy{}), "/", time.Now())
+	if w.Check(err); s.Providers.Passing != 1 || s.Providers.Lapsed != 1 {
+		t.Errorf("with a lapsed pass, the providers are %+v", s.Providers)
+	}
+	s, err = Take(w.Archive, (&health.Health{Late: true}).Judge(health.Policy{}), "/", time.Now())
+	if w.Check(err); s.Providers.Passing != 0 || s.kinds() != "late" || !strings.Contains(s.Needs[0].Text, w.Version.Charter().Roster[0].URL) {
+		t.Errorf("with no verdict, the providers are %+v, and the needs %v", s.Providers, s.Needs)
 	}
 }
