@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 func TestAStripeWithNoShardToSpareWaitsForNoHolder(t *testing.T) {
