@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/job"
+	"github.com/auditmesh/auditmesh/internal/job/bundle"
 	"github.com/auditmesh/auditmesh/internal/job/parts"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -102,16 +103,18 @@ type jobModules struct {
 type hashedModule struct {
 	bytes []byte // a copy, since the caller may change its own between jobs
 	hash  Hash
+	// refusal is nil unless the module may not be sent.
+	refusal error
 }
 
-// hash returns a module's hash. Comparing it with the last module is much faster than hashing it.
-func (m *jobModules) hash(module []byte) Hash {
+// check returns a module's hash, unless it may not be sent. Comparing it with the last module is much faster than hashing and searching it.
+func (m *jobModules) check(module []byte) (Hash, error) {
 	last := m.last.Load()
 	if last == nil || !bytes.Equal(last.bytes, module) {
-		last = &hashedModule{bytes.Clone(module), job.ModuleHash(module)}
+		last = &hashedModule{bytes.Clone(module), job.ModuleHash(module), bundle.CheckModule(module)}
 		m.last.Store(last)
 	}
-	return last.hash
+	return last.hash, last.refusal
 }
 
 func (c *Client) partSender(key *Key, charters *Charters) parts.Sender {

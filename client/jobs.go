@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +58,7 @@ func JobStderr(err error) []byte { return job.StderrOf(err) }
 // ErrBusy means that a holder's places were all taken by other jobs.
 var ErrBusy = job.ErrBusy
 
-// ErrJobRefused means that the key may not submit jobs, or that the job is over a limit.
+// ErrJobRefused means that the key may not submit jobs, or that the job is over a limit or holds a secret key.
 var ErrJobRefused = errors.New("job refused")
 
 // ErrInputTooLarge comes with ErrJobRefused if it is the item that is over the limit.
@@ -182,7 +184,13 @@ func (c *Client) prepareJob(ctx context.Context, key *Key, j Job) (*preparedJob,
 		}
 	}
 	params := charters.For(c.epochIn(0)).Params
-	packed := j.pack(c.modules.hash(j.Module))
+	module, err := c.modules.check(j.Module)
+	if errors.Is(err, ErrUnrunnable) {
+		return nil, err
+	} else if err = cmp.Or(err, j.Files.CheckSendable(slices.Concat(j.Args, j.Env)...)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrJobRefused, err)
+	}
+	packed := j.pack(module)
 	order, err := j.order(packed, params, item.Size)
 	if err != nil {
 		if item.Size > params.JobInputBytes {

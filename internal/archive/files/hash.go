@@ -27,14 +27,19 @@ type tap interface {
 func onDisk(f names.File) string { return cmp.Or(f.Source, f.Path) }
 
 // HashFile reads a file that a walk found, and gives it its ID and its real size.
-// It sets the ID also with intake's ErrSecretKey and ErrUnsearchable.
-func HashFile(ctx context.Context, f *names.File) error { return hashTapped(ctx, f, nil) }
+// It sets the ID also with intake's ErrSecretKey, ErrUnsearchable and ErrUnknownPacking.
+func HashFile(ctx context.Context, f *names.File) error {
+	return hashTapped(ctx, f, func(names.File) bool { return false }, nil)
+}
 
-func hashTapped(ctx context.Context, f *names.File, taps []tap) error {
+func hashTapped(ctx context.Context, f *names.File, mayGoUnsearched func(names.File) bool, taps []tap) error {
 	err := hashAtSize(ctx, f, taps)
 	if wrong, ok := errors.AsType[*intake.SizeError](err); ok { // its file system states no true sizes, or it changed after the walk
 		f.Size, f.Unsettled = wrong.Real, true
 		err = hashAtSize(ctx, f, taps)
+	}
+	if err = cmp.Or(err, intake.CheckName(onDisk(*f))); errors.Is(err, intake.ErrUnknownPacking) && mayGoUnsearched(*f) {
+		err = nil
 	}
 	f.Searched = err == nil
 	for _, t := range taps {

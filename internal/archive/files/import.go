@@ -14,8 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/guard"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/checksums"
 	"github.com/auditmesh/auditmesh/internal/format/group"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
@@ -51,6 +53,8 @@ type Importing struct {
 	Lost func() (func(mesh.ItemID) (bool, error), error)
 	// Public imports in the clear also the folders that have been imported as private.
 	Public bool
+	// AllowUnsearched imports also the files with a part that the search for secret keys cannot unpack.
+	AllowUnsearched bool
 	// DryRun changes nothing.
 	DryRun bool
 	// Opens, unless nil, hears of each file whose bytes the import makes public.
@@ -143,7 +147,7 @@ func (im *importer) prepare(ctx context.Context, root string) (err error) {
 	if how.Private != "" && !info.IsDir() {
 		return fmt.Errorf("only a folder can be private, and %q is none", root)
 	} else if how.Private != "" && !how.DryRun {
-		if err := notePrivate(a, how.Private, sourceMarks(root)); err != nil {
+		if err := guard.Note(a.Dir, how.Private, root); err != nil {
 			return err
 		}
 	}
@@ -166,10 +170,10 @@ func (im *importer) prepare(ctx context.Context, root string) (err error) {
 
 // runPublic imports in the clear.
 func (im *importer) runPublic(ctx context.Context, edit *names.Edit, root string) (err error) {
-	if im.guard, err = newGuard(im.archive, edit, im.how.Public); err != nil {
+	if im.guard, err = newGuard(edit, im.how.Public); err != nil {
 		return err
 	}
-	if err := im.guard.checkRoot(edit.View(), im.name, root); err != nil {
+	if err := cmp.Or(im.guard.checkRoot(edit.View(), im.name, root), im.noteUnsigned(ctx, edit, "")); err != nil {
 		return err
 	}
 	switch interrupted, err := im.scan(ctx, edit, root); {
@@ -183,7 +187,7 @@ func (im *importer) runPublic(ctx context.Context, edit *names.Edit, root string
 
 // scan records in an edit what there is under root. If it is interrupted, the edit has only what was read.
 func (im *importer) scan(ctx context.Context, edit *names.Edit, root string) (interrupted bool, err error) {
-	im.edit, im.before = edit, edit.View()
+	im.edit, im.before, im.catalog = edit, edit.View(), im.archive.Version
 	files, err := im.startWalk(ctx, root)
 	if err != nil {
 		return false, err
@@ -215,6 +219,9 @@ func (im *importer) commit(ctx context.Context, edit *names.Edit, unseen []strin
 	if im.how.Private != "" {
 		command += " --private " + im.how.Private
 	}
+	if im.how.Public {
+		command += names.Public
+	}
 	if im.manifest != nil {
 		command += " --manifest"
 	}
@@ -227,6 +234,7 @@ type importer struct {
 	archive *archive.Archive
 	edit    *names.Edit
 	before  names.View
+	catalog *catalog.Version
 	walk    *walk
 	began   int64
 	how     Importing
@@ -238,12 +246,14 @@ type importer struct {
 	manifest       *checksums.Manifest
 	manifestFolder string
 	// An import has either a guard, or the edit of a private folder and its group's keys.
-	guard   *guard
+	guard   *importGuard
 	private *names.PrivateEdit
 	keys    group.Keys
 	isLost  func(mesh.ItemID) (bool, error) // may be nil
 	// found has the times of import of the entries that were found.
 	found map[int64]bool
+	// unsigned has the paths that noteUnsigned has reported.
+	unsigned map[string]bool
 	// unread are the files that were found, and whose old versions stay.
 	unread []string
 	// goneFolder is the outermost folder that was last found deleted.
@@ -277,8 +287,8 @@ func (im *importer) startWalk(ctx context.Context, root string) (lister, error) 
 		}
 	}
 	if im.guard != nil {
-		w.keepsOut = func(path, resolved string) bool {
-			why := im.guard.keepsOut(im.rename(names.File{Path: path}).Path, resolved)
+		w.keepsOut = func(path, resolved string, isFolder bool) bool {
+			why := im.guard.keepsOut(im.rename(names.File{Path: path}).Path, resolved, isFolder)
 			if why != "" {
 				im.note(&im.report.Private, path, why)
 			}
@@ -413,16 +423,32 @@ func (im *importer) noteItem(e *entry) (lists bool, err error) {
 	if lists, err = im.edit.Lacks(f); err != nil {
 		return false, err
 	}
-	if lists {
-		im.report.Opened.Add(onDisk(*f))
-		if im.report.OpenedBytes += f.Size; im.how.Opens != nil {
-			im.how.Opens(*f)
-		}
+	if lists && !im.unsigned[f.Path] {
+		im.noteOpened(*f)
 	}
 	if f.Size > 0 && (e.read || lists) && !im.how.DryRun {
 		err = im.toConfirm.Add(im.archive, f.ID)
 	}
 	return lists, err
+}
+
+func (im *importer) noteOpened(f names.File) {
+	im.report.Opened.Add(onDisk(f))
+	if im.report.OpenedBytes += f.Size; im.how.Opens != nil {
+		im.how.Opens(f)
+	}
+}
+
+// noteUnsigned reports the files of earlier imports that were never signed, since this one signs them too.
+// private is the folder that it imports as such, if it does.
+func (im *importer) noteUnsigned(ctx context.Context, edit *names.Edit, private string) error {
+	im.unsigned = map[string]bool{}
+	return edit.UnsignedInTheClear(ctx, private, func(f names.File) {
+		if !im.unsigned[f.Path] {
+			im.unsigned[f.Path] = true
+			im.noteOpened(f)
+		}
+	})
 }
 
 // leaveOut takes a path whose file is not imported on purpose. What had that name before is gone.
@@ -498,7 +524,16 @@ func (im *importer) hash(ctx context.Context, f *names.File, taps ...tap) error 
 	if im.manifest != nil {
 		taps = slices.Insert(taps, 0, tap(&manifestTap{importer: im}))
 	}
-	return hashTapped(ctx, f, taps)
+	return hashTapped(ctx, f, im.mayGoUnsearched, taps)
+}
+
+// mayGoUnsearched reports whether a file is imported though the search could not unpack all of it. Bytes that are public already are.
+func (im *importer) mayGoUnsearched(f names.File) bool {
+	if im.how.AllowUnsearched || im.private != nil {
+		return true
+	}
+	_, listed, err := im.catalog.Item(f.ID)
+	return listed && err == nil
 }
 
 func (im *importer) count(f *names.File) *names.File {

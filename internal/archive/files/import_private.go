@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/guard"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/spool"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -32,8 +33,11 @@ func (im *importer) runPrivate(ctx context.Context, outer *names.Edit, root stri
 			return err
 		}
 	}
+	if err := im.noteUnsigned(ctx, outer, root); err != nil {
+		return err
+	}
 	opener := names.NewOpener(ctx, a, func() ([]group.Keys, error) { return []group.Keys{keys}, nil })
-	return outer.EditPrivate(opener, im.name, keys, sourceMarks(root), how.Anew, func(p *names.PrivateEdit) error {
+	return outer.EditPrivate(opener, im.name, keys, guard.Marks(root), how.Anew, func(p *names.PrivateEdit) error {
 		im.private, im.keys = p, keys
 		interrupted, err := im.scan(ctx, p.Edit, root)
 		if err != nil || how.DryRun {

@@ -27,6 +27,8 @@ func (im *importer) reportFailure(e *entry) (skipped bool, err error) {
 		list = &im.report.Mismatched
 	case errors.Is(e.failure, intake.ErrUnsearchable):
 		list = &im.report.Refused
+	case errors.Is(e.failure, intake.ErrUnknownPacking):
+		list, why = &im.report.Refused, why+"; unpack it, or give --allow-unsearched if you know that it has none"
 	case errors.Is(e.failure, intake.ErrSecretKey):
 		list = &im.report.Refused
 		if id, exposed, err := im.exposed(e); err != nil {

@@ -1,9 +1,9 @@
 package files
 
 import (
-	"fmt"
-
 	"golang.org/x/sys/unix"
+
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
 func systemVolume(path string) volume {
@@ -11,14 +11,5 @@ func systemVolume(path string) volume {
 	if unix.Statfs(path, &system) != nil || unix.ByteSliceToString(system.Fstypename[:]) != "apfs" {
 		return volume{}
 	}
-	return volume{id: birthOf(unix.ByteSliceToString(system.Mntonname[:]))}
-}
-
-// birthOf returns a folder's inode and time of birth, or nothing if it cannot be read.
-func birthOf(folder string) string {
-	var stat unix.Stat_t
-	if unix.Stat(folder, &stat) != nil {
-		return ""
-	}
-	return fmt.Sprintf("%d-%d.%d", stat.Ino, stat.Btim.Sec, stat.Btim.Nsec)
+	return volume{id: stamp.Birth(unix.ByteSliceToString(system.Mntonname[:]))}
 }

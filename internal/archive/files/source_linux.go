@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
 const zfsMagic = 0x2fc12fc1
@@ -18,18 +20,9 @@ func systemVolume(path string) volume {
 	case unix.EXT4_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, zfsMagic:
 		return volume{id: id}
 	case unix.XFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC: // their IDs only say where they are attached
-		return volume{id: birthOf(mountOf(mountPoints(), path))}
+		return volume{id: stamp.Birth(mountOf(mountPoints(), path))}
 	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC:
 		return volume{id: id, inMemory: true}
 	}
 	return volume{}
-}
-
-// birthOf returns a folder's inode and time of birth, or nothing if it has no such time.
-func birthOf(folder string) string {
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, folder, 0, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil || stat.Btime.Sec == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%d-%d.%d", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec)
 }

@@ -3,5 +3,3 @@
 package files
 
 func systemVolume(string) volume { return volume{} }
-
-func birthOf(string) string { return "" }

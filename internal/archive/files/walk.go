@@ -28,8 +28,8 @@ type walk struct {
 	assumeDeleted  bool          // see Importing
 	// skips hears of what is left out on purpose, and problems of what should have been found.
 	skips, problems func(path, why string)
-	// keepsOut, unless nil, reports whether to leave a folder out. It also gets the path without links.
-	keepsOut func(path, resolved string) bool
+	// keepsOut, unless nil, reports whether to leave a path out. It also gets the path without links.
+	keepsOut func(path, resolved string, isFolder bool) bool
 
 	trustTimes bool // see Importing
 	seen       seen
@@ -88,12 +88,12 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 	switch {
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
 		w.skips(path, "it belongs to the archive itself")
+	case w.keepsOut != nil && w.keepsOut(path, resolved, info.IsDir()):
+		w.unseen[path] = true
 	case info.Mode().IsRegular():
 		f.Size, f.Stamp, f.Linked = uint64(info.Size()), stamp.Of(path, info), links > 1
 		w.describeVolume(&f, resolved, deviceOf(resolved, info))
 		return !w.readExtras(&f) || yield(f)
-	case info.IsDir() && w.keepsOut != nil && w.keepsOut(path, resolved):
-		w.unseen[path] = true
 	case info.IsDir():
 		f.Path, f.Stamp = strings.TrimSuffix(path, "/")+"/", w.sources.at(resolved).stamp()
 		return (!w.readExtras(&f) || yield(f)) && w.folder(path, yield)

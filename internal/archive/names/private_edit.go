@@ -100,7 +100,7 @@ func (e *Edit) checkMayBePrivate(folder, groupName string, inUse bool) error {
 		case !f.Private && !f.IsFolder() && inUse:
 			return fmt.Errorf("%q lies in the clear in a private folder; drop that file with 'auditmesh archive drop --recursive'", f.Path)
 		case !f.Private && !f.IsFolder():
-			return fmt.Errorf("%q has been imported in the clear, so anyone may have read it; drop the folder with 'auditmesh archive drop --recursive', or give it another name with --as", f.Path)
+			return fmt.Errorf("%q has been imported in the clear, so anyone may have read it; drop the folder with 'auditmesh archive drop --recursive', since its plain files stay public until then", f.Path)
 		case f.Private && f.IsFolder() && f.Path != folder+"/":
 			return fmt.Errorf("%q holds the private folder %q; give it another name with --as", folder, f.Path)
 		}

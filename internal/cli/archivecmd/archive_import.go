@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/guard"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
@@ -49,7 +50,7 @@ The names of very many files go to providers first; if that fails, the exit code
   auditmesh archive import /data/patients --private trial --member-key ada.key
   auditmesh archive import /staging/bag --manifest /staging/bag --as /deposits/2027/smith --reason "accession 114"`,
 		Args:    cobra.ExactArgs(1),
-		PreRunE: func(cmd *cobra.Command, _ []string) error { return how.check(cmd) },
+		PreRunE: func(cmd *cobra.Command, args []string) error { return cmp.Or(how.markPrivate(args[0]), how.check(cmd)) },
 		RunE:    how.names.editing(how.run),
 	})
 	flags := cmd.Flags()
@@ -64,6 +65,7 @@ The names of very many files go to providers first; if that fails, the exit code
 	flags.StringVar(&how.As, "as", "", "store the folder under this absolute `name`, and only add to that")
 	flags.StringVar(&how.Manifest, "manifest", "", "`file` of checksums, or the BagIt bag that FOLDER is; nothing is imported unless all match")
 	flags.BoolVar(&how.AllowUnlisted, "allow-unlisted", false, "with --manifest, import also the files that have no checksum")
+	flags.BoolVar(&how.AllowUnsearched, "allow-unsearched", false, "import also the files whose compression the search for secret keys cannot read")
 	typedOnly(cmd, "public", "as", "manifest", "allow-unlisted")
 	how.member.Add(cmd)
 	return how.names.addReason(cmd)
@@ -74,6 +76,14 @@ func typedOnly(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
 		_ = cmd.Flags().SetAnnotation(name, option.NoSetting, nil) // it fails only for a flag that is not there
 	}
+}
+
+// markPrivate comes before all that can fail, so that no later import publishes a folder which was meant to be private.
+func (f *importFlags) markPrivate(folder string) error {
+	if f.Private == "" || f.DryRun {
+		return nil
+	}
+	return guard.Note(f.names.archive.dir, f.Private, folder)
 }
 
 func (f *importFlags) check(cmd *cobra.Command) error {
@@ -177,9 +187,16 @@ func printExposure(w io.Writer, got *files.Imported, how files.Importing, served
 	if how.DryRun {
 		verb = "would become"
 	}
+	if how.Private != "" && got.Opened.Count > 0 {
+		fmt.Fprintf(w, "%d files (%s) of an earlier import that was not finished, such as %q, %s public when %s.\n",
+			got.Opened.Count, humanize.IBytes(got.OpenedBytes), got.Opened.First[0], verb, uploader)
+	}
 	switch {
 	case how.Private != "" && how.DryRun:
-		fmt.Fprintf(w, "Nothing would become public. %d files would be encrypted for group %s.\n", got.Encrypted, display.QuoteIfOdd(how.Private))
+		if got.Opened.Count == 0 {
+			fmt.Fprint(w, "Nothing would become public. ")
+		}
+		fmt.Fprintf(w, "%d files would be encrypted for group %s.\n", got.Encrypted, display.QuoteIfOdd(how.Private))
 	case how.Private != "":
 		fmt.Fprintf(w, "Encrypted %d files for group %s. Members see them once %s.\n", got.Encrypted, display.QuoteIfOdd(how.Private), uploader)
 		if n := len(got.Superseded); n > 0 {

@@ -31,7 +31,7 @@ func (f *archiveFlags) askPhrase(cmd *cobra.Command) (keys.Phrase, error) {
 	var err error
 	switch stdin := int(os.Stdin.Fd()); {
 	case f.phraseFile == "-":
-		text, err = io.ReadAll(io.LimitReader(streams.NewInterruptibleReader(cmd.Context(), cmd.InOrStdin()), maxPhraseBytes))
+		text, err = io.ReadAll(userfile.Text(io.LimitReader(streams.NewInterruptibleReader(cmd.Context(), cmd.InOrStdin()), maxPhraseBytes)))
 	case f.phraseFile != "":
 		text, err = userfile.ReadText(f.phraseFile, maxPhraseBytes)
 	case term.IsTerminal(stdin):

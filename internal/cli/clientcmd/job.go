@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/cli/archivecmd"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
@@ -39,7 +40,7 @@ func NewJobCommand() *cobra.Command {
 // jobFlags are shared by the commands that run jobs.
 type jobFlags struct {
 	connect.Flags
-	keyPath                 string
+	keyPath, folder         string
 	inputFile               bool
 	memory, maxOutput, disk option.ByteCount
 	files                   []string
@@ -60,6 +61,7 @@ func (f *jobFlags) add(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringVar(&f.seed, "seed", "", "`text` that changes the module's random bytes")
 	cmd.Flags().DurationVar(&f.time, "time", 0, "give a job up after this `duration`, up to the mesh's job_ms (default: that)")
 	cmd.Flags().StringVar(&f.python, "python", defaultPython, "local or published `folder` with the runtime for a script that ends in .py")
+	archivecmd.AddFolderFlag(cmd.Flags(), &f.folder)
 	cmd.Annotations = map[string]string{option.PassesArgsOn: ""}
 	return f.Flags.Add(cmd)
 }
@@ -87,6 +89,9 @@ func (f *jobFlags) prepare(cmd *cobra.Command, args []string) (c *client.Client,
 	}
 	if j, err = f.describe(cmd, args); err != nil {
 		return nil, nil, j, connect.AsAnswer(err)
+	}
+	if err := f.checkNonePrivate(cmd, args[0]); err != nil {
+		return nil, nil, j, err
 	}
 	c, err = f.sources(cmd).open()
 	return c, key, j, err

@@ -39,12 +39,17 @@ func isLocal(source string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// mount returns the files of one --file, which is NAME=SOURCE or just SOURCE.
-func (s jobSources) mount(flag string) ([]client.JobFile, error) {
-	name, source, named := strings.Cut(flag, "=")
-	if !named {
-		name, source = filepath.Base(flag), flag
+// splitMount reads one --file, which is NAME=SOURCE or just SOURCE.
+func splitMount(flag string) (name, source string) {
+	if name, source, named := strings.Cut(flag, "="); named {
+		return name, source
 	}
+	return filepath.Base(flag), flag
+}
+
+// mount returns the files of one --file.
+func (s jobSources) mount(flag string) ([]client.JobFile, error) {
+	name, source := splitMount(flag)
 	if err := job.CheckPath(name); err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ type providerHashFlags struct {
 	store           providerStoreFlags
 	name, inventory string
 	workers         int
+	allowUnsearched bool
 }
 
 func newProviderHashCommand() *cobra.Command {
@@ -50,6 +51,7 @@ read some, it leaves an earlier inventory as it is and writes INVENTORY.partial.
 	cmd.Flags().StringVar(&f.inventory, "inventory", "inventory.csv", "CSV `file` to write")
 	cmd.Flags().IntVar(&f.workers, "workers", 4, "files read at once")
 	cmd.Flags().BoolVar(&f.store.bucket.Copy, "copy", false, "copy objects within the bucket, so that it can be served with no daemon")
+	cmd.Flags().BoolVar(&f.allowUnsearched, "allow-unsearched", false, "take also the files whose compression the search for secret keys cannot read")
 	_ = cmd.MarkFlagRequired("name")
 	cmd.MarkFlagsMutuallyExclusive("dir", "copy")
 	return cmd
@@ -78,7 +80,7 @@ func (f *providerHashFlags) hash(cmd *cobra.Command, under string) error {
 	}
 	rows, progress := inventory.NewWriter(file, false), display.SlowProgress(cmd)
 	totals, err := hashing.Run(cmd.Context(), hashing.Config{
-		Store: store, Under: under, Workers: f.workers,
+		Store: store, Under: under, Workers: f.workers, AllowUnsearched: f.allowUnsearched,
 		ProgressFile: f.inventory + ".progress",
 		Ignore:       []string{f.inventory, f.inventory + partialSuffix, file.Name()},
 		Item:         func(id mesh.ItemID, size uint64) error { return rows.Write(id, size, f.name) },

@@ -7,6 +7,8 @@ import (
 
 const bzip2Signature = "BZh"
 
+func bzip2Format() format { return format{[]byte(bzip2Signature), unpackBzip2, false} }
+
 func unpackBzip2(m *member) bool {
 	if !m.atBzip2Header() {
 		return false

@@ -3,6 +3,7 @@ package intake
 import (
 	"bufio"
 	"encoding/binary"
+	"fmt"
 )
 
 // gzipTrailer is the length of the checksum and size that end a gzip member.
@@ -40,36 +41,57 @@ func readGzipHeader(r *bufio.Reader) bool {
 	return err == nil
 }
 
-// A method is a kind of compression in a zip file.
-type method int
-
+// The methods of a zip file's members, from PKWARE's APPNOTE, section 4.4.5.
 const (
-	nothingToUnpack method = iota // no header, or the data is encrypted, has an unknown method or has a signature of its own
-	stored
-	deflated
-	lzmaPacked
+	zipStored    = 0
+	zipDeflate   = 8
+	zipDeflate64 = 9
+	zipBzip2     = 12
+	zipLZMA      = 14
+	zipOldZstd   = 20
+	zipZstd      = 93
+	zipXZ        = 95
+	zipLast      = 99
 )
 
-// zipMethods is from PKWARE's APPNOTE, section 4.4.5. Deflate64, number 9, differs from deflate
-// only in matches of 258 bytes or more, or from over 32 KiB back. It is searched up to the first of those.
-// Data in bzip2, zstd and xz is found by its own signature.
-var zipMethods = map[uint16]method{
-	0: stored,
-	8: deflated, 9: deflated,
-	14: lzmaPacked,
-}
-
 func unpackZip(m *member) bool {
-	switch readZipHeader(m.in) {
-	case stored:
+	method, ok := readZipHeader(m.in)
+	if !ok {
+		return false
+	}
+	switch method {
+	case zipStored:
 		unpackGitObject(m)
-	case deflated:
+	case zipDeflate:
 		m.copy(m.inflate())
-	case lzmaPacked:
+	case zipDeflate64:
+		m.copyDeflate64(nil)
+	case zipLZMA:
 		unpackZippedLZMA(m)
-	case nothingToUnpack:
+	case zipBzip2:
+		m.unpackWhole(bzip2Format())
+	case zipOldZstd, zipZstd:
+		m.unpackWhole(zstdFormat())
+	case zipXZ:
+		m.unpackWhole(xzFormat())
+	default:
+		m.outer.cannotRead(fmt.Sprintf("a zip archive with compression method %d", method))
 	}
 	return false
+}
+
+// unpackWhole reads a container's data that has a signature of its own. The outer layer would unpack only the start of that.
+func (m *member) unpackWhole(f format) {
+	if m.takeOverNext(f.signature) {
+		m.unpackStreams(f)
+	}
+}
+
+// copyDeflate64 reads data as deflate, from which it differs only in matches of 258 bytes or more, or from over 32 KiB back.
+func (m *member) copyDeflate64(deltas []byte) {
+	if !m.copy(undoDeltas(m.inflate(), deltas)) {
+		m.outer.cannotRead("data in Deflate64")
+	}
 }
 
 // unpackZippedLZMA reads the header of APPNOTE, section 5.8.8, and the stream after it. A stream
@@ -81,30 +103,29 @@ func unpackZippedLZMA(m *member) {
 		Properties byte
 		Window     uint32
 	}
-	if binary.Read(m.in, binary.LittleEndian, &header) != nil || header.Length != 5 || header.Properties != defaultLZMAProperties {
+	if binary.Read(m.in, binary.LittleEndian, &header) != nil || header.Length != lzmaPropertiesLength {
 		return
 	}
 	m.withWindow(uint64(header.Window), func(window uint64) bool {
-		m.copyLZMA(window)
+		m.copyLZMAWith(header.Properties, window)
 		return true
 	})
 }
 
-// readZipHeader reads a local file header: APPNOTE, section 4.3.7. A stored member needs no
-// unpacking, since the layer around it searches its bytes.
-func readZipHeader(r *bufio.Reader) method {
-	const length, encrypted = 30, 1
+// readZipHeader reads a local file header: APPNOTE, section 4.3.7. It fails for a member that is encrypted, and for bytes
+// that have the signature by chance. A stored member needs no unpacking, since the layer around it searches its bytes.
+func readZipHeader(r *bufio.Reader) (method uint16, ok bool) {
+	const length, encrypted, lastVersion = 30, 1, 63
 	header, err := r.Peek(length)
 	if err != nil {
-		return nothingToUnpack
+		return 0, false
 	}
 	field := func(at int) uint16 { return binary.LittleEndian.Uint16(header[at:]) }
-	flags, m, name, extra := field(6), zipMethods[field(8)], field(26), field(28)
-	if flags&encrypted != 0 {
-		return nothingToUnpack
+	version, flags, method, name, extra := field(4), field(6), field(8), field(26), field(28)
+	plausible := method == zipStored || method == zipDeflate || method <= zipLast && version&0xff >= 10 && version&0xff <= lastVersion && name > 0
+	if flags&encrypted != 0 || !plausible {
+		return 0, false
 	}
-	if _, err := r.Discard(length + int(name) + int(extra)); err != nil {
-		return nothingToUnpack
-	}
-	return m
+	_, err = r.Discard(length + int(name) + int(extra))
+	return method, err == nil
 }

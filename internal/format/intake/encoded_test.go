@@ -86,13 +86,27 @@ func TestRegularDataThatLooksLikeGitObjectsIsNotRefused(t *testing.T) {
 	}
 }
 
-// The file is a key with a seed of zeros, as `7z a -m0=ppmd` packs it.
+func TestPackingThatCannotBeReadIsRefusedOnlyWhereAFileBegins(t *testing.T) {
+	rar, legacyLZ4 := []byte("Rar!\x1a\x07\x01\x00 packed"), []byte("\x02\x21\x4c\x18 packed")
+	for name, data := range map[string][]byte{
+		"RAR": rar, "RAR in tar": tarred([]byte("notes"), rar), "RAR in zip": zipped(zip.Deflate, rar),
+		"lz4's legacy format": legacyLZ4, "zstd with a dictionary": []byte(zstdSignature + "\x21\x07\x04\x21\x00\x00text"),
+	} {
+		if err := hash(data); !errors.Is(err, ErrUnknownPacking) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	if err := hash(slices.Concat([]byte("A list of signatures: "), rar, legacyLZ4)); err != nil {
+		t.Errorf("signatures in a text: got %v", err)
+	}
+}
+
+// Unpacking all compressed data would make an import of it many times slower. See journal/decisions/one-gate.md.
 //
-// Known issue (harm): `import` publishes a secret under compression that it does not know, such as PPMd in zip or `.7z`, lz4's legacy format, or zstd with a dictionary.
-// So it does past the first 256 KiB of a compressed file that is no container, such as a disk image, in the last block of one that was cut short, or if a Git pack has the key only as its difference from a file with no key.
+// Known issue (harm): `import` publishes a secret past the first 256 KiB of a compressed file that is no container, such as a log or a disk image, or under compression that has no signature, such as Brotli.
+// So it does if the secret is in the last block of a file that was cut short, or if a Git pack has it only as its difference from a file with no key.
 // That exposes the key of a provider, auditor or client, or a recovery phrase that was saved in a file. An archive's working key is exposed only together with its wrapping secret, and the root can undo what it signs.
 // To avoid it: Keep keys, and backups of them, out of the folders that you import.
-func TestKnownBugAKeyUnderOtherCompressionIsNotFound(t *testing.T) {
-	err := hash(must(hex.DecodeString("377abcaf271c0004336ffb6f19000000000000003e00000000000000d6931e6a007aa7233e791b5eed805565d162f441190751f0f5a424c4000104060001091900070b010001230304010506000001000c5300080a018f0aaaa90000050119060000000000001105006b000000150601002080a4810000")))
-	knownbug.Expect(t, err == nil, "the file is accepted")
+func TestKnownBugAKeyFarIntoCompressedDataIsNotFound(t *testing.T) {
+	knownbug.Expect(t, hash(must(hex.DecodeString(lateKeyInBzip2))) == nil, "the file is accepted")
 }

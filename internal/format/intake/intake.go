@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 var (
-	// ErrSecretKey means that a file holds a secret key of some role, or what opens an archive's names.
+	// ErrSecretKey means that a file holds a secret key of some role or group, an invitation, or what opens an archive's names.
 	ErrSecretKey = errors.New("it holds a secret key or an archive's private names, and all that is stored is public")
 	// ErrUnsearchable means that a container needs more output or memory than the search allows. It may hold a secret key.
 	ErrUnsearchable = errors.New("it cannot be searched for secret keys, since it unpacks to too much or needs too much memory; unpack its outer layer, or encrypt it")
@@ -34,12 +35,32 @@ func (e *SizeError) Error() string {
 // ErrUnsearchable the ID is valid, so that the caller can withdraw the item. If data does
 // not have the stated size, the error is a *SizeError.
 func Hash(data io.Reader, size uint64, tree io.WriterAt) (mesh.ItemID, error) {
+	id, err := HashStrictly(data, size, tree)
+	if errors.Is(err, ErrUnknownPacking) {
+		return id, nil
+	}
+	return id, err
+}
+
+// HashStrictly is Hash for bytes that the user has not vouched for. It also fails with ErrUnknownPacking, and the ID is then valid.
+func HashStrictly(data io.Reader, size uint64, tree io.WriterAt) (mesh.ItemID, error) {
 	return hashAndSearch(data, nil, size, tree)
 }
 
-// HashFile is Hash for data that can be read again from file. It searches all of a long 7z file, where Hash may miss its middle.
+// HashFile is HashStrictly for data that can be read again from file, which a long 7z file may need.
 func HashFile(data io.Reader, file io.ReaderAt, size uint64) (mesh.ItemID, error) {
 	return hashAndSearch(data, file, size, nil)
+}
+
+// laterVolume matches the names that 7-Zip gives to the parts of an archive. Only the first has a signature.
+var laterVolume = regexp.MustCompile(`(?i)\.(7z|zip)\.\d{3,}$`)
+
+// CheckName fails with ErrUnknownPacking for a file that only its name shows to be packed.
+func CheckName(name string) error {
+	if last := len(name) - 1; last >= 0 && name[last]-'0' < 10 && laterVolume.MatchString(name) {
+		return fmt.Errorf("%w, since it is one volume of an archive", ErrUnknownPacking)
+	}
+	return nil
 }
 
 func hashAndSearch(data io.Reader, again io.ReaderAt, size uint64, tree io.WriterAt) (mesh.ItemID, error) {
@@ -55,7 +76,7 @@ func hashAndSearch(data io.Reader, again io.ReaderAt, size uint64, tree io.Write
 	} else if err = cmp.Or(in.failure, err); err != nil {
 		return mesh.ItemID{}, err
 	}
-	return id, s.result
+	return id, cmp.Or(s.result, s.unread)
 }
 
 // A source counts the bytes that are read, and passes them to the search.

@@ -148,7 +148,7 @@ func (p pieces) Read(b []byte) (int, error) {
 }
 
 func hash(data []byte) error {
-	_, err := Hash(bytes.NewReader(data), uint64(len(data)), nil)
+	_, err := HashStrictly(bytes.NewReader(data), uint64(len(data)), nil)
 	return err
 }
 
@@ -219,9 +219,10 @@ func TestABombIsRefusedAndNeverPassed(t *testing.T) {
 	}
 }
 
-func TestAKeyIsFoundInEachKnownMethodOfZipAndNoMethodIsRefused(t *testing.T) {
+func TestAKeyIsFoundInEachKnownMethodOfZipAndAnyOtherIsRefused(t *testing.T) {
 	// A key file with a seed of zeros, packed by bzip2.
 	bzippedKey := must(hex.DecodeString("425a6839314159265359de208d8400000b1b805000401400008e001c0a20003100000a7a9a6d40fd490b4397748ed84819351f177245385090de208d84"))
+	late := slices.Concat(table(rand.New(rand.NewPCG(1, 1)), 2*dataSample), keyFile(t))
 	var deflatedKey bytes.Buffer
 	z := must(flate.NewWriter(&deflatedKey, flate.HuffmanOnly))
 	must(z.Write(bytes.Repeat(keyFile(t), 9)))
@@ -234,7 +235,8 @@ func TestAKeyIsFoundInEachKnownMethodOfZipAndNoMethodIsRefused(t *testing.T) {
 		{9, deflatedKey.Bytes(), ErrSecretKey}, {12, bzippedKey, ErrSecretKey},
 		{93, zstded(keyFile(t)), ErrSecretKey}, {95, xzed(xz.WriterConfig{}, keyFile(t)), ErrSecretKey},
 		{14, zippedLZMA(keyFile(t)), ErrSecretKey}, {14, zippedLZMA(table(rand.New(rand.NewPCG(1, 1)), 2<<20)), nil},
-		{98, []byte("data in PPMd"), nil},
+		{98, []byte("data in PPMd"), ErrUnknownPacking}, {9, []byte("\xffdata that deflate cannot read"), ErrUnknownPacking},
+		{93, zstded(late), ErrSecretKey}, {95, xzed(xz.WriterConfig{}, late), ErrSecretKey},
 	} {
 		var out bytes.Buffer
 		w := zip.NewWriter(&out)

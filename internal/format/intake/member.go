@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/flate"
+
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // A format is a kind of header that compressed data follows.
@@ -24,26 +26,30 @@ type format struct {
 
 var formats []format
 
-// words has the signature of each of formats, and then the anchor of each of openFiles.
+// words has the signature of each of formats, then the anchor of each of secretTexts, and then keys.SeedWords.
 var words *sieve
 
 func init() { // unpacking refers to formats, so an initializer would be a cycle
 	formats = []format{
 		{[]byte("\x1f\x8b\x08"), unpackGzip, false},
 		{[]byte("PK\x03\x04"), unpackZip, true},
-		{[]byte(bzip2Signature), unpackBzip2, false},
-		{[]byte(zstdSignature), unpackZstd, false},
-		{[]byte("\xfd7zXZ\x00"), unpackXZ, false},
+		bzip2Format(),
+		zstdFormat(),
+		xzFormat(),
 		{[]byte(gitPackSignature), unpackGitPack, true},
 		{[]byte(lz4Signature), unpackLZ4, false},
 		{[]byte(sevenZipSignature), unpack7z, true},
 	}
+	formats = append(formats, unreadableFormats()...)
 	var all [][]byte
 	for _, f := range formats {
 		all = append(all, f.signature)
 	}
-	for _, file := range openFiles {
+	for _, file := range secretTexts {
 		all = append(all, file.anchor)
+	}
+	for _, word := range keys.SeedWords {
+		all = append(all, []byte(word))
 	}
 	words = newSieve(all...)
 }
@@ -125,13 +131,18 @@ func (m *member) unpack(f format) {
 	m.inner = &layer{search: m.outer.search}
 	defer m.inner.end()
 	start := m.offset
-	for joined := true; joined; {
-		joined = f.unpack(m) && !m.isData() && m.takeOverNext(f.signature)
-	}
-	if start == 0 && m.isData() {
+	m.unpackStreams(f)
+	if m.inner.sampled = m.isData(); start == 0 && m.isData() {
 		m.outer.data = true
 	}
 	m.inner.spend(int(m.position() - start))
+}
+
+// unpackStreams reads the stream that comes next, and those that continue it.
+func (m *member) unpackStreams(f format) {
+	for joined := true; joined; {
+		joined = f.unpack(m) && !m.isData() && m.takeOverNext(f.signature)
+	}
 }
 
 // inflate returns a reader of the deflate stream that comes next.

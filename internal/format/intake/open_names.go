@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"regexp"
 
+	"github.com/auditmesh/auditmesh/internal/format/invitation"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
@@ -14,29 +15,40 @@ import (
 // all the names: a head in the clear and the list of the index, which both hold the key of a tree, and the
 // manifest of earlier releases. Each is recognized by at most keys.SeedSpan bytes near its start.
 
-// openFiles has, for the files of text, a word that lies so many bytes after their start.
-var openFiles = []struct {
-	anchor  []byte
-	before  int
-	pattern *regexp.Regexp
+// secretTexts has, for those of text and for invitations, a word that lies so many bytes after their start.
+var secretTexts = []struct {
+	anchor []byte
+	before int
+	begins func([]byte) bool
 }{
-	{[]byte(`-names-3 `), len(`open`), openNames},
-	{[]byte(`Root":{"Offset":`), 2, indexList},
-	{[]byte(`_version":`), len(`{"manifest`), manifest},
+	{[]byte(`-names-3 `), len(`open`), openNames.Match},
+	{[]byte(`Root":{"Offset":`), 2, indexList.Match},
+	{[]byte(`_version":`), len(`{"manifest`), manifest.Match},
+	{[]byte(invitation.Prefix[1:]), 1, beginsInvitation},
+	{[]byte("1\x00_\x00"), 2 * len("am"), beginsInvitation}, // in UTF-16
+}
+
+func beginsInvitation(text []byte) bool {
+	text = bytes.ReplaceAll(text, []byte{0}, nil)
+	return bytes.HasPrefix(text, []byte(invitation.Prefix)) && invitation.Begins(string(text))
 }
 
 // containsSecret reports whether a secret key, or a file that opens an archive's names, is anywhere in data. found has the matches of words there.
 func containsSecret(data []byte, found []match) bool {
+	var seedWords []int
 	for _, m := range found {
 		if m.word < len(formats) {
 			continue
+		} else if m.word >= len(formats)+len(secretTexts) {
+			seedWords = append(seedWords, m.at)
+			continue
 		}
-		file := openFiles[m.word-len(formats)]
-		if start := m.at - file.before; start >= 0 && file.pattern.Match(data[start:min(start+keys.SeedSpan, len(data))]) {
+		file := secretTexts[m.word-len(formats)]
+		if start := m.at - file.before; start >= 0 && file.begins(data[start:min(start+keys.SeedSpan, len(data))]) {
 			return true
 		}
 	}
-	return keys.ContainsSeed(data) || containsOpenHead(data)
+	return keys.ContainsSeedAt(data, seedWords) || containsOpenHead(data)
 }
 
 // OpensNames reports whether a file that has this start is itself one that gives away an archive's names.

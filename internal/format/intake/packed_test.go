@@ -119,7 +119,7 @@ func TestASignatureThatOccursByChanceRefusesNothing(t *testing.T) {
 	r := rand.New(rand.NewPCG(2, 2))
 	after := noise(r, 2<<20)
 	for i := range 3000 {
-		data := slices.Concat(formats[i%len(formats)].signature, after[r.IntN(len(after)-256<<10):][:256<<10])
+		data := slices.Concat(after[:1], formats[i%len(formats)].signature, after[r.IntN(len(after)-256<<10):][:256<<10])
 		if err := hash(data); err != nil {
 			t.Fatalf("%x: %v", data[:32], err)
 		}
@@ -135,9 +135,9 @@ func TestAKeyIsFoundAcrossTwoBlocksOfLZ4(t *testing.T) {
 }
 
 func TestAnEncrypted7zFileIsNotRefused(t *testing.T) {
-	r, header := rand.New(rand.NewPCG(4, 4)), must(hex.DecodeString(packedKeys["7z"]))[:32]
+	r := rand.New(rand.NewPCG(4, 4))
 	for first := range 256 {
-		if err := hash(slices.Concat(header, []byte{byte(first)}, noise(r, 70_000))); err != nil {
+		if err := hash(sevenZip("\x04"+methodAES, append([]byte{byte(first)}, noise(r, 70_000)...), 70_000)); err != nil {
 			t.Errorf("if its data begins with %d: %v", first, err)
 		}
 	}

@@ -36,6 +36,7 @@ type search struct {
 	open    int    // members
 	windows uint64 // bytes that their windows take
 	result  error  // nil, ErrSecretKey, ErrUnsearchable or that of a read; the first one ends the search
+	unread  error  // nil, or ErrUnknownPacking for the first part that could not be unpacked
 }
 
 func newSearch(size uint64) *search { return &search{budget: baseBudget + budgetPerByte*size} }
@@ -61,12 +62,15 @@ type layer struct {
 	members []*member // those that are open
 	// continued has the offsets of members that the member before them has taken over.
 	continued map[uint64]bool
-	base64    base64Words
+	// base64 and wideBase64 take the words in single bytes and in UTF-16.
+	base64, wideBase64 base64Words
 	// looks wait for the ends of 7z files. They read the layer from again, if that is not nil.
 	looks []*secondLook
 	again io.ReaderAt
 	// data means that the whole layer is one file of compressed data, so that the later streams in it are only more of that.
 	data bool
+	// sampled means that the layer ends early, since it is the start of such data.
+	sampled bool
 }
 
 // write searches the next bytes. How the stream is cut into calls makes no difference.
@@ -77,7 +81,7 @@ func (l *layer) write(p []byte) {
 	old := len(l.tail)
 	seam := append(l.tail, p[:min(len(p), keys.SeedSpan)]...)
 	found := words.find(nil, p)
-	if containsSecret(seam, words.find(nil, seam)) || containsSecret(p, found) {
+	if old > 0 && containsSecret(seam, words.find(nil, seam)) || containsSecret(p, found) {
 		l.finish(ErrSecretKey)
 		return
 	}
@@ -98,6 +102,7 @@ func (l *layer) write(p []byte) {
 	l.looks = slices.DeleteFunc(l.looks, func(s *secondLook) bool { return s.pass(l, p) })
 	l.findGitObjects(p)
 	l.base64.write(l.search, p)
+	l.wideBase64.writeWide(l.search, p)
 	last := seam
 	if len(p) > keys.SeedSpan {
 		last = p
@@ -134,8 +139,12 @@ func (l *layer) end() {
 		m.stop()
 	}
 	for _, s := range l.looks {
+		if !l.sampled {
+			l.cannotRead("a 7z archive that is cut short, or is one of several volumes")
+		}
 		s.free(l)
 	}
 	l.members, l.looks = nil, nil
 	l.base64.end(l.search)
+	l.wideBase64.end(l.search)
 }

@@ -47,10 +47,12 @@ func unpack7z(m *member) bool {
 }
 
 // copyLZMA unpacks a stream with the default properties. Nothing marks its end, so it goes on until it fails.
-func (m *member) copyLZMA(window uint64) bool {
+func (m *member) copyLZMA(window uint64) bool { return m.copyLZMAWith(defaultLZMAProperties, window) }
+
+func (m *member) copyLZMAWith(properties byte, window uint64) bool {
 	const unknownSize = math.MaxUint64
 	window = max(window, lzma.MinDictCap)
-	stream, err := newLZMAReader(m.in, defaultLZMAProperties, window, unknownSize)
+	stream, err := newLZMAReader(m.in, properties, window, unknownSize)
 	return err == nil && (m.copy(stream) || m.copy(io.LimitReader(stream, int64(window)))) // the error comes before the last output
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"strings"
 )
 
 // The end of a 7z file has its index, which "7zFormat.txt" calls its header. These are the IDs of its parts.
@@ -13,6 +14,7 @@ const (
 	idEnd           = 0x00
 	idHeader        = 0x01
 	idMainStreams   = 0x04
+	idFiles         = 0x05
 	idPackInfo      = 0x06
 	idUnpackInfo    = 0x07
 	idSize          = 0x09
@@ -24,10 +26,14 @@ const (
 
 // The IDs of methods, from "Methods.txt".
 const (
-	methodDelta   = "\x03"
-	methodLZMA    = "\x03\x01\x01"
-	methodLZMA2   = "\x21"
-	methodDeflate = "\x04\x01\x08"
+	methodCopy      = "\x00"
+	methodBzip2     = "\x04\x02\x02"
+	methodDeflate64 = "\x04\x01\x09"
+	methodAES       = "\x06\xf1\x07\x01"
+	methodDelta     = "\x03"
+	methodLZMA      = "\x03\x01\x01"
+	methodLZMA2     = "\x21"
+	methodDeflate   = "\x04\x01\x08"
 )
 
 const (
@@ -42,6 +48,7 @@ type packedStream struct {
 	method, properties string
 	size               uint64 // after that step
 	deltas             []byte // the distances of the delta filters that follow it
+	packedAgain        bool   // whether a later step is more than a filter
 }
 
 // An indexReader reads an index as far as it describes the streams. After an error it gives zeros, which end every list.
@@ -158,6 +165,12 @@ func (r *indexReader) skipDigests(count int) {
 	_, _ = r.in.Discard(digestLength * defined) // the next read fails too
 }
 
+// isFilter reports whether a method compresses nothing. Those for machine code leave text as it is.
+func isFilter(method string) bool {
+	const branches, arm64, riscV = "\x03\x03", "\x0a", "\x0b"
+	return method == methodCopy || method == methodDelta || method == arm64 || method == riscV || strings.HasPrefix(method, branches)
+}
+
 // A folder is a chain or tree of coders, each with one output, that unpacks one or more streams together.
 type folder struct {
 	coders  int
@@ -170,6 +183,7 @@ func (r *indexReader) folder(streams []packedStream) folder {
 	var coders []packedStream
 	var coderOfInput []int
 	var deltas []byte
+	packings := 0
 	for i := range r.upTo(maxCoders) {
 		flags, inputs := r.byte(), 1
 		c := packedStream{method: r.text(int(flags & idLength))}
@@ -182,6 +196,9 @@ func (r *indexReader) folder(streams []packedStream) folder {
 		}
 		if c.method == methodDelta && len(c.properties) == 1 {
 			deltas = append(deltas, c.properties[0]+1)
+		}
+		if !isFilter(c.method) {
+			packings++
 		}
 		coders, coderOfInput = append(coders, c), append(coderOfInput, slices.Repeat([]int{i}, inputs)...)
 	}
@@ -202,6 +219,7 @@ func (r *indexReader) folder(streams []packedStream) folder {
 		}
 		c := coders[coderOfInput[input]]
 		streams[i].method, streams[i].properties, streams[i].deltas = c.method, c.properties, deltas
+		streams[i].packedAgain = packings > count || count == 1 && packings == 1 && isFilter(c.method)
 		f.coderOf = append(f.coderOf, coderOfInput[input])
 	}
 	return f

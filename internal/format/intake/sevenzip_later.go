@@ -4,7 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"compress/bzip2"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"math"
 
@@ -57,7 +60,11 @@ func (s *secondLook) pass(l *layer, p []byte) (over bool) {
 		return false
 	}
 	for _, stream := range s.streams(l) {
-		if l.result == nil && stream.unpacker() != nil && !s.hasTried(stream) {
+		switch {
+		case l.result != nil || stream.method == methodAES:
+		case stream.packedAgain || stream.unpacker() == nil && !isFilter(stream.method):
+			l.cannotRead(fmt.Sprintf("a 7z archive with compression method %x", stream.method))
+		case stream.unpacker() != nil && !s.hasTried(stream):
 			s.search(l, stream)
 		}
 	}
@@ -80,6 +87,8 @@ func (s *secondLook) read(l *layer, offset, length uint64) io.Reader {
 		return reread{io.NewSectionReader(l.again, int64(start), int64(length)), l.search}
 	case start >= s.keptFrom:
 		return bytes.NewReader(s.kept[start-s.keptFrom:][:length])
+	default:
+		l.cannotRead("a long 7z archive that would have to be read twice")
 	}
 	return bytes.NewReader(nil)
 }
@@ -98,33 +107,56 @@ func (r reread) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// streams returns those that the index lists, or none if that is damaged or encrypted.
-func (s *secondLook) streams(l *layer) []packedStream {
+// streams returns those that the index lists, or none if that is encrypted or cannot be read.
+func (s *secondLook) streams(l *layer) (streams []packedStream) {
 	r := &indexReader{in: bufio.NewReader(s.read(l, s.index-s.body, s.end-s.index))}
 	id := r.byte()
 	if id == idEncodedHeader {
 		packed := r.streams()
-		if len(packed) != 1 || packed[0].method != methodLZMA || len(packed[0].properties) != lzmaPropertiesLength {
+		if len(packed) == 1 && packed[0].method == methodAES {
 			return nil
 		}
-		p := packed[0]
-		window := min(p.lzmaWindow(), indexWindow)
-		index, err := newLZMAReader(bufio.NewReader(s.read(l, p.offset, p.length)), p.properties[0], window, p.size)
-		if err != nil {
-			return nil
-		}
-		limited := &io.LimitedReader{R: index, N: int64(min(l.budget, math.MaxInt64))}
-		defer func(limit int64) { l.spend(int(window) + int(limit-limited.N)) }(limited.N)
-		r.in = bufio.NewReader(limited)
+		index := &io.LimitedReader{R: s.unpackIndex(l, packed), N: int64(min(l.budget, math.MaxInt64))}
+		defer func(limit int64) { l.spend(int(limit - index.N)) }(index.N)
+		r.in = bufio.NewReader(index)
 		id = r.byte()
 	}
 	r.bad = r.bad || id != idHeader
-	r.expect(idMainStreams)
-	streams := r.streams()
+	switch r.byte() {
+	case idMainStreams:
+		streams = r.streams()
+	case idFiles, idEnd: // it has only empty files, or none
+	default:
+		r.bad = true
+	}
 	if r.tooLong {
 		l.finish(ErrUnsearchable)
+	} else if r.bad {
+		l.cannotRead("a 7z archive whose index cannot be read")
 	}
 	return streams
+}
+
+// unpackIndex returns what the stream of a packed index gives. That is empty if it cannot be unpacked.
+func (s *secondLook) unpackIndex(l *layer, packed []packedStream) io.Reader {
+	if len(packed) != 1 {
+		return bytes.NewReader(nil)
+	}
+	p := packed[0]
+	in, window := bufio.NewReader(s.read(l, p.offset, p.length)), max(min(p.size, indexWindow), lzma.MinDictCap)
+	l.spend(int(window))
+	var index io.Reader
+	err := errors.ErrUnsupported
+	switch {
+	case p.method == methodLZMA && len(p.properties) == lzmaPropertiesLength:
+		index, err = newLZMAReader(in, p.properties[0], window, p.size)
+	case p.method == methodLZMA2:
+		index, err = lzma.Reader2Config{DictCap: int(window)}.NewReader2(in)
+	}
+	if err != nil {
+		return bytes.NewReader(nil)
+	}
+	return index
 }
 
 // search unpacks one stream, as a member of l.
@@ -145,7 +177,7 @@ func (s *secondLook) search(l *layer, p packedStream) {
 	}
 }
 
-// unpacker returns nil for a stream that is stored, has a signature of its own, or has a method that the search does not know.
+// unpacker returns nil for a stream that is stored, or has a method that the search does not know.
 func (p packedStream) unpacker() func(*member) bool {
 	var unpack func(*member)
 	switch {
@@ -166,6 +198,12 @@ func (p packedStream) unpacker() func(*member) bool {
 		}
 	case p.method == methodDeflate:
 		unpack = func(m *member) { m.copy(undoDeltas(m.inflate(), p.deltas)) }
+	case p.method == methodDeflate64:
+		unpack = func(m *member) { m.copyDeflate64(p.deltas) }
+	case p.method == methodBzip2:
+		unpack = func(m *member) { m.copy(undoDeltas(bzip2.NewReader(m.in), p.deltas)) }
+	case isFilter(p.method) && len(p.deltas) > 0:
+		unpack = func(m *member) { m.copy(undoDeltas(m.in, p.deltas)) }
 	default:
 		return nil
 	}

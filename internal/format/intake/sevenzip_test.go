@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"compress/flate"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -13,8 +14,6 @@ import (
 	"testing/iotest"
 
 	"github.com/ulikunitz/xz/lzma"
-
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // search7z searches the start of a long 7z file, with only the least window free.
@@ -155,12 +154,61 @@ func FuzzA7zFileWithAnyIndexHidesNoKeyAfterIt(f *testing.F) {
 	})
 }
 
-// See journal/bugs/keys/key-in-lz4-and-7z.md.
-//
-// Known issue (harm): `import` publishes a secret in a `.7z` file's volumes after the first. If a `.7z` file is inside another compressed file, or goes through `provider hash`,
-// a secret is also missed in a stream that follows a stored or LZMA stream and begins over 16 MiB before the end.
-// That exposes the key of a provider, auditor or client, or a recovery phrase that was saved in a file. An archive's working key is exposed only together with its wrapping secret, and the root can undo what it signs.
-// To avoid it: Keep keys, and backups of them, out of the folders that you import.
-func TestKnownBugAKeyInTheMiddleOfALong7zFileThatIsReadOnceIsNotFound(t *testing.T) {
-	knownbug.Expect(t, hash(withGap(maxKept)) == nil, "the file is accepted")
+func TestA7zFileThatCannotBeSearchedWholeIsRefused(t *testing.T) {
+	whole := must(hex.DecodeString(sevenZips["Deflate"][1]))
+	for name, file := range map[string][]byte{
+		"a long one that is read once": withGap(maxKept),
+		"the first of its volumes":     whole[:len(whole)-20],
+		"with a damaged index":         slices.Concat(whole[:len(whole)-62], make([]byte, 62)),
+		"in PPMd":                      must(hex.DecodeString("377abcaf271c0004336ffb6f19000000000000003e00000000000000d6931e6a007aa7233e791b5eed805565d162f441190751f0f5a424c4000104060001091900070b010001230304010506000001000c5300080a018f0aaaa90000050119060000000000001105006b000000150601002080a4810000")),
+	} {
+		if err := hash(file); !errors.Is(err, ErrUnknownPacking) {
+			t.Errorf("%s: got %v", name, err)
+		}
+		if _, err := Hash(bytes.NewReader(file), uint64(len(file)), nil); err != nil {
+			t.Errorf("%s, if the user vouches for it: got %v", name, err)
+		}
+		if err := hash(tarred(file, keyFile(t))); !errors.Is(err, ErrSecretKey) {
+			t.Errorf("%s, before a key: got %v", name, err)
+		}
+	}
+	if err := CheckName("backup.7z.002"); !errors.Is(err, ErrUnknownPacking) || CheckName("run.002") != nil {
+		t.Errorf("a later volume: got %v", err)
+	}
 }
+
+// sevenZip returns a file with one stream, and an index that is packed with LZMA2, as py7zr writes it.
+func sevenZip(coder string, packed []byte, size int) []byte {
+	number := func(n int) []byte { return binary.LittleEndian.AppendUint64([]byte{0xff}, uint64(n)) }
+	streams := func(at int, coder string, length, size int) []byte {
+		return slices.Concat([]byte{idPackInfo}, number(at), []byte{1, idSize}, number(length), []byte{idEnd, idUnpackInfo, idFolder, 1, 0, 1},
+			[]byte(coder), []byte{idUnpackSize}, number(size), []byte{idEnd, idEnd})
+	}
+	index := slices.Concat([]byte{idHeader, idMainStreams}, streams(0, coder, len(packed), size), []byte{idEnd})
+	body := bytes.NewBuffer(slices.Clone(packed))
+	w := must(lzma.NewWriter2(body))
+	must(w.Write(index))
+	must(0, w.Close())
+	end := append([]byte{idEncodedHeader}, streams(len(packed), "\x21\x21\x01\x10", body.Len()-len(packed), len(index))...)
+	fields := append(must(binary.Append(nil, binary.LittleEndian, []uint64{uint64(body.Len()), uint64(len(end))})), 0, 0, 0, 0)
+	return slices.Concat(binary.LittleEndian.AppendUint32([]byte(sevenZipSignature+"\x00\x04"), crc32.ChecksumIEEE(fields)), fields, body.Bytes(), end)
+}
+
+func TestAKeyIsFoundLateInA7zFileWhoseIndexIsInLZMA2(t *testing.T) {
+	late := slices.Concat(table(rand.New(rand.NewPCG(1, 1)), 2*dataSample), keyFile(t))
+	var deflated bytes.Buffer
+	w := must(flate.NewWriter(&deflated, 6))
+	must(w.Write(late))
+	must(0, w.Close())
+	for name, file := range map[string][]byte{
+		"Deflate": sevenZip("\x03"+methodDeflate, deflated.Bytes(), len(late)),
+		"BZip2":   sevenZip("\x03"+methodBzip2, must(hex.DecodeString(lateKeyInBzip2)), 600_083),
+	} {
+		if err := hash(file); !errors.Is(err, ErrSecretKey) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// lateKeyInBzip2 has 600,000 spaces, and then a key with a seed of zeros.
+const lateKeyInBzip2 = "425a68393141592653590977877b0004981b81d000401400008e001c0a000400082000542490007a80a92868d03d47c1210bd10484314848439bcf199557e1c437675f4f88048107c5dc914e1424025de1dec0"

@@ -13,11 +13,14 @@ type sieve struct {
 	words [][]byte
 	// pairs is 1 for each such pair.
 	pairs [1 << 16]uint8
+	// beginning has the indexes of the words that begin with each byte.
+	beginning [256][]int
 }
 
 func newSieve(words ...[]byte) *sieve {
 	s := &sieve{words: words}
-	for _, word := range words {
+	for i, word := range words {
+		s.beginning[word[0]] = append(s.beginning[word[0]], i)
 		s.pairs[binary.LittleEndian.Uint16(word)], s.pairs[binary.LittleEndian.Uint16(word[1:])] = 1, 1
 	}
 	return s
@@ -47,8 +50,11 @@ func (s *sieve) find(found []match, data []byte) []match {
 }
 
 func (s *sieve) matchesAt(found []match, data []byte, at int) []match {
-	for i, word := range s.words {
-		if at >= 0 && data[at] == word[0] && bytes.HasPrefix(data[at:], word) {
+	if at < 0 {
+		return found
+	}
+	for _, i := range s.beginning[data[at]] {
+		if bytes.HasPrefix(data[at:], s.words[i]) {
 			found = append(found, match{i, at})
 		}
 	}

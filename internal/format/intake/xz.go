@@ -10,6 +10,8 @@ import (
 	"github.com/ulikunitz/xz/lzma"
 )
 
+func xzFormat() format { return format{[]byte("\xfd7zXZ\x00"), unpackXZ, false} }
+
 // unpackXZ reads the blocks of one stream, as in sections 2.1 and 3 of "The .xz File Format".
 // The library's own reader of streams would allocate whatever window a block asks for, up to 4 GiB.
 func unpackXZ(m *member) bool {

@@ -15,12 +15,18 @@ const (
 	zstdMinWindowLog = 10
 )
 
+func zstdFormat() format { return format{[]byte(zstdSignature), unpackZstd, false} }
+
 // unpackZstd reads one frame: RFC 8878, section 3.1.1. It gives the decoder a header of its
 // own making, which has our window and asks for no checksum.
 func unpackZstd(m *member) bool {
+	atStart := m.position() == 0
 	h, ok := readZstdHeader(m.in)
 	if !ok {
 		return false
+	}
+	if h.DictionaryID != 0 && atStart {
+		m.outer.cannotRead("zstd with a dictionary")
 	}
 	wanted := h.WindowSize
 	if h.SingleSegment || h.HasFCS && h.FrameContentSize < wanted {

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	prefix       = "am1_"
+	// Prefix begins the text of an invitation.
+	Prefix       = "am1_"
 	checksumSize = 4
 	lastSecond   = 1 << 37 // in the year 6325
 )
@@ -66,27 +67,38 @@ func (inv *Invitation) Text() string {
 	w.Fixed(inv.byArchive[:])
 	sum := mesh.Sum("invitation/text", w.Buf)
 	w.Fixed(sum[:checksumSize])
-	return prefix + base64.RawURLEncoding.EncodeToString(w.Buf)
+	return Prefix + base64.RawURLEncoding.EncodeToString(w.Buf)
 }
 
 // Parse is the inverse of Text. It ignores white space, which mail programs add to long lines.
 func Parse(text string) (*Invitation, error) {
 	text = strings.Join(strings.Fields(text), "")
-	encoded, found := strings.CutPrefix(text, prefix)
-	if !found {
-		return nil, fmt.Errorf("an invitation begins with %s", prefix)
+	if !strings.HasPrefix(text, Prefix) {
+		return nil, fmt.Errorf("an invitation begins with %s", Prefix)
 	}
-	data, _ := base64.RawURLEncoding.DecodeString(encoded) // the comparison below finds any damage
+	inv := readStart(text)
+	if inv.Text() != text {
+		return nil, errors.New("the invitation is cut short or mistyped; copy all of it again")
+	}
+	return inv, mesh.CheckURL(inv.Reception)
+}
+
+// Begins reports whether a text begins with a whole invitation.
+func Begins(text string) bool {
+	text = strings.Join(strings.Fields(text), "")
+	return strings.HasPrefix(text, readStart(text).Text())
+}
+
+// readStart reads the fields at the start of a text. A comparison with their own Text finds any damage.
+func readStart(text string) *Invitation {
+	data, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, Prefix)) // it gives all that comes before a fault
 	r := wire.NewReader("invitation", data)
 	inv := &Invitation{Reception: r.Text(mesh.MaxAddress)}
 	r.Fixed(inv.Mesh[:])
 	inv.Expires = time.Unix(int64(r.UintUpTo(lastSecond)), 0)
 	r.Fixed(inv.seed[:])
 	r.Fixed(inv.byArchive[:])
-	if inv.Text() != text {
-		return nil, errors.New("the invitation is cut short or mistyped; copy all of it again")
-	}
-	return inv, mesh.CheckURL(inv.Reception)
+	return inv
 }
 
 // Pass returns the proof that the holder of the invitation wants a provider key to join.

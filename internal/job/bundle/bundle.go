@@ -4,6 +4,7 @@ package bundle
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,8 @@ type Files struct {
 	parts  []job.Part
 	data   map[job.Part][]byte
 	digest mesh.Hash
+	// unsearched is for the first file that the search for secret keys could not unpack.
+	unsearched error
 }
 
 // New checks and hashes files, and refuses one that holds a secret key. Their Data must not change afterwards.
@@ -60,8 +63,10 @@ func New(files ...File) (*Files, error) {
 		if entry.Attached() {
 			var err error
 			entry.Size = uint64(len(f.Data))
-			if f.Item, err = intake.Hash(bytes.NewReader(f.Data), entry.Size, nil); err != nil {
-				return nil, fmt.Errorf("file %q would go with the job, to anyone who asks for it: %w", f.Name, err)
+			if f.Item, err = search(fmt.Sprintf("file %q", f.Name), f.Data); errors.Is(err, intake.ErrUnknownPacking) {
+				set.unsearched = cmp.Or(set.unsearched, err)
+			} else if err != nil {
+				return nil, err
 			}
 		}
 		contents.Text(f.Name)
@@ -75,6 +80,33 @@ func New(files ...File) (*Files, error) {
 	}
 	_, err := job.DecodeManifest(set.Manifest(job.Part{Size: 1}, "").Encode())
 	return set, err
+}
+
+func search(what string, data []byte) (mesh.ItemID, error) {
+	id, err := intake.HashFile(bytes.NewReader(data), bytes.NewReader(data), uint64(len(data)))
+	if err != nil {
+		return id, fmt.Errorf("%s would go with the job, to anyone who asks for it: %w", what, err)
+	}
+	return id, nil
+}
+
+// CheckModule fails for a module that may not leave the machine. That includes any other file that was given as one by a slip.
+func CheckModule(module []byte) error {
+	if !bytes.HasPrefix(module, []byte("\x00asm")) {
+		return fmt.Errorf("%w: the file is no WebAssembly module, and nothing was sent", job.ErrUnrunnable)
+	}
+	_, err := search("the module", module)
+	return err
+}
+
+// CheckSendable fails if the files, or a job's arguments and environment, may not leave the machine. A job that runs here needs no such check.
+func (s *Files) CheckSendable(texts ...string) error {
+	if len(texts) > 0 {
+		if _, err := search("an argument", []byte(strings.Join(texts, "\n"))); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(s, new(Files)).unsearched
 }
 
 func (s *Files) cut(data []byte) {

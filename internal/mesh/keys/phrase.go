@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base32"
@@ -22,6 +23,10 @@ const (
 	phraseGroup  = 5
 	phraseDigits = 32 // that hold the random bits
 	phraseCheck  = 3
+	// phraseLetters is phrasePrefix as symbols gives it.
+	phraseLetters = "auditmeshroot"
+	// maxPhraseText is how far a phrase may be spread out. ContainsSeed finds each such text, also in UTF-16.
+	maxPhraseText = SeedSpan/2 - 1
 )
 
 var (
@@ -29,6 +34,8 @@ var (
 	// lookAlikes maps the letters that the alphabet leaves out to the digits that they are mistaken for.
 	lookAlikes = strings.NewReplacer("o", "0", "i", "1", "l", "1")
 )
+
+var errNoPhrase = errors.New("a recovery phrase is " + phrasePrefix + " and then seven groups of five letters and digits")
 
 // NewPhrase returns a phrase that nobody else has.
 func NewPhrase() (p Phrase) {
@@ -57,13 +64,25 @@ func (p Phrase) digits() string {
 	return crockford.EncodeToString(p[:]) + crockford.EncodeToString(sum[:])[:phraseCheck]
 }
 
-// ParsePhrase is the inverse of Text. It ignores case, spaces and dashes. Its errors never quote the text.
-func ParsePhrase(text string) (p Phrase, err error) {
-	isGap := func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Dash, r) }
-	digits, found := strings.CutPrefix(strings.Join(strings.FieldsFunc(strings.ToLower(text), isGap), ""), phrasePrefix)
-	if !found || len(digits) != phraseDigits+phraseCheck {
-		return p, errors.New("a recovery phrase is " + phrasePrefix + " and then seven groups of five letters and digits")
+// ParsePhrase is the inverse of Text. It goes by the letters and digits alone, in either case. Its errors never quote the text.
+func ParsePhrase(text string) (Phrase, error) {
+	text = strings.TrimFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	if len(text) > maxPhraseText {
+		return Phrase{}, errors.New("the text is too long for a recovery phrase; give only the phrase")
 	}
+	digits, found := bytes.CutPrefix(symbols(nil, []byte(text), 0, singleBytes, len(text)), []byte(phraseLetters))
+	isForeign := func(r rune) bool { return r > unicode.MaxASCII && unicode.IsLetter(r) }
+	if !found || len(digits) != phraseDigits+phraseCheck || strings.ContainsFunc(text, isForeign) {
+		return Phrase{}, errNoPhrase
+	}
+	p, err := parseDigits(string(digits))
+	if err == nil && !ContainsSeed([]byte(text)) { // no text may work as the root key that an import would publish
+		return Phrase{}, errNoPhrase
+	}
+	return p, err
+}
+
+func parseDigits(digits string) (p Phrase, err error) {
 	digits = lookAlikes.Replace(digits)
 	if _, err := crockford.Decode(p[:], []byte(digits[:phraseDigits])); err != nil || p.digits() != digits {
 		return Phrase{}, errors.New("the recovery phrase has a mistake; check each letter and digit")

@@ -81,6 +81,11 @@ func TestAPhraseSurvivesHandwritingAndShowsEachSlip(t *testing.T) {
 	if got, err := keys.ParsePhrase(written); got != phrase {
 		t.Fatalf("%q: %v", written, err)
 	}
+	for _, given := range []string{"\ufeff" + text, strings.Replace(text, "_", " ", 1), strings.Replace(text, "_", "-", 1), `"Auditmesh` + text[9:] + `".`} {
+		if got, err := keys.ParsePhrase(given); got != phrase {
+			t.Errorf("%q: %v", given, err)
+		}
+	}
 	for at := prefix; at < len(text); at++ {
 		for _, slip := range "0123456789abcdefghjkmnpqrstuvwxyzé" {
 			wrong := text[:at] + string(slip) + text[at+1:]

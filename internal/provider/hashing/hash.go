@@ -30,6 +30,8 @@ type Config struct {
 	ProgressFile string
 	// Ignore lists files to leave out, such as the inventory being written.
 	Ignore []string
+	// AllowUnsearched serves also the files with a part that the search for secret keys cannot unpack.
+	AllowUnsearched bool
 	// Workers is how many files are read at once.
 	Workers int
 	// Item receives each distinct item once it can be served. Failed receives
@@ -121,6 +123,9 @@ func (h *hasher) file(ctx context.Context, o storage.Original) error {
 	defer tree.Discard()
 	if errors.Is(err, intake.ErrSecretKey) {
 		return h.withhold(ctx, id, o)
+	} else if errors.Is(err, intake.ErrUnknownPacking) {
+		h.fail(o, fmt.Errorf("%w; unpack it, or give --allow-unsearched if you know that it has none", err))
+		return nil
 	} else if err != nil {
 		if ctx.Err() == nil {
 			h.fail(o, err)
@@ -153,11 +158,17 @@ func (h *hasher) hash(ctx context.Context, o storage.Original) (mesh.ItemID, sto
 	if err := catalog.CheckSize(o.Size); err != nil {
 		return mesh.ItemID{}, storage.ScratchFile{}, err
 	}
+	hash := intake.HashStrictly
+	if h.AllowUnsearched {
+		hash = intake.Hash
+	} else if err := intake.CheckName(o.Name); err != nil {
+		return mesh.ItemID{}, storage.ScratchFile{}, err
+	}
 	data, err := h.Store.Read(ctx, o)
 	if err != nil {
 		return mesh.ItemID{}, storage.ScratchFile{}, err
 	}
-	id, tree, err := storage.HashToScratch(h.Store, intake.Hash, storage.Interruptible(ctx, data), o.Size)
+	id, tree, err := storage.HashToScratch(h.Store, hash, storage.Interruptible(ctx, data), o.Size)
 	return id, tree, errors.Join(err, data.Close())
 }
 

@@ -32,3 +32,9 @@ func status(path string, _ fs.FileInfo) (changedAt int64, inode uint64) {
 	}
 	return times.Changed, uint64(file.FileIndexHigh)<<32 | uint64(file.FileIndexLow)
 }
+
+// Birth returns nothing on Windows.
+func Birth(string) string { return "" }
+
+// FileSystem returns nothing on Windows, which has no bind mounts.
+func FileSystem(string) string { return "" }

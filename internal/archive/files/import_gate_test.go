@@ -1,0 +1,82 @@
+package files_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/guard"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
+)
+
+func TestNothingSignsAnInterruptedImportOfAFolderThatIsNowPrivate(t *testing.T) {
+	t.Parallel()
+	for name, next := range map[string]func(w *ward){
+		"a private import": func(w *ward) { w.deposit(); w.want(bothSecrets) },
+		"one under another name": func(w *ward) {
+			how := w.how()
+			how.As = "/deposits/ward"
+			must(files.Import(t.Context(), w.Archive, w.dir, how))
+		},
+		"one that fails, and then place": func(w *ward) { must(0, guard.Note(w.Dir, "trial", w.dir)); w.place() },
+		"one that fails, and then the same import": func(w *ward) {
+			must(0, guard.Note(w.Dir, "trial", w.dir))
+			if got := w.Reimport(); got.NewItems != 1 {
+				t.Errorf("the import says %+v", got)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(t)
+			w.Write("zebra", []byte("for anyone"))
+			if importUntil(t, w.Archive, w.Data, 3) || !must(names.HasInterruptedImport(w.Archive)) {
+				t.Fatal("the import left no draft")
+			}
+			next(w)
+			w.wantNothingInTheClear()
+		})
+	}
+}
+
+func TestADryRunListsTheFilesOfAnInterruptedImport(t *testing.T) {
+	t.Parallel()
+	w := newWard(t)
+	w.Write("open/a", []byte("read before the interruption"))
+	w.Write("other/b", []byte("new"))
+	if importUntil(t, w.Archive, w.DataPath("open"), 1) {
+		t.Fatal("the import finished")
+	}
+	for _, c := range []struct {
+		root, group string
+		want        []string
+	}{
+		{"ward", "trial", []string{w.DataPath("open/a")}},
+		{"open", "", []string{w.DataPath("open/a")}},
+		{"other", "", []string{w.DataPath("open/a"), w.DataPath("other/b")}},
+	} {
+		got := must(files.Import(t.Context(), w.Archive, w.DataPath(c.root), files.Importing{DryRun: true, Private: c.group, Member: w.ada}))
+		if !slices.Equal(got.Opened.First, c.want) {
+			t.Errorf("a dry run of %s lists %q, want %q", c.root, got.Opened.First, c.want)
+		}
+	}
+}
+
+func TestAFileThatCannotBeSearchedIsImportedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 0)
+	rar := []byte("Rar!\x1a\x07\x01\x00 packed")
+	f.Write("backup.rar", rar)
+	f.Write("backup.7z.002", []byte("more of an archive"))
+	f.Write("with-key.rar", append(rar, must(os.ReadFile(f.KeyPath))...))
+	for _, step := range []struct {
+		allow            bool
+		refused, created uint64
+	}{{false, 3, 0}, {true, 1, 2}, {false, 1, 0}} {
+		got := must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{AllowUnsearched: step.allow}))
+		if uint64(got.Refused.Count) != step.refused || got.NewItems != step.created {
+			t.Errorf("step %+v gives %+v", step, got)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	slashed "path"
+	"slices"
+	"strings"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/guard"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+)
+
+// Any edit signs the drafts before it, such as that of an import which was interrupted. If a folder has become
+// private since such an import read it, the draft is given up. No command has confirmed it, so that loses only its hashing.
+
+// Public is in the command of an import that was told to take private folders too.
+const Public = " --public"
+
+// GuardOf returns what knows the archive's private folders, by the names that its folder has read.
+func GuardOf(a *archive.Archive) (*guard.Guard, error) {
+	s, err := load(a)
+	if err != nil {
+		return nil, err
+	}
+	return s.guard()
+}
+
+// Guard is GuardOf for the names that an edit began with.
+func (e *Edit) Guard() (*guard.Guard, error) { return e.from.guard() }
+
+func (s *state) guard() (*guard.Guard, error) {
+	g, err := guard.Load(s.archive.Dir)
+	for folder, m := range s.current.marks() {
+		g.Add(m.Group, append(m.Sources, folder)...)
+	}
+	return g, err
+}
+
+// withoutPrivateDrafts deletes the drafts that would publish a file of a private folder, and returns the state after that.
+func (s *state) withoutPrivateDrafts(ctx context.Context, own *ownEdit) (*state, error) {
+	drafts := slices.DeleteFunc(slices.Concat(s.unsigned, s.displaced()), own.is)
+	if len(drafts) == 0 {
+		return s, nil
+	}
+	g, err := s.guard()
+	if err != nil {
+		return nil, err
+	}
+	var deleted bool
+	for _, h := range drafts {
+		folder, err := s.privateFolderIn(ctx, h, g)
+		if err != nil {
+			return nil, err
+		} else if folder == "" {
+			continue
+		}
+		if err := h.remove(s.archive); err != nil {
+			return nil, err
+		}
+		deleted = true
+		s.archive.Warn(fmt.Sprintf("%q was never signed and is given up, since it has read the private folder %q in the clear", h.newest().Command, folder))
+	}
+	if deleted {
+		return load(s.archive)
+	}
+	return s, nil
+}
+
+// privateFolderIn returns a private folder of which a draft that no change has had would publish a file, or nothing.
+func (s *state) privateFolderIn(ctx context.Context, h *head, g *guard.Guard) (private string, err error) {
+	command := strings.TrimSuffix(strings.TrimSuffix(h.newest().Command, overtakenMark), " --manifest")
+	if g.IsEmpty() || h.draft.seenIn.Seq != 0 || strings.HasSuffix(command, Public) {
+		return "", nil
+	}
+	var last string
+	err = s.plainFilesOf(ctx, h, func(f File) error {
+		if folder := slashed.Dir(f.LocalPath(s.archive)); folder != last {
+			last = folder
+			private, _ = g.Around(folder)
+		}
+		if private != "" {
+			return errPrivateFound
+		}
+		return nil
+	})
+	if errors.Is(err, errPrivateFound) || errors.Is(err, nametree.ErrDamaged) { // a draft that cannot be read cannot be signed either
+		err = nil
+	}
+	return private, err
+}
+
+var errPrivateFound = errors.New("a private file is found")
+
+// plainFilesOf visits the files in the clear that a draft has recorded, and whose items the catalog lacks.
+func (s *state) plainFilesOf(ctx context.Context, h *head, visit func(File) error) error {
+	if h.draft.kind != kindImport && h.draft.kind != kindInterrupted {
+		return nil
+	}
+	before, after := h.trees(s.archive)
+	return diffVersions(before, after, func(_ string, _, is []File) error {
+		for _, f := range is {
+			if !f.IsRegular() || f.Private || f.Revision != h.revision {
+				continue
+			}
+			if _, listed, err := s.archive.Version.Item(f.ID); err != nil {
+				return err
+			} else if !listed {
+				return visit(f)
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// UnsignedInTheClear visits the files that the edit's Commit would make public for the drafts before it.
+// private, unless empty, is a folder on disk that is about to be marked.
+func (e *Edit) UnsignedInTheClear(ctx context.Context, private string, visit func(File)) error {
+	s := *e.from
+	if len(s.unsigned) == 0 {
+		return nil
+	}
+	g := new(guard.Guard)
+	if private != "" {
+		g.Add("any", guard.Marks(private)...)
+	}
+	s.unsigned = nil
+	for _, h := range e.from.unsigned {
+		if folder, err := s.privateFolderIn(ctx, h, g); err != nil {
+			return err
+		} else if folder == "" {
+			s.unsigned = append(s.unsigned, h)
+		}
+	}
+	return s.newFiles(ctx, func(f File) error {
+		_, listed, err := s.archive.Version.Item(f.ID)
+		if !listed && !f.Private {
+			visit(f)
+		}
+		return err
+	})
+}

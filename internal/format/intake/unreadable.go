@@ -1,0 +1,39 @@
+package intake
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrUnknownPacking means that a file has no secret where the search could look, but has a part that it could not unpack.
+var ErrUnknownPacking = errors.New("it cannot be searched for secret keys")
+
+// cannotRead notes such a part. The search goes on, since a secret elsewhere counts for more.
+func (s *search) cannotRead(what string) {
+	if s.unread == nil {
+		s.unread = fmt.Errorf("%w, since it has %s", ErrUnknownPacking, what)
+	}
+}
+
+// unreadableFormats are known only by their signatures. Other files have those by chance or as text,
+// so they count only at the start of a file. The longer ones count also where a file may begin in a tar file.
+func unreadableFormats() (all []format) {
+	const long = 6
+	for _, known := range []struct{ signature, name string }{
+		{"Rar!\x1a\x07", "a RAR archive"},
+		{"MSCF\x00\x00\x00\x00", "a cabinet archive"},
+		{"\x89LZO\x00\r\n", "lzop's compression"},
+		{"LZIP\x01", "lzip's compression"},
+		{"\x02\x21\x4c\x18", "lz4's legacy format"},
+		{"\x1f\x9d\x90", "the compression of .Z files"},
+		{"hsqs", "a SquashFS image"},
+	} {
+		all = append(all, format{signature: []byte(known.signature), unpack: func(m *member) bool {
+			if at := m.position(); at == 0 || at%tarBlock == 0 && len(known.signature) >= long {
+				m.outer.cannotRead(known.name)
+			}
+			return false
+		}})
+	}
+	return all
+}
