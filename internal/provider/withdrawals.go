@@ -28,7 +28,7 @@ func (s *Server) FollowWithdrawals(ctx context.Context, v withdrawn.Verdict) err
 		return !fault.IsMissing(err) || s.identify(ctx) != nil
 	})
 	state := s.withdrawn.State()
-	if state.Notices == 0 {
+	if len(state.Items)+len(state.Shards) == 0 {
 		return err
 	}
 	if s.fetched != nil {
@@ -41,12 +41,14 @@ func (s *Server) FollowWithdrawals(ctx context.Context, v withdrawn.Verdict) err
 // IsWithdrawn reports whether the daemon refuses downloads of an item or shard, because of a takedown.
 func (s *Server) IsWithdrawn(id mesh.ItemID) bool { return s.withdrawn.Refuses(id, false) }
 
-// recallWithdrawals keeps a restart from serving withdrawn bytes until the auditors can be reached.
+// recallWithdrawals keeps a restart from serving withdrawn bytes, even with another genesis or none.
 func (s *Server) recallWithdrawals() {
 	var saved withdrawn.State
 	if err := s.readNote(withdrawnNote, &saved); err != nil {
 		s.config.Log.Warn("cannot recall what the archive has withdrawn, and will ask the auditors again", "error", err)
 	} else if a := s.config.Authority; a != nil && a.meshID == saved.Mesh {
 		s.withdrawn.Resume(saved)
+	} else if len(saved.Items)+len(saved.Shards) > 0 {
+		s.withdrawn.Resume(saved.ForAnotherMesh())
 	}
 }

@@ -5,28 +5,27 @@
 //	                         a withdrawn item             a shard with its bytes, which is no longer placed here
 //	downloads and jobs end   when that is adopted         when that takes force, since readers of the stripe's other items may go by an older catalog
 //	challenges end           once an epoch has been audited without the copy
+//
+// Nothing is ever forgotten: a copy that the store lacks today may come back with its disk, or from a backup.
 package withdrawn
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// awaitedFor is how long after its notice a shard may still come to this daemon, by a rebuild or a move. Its stripe is listed until the other items are safe.
-const awaitedFor = 30 * 24 * time.Hour
-
 // A Verdict is what a List needs of one.
 type Verdict struct {
 	// These are versions of the catalog: the newest that it adopts, that of the epoch after its own, and the one that was audited in its own.
 	Adopted, InForce, Audited uint64
-	Now                       time.Time
 	// Records are those of the adopted version, and Placed says which of some items that places on this provider.
 	Records catalog.RecordReader
 	Placed  func(context.Context, []mesh.ItemID) (map[mesh.ItemID]bool, error)
@@ -41,16 +40,33 @@ type State struct {
 	Adopted uint64 `json:"adopted"`
 	InForce uint64 `json:"in_force"`
 	Audited uint64 `json:"audited"`
-	// Items has all withdrawn items, and Shards the withdrawn shards that the store has. Each has the
-	// version from which it is known not to be placed here, or 0 if it is placed.
+	// Items and Shards have all that were withdrawn. Each has the version from which it is not placed here, or 0 if it is placed.
+	// The items that another mesh has withdrawn are among the shards, since this mesh may place them.
 	Items  map[mesh.ItemID]uint64 `json:"items"`
 	Shards map[mesh.ItemID]uint64 `json:"shards"`
-	// Awaited has the shards of recent notices that the store lacks, each with the time until which it is looked for.
-	Awaited map[mesh.ItemID]time.Time `json:"awaited,omitempty"`
+	// Watched has the shards that the store may have. Only for those does the List ask whether they are placed.
+	// It is nil in the state of an earlier release, whose Shards has only the ones that were stored.
+	Watched map[mesh.ItemID]bool `json:"watched"`
+}
+
+// ForAnotherMesh returns the state with which a daemon begins to follow a new genesis. It refuses what it refused before, unless that mesh places it here.
+func (s State) ForAnotherMesh() State {
+	const always = 1 // the first version of any catalog
+	next := State{InForce: always, Audited: always, Shards: copyOf(s.Shards), Watched: map[mesh.ItemID]bool{}}
+	maps.Copy(next.Shards, s.Items)
+	for id, since := range next.Shards {
+		next.Shards[id], next.Watched[id] = min(since, always), true
+	}
+	return next
 }
 
 // A List is safe for concurrent use, but for Follow. The zero value refuses nothing.
-type List struct{ state atomic.Pointer[State] }
+type List struct {
+	state atomic.Pointer[State]
+	// met has the shards that the next verdict is to be asked about, since a reader wanted them or they have just been stored.
+	// The value is true for the latter, which are served until then.
+	met sync.Map
+}
 
 // State returns the newest.
 func (l *List) State() State {
@@ -61,7 +77,15 @@ func (l *List) State() State {
 }
 
 // Resume goes on from a saved state.
-func (l *List) Resume(s State) { l.state.Store(&s) }
+func (l *List) Resume(s State) {
+	if s.Watched == nil { // so the notices are read again
+		s.Notices, s.Watched = 0, map[mesh.ItemID]bool{}
+		for id := range s.Shards {
+			s.Watched[id] = true
+		}
+	}
+	l.state.Store(&s)
+}
 
 // Has reports whether an item has been withdrawn.
 func (l *List) Has(id mesh.ItemID) bool {
@@ -75,11 +99,34 @@ func (l *List) Refuses(id mesh.ItemID, mayBeChallenge bool) bool {
 	if s == nil {
 		return false
 	}
-	item, shard := s.Items[id], s.Shards[id]
-	if since := max(item, shard); mayBeChallenge {
-		return since > 0 && since <= s.Audited
+	item, shard, upTo := s.Items[id], s.Shards[id], s.InForce
+	if mayBeChallenge {
+		upTo = s.Audited
 	}
-	return item > 0 || shard > 0 && shard <= s.InForce
+	if item > 0 && (!mayBeChallenge || item <= upTo) {
+		return true
+	} else if shard == 0 || shard > upTo {
+		return false
+	}
+	arrived, met := l.met.Load(id)
+	if !met && !s.Watched[id] {
+		l.met.LoadOrStore(id, false)
+	}
+	return arrived != true
+}
+
+// RefusesJob reports whether no job may have an item or shard as its input. One that
+// only another mesh has withdrawn, and that the store lacks, comes from this mesh's holders or not at all.
+func (l *List) RefusesJob(id mesh.ItemID) bool {
+	return l.Refuses(id, false) && (l.Has(id) || l.State().Watched[id])
+}
+
+// Arrived notes that the store has just been given a copy. A withdrawn shard may come by a rebuild
+// or a move, since its stripe is listed until the other items are safe, and its sender reads it back.
+func (l *List) Arrived(id mesh.ItemID) {
+	if _, withdrawn := l.State().Shards[id]; withdrawn {
+		l.met.Store(id, true)
+	}
 }
 
 // Follow takes in a verdict. mayStore reports false only for an item that the store surely lacks.
@@ -89,7 +136,13 @@ func (l *List) Follow(ctx context.Context, v Verdict, mayStore func(mesh.ItemID)
 	if v.Adopted < next.Adopted {
 		return nil
 	}
-	if v.Adopted > next.Adopted {
+	met := map[mesh.ItemID]bool{}
+	l.met.Range(func(id, arrived any) bool { met[id.(mesh.ItemID)] = arrived.(bool); return true })
+	if v.Adopted > next.Adopted || len(met) > 0 || next.Notices == 0 && len(next.Items) > 0 {
+		next.Items, next.Shards, next.Watched = copyOf(next.Items), copyOf(next.Shards), copyOf(next.Watched)
+		for id := range met {
+			next.Watched[id] = true
+		}
 		if err = next.readNotices(v); err == nil {
 			err = next.checkShards(ctx, v, mayStore)
 		}
@@ -97,52 +150,46 @@ func (l *List) Follow(ctx context.Context, v Verdict, mayStore func(mesh.ItemID)
 	if err == nil { // otherwise a shard may have been placed again
 		next.Adopted, next.InForce, next.Audited = v.Adopted, v.InForce, v.Audited
 	}
-	l.Resume(next)
+	l.state.Store(&next)
+	for id, arrived := range met {
+		if err == nil {
+			l.met.CompareAndDelete(id, arrived)
+		}
+	}
 	return err
 }
 
 func (s *State) readNotices(v Verdict) error {
-	for first := s.Notices; ; s.Notices++ {
+	for ; ; s.Notices++ {
 		notice, found, err := withdrawal.Get(v.Records, s.Notices+1)
 		if !found {
 			return err
 		}
-		if s.Notices == first {
-			s.Items, s.Awaited = copyOf(s.Items), copyOf(s.Awaited)
-		}
 		for _, id := range notice.Items {
-			s.Items[id] = v.Adopted
+			s.Items[id] = cmp.Or(s.Items[id], v.Adopted)
 		}
 		for _, id := range notice.Shards {
-			s.Awaited[id] = notice.Time.Add(awaitedFor)
+			if _, known := s.Shards[id]; !known {
+				s.Shards[id], s.Watched[id] = v.Adopted, true
+			}
 		}
 	}
 }
 
-// checkShards takes up the shards that have come, forgets those that have been pruned, and asks about the others. An undo can place one again.
+// checkShards asks which of the watched shards are placed here, since an undo can place one again. It stops watching those that are neither placed nor stored.
 func (s *State) checkShards(ctx context.Context, v Verdict, mayStore func(mesh.ItemID) bool) error {
-	s.Shards, s.Awaited = copyOf(s.Shards), copyOf(s.Awaited)
-	maps.DeleteFunc(s.Awaited, func(id mesh.ItemID, until time.Time) bool {
-		if mayStore(id) {
-			s.Shards[id] = 0
-			return true
-		}
-		return v.Now.After(until)
-	})
-	if len(s.Shards) == 0 {
+	maps.DeleteFunc(s.Watched, func(id mesh.ItemID, _ bool) bool { return s.Shards[id] > 0 && !mayStore(id) })
+	if len(s.Watched) == 0 {
 		return nil
 	}
-	placed, err := v.Placed(ctx, slices.Collect(maps.Keys(s.Shards)))
+	placed, err := v.Placed(ctx, slices.Collect(maps.Keys(s.Watched)))
 	if err != nil {
 		return err
 	}
-	for id, since := range s.Shards {
-		switch {
-		case placed[id]:
+	for id := range s.Watched {
+		if placed[id] {
 			s.Shards[id] = 0
-		case !mayStore(id):
-			delete(s.Shards, id)
-		case since == 0:
+		} else if s.Shards[id] == 0 {
 			s.Shards[id] = v.Adopted
 		}
 	}
