@@ -53,7 +53,8 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	defer sorter.Close()
 	listed := new(Listed)
 	var d catalog.Draft
-	copying, err := a.readInventory(ctx, r, how, sorter, &d, listed)
+	var records []recordRow
+	copying, err := a.readInventory(ctx, r, how, sorter, &d, &records, listed)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +69,7 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 			return nil, err
 		}
 	}
-	if err := leaveOutListed(&d, a.Version); err != nil {
+	if err := cmp.Or(a.carry(records, &d), leaveOutListed(&d, a.Version)); err != nil {
 		return nil, err
 	}
 	if copying {
@@ -110,8 +111,8 @@ func (a *Archive) ImportInventory(ctx context.Context, r io.Reader, how Inventor
 	return listed, added
 }
 
-// readInventory checks and sorts the rows, and reports whether any copy is still to be made. Stripes and layouts go to d.
-func (a *Archive) readInventory(ctx context.Context, r io.Reader, how Inventory, sorter *inventory.Sorter, d *catalog.Draft, listed *Listed) (copying bool, err error) {
+// readInventory checks and sorts the rows, and reports whether any copy is still to be made. Stripes and layouts go to d, and other records to records.
+func (a *Archive) readInventory(ctx context.Context, r io.Reader, how Inventory, sorter *inventory.Sorter, d *catalog.Draft, records *[]recordRow, listed *Listed) (copying bool, err error) {
 	from := how.Provider
 	if from != "" {
 		if _, err := a.Provider(from); err != nil {
@@ -132,10 +133,10 @@ func (a *Archive) readInventory(ctx context.Context, r io.Reader, how Inventory,
 		}
 		switch {
 		case row.Stripes != "" && from != "":
-			return fmt.Errorf("it has a stripe or a layout, which no inventory from provider %q may list", from)
+			return fmt.Errorf("it has a stripe, a layout or a record, which no inventory from provider %q may list", from)
 		case row.Stripes != "":
 			listed.Rows++
-			return cmp.Or(ctx.Err(), readStripesRow(row, d, sorter))
+			return cmp.Or(ctx.Err(), readStripesRow(row, d, sorter, records))
 		case name == "":
 			return errors.New("it names no provider; add one, or give --provider")
 		case p == nil:
@@ -201,7 +202,8 @@ func (a *Archive) mergeListed(it catalog.Item, listed *Listed) (merged catalog.I
 }
 
 // ExportInventory writes every placement as CSV or JSON Lines, by rising item ID.
-// If any assigned copy is not due yet, a further column says which. If there are stripes, another has those and the layouts.
+// If any assigned copy is not due yet, a further column says which. If there are stripes or other records
+// that an archive needs to start again, another has those.
 func (a *Archive) ExportInventory(w io.Writer, asJSON bool) error {
 	providers, now, anyCopying := a.Version.Providers(), a.Epoch(), false
 	for _, p := range providers {
@@ -216,13 +218,20 @@ func (a *Archive) ExportInventory(w io.Writer, asJSON bool) error {
 	if err != nil {
 		return err
 	}
+	var records []inventory.Row
+	if err := eachCarried(a.Version, func(r recordRow) error { records = append(records, r.row()); return nil }); err != nil {
+		return err
+	}
 	out := inventory.NewWriter(w, asJSON)
-	if coded {
+	if coded || len(records) > 0 {
 		out = inventory.NewStripesWriter(w, asJSON)
 	} else if anyCopying {
 		out = inventory.NewCopyingWriter(w, asJSON)
 	}
-	if err := exportStripes(out, a.Version); err != nil {
+	for _, row := range records {
+		err = cmp.Or(err, out.WriteRow(row))
+	}
+	if err := cmp.Or(err, exportStripes(out, a.Version), exportDropped(out, a.Version)); err != nil {
 		return err
 	}
 	err = a.Version.Items(func(it catalog.Item) error {

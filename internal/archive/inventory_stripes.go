@@ -2,8 +2,11 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive/inventory"
@@ -15,6 +18,13 @@ import (
 // Their last cell is one of these words, and then a stripe or a layout in base64. A stripe's row has its first shard.
 const stripeCell, layoutCell = "stripe:", "layout:"
 
+// maxLayoutRow is the most extents in a layout's row, which keeps it well under inventory.MaxLine. A longer layout has
+// a row for each of its records, as do those of dropped items. The row with itemCell then lists the item itself.
+const (
+	maxLayoutRow = 512
+	itemCell     = "item:"
+)
+
 func exportStripes(out *inventory.Writer, v *catalog.Version) error {
 	return stripe.Each(v, func(_ stripe.ID, s stripe.Stripe) error {
 		return out.WriteRow(inventory.Row{ID: s.Shards[0], Size: s.ShardSize(), Stripes: stripeCell + base64.RawURLEncoding.EncodeToString(s.Encode())})
@@ -24,15 +34,41 @@ func exportStripes(out *inventory.Writer, v *catalog.Version) error {
 func exportLayouts(out *inventory.Writer, v *catalog.Version, it catalog.Item) error {
 	layouts, err := stripe.Layouts(v, it.ID, it.Size)
 	for _, l := range layouts {
-		if err == nil {
-			err = out.WriteRow(inventory.Row{ID: it.ID, Size: it.Size, Stripes: layoutCell + base64.RawURLEncoding.EncodeToString(l.Encode())})
+		if len(l) <= maxLayoutRow {
+			err = cmp.Or(err, out.WriteRow(inventory.Row{ID: it.ID, Size: it.Size, Stripes: layoutCell + base64.RawURLEncoding.EncodeToString(l.Encode())}))
+			continue
 		}
+		var d catalog.Draft
+		stripe.PutLayout(&d, it.ID, l)
+		for _, key := range slices.SortedFunc(maps.Keys(d.Records), func(x, y catalog.RecordKey) int { return bytes.Compare(x.ID[:], y.ID[:]) }) {
+			err = cmp.Or(err, out.WriteRow(recordRow{key: key, value: d.Records[key]}.row()))
+		}
+		err = cmp.Or(err, out.WriteRow(inventory.Row{ID: it.ID, Size: it.Size, Stripes: itemCell}))
 	}
 	return err
 }
 
-// readStripesRow adds a row's stripe or layout to a draft, and its items to the sorter.
-func readStripesRow(row inventory.Row, d *catalog.Draft, sorter *inventory.Sorter) error {
+// exportDropped writes the layouts of the items that are not listed. Only by those does an archive know which stripes still have their bytes.
+func exportDropped(out *inventory.Writer, v *catalog.Version) error {
+	var prefix []byte
+	var listed bool
+	return v.Records(catalog.LayoutKind, nil, func(id catalog.RecordID, value []byte) error {
+		key := catalog.RecordKey{Kind: catalog.LayoutKind, ID: id}
+		if next := stripe.ItemPrefix(key); !bytes.Equal(next, prefix) {
+			prefix, listed = next, false
+			if err := v.ItemsWithPrefix(prefix, func(catalog.Item) error { listed = true; return nil }); err != nil {
+				return err
+			}
+		}
+		if listed {
+			return nil
+		}
+		return out.WriteRow(recordRow{key: key, value: value}.row())
+	})
+}
+
+// readStripesRow adds a row's stripe or layout to a draft, and its items to the sorter. Any other record goes to records.
+func readStripesRow(row inventory.Row, d *catalog.Draft, sorter *inventory.Sorter, records *[]recordRow) error {
 	word, text, _ := strings.Cut(row.Stripes, ":")
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	switch {
@@ -49,6 +85,18 @@ func readStripesRow(row inventory.Row, d *catalog.Draft, sorter *inventory.Sorte
 			}
 		}
 		return nil
+	case row.Stripes == itemCell:
+		return sorter.AddUnheld(row)
+	case word+":" == recordCell:
+		r, sound := decodeRecordRow(row, data)
+		if !sound {
+			break
+		} else if r.key.Kind == catalog.LayoutKind {
+			d.SetRecord(r.key, r.value)
+		} else {
+			*records = append(*records, r)
+		}
+		return nil
 	case word+":" == layoutCell:
 		l, err := stripe.DecodeLayout(data)
 		if err != nil || l.Length() != stripe.StoredSize(row.Size) {
@@ -57,7 +105,7 @@ func readStripesRow(row inventory.Row, d *catalog.Draft, sorter *inventory.Sorte
 		stripe.PutLayout(d, row.ID, l)
 		return sorter.AddUnheld(row)
 	}
-	return fmt.Errorf("%.40q is not a stripe or a layout as 'archive export' writes them", row.Stripes)
+	return fmt.Errorf("%.40q is not a stripe or a layout, or another record, as 'archive export' writes them", row.Stripes)
 }
 
 // leaveOutListed takes from a draft the records that a version has already.

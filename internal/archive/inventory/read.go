@@ -35,7 +35,7 @@ type Row struct {
 	Size     uint64
 	Provider string // empty if the file does not say
 	Copying  bool   // the copy is still to be made
-	// Stripes, unless it is empty, has a stripe or a layout in place of a copy.
+	// Stripes, unless it is empty, has a stripe, a layout or another record in place of a copy.
 	Stripes string
 }
 

@@ -42,21 +42,20 @@ type Dropped struct {
 //
 // While a pack of the newest snapshot is missing, an item may have names that cannot be read, so Drop takes only IDs.
 func Drop(ctx context.Context, a *archive.Archive, names ...string) (*Dropped, error) {
-	return dropNames(ctx, a, names, false)
+	return newDrop(false).run(ctx, a, names)
 }
 
 // DropFolders is Drop, in which a path stands for every version of everything at and under it.
 func DropFolders(ctx context.Context, a *archive.Archive, names ...string) (*Dropped, error) {
-	return dropNames(ctx, a, names, true)
+	return newDrop(true).run(ctx, a, names)
 }
 
-func dropNames(ctx context.Context, a *archive.Archive, names []string, recursive bool) (*Dropped, error) {
-	d := newDrop(recursive)
+func (d *drop) run(ctx context.Context, a *archive.Archive, names []string) (*Dropped, error) {
 	return &d.report, Change(ctx, a, func(e *Edit) error {
 		if err := d.apply(e, names); err != nil {
 			return err
 		}
-		command := dropCommand(e.next.draft.names, recursive)
+		command := d.command(e.next.draft.names)
 		if !d.takesSigned && d.report.Items == 0 && e.from.hasInterruptedImport() {
 			return d.takeBack(ctx, command)
 		}
@@ -68,13 +67,17 @@ func dropNames(ctx context.Context, a *archive.Archive, names []string, recursiv
 	})
 }
 
-// dropCommand describes a drop of IDs and absolute paths. Different drops get different texts, since a command
+// command describes a drop of IDs and absolute paths. Different drops get different texts, since a command
 // with the same text passes for a repeat. A digest stands for a list, which may be long.
-func dropCommand(names []string, recursive bool) string {
-	if recursive {
-		return describe("drop --recursive ", names)
+func (d *drop) command(names []string) string {
+	words := dropWord
+	if d.now {
+		words = dropNowWords
 	}
-	return describe("drop ", names)
+	if d.recursive {
+		words += "--recursive "
+	}
+	return describe(words, names)
 }
 
 func describe(command string, names []string) string {
@@ -102,7 +105,7 @@ func (d *drop) takeBack(ctx context.Context, command string) error {
 // A drop works out what one call of Drop takes away.
 type drop struct {
 	*Edit
-	recursive bool
+	recursive, now bool
 	// again means that the drop was displaced, and is being tested afresh. What has gone meanwhile is then no error.
 	again  bool
 	paths  map[string]bool

@@ -115,8 +115,8 @@ func (p *Packer) Convert(ctx context.Context, folder string) error {
 }
 
 // A Chooser returns some items that are to get a new stripe of one code, or none. It goes by the archive's version, and is
-// told the longest stripe that can be written now. It must return no item twice.
-type Chooser func(capacity func(stripe.Code) uint64) (stripe.Code, []Item, error)
+// told the longest stripe that can be written now, and on how many homes. It must return no item twice.
+type Chooser func(capacity func(stripe.Code) uint64, homes int) (stripe.Code, []Item, error)
 
 // Repack packs the items that each call of next returns, in their order, until that returns none.
 func (p *Packer) Repack(ctx context.Context, next Chooser) error {
@@ -125,7 +125,7 @@ func (p *Packer) Repack(ctx context.Context, next Chooser) error {
 		if err != nil {
 			return nil, nil, err
 		}
-		code, items, err := next(w.capacity)
+		code, items, err := next(w.capacity, w.sender.Homes())
 		if err != nil || len(items) == 0 {
 			return nil, nil, err
 		}

@@ -3,6 +3,7 @@ package repack
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 )
@@ -15,11 +16,30 @@ const (
 	// Short stripes are joined once that makes the longest of them half as long again, so each byte
 	// is rewritten only a few times however often small deposits come. Below cheapToJoin bytes they always are.
 	cheapToJoin = 64 << 20
+	// deadFor is how long the bytes of a dropped item may stay in a stripe, however few they are. So drops rewrite a stripe at most that often.
+	deadFor = 30 * 24 * time.Hour
 )
 
 // isWasteful reports whether a stripe is to be written anew without its dead bytes. With every, any are too many.
 func (u *use) isWasteful(every bool) bool {
-	return u.needed > 0 && !u.part && u.hasDead() && (every || u.tainted() || u.named || (u.all-u.needed)*deadShare >= u.all)
+	return u.needed > 0 && !u.part && u.hasDead() && (every || u.tainted() || u.named || u.overdue || (u.all-u.needed)*deadShare >= u.all)
+}
+
+// codeFor returns the code with which the stripe is to be written anew, on so many homes. That is its own, if it fits or if nothing else will do.
+//
+// Dead bytes must go even from a mesh that has shrunk. The new stripe then keeps the number of spare shards, and has fewer data
+// shards, if that takes at most twice the space. Otherwise a withdrawn stripe gets the code that the archive has stated.
+func (u *use) codeFor(homes int, stated stripe.Code) stripe.Code {
+	own := u.code
+	fewer := stripe.Code{K: own.K - (own.N - homes), N: homes}
+	switch {
+	case own.N <= homes || !u.hasDead():
+	case fewer.K >= 1 && fewer.N*own.K <= 2*own.N*fewer.K:
+		return fewer
+	case u.withdrawn && stated.N > 0 && stated.N <= homes:
+		return stated
+	}
+	return own
 }
 
 func (u *use) isShort(capacity uint64) bool {

@@ -25,7 +25,7 @@ func (w *world) wantReadable() {
 	}
 }
 
-// 'drop --now' of a path leaves no mark, so only the order of the two stripes finishes it. The sizes give them other IDs.
+// A plain drop of a path leaves no mark, so after a purge only the order of the two stripes finishes it. The sizes give them other IDs.
 func TestALaterDropDoesNotTakeBackAPurge(t *testing.T) {
 	t.Parallel()
 	for size := 2000; size < 2006; size++ {

@@ -200,7 +200,7 @@ func (r *run) withoutWaiting(uses []*use, enough int) (ready []*use, _ error) {
 	return ready, nil
 }
 
-// repack has the wasteful and the short stripes written anew, with the codes that they have.
+// repack has the wasteful and the short stripes written anew, with the codes that they have if those fit the mesh.
 func (r *run) repack(ctx context.Context) error {
 	tried := map[stripe.ID]bool{}
 	s, err := r.lastSurvey()
@@ -211,7 +211,7 @@ func (r *run) repack(ctx context.Context) error {
 		return err // without asking any provider
 	}
 	defer func() { r.worked = true }()
-	return r.packer.Repack(ctx, func(capacity func(stripe.Code) uint64) (code stripe.Code, items []packer.Item, err error) {
+	return r.packer.Repack(ctx, func(capacity func(stripe.Code) uint64, homes int) (code stripe.Code, items []packer.Item, err error) {
 		s, err := r.survey()
 		if err != nil {
 			return code, nil, err
@@ -225,7 +225,7 @@ func (r *run) repack(ctx context.Context) error {
 			tried[id] = true
 		}
 		items, err = s.neededIn(ids)
-		return due[0].code, items, err
+		return due[0].codeFor(homes, s.stated), items, err
 	})
 }
 
@@ -234,8 +234,8 @@ func (r *run) choose(s *survey, tried map[stripe.ID]bool, capacity func(stripe.C
 	wasteful := s.where(func(u *use) bool { return r.concerns(u) && !tried[u.id] && u.isWasteful(r.how.TrimAll) })
 	if len(wasteful) > 0 {
 		slices.SortStableFunc(wasteful, func(x, y *use) int { return falseFirst(!x.tainted(), !y.tainted()) })
-		code := wasteful[0].code
-		return slices.DeleteFunc(wasteful, func(u *use) bool { return u.code != code }), nil
+		first := wasteful[0]
+		return slices.DeleteFunc(wasteful, func(u *use) bool { return u.code != first.code || u.withdrawn != first.withdrawn }), nil
 	}
 	capacities := map[stripe.Code]uint64{}
 	short, err := r.withoutWaiting(s.where(func(u *use) bool {

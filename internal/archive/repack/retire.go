@@ -147,7 +147,7 @@ func (r *run) isCovered(s *survey, o *old, covered cover) (bool, error) {
 	v := r.archive.Version
 	needs := func(id mesh.ItemID) bool {
 		other := covered[id]
-		return other == nil || slices.ContainsFunc(other, o.has) || !o.lost && s.weakest(other).CompareSafety(o.code) < 0
+		return other == nil || slices.ContainsFunc(other, o.has) || !o.lost && s.weakest(other).CompareSafety(o.least) < 0
 	}
 	needed := false
 	for _, key := range o.records {

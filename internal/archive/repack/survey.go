@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
@@ -20,6 +22,8 @@ import (
 type use struct {
 	id   stripe.ID
 	code stripe.Code
+	// least is the weakest code that may take its place: its own, or for a withdrawn stripe the one that the archive has stated.
+	least stripe.Code
 	// all is what the layouts put in it. Of that, live is for listed items, and needed for those whose best layout is here.
 	all, live, needed uint64
 	// items counts the extents that all is the sum of.
@@ -28,6 +32,8 @@ type use struct {
 	takenDown int
 	// named means that it has bytes which the caller wants gone, and withdrawn that a notice of the root's names its shards.
 	named, withdrawn bool
+	// overdue means that it has dropped bytes which have had their time, or which were dropped with --now.
+	overdue bool
 	// lost means that it has under K shards. That is known only for one that shares an item with another stripe.
 	lost bool
 	// part means that it has a part of a huge item.
@@ -44,7 +50,7 @@ func (u *use) hasDead() bool { return u.live < u.all || u.withdrawn }
 // A stripe that repacking has just written comes before those that it was made from.
 func (u *use) compare(other *use) int {
 	return cmp.Or(
-		falseFirst(u.lost, other.lost), other.code.CompareSafety(u.code), falseFirst(u.withdrawn, other.withdrawn),
+		falseFirst(u.lost, other.lost), other.least.CompareSafety(u.least), falseFirst(u.withdrawn, other.withdrawn),
 		cmp.Compare(u.takenDown, other.takenDown), falseFirst(u.hasDead(), other.hasDead()),
 		cmp.Compare(other.live, u.live), cmp.Compare(u.all, other.all), u.id.Compare(other.id))
 }
@@ -65,6 +71,8 @@ type survey struct {
 	uses    map[stripe.ID]*use
 	// more has the items whose folders want whole copies.
 	more *health.Exceptions
+	// stated is the archive's own code, or zero.
+	stated stripe.Code
 	// twice has those with several layouts, whose best is known only once all is added up.
 	twice []coded
 }
@@ -90,14 +98,19 @@ func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]
 	s := &survey{version: a.Version, uses: map[stripe.ID]*use{}, more: cmp.Or(place.Exceptions(a), new(health.Exceptions))}
 	takenDown, errNames := names.TakenDown(a)
 	log, errLog := withdrawal.ReadLog(s.version)
+	stated, errCode := statedCode(a)
+	s.stated = stated
 	err := stripe.Each(s.version, func(id stripe.ID, listed stripe.Stripe) error {
-		s.uses[id] = &use{id: id, code: listed.Code, withdrawn: log.Shards[listed.Shards[0]]}
+		u := &use{id: id, code: listed.Code, least: listed.Code, withdrawn: log.Shards[listed.Shards[0]]}
+		if s.uses[id] = u; u.withdrawn && stated.N > 0 && stated.CompareSafety(u.code) < 0 {
+			u.least = stated
+		}
 		return nil
 	})
-	if err := cmp.Or(err, errNames, errLog); err != nil {
+	if err := cmp.Or(err, errNames, errLog, errCode); err != nil {
 		return nil, err
 	}
-	isTakenDown, isNamed := byPrefix(takenDown), byPrefix(named)
+	isTakenDown, isNamed, mayWait := byPrefix(takenDown), byPrefix(named), sync.OnceValue(func() func(coded) bool { return mayWaitTest(a) })
 	var only map[stripe.ID]bool
 	if named != nil {
 		if only, err = s.around(named); err != nil {
@@ -108,6 +121,7 @@ func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]
 		for _, r := range c.records {
 			if u := s.uses[r.Stripe]; u != nil {
 				u.all, u.items, u.named = u.all+r.Length, u.items+1, u.named || isNamed(c)
+				u.overdue = u.overdue || c.ID == (mesh.ItemID{}) && !mayWait()(c)
 				if isTakenDown(c) {
 					u.takenDown++
 				}
@@ -133,6 +147,25 @@ func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]
 		s.addNeed(c)
 	}
 	return s, err
+}
+
+// statedCode returns the code that the archive has stated, or zero. Whole copies are as safe as a stripe with one data shard.
+func statedCode(a *archive.Archive) (stripe.Code, error) {
+	coding, err := settings.WantedCoding(a.Version)
+	if coding != settings.WholeCopies || err != nil {
+		return coding.Code, err
+	}
+	wanted, err := place.StoredCopies(a)
+	return stripe.Code{K: 1, N: max(cmp.Or(wanted.Copies, place.DefaultCopies), 2)}, err
+}
+
+// mayWaitTest returns a test of whether the bytes of a dropped item may stay in their stripe for now. While the names cannot say, all may.
+func mayWaitTest(a *archive.Archive) func(coded) bool {
+	recent, err := names.DroppedAtLeisure(a, deadFor)
+	if err != nil {
+		return func(coded) bool { return true }
+	}
+	return byPrefix(recent)
 }
 
 // around returns the stripes in which some items have lain, and those that share an item with them. The choice of such an item's best layout rests on all of those.

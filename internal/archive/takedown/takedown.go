@@ -15,7 +15,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/packer"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -27,12 +26,19 @@ type Plan struct {
 	Files archive.Listing[names.File] `json:"files"`
 	// Bystanders are those of them that lie elsewhere, and whose present bytes are only an earlier or dropped version of what was named.
 	Bystanders archive.Listing[string] `json:"bystanders"`
-	// Stock are their copies at stock servers, which go on serving them until somebody deletes the files.
+	// Stock are the copies that stock servers may still serve, and Deaf those at daemons that do not follow the mesh's verdicts.
+	// Both go on until somebody deletes the files. AskHolders finds them.
 	Stock []Copy `json:"stock_copies,omitempty"`
+	Deaf  []Copy `json:"copies_at_daemons_without_verdicts,omitempty"`
 	// Tombstones are recorded as the Items are, so that no private import brings their bytes back.
 	Tombstones []mesh.ItemID `json:"tombstones,omitempty"`
-	// Unsearched are the private folders that may have the same bytes.
+	// Unsearched are the private folders and older snapshots that may have more of the bytes.
 	Unsearched archive.Listing[archive.Problem] `json:"unsearched"`
+
+	// unmeant are the items that were only an earlier or dropped version of what was named, and paths what that was.
+	unmeant []mesh.ItemID
+	paths   []string
+	past    *pastStripes
 }
 
 // IDs returns all that the takedown records.
@@ -55,108 +61,117 @@ func FindWith(a *archive.Archive, o *names.Opener, recursive bool, targets ...st
 	if !a.Version.Charter().Tagged() {
 		return nil, archive.ErrNeedsUpgrade
 	}
-	ids, err := names.EveryVersion(a, o, recursive, targets...)
+	found, err := names.EveryVersion(a, o, recursive, targets...)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkKnown(a, targets); err != nil {
-		return nil, err
-	}
-	twins, err := names.FindTwins(a, o, ids)
-	if err := cmp.Or(err, names.CheckMayGo(a, twins.Items)); err != nil {
-		return nil, err
-	}
-	ids, named := twins.Items, map[mesh.ItemID]bool{}
-	p := &Plan{Items: ids, Tombstones: twins.Tombstones, Unsearched: twins.Unsearched}
-	files := twins.Files
-	for _, f := range twins.Files {
-		named[f.Item()] = true
-	}
-	providers := a.Version.Providers()
-	err = a.Version.Find(ids, func(_ int, it catalog.Item) {
-		for _, h := range it.Holders {
-			if holder := &providers[h.Provider]; holder.Kind != catalog.Daemon {
-				p.Stock = append(p.Stock, Copy{it.ID, holder.Name})
-			}
-		}
-	})
-	filesOf := names.FilesOf
-	if !slices.ContainsFunc(targets, isPath) { // all the names of an ID are meant, so none that is unread can be a bystander
-		filesOf = names.KnownFilesOf
-	}
-	err = cmp.Or(err, filesOf(a, ids, func(f names.File) error {
-		if !named[f.ID] {
-			files = append(files, f)
-		}
-		return nil
-	}))
-	p.addFiles(files, targets)
-	return p, err
-}
-
-func isPath(target string) bool {
-	_, notID := mesh.ParseItemID(target)
-	return notID != nil
-}
-
-func (p *Plan) addFiles(files []names.File, targets []string) {
-	meant, paths := map[mesh.ItemID]bool{}, []string{}
+	p := &Plan{Items: found.Items, Tombstones: found.Tombstones, Unsearched: found.Unsearched}
+	meant := found.WerePresent
 	for _, target := range targets {
 		if id, notID := mesh.ParseItemID(target); notID == nil {
 			meant[id] = true
 		} else if path, err := names.Absolute(target); err == nil {
-			paths = append(paths, path)
+			p.paths = append(p.paths, path)
 		}
 	}
-	isNamed := func(f names.File) bool {
-		return slices.ContainsFunc(paths, func(path string) bool { return names.Within(f.Path, path) })
+	files, private := found.Private, map[mesh.ItemID]bool{}
+	for _, f := range files {
+		private[f.Item()] = true
+	}
+	filesOf := names.FilesOf
+	if len(p.paths) == 0 { // all the names of an ID are meant, so none that is unread can be a bystander
+		filesOf = names.KnownFilesOf
+	}
+	err = filesOf(a, p.Items, func(f names.File) error {
+		if !private[f.ID] {
+			files = append(files, f)
+		} else if f.IsCurrent() && slices.Contains(p.paths, f.Path) { // the user has named the entry of an encrypted item
+			meant[f.ID] = true
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	for _, f := range files {
-		meant[f.ID] = meant[f.ID] || meant[f.Item()] || f.IsCurrent() && isNamed(f)
+		meant[f.ID] = meant[f.ID] || meant[f.Item()] || f.IsCurrent() && p.names(f)
 	}
 	for _, f := range files {
 		if p.Files.Add(f); f.IsCurrent() && !meant[f.ID] {
 			p.Bystanders.Add(f.Path)
 		}
 	}
+	p.unmeant = slices.DeleteFunc(slices.Clone(p.Items), func(id mesh.ItemID) bool { return meant[id] || private[id] })
+	if found.HasGaps {
+		err = a.Version.Find(p.unmeant, func(_ int, it catalog.Item) { p.Bystanders.Add("whatever lost name had item " + it.ID.String()) })
+	}
+	return p, err
 }
 
-// checkKnown refuses an ID that the catalog has never listed, since that is most likely a slip.
-func checkKnown(a *archive.Archive, targets []string) error {
-	var unlisted []mesh.ItemID
-	for _, target := range targets {
-		if id, notID := mesh.ParseItemID(target); notID == nil {
-			if _, listed, err := a.Version.Item(id); err != nil {
-				return err
-			} else if !listed {
-				unlisted = append(unlisted, id)
+func (p *Plan) names(f names.File) bool {
+	return slices.ContainsFunc(p.paths, func(path string) bool { return names.Within(f.Path, path) })
+}
+
+// ErrBystanders means that a takedown would take files that the user may not have meant.
+var ErrBystanders = errors.New("nothing was withdrawn")
+
+func bystandersError(others archive.Listing[string]) error {
+	if others.Count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: an earlier version has the present bytes of %d other files, such as %q, which would go for good; "+
+		"add --all-twins if they should, or give only the IDs that you mean, which --dry-run lists", ErrBystanders, others.Count, others.First[0])
+}
+
+// Carry is Withdraw for the plan. Unless allTwins is set, it fails with ErrBystanders if there are any, or if another folder has imported one since.
+func (p *Plan) Carry(ctx context.Context, a *archive.Archive, reason string, allTwins bool) error {
+	if allTwins {
+		return p.withdraw(ctx, a, reason, func() error { return nil })
+	} else if err := bystandersError(p.Bystanders); err != nil {
+		return err
+	}
+	return p.withdraw(ctx, a, reason, func() error {
+		var others archive.Listing[string]
+		err := names.FilesOf(a, p.unmeant, func(f names.File) error {
+			if f.IsCurrent() && !p.names(f) {
+				others.Add(f.Path)
 			}
-		}
-	}
-	dropped, err := a.Store.Dropped(a.Version.Ref().Seq, unlisted)
-	if i := slices.IndexFunc(unlisted, func(id mesh.ItemID) bool { return dropped[id] == 0 }); i >= 0 && err == nil {
-		return fmt.Errorf("the archive has never had an item %s", unlisted[i])
-	}
-	return err
+			return nil
+		})
+		return cmp.Or(err, bystandersError(others))
+	})
 }
 
 // Withdraw signs the root's change that records a takedown and drops its items. It then takes their names away, with the folder's key.
 // It does only what is left to do, so it can be repeated after a crash, or after another folder's change has won.
 func Withdraw(ctx context.Context, a *archive.Archive, items []mesh.ItemID, reason string) error {
+	return (&Plan{Items: items}).Carry(ctx, a, reason, true)
+}
+
+// withdraw calls check at the moment of signing the record.
+func (p *Plan) withdraw(ctx context.Context, a *archive.Archive, reason string, check func() error) error {
 	if err := withdrawal.CheckReason(reason); err != nil {
 		return err
 	}
 	if err := a.Ready(); err != nil {
 		return err
 	}
+	items := p.IDs()
 	if done, err := IsRecorded(a, items); err != nil {
 		return err
 	} else if !done {
-		if err := record(ctx, a, items, reason); err != nil {
+		if err := record(ctx, a, items, reason, p.stripes(), check); err != nil {
 			return err
 		}
 	}
 	return names.Forget(ctx, a, items)
+}
+
+func (p *Plan) stripes() *pastStripes {
+	if p.past == nil {
+		p.past = newPastStripes(p.Items)
+	}
+	return p.past
 }
 
 // IsRecorded reports whether the archive's version has all of some items as withdrawn.
@@ -165,25 +180,22 @@ func IsRecorded(a *archive.Archive, items []mesh.ItemID) (bool, error) {
 	return !slices.ContainsFunc(items, func(id mesh.ItemID) bool { return !log.Items[id] }), err
 }
 
-func record(ctx context.Context, a *archive.Archive, items []mesh.ItemID, reason string) error {
+func record(ctx context.Context, a *archive.Archive, items []mesh.ItemID, reason string, past *pastStripes, check func() error) error {
 	if _, err := a.Root(); err != nil { // first, since a person may take long to type
 		return err
 	}
-	past := newPastStripes(items)
 	if err := past.read(ctx, a); err != nil { // and so may this, so the folder is not yet taken
 		return err
 	}
 	return place.Signing(a, func() error {
 		log, errLog := withdrawal.ReadLog(a.Version)
 		begun, errBegun := packer.NeverListedWith(a, items)
-		if err := cmp.Or(errLog, errBegun, past.read(ctx, a), names.CheckMayGo(a, items)); err != nil {
+		if err := cmp.Or(errLog, errBegun, past.read(ctx, a), names.CheckMayGo(a, items), check()); err != nil {
 			return err
 		}
-		notice := withdrawal.Notice{Time: a.Now(), Reason: reason}
-		notice.Items = slices.DeleteFunc(slices.Clone(items), func(id mesh.ItemID) bool { return log.Items[id] })
-		notice.Shards = slices.DeleteFunc(health.Distinct(slices.AppendSeq(begun, maps.Keys(past.shards))), func(id mesh.ItemID) bool { return log.Shards[id] })
 		var d catalog.Draft
-		withdrawal.Put(&d, log.Last, notice)
+		notice := withdrawal.Notice{Time: a.Now(), Reason: reason, Items: items, Shards: health.Distinct(slices.AppendSeq(begun, maps.Keys(past.shards)))}
+		notice.Items = log.Add(&d, notice)
 		if err := a.Version.Find(notice.Items, func(_ int, it catalog.Item) { d.Drop = append(d.Drop, it.ID) }); err != nil {
 			return err
 		}
@@ -195,53 +207,4 @@ func record(ctx context.Context, a *archive.Archive, items []mesh.ItemID, reason
 		}
 		return nil
 	})
-}
-
-// pastStripes finds the shards of every stripe in which some items have lain. Holders keep those of a retired stripe for a week or more.
-type pastStripes struct {
-	prefixes map[string]bool
-	shards   map[mesh.ItemID]bool
-	// upTo is the last change that has been read.
-	upTo mesh.CatalogRef
-}
-
-func newPastStripes(items []mesh.ItemID) *pastStripes {
-	p := &pastStripes{prefixes: map[string]bool{}, shards: map[mesh.ItemID]bool{}}
-	for _, id := range items {
-		p.prefixes[string(stripe.PrefixOf(id))] = true
-	}
-	return p
-}
-
-// read takes in the changes that it has not read. It goes backwards, since a stripe is listed no later than its layouts.
-func (p *pastStripes) read(ctx context.Context, a *archive.Archive) error {
-	if p.upTo.Seq > 0 && a.Store.Expect(p.upTo) != nil { // it has been set aside
-		p.upTo, p.shards = mesh.CatalogRef{}, map[mesh.ItemID]bool{}
-	}
-	sought := map[stripe.ID]bool{}
-	for seq := a.Version.Ref().Seq; seq > 0 && (seq > p.upTo.Seq || len(sought) > 0); seq-- {
-		listed := catalog.RecordList{}
-		err := a.Store.RecordsEditedBy(seq, func(key catalog.RecordKey, value []byte) {
-			if key.Kind == catalog.StripeKind {
-				listed.Add(key, value)
-			} else if seq > p.upTo.Seq && p.prefixes[string(stripe.ItemPrefix(key))] {
-				if e, is := stripe.DecodeExtent(value); is {
-					sought[e.Stripe] = true
-				}
-			}
-		})
-		for id := range sought {
-			if s, found, _ := stripe.Get(listed, id); found { // a list gives no errors
-				delete(sought, id)
-				for _, shard := range s.Shards {
-					p.shards[shard] = true
-				}
-			}
-		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return fmt.Errorf("looking for the stripes that have had the items: %w", err)
-		}
-	}
-	p.upTo = a.Version.Ref()
-	return nil
 }

@@ -59,6 +59,12 @@ func (r *Reader) Read(id mesh.ItemID, doubtful []mesh.ProviderID, run func(downl
 	if err != nil {
 		return err
 	}
+	return r.ReadItem(it, doubtful, run)
+}
+
+// ReadItem is Read for an item that need not be listed. Its stripes may still have its bytes.
+func (r *Reader) ReadItem(it catalog.Item, doubtful []mesh.ProviderID, run func(download.Item) ([]download.Share, error)) error {
+	id := it.ID
 	coded, err := shards.ItemIn(r.Version, id, it.Size, r.Tier)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package archivecmd
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -170,7 +171,7 @@ unless two have long been audited and their daemons can verify them.
 func (f *archiveFlags) dropCommand() *cobra.Command {
 	var recursive, now bool
 	paths := nameKeeper{archive: f}
-	purge := &purge{nameKeeper: &paths, finish: "run 'auditmesh archive drop --now' with the items' IDs, or 'auditmesh repair --trim'"}
+	purge := &purge{nameKeeper: &paths, finish: "run the command again, or 'auditmesh repair'"}
 	cmd := paths.add(&cobra.Command{
 		Use:   "drop ITEM...",
 		Short: "Give up files or items, releasing all their copies",
@@ -180,8 +181,8 @@ its names. Older snapshots still list the names, but cannot restore a dropped it
 A later import leaves out what was dropped, unless it is given --bring-back.
 
 The bytes of an item in a stripe stay readable in its shards until that is repacked.
-'repair' does so once a quarter of the stripe is dropped, or any item by its ID, and
---now does so at once. The old stripe goes when the new one has been audited.
+'repair' does so after 30 days, or once a quarter of the stripe is dropped, or any item
+by its ID, and --now does so at once. The old stripe goes when the new one has been audited.
 
 The exit code is 3 if the edit needs providers and none can be reached, if an item
 stays because an inventory of an earlier release may have listed it, or if --now has
@@ -195,8 +196,8 @@ left an old stripe listed.`,
 			}
 			if now {
 				paths.afterwards = func(cmd *cobra.Command, a *archive.Archive) error { return purge.run(cmd, a) }
-				if ids := droppedBefore(a, args); ids != nil {
-					return outcome{details: &purge.got, shortfall: purge.run(cmd, a, ids...), text: purge.print}, nil
+				drop = func(ctx context.Context, a *archive.Archive, args ...string) (*names.Dropped, error) {
+					return names.DropNow(ctx, a, recursive, args...)
 				}
 			}
 			got, err := drop(cmd.Context(), a, args...)
@@ -229,7 +230,7 @@ left an old stripe listed.`,
 				if now {
 					purge.print(w)
 				} else if len(got.Coded) > 0 {
-					fmt.Fprintf(w, "The bytes of %d of those, such as %s, stay in stripes until 'repair' repacks them; 'drop --now ID...' does that at once.\n", len(got.Coded), got.Coded[0])
+					fmt.Fprintf(w, "The bytes of %d of those, such as %s, stay in stripes until 'repair' repacks them, within 30 days; 'drop --now ID...' does that at once.\n", len(got.Coded), got.Coded[0])
 				}
 			}}, nil
 		}),

@@ -24,21 +24,6 @@ type purge struct {
 	got    place.Copied
 }
 
-// droppedBefore returns the arguments if all are the IDs of items that have been dropped, so that the command can be repeated.
-func droppedBefore(a *archive.Archive, args []string) (ids []mesh.ItemID) {
-	for _, arg := range args {
-		id, notID := mesh.ParseItemID(arg)
-		if _, listed, err := a.Version.Item(id); notID != nil || listed || err != nil {
-			return nil
-		}
-		ids = append(ids, id)
-	}
-	if dropped, err := a.Store.Dropped(a.Version.Ref().Seq, ids); err != nil || len(dropped) < len(ids) {
-		return nil
-	}
-	return ids
-}
-
 // run returns an error unless no listed stripe has the items' bytes any more.
 func (p *purge) run(cmd *cobra.Command, a *archive.Archive, dropped ...mesh.ItemID) error {
 	if p.items == nil {

@@ -38,7 +38,8 @@ record of their IDs, the date and the reason, which 'archive withdrawals' lists.
 Gateways and daemons stop serving them at the next verdict, and import refuses them.
 Their stripes are repacked at once, and the old ones go once the new are read back.
 
-The exit code is 3 if an old stripe is still listed, or a stock server has a copy.
+The exit code is 3 if an old stripe is still listed, if some names cannot be searched,
+or if a stock server or a daemon that follows no verdicts still serves a copy.
 Repeat the command to finish it; 'repair' and the service do so too.`,
 		Example: `  auditmesh archive withdraw /data/study/patients.csv --dry-run
   auditmesh archive withdraw /data/study/patients.csv --reason "consent revoked, case 2027-14"`,
@@ -80,13 +81,9 @@ func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string)
 	}
 	a.Reason, out = w.reason, outcome{details: w.plan, text: w.print, forReaders: true}
 	if w.dryRun {
-		return out, nil
+		return out, w.plan.AskHolders(cmd.Context(), a, w.copies.Fetcher)
 	}
-	if others := w.plan.Bystanders; others.Count > 0 && !w.allTwins {
-		return out, fmt.Errorf("nothing was withdrawn: an earlier version has the present bytes of %d other files, such as %q, which would go for good; "+
-			"add --all-twins if they should, or give only the IDs that you mean, which --dry-run lists", others.Count, others.First[0])
-	}
-	if err := takedown.Withdraw(cmd.Context(), a, w.plan.IDs(), w.reason); err != nil {
+	if err := w.plan.Carry(cmd.Context(), a, w.reason, w.allTwins); err != nil {
 		return out, err
 	}
 	w.afterwards = func(cmd *cobra.Command, a *archive.Archive) error {
@@ -94,11 +91,18 @@ func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string)
 		return errors.Join(err, out.shortfall)
 	}
 	out.shortfall = errors.Join(w.shortfall(w.store(cmd, a)), w.purge.run(cmd, a, w.plan.Items...))
-	if n := w.plan.Unsearched.Count; n > 0 {
-		out.shortfall = errors.Join(out.shortfall, exit.NegativeError(fmt.Errorf("%d private folders may still have the same bytes; run the command again once their names can be read", n)))
-	}
-	if n := len(w.plan.Stock); n > 0 {
-		out.shortfall = errors.Join(out.shortfall, exit.NegativeError(fmt.Errorf("stock servers go on serving %d copies, until their operators delete the files", n)))
+	out.shortfall = errors.Join(out.shortfall, w.plan.AskHolders(cmd.Context(), a, w.copies.Fetcher))
+	for _, left := range []struct {
+		count int
+		text  string
+	}{
+		{w.plan.Unsearched.Count, "%d folders may still have the same bytes; run the command again once their names can be read"},
+		{len(w.plan.Stock), "stock servers go on serving %d copies, until their operators delete the files"},
+		{len(w.plan.Deaf), "daemons that follow no verdicts go on serving %d copies, until their operators restart them with --genesis or delete the files"},
+	} {
+		if left.count > 0 {
+			out.shortfall = errors.Join(out.shortfall, exit.NegativeError(fmt.Errorf(left.text, left.count)))
+		}
 	}
 	return out, nil
 }
@@ -112,6 +116,9 @@ func (w *withdrawing) print(to io.Writer) {
 	printProblems(to, "could not search", w.plan.Unsearched)
 	for _, c := range w.plan.Stock { // all of them, since the catalog will no longer say
 		fmt.Fprintf(to, "stock server %q has %s\n", c.Provider, c.Item)
+	}
+	for _, c := range w.plan.Deaf {
+		fmt.Fprintf(to, "daemon %q follows no verdicts, and has %s\n", c.Provider, c.Item)
 	}
 	fmt.Fprintf(to, "%s %d items, with %d names.\n", sum, len(w.plan.Items), w.plan.Files.Count)
 	w.purge.print(to)

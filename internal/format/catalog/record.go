@@ -167,3 +167,10 @@ func (k RecordKind[T]) EachWithPrefix(from RecordReader, prefix []byte, visit fu
 		return visit(id, value)
 	})
 }
+
+// DeclaredKinds returns the name of each kind that this program has declared, by number.
+func DeclaredKinds() map[uint8]string {
+	kinds := map[uint8]string{}
+	kindNames.Range(func(number, name any) bool { kinds[number.(uint8)] = name.(string); return true })
+	return kinds
+}

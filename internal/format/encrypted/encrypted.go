@@ -33,6 +33,13 @@ const (
 // MayBeItem reports whether an encrypted item can have a size.
 func MayBeItem(size uint64) bool { return size%sizeStep == sizeRemainder && size >= leastStart() }
 
+// ItemSize returns the size of the item for a file of some size.
+func ItemSize(size uint64) uint64 { return leastStart() + padding(size) + payloadSize(size) }
+
+func padding(size uint64) uint64 {
+	return (sizeRemainder - leastStart() - payloadSize(size)) % sizeStep
+}
+
 // leastStart returns the size of a header and nonce with the least padding. It is the same for every recipient.
 var leastStart = sync.OnceValue(func() uint64 {
 	var start bytes.Buffer
@@ -94,7 +101,7 @@ type Writer struct {
 // NewWriter returns a Writer that writes to w the item for a file of some size.
 func NewWriter(w io.Writer, to *age.HybridRecipient, size uint64) (*Writer, error) {
 	item, recipient := &itemWriter{to: w, hash: blake3.New(len(mesh.ItemID{}), nil)}, &keyNoter{to: to}
-	recipient.padding = int((sizeRemainder - leastStart() - payloadSize(size)) % sizeStep)
+	recipient.padding = int(padding(size))
 	plain, err := age.Encrypt(item, recipient)
 	if err != nil {
 		return nil, fmt.Errorf("encrypting: %w", err)

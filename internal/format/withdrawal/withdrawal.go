@@ -74,7 +74,8 @@ func CheckReason(reason string) error {
 }
 
 // Put makes a draft record a takedown of any size, after the last notice that the catalog has. The same change must drop the items.
-func Put(d *catalog.Draft, last uint64, whole Notice) {
+// It returns the number of the last notice then.
+func Put(d *catalog.Draft, last uint64, whole Notice) uint64 {
 	for len(whole.Items)+len(whole.Shards) > 0 {
 		n := whole
 		n.Items = whole.Items[:min(len(whole.Items), maxIDs)]
@@ -86,7 +87,11 @@ func Put(d *catalog.Draft, last uint64, whole Notice) {
 			itemKind.Put(d, catalog.HashID(id), last)
 		}
 	}
+	return last
 }
+
+// Decode returns the notice in the value of a record.
+func Decode(value []byte) (Notice, error) { return noticeKind.Decode(value) }
 
 // Get returns the notice with a number, and whether there is one.
 func Get(from catalog.RecordReader, number uint64) (Notice, bool, error) {
@@ -141,4 +146,21 @@ func ReadLog(from catalog.RecordReader) (Log, error) {
 		return nil
 	})
 	return l, err
+}
+
+// Add makes a draft record what the log lacks of a takedown, and takes that in. It returns the items that were new.
+func (l *Log) Add(d *catalog.Draft, n Notice) []mesh.ItemID {
+	n.Items, n.Shards = takeIn(l.Items, n.Items), takeIn(l.Shards, n.Shards)
+	l.Last = Put(d, l.Last, n)
+	return n.Items
+}
+
+// takeIn adds some IDs to a set, and returns those that it lacked.
+func takeIn(set map[mesh.ItemID]bool, ids []mesh.ItemID) (added []mesh.ItemID) {
+	for _, id := range ids {
+		if !set[id] {
+			set[id], added = true, append(added, id)
+		}
+	}
+	return added
 }
