@@ -78,9 +78,19 @@ func openHead(a *archive.Archive, known *head) (*head, error) {
 
 // openValue is openHead for the value of a head's record. recordOf gives that of a snapshot.
 func openValue(a *archive.Archive, value []byte, known *head, recordOf func(mesh.Hash) ([]byte, error)) (*head, error) {
-	id, sealedHead, err := cutHead(value)
+	h, newest, err := openBareHead(a, value)
 	if err != nil {
 		return nil, err
+	}
+	h.snapshots, err = openHistory(recordOf, newest, known.snapshots)
+	return h, err
+}
+
+// openBareHead returns the head in a record's value without its history, and the link to that.
+func openBareHead(a *archive.Archive, value []byte) (*head, link, error) {
+	id, sealedHead, err := cutHead(value)
+	if err != nil {
+		return nil, link{}, err
 	}
 	var text []byte
 	err = withKeys(a, func(key sealed.Key) (err error) {
@@ -88,17 +98,16 @@ func openValue(a *archive.Archive, value []byte, known *head, recordOf func(mesh
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, link{}, err
 	}
 	r := wire.NewReader("head of the names", text)
 	newest, h := readLink(r), readHead(r)
 	if err := r.Close(); err != nil {
-		return nil, err
+		return nil, link{}, err
 	} else if newest.id != id {
-		return nil, errors.New("the catalog's head of the names is not that of the snapshot which it names")
+		return nil, link{}, errors.New("the catalog's head of the names is not that of the snapshot which it names")
 	}
-	h.snapshots, err = openHistory(recordOf, newest, known.snapshots)
-	return h, err
+	return h, newest, nil
 }
 
 func openHistory(recordOf func(mesh.Hash) ([]byte, error), newest link, known []Snapshot) ([]Snapshot, error) {

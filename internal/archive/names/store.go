@@ -129,17 +129,6 @@ func (s *state) needless(ids []mesh.ItemID) (drop []mesh.ItemID, err error) {
 	return slices.DeleteFunc(drop, func(id mesh.ItemID) bool { return needed[id] }), cmp.Or(err, errFiles)
 }
 
-// ReplacedItems returns the listed items that the signed names have replaced and no file needs, such as an earlier release's head. Retire drops them.
-func ReplacedItems(a *archive.Archive) (ids []mesh.ItemID, err error) {
-	err = withKnown(a, func(s *state) (err error) {
-		if s.old == nil && !s.isUnread() {
-			ids, err = s.needless(s.signed().replaces)
-		}
-		return err
-	})
-	return ids, err
-}
-
 func isEmptyDraft(d catalog.Draft) bool { return d.Items == nil && len(d.Drop)+len(d.Records) == 0 }
 
 // pointsAt reports whether the catalog points readers at some published names.
@@ -170,15 +159,4 @@ func (e *Edit) repeatsUnpublish(name string) (bool, error) {
 	seen, _, err := ReadersSee(e.archive)
 	_, found := seen[name]
 	return found || e.from.current.newest().Command == "unpublish "+name, err
-}
-
-// PublicItems returns the items of the newest published names that are signed. It reports false if the folder has not read those.
-func PublicItems(a *archive.Archive) (items nametree.Packs, read bool, err error) {
-	err = withKnown(a, func(s *state) error {
-		if read = s.old == nil && !s.isUnread(); read {
-			items = s.signed().public.Items()
-		}
-		return nil
-	})
-	return items, read, err
 }

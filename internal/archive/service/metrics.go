@@ -17,11 +17,11 @@ import (
 )
 
 type metrics struct {
-	handler  http.Handler
-	epoch    atomic.Uint64
-	since    atomic.Pointer[time.Time] // when epoch was last changed
-	trouble  sync.Map                  // the trouble of each loop whose last work failed
-	lastDrop atomic.Pointer[status.Drop]
+	handler http.Handler
+	epoch   atomic.Uint64
+	since   atomic.Pointer[time.Time] // when epoch was last changed
+	trouble sync.Map                  // the trouble of each loop whose last work failed
+	drops   atomic.Pointer[[]status.Drop]
 
 	items, placing, failing                   *prometheus.GaugeVec
 	toRepair, unplaced, lost, toMove, standby prometheus.Gauge

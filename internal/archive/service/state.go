@@ -20,7 +20,10 @@ func (s *Service) State() *status.Service {
 	m, now := s.metrics, time.Now()
 	state := &status.Service{
 		Seen: now, Standby: s.standby.stands(), EpochsBehind: int(m.epochsBehind(s.schedule, now)),
-		Failing: map[string]string{}, LastDrop: m.lastDrop.Load(),
+		Failing: map[string]string{},
+	}
+	if drops := m.drops.Load(); drops != nil && len(*drops) > 0 {
+		state.Drops, state.LastDrop = *drops, &(*drops)[len(*drops)-1]
 	}
 	for work, t := range m.trouble.Range {
 		if t := t.(trouble); now.Sub(t.since) >= s.within(3, failingAfter) {

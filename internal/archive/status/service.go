@@ -28,8 +28,9 @@ type Service struct {
 	// PenaltiesWait and InspectionsTroubled are as in inspector.Summary.
 	PenaltiesWait       int  `json:"penalties_unsigned,omitempty"`
 	InspectionsTroubled bool `json:"inspections_troubled,omitempty"`
-	// LastDrop is the newest change that it has seen drop items, other than its own.
-	LastDrop *Drop `json:"last_drop,omitempty"`
+	// Drops has the latest changes that dropped items other than for upkeep, oldest first, and LastDrop the newest of them.
+	Drops    []Drop `json:"drops,omitempty"`
+	LastDrop *Drop  `json:"last_drop,omitempty"`
 }
 
 // A Drop is what a thief would do, and has to be noticed within a week.
@@ -37,6 +38,8 @@ type Drop struct {
 	Change uint64 `json:"change"`
 	Key    string `json:"key"`
 	Items  uint64 `json:"items"`
+	// Total counts the items of this drop and of all earlier ones that the folder's service has seen.
+	Total uint64 `json:"total"`
 }
 
 // Runs reports whether the service is running. s may be nil.
