@@ -19,6 +19,7 @@ type Payees struct {
 	client *Client
 	latest *Verdict
 	undone []mesh.Undo
+	stolen []mesh.StolenPayees
 	mu     sync.Mutex
 	after  map[uint64]*Table // the first verdict that adopted each undo, by its change, once it is needed
 	adopts map[uint64]uint64 // the newest change of that verdict
@@ -35,7 +36,7 @@ func (c *Client) Payees(ctx context.Context) (*Payees, error) {
 		return nil, err
 	}
 	authority, _ := charter.Authority()
-	return &Payees{client: c, latest: latest, undone: authority.Undone, after: map[uint64]*Table{}, adopts: map[uint64]uint64{}}, nil
+	return &Payees{client: c, latest: latest, undone: authority.Undone, stolen: charter.StolenPayees(), after: map[uint64]*Table{}, adopts: map[uint64]uint64{}}, nil
 }
 
 // Correct gives each row of a verdict's table the payee that is to be paid.
@@ -69,7 +70,8 @@ func (p *Payees) correctFormer(ctx context.Context, payees []FormerPayee) error 
 }
 
 // of returns whom to pay for a provider, given its payee in the verdict of an epoch that adopts a change.
-// In an epoch of a theft that is the payee which the undo left it with.
+// If a stolen key had named that, it is the one that the undo lists. Earlier releases listed none, and their undos
+// pay every epoch of the theft to the payee that they left the provider with.
 func (p *Payees) of(ctx context.Context, epoch Epoch, change uint64, id ProviderID, payee string) (string, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -77,12 +79,20 @@ func (p *Payees) of(ctx context.Context, epoch Epoch, change uint64, id Provider
 		if change <= u.After || change >= u.Change {
 			continue
 		}
+		_, listed := slices.BinarySearch(u.Listed, id)
+		if i := slices.IndexFunc(p.stolen, func(s mesh.StolenPayees) bool { return s.Undo == u.Change }); i >= 0 && !listed {
+			stretch, wasStolen := p.stolen[i].Find(id, change)
+			if !wasStolen || stretch.Payee != "" {
+				payee = cmp.Or(stretch.Payee, payee)
+				continue
+			}
+		}
 		table, err := p.tableAfter(ctx, epoch, u.Change)
 		if err != nil {
 			return "", fmt.Errorf("finding the payees that change %d has put back: %w", u.Change, err)
 		}
 		row := &table.Providers[id]
-		if _, listed := slices.BinarySearch(u.Listed, id); listed {
+		if listed {
 			return withheldPrefix + row.Name, nil
 		}
 		epoch, change, payee = table.Epoch, p.adopts[u.Change], cmp.Or(row.Payee, row.Name) // a later theft may have begun by then

@@ -111,3 +111,32 @@ func (m *jobTwins) openClient() *client.Client {
 	m.t.Cleanup(c.Close)
 	return c
 }
+
+func TestAnUndoMovesOnlyThePayOfAStolenPayee(t *testing.T) {
+	m := newJobTwins(t)
+	before := m.Version.Ref().Seq
+	for _, payee := range []string{"ann", "thief", "bob"} {
+		p := m.Version.Providers()[0]
+		p.Payee = payee
+		m.Change(t, catalog.Draft{Providers: []catalog.Provider{p}})
+		m.close(publishtest.Epoch{}, false)
+	}
+	charter := *m.Version.Charter()
+	charter.SetAuthority(mesh.Authority{
+		Root: meshtest.Key("root").Public().Sign, Working: []mesh.WorkingKey{{Name: "main", Key: charter.Archive}},
+		Undone: []mesh.Undo{{After: before, Change: before + 4}},
+	})
+	charter.AddStolenPayees(mesh.StolenPayees{Undo: before + 4, Stretches: []mesh.Stretch{{From: before + 2, Until: before + 3, Payee: "ann"}}})
+	m.Change(t, catalog.Draft{Charter: &charter})
+	m.close(publishtest.Epoch{}, false)
+
+	c := m.openClient()
+	payees := must(c.Payees(t.Context()))
+	for i, want := range []string{"ann", "ann", "bob", "bob"} {
+		v := must(c.At(t.Context(), m.Last.Epoch-3+mesh.Epoch(i)))
+		table := must(v.Table(t.Context()))
+		if must(0, payees.Correct(t.Context(), v, table)); table.Providers[0].Payee != want {
+			t.Errorf("epoch %d is paid to %q, want %q", v.Epoch, table.Providers[0].Payee, want)
+		}
+	}
+}

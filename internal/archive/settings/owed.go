@@ -99,3 +99,12 @@ func (e Edits) ReplaceOwed(old, owed Owed) {
 	owedItemKind.replaceList(e, len(old.Items), owed.Items)
 	owedParamsKind.replaceList(e, len(old.Params), owed.Params)
 }
+
+// OwedParamsIn returns the parameters that a record says are owed, and whether it is such a record.
+func OwedParamsIn(key catalog.RecordKey, value []byte) (Scheduled, bool) {
+	if key.Kind != owedParamsKind.Number() {
+		return Scheduled{}, false
+	}
+	owed, malformed := owedParamsKind.Decode(value)
+	return owed, malformed == nil
+}

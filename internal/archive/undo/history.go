@@ -99,16 +99,17 @@ func (h *history) authorOf(seq uint64, id mesh.ItemID, dropped bool) author {
 // follow takes a change into the trails.
 func (h *history) follow(header *catalog.Header) error {
 	seq, stolen := header.Seq, h.theft.covers(header)
+	stolenEarlier := h.theft.wasUndone(header) // no value of an earlier thief is to come back
 	return h.store.Replay(seq, catalog.Visitor{
 		Provider: func(p catalog.Provider) {
 			if t := h.providers[p.ID]; t != nil {
-				t.edit(p, stolen)
+				t.edit(seq, p, stolen || stolenEarlier && t.known)
 			}
 		},
 		Record: func(key catalog.RecordKey, value []byte) {
 			if t := h.records[key]; t != nil {
 				p, requested := settings.RequestedBy(key)
-				t.edit(key, value, stolen || h.retirements[seq] && isOfStripes(key) || requested && h.providers[p].isImpersonated())
+				t.edit(key, value, stolen || stolenEarlier || h.retirements[seq] && isOfStripes(key) || requested && h.providers[p].isImpersonated())
 			}
 		},
 	}, func(it catalog.Item, dropped bool) {

@@ -2,9 +2,11 @@ package undo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -20,16 +22,20 @@ func (r *run) prepare(ctx context.Context) (*repair, error) {
 	if head := a.Store.Head().Seq; r.After > head {
 		return nil, fmt.Errorf("the keys are revoked, but there is no change %d to go back to; the newest is %d", r.After, head)
 	}
+	authority, _ := a.Version.Charter().Authority()
+	r.theft.Earlier = authority.Undone
 	fix, err := r.repairCatalog(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
 	_, errOwed := a.Owed()
 	_, errNetworks := a.Networks()
-	if !fix.ofNames && errOwed == nil && errNetworks == nil {
-		return fix, nil
+	if fix.ofNames || errOwed != nil || errNetworks != nil || len(authority.Planned) > 0 {
+		if err := r.signFirst(fix); err != nil {
+			return nil, err
+		}
 	}
-	if err := r.signFirst(fix); err != nil || !fix.ofNames {
+	if err := keepSchedule(a); err != nil || !fix.ofNames {
 		return fix, err
 	}
 	if err := r.repairNames(ctx, fix); err != nil || len(fix.Unlisted) == 0 {
@@ -66,7 +72,10 @@ func (r *run) repairCatalog(ctx context.Context, needed []mesh.ItemID) (*repair,
 func (r *run) signFirst(fix *repair) error {
 	first := fix.Draft
 	first.NotBefore, fix.Draft = catalog.Eventually, catalog.Draft{NotBefore: fix.NotBefore}
-	return r.archive.Sign(first)
+	if err := r.archive.Sign(first); !errors.Is(err, archive.ErrNoChange) {
+		return err
+	}
+	return nil
 }
 
 // repairNames makes the repair's draft that of the names.

@@ -21,11 +21,19 @@ type Theft struct {
 	After uint64
 	Keys  []keys.SignKey
 	Root  keys.SignKey
+	// Earlier has the thefts that have been undone.
+	Earlier []mesh.Undo
 }
 
 // covers reports whether a change is to be undone. So are the first changes of an undo that was interrupted; see run.prepare.
 func (t Theft) covers(h *catalog.Header) bool {
-	return h.Seq > t.After && (slices.Contains(t.Keys, h.Signer) || h.Signer == t.Root && h.NotBefore == catalog.Eventually)
+	finished := slices.ContainsFunc(t.Earlier, func(u mesh.Undo) bool { return h.Seq < u.Change })
+	return h.Seq > t.After && (slices.Contains(t.Keys, h.Signer) || h.Signer == t.Root && h.NotBefore == catalog.Eventually && !finished)
+}
+
+// wasUndone reports whether a change belongs to an earlier theft.
+func (t Theft) wasUndone(h *catalog.Header) bool {
+	return slices.ContainsFunc(t.Earlier, func(u mesh.Undo) bool { return h.Seq > u.After && slices.Contains(u.Keys, h.Signer) })
 }
 
 // Restored counts what an undo does.
@@ -54,6 +62,8 @@ type repair struct {
 	Restored
 	// misListed has the items that a thief listed again with a wrong size. A change before this one must drop them.
 	misListed []mesh.ItemID
+	// stretches has the changes in which providers had a stolen key's payee, by rising provider.
+	stretches []mesh.Stretch
 	// ofNames says that a stolen key has edited the names, which package names puts back.
 	ofNames bool
 }
@@ -152,6 +162,7 @@ func (r *repair) restoreProviders(now []catalog.Provider, h *history) []catalog.
 		if all[id] = h.providers[id].restored(); h.providers[id].listedByThief {
 			r.Listed = append(r.Listed, id)
 		}
+		r.stretches = append(r.stretches, h.providers[id].stretches...)
 	}
 	r.Recalled = h.toRecall(all)
 	for _, id := range r.Recalled {

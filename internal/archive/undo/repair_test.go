@@ -51,9 +51,11 @@ func (r *robbed) by(signer *keys.Secret, d catalog.Draft) {
 func (r *robbed) beginTheft() { r.after = r.Store.Head().Seq }
 
 // undo signs the root's change, as Run does once the auditors have the revocation.
-func (r *robbed) undo() *Restored {
+func (r *robbed) undo() *Restored { return r.undoOf("archive") }
+
+func (r *robbed) undoOf(name string) *Restored {
 	must(0, r.Close())
-	undoing := &run{Request: Request{After: r.after, Names: []string{"archive"}, Fetcher: r.How.Fetcher}, archive: r.Archive}
+	undoing := &run{Request: Request{After: r.after, Names: []string{name}, Fetcher: r.How.Fetcher}, archive: r.Archive}
 	must(0, undoing.findKeys())
 	must(0, undoing.sign(r.T.Context()))
 	must(0, undoing.readNames(r.T.Context()))

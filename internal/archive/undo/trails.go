@@ -2,6 +2,7 @@ package undo
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -121,9 +122,11 @@ type providerTrail struct {
 	now, trusted catalog.Provider
 	// listedByThief says that a stolen key wrote its first record, which then counts as trusted.
 	listedByThief bool
+	// stretches has the changes in which its payee was a stolen key's. The last has no end while that lasts.
+	stretches []mesh.Stretch
 }
 
-func (t *providerTrail) edit(p catalog.Provider, stolen bool) {
+func (t *providerTrail) edit(seq uint64, p catalog.Provider, stolen bool) {
 	switch {
 	case !t.known:
 		t.known, t.trusted, t.listedByThief = true, p, stolen
@@ -140,6 +143,21 @@ func (t *providerTrail) edit(p catalog.Provider, stolen bool) {
 		t.trusted.Fields = t.trusted.Fields.WithEdits(t.now.Fields, p.Fields)
 	}
 	t.now = p
+	t.notePayee(seq)
+}
+
+// notePayee begins or ends a stretch at a change. One goes on while the thief has put the payee back, so no thief can make many.
+func (t *providerTrail) notePayee(seq uint64) {
+	payee, last := cmp.Or(t.trusted.Payee, t.trusted.Name), len(t.stretches)-1
+	if last >= 0 && t.stretches[last].Until == 0 {
+		if t.stretches[last].Payee == payee {
+			return
+		}
+		t.stretches[last].Until = seq
+	}
+	if cmp.Or(t.now.Payee, t.now.Name) != payee {
+		t.stretches = append(t.stretches, mesh.Stretch{Provider: t.now.ID, From: seq, Payee: payee})
+	}
 }
 
 // isImpersonated reports whether the thief has given the provider another key, and so can make requests in its name. t may be nil.

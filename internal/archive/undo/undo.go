@@ -255,6 +255,9 @@ func (r *run) sign(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.After != 0 {
+		fix.Charter.AddStolenPayees(mesh.StolenPayees{Undo: a.Store.Head().Seq + 1, Stretches: fix.stretches})
+	}
 	if err := a.Commit(fix.Draft); err != nil || r.After == 0 {
 		return err
 	}

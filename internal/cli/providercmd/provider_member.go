@@ -203,7 +203,7 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	}
 	n.checked, n.beganOverdue = v, n.checked == nil && v.Overdue()
 	n.followReception(ctx, v.Verdict)
-	n.followUndo(ctx, v.Verdict, state)
+	n.followGrants(ctx, v, state)
 	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL {
 		n.watchOtherAddress(ctx, v)
 	}
@@ -212,15 +212,37 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	}
 }
 
-// followUndo has the requests repeated that the archive may have taken back, when it has undone a theft.
-func (n *memberNews) followUndo(ctx context.Context, v *client.Verdict, state member.State) {
-	authority, _ := connect.NewestCharter(ctx, v).Authority()
-	if len(authority.Undone) == 0 {
-		return
+// followGrants has the requests repeated whose grant the archive has undone or lost. If that fails, the next verdict is tried.
+func (n *memberNews) followGrants(ctx context.Context, v *ownVerdict, state member.State) {
+	authority, _ := connect.NewestCharter(ctx, v.Verdict).Authority()
+	schedule := n.member.Genesis.Schedule
+	shown := member.Shown{Change: v.CatalogVersion(), From: schedule.Start(schedule.First), Until: schedule.Start(v.Epoch).Add(-schedule.EpochLength())}
+	known := false
+	if state.HasGrantIn(shown, time.Now()) {
+		var err error
+		shown.LastRequest, err = n.lastRequestIn(ctx, v, state.Name)
+		known = err == nil
 	}
-	if change := authority.Undone[len(authority.Undone)-1].Change; change > max(state.LastUndo, state.JoinedIn) {
-		_, _ = n.member.Update(func(s *member.State) { s.UndoneIn(change, time.Now()) }) // the next verdict tries again
+	_, _ = n.member.Update(func(s *member.State) { // the agent reports a folder that fails
+		if s.UndoneBy(authority.Undone, time.Now()); known {
+			s.RepeatLost(shown, time.Now())
+		}
+	})
+}
+
+// lastRequestIn returns the number of this key's last request that a verdict's catalog has, or 0.
+func (n *memberNews) lastRequestIn(ctx context.Context, v *ownVerdict, name string) (uint64, error) {
+	row, err := v.row, error(nil)
+	if row == nil {
+		row, err = v.ProviderNamed(ctx, name)
 	}
+	if errors.Is(err, client.ErrNotFound) || err == nil && row.Key != n.member.Secret.Public().Sign {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	record, err := settings.FindMember(settingsIn(ctx, v.Verdict), row.ID)
+	return record.LastRequest, err
 }
 
 // reclaimVerdicts is how many verdicts after a daemon's first can still bring a change from before its start.

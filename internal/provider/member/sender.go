@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/reception"
 	"github.com/auditmesh/auditmesh/internal/format/request"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -94,7 +95,7 @@ func (s *Sender) send(ctx context.Context, topic Topic) (replied bool, err error
 	if err != nil || due == nil {
 		return err == nil, err
 	}
-	answer, failure := s.exchange(ctx, s.reception(state), *due)
+	answer, by, failure := s.exchange(ctx, s.reception(state), *due)
 	if ctx.Err() != nil {
 		return false, nil
 	}
@@ -102,6 +103,9 @@ func (s *Sender) send(ctx context.Context, topic Topic) (replied bool, err error
 	rejected = rejected && !rejection.Temporary()
 	_, err = s.Update(func(state *State) {
 		if failure == nil {
+			if r := state.sent(due.Number); r != nil {
+				r.Answered = Answered{By: by, In: answer.Catalog, At: millis(time.Now())}
+			}
 			state.answeredAt(time.Now(), due.Number, answer)
 		} else if r := state.sent(due.Number); r != nil {
 			r.Outcome, r.Reason, r.Rejected = request.Waiting, failure.Error(), rejected
@@ -110,20 +114,20 @@ func (s *Sender) send(ctx context.Context, topic Topic) (replied bool, err error
 	return err == nil && (failure == nil || rejected), err
 }
 
-// exchange returns the archive's own answer to this very request.
-func (s *Sender) exchange(ctx context.Context, to reception.Client, r request.Request) (request.Answer, error) {
+// exchange returns the archive's own answer to this very request, and the key that signed it.
+func (s *Sender) exchange(ctx context.Context, to reception.Client, r request.Request) (_ request.Answer, by keys.SignKey, _ error) {
 	meshID := s.Genesis.ID()
 	signed, err := request.Sign(s.Secret, meshID, r)
 	if err != nil {
-		return request.Answer{}, err
+		return request.Answer{}, by, err
 	}
 	reply, err := to.Send(ctx, signed)
 	if err != nil {
-		return request.Answer{}, err
+		return request.Answer{}, by, err
 	}
 	answer, err := reply.Open(meshID)
 	if err != nil || answer.Request != signed.ID(meshID) || !s.Charter(ctx).Allows(reply.Key, mesh.MayEnroll) {
-		return request.Answer{}, errors.New("the answer is not signed with the archive's key, as the latest verdict gives it")
+		return request.Answer{}, by, errors.New("the answer is not signed with the archive's key, as the latest verdict gives it")
 	}
-	return answer, nil
+	return answer, reply.Key, nil
 }

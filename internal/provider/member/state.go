@@ -71,6 +71,8 @@ type Request struct {
 	Reason  string          `json:"reason,omitempty"`
 	// Rejected means that the reception turned the last try away. Only the archive can refuse for good, so it is repeated.
 	Rejected bool `json:"rejected,omitempty"`
+	// Answered is about the archive's last answer. Earlier releases kept none.
+	Answered Answered `json:"answered,omitzero"`
 }
 
 // Last returns the request on a topic. It returns nil if there is none, or while a later join that overrules it is under way.
@@ -220,22 +222,6 @@ func (s *State) RetiredIn(change uint64, now time.Time) {
 	case last != nil && last.Outcome == request.Refused && now.Sub(time.UnixMilli(int64(last.Number))) < 24*time.Hour:
 	default:
 		s.Ask(Request{Topic: Address, Change: request.Change{URL: new(s.URL)}, Fixed: s.Fixed})
-	}
-}
-
-// undoReach bounds how long before an undo the requests were granted that it takes back. It is twice the week that the archive has.
-const undoReach = 14 * 24 * time.Hour
-
-// UndoneIn repeats the requests that were granted lately, when a change has undone what a stolen key signed. That key may have granted them.
-func (s *State) UndoneIn(change uint64, now time.Time) {
-	if change <= max(s.LastUndo, s.JoinedIn) {
-		return
-	}
-	s.LastUndo = change
-	for _, r := range slices.Clone(s.Requests) {
-		if r.Topic != Join && r.Outcome == request.Done && r.Number >= millis(now.Add(-undoReach)) {
-			s.Ask(Request{Topic: r.Topic, Change: r.Change, Fixed: r.Fixed})
-		}
 	}
 }
 

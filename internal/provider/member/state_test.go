@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -159,31 +158,6 @@ func TestADaemonThatMovedWhileRetiredAsksForItsAddressOnceItsLeaveIsCancelled(t 
 		s.Ask(Request{Topic: Leave, Change: request.Change{Leave: &leave}})
 		if answer(Leave, request.Done); asks() == leave {
 			t.Errorf("after a granted leave=%v it has %+v", leave, s.Requests)
-		}
-	}
-}
-
-func TestRequestsThatAnUndoMayHaveTakenBackAreRepeatedOnce(t *testing.T) {
-	now := time.Unix(2e9, 0)
-	granted := func(topic Topic, ago time.Duration) Request {
-		return Request{Topic: topic, Outcome: request.Done, Number: millis(now.Add(-ago))}
-	}
-	s := State{Name: "ann", JoinedIn: 5, Requests: []Request{granted(Join, time.Hour), granted(Capacity, 2*undoReach), granted(Address, time.Hour)}}
-	open := func() (topics []Topic) {
-		for i, r := range s.Requests {
-			if !r.Outcome.Final() {
-				topics, s.Requests[i] = append(topics, r.Topic), granted(r.Topic, 0)
-			}
-		}
-		return topics
-	}
-	for _, c := range []struct {
-		change uint64
-		want   []Topic
-	}{{4, nil}, {9, []Topic{Address}}, {9, nil}} {
-		s.UndoneIn(c.change, now)
-		if got := open(); !slices.Equal(got, c.want) {
-			t.Errorf("after change %d it repeats %v, want %v", c.change, got, c.want)
 		}
 	}
 }

@@ -1,0 +1,92 @@
+package member
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+)
+
+var (
+	lossTime        = time.Unix(2e9, 0)
+	service, stolen = keys.SignKey{1}, keys.SignKey{2}
+)
+
+func grantedBy(key keys.SignKey, topic Topic, change uint64, ago time.Duration) Request {
+	at := millis(lossTime.Add(-ago))
+	return Request{Topic: topic, Outcome: request.Done, Number: at, AsOf: at, Answered: Answered{key, change, at}}
+}
+
+func repeated(s State) (topics []Topic) {
+	for _, r := range s.Requests {
+		if !r.Outcome.Final() {
+			topics = append(topics, r.Topic)
+		}
+	}
+	return topics
+}
+
+func TestAGrantThatAVerdictLacksIsRepeated(t *testing.T) {
+	join, leave := grantedBy(service, Join, 5, 2*time.Hour), grantedBy(service, Leave, 6, time.Hour)
+	early := lossTime.Add(-3 * time.Hour)
+	for name, c := range map[string]struct {
+		shown Shown
+		want  []Topic
+	}{
+		"not adopted yet":         {Shown{Change: 4, Until: early}, nil},
+		"adopted":                 {Shown{Change: 6, Until: lossTime, LastRequest: leave.Number}, nil},
+		"both displaced":          {Shown{Change: 6, Until: early}, []Topic{Join, Leave}},
+		"by a chain that is less": {Shown{Change: 5, Until: lossTime, LastRequest: join.Number}, []Topic{Leave}},
+		"a later one from a copy": {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1}, nil},
+		"in another mesh":         {Shown{Change: 9, From: lossTime, Until: lossTime}, nil},
+	} {
+		s := State{Name: "ann", Requests: []Request{join, leave}}
+		if c.shown.From.IsZero() {
+			c.shown.From = time.Unix(0, 0)
+		}
+		if s.RepeatLost(c.shown, lossTime); !slices.Equal(repeated(s), c.want) {
+			t.Errorf("%s: it repeats %v, want %v", name, repeated(s), c.want)
+		}
+	}
+}
+
+func TestOnlyWhatAStolenKeyGrantedIsRepeatedAfterAnUndoAndOnlyOnce(t *testing.T) {
+	undone := []mesh.Undo{{After: 4, Change: 9, Keys: []keys.SignKey{stolen}}}
+	earlierRelease := Request{Topic: Address, Outcome: request.Done, Number: millis(lossTime)}
+	for name, c := range map[string]struct {
+		requests []Request
+		want     []Topic
+	}{
+		"a join, and what followed": {[]Request{grantedBy(stolen, Join, 5, time.Hour), grantedBy(service, Payee, 6, 0)}, []Topic{Join, Payee}},
+		"by another key":            {[]Request{grantedBy(service, Payee, 6, 0)}, nil},
+		"before the theft":          {[]Request{grantedBy(stolen, Payee, 4, 0)}, nil},
+		"long ago":                  {[]Request{grantedBy(stolen, Capacity, 5, 2*lossReach)}, nil},
+		"by an unknown key":         {[]Request{earlierRelease}, []Topic{Address}},
+	} {
+		s := State{Name: "ann", JoinedIn: 5, Requests: slices.Clone(c.requests)}
+		if s.UndoneBy(undone, lossTime); !slices.Equal(repeated(s), c.want) {
+			t.Errorf("%s: it repeats %v, want %v", name, repeated(s), c.want)
+		}
+		s.Requests = c.requests
+		if s.UndoneBy(undone, lossTime); repeated(s) != nil {
+			t.Errorf("%s: it repeats %v twice", name, repeated(s))
+		}
+	}
+}
+
+func TestARepeatFromABackupGivesWayToALaterRequest(t *testing.T) {
+	ann := grantedBy(stolen, Payee, 5, time.Hour)
+	s, bob := State{Name: "ann", LastNumber: ann.Number, Requests: []Request{ann}}, ann.Number+1000
+	s.UndoneBy([]mesh.Undo{{After: 4, Change: 9, Keys: []keys.SignKey{stolen}}}, lossTime)
+	s.date(lossTime)
+	r := s.Last(Payee)
+	if s.number(r, lossTime); r.Number >= bob {
+		t.Fatalf("it is numbered %d, which would undo request %d", r.Number, bob)
+	}
+	if s.answeredAt(lossTime, r.Number, request.Answer{Outcome: request.Stale, Last: bob}); r.Outcome != request.Refused {
+		t.Errorf("the request is %+v", r)
+	}
+}
