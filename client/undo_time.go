@@ -33,6 +33,9 @@ func EpochsIn(g *Genesis, span time.Duration) uint64 {
 // holdsThroughout reports whether a test is true of v, and of the verdicts before it that cover a span.
 // Thin verdicts cover nothing, since auditors with wrong clocks can sign many in no time.
 // It is false in a mesh that is younger than the span, and true if the span is zero.
+//
+// Late verdicts come in a burst, and no verdict says when it came. But auditors that lack one plan under an older catalog
+// than the one in force. So if they did that around the span's start, the test must hold back to the catalog that they knew.
 func (v *Verdict) holdsThroughout(ctx context.Context, span time.Duration, test func(*Verdict) (bool, error)) (bool, error) {
 	c := v.client
 	schedule := c.Genesis().Schedule
@@ -42,16 +45,21 @@ func (v *Verdict) holdsThroughout(ctx context.Context, span time.Duration, test 
 	} else if uint64(v.Epoch-schedule.First) < left {
 		return false, nil
 	}
+	const untilInForce = 2 // epochs, after the verdict that adopts a change
+	known, covered := v.CatalogVersion(), false
 	for {
 		if holds, err := test(v); !holds || err != nil {
 			return false, err
 		}
-		if left == 0 {
+		if !covered && left <= untilInForce && v.head.Plan < v.head.Terms.Catalog.Seq {
+			known = min(known, v.head.Plan)
+		}
+		if covered = left == 0; covered && v.CatalogVersion() <= known {
 			return true, nil
 		} else if v.Epoch == schedule.First {
-			return false, nil
+			return covered, nil
 		}
-		if !v.Thin {
+		if !v.Thin && !covered {
 			left--
 		}
 		earlier, err := c.At(ctx, v.Epoch-1)

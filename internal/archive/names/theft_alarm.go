@@ -36,7 +36,9 @@ func ReplacedAt(a *archive.Archive, seq uint64, dropped []mesh.ItemID) (replaced
 		if err != nil {
 			return nil, err
 		}
-		has := func(h *head) bool { return h != nil && (hasPack(h.public.Items(), id) || slices.Contains(h.replaces, id)) }
+		has := func(h *head) bool {
+			return h != nil && (hasPack(h.public.Items(), id) || slices.Contains(h.replaces, id))
+		}
 		if !inventories[arrival.Seq] && slices.ContainsFunc(theirs, has) {
 			replaced = append(replaced, id)
 		}

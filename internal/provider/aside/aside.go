@@ -16,11 +16,12 @@ package aside
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -28,14 +29,17 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/oserr"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 	"github.com/auditmesh/auditmesh/internal/system/symlink"
 )
 
 // Folders of a store.
 const (
-	// Dir has the copies that are out of service. It is on their file system, even if v1/items is a mount.
+	// Dir has the copies that are out of service. It is on their file system, even if v1/items is a mount, unless one of the folders in that is.
 	Dir = itemsDir + "/aside"
+	// notesDir has an empty file for each copy that is on another disk than Dir, and so is set aside in its own folder.
+	notesDir = Dir + "/elsewhere"
 	// LockDir is locked by a Pruner. Earlier releases set copies aside in it.
 	LockDir = "v1/aside"
 
@@ -87,8 +91,25 @@ type Folder interface {
 	LinkOriginal(id mesh.ItemID) error
 }
 
-// Name returns where in the store an item's copy is while it is set aside.
-func Name(id mesh.ItemID) string { return Dir + "/" + id.String() }
+// ErrNotSetAside means that a copy could not be taken out of service. It is as it was, so other copies can still be deleted.
+var ErrNotSetAside = errors.New("it cannot be set aside")
+
+// Rename is replaced in tests, which have one file system.
+var Rename = osfile.Rename
+
+// nameInDir and nameBeside are the two places of a copy that is set aside. The second has a note in notesDir.
+func nameInDir(id mesh.ItemID) string  { return Dir + "/" + id.String() }
+func nameBeside(id mesh.ItemID) string { return OwnPath(id) + ".aside" }
+func noteOf(id mesh.ItemID) string     { return notesDir + "/" + id.String() }
+
+// Stat describes an item's copy while that is set aside.
+func Stat(f Folder, id mesh.ItemID) (fs.FileInfo, error) {
+	info, err := os.Lstat(f.Path(nameInDir(id)))
+	if _, unnoted := os.Lstat(f.Path(noteOf(id))); err != nil && unnoted == nil {
+		return os.Lstat(f.Path(nameBeside(id)))
+	}
+	return info, err
+}
 
 // File describes a store's own file for an item.
 type File struct {
@@ -103,19 +124,21 @@ type File struct {
 // Files returns the items that the store has files of its own for. Links to the operator's data are left out.
 func Files(f Folder) (map[mesh.ItemID]File, error) {
 	files := map[mesh.ItemID]File{}
-	return files, filepath.WalkDir(f.Path(itemsDir)+osfile.Separator, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return ignoreMissing(err)
-		} else if path == f.Path(Dir) {
-			return fs.SkipDir
-		}
-		if id, err := mesh.ParseItemID(entry.Name()); err == nil {
-			if file, own := describe(f, id); own {
-				files[id] = file
+	for first := range 256 { // any of these folders may be a link to another disk
+		uploads := path.Dir(OwnPath(mesh.ItemID{byte(first)}))
+		for _, dir := range []string{uploads, path.Dir(uploads)} {
+			ids, err := f.ItemsIn(dir)
+			if err != nil {
+				return nil, err
+			}
+			for _, id := range ids {
+				if file, own := describe(f, id); own {
+					files[id] = file
+				}
 			}
 		}
-		return nil
-	})
+	}
+	return files, nil
 }
 
 func describe(f Folder, id mesh.ItemID) (_ File, own bool) {
@@ -176,8 +199,9 @@ func (p *Pruner) Close() error { return p.lock.Unlock() }
 
 // Recover puts back what a crash left aside, unless a Pruner is at work.
 func Recover(f Folder) error {
-	if paths, err := setAside(f); len(paths) == 0 {
-		return err
+	paths, err := setAside(f)
+	if noted, unread := f.ItemsIn(notesDir); len(paths)+len(noted) == 0 {
+		return errors.Join(err, unread)
 	} else if err := f.CheckOwn(); err != nil {
 		return err
 	}
@@ -206,7 +230,43 @@ func (p *Pruner) putAllBack() error {
 	for aside, id := range paths {
 		err = errors.Join(err, p.putBack(id, aside))
 	}
-	return err
+	noted, unread := p.folder.ItemsIn(notesDir)
+	for _, id := range noted {
+		if _, absent := os.Lstat(p.folder.Path(nameBeside(id))); absent == nil {
+			err = errors.Join(err, p.putBack(id, p.folder.Path(nameBeside(id))))
+		}
+		p.dropNote(id)
+	}
+	return errors.Join(err, unread)
+}
+
+// moveAside takes a copy out of service, and returns where that is now.
+func (p *Pruner) moveAside(id mesh.ItemID) (string, error) {
+	f := p.folder
+	if err := f.MakeFolder(Dir); err != nil {
+		return "", err
+	}
+	if err := Rename(f.Path(OwnPath(id)), f.Path(nameInDir(id))); !oserr.Is(err, syscall.EXDEV) {
+		return f.Path(nameInDir(id)), err
+	}
+	if err := f.MakeFolder(notesDir); err != nil {
+		return "", err
+	}
+	if err := durable.WriteFile(f.Path(noteOf(id))); err != nil {
+		return "", err
+	}
+	return f.Path(nameBeside(id)), Rename(f.Path(OwnPath(id)), f.Path(nameBeside(id)))
+}
+
+// dropNote deletes a copy's note, if it has one and is durably back or gone. While its disk is away that cannot be known, so the note stays.
+func (p *Pruner) dropNote(id mesh.ItemID) {
+	f := p.folder
+	if _, unnoted := os.Lstat(f.Path(noteOf(id))); unnoted != nil {
+		return
+	}
+	if _, err := os.Lstat(f.Path(nameBeside(id))); isMissing(err) && durable.SyncDir(f.Path(path.Dir(OwnPath(id)))) == nil {
+		_ = osfile.Remove(f.Path(noteOf(id))) // the next Recover tries again
+	}
 }
 
 // Remove deletes one of Files, unless its time is no longer written, as after another upload.
@@ -215,6 +275,8 @@ func (p *Pruner) putAllBack() error {
 func (p *Pruner) Remove(id mesh.ItemID, written time.Time, elsewhere func() bool) (size uint64, removed bool, err error) {
 	f, old, basis := p.folder, false, ""
 	var tree time.Time
+	var aside string
+	defer p.dropNote(id)
 	err = f.Alone(func() (err error) {
 		file, own := describe(f, id)
 		if size, old = file.Size, own && !file.Exposed && file.Written.Equal(written); !old {
@@ -226,21 +288,21 @@ func (p *Pruner) Remove(id mesh.ItemID, written time.Time, elsewhere func() bool
 		if basis, err = f.BasisText(id); err != nil {
 			return err
 		}
-		if err := f.MakeFolder(Dir); err != nil {
-			return err
-		}
-		return osfile.Rename(f.Path(OwnPath(id)), f.Path(Name(id)))
+		aside, err = p.moveAside(id)
+		return err
 	})
-	if err != nil || !old {
-		return 0, false, err
+	if err != nil {
+		return 0, false, fmt.Errorf("%w: %w", ErrNotSetAside, err)
+	} else if !old {
+		return 0, false, nil
 	}
 	if !elsewhere() || f.CheckOwn() != nil {
-		return 0, false, p.putBack(id, f.Path(Name(id)))
+		return 0, false, p.putBack(id, aside)
 	}
 	if err := f.LinkOriginal(id); err != nil {
-		return 0, false, errors.Join(err, p.putBack(id, f.Path(Name(id))))
+		return 0, false, errors.Join(err, p.putBack(id, aside))
 	}
-	if err := osfile.Remove(f.Path(Name(id))); err != nil {
+	if err := osfile.Remove(aside); err != nil {
 		return 0, false, err
 	}
 	return size, true, f.Alone(func() error {

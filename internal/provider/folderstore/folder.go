@@ -113,8 +113,6 @@ func (f *Folder) Scratch() string { return f.path(storage.ScratchDir) }
 // lock is shared while a file is installed, and held alone while one is pruned.
 func (f *Folder) lock() *flock.Flock { return osfile.FolderLock(f.Scratch()) }
 
-func (f *Folder) asidePath(id mesh.ItemID) string { return f.path(aside.Name(id)) }
-
 func (f *Folder) Open(ctx context.Context, id mesh.ItemID, r content.Range) (content.Item, func(), error) {
 	return f.open(ctx, id, nil, r)
 }

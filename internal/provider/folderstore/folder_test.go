@@ -37,7 +37,7 @@ func TestUploadsReachAnotherFileSystemThanTheScratchFolders(t *testing.T) {
 	}
 	t.Cleanup(func() { rename = os.Rename })
 	rename = func(from, to string) error {
-		if filepath.Dir(from) == f.Scratch() {
+		if !within(to, filepath.Dir(from)) || filepath.Dir(from) == f.path(storage.ItemsDir) { // each fan is a disk of its own
 			return &os.LinkError{Op: "rename", Old: from, New: to, Err: syscall.EXDEV}
 		}
 		return os.Rename(from, to)
@@ -52,6 +52,9 @@ func TestUploadsReachAnotherFileSystemThanTheScratchFolders(t *testing.T) {
 	}
 	if f.verify(t.Context(), id, f.copyPath(id)) != nil {
 		t.Error("the item is not intact")
+	}
+	if left, _ := filepath.Glob(f.path("v1/*/*/" + storage.ScratchPattern)); len(left) > 0 {
+		t.Errorf("%q are left", left)
 	}
 	if left, _ := filepath.Glob(f.path("v1/*/" + storage.ScratchPattern)); len(left) > 0 {
 		t.Errorf("%q are left", left)

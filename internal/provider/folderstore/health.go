@@ -28,7 +28,7 @@ func (f *Folder) explainAbsence(id mesh.ItemID, err error) error {
 	if !fault.IsMissing(err) {
 		return err
 	}
-	if _, err := os.Lstat(f.asidePath(id)); err == nil {
+	if _, err := aside.Stat(prunedFolder{f}, id); err == nil {
 		return fault.Unavailable("prune has set item %v aside", id)
 	}
 	return err

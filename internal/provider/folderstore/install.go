@@ -108,11 +108,11 @@ func (f *Folder) moveInto(path string, file *os.File, size uint64) (string, erro
 	return path, err
 }
 
-// copyInto installs an open file through a draft in v1/items or v1/trees, which may be on another file system.
+// copyInto installs an open file through a draft in the folder of its path, which may be on another file system.
 func (f *Folder) copyInto(path string, file *os.File, size uint64) (string, error) {
-	top := filepath.Dir(filepath.Dir(path))
-	durable.RemoveStale(top, storage.ScratchPattern, storage.AbandonedAfter)
-	draft, err := storage.NewDraft(top)
+	fan := filepath.Dir(path)
+	durable.RemoveStale(fan, storage.ScratchPattern, storage.AbandonedAfter)
+	draft, err := storage.NewDraft(fan)
 	if err != nil {
 		return "", err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -34,7 +33,7 @@ func (f *Folder) prepareAside() { _ = makeFolder(f.path(aside.Dir)) }
 
 // ModifiedAside returns the time of modification of a copy that is set aside.
 func (f *Folder) ModifiedAside(id mesh.ItemID) (time.Time, error) {
-	info, err := os.Lstat(f.path(aside.Name(id)))
+	info, err := aside.Stat(prunedFolder{f}, id)
 	if err != nil {
 		return time.Time{}, err
 	}

@@ -260,7 +260,7 @@ func (k *Keeper) delete(ctx context.Context, v *client.Verdict, row *client.Prov
 	if k.freed += run.Done.Bytes; len(run.Done.Items) > 0 {
 		k.Log.Info("deleted copies that the archive has released", "copies", len(run.Done.Items), "bytes", run.Done.Bytes)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, aside.ErrNotSetAside) { // such a copy is put off, with that reason
 		return err
 	}
 	reasons := map[mesh.ItemID]string{}

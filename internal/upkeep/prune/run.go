@@ -115,6 +115,7 @@ func (p *Run) Rehearse(ctx context.Context) {
 }
 
 // Remove deletes the copies, so many at once, and tells progress after each.
+// It goes on after a copy that cannot be set aside, and then returns aside.ErrNotSetAside.
 func (p *Run) Remove(ctx context.Context, atOnce int, progress func(string)) (err error) {
 	ids := p.release.Items
 	pruner, err := p.store.Pruner(ctx)
@@ -124,6 +125,7 @@ func (p *Run) Remove(ctx context.Context, atOnce int, progress func(string)) (er
 	defer func() { err = errors.Join(err, pruner.Close()) }()
 	workers, running := errgroup.WithContext(ctx)
 	workers.SetLimit(atOnce)
+	var stuck error
 	for i := 0; i < len(ids) && running.Err() == nil; i++ {
 		workers.Go(func() error {
 			size, doubt, err := p.removeOne(running, pruner, ids[i])
@@ -135,10 +137,14 @@ func (p *Run) Remove(ctx context.Context, atOnce int, progress func(string)) (er
 				p.Done.Items, p.Done.Bytes = append(p.Done.Items, ids[i]), p.Done.Bytes+size
 			}
 			progress(fmt.Sprintf("%d of %d copies deleted", len(p.Done.Items), len(ids)))
+			if errors.Is(err, aside.ErrNotSetAside) {
+				stuck, err = cmp.Or(stuck, err), nil
+			}
 			return err
 		})
 	}
-	return cmp.Or(workers.Wait(), ctx.Err())
+	err = workers.Wait()
+	return cmp.Or(err, ctx.Err(), stuck)
 }
 
 // removeOne returns the bytes that it freed, or else a doubt. The release is checked

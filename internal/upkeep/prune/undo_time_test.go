@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
@@ -95,5 +96,28 @@ func TestAProgramIsNotToldThatACopyIsReleasedWithinTheWeek(t *testing.T) {
 	defer func() { c.Genesis().Test = true }()
 	if len(must(v.Released(t.Context(), 0, []client.ItemID{id(1)}))) != 0 {
 		t.Error("a mesh that is no test releases it")
+	}
+}
+
+func TestVerdictsThatCameLateDoNotCountTowardsTheKeepTime(t *testing.T) {
+	w := newWorld(t)
+	c := w.keeper.Client
+	w.keeper = nil
+	w.place(1, 0, 1)
+	w.epochs(3)
+	known := w.Version.Ref().Seq
+	w.place(1, 1)
+	isFreeAfter := func(epochs int, e publishtest.Epoch) bool {
+		for range epochs {
+			w.Close(e)
+		}
+		return len(must(must(c.Latest(t.Context())).UnplacedFor(t.Context(), 0, []client.ItemID{id(1)}, keepEpochs*time.Hour))) == 1
+	}
+	outage := publishtest.Epoch{Edit: func(h *batch.Header, _ *batch.Body) { h.Catalog = known }} // the auditors lack the release
+	if isFreeAfter(2*keepEpochs, outage) || isFreeAfter(keepEpochs, publishtest.Epoch{}) {
+		t.Error("it is free within the keep time of the outage's end")
+	}
+	if !isFreeAfter(1, publishtest.Epoch{}) {
+		t.Error("it is not free after that")
 	}
 }
