@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -40,6 +41,13 @@ func (s *Status) Summary() []Line {
 	}
 	if s.Service != nil && s.Service.LastDrop != nil {
 		lines = append(lines, Line{"last drop", s.Service.LastDrop.String()})
+	}
+	if s.Service != nil && len(s.Service.Drops) > 1 { // so that your own drop hides no thief's
+		var earlier archive.Listing[string]
+		for _, d := range slices.Backward(s.Service.Drops[:len(s.Service.Drops)-1]) {
+			earlier.Add(fmt.Sprintf("%d items by %s in change %d", d.Items, d.Key, d.Change))
+		}
+		lines = append(lines, Line{"before that", some(earlier)})
 	}
 	return lines
 }

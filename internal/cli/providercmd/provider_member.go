@@ -131,7 +131,7 @@ func (f *providerServeFlags) serveAsMember(cmd *cobra.Command, server *provider.
 	ctx, stop := context.WithCancelCause(cmd.Context())
 	defer stop(nil)
 
-	news := &memberNews{providerServeFlags: f, cmd: cmd, stop: stop}
+	news := &memberNews{providerServeFlags: f, cmd: cmd, stop: stop, started: time.Now()}
 	f.agent.Watch = func(s member.State) { news.watch(ctx, s) }
 	background.Go(func() { f.agent.Run(ctx) })
 	if ways, searching := public.(*reach.Listener); searching {
@@ -172,8 +172,9 @@ func (f *providerServeFlags) followAddress(ctx context.Context, stop context.Can
 // memberNews tells the user when the provider has joined, and when it has left.
 type memberNews struct {
 	*providerServeFlags
-	cmd  *cobra.Command
-	stop context.CancelCauseFunc
+	cmd     *cobra.Command
+	stop    context.CancelCauseFunc
+	started time.Time
 
 	told     member.Request // what was last said of the join
 	checked  *ownVerdict    // the last that was searched for the reception and a retirement
@@ -217,12 +218,10 @@ func (n *memberNews) followGrants(ctx context.Context, v *ownVerdict, state memb
 	authority, _ := connect.NewestCharter(ctx, v.Verdict).Authority()
 	schedule := n.member.Genesis.Schedule
 	shown := member.Shown{Change: v.CatalogVersion(), From: schedule.Start(schedule.First), Until: schedule.Start(v.Epoch).Add(-schedule.EpochLength())}
-	known := false
-	if state.HasGrantIn(shown, time.Now()) {
-		var err error
-		shown.LastRequest, err = n.lastRequestIn(ctx, v, state.Name)
-		known = err == nil
+	if shown.Fresh = shown.Until.Add(-2 * schedule.EpochLength()); shown.Fresh.Before(n.started) {
+		shown.Fresh = n.started
 	}
+	known := state.HasGrantIn(shown, time.Now()) && n.readTerms(ctx, v, state.Name, &shown) == nil
 	_, _ = n.member.Update(func(s *member.State) { // the agent reports a folder that fails
 		if s.UndoneBy(authority.Undone, time.Now()); known {
 			s.RepeatLost(shown, time.Now())
@@ -230,19 +229,21 @@ func (n *memberNews) followGrants(ctx context.Context, v *ownVerdict, state memb
 	})
 }
 
-// lastRequestIn returns the number of this key's last request that a verdict's catalog has, or 0.
-func (n *memberNews) lastRequestIn(ctx context.Context, v *ownVerdict, name string) (uint64, error) {
+// readTerms fills in what a verdict has of the provider, if it lists this key.
+func (n *memberNews) readTerms(ctx context.Context, v *ownVerdict, name string, shown *member.Shown) error {
 	row, err := v.row, error(nil)
 	if row == nil {
 		row, err = v.ProviderNamed(ctx, name)
 	}
 	if errors.Is(err, client.ErrNotFound) || err == nil && row.Key != n.member.Secret.Public().Sign {
-		return 0, nil
+		return nil
 	} else if err != nil {
-		return 0, err
+		return err
 	}
 	record, err := settings.FindMember(settingsIn(ctx, v.Verdict), row.ID)
-	return record.LastRequest, err
+	shown.LastRequest, shown.Leaving = record.LastRequest, record.Leaving || row.Standing == client.Retired
+	shown.Payee = row.Payee
+	return err
 }
 
 // reclaimVerdicts is how many verdicts after a daemon's first can still bring a change from before its start.

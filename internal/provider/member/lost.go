@@ -30,6 +30,19 @@ type Shown struct {
 	From, Until time.Time
 	// LastRequest is the number of the provider's last request in its catalog, or 0.
 	LastRequest uint64
+	// Payee and Leaving are the provider's terms there. A retired one counts as leaving.
+	Payee   string
+	Leaving bool
+	// Fresh is the time from which grants are compared with those terms. An older one may have been
+	// overruled by the archive, or by a request that this folder, perhaps a backup, does not know.
+	Fresh time.Time
+}
+
+// lacks reports whether a request is lost. Its number does not show that if a later request was granted after the loss.
+func (v Shown) lacks(r Request) bool {
+	c := r.Change
+	differs := *cmp.Or(c.Payee, &v.Payee) != v.Payee || *cmp.Or(c.Leave, &v.Leaving) != v.Leaving
+	return r.Number > v.LastRequest || r.Number < v.LastRequest && r.Topic != Join && r.Answered.At >= millis(v.Fresh) && differs
 }
 
 // isDue reports whether a request was granted lately, and a verdict should have that by now.
@@ -43,14 +56,14 @@ func (r *Request) isRecentGrant(now time.Time) bool {
 	return r.Outcome == request.Done && cmp.Or(r.Answered.At, r.Number) >= millis(now.Add(-lossReach))
 }
 
-// HasGrantIn reports whether RepeatLost has anything to compare with a verdict. It needs no LastRequest.
+// HasGrantIn reports whether RepeatLost has anything to compare with a verdict. It needs only the change and the times.
 func (s *State) HasGrantIn(v Shown, now time.Time) bool {
 	return slices.ContainsFunc(s.Requests, func(r Request) bool { return r.isDue(v, now) })
 }
 
 // RepeatLost repeats the granted requests that a verdict should have, and lacks.
 func (s *State) RepeatLost(v Shown, now time.Time) {
-	s.repeatFrom(func(r Request) bool { return r.isDue(v, now) && r.Number > v.LastRequest })
+	s.repeatFrom(func(r Request) bool { return r.isDue(v, now) && v.lacks(r) })
 }
 
 // UndoneBy repeats the requests that stolen keys have granted, once for each undo.

@@ -31,6 +31,7 @@ func repeated(s State) (topics []Topic) {
 
 func TestAGrantThatAVerdictLacksIsRepeated(t *testing.T) {
 	join, leave := grantedBy(service, Join, 5, 2*time.Hour), grantedBy(service, Leave, 6, time.Hour)
+	leave.Change.Leave = new(true)
 	early := lossTime.Add(-3 * time.Hour)
 	for name, c := range map[string]struct {
 		shown Shown
@@ -40,7 +41,9 @@ func TestAGrantThatAVerdictLacksIsRepeated(t *testing.T) {
 		"adopted":                 {Shown{Change: 6, Until: lossTime, LastRequest: leave.Number}, nil},
 		"both displaced":          {Shown{Change: 6, Until: early}, []Topic{Join, Leave}},
 		"by a chain that is less": {Shown{Change: 5, Until: lossTime, LastRequest: join.Number}, []Topic{Leave}},
-		"a later one from a copy": {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1}, nil},
+		"a later one from a copy": {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1, Fresh: lossTime}, nil},
+		"a later one of its own":  {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1, Fresh: early, Leaving: true}, nil},
+		"lost before a later one": {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1, Fresh: early}, []Topic{Leave}},
 		"in another mesh":         {Shown{Change: 9, From: lossTime, Until: lossTime}, nil},
 	} {
 		s := State{Name: "ann", Requests: []Request{join, leave}}
