@@ -97,14 +97,15 @@ var ErrNotSetAside = errors.New("it cannot be set aside")
 // Rename is replaced in tests, which have one file system.
 var Rename = osfile.Rename
 
-// nameInDir and nameBeside are the two places of a copy that is set aside. The second has a note in notesDir.
-func nameInDir(id mesh.ItemID) string  { return Dir + "/" + id.String() }
+// Name returns where in the store a copy is while it is set aside. One on another disk is at nameBeside, and has a note in notesDir.
+func Name(id mesh.ItemID) string { return Dir + "/" + id.String() }
+
 func nameBeside(id mesh.ItemID) string { return OwnPath(id) + ".aside" }
 func noteOf(id mesh.ItemID) string     { return notesDir + "/" + id.String() }
 
 // Stat describes an item's copy while that is set aside.
 func Stat(f Folder, id mesh.ItemID) (fs.FileInfo, error) {
-	info, err := os.Lstat(f.Path(nameInDir(id)))
+	info, err := os.Lstat(f.Path(Name(id)))
 	if _, unnoted := os.Lstat(f.Path(noteOf(id))); err != nil && unnoted == nil {
 		return os.Lstat(f.Path(nameBeside(id)))
 	}
@@ -246,8 +247,8 @@ func (p *Pruner) moveAside(id mesh.ItemID) (string, error) {
 	if err := f.MakeFolder(Dir); err != nil {
 		return "", err
 	}
-	if err := Rename(f.Path(OwnPath(id)), f.Path(nameInDir(id))); !oserr.Is(err, syscall.EXDEV) {
-		return f.Path(nameInDir(id)), err
+	if err := Rename(f.Path(OwnPath(id)), f.Path(Name(id))); !oserr.Is(err, syscall.EXDEV) {
+		return f.Path(Name(id)), err
 	}
 	if err := f.MakeFolder(notesDir); err != nil {
 		return "", err
