@@ -134,7 +134,7 @@ func (s *Server) confirmStored(ctx context.Context, in incoming, room *room) err
 	if err := s.confirmWhole(ctx, in.id); err != nil {
 		return err
 	}
-	s.withdrawn.Arrived(in.id)
+	s.noteArrival(ctx, in.id, in.size)
 	s.metrics.stored.Add(float64(in.size))
 	return nil
 }

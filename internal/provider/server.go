@@ -115,19 +115,21 @@ type Server struct {
 	inspections  *inspected.Desk // nil if it takes no orders
 	placedCopies atomic.Int64    // as CheckCopies last listed them
 
-	line      *pace.Line
-	traffic   *traffic
-	jobInputs jobInputs
-	fetched   *fetched.Inputs // nil if it fetches no inputs
-	keptJobs  *KeptJobs       // nil if it keeps nothing of its jobs
-	suspects  *suspects
-	unproved  unproved
-	withdrawn withdrawn.List
-	stated    atomic.Pointer[stated]
-	rebuilds  *rebuilds
-	checking  singleflight.Group // of health
-	readiness readiness
-	own       ownStore
+	line           *pace.Line
+	traffic        *traffic
+	jobInputs      jobInputs
+	fetched        *fetched.Inputs // nil if it fetches no inputs
+	keptJobs       *KeptJobs       // nil if it keeps nothing of its jobs
+	suspects       *suspects
+	unproved       unproved
+	withdrawn      withdrawn.List
+	unlisted       withdrawn.Uploads
+	savingUnlisted sync.Mutex
+	stated         atomic.Pointer[stated]
+	rebuilds       *rebuilds
+	checking       singleflight.Group // of health
+	readiness      readiness
+	own            ownStore
 }
 
 // NewServer returns a Server, which must be closed.
@@ -167,6 +169,7 @@ func NewServer(config Config) *Server {
 	s.metrics.gauge("unserved_copies", "Copies that the daemon should serve and does not.", func() float64 { return float64(s.stated.Load().Total()) })
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
+	s.route("lend", "POST /v1/items/{fan}/{id}", s.lendShard)
 	s.routes.HandleFunc("GET "+storeid.Path, s.giveStoreID)
 	s.route("in-place", "POST "+inplace.Path, s.sayInPlace)
 	s.route("job", "POST "+job.Path, s.runJob)

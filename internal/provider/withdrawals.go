@@ -1,11 +1,15 @@
 package provider
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
+	"github.com/auditmesh/auditmesh/internal/access/upload"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/fault"
 	"github.com/auditmesh/auditmesh/internal/provider/withdrawn"
@@ -13,21 +17,30 @@ import (
 
 // This file joins package withdrawn to the daemon.
 
-// withdrawnNote, in Config.Notes, holds a withdrawn.State.
-const withdrawnNote = "withdrawn.json"
+// In Config.Notes, withdrawnNote holds a withdrawn.State, and unlistedNote that of withdrawn.Uploads.
+const (
+	withdrawnNote = "withdrawn.json"
+	unlistedNote  = "unlisted-shards.json"
+)
 
 var errWithdrawn = fault.Refuse(http.StatusUnavailableForLegalReasons, "the archive has withdrawn these bytes")
 
 // FollowWithdrawals takes in a verdict, and deletes withdrawn items from the jobs' cache. It is for one goroutine.
 func (s *Server) FollowWithdrawals(ctx context.Context, v withdrawn.Verdict) error {
-	err := s.withdrawn.Follow(ctx, v, func(id mesh.ItemID) bool {
+	mayStore := func(id mesh.ItemID) bool {
 		_, release, err := s.config.Store.Open(ctx, id, content.Range{})
 		if err == nil {
 			release()
 		}
 		return !fault.IsMissing(err) || s.identify(ctx) != nil
-	})
+	}
+	err := s.withdrawn.Follow(ctx, v, mayStore)
 	state := s.withdrawn.State()
+	changed, errUploads := s.unlisted.Follow(ctx, v, state.Latest, mayStore)
+	if changed {
+		errUploads = s.saveUnlisted()
+	}
+	err = errors.Join(err, errUploads)
 	if len(state.Items)+len(state.Shards) == 0 {
 		return err
 	}
@@ -38,11 +51,63 @@ func (s *Server) FollowWithdrawals(ctx context.Context, v withdrawn.Verdict) err
 	return errors.Join(err, s.writeNote(withdrawnNote, state))
 }
 
+// noteArrival takes in a copy that has just been stored.
+func (s *Server) noteArrival(ctx context.Context, id mesh.ItemID, size uint64) {
+	s.withdrawn.Arrived(id)
+	if !stripe.MayBeShardSize(size) {
+		return
+	}
+	var start bytes.Buffer
+	want := content.Range{Length: stripe.HeaderSize}
+	item, release, err := s.config.Store.Open(ctx, id, want)
+	if err == nil {
+		err = item.Copy(&start, id, want)
+		release()
+	}
+	if err == nil && !stripe.IsShardStart(start.Bytes()) {
+		return
+	}
+	s.unlisted.Add(id, time.Now())
+	if err := s.saveUnlisted(); err != nil {
+		s.config.Log.Warn("cannot note a new shard, so after a restart a takedown may miss it", "error", err)
+	}
+}
+
+func (s *Server) saveUnlisted() error {
+	s.savingUnlisted.Lock()
+	defer s.savingUnlisted.Unlock()
+	return s.writeNote(unlistedNote, s.unlisted.State())
+}
+
+// lendShard lets one of the archive's keys read a shard that was never listed, and that a takedown has closed.
+func (s *Server) lendShard(w http.ResponseWriter, r *http.Request) error {
+	id, err := mesh.ParseItemID(r.PathValue("id"))
+	if err != nil {
+		return fault.WithStatus(http.StatusBadRequest, err)
+	}
+	header := r.Header.Get(upload.Header)
+	if err := s.checkPermit(header, id, 0); err != nil {
+		return err
+	}
+	if p, _ := upload.DecodePermit(header); !s.config.Authority.charter.Load().Next.MaySign(p.Key) { // checkPermit has decoded it
+		return fault.Refuse(http.StatusForbidden, "only the archive may ask for that")
+	}
+	s.unlisted.Lend(id, time.Now())
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
 // IsWithdrawn reports whether the daemon refuses downloads of an item or shard, because of a takedown.
 func (s *Server) IsWithdrawn(id mesh.ItemID) bool { return s.withdrawn.Refuses(id, false) }
 
 // recallWithdrawals keeps a restart from serving withdrawn bytes, even with another genesis or none.
 func (s *Server) recallWithdrawals() {
+	var unlisted map[mesh.ItemID]withdrawn.Upload
+	if err := s.readNote(unlistedNote, &unlisted); err != nil {
+		s.config.Log.Warn("cannot recall which shards were never listed, so a takedown may miss them", "error", err)
+	} else {
+		s.unlisted.Resume(unlisted)
+	}
 	var saved withdrawn.State
 	if err := s.readNote(withdrawnNote, &saved); err != nil {
 		s.config.Log.Warn("cannot recall what the archive has withdrawn, and will ask the auditors again", "error", err)

@@ -59,6 +59,7 @@ type host struct {
 	Hung      atomic.Bool
 	Old       atomic.Bool // it answers as a daemon that cannot read a tagged charter does
 	Authority *provider.Authority
+	Daemon    *provider.Server
 	// Before, if set, sees each request first, and reports whether it has answered that.
 	Before atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 }
@@ -105,7 +106,7 @@ func NewFetching(t *testing.T, providers int, fetching *fetch.Config) *Fixture {
 			daemon.ServeHTTP(w, r)
 		}))
 		t.Cleanup(func() { server.Close(); daemon.Close() })
-		f.Hosts = append(f.Hosts, h)
+		h.Daemon, f.Hosts = daemon, append(f.Hosts, h)
 		check(t, f.Add(archive.Record{Role: archive.RoleProvider, Name: name, URL: server.URL, Keys: meshtest.Key(name).Public()}))
 	}
 	return f

@@ -34,7 +34,7 @@ func (v *ownVerdict) showWithdrawals(ctx context.Context, server *provider.Serve
 		return err
 	}
 	return server.FollowWithdrawals(ctx, withdrawn.Verdict{
-		Adopted: v.CatalogVersion(), InForce: v.NextVersion(), Audited: v.AuditedVersion(), Records: v.Records(ctx),
+		Adopted: v.CatalogVersion(), InForce: v.NextVersion(), Audited: v.AuditedVersion(), Now: time.Now(), Records: v.Records(ctx),
 		Placed: func(ctx context.Context, ids []client.ItemID) (map[client.ItemID]bool, error) {
 			if v.row == nil {
 				return nil, nil

@@ -70,6 +70,9 @@ func MayBeShardSize(size uint64) bool {
 	return size >= HeaderSize && rows >= 1 && rows <= MaxRows && (size-HeaderSize)%CellSize < trailerSizes
 }
 
+// IsShardStart reports whether the first bytes of an item are those of a shard.
+func IsShardStart(start []byte) bool { return bytes.HasPrefix(start, []byte(shardMagic)) }
+
 // header returns the start of a shard. It tells a shard that is found alone where it belongs,
 // and gives different IDs to shards whose cells are equal.
 func (s Stripe) header(index int) []byte {

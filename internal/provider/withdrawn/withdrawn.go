@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
@@ -26,6 +27,7 @@ import (
 type Verdict struct {
 	// These are versions of the catalog: the newest that it adopts, that of the epoch after its own, and the one that was audited in its own.
 	Adopted, InForce, Audited uint64
+	Now                       time.Time
 	// Records are those of the adopted version, and Placed says which of some items that places on this provider.
 	Records catalog.RecordReader
 	Placed  func(context.Context, []mesh.ItemID) (map[mesh.ItemID]bool, error)
@@ -36,6 +38,8 @@ type State struct {
 	Mesh mesh.Hash `json:"mesh"`
 	// Notices counts those that have been read.
 	Notices uint64 `json:"notices"`
+	// Latest is the time of the latest takedown, or zero.
+	Latest time.Time `json:"latest,omitzero"`
 	// These are from the last Verdict.
 	Adopted uint64 `json:"adopted"`
 	InForce uint64 `json:"in_force"`
@@ -52,7 +56,7 @@ type State struct {
 // ForAnotherMesh returns the state with which a daemon begins to follow a new genesis. It refuses what it refused before, unless that mesh places it here.
 func (s State) ForAnotherMesh() State {
 	const always = 1 // the first version of any catalog
-	next := State{InForce: always, Audited: always, Shards: copyOf(s.Shards), Watched: map[mesh.ItemID]bool{}}
+	next := State{Latest: s.Latest, InForce: always, Audited: always, Shards: copyOf(s.Shards), Watched: map[mesh.ItemID]bool{}}
 	maps.Copy(next.Shards, s.Items)
 	for id, since := range next.Shards {
 		next.Shards[id], next.Watched[id] = min(since, always), true
@@ -164,6 +168,12 @@ func (s *State) readNotices(v Verdict) error {
 		notice, found, err := withdrawal.Get(v.Records, s.Notices+1)
 		if !found {
 			return err
+		}
+		if notice.Time.After(v.Now) { // by a clock that is ahead
+			notice.Time = v.Now
+		}
+		if notice.Time.After(s.Latest) {
+			s.Latest = notice.Time
 		}
 		for _, id := range notice.Items {
 			s.Items[id] = cmp.Or(s.Items[id], v.Adopted)

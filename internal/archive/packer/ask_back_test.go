@@ -1,0 +1,74 @@
+package packer_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/packer"
+	"github.com/auditmesh/auditmesh/internal/archive/packer/packertest"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/provider/withdrawn"
+)
+
+// showTakedown shows every daemon a verdict that places nothing, and has a takedown which names no shard.
+func showTakedown(w *packertest.World) {
+	var d catalog.Draft
+	withdrawal.Put(&d, 0, withdrawal.Notice{Time: time.Now().Add(time.Hour), Reason: "why", Items: []mesh.ItemID{{1}}})
+	records := catalog.RecordList{}
+	for key, value := range d.Records {
+		records.Add(key, value)
+	}
+	nothing := func(context.Context, []mesh.ItemID) (map[mesh.ItemID]bool, error) { return nil, nil }
+	for _, host := range w.Hosts {
+		w.Check(host.Daemon.FollowWithdrawals(w.T.Context(), withdrawn.Verdict{Adopted: 9, InForce: 8, Audited: 7, Now: time.Now(), Records: records, Placed: nothing}))
+	}
+}
+
+func TestAfterATakedownOnlyTheirSenderCanReadShardsThatWereNeverListed(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 5)
+	_, records := archivetest.NewKeepers(t, 4)
+	w.Check(w.Update(records...))
+	archivetest.FoundMesh(t, w.Archive)
+	_, err := deliver.Submit(t.Context(), w.Archive)
+	w.Check(err)
+	rival := archivetest.BackUp(t, w.Archive)
+	w.Add("data", 5000, 6000)
+	w.Place(packertest.Coded())
+	w.RemoveFiles()
+	stripes := w.Stripes()
+	w.Check(archivetest.Touch(rival, 5))
+	_, err = deliver.Submit(t.Context(), rival)
+	w.Check(err)
+
+	showTakedown(w)
+	refused := 0
+	for _, s := range stripes {
+		for _, id := range s.Shards {
+			for p, host := range w.Hosts {
+				answer := httptest.NewRecorder()
+				host.Daemon.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, string(content.AppendRead(nil, id, content.Range{Length: 1})), nil))
+				if _, absent := os.Stat(w.CopyPath(mesh.ProviderID(p), id)); absent == nil && answer.Code == http.StatusUnavailableForLegalReasons {
+					refused++
+				}
+			}
+		}
+	}
+	if refused != packertest.Code.N {
+		t.Errorf("%d shards are refused", refused)
+	}
+	w.Guard = recovery.Following(t.Context(), w.Archive)
+	w.Check(w.Ready())
+	w.Place(packer.Request{})
+	w.WantCoded(0)
+}
