@@ -207,6 +207,11 @@ func (o *oldNames) convertHead(doubted bool) (*head, error) {
 	if first.takenDown, err = o.signed.takenDown(o.archive, history); err != nil {
 		return nil, err
 	}
+	newest := View{paths: treeIn(o.archive, o.signed.log, o.signed.paths, o.signed.top)}
+	newest.paths.Damaged = func(*nametree.NodeError) {}
+	if first.takenDown, err = droppedUnrecorded(o.archive, first.takenDown, func(visit func(File) error) error { return newest.Under("/", visit) }); err != nil {
+		return nil, err
+	}
 	if doubted {
 		first.gaps = []gap{gapOfAll(o.signed.number, o.signed.number)}
 	}
@@ -269,10 +274,11 @@ func (o *oldNames) convertManifest(ctx context.Context, doubted bool) (*head, er
 				return cmp.Or(ctx.Err(), put(versions[0].Path, MergeVersions(versions)))
 			})
 		})
-		if err != nil || e.isEmpty() && !doubted {
+		takenDown, errDrops := droppedUnrecorded(a, nil, func(visit func(File) error) error { return e.View().Under("/", visit) })
+		if err := cmp.Or(err, errDrops); err != nil || e.isEmpty() && !doubted && len(takenDown) == 0 {
 			return err
 		}
-		first := Snapshot{stamp: e.snapshot.stamp, confirmedFrom: e.next.revision + 1}
+		first := Snapshot{stamp: e.snapshot.stamp, confirmedFrom: e.next.revision + 1, takenDown: takenDown}
 		first.stamp[0]++
 		if doubted {
 			first.gaps = []gap{gapOfAll(1, 1)}

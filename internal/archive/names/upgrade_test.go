@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,6 +60,23 @@ func TestADropByTheSecondReleaseSurvivesACopyOfTheFolder(t *testing.T) {
 		f.WantNames("0")
 		_, err := f.Listed(ids[1])
 		wantError(t, err, "not in the catalog")
+	}
+}
+
+func TestAnImportLeavesOutWhatTheSecondReleaseDropped(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{1, 0} {
+		f := archivetest.NewFixture(t, 0)
+		ids := f.ImportFiles(2)
+		entries := slices.DeleteFunc(archivetest.Entries(f.Archive), func(e names.File) bool { return !slices.Contains(ids[:left], e.ID) })
+		f.UseManifest(asVersion2(entries))
+		check(t, errors.Join(f.Begin(), f.Commit(catalog.Draft{Drop: slices.SortedFunc(slices.Values(ids[left:]), catalog.CompareIDs)}), f.Close()))
+		if got := f.Reimport(); got.Dropped.Count != 2-left || f.FileItems() != left {
+			t.Errorf("the catalog has %d items, and the import says %+v", f.FileItems(), got)
+		}
+		if must(files.Import(t.Context(), f.Archive, f.Data, files.Importing{BringBack: true})); f.FileItems() != 2 {
+			t.Errorf("after bringing them back, the catalog has %d items", f.FileItems())
+		}
 	}
 }
 
