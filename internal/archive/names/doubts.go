@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
@@ -236,16 +237,29 @@ func Confirm(ctx context.Context, a *archive.Archive, folder string) error {
 }
 
 // CutLost takes out of the newest snapshot the nodes that cannot be read, and that an import of root needs.
-// Their paths become gaps. The older snapshots keep those nodes, and are whole again if their pack comes back.
+// Those of their paths that no earlier snapshot gives become gaps. The older snapshots keep those nodes, and are whole again if their pack comes back.
 func CutLost(ctx context.Context, a *archive.Archive, root string) error {
 	return Change(ctx, a, func(e *Edit) (err error) {
-		n := e.snapshot.Number
+		var cut []nametree.Stretch
 		e.snapshot.paths, err = e.paths().WithoutDamaged(e.log.append, root, strings.TrimSuffix(root, "/")+"0", func(after, last string) {
-			e.snapshot.gaps = append(e.snapshot.gaps, gap{from: after + "\x00", last: cmp.Or(last, afterAllKeys), opened: n, since: n})
+			cut = append(cut, nametree.Stretch{First: after + "\x00", End: cmp.Or(last, afterAllKeys) + "\x00"})
 		})
 		if err != nil {
 			return err
 		}
+		for _, s := range cut {
+			lost, unread := e.refill(s)
+			if errors.Is(unread, nametree.ErrDamaged) { // a node beside it is lost too
+				lost = []nametree.Stretch{s}
+			} else if unread != nil {
+				return unread
+			}
+			for _, s := range lost {
+				n := e.snapshot.Number
+				e.snapshot.gaps = append(e.snapshot.gaps, gap{from: s.First, last: strings.TrimSuffix(s.End, "\x00"), opened: n, since: n})
+			}
+		}
+		e.changes = changes{cut, e.snapshot.paths}
 		return e.save("import --anew " + root)
 	})
 }

@@ -24,12 +24,13 @@ type Edit struct {
 	// changed reports a change that is not to the paths.
 	changed   bool
 	takenDown map[mesh.ItemID]bool
+	changes   changes
 }
 
 // withEdit calls use with an Edit of the current head.
 func (s *state) withEdit(use func(*Edit) error) error {
 	a, last := s.archive, s.current.newest()
-	e := &Edit{archive: a, from: s, next: *s.current, takenDown: s.current.takenDown()}
+	e := &Edit{archive: a, from: s, next: *s.current, takenDown: s.current.takenDown(), changes: changes{upTo: last.paths}}
 	e.snapshot = Snapshot{Number: last.Number + 1, Time: a.Now(), Reason: a.Reason, paths: last.paths, maker: makerIn(a)}
 	_, _ = rand.Read(e.snapshot.stamp[:]) // it never fails
 	e.next.revision++
@@ -80,13 +81,21 @@ func (e *Edit) Revision() uint64 { return e.next.revision }
 
 // Update gives new versions to the paths that fill puts, which must rise. With none, a path is removed.
 func (e *Edit) Update(fill func(put func(path string, versions []File) error) error) error {
+	var stretches []nametree.Stretch
 	root, err := e.paths().Edit(e.log.append, func(put func(string, []byte) error) error {
-		return fill(func(path string, versions []File) error { return put(path, encodeVersions(versions)) })
+		return fill(func(path string, versions []File) error {
+			stretches = cover(stretches, path)
+			return put(path, encodeVersions(versions))
+		})
 	})
-	if err == nil {
-		e.snapshot.paths = root
+	if err != nil {
+		return err
 	}
-	return err
+	if e.changes.upTo == e.snapshot.paths {
+		e.changes = changes{append(e.changes.stretches, stretches...), root}
+	}
+	e.snapshot.paths = root
+	return nil
 }
 
 // amend calls change for each version that each visits, and stores those that it alters.
@@ -162,6 +171,9 @@ func (e *Edit) finish(command string) (err error) {
 	if s.paths != e.from.paths.Root {
 		if h.top, err = e.log.top(s.paths); err != nil {
 			return err
+		}
+		if e.changes.upTo == s.paths {
+			changedField.Set(&s.fields, e.changes.stretches)
 		}
 	}
 	h.add(*s)

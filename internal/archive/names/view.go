@@ -46,6 +46,9 @@ func (s *state) read(snapshot mesh.Hash, use func(View) error) (err error) {
 		return use(View{old: allLines(s.archive)})
 	}
 	v := View{paths: s.paths.At(found.paths), history: s.current.snapshots, number: found.Number}
+	if i := slices.IndexFunc(v.history, func(s Snapshot) bool { return s.ID == found.ID }); i >= 0 && s.old == nil {
+		v.paths = withEarlier(s.paths, v.history, i)
+	}
 	var first atomic.Pointer[nametree.NodeError]
 	v.paths.Damaged = func(node *nametree.NodeError) { first.CompareAndSwap(nil, node) }
 	err = use(v)

@@ -13,7 +13,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/publication"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // A lostPack is an archive with the folders a, m and z, of which the middle one has some names in a pack that no provider serves.
@@ -21,6 +20,7 @@ type lostPack struct {
 	*archivetest.Fixture
 	pack   mesh.ItemID
 	first  mesh.Hash // the snapshot that added it
+	kept   int       // how many packs come before it
 	backup func()
 	ids    map[string]mesh.ItemID
 }
@@ -120,27 +120,31 @@ func TestABackupMendsEverySnapshotEvenAfterTheFolderWasImportedAnew(t *testing.T
 	l.wantWhole("a", names.Newest, 2)
 }
 
-// losePackBesideA imports the folders "a" and "m", and loses the pack of the second import.
-func losePackBesideA(t *testing.T) *lostPack {
+// losePackBesideA imports the folder "a", and calls edit to import "m". It loses the first pack that follows the first import.
+func losePackBesideA(t *testing.T, edit func(*lostPack)) *lostPack {
 	archivetest.LargeNames(t)
 	l := &lostPack{Fixture: archivetest.NewFixture(t, 3)}
 	l.Write("a/old", []byte("old"))
+	l.Write("b/dropped", []byte("dropped"))
 	placeTwoCopies(l.Fixture)
-	before := len(l.StoredPacks())
 	must(StoreNames(t.Context(), l.Archive, 2, l.How))
+	l.kept = len(l.StoredPacks())
 	l.first = must(names.SnapshotNumbered(l.Archive, 1)).ID
 	for i := range 30 {
 		l.Write(fmt.Sprint("m/", i), []byte{byte(i)})
 	}
-	must(files.ImportFolder(t.Context(), l.Archive, l.DataPath("m")))
+	edit(l)
 	must(StoreNames(t.Context(), l.Archive, 2, l.How))
-	l.Hide(l.StoredPacks()[before])
+	l.Hide(l.StoredPacks()[l.kept])
 	check(t, fetchNames(l.Fixture))
 	return l
 }
 
-func TestRestoreNamesTheSnapshotThatHasALostPacksNeighbourWhole(t *testing.T) {
-	l := losePackBesideA(t)
+func TestRestoreNamesTheSnapshotFromBeforeALostEditOfTheFolder(t *testing.T) {
+	l := losePackBesideA(t, func(l *lostPack) {
+		l.Write("a/new", []byte("new"))
+		l.Reimport()
+	})
 	first := l.first
 	for _, when := range []string{"while it is missing", "after --anew"} {
 		got := must(files.Restore(t.Context(), l.Archive, l.DataPath("a"), t.TempDir(), files.Restoring{Fetcher: l.How.Fetcher}))
@@ -152,13 +156,27 @@ func TestRestoreNamesTheSnapshotThatHasALostPacksNeighbourWhole(t *testing.T) {
 	}
 }
 
-// An edit writes whole nodes of the tree, and a snapshot does not record which paths in them it changed.
-//
-// Known issue (delay): A lost pack of names also blocks the paths that sort next to its own, though its edit did not change them.
-// After `import --anew` the newest snapshot lacks them.
-// To avoid it: Restore with the `--at` that `restore` names, and import those folders again.
-func TestKnownBugALostPackBlocksTheFolderBesideItsOwn(t *testing.T) {
-	l := losePackBesideA(t)
-	got := must(files.Restore(t.Context(), l.Archive, l.DataPath("a"), t.TempDir(), files.Restoring{Fetcher: l.How.Fetcher}))
-	knownbug.Expect(t, got.Failed.Count > 0, "restore gives %+v", got.Failed)
+func TestALostPackBlocksNoFolderBesideItsOwn(t *testing.T) {
+	l := losePackBesideA(t, func(l *lostPack) { must(files.ImportFolder(t.Context(), l.Archive, l.DataPath("m"))) })
+	l.wantWhole("a", names.Newest, 1)
+	for _, folder := range []string{"m", "b"} { // the second cuts out the node that has "a"
+		must(files.Import(t.Context(), l.Archive, l.DataPath(folder), files.Importing{Anew: true}))
+		l.wantWhole("a", names.Newest, 1)
+	}
+}
+
+func TestALostPackBringsBackNothingThatItsEditDropped(t *testing.T) {
+	l := losePackBesideA(t, func(l *lostPack) {
+		must(files.ImportFolder(t.Context(), l.Archive, l.DataPath("m")))
+		must(StoreNames(t.Context(), l.Archive, 2, l.How))
+		l.kept = len(l.StoredPacks())
+		must(names.Drop(t.Context(), l.Archive, l.DataPath("b/dropped")))
+	})
+	for range 2 {
+		l.wantWhole("a", names.Newest, 1)
+		if count, failed := l.restore("b", names.Newest); count > 0 || !failed {
+			t.Errorf("the folder with the drop has %d files, and fails: %v", count, failed)
+		}
+		must(files.Import(t.Context(), l.Archive, l.DataPath("a"), files.Importing{Anew: true}))
+	}
 }

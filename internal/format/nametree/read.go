@@ -42,11 +42,27 @@ type Tree struct {
 	Cache *Cache
 	// Damaged, unless nil, hears of each damaged node that a scan meets. The scan then passes over the keys under it.
 	Damaged func(*NodeError)
+	// Before, unless nil, returns the tree that this one was made from, and stretches that hold all the keys which that edit changed.
+	// It reports false if those are not known. With Damaged, a scan takes the other keys of a damaged node from there.
+	Before func() (Tree, []Stretch, bool)
+}
+
+// A Stretch is the keys from First on that come before End. An empty End is no bound.
+type Stretch struct{ First, End string }
+
+func (s Stretch) isEmpty() bool { return s.End != "" && s.First >= s.End }
+
+// within returns the keys that both stretches have.
+func (s Stretch) within(other Stretch) Stretch {
+	if s.End == "" || other.End != "" && other.End < s.End {
+		s.End = other.End
+	}
+	return Stretch{max(s.First, other.First), s.End}
 }
 
 // At returns the tree with another root in the same log.
 func (t Tree) At(root Ref) Tree {
-	t.Root = root
+	t.Root, t.Before = root, nil
 	return t
 }
 
@@ -54,6 +70,8 @@ func (t Tree) At(root Ref) Tree {
 type NodeError struct {
 	Last string // empty if the node is the root
 	Err  error
+	// Lost has the keys that a scan has passed over for that.
+	Lost Stretch
 }
 
 func (e *NodeError) Error() string { return e.Err.Error() }
@@ -66,12 +84,12 @@ func (t Tree) children(parent entry) (entries []entry, err error) {
 	ref := parent.child
 	if entries = t.Cache.get(ref); entries == nil {
 		if entries, err = readNode(t.Read, ref); err != nil {
-			return nil, &NodeError{parent.key, err}
+			return nil, &NodeError{Last: parent.key, Err: err}
 		}
 		t.Cache.put(ref, entries)
 	}
 	if last := entries[len(entries)-1]; parent.level != rootLevel && (last.level != parent.level-1 || last.key != parent.key) {
-		return nil, &NodeError{parent.key, fmt.Errorf("%w: the node at byte %d does not fit its parent", ErrDamaged, ref.Offset)}
+		return nil, &NodeError{Last: parent.key, Err: fmt.Errorf("%w: the node at byte %d does not fit its parent", ErrDamaged, ref.Offset)}
 	}
 	return entries, nil
 }
@@ -126,44 +144,97 @@ func (c *cursor) descend(from string) error {
 var ErrStop = errors.New("stop the scan")
 
 // Scan visits the records from a key on, until visit returns an error.
-func (t Tree) Scan(from string, visit func(key string, value []byte) error) (err error) {
-	c := t.cursor()
-	for e := c.peek(); e != nil && err == nil; e = c.peek() {
-		if e.level > 0 {
-			err = c.descend(from)
-			if node, unread := errors.AsType[*NodeError](err); unread && t.Damaged != nil && errors.Is(err, ErrDamaged) {
-				t.Damaged(node)
-				c.skip()
-				err = nil
-			}
-		} else {
-			c.skip()
-			err = visit(e.key, e.value)
-		}
+func (t Tree) Scan(from string, visit func(key string, value []byte) error) error {
+	return t.ScanStretch(Stretch{First: from}, visit)
+}
+
+// ScanStretch is Scan for the keys of a stretch.
+func (t Tree) ScanStretch(keys Stretch, visit func(key string, value []byte) error) error {
+	if err := t.scan(keys, visit); !errors.Is(err, ErrStop) {
+		return err
 	}
-	if errors.Is(err, ErrStop) {
-		return nil
+	return nil
+}
+
+func (t Tree) scan(keys Stretch, visit func(key string, value []byte) error) (err error) {
+	c, passed := t.cursor(), ""
+	for e := c.peek(); e != nil && err == nil; e = c.peek() {
+		if e.level == 0 {
+			if keys.End != "" && e.key >= keys.End {
+				return nil
+			}
+			c.skip()
+			passed, err = e.key, visit(e.key, e.value)
+			continue
+		}
+		left := keys
+		if passed != "" {
+			left.First = passed + "\x00"
+		}
+		if left.isEmpty() {
+			return nil
+		}
+		err = c.descend(keys.First)
+		if node, unread := errors.AsType[*NodeError](err); unread && t.Damaged != nil && errors.Is(err, ErrDamaged) {
+			if passed = node.Last; passed != "" {
+				left = left.within(Stretch{End: passed + "\x00"})
+			}
+			c.skip()
+			err = t.scanBefore(left, *node, visit)
+		}
 	}
 	return err
 }
 
+// scanBefore visits those keys of a damaged node that the last edit has not changed, and reports the others.
+func (t Tree) scanBefore(keys Stretch, node NodeError, visit func(key string, value []byte) error) error {
+	var before Tree
+	var changed []Stretch
+	known := false
+	if t.Before != nil {
+		before, changed, known = t.Before()
+	}
+	if before.Damaged = t.Damaged; !known {
+		changed = []Stretch{keys}
+	}
+	for _, s := range slices.SortedFunc(slices.Values(changed), func(x, y Stretch) int { return strings.Compare(x.First, y.First) }) {
+		if s = s.within(keys); s.isEmpty() {
+			continue
+		}
+		if s.First > keys.First {
+			if err := before.scan(Stretch{keys.First, s.First}, visit); err != nil {
+				return err
+			}
+		}
+		node.Lost = s
+		if t.Damaged(new(node)); s.End == "" {
+			return nil
+		}
+		keys.First = s.End
+	}
+	if keys.isEmpty() {
+		return nil
+	}
+	return before.scan(keys, visit)
+}
+
 // ScanPrefix visits the records whose keys begin with prefix.
 func (t Tree) ScanPrefix(prefix string, visit func(key string, value []byte) error) error {
-	return t.Scan(prefix, func(key string, value []byte) error {
-		if !strings.HasPrefix(key, prefix) {
-			return ErrStop
-		}
-		return visit(key, value)
-	})
+	end := []byte(prefix)
+	for len(end) > 0 && end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	if len(end) > 0 {
+		end[len(end)-1]++
+	}
+	return t.ScanStretch(Stretch{prefix, string(end)}, visit)
 }
 
 // Get returns the value of a key, or nil if it has none. It reads one node of each level.
 func (t Tree) Get(key string) (value []byte, err error) {
-	err = t.Scan(key, func(next string, v []byte) error {
-		if next == key {
-			value = v
-		}
-		return ErrStop
+	err = t.scan(Stretch{key, key + "\x00"}, func(_ string, v []byte) error {
+		value = v
+		return nil
 	})
 	return value, err
 }
