@@ -8,12 +8,14 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/shards"
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -30,7 +32,7 @@ func (t *Tester) Download(ctx context.Context, c Copy, length uint64) Result {
 	if c.Size == 0 {
 		return Result{}.as(inspection.Void, "an empty item cannot be tested")
 	}
-	return t.judgeDownload(ctx, c, t.newDownload(c, length), func(order *inspection.Order) (inspection.Report, error) {
+	return t.byEveryWay(ctx, c, length, func(order *inspection.Order) (inspection.Report, error) {
 		return Observe(ctx, t.Fetcher, order, mesh.Hash{}), nil
 	})
 }
@@ -43,7 +45,7 @@ func (t *Tester) Witness(ctx context.Context, c Copy, witness fetch.Source, leng
 	}
 	client := t.client()
 	defer client.close()
-	return t.judgeDownload(ctx, c, t.newDownload(c, length), func(order *inspection.Order) (report inspection.Report, err error) {
+	return t.byEveryWay(ctx, c, length, func(order *inspection.Order) (report inspection.Report, err error) {
 		order.Sign(t.Secret, t.Mesh, witness.Key)
 		answer, err := client.await(ctx, witness, order, order.Lasts+2*t.Answer)
 		if err != nil {
@@ -98,6 +100,30 @@ func (t *Tester) checkDigests(ctx context.Context, c Copy, order *inspection.Ord
 	}
 	return err
 }
+
+// byEveryWay returns the result of a long read. One slow relay can use up all of its time, so a slow read
+// of a provider with several ways is made again by each way alone, and the fastest counts.
+func (t *Tester) byEveryWay(ctx context.Context, c Copy, length uint64, observe func(*inspection.Order) (inspection.Report, error)) Result {
+	best := t.judgeDownload(ctx, c, t.newDownload(c, length), observe)
+	address, err := relayed.Parse(c.At.URL)
+	if err != nil || len(address.Ways()) == 1 {
+		return best
+	}
+	for _, way := range slices.Backward(address.Ways()) { // the first has had its chance
+		if best.Outcome != inspection.Slow {
+			break
+		}
+		order := t.newDownload(c, length)
+		order.Target.URL = way.String()
+		if r := t.judgeDownload(ctx, c, order, observe); r.Outcome == inspection.Passed || r.Outcome == inspection.Slow && r.rate() > best.rate() {
+			best = r
+		}
+	}
+	return best
+}
+
+// rate returns the bytes a second of a long read.
+func (r Result) rate() float64 { return float64(r.Served) / r.Took.Seconds() }
 
 // judgeDownload returns the result of the long read that observe makes. The tester's own
 // short read comes afterwards, since a provider could take it for a warning to serve strangers.

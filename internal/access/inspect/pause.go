@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -100,6 +101,7 @@ func (t *Tester) Pause(ctx context.Context, p Pause) []Result {
 		default:
 			results[i] = s.result().as(inspection.Passed, "it served %d chunks while the other holders paused", s.served)
 		}
+		results[i].Ordered, results[i].Forbidden = held.ordered, held.forbidden
 	})
 	return results
 }
@@ -128,6 +130,8 @@ type holding struct {
 	allUntil, noneAfter time.Time
 	// unpaused are known to serve. A holder that is silent is taken to be away, and so to lend nothing.
 	unpaused []Copy
+	// ordered and forbidden are as in Result.
+	ordered, forbidden int
 }
 
 // open returns how many holders a subject could borrow from.
@@ -154,20 +158,26 @@ func (t *Tester) hold(ctx context.Context, p Pause) holding {
 	defer cancel()
 	client := t.client()
 	defer client.close()
-	serves := make([]bool, len(holders))
+	serves, refusals := make([]bool, len(holders)), make([]refusal, len(holders))
 	each(holders, func(i int) {
 		c := holders[i]
 		if serves[i] = c.At.Stock; !c.At.Stock {
 			order := newOrder(inspection.Pause, c, 0, 0, lasts)
 			order.Sign(t.Secret, t.Mesh, c.At.Key)
 			err := client.postEverywhere(ctx, c.At, order)
-			serves[i] = errors.As(err, new(refusal)) || ctx.Err() == nil && ownTrouble(err)
+			serves[i] = errors.As(err, &refusals[i]) || ctx.Err() == nil && ownTrouble(err)
 		}
 	})
 	h.noneAfter = time.Now().Add(lasts)
 	for i, c := range holders {
 		if serves[i] {
 			h.unpaused = append(h.unpaused, c)
+		}
+		if !c.At.Stock {
+			h.ordered++
+		}
+		if refusals[i].status == http.StatusForbidden {
+			h.forbidden++
 		}
 	}
 	return h

@@ -29,6 +29,8 @@ type Tester struct {
 	// Secret is a key that the charter lets inspect.
 	Secret  *keys.Secret
 	Fetcher *fetch.Fetcher
+	// Charter, unless nil, has the other keys whose pauses excuse a provider.
+	Charter *mesh.Charter
 	// Answer is the charter's time to answer, which is the unit of all times here.
 	Answer time.Duration
 }
@@ -56,6 +58,8 @@ type Result struct {
 	// Stalled says that a slow subject served nothing for longer than a challenge may take, up to the pause's end. A slow
 	// disk keeps serving, and a borrower does this that stalls at the first chunk that it lacks.
 	Stalled bool
+	// Ordered counts the holders that were sent an order to pause, and Forbidden those that refused it as invalid.
+	Ordered, Forbidden int
 	// Detail is for people. It may quote the provider or the witness.
 	Detail string
 }
@@ -136,11 +140,12 @@ func saysMissing(err error) bool {
 	return fetch.OutcomeOf(err) == mesh.BadData || errors.Is(err, fetch.ErrUnnamedMissing) || errors.Is(err, content.ErrNoStore)
 }
 
-// pausedByUs reports whether one of the orders is that of another of this tester's tests, which may still pause the copy.
+// pausedByUs reports whether one of the orders is that of another of the archive's tests, which may still pause the copy.
 func (t *Tester) pausedByUs(c Copy, orders ...string) bool {
 	return slices.ContainsFunc(orders, func(text string) bool {
 		o, err := inspection.ParseText(text)
-		return err == nil && o.Key == t.Secret.Public().Sign && o.Excuses(c.Item, time.Now(), t.Answer) && o.SignedFor(t.Mesh, c.At.Key)
+		ours := err == nil && (o.Key == t.Secret.Public().Sign || t.Charter != nil && t.Charter.Allows(o.Key, mesh.MayInspect))
+		return ours && o.Excuses(c.Item, time.Now(), t.Answer) && o.SignedFor(t.Mesh, c.At.Key)
 	})
 }
 

@@ -54,16 +54,16 @@ func (in *Inspector) takeComplaints(ctx context.Context, providers []mesh.Provid
 	if c.rested.After(now.Add(in.Gap/complaintRounds)) || !in.mayTest(now) || !in.ofOthers.hasRoom() {
 		return
 	}
-	test, tester := rule.Witness, in.tester()
-	if in.view.lacksWitnesses() {
-		test = rule.Download
-	}
+	tester := in.tester()
 	for _, i := range in.random.Perm(len(providers)) {
 		p := providers[i]
-		if int(p) >= len(in.view.Providers()) || !in.view.isTested(p, in.notes.Providers) || in.view.conditions(p).Down {
+		if !in.view.isTested(p, in.notes.Providers) || in.view.conditions(p).Down {
 			continue
 		}
-		plan, e := &in.plans[p], &in.notes.Providers[p]
+		plan, e, test := &in.plans[p], &in.notes.Providers[p], rule.Witness
+		if in.view.lacksWitnesses(p) {
+			test = rule.Download
+		}
 		if plan.complaint.After(now) || plan.running[test] || e.OnTrial() || e.Stop != nil {
 			continue
 		}

@@ -32,6 +32,8 @@ type controls struct {
 	routes, line control
 	// downloads is for the service's own, which a full line or a proxy may spoil while short reads work.
 	downloads control
+	// orders has the pauses whose holders refused the orders as invalid, as they do if the service's clock is wrong. Those prove nothing by themselves.
+	orders control
 }
 
 // A control has the share of its recent reads that failed.
@@ -49,6 +51,9 @@ func (c *controls) discount(ctx context.Context, v *view, tester *inspect.Tester
 		others := v.drawControls(v.unsuspected, t, random)
 		return c.line.answer(ctx, tester, others, random) && (t.test != rule.Download || c.downloads.download(ctx, tester, others, results[0]))
 	})
+	if t.test == rule.Pause && slices.ContainsFunc(results, func(r inspect.Result) bool { return r.Ordered > 0 }) {
+		c.orders.note(!slices.ContainsFunc(results, func(r inspect.Result) bool { return 2*r.Forbidden > r.Ordered }))
+	}
 	for i, result := range results {
 		sound := lineWorks
 		if result.Outcome == inspection.Absent {
@@ -62,7 +67,7 @@ func (c *controls) discount(ctx context.Context, v *view, tester *inspect.Tester
 
 // troubledSince reports whether some failures have gone uncounted since a time, because too many of these reads failed.
 func (c *controls) troubledSince(since time.Time) bool {
-	return slices.ContainsFunc([]*control{&c.routes, &c.line, &c.downloads}, func(c *control) bool {
+	return slices.ContainsFunc([]*control{&c.routes, &c.line, &c.downloads, &c.orders}, func(c *control) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return c.failed >= troubled && c.noted.After(since)

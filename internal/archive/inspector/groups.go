@@ -37,7 +37,7 @@ func (g groups) GroupOf(c pauses.Copy) (_ pauses.Group, found bool) {
 	}
 	err = g.Find(ids, func(_ int, it catalog.Item) {
 		for _, h := range it.Holders {
-			held := pauses.Copy{Provider: h.Provider, Item: it.ID, Size: it.Size, Owed: g.owes(it.ID, h), Obeys: takesOrders(&g.Providers()[h.Provider])}
+			held := pauses.Copy{Provider: h.Provider, Item: it.ID, Size: it.Size, Owed: g.owes(it.ID, h), Obeys: g.mayPause(h.Provider, g.entries)}
 			group.Copies = append(group.Copies, held)
 			found = found || held.Provider == c.Provider && held.Item == c.Item && held.Owed
 		}
@@ -53,7 +53,7 @@ func (g groups) Copies(p mesh.ProviderID) uint64 {
 func (g groups) AllCopies() uint64 { return g.Totals().Placements }
 
 func (g groups) Urgency(p mesh.ProviderID) rule.Urgency {
-	if int(p) >= len(g.Providers()) || !g.isTested(p, g.entries) {
+	if !g.isTested(p, g.entries) {
 		return 0
 	}
 	return g.entries[p].Urgency(g.conditions(p))

@@ -51,7 +51,7 @@ func Impose(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (signed 
 		if penalty.To == penalty.From {
 			continue
 		}
-		penalty.Change = change
+		penalty.Change.Seq = change
 		penalty.apply(&p, verdicts.Latest+1)
 		if !working || key.Kinds.Has(grounds.Kind()) {
 			grounds.Put(&d, p.ID, penalty.Grounds)
@@ -62,6 +62,9 @@ func Impose(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (signed 
 		if err := a.Commit(d); err != nil {
 			return nil, err
 		}
+	}
+	for i := range signed {
+		signed[i].Change = a.Version.Ref()
 	}
 	if over > 0 {
 		err = fmt.Errorf("%d penalties are %w; they wait, unless the root signs them with 'auditmesh archive convict --root'", over, ErrOverLimit)
@@ -77,12 +80,12 @@ func (p Penalty) newCut() bool {
 
 func (p Penalty) apply(to *catalog.Provider, epoch mesh.Epoch) {
 	if p.newConviction() {
-		to.SetConviction(catalog.Conviction{Failed: p.To.Conviction.Failed, LastPassed: p.To.Conviction.LastPassed, Change: p.Change})
+		to.SetConviction(catalog.Conviction{Failed: p.To.Conviction.Failed, LastPassed: p.To.Conviction.LastPassed, Change: p.Change.Seq})
 	} else if !p.To.Convicts() {
 		to.SetConviction(catalog.Conviction{})
 	}
 	if p.newCut() {
-		to.SetDownloadLimit(catalog.DownloadLimit{MonthlyBytes: p.To.MonthlyBytes, PayPercent: 100 - p.To.CutPercent, Since: epoch, Change: p.Change})
+		to.SetDownloadLimit(catalog.DownloadLimit{MonthlyBytes: p.To.MonthlyBytes, PayPercent: 100 - p.To.CutPercent, Since: epoch, Change: p.Change.Seq})
 	} else if p.To.CutPercent == 0 {
 		to.SetDownloadLimit(catalog.DownloadLimit{})
 	}
@@ -114,11 +117,17 @@ func (p Penalty) Amounts() (a catalog.Amounts) {
 
 // Grant spends on a penalty, and returns the sanction that is to be listed. That is p.From if too little is left. A conviction
 // that the inspector has decided on and that must wait becomes a stop meanwhile, since a key may sign five times as many of those.
+// A cut that must wait holds up no conviction, and keeps no provider unlisted that is to be listed again.
 func (left *Allowance) Grant(p Penalty) Sanction {
 	stop := Penalty{From: p.From, To: Sanction{CutPercent: 100}}
+	bare := Penalty{From: p.From, To: p.From.Stated().With(p.To.Conviction)}
 	switch {
 	case left.take(p):
 		return p.To
+	case p.newConviction() && left.take(bare):
+		return bare.To
+	case !p.To.Convicts() && p.From.Stops() && !p.To.Stops():
+		return Sanction{}
 	case p.newConviction() && p.Tested && !p.From.Stops() && left.take(stop):
 		return stop.To
 	}
@@ -133,7 +142,7 @@ func (left *Allowance) take(p Penalty) bool {
 		}
 	}
 	if p.newCut() {
-		if after.limits--; after.limits < 0 || p.To.MonthlyBytes > 0 && after.limits < after.reserved {
+		if after.limits--; after.limits < 0 || p.To.MonthlyBytes > 0 && !p.Stopped && after.limits < after.reserved {
 			return false
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -62,4 +63,37 @@ func TestAConvictionOverTheDailyLimitIsAStopMeanwhileAndAPardonEndsBoth(t *testi
 			t.Errorf("after the pardon the catalog has %v", w.sanctions())
 		}
 	})
+}
+
+func TestStatedLimitsThatUseUpTheDaysPenaltiesKeepNobodyPaidOrUnlisted(t *testing.T) {
+	tiny, quarter, usedUp := cutFor(inspection.Limits{MonthlyDownloads: 1e9}), cutFor(inspection.Limits{MonthlyDownloads: 30e9}), Sanction{CutPercent: 100, MonthlyBytes: 30e9}
+	for name, c := range map[string]struct {
+		left    int
+		penalty Penalty
+		want    Sanction
+	}{
+		"another limit waits":                        {7, Penalty{To: quarter}, Sanction{}},
+		"a stop for a limit that is used up":         {7, Penalty{From: quarter, To: usedUp, Stopped: true}, usedUp},
+		"a provider that raises its limit is listed": {0, Penalty{From: tiny, To: quarter}, Sanction{}},
+		"a conviction does not wait for its cut":     {0, Penalty{To: quarter.With(guilty.Conviction)}, guilty},
+	} {
+		left := Allowance{convictions: 3, limits: c.left, reserved: 7}
+		if got := left.Grant(c.penalty); got != c.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestAStatedLimitOutlastsAConvictionAndItsPardon(t *testing.T) {
+	for _, monthly := range []uint64{1e9, 30e9} {
+		e := Entry{Limits: &inspection.Limits{MonthlyDownloads: monthly}}
+		stated := e.Due()
+		e.Listed, e.Conviction = stated, &guilty.Conviction
+		if due := e.Due(); !due.Convicts() || due.Stated() != stated || stated.CutPercent == 0 {
+			t.Errorf("with the cut %+v, a conviction is %+v, and its pardon %+v", stated, due, due.Stated())
+		}
+	}
+	if stop := (Sanction{CutPercent: 100, MonthlyBytes: 30e9}); stop.Stated() != (Sanction{}) {
+		t.Errorf("the pardon of a stop leaves %+v", stop.Stated())
+	}
 }

@@ -189,6 +189,13 @@ func (in *Inspector) follow(v *view) {
 	in.view = v
 	for i := range providers {
 		p, e := &providers[i], &in.notes.Providers[i]
+		if e.Name != p.Name && e.Name != "" {
+			*e = Entry{Record: rule.NewRecord(v.health.Epoch)}
+		}
+		if key := v.health.Row(p.ID).Key; key != p.Key && key != (keys.SignKey{}) {
+			e.FormerKey = v.health.Epoch
+		}
+		e.Name = p.Name
 		in.followCatalog(p, e, now)
 		if v.health.Epoch > in.notes.Epoch {
 			e.Settle(v.health.Epoch, v.wasUp(p.ID))
@@ -218,7 +225,7 @@ func (in *Inspector) loadKey(charter *mesh.Charter) {
 func (in *Inspector) decide(id mesh.ProviderID, now time.Time) {
 	p, e := &in.view.Providers()[id], &in.notes.Providers[id]
 	stopped, convicted := e.Stop != nil, e.Conviction != nil
-	c := rule.Circumstances{Now: now, UsedUp: e.Limits != nil && rule.UsedUp(*e.Limits), Retired: p.Retired}
+	c := rule.Circumstances{Now: now, Limited: e.Limits != nil && rule.Explains(*e.Limits), Retired: p.Retired}
 	if stopped {
 		holds, err := in.view.HoldsAny(id)
 		c.Empty = err == nil && !holds

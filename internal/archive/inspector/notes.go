@@ -31,12 +31,18 @@ type Notes struct {
 // An Entry is what the inspector knows of one provider.
 type Entry struct {
 	rule.Record
+	// Name tells the provider from one that has its ID since a rival change displaced the one that listed it.
+	Name string `json:"name,omitzero"`
+	// FormerKey is the last epoch whose verdict had another key for it than the newest catalog.
+	FormerKey mesh.Epoch `json:"former_key,omitzero"`
 	// Limits is what its daemon stated last, or nil.
 	Limits     *inspection.Limits `json:"limits,omitzero"`
 	Reputation rule.Reputation    `json:"reputation,omitzero"`
-	// Listed is what the catalog held against it as of change ListedAt. Only a pardon takes that away behind the inspector's back.
-	Listed   Sanction `json:"listed,omitzero"`
-	ListedAt uint64   `json:"listed_at,omitzero"`
+	// Listed is what the catalog held against it as of change ListedAt, whose root is ListedRoot. While the
+	// chain has that change, only a pardon takes the sanction away behind the inspector's back.
+	Listed     Sanction  `json:"listed,omitzero"`
+	ListedAt   uint64    `json:"listed_at,omitzero"`
+	ListedRoot mesh.Hash `json:"listed_root,omitzero"`
 
 	// Latest has the latest of each test, and Failures the latest that failed, oldest first.
 	Latest   [rule.Tests]Seen `json:"latest"`
@@ -117,10 +123,8 @@ type Summary struct {
 	OnTrial, Stopped, Convicted int
 	// Unsigned counts the penalties that wait for the daily limit, or for the auditors.
 	Unsigned int
-	// Troubled says that failures are not counted, since too many providers that auditors pass do not answer the service, or fail one test.
+	// Troubled says that tests count for nothing, since too many providers that auditors pass do not answer the service, refuse its orders or fail one test.
 	Troubled bool
-	// Unscrubbed has the daemons that say that they do not scrub. It is nil before the first Show.
-	Unscrubbed map[mesh.ProviderID]bool
 }
 
 // Summary returns the counts as of the last Show. It is safe for concurrent use.
@@ -131,12 +135,9 @@ func (in *Inspector) Summary() Summary {
 }
 
 func (in *Inspector) summarize() {
-	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers())), Unscrubbed: map[mesh.ProviderID]bool{}, Troubled: in.controls.troubledSince(time.Now().Add(-8*in.Gap)) || slices.ContainsFunc(in.breakers[:], breaker.tripped)}
+	s := Summary{Unsigned: len(in.notes.PenaltiesDue(in.view.Providers())), Troubled: in.controls.troubledSince(time.Now().Add(-8*in.Gap)) || slices.ContainsFunc(in.breakers[:], breaker.tripped)}
 	for i := range in.view.Providers() {
 		e := &in.notes.Providers[i]
-		if e.Limits != nil && e.Limits.Unscrubbed && e.Conviction == nil {
-			s.Unscrubbed[mesh.ProviderID(i)] = true
-		}
 		switch {
 		case in.view.Providers()[i].Retired:
 		case e.Conviction != nil:
@@ -150,7 +151,7 @@ func (in *Inspector) summarize() {
 	in.summaryLock.Lock()
 	defer in.summaryLock.Unlock()
 	if s.Troubled && !in.summary.Troubled {
-		in.Log.Warn("inspections count no failures for now, since too many providers fail them or do not answer this machine; check its network and load")
+		in.Log.Warn("inspections count no failures for now, since too many providers fail them, refuse their orders or do not answer this machine; check its network, load and clock")
 	}
 	in.summary = s
 }

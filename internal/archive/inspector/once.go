@@ -36,7 +36,7 @@ func Once(ctx context.Context, a *archive.Archive, h *health.Health, fetcher *fe
 		}
 		v.chosen = map[mesh.ProviderID]inspect.Copy{p: {At: v.source(p), Item: it.ID, Size: it.Size}}
 	}
-	tester := &inspect.Tester{Mesh: a.Genesis.ID(), Secret: a.Secret, Fetcher: fetcher, Answer: v.Charter().Params.AnswerTime()}
+	tester := &inspect.Tester{Mesh: a.Genesis.ID(), Secret: a.Secret, Fetcher: fetcher, Charter: v.Charter(), Answer: v.Charter().Params.AnswerTime()}
 	var tasks []*task
 	for _, test := range []rule.Test{rule.Witness, rule.Download, rule.Hash} {
 		if t := v.task(tester, p, test, 0, nil, random); t != nil {

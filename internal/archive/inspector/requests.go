@@ -22,12 +22,12 @@ func NotePardon(a *archive.Archive, p mesh.ProviderID) {
 func (in *Inspector) takeRequests() {
 	a, now := in.Archive, time.Now()
 	for c := range pardonNotes.List(a) {
-		if pardonNotes.Remove(a, c); int(c.Provider) < len(in.plans) && !SanctionOf(&in.view.Providers()[c.Provider]).Convicts() {
+		if pardonNotes.Remove(a, c); int(c.Provider) < len(in.view.Providers()) && !SanctionOf(&in.view.Providers()[c.Provider]).Convicts() {
 			in.pardon(c.Provider)
 		}
 	}
 	for c := range transfer.FailedReadNotes.List(a) {
-		if transfer.FailedReadNotes.Remove(a, c); int(c.Provider) < len(in.plans) && in.view.isTested(c.Provider, in.notes.Providers) && !in.view.conditions(c.Provider).Down {
+		if transfer.FailedReadNotes.Remove(a, c); in.view.isTested(c.Provider, in.notes.Providers) && !in.view.conditions(c.Provider).Down {
 			in.notes.Providers[c.Provider].Suspect(in.view.health.Epoch + 1)
 			in.hasten(c.Provider, now)
 		}

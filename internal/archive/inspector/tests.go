@@ -79,7 +79,7 @@ func (in *Inspector) firstPlan(now time.Time) (p plan) {
 }
 
 func (in *Inspector) tester() *inspect.Tester {
-	return &inspect.Tester{Mesh: in.Archive.Genesis.ID(), Secret: in.secret, Fetcher: in.Fetcher, Answer: in.view.Charter().Params.AnswerTime()}
+	return &inspect.Tester{Mesh: in.Archive.Genesis.ID(), Secret: in.secret, Fetcher: in.Fetcher, Charter: in.view.Charter(), Answer: in.view.Charter().Params.AnswerTime()}
 }
 
 // startTests starts what is due.
@@ -120,7 +120,7 @@ func (in *Inspector) startSolo(ctx context.Context, tester *inspect.Tester, p me
 	}
 	plan.due[test] = now.Add(in.wait(p, test))
 	// The service's own download takes a witness's place, and may have been planned while there were some.
-	if test == rule.Witness && in.view.lacksWitnesses() && plan.due[rule.Download].Sub(now) > 2*in.Gap {
+	if test == rule.Witness && in.view.lacksWitnesses(p) && plan.due[rule.Download].Sub(now) > 2*in.Gap {
 		plan.due[rule.Download] = now
 	}
 }
@@ -140,13 +140,16 @@ func (in *Inspector) launch(ctx context.Context, tester *inspect.Tester, t *task
 			}
 			for i, result := range results {
 				p := t.providers[i]
-				o := in.enter(p, t.observation(i, result), result.Detail)
+				o, listed := t.observation(i, result), in.view.stillLists(p, v)
+				if listed {
+					o = in.enter(p, o, result.Detail)
+				}
 				if wait := in.wait(p, t.test); t.planned != nil {
 					in.pauses.End(t.planned, t.planned.Subjects[i], o, wait)
 				} else if in.plans[p].running[t.test] = false; !t.reported || o.Failed() {
 					in.plans[p].due[t.test] = began.Add(wait)
 				}
-				if result.Awake {
+				if result.Awake && listed {
 					in.warn(ctx, tester, p)
 				}
 			}
@@ -158,6 +161,7 @@ func (in *Inspector) launch(ctx context.Context, tester *inspect.Tester, t *task
 func (in *Inspector) enter(p mesh.ProviderID, o rule.Observation, detail string) rule.Observation {
 	now, e := time.Now(), &in.notes.Providers[p]
 	o.Epoch, _, _ = in.Archive.Genesis.Schedule.At(now)
+	o.NoWitnesses = in.view.lacksWitnesses(p)
 	in.rule.Charge(&e.Record, o, now)
 	if !in.breakers[o.Test].admits(p, o, e.OnTrial(), len(in.view.passing)) {
 		o.Outcome, o.Served, detail = inspection.Void, 0, "other providers have not passed this test lately: "+detail
@@ -203,12 +207,12 @@ func (in *Inspector) askLimits(ctx context.Context, tester *inspect.Tester, p me
 	if at.Stock {
 		return
 	}
-	giveBack := in.ofOthers.take(1)
+	giveBack, v := in.ofOthers.take(1), in.view
 	in.start(ctx, func() func() {
 		limits, err := tester.Limits(ctx, at)
 		giveBack(1)
 		return func() {
-			if err == nil { // one that does not say keeps what it said last
+			if err == nil && in.view.stillLists(p, v) { // one that does not say keeps what it said last
 				in.notes.Providers[p].Limits = &limits
 			}
 		}

@@ -61,6 +61,8 @@ type town struct {
 	// fails, unless nil, says whether a connection from somebody to a daemon fails.
 	fails atomic.Pointer[func(from string, to mesh.ProviderID) bool]
 	stop  func()
+	// inspector is the one that runs.
+	inspector *Inspector
 	// reported, unless nil, has the providers that every auditor says readers have reported. tests counts the tests that this has started.
 	reported atomic.Pointer[[]mesh.ProviderID]
 	tests    atomic.Int64
@@ -173,6 +175,7 @@ func (w *town) start() {
 		},
 		Sign: func(_ context.Context, penalties []Penalty) ([]Penalty, error) { return w.impose(penalties...) },
 	})
+	w.inspector = in
 	var running sync.WaitGroup
 	running.Go(func() { in.Run(ctx) })
 	running.Go(func() {

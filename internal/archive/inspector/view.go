@@ -2,6 +2,7 @@ package inspector
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/inspect"
@@ -53,19 +54,36 @@ func (v *view) sort(entries []Entry) {
 }
 
 func (v *view) isTested(p mesh.ProviderID, entries []Entry) bool {
-	return !v.Providers()[p].Retired && entries[p].Conviction == nil
+	return int(p) < len(v.Providers()) && !v.Providers()[p].Retired && entries[p].Conviction == nil
+}
+
+// stillLists reports whether a provider of an earlier view has the same ID in this one. A rival change can take a newcomer away.
+func (v *view) stillLists(p mesh.ProviderID, earlier *view) bool {
+	return int(p) < len(v.Providers()) && v.Providers()[p].Name == earlier.Providers()[p].Name
+}
+
+// keyEpochs is for how many verdicts after the last with a provider's former key auditors may still go by that key.
+const keyEpochs = 2
+
+// mayPause reports whether a provider takes an order to pause, and auditors will excuse it for that. They check an order by the key in force.
+func (v *view) mayPause(p mesh.ProviderID, entries []Entry) bool {
+	key, adopted := v.Providers()[p].Key, v.health.Row(p).Key
+	rekeyed := adopted != key && adopted != keys.SignKey{} || int(p) < len(entries) && entries[p].FormerKey != 0 && v.health.Epoch <= entries[p].FormerKey+keyEpochs
+	return takesOrders(&v.Providers()[p]) && !rekeyed
 }
 
 func takesOrders(p *catalog.Provider) bool {
 	return p.Kind == catalog.Daemon && p.Key != keys.SignKey{}
 }
 
-// lacksWitnesses reports whether the mesh has too few for their word to count against one of them.
-func (v *view) lacksWitnesses() bool { return len(v.witnesses) <= rule.LeastWitnesses }
+// lacksWitnesses reports whether the mesh has too few besides p for their word to count against it.
+func (v *view) lacksWitnesses(p mesh.ProviderID) bool {
+	return len(v.witnesses) < rule.LeastWitnesses || len(v.witnesses) == rule.LeastWitnesses && slices.Contains(v.witnesses, p)
+}
 
 // drawWitness returns a witness for a test of p. It prefers those that p cannot tell from clients.
 func (v *view) drawWitness(p mesh.ProviderID, entries []Entry, random *rand.Rand) (_ mesh.ProviderID, found bool) {
-	for i := 0; i < draws && !v.lacksWitnesses(); i++ {
+	for i := 0; i < draws && !v.lacksWitnesses(p); i++ {
 		from := v.witnesses
 		if len(v.hidden) > rule.LeastWitnesses && random.IntN(4) > 0 {
 			from = v.hidden
@@ -90,7 +108,7 @@ func (v *view) wasUp(p mesh.ProviderID) bool {
 
 func (v *view) conditions(p mesh.ProviderID) rule.Conditions {
 	down := v.health.Row(p).Audited().Standing.Failed() || v.health.News[p].Suspended
-	return rule.Conditions{Down: down, NoWitnesses: v.lacksWitnesses()}
+	return rule.Conditions{Down: down, NoWitnesses: v.lacksWitnesses(p)}
 }
 
 // owes reports whether a holder must serve its copy of an item, as far as the verdict says.

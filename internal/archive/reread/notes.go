@@ -42,7 +42,7 @@ func (r round) due(cycle time.Duration, now time.Time) int {
 }
 
 // follow gives a round to each provider that needs one, and takes it from the others.
-func (n *notes) follow(providers []catalog.Provider, unscrubbed map[mesh.ProviderID]bool, cycle time.Duration, now time.Time) {
+func (n *notes) follow(providers []catalog.Provider, scrubs map[mesh.ProviderID]bool, cycle time.Duration, now time.Time) {
 	for id := range n.Rounds {
 		if int(id) >= len(providers) {
 			delete(n.Rounds, id)
@@ -51,7 +51,9 @@ func (n *notes) follow(providers []catalog.Provider, unscrubbed map[mesh.Provide
 	for i := range providers {
 		p := &providers[i]
 		r, has := n.Rounds[p.ID]
-		switch needs := !p.Retired && (p.Kind == catalog.Stock || unscrubbed[p.ID] || has && unscrubbed == nil); {
+		_, convicted := p.Conviction()
+		said, answered := scrubs[p.ID]
+		switch needs := !p.Retired && (p.Kind == catalog.Stock || !convicted && (answered && !said || !answered && has)); {
 		case !needs:
 			delete(n.Rounds, p.ID)
 		case !has:

@@ -40,6 +40,8 @@ type Rereader struct {
 	ReportDamage func(context.Context, health.Placed, uint64)
 	Log          *slog.Logger
 
+	survey survey
+
 	mu      sync.Mutex
 	notes   notes
 	loaded  bool
@@ -48,22 +50,23 @@ type Rereader struct {
 }
 
 // Step starts the reads that are due by now, and does not wait for them. It takes over the handle a.
-// unscrubbed has the daemons that are read besides the stock servers, and is nil if those are not known yet.
-func (r *Rereader) Step(ctx context.Context, a *archive.Archive, h *health.Health, unscrubbed map[mesh.ProviderID]bool, now time.Time) error {
+// It first asks the daemons that are due whether they scrub.
+func (r *Rereader) Step(ctx context.Context, a *archive.Archive, h *health.Health, now time.Time) error {
 	reader, err := transfer.NewReader(a, r.Fetcher, h)
 	if err != nil {
 		return err
 	}
+	r.survey.renew(ctx, r.Fetcher, a.Version.Providers(), h, r.Cycle, now)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.loaded {
 		r.notes, r.reading, r.loaded = readNotes(a), map[mesh.ProviderID]bool{}, true
 	}
-	r.notes.follow(a.Version.Providers(), unscrubbed, r.Cycle, now)
+	r.notes.follow(a.Version.Providers(), r.survey.scrubs, r.Cycle, now)
 	// The provider that is furthest behind goes first.
 	for _, p := range slices.SortedFunc(maps.Keys(r.notes.Rounds), r.notes.compare) {
-		before, down := r.notes.Rounds[p], h.Row(p).Audited().Standing.Failed() || h.News[p].Suspended
-		if len(r.reading) == readersAtOnce || r.reading[p] || down || before.Next >= before.due(r.Cycle, now) && len(before.Left) == 0 {
+		before := r.notes.Rounds[p]
+		if len(r.reading) == readersAtOnce || r.reading[p] || isDown(h, p) || before.Next >= before.due(r.Cycle, now) && len(before.Left) == 0 {
 			continue
 		}
 		r.reading[p] = true

@@ -2,7 +2,9 @@ package reread_test
 
 import (
 	"context"
+	"io"
 	"log/slog"
+	"net/http"
 	"os"
 	"sync"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/reread"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -29,6 +32,12 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	w := &world{Fixture: archivetest.NewFixture(t, 2)}
+	w.Hosts[1].Before.Store(new(func(rw http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == inspection.LimitsPath {
+			_, _ = io.WriteString(rw, "{}") // the fixture's daemons do not scrub, and say so
+		}
+		return r.URL.Path == inspection.LimitsPath
+	}))
 	w.items = w.ImportFiles(8)
 	if _, err := place.Place(t.Context(), w.Archive, 2, w.How); err != nil {
 		t.Fatal(err)
@@ -40,7 +49,7 @@ func newWorld(t *testing.T) *world {
 func (w *world) step(now time.Time) {
 	r := &reread.Rereader{Cycle: cycle, Fetcher: w.How.Fetcher, Log: slog.New(slog.DiscardHandler)}
 	r.ReportDamage = func(_ context.Context, c health.Placed, _ uint64) { w.reported.Store(c, true) }
-	if err := r.Step(w.T.Context(), w.Archive, w.health(), map[mesh.ProviderID]bool{0: true}, now); err != nil {
+	if err := r.Step(w.T.Context(), w.Archive, w.health(), now); err != nil {
 		w.T.Fatal(err)
 	}
 	if err := r.Wait(w.Archive); err != nil {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/reread"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -41,10 +40,6 @@ func (s *Service) reread(ctx context.Context, r *reread.Rereader) error {
 	if err != nil {
 		return err
 	}
-	var unscrubbed map[mesh.ProviderID]bool
-	if s.inspector != nil {
-		unscrubbed = s.inspector.Summary().Unscrubbed
-	}
 	s.metrics.inspections.overdue.Set(float64(len(judge.Health.Overdue)))
-	return errors.Join(a.HoldNewest(), r.Step(ctx, a, place.WithOwnKnowledge(a, judge.Health), unscrubbed, time.Now()))
+	return errors.Join(a.HoldNewest(), r.Step(ctx, a, place.WithOwnKnowledge(a, judge.Health), time.Now()))
 }

@@ -36,11 +36,8 @@ The service goes on inspecting it. A pardon also ends a stop for failed download
 			}
 			var pardons []inspector.Penalty
 			for _, p := range providers {
-				pardon := inspector.Penalty{Provider: p.ID, From: inspector.SanctionOf(&p)}
-				if !pardon.From.Stops() { // a stated limit still lowers its pay
-					pardon.To.CutPercent, pardon.To.MonthlyBytes = pardon.From.CutPercent, pardon.From.MonthlyBytes
-				}
-				pardons = append(pardons, pardon)
+				from := inspector.SanctionOf(&p)
+				pardons = append(pardons, inspector.Penalty{Provider: p.ID, From: from, To: from.Stated()})
 			}
 			if _, err := inspector.Impose(a, inspector.Verdicts{}, pardons); err != nil {
 				return err
@@ -143,7 +140,7 @@ func (f *convictFlags) penalties(a *archive.Archive, names []string) (penalties 
 	providers, err := providersNamed(a, names)
 	for _, p := range providers {
 		if from := inspector.SanctionOf(&p); !from.Convicts() {
-			penalties = append(penalties, inspector.Penalty{Provider: p.ID, From: from, To: inspector.Sanction{Conviction: conviction}})
+			penalties = append(penalties, inspector.Penalty{Provider: p.ID, From: from, To: from.Stated().With(conviction)})
 		} else if from.Conviction.Failed != conviction.Failed {
 			return nil, fmt.Errorf("%s is convicted already, for failing %s", p.Name, from.Conviction.Failed)
 		}

@@ -90,6 +90,8 @@ type evidence struct {
 	Waits bool `json:"waits,omitzero"`
 	// Dodged says that the provider answered just before a pause, and served nothing in it.
 	Dodged bool `json:"dodged,omitzero"`
+	// Unproved marks a pass that a borrower could have had too. It lowers a score, and makes no pay safe.
+	Unproved bool `json:"unproved,omitzero"`
 	// FailedAt is as in Tally.
 	FailedAt uint64 `json:"failed_at,omitzero"`
 	// Source stands for the witness, or for the item with a hole. It is 0 if there is neither.
@@ -157,9 +159,10 @@ func (o Observation) weighPause() []evidence {
 		return []evidence{o.failure(HasCopies, lacking)}
 	case o.Outcome == inspection.Absent, o.Outcome == inspection.Slow && o.Served < leastChunks:
 		return []evidence{o.failure(HasCopies, unclear)}
-	// A full answer counts even if there was somebody to borrow from. Otherwise
+	// A full answer lowers the scores even if there was somebody to borrow from. Otherwise
 	// holders that refuse to pause could leave an honest provider nothing but its failures.
 	case o.Served > 0 && (o.Outcome != inspection.Void || o.Served == o.Asked):
+		has.Unproved, whole.Unproved = o.Outcome == inspection.Void, o.Outcome == inspection.Void
 		return []evidence{has, whole}
 	}
 	return nil
@@ -170,16 +173,20 @@ func (o Observation) weighDownload() []evidence {
 	if o.Test == Witness {
 		q = ServesStrangers
 	}
+	passes := []evidence{{Question: q, Epoch: o.Epoch}}
+	if o.Test == Download && o.NoWitnesses { // or a score from the time when there were some would stay for good
+		passes = append(passes, evidence{Question: ServesStrangers, Epoch: o.Epoch, Unproved: true})
+	}
 	e := o.failure(q, unclear)
 	e.FailedAt = o.Served + 1
 	switch o.Outcome {
 	case inspection.Void:
 		return nil
 	case inspection.Passed:
-		return []evidence{{Question: q, Epoch: o.Epoch}}
+		return passes
 	case inspection.Slow:
 		if float64(o.Served) >= leastRate*o.Took.Seconds() {
-			return []evidence{{Question: q, Epoch: o.Epoch}}
+			return passes
 		}
 		e.Waits = false
 	case inspection.Refused, inspection.Capped: // it was awake, since it served a short read next
@@ -220,14 +227,17 @@ func (t Tally) with(e evidence) Tally {
 		if t.Score == 0 {
 			t.Screenings = max(t.Screenings-e.Question.screened(q.pass), 0)
 		}
-		t.Score, t.Proof, t.Run = max(t.Score-q.pass, 0), max(t.Proof-q.pass, 0), min(t.Run+1, clearingRun)
+		t.Score, t.Proof = max(t.Score-q.pass, 0), max(t.Proof-q.pass, 0)
 		if t.Dodged = 0; t.Score == 0 {
 			t.FailedAt = 0
 		}
 		if t.worst() == 0 {
 			t.Sources = nil
 		}
-		if t.worst() == 0 && t.Run == clearingRun {
+		if e.Unproved {
+			return t
+		}
+		if t.Run = min(t.Run+1, clearingRun); t.worst() == 0 && t.Run == clearingRun {
 			t.LastPassed, t.Cleared = max(t.LastPassed, e.Epoch), true
 		}
 		return t

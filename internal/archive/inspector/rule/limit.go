@@ -26,6 +26,9 @@ func PayFor(limits inspection.Limits) (monthly uint64, percent uint8) {
 	return monthly, uint8(75 + 25/steps*(steps*(monthly-LeastLimit)/(FullLimit-LeastLimit)))
 }
 
+// Explains reports whether stated limits can be why a download fails. Readers share a stated rate, however high it is.
+func Explains(limits inspection.Limits) bool { return limits.DownloadRate > 0 || UsedUp(limits) }
+
 // UsedUp reports whether a daemon says that a test's download no longer fits its monthly limit.
 func UsedUp(limits inspection.Limits) bool {
 	const room = 16 << 20

@@ -230,8 +230,8 @@ func (rec *Record) settleFront() {
 // Circumstances are what a decision depends on, besides the record.
 type Circumstances struct {
 	Now time.Time
-	// UsedUp says that the provider states a limit on downloads, and has reached it.
-	UsedUp  bool
+	// Limited says that the provider states a limit on downloads that explains failed ones.
+	Limited bool
 	Retired bool
 	// Empty says that it holds nothing, and so can pass no test.
 	Empty bool
@@ -267,7 +267,7 @@ func (r Rule) Decide(rec *Record, c Circumstances) {
 			counted[q] = Tally{LastPassed: t.LastPassed, Cleared: t.Cleared}
 		}
 		rec.Settled, rec.Pending, rec.folded, rec.Stop = counted, nil, nil, nil
-	case c.UsedUp && stop.Question.Kind() == mesh.Serving:
+	case c.Limited && stop.Question.Kind() == mesh.Serving:
 		*stop = Stop{Question: stop.Question, Since: c.Now}
 	case !t.overLine(stop.Question):
 	case lasted >= longestStop*r.Gap && stop.Failures >= failuresToConvict,

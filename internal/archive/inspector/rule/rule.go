@@ -65,6 +65,8 @@ type Observation struct {
 	// Foreseen says that the provider could expect the test, so a pass proves nothing: a pause
 	// tested a copy again that had failed, or a reader's report asked for a download.
 	Foreseen bool
+	// NoWitnesses is as in Conditions.
+	NoWitnesses bool
 	// Epoch is that in which the test ran.
 	Epoch mesh.Epoch
 	Item  mesh.ItemID

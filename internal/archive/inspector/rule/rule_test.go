@@ -117,11 +117,11 @@ func TestAStopDoesNotRunOutWhileTheServiceIsDownNorWhileAStatedLimitIsUsedUp(t *
 	if s.see(20, refused); s.Stop == nil || s.Conviction != nil {
 		t.Fatalf("after a month with no tests: %+v", s.Record)
 	}
-	s.UsedUp = true
+	s.Limited = true
 	if s.see(10_000, Observation{Test: Witness, Outcome: inspection.Capped}); s.Stop == nil || s.Conviction != nil {
 		t.Fatalf("after a week at its limit: %+v", s.Record)
 	}
-	s.UsedUp = false
+	s.Limited = false
 	if s.see(10_000, Observation{Test: Witness, Outcome: inspection.Capped}); s.Conviction == nil {
 		t.Error("a limit that it does not state excuses it")
 	}
@@ -360,5 +360,28 @@ func TestOnlyDownloadsThatAreSlowAtAllHoursLowerPay(t *testing.T) {
 	}
 	if s.see(40, sent); pay() != 100 {
 		t.Errorf("five hours after it has mended: %+v", s.Speed)
+	}
+}
+
+func TestAStatedRateLeadsToAStopAndNoConviction(t *testing.T) {
+	s := newSubject()
+	s.Limited = Explains(inspection.Limits{DownloadRate: 3000})
+	if s.see(5*24*60, refused); s.Stop == nil || s.Conviction != nil {
+		t.Errorf("after five days it has the stop %v and the conviction %v", s.Stop, s.Conviction)
+	}
+}
+
+func TestAStopByWitnessesEndsByTheArchivesDownloadsOnceThereAreNone(t *testing.T) {
+	s := newSubject()
+	if s.see(20, refused); s.free() {
+		t.Fatal("it is not stopped")
+	}
+	download := Observation{Test: Download, Outcome: inspection.Passed}
+	if s.see(100, download); s.free() {
+		t.Fatal("it is free, though witnesses could test it")
+	}
+	download.NoWitnesses = true
+	if s.see(100, download); !s.free() {
+		t.Errorf("it is still stopped, with %+v", s.Counted())
 	}
 }

@@ -1,0 +1,69 @@
+package inspector
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/format/inspection"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+)
+
+// Daemons answer so when the service's clock is wrong.
+func TestPausesThatHoldersRefuseMakeNoPaySafeAndAreReported(t *testing.T) {
+	t.Parallel()
+	inTown(t, func(w *town) {
+		for p := range mesh.ProviderID(townDaemons) {
+			w.behave(p, func(rw http.ResponseWriter, r *http.Request) bool {
+				if r.Method == http.MethodPost {
+					http.Error(rw, "check both clocks", http.StatusForbidden)
+				}
+				return r.Method == http.MethodPost
+			})
+		}
+		time.Sleep(115 * time.Minute)
+		if w.stop(); !w.inspector.Summary().Troubled {
+			t.Error("the service reports no trouble")
+		}
+		for p, e := range must(ReadNotes(w.archive)).Providers {
+			if tally := e.Counted()[rule.HasCopies]; e.Latest[rule.Pause].Outcome != inspection.Void || tally.Cleared || tally.LastPassed > 0 {
+				t.Errorf("provider %d has %+v after %+v", p, tally, e.Latest[rule.Pause])
+			}
+		}
+	})
+}
+
+func TestADaemonWithANewKeyIsPausedOnlyOnceAuditorsGoByThatKey(t *testing.T) {
+	t.Parallel()
+	inTown(t, func(w *town) {
+		w.stop()
+		old, _ := w.look()
+		w.change(func(a *archive.Archive) error {
+			return a.Update(archive.Record{Role: archive.RoleProvider, Name: "p2", URL: old.Providers()[2].URL, Keys: meshtest.Key("new").Public()})
+		})
+		const adopted = 6 // and so in force from epoch 8, whose tests go by verdict 7
+		for epoch := mesh.Epoch(adopted - 1); epoch < adopted+3; epoch++ {
+			v, h := w.look()
+			h.Epoch, h.Providers[2] = epoch, verdict.ProviderRow{Standing: verdict.Passing, Key: v.Providers()[2].Key}
+			if epoch < adopted {
+				h.Providers[2].Key = old.Providers()[2].Key
+			}
+			in := w.inspector
+			in.follow(&view{Version: v, health: h})
+			if paused := in.view.mayPause(2, in.notes.Providers); paused && epoch <= adopted || !paused && epoch == adopted+2 || !in.view.mayPause(1, in.notes.Providers) {
+				t.Errorf("after verdict %d it may be paused: %v", epoch, paused)
+			}
+		}
+	})
+}
+
+func TestThreeOtherDaemonsAreEnoughWitnessesForAStoppedOne(t *testing.T) {
+	v := &view{witnesses: []mesh.ProviderID{1, 2, 3}}
+	if v.lacksWitnesses(0) || !v.lacksWitnesses(1) {
+		t.Errorf("the stopped one lacks witnesses: %v, and one of the three: %v", v.lacksWitnesses(0), v.lacksWitnesses(1))
+	}
+}
