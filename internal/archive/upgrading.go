@@ -16,8 +16,8 @@ func (a *Archive) checkUpgraded() error {
 	if a.Version == nil || a.Upgrading || a.Version.Charter().Tagged() {
 		return nil
 	}
-	refusal := fmt.Errorf("the archive is on rules %d, and this release changes it only under rules %d; %w, or go on with the earlier release",
-		a.Version.Charter().Params.Rules, rules.Newest, ErrNeedsUpgrade)
+	refusal := fmt.Errorf("the archive is on rules %d, and this release changes it only from rules %d on; %w, or go on with the earlier release",
+		a.Version.Charter().Params.Rules, rules.First(func(r rules.Row) bool { return r.Tagged }), ErrNeedsUpgrade)
 	return errors.Join(refusal, a.Close())
 }
 

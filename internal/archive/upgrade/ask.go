@@ -16,7 +16,7 @@ const askedAtOnce = 256
 // A party is a daemon or a relay.
 type party struct {
 	name, url string
-	// lacks is noAnswer or earlierRelease, or empty if it knows the newest rules.
+	// lacks is noAnswer or earlierRelease, or empty if it reads the newest formats.
 	lacks string
 }
 
@@ -31,7 +31,7 @@ func (r *run) ask(ctx context.Context, parties []party) []party {
 			known, err := knownrules.Ask(ctx, r.http, p.url)
 			if err != nil {
 				parties[i].lacks = noAnswer
-			} else if known < rules.Newest {
+			} else if !rules.Of(known).Tagged {
 				parties[i].lacks = earlierRelease
 			}
 			return nil

@@ -24,7 +24,7 @@ func checkReception(ctx context.Context, r *run) error {
 	known, err := knownrules.Ask(ctx, r.Options.Fetcher.ChosenClient(http.DefaultTransport), policy.Reception)
 	if err != nil {
 		r.Say("The reception at %s does not answer. Upgrade it before you start it again, or no provider can join or change its address.", policy.Reception)
-	} else if known < rules.Newest {
+	} else if !rules.Of(known).Tagged {
 		return fmt.Errorf("the reception at %s must upgrade, or be stopped until it has; a proxy before it must pass on /healthz", policy.Reception)
 	}
 	return nil

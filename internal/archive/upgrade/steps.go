@@ -1,5 +1,8 @@
 package upgrade
 
+// rulesSteps lead up to the switch of a mesh that has the newest formats already. Only auditors need to know the rules.
+var rulesSteps = []step{unsentStep, auditorsStep}
+
 // steps are run in this order, phase by phase.
 var steps = []step{
 	unsentStep,

@@ -101,6 +101,10 @@ func (r *run) through(ctx context.Context, steps []step) (Result, error) {
 	}
 	result := Result{From: a.Version.Charter().Params.Rules, To: rules.Newest}
 	if result.From < result.To {
+		steps := steps
+		if a.Version.Charter().Tagged() {
+			steps = rulesSteps
+		}
 		if err := r.check(ctx, steps); err != nil || r.Options.Check {
 			return result, err
 		}

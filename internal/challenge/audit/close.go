@@ -52,6 +52,7 @@ func (d *Desk) Close(s *Sheet) batch.Body {
 	body.Claims = d.exams.Raise(d.slotOf(s.term, s.Origin))
 	d.stats.Claims += uint64(len(body.Claims))
 	body.SetMissing(d.reruns.TakeMissing())
+	body.SetLateVerdict(s.lateVerdict)
 
 	left := func() int {
 		return max(0, batch.Limit(s.Charter)-batch.HeaderBytes-len(body.EncodeAs(max(batch.V2, s.plan.Version())))-countBytes)

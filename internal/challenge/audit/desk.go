@@ -222,7 +222,9 @@ func (d *Desk) Open(epoch mesh.Epoch, slot mesh.Slot) (*Sheet, error) {
 	d.stats.Contests += uint64(len(contests))
 	quotas := t.runs.allot(slot, schedule.Slots, contests, int(schedule.SlotLength().Seconds()*float64(d.ExtraPerSecond)), d.goesOn)
 	d.exams.Open(func(run int) int { return int(quotas[run].challenges) })
-	return d.newSheet(origin, quotas), nil
+	s := d.newSheet(origin, quotas)
+	s.lateVerdict = d.agenda.LateVerdict()
+	return s, nil
 }
 
 // begin plans an epoch.

@@ -21,6 +21,8 @@ type Sheet struct {
 	window   challenge.Window
 	start    time.Time
 	patience time.Duration // the time to answer
+	// lateVerdict is the agenda's when the slot began. A verdict that comes later in the slot only ends skips.
+	lateVerdict mesh.Epoch
 
 	queue       []uint64      // phase, run and attempt of each challenge, packed so as to sort by moment
 	marks       []mark        // by run

@@ -24,7 +24,7 @@ func (d *Desk) statementsFor(s *Sheet, room int) (carried []batch.StatementPart)
 			size := len(part.Key())
 			if d.agenda.Carried(s.Epoch, part) {
 				done = append(done, part)
-			} else if size <= room && d.countsFor(part.Catalog) {
+			} else if size <= room && d.countsFor(part.Catalog) && d.agenda.MayCarry(s.Epoch, part) {
 				carried, room = append(carried, part), room-size
 			}
 		}

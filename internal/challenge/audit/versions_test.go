@@ -202,12 +202,13 @@ func TestAStatementInBatchesThatNoVerdictWillReadHasNothingSkipped(t *testing.T)
 	table := verdict.Origin(m.Genesis)
 	table.Epoch, table.After.Catalog = 1, later.Ref()
 	var body batch.Body
-	body.SetStatements(batch.NewStatementParts(0, planned, []uint64{0}))
+	parts := batch.NewStatementParts(0, planned, []uint64{0})
+	body.SetStatements(parts)
 	for named, read := range map[uint64]bool{planned: true, adopted: false} {
 		d, copyOf := NewDesk(setup(m, 0)), firstChunk(0, items[0])
 		d.Learn(table, new(docket.State))
 		must(d.Open(2, 1))
-		d.agenda.Receipted(2, body.Statements()[0], []batch.Target{copyOf})
+		d.agenda.Receipted(2, parts[0], []batch.Target{copyOf})
 		for seat := 1; seat < len(m.Auditors); seat++ {
 			d.Hear(batch.Sign(m.Auditors[seat], m.Genesis.ID(), batch.Header{Version: batch.V5, Epoch: 2, Author: mesh.AuditorID(seat), Catalog: named}, body))
 		}

@@ -22,6 +22,7 @@ type State struct {
 	Trials     []verdict.PlacementRow // withdrawn losses, which pass and are not yet paid for; likewise
 	Skipped    []verdict.PlacementRow // unavailable by their daemons' statements, and not marked by votes; likewise
 	Absences   verdict.Absences
+	Unlisted   verdict.Unlisted
 	WrongJobs  []verdict.WrongJobRow // in key order
 	Filings    []Filing              // with open claims, oldest first
 	Jobs       []uint8               // by provider: its jobs on record, up to NewcomerJobs
@@ -155,6 +156,7 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(), verdict.PaidSection: paid.Map(),
 		verdict.PostponedSection: s.Postponed.Section(), verdict.TrialsSection: trials.Map(), verdict.AbsencesSection: s.Absences.Section(),
 		verdict.JobHolds: holds.Map(), verdict.UnavailableSection: unavailable.Map(), verdict.JobTermsSection: s.section(),
+		verdict.UnlistedSection: s.Unlisted.Section(),
 	}
 }
 

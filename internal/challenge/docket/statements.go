@@ -12,25 +12,46 @@ import (
 )
 
 // CountStatements returns the parts that more than f auditors have carried, so that an honest one has
-// each from its provider's listed address. The batches are those of one epoch, in the order of their authors.
+// each from its provider's listed address. The batches are those of one epoch.
+//
+// Such a part is in the batches of somebody besides the f authors that carry most. So only the others' parts are
+// remembered, and liars that fill their batches take no more memory than the busiest honest auditor does.
 func CountStatements(roster mesh.Roster, batches []*batch.Batch) (counted []batch.StatementPart) {
+	carried := map[mesh.AuditorID]int{}
+	var carrying []*batch.Batch
+	for _, b := range batches {
+		if _, seated := roster.Seat(b.Author); seated && b.StatementCount() > 0 {
+			carried[b.Author] += b.StatementCount()
+			carrying = append(carrying, b)
+		}
+	}
+	slices.SortStableFunc(carrying, func(a, b *batch.Batch) int {
+		return cmp.Or(cmp.Compare(carried[a.Author], carried[b.Author]), cmp.Compare(a.Author, b.Author))
+	})
+
 	type carriers struct {
 		last  mesh.AuditorID
 		count int
 	}
-	byPart := map[string]carriers{}
-	for _, b := range batches {
-		if _, seated := roster.Seat(b.Author); !seated {
-			continue
+	byPart, authorsLeft := map[string]*carriers{}, len(carried)+1
+	for i, b := range carrying {
+		if i == 0 || b.Author != carrying[i-1].Author {
+			authorsLeft--
 		}
-		for _, part := range b.Statements() {
-			key := part.Key()
-			before := byPart[key]
-			if before.count > 0 && before.last == b.Author {
+		mayBeNew := authorsLeft > roster.Faulty()
+		if !mayBeNew && len(counted) == len(byPart) {
+			break
+		}
+		for key, part := range b.Statements() {
+			c := byPart[string(key)]
+			if c == nil && mayBeNew {
+				c = new(carriers)
+				byPart[string(key)] = c
+			}
+			if c == nil || c.count > 0 && c.last == b.Author {
 				continue
 			}
-			byPart[key] = carriers{b.Author, before.count + 1}
-			if before.count == roster.Faulty() {
+			if c.last, c.count = b.Author, c.count+1; c.count == roster.Faulty()+1 {
 				counted = append(counted, part)
 			}
 		}
@@ -97,6 +118,7 @@ func (s *State) loadFindings(t *verdict.Table) error {
 		return row.Skipped()
 	})
 	absences, errAbsences := verdict.FindAbsences(t)
-	s.Absences = absences
-	return cmp.Or(errRows, errAbsences)
+	unlisted, errUnlisted := verdict.FindUnlisted(t)
+	s.Absences, s.Unlisted = absences, unlisted
+	return cmp.Or(errRows, errAbsences, errUnlisted)
 }

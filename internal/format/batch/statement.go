@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"encoding/binary"
 	"iter"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -71,27 +72,74 @@ func ReadStatementPart(r *wire.Reader) StatementPart {
 // maxStatementParts bounds those of one batch, as its size does already.
 const maxStatementParts = MaxBytes / 8
 
+// statementsField keeps the list encoded. Liars can fill their batches with parts, and each takes ten times its bytes once decoded.
 var statementsField = wire.Required(bodyFields, 25, "statements",
-	func(parts []StatementPart, w *wire.Writer) { wire.WriteList(w, parts, StatementPart.Write) },
-	func(r *wire.Reader) []StatementPart {
-		parts := wire.ReadList(r, maxStatementParts, ReadStatementPart)
-		if len(parts) == 0 {
+	func(list []byte, w *wire.Writer) { w.Fixed(list) },
+	func(r *wire.Reader) []byte {
+		list, parts := r.Take(r.Left()), 0
+		each := wire.NewReader("statements", list)
+		for range eachPart(each, list) {
+			parts++
+		}
+		if err := each.Close(); err != nil {
+			r.Fail(err)
+		} else if parts == 0 {
 			r.Failf("the list of statements is empty")
 		}
-		return parts
+		return list
 	})
+
+// eachPart yields the encoding and the value of each part that r reads from the start of a list. Both alias the list.
+func eachPart(r *wire.Reader, list []byte) iter.Seq2[[]byte, StatementPart] {
+	return func(yield func([]byte, StatementPart) bool) {
+		for range r.Count(maxStatementParts) {
+			from := len(list) - r.Left()
+			if part := ReadStatementPart(r); r.Err() != nil || !yield(list[from:len(list)-r.Left()], part) {
+				return
+			}
+		}
+	}
+}
 
 // SetStatements says that the author has got these parts from their providers' listed addresses, in the batch's epoch.
 // They carry no signature: a part counts only if more than f auditors say so, and one of those has checked it.
 func (b *Body) SetStatements(parts []StatementPart) {
 	statementsField.Clear(&b.Fields)
 	if len(parts) > 0 {
-		statementsField.Set(&b.Fields, parts)
+		var w wire.Writer
+		wire.WriteList(&w, parts, StatementPart.Write)
+		statementsField.Set(&b.Fields, w.Buf)
 	}
 }
 
-// Statements decodes those parts.
-func (b *Body) Statements() []StatementPart {
-	parts, _ := statementsField.Get(b.Fields)
-	return parts
+// Statements yields those parts, each with the bytes of its Key.
+func (b *Body) Statements() iter.Seq2[[]byte, StatementPart] {
+	list, _ := statementsField.Get(b.Fields)
+	if len(list) == 0 {
+		return func(func([]byte, StatementPart) bool) {}
+	}
+	return eachPart(wire.NewReader("statements", list), list)
+}
+
+// StatementCount returns the number of those parts.
+func (b *Body) StatementCount() int {
+	list, _ := statementsField.Get(b.Fields)
+	count, _ := binary.Uvarint(list)
+	return int(count)
+}
+
+var lateField = wire.Optional(bodyFields, 26, "late verdict", wire.WriteUint[uint64], wire.ReadNonzero)
+
+// SetLateVerdict says that the author's latest verdict was of this epoch, and so old that it went on
+// skipping the copies which that verdict skips. It says nothing for epoch 0.
+func (b *Body) SetLateVerdict(epoch mesh.Epoch) {
+	if lateField.Clear(&b.Fields); epoch != 0 {
+		lateField.Set(&b.Fields, uint64(epoch))
+	}
+}
+
+// LateVerdict returns that epoch, or 0.
+func (b *Body) LateVerdict() mesh.Epoch {
+	epoch, _ := lateField.Get(b.Fields)
+	return mesh.Epoch(epoch)
 }

@@ -3,9 +3,12 @@ package verdict
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
 
@@ -19,7 +22,7 @@ type Absence struct {
 	Provider mesh.ProviderID `json:"provider"`
 	// Epochs counts the verdicts that have listed the copy as unavailable.
 	Epochs uint32 `json:"epochs"`
-	// Stated is the last epoch in which its daemon said that it does not serve it, or 0.
+	// Stated is the last epoch in which its daemon said that it does not serve it, or in which that was taken to stand. It is 0 if there is none.
 	Stated mesh.Epoch `json:"stated"`
 	// Passed is the count of its provider's passed epochs from which the new audits are counted.
 	Passed uint64 `json:"passed"`
@@ -27,7 +30,37 @@ type Absence struct {
 
 // Skips reports whether a statement that counts in one epoch lets auditors skip its copies in another. That holds for
 // the next epoch too, or they would ask for the copies at the start of each, until its own statement is carried.
-func Skips(stated, epoch mesh.Epoch) bool { return stated != 0 && epoch <= stated+1 }
+// Rules that keep skips add a third, at whose start an auditor cannot yet tell that verdicts are late.
+func Skips(r rules.Copies, stated, epoch mesh.Epoch) bool {
+	return stated != 0 && (epoch <= stated+1 || r.KeepsSkips && epoch == stated+2)
+}
+
+// Each absence takes about a kilobyte of every auditor's memory, and a statement names one with a bit.
+const (
+	// MaxCarried is how many copies the statements may name that an honest auditor carries in one epoch.
+	MaxCarried = 40_000
+	// MaxAbsences bounds a verdict's absences, under rules that bound them. It leaves room for copies that are back.
+	MaxAbsences = 60_000
+)
+
+// UnlistedSection holds a verdict's Unlisted as a NumberSection, from rules 8 on.
+const UnlistedSection SectionName = "unlisted absences"
+
+// Unlisted has the providers whose skipped copies were too many to list, each with an epoch that works as Absence.Stated does.
+// They earn nothing for storage, and have a large loss.
+type Unlisted map[mesh.ProviderID]mesh.Epoch
+
+// FindUnlisted returns a verdict's, or nil if it has none.
+func FindUnlisted(r Reader) (Unlisted, error) { return findEpochs(r, Prefix(UnlistedSection, nil)) }
+
+// Section returns the section UnlistedSection.
+func (u Unlisted) Section() *merkle.Map {
+	var epochs []uint64
+	for _, p := range slices.Sorted(maps.Keys(u)) {
+		epochs = append(append(epochs, make([]uint64, int(p)-len(epochs))...), uint64(u[p]))
+	}
+	return NumberSection(epochs)
+}
 
 // Absences are in the order of their keys.
 type Absences []Absence

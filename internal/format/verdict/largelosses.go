@@ -16,12 +16,15 @@ func LargeLossQuery(id mesh.ProviderID) Query { return Exact(LargeLossSection, P
 var AllLargeLosses = Prefix(LargeLossSection, nil)
 
 // FindLargeLosses returns the rows that match a query, or nil if none does.
-func FindLargeLosses(r Reader, q Query) (LargeLosses, error) {
+func FindLargeLosses(r Reader, q Query) (LargeLosses, error) { return findEpochs(r, q) }
+
+// findEpochs reads rows of a NumberSection whose numbers are epochs.
+func findEpochs(r Reader, q Query) (map[mesh.ProviderID]mesh.Epoch, error) {
 	rows, err := r.Find(q)
 	if len(rows) == 0 {
 		return nil, err
 	}
-	losses := LargeLosses{}
+	epochs := map[mesh.ProviderID]mesh.Epoch{}
 	for _, row := range rows {
 		id, err := decodeProviderKey(row.Key)
 		if err != nil {
@@ -31,7 +34,7 @@ func FindLargeLosses(r Reader, q Query) (LargeLosses, error) {
 		if err != nil {
 			return nil, err
 		}
-		losses[id] = mesh.Epoch(since)
+		epochs[id] = mesh.Epoch(since)
 	}
-	return losses, nil
+	return epochs, nil
 }

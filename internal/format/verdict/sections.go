@@ -33,7 +33,7 @@ const (
 // maxRow bounds the average size of a section's rows, with their share of its index.
 func (name SectionName) maxRow() int64 {
 	switch name {
-	case Names, Placements, UnavailableSection, HeldSection, EarnedSection, JobPaySection, CopiesSection, LargeLossSection, AwaySection, ReleasedLosses, PostponedSection, TrialsSection, AbsencesSection:
+	case Names, Placements, UnavailableSection, HeldSection, EarnedSection, JobPaySection, CopiesSection, LargeLossSection, AwaySection, ReleasedLosses, PostponedSection, TrialsSection, AbsencesSection, UnlistedSection:
 		return 256
 	case Providers, Auditors:
 		return 1536

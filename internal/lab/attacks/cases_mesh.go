@@ -169,7 +169,7 @@ func (a *caseAuditor) play(slot mesh.Slot) (*batch.Batch, error) {
 	m, d := a.m, a.desk
 	for _, b := range m.heard {
 		d.Hear(b)
-		if len(b.Statements()) > 0 && b.Author == m.Version.Charter().Roster[a.seat].ID {
+		if b.StatementCount() > 0 && b.Author == m.Version.Charter().Roster[a.seat].ID {
 			d.Acknowledged(&b.Header)
 		}
 	}

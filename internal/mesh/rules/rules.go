@@ -6,7 +6,7 @@
 package rules
 
 // Newest is the version that new meshes get, and that auditors offer to the archive.
-const Newest = 7
+const Newest = 8
 
 // A Row says how one version of the rules works.
 type Row struct {
@@ -65,6 +65,10 @@ type Copies struct {
 	// TakesStatements means that a daemon says only which copies it does not serve now, and that verdicts keep a record
 	// of absences. Admissions and withdrawals then count for nothing.
 	TakesStatements bool
+	// KeepsSkips lets a statement last for three epochs, and not run out while verdicts are late or most slots are unseen.
+	KeepsSkips bool
+	// BoundsAbsences limits the copies that a verdict lists by statements. The providers with most get one row each.
+	BoundsAbsences bool
 }
 
 // Jobs are the differences in how jobs are recorded, re-run and paid.
@@ -190,6 +194,10 @@ var table = build(
 		r.DisputesByCutOffReads = true
 		r.PaysForSeenSlots = true
 		r.TakesInspections = true
+	},
+	func(r *Row) { // 8
+		r.KeepsSkips = true
+		r.BoundsAbsences = true
 	},
 )
 

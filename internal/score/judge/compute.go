@@ -26,6 +26,8 @@ type scoring struct {
 	settled *docket.Findings
 	stated  []verdict.PlacementRow // the copies of this epoch's statements, released ones too
 	hearing *tally.Hearing
+	// forgotten has the providers whose absences the verdict has no room for. Their passed epochs begin again.
+	forgotten map[mesh.ProviderID]bool
 
 	rows     epoch.Rows
 	findings []epoch.Finding // by provider
@@ -39,11 +41,12 @@ func stages(r rules.Row) []func(*scoring) error {
 		(*scoring).choosePlan,
 		(*scoring).openDocket,
 		(*scoring).settleClaims,
+		(*scoring).countResults,
 	}
 	if r.TakesStatements {
 		list = append(list, (*scoring).listSkipped)
 	}
-	list = append(list, (*scoring).countResults, (*scoring).fillRows, (*scoring).grade)
+	list = append(list, (*scoring).fillRows, (*scoring).grade)
 	if r.ListsCountedJobs {
 		list = append(list, (*scoring).listCountedJobs)
 	}
@@ -125,7 +128,7 @@ func (e *scoring) writeAuditSections() (err error) {
 	if e.sections[verdict.LargeLossSection], err = e.markLargeLosses(e.rows.Providers, e.settled); err != nil {
 		return err
 	}
-	e.sections[verdict.PassedSection], err = passedSection(e.Prev, e.rows.Providers)
+	e.sections[verdict.PassedSection], err = passedSection(e.Prev, e.rows.Providers, e.forgotten)
 	return err
 }
 
@@ -164,7 +167,7 @@ func (e *scoring) totals(rows *epoch.Rows, settled *docket.Findings) (*merkle.Ma
 }
 
 // passedSection adds one for each verified pass to the last verdict's counts, and takes one off for each verified failure.
-func passedSection(prev *verdict.Table, rows []verdict.ProviderRow) (*merkle.Map, error) {
+func passedSection(prev *verdict.Table, rows []verdict.ProviderRow, forgotten map[mesh.ProviderID]bool) (*merkle.Map, error) {
 	last, err := prev.PassedEpochs()
 	if err != nil {
 		return nil, err
@@ -173,6 +176,8 @@ func passedSection(prev *verdict.Table, rows []verdict.ProviderRow) (*merkle.Map
 	copy(passed, last)
 	for p := range rows {
 		switch row := &rows[p]; {
+		case forgotten[row.ID]:
+			passed[p] = 0
 		case row.Verified() && row.Standing.Passes():
 			passed[p]++
 		case row.Verified() && row.Standing.Failed() && passed[p] > 0:

@@ -70,8 +70,8 @@ func (e *scoring) markLargeLosses(rows []verdict.ProviderRow, settled *docket.Fi
 	for p, signs := range lossSignsOf(settled, e.Header.Epoch) {
 		row := &rows[p]
 		signs.crowded = crowded[row.ID]
-		began := last[row.ID]
-		if began == 0 && signs.recent == 0 || e.Newest.RunsOf(row.ID) == 0 {
+		began, unlisted := last[row.ID], settled.State.Unlisted[row.ID] != 0
+		if began == 0 && signs.recent == 0 && !unlisted || e.Newest.RunsOf(row.ID) == 0 {
 			continue
 		}
 		due, err := owed(e.Newest, settled.State.Postponed, row.ID)
@@ -81,9 +81,9 @@ func (e *scoring) markLargeLosses(rows []verdict.ProviderRow, settled *docket.Fi
 		// Finding no more losses means something only in an epoch that the provider was seen to pass.
 		passed := row.Verified() && row.Standing.Passes()
 		switch {
-		case began != 0 && (!passed || signs.goOn(due.Placements)):
+		case began != 0 && (!passed || unlisted || signs.goOn(due.Placements)):
 			since[p] = uint64(began)
-		case signs.begin(due.Placements):
+		case unlisted || signs.begin(due.Placements):
 			since[p] = uint64(e.Header.Epoch)
 		default:
 			continue

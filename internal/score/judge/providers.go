@@ -49,6 +49,9 @@ func (e *scoring) providerRows(settled *docket.Findings, auditedLost []uint64) (
 			}
 			intact = max(intact, less(drawn, auditedLost[i]))
 		}
+		if settled.State.Unlisted[p.ID] != 0 { // Auditors may have skipped any of its copies.
+			intact = 0
+		}
 		leaving := e.rules.PaysLeavers && p.Retired && e.usual.RunsOf(p.ID) > 0
 		findings[i] = epoch.Finding{
 			Retired: p.Retired && !leaving, Leaving: leaving, Emptied: emptied, ShutOut: found.ShutOut, IntactBytes: intact, JobPay: found.JobPay,

@@ -1,7 +1,9 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -41,7 +43,7 @@ func (e *scoring) listSkipped() error {
 	for _, row := range owed {
 		record, loss := records[copyID{row.Item, row.Provider}], state.Loss(row.Provider, row.Item)
 		record.Item, record.Provider = row.Item, row.Provider
-		skipped := verdict.Skips(record.Stated, now)
+		skipped := verdict.Skips(e.rules.Copies, record.Stated, now)
 		if skipped || loss != nil {
 			record.Epochs++
 			record.Passed = passed[row.Provider] + 1 // a pass in this epoch says nothing of the copy
@@ -66,12 +68,18 @@ func (e *scoring) absenceRecords() (map[copyID]verdict.Absence, error) {
 			records[copyID{row.Item, row.Provider}] = verdict.Absence{Epochs: uint32(e.Header.Epoch - row.Since)}
 		}
 	}
+	kept := e.keptSkips()
 	for _, record := range e.cases.Prev.Absences {
+		record.Stated = kept(record.Stated)
 		records[copyID{record.Item, record.Provider}] = record
+	}
+	e.forgotten = map[mesh.ProviderID]bool{}
+	for p, stated := range e.cases.Prev.Unlisted {
+		e.unlist(p, kept(stated))
 	}
 	// A daemon lists its copies by the newest version that its latest verdict adopts.
 	versions := append(slices.Clip(e.Header.Readable), e.Prev.After.Catalog)
-	for _, part := range docket.CountStatements(e.Charter.Roster, e.Batches) {
+	for _, part := range e.boundParts(docket.CountStatements(e.Charter.Roster, e.Batches)) {
 		i := slices.IndexFunc(versions, func(ref mesh.CatalogRef) bool { return ref.Seq == part.Catalog })
 		if i < 0 {
 			continue
@@ -91,7 +99,35 @@ func (e *scoring) absenceRecords() (map[copyID]verdict.Absence, error) {
 			e.stated = append(e.stated, verdict.PlacementRow{Target: t, Unavailable: true, Since: e.Header.Epoch})
 		}
 	}
+	e.boundRecords(records)
 	return records, nil
+}
+
+// keptSkips returns a function that gives the epoch from which an earlier statement counts after this one.
+//
+// No statement can be relied on to get through while most slots are unseen, so the last verdict's skips then begin anew.
+// So do those of an older verdict, if more than f auditors had no later one and went on skipping by it.
+func (e *scoring) keptSkips() func(stated mesh.Epoch) mesh.Epoch {
+	now, late := e.Header.Epoch, map[mesh.AuditorID]mesh.Epoch{}
+	var keptFrom mesh.Epoch
+	if e.rules.KeepsSkips {
+		for _, b := range e.Batches {
+			if _, seated := e.Charter.Roster.Seat(b.Author); seated && b.LateVerdict() != 0 {
+				late[b.Author] = min(b.LateVerdict(), cmp.Or(late[b.Author], now-1))
+			}
+		}
+		if f := e.Charter.Roster.Faulty(); len(late) > f {
+			keptFrom = slices.Sorted(maps.Values(late))[f]
+		} else if 2*bits.OnesCount64(e.hearing.SeenSlots()) < e.hearing.Slots {
+			keptFrom = now - 1
+		}
+	}
+	return func(stated mesh.Epoch) mesh.Epoch {
+		if keptFrom != 0 && verdict.Skips(e.rules.Copies, stated, keptFrom) {
+			return now
+		}
+		return stated
+	}
 }
 
 // stillOwed returns, in the order of their keys, a skipped copy's row for each of the copies that is due.

@@ -102,6 +102,10 @@ func New(meshID mesh.Hash, vouchers *docket.Vouchers) *Agenda {
 // UseRules takes the parameters of the slot that begins.
 func (a *Agenda) UseRules(params *mesh.Params) {
 	a.wholeReads, a.shortLives = params.Row().NeedsWholeReads, batch.VersionUnder(&mesh.Charter{Params: *params}) >= batch.V2
+	if copies := params.Row().Copies; copies != a.rules {
+		a.rules = copies
+		a.renewSkips(a.running)
+	}
 }
 
 // State returns the state of the latest verdict learnt.

@@ -1,25 +1,33 @@
 package agenda
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 // A copy that is skipped must not be paid for. So an auditor skips one only if it is sure that the verdict will list
 // it: the last verdict has counted the statement, or a quorum has carried it, the auditor's own batch with a receipt
 // among them. More than f of a quorum are honest, and the receipt shows that this auditor is in touch with the mesh.
+// Under rules that keep skips, an auditor whose verdicts are late also goes on skipping what its latest does. Its batches
+// say so, and the verdict lists those copies if more than f auditors' batches do.
 // Skipping decides no claim, so rechecks and votes take no notice of it.
 
 // newPartsPerAuthor bounds the parts of an epoch that an auditor remembers on one peer's word alone.
 const newPartsPerAuthor = 1024
 
+// leastCopiesInPart is what a part counts for at least, so that the bound on copies is one on parts too.
+const leastCopiesInPart = 8
+
 // heardPart is one part of a statement in one epoch.
 type heardPart struct {
 	carriers map[mesh.AuditorID]bool
 	quorate  bool
+	own      bool // the auditor has put it in a batch
 	// copies are set, and receipted, once the auditor's own batch with the part has a receipt.
 	receipted bool
 	copies    []batch.Target
@@ -31,10 +39,12 @@ func (p *heardPart) sure() bool { return p.quorate && p.receipted }
 type heardStatements struct {
 	parts map[string]*heardPart
 	added map[mesh.AuditorID]int
+	own   int // the copies that the auditor's own parts name
 }
 
 // skips is the copies that their daemons do not serve.
 type skips struct {
+	rules      rules.Copies
 	running    mesh.Epoch
 	statements map[mesh.Epoch]*heardStatements // of the epochs that are not final
 	skipped    map[copyID]bool                 // in the running epoch
@@ -61,21 +71,46 @@ func (h *heardStatements) part(key string) *heardPart {
 
 // hearStatements counts the parts that a batch carries.
 func (a *Agenda) hearStatements(roster mesh.Roster, b *batch.Batch) {
-	for _, part := range b.Statements() {
-		heard, key := a.statementsOf(b.Epoch), part.Key()
-		if heard.parts[key] == nil {
+	for key := range b.Statements() {
+		heard := a.statementsOf(b.Epoch)
+		p := heard.parts[string(key)]
+		if p == nil {
 			if heard.added[b.Author] == newPartsPerAuthor {
 				continue
 			}
 			heard.added[b.Author]++
+			p = heard.part(string(key))
 		}
-		p := heard.part(key)
 		p.carriers[b.Author] = true
 		if !p.quorate && len(p.carriers) >= roster.Quorum() {
 			p.quorate = true
 			a.skipIfSure(b.Epoch, p)
 		}
 	}
+}
+
+// MayCarry reports whether the auditor's own batch may have a part, and if so counts it towards the epoch's verdict.MaxCarried.
+// No part counts without an honest carrier, so that bounds what verdicts list, and what the agenda keeps.
+func (a *Agenda) MayCarry(epoch mesh.Epoch, part batch.StatementPart) bool {
+	heard, key := a.statementsOf(epoch), part.Key()
+	if p := heard.parts[key]; p != nil && p.own {
+		return true
+	}
+	copies := max(part.Copies.Len(), leastCopiesInPart)
+	if heard.own+copies > verdict.MaxCarried {
+		return false
+	}
+	heard.part(key).own, heard.own = true, heard.own+copies
+	return true
+}
+
+// LateVerdict returns the epoch of the latest verdict, if that is so old that only rules which keep skips let its copies be skipped.
+// Otherwise it returns 0.
+func (a *Agenda) LateVerdict() mesh.Epoch {
+	if !a.rules.KeepsSkips || verdict.Skips(a.rules, a.settled, a.running) {
+		return 0
+	}
+	return a.settled
 }
 
 // Receipted takes a part that the auditor's own batch has carried with a receipt, and the copies that it names.
@@ -102,8 +137,12 @@ func (a *Agenda) Skipped(t batch.Target) bool {
 func (a *Agenda) Gone(t batch.Target) bool { return a.Lost(t) || a.Skipped(t) }
 
 func (a *Agenda) skipIfSure(stated mesh.Epoch, p *heardPart) {
-	if p.sure() && stated <= a.running && verdict.Skips(stated, a.running) {
-		for _, t := range p.copies {
+	if !p.sure() || stated > a.running || !verdict.Skips(a.rules, stated, a.running) {
+		return
+	}
+	for _, t := range p.copies {
+		// While verdicts have no room for a provider's copies, only audits can show the archive which are gone.
+		if a.state.Unlisted[t.Provider] == 0 {
 			a.skip(copyID{t.Provider, t.Item})
 		}
 	}
@@ -123,10 +162,11 @@ func (a *Agenda) renewSkips(running mesh.Epoch) {
 	clear(a.skippedAt)
 	clear(a.remaining)
 	maps.DeleteFunc(a.statements, func(epoch mesh.Epoch, _ *heardStatements) bool {
-		return epoch <= a.settled || !verdict.Skips(epoch, running)
+		return epoch <= a.settled || !verdict.Skips(a.rules, epoch, running)
 	})
+	asOf := cmp.Or(a.LateVerdict(), running)
 	for _, record := range a.state.Absences {
-		if verdict.Skips(record.Stated, running) {
+		if verdict.Skips(a.rules, record.Stated, asOf) {
 			a.skip(copyID{record.Provider, record.Item})
 		}
 	}
