@@ -58,6 +58,18 @@ func TestAMirrorDestroysNothingOfTheSiteAroundIt(t *testing.T) {
 	}
 }
 
+func TestAMirrorRefusesTheCatalogOfAnAuditorOrArchive(t *testing.T) {
+	w := newWorld(t)
+	w.pass(1)
+	dir := t.TempDir()
+	change := must(os.Open(must(w.Store.ChangeFile(1))))
+	defer change.Close()
+	must(must(catalog.Open(filepath.Join(dir, "catalog"))).Import(change))
+	if _, err := w.open(client.Options{}).Mirror(t.Context(), dir, client.MirrorOptions{}); !strings.Contains(fmt.Sprint(err), "is in use") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestVerifyDeletesNothingFromAFolderThatAMirrorFilledLater(t *testing.T) {
 	w := newWorld(t)
 	w.pass(1)

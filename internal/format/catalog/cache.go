@@ -29,9 +29,10 @@ func OpenCache(dir string) (*Store, error) {
 	return s, err
 }
 
-// IsStore reports whether Open has made a store in dir.
-func IsStore(dir string) bool {
-	return exists(filepath.Join(dir, changesDir)) && exists(filepath.Join(dir, treesDir)) && exists(filepath.Join(dir, indexDir))
+// IsSpare reports whether dir has a store that no program relies on: one with no change, or one that only caches have written to.
+func IsSpare(dir string) bool {
+	isStore := exists(filepath.Join(dir, changesDir)) && exists(filepath.Join(dir, treesDir)) && exists(filepath.Join(dir, indexDir))
+	return isStore && (NewestIn(dir) == 0 || exists(filepath.Join(dir, claimFile)))
 }
 
 // claimFile marks a store that only caches have written to.

@@ -58,7 +58,7 @@ func checkVacant(root string, g *mesh.Genesis) error {
 		}
 		// A first run that was killed leaves only a hidden temporary file.
 		taken := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !strings.HasPrefix(e.Name(), ".genesis.json") })
-		if taken && (name != storeDir || !catalog.IsStore(dir)) {
+		if taken && (name != storeDir || !catalog.IsSpare(dir)) {
 			return fmt.Errorf("%s is in use, and a mirror needs that name; give the mirror a folder of its own", dir)
 		}
 	}
