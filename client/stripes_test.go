@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -189,6 +190,50 @@ func TestTheChecksOfACodedItemAreThoseOfItsShards(t *testing.T) {
 	copies := must(w.latest().LastChecks(t.Context(), content.ID(data), 1, true))
 	if !slices.EqualFunc(copies, s.Shards, func(c *client.CheckedCopy, shard client.ItemID) bool { return c.Item == shard && len(c.Checks) > 0 }) {
 		t.Errorf("the checks are %+v", copies)
+	}
+}
+
+func TestTheHolderOfAShardIsExplainedByThatShard(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 200_000)
+	s, id := w.pack(data), content.ID(data)
+	w.pass(4)
+	got := must(w.latest().Explain(t.Context(), client.Subject{Provider: 2, Item: &id})).Copy
+	if got.Holder == nil || got.Item != s.Shards[2] || got.ShardOf == nil || *got.ShardOf != id {
+		t.Errorf("got %+v", got)
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// The item gets a new stripe during the read, and the old one's shards are refused from then on, as after a neighbour's takedown.
+func TestAReadGoesOnInTheStripeOfANewerVerdict(t *testing.T) {
+	w, data := newCodedWorld(t), stripetest.Bytes(1, 12<<20)
+	old := w.pack(data, []byte("a neighbour"))
+	w.pass(3)
+	c, got := w.open(client.Options{}), new(bytes.Buffer)
+	file := must(c.Open(t.Context(), content.ID(data)))
+	defer file.Close()
+	repack := sync.OnceFunc(func() {
+		d := catalog.Draft{Drop: slices.Clone(old.Shards)}
+		stripe.Delete(&d, old.Stripe)
+		stripe.DeleteLayout(&d, content.ID(data), old.Layout(0))
+		w.pack(data)
+		w.Change(t, d)
+		w.pass(1)
+		must(c.Latest(t.Context()))
+		for _, dir := range w.dirs {
+			for _, shard := range old.Shards {
+				for _, path := range must(filepath.Glob(filepath.Join(dir, "v1", "items", "*", "own", shard.String()))) {
+					must(0, os.Remove(path))
+				}
+			}
+		}
+	})
+	transfer, err := file.GetRange(t.Context(), 0, client.ToEnd, writerFunc(func(p []byte) (int, error) { repack(); return got.Write(p) }))
+	if err != nil || !bytes.Equal(got.Bytes(), data) || !slices.ContainsFunc(transfer.Attempts, func(a client.Attempt) bool { return a.Error != "" }) {
+		t.Errorf("got %d of %d bytes, and %v, after %+v", got.Len(), len(data), err, transfer.Attempts)
 	}
 }
 

@@ -33,19 +33,21 @@ var errOtherPage = errors.New("the answer is some other page")
 // read is get, past any cache if the Fetcher is Fresh. A daemon refuses unknown
 // parameters, but goes by the last of one that is repeated, and stock servers ignore all.
 func (s *session) read(path []byte, header string) (*http.Response, error) {
-	if !s.fetcher.fresh {
-		return s.get(path, header)
+	if s.fetcher.fresh {
+		file, query, isSlice := bytes.Cut(path, []byte("?"))
+		path, header = fmt.Appendf(nil, "%s?offset=%d", file, rand.Uint64()), header+"Cache-Control: no-cache\r\n"
+		if isSlice {
+			path = fmt.Appendf(path, "&%s", query)
+		}
 	}
-	file, query, isSlice := bytes.Cut(path, []byte("?"))
-	path = fmt.Appendf(nil, "%s?offset=%d", file, rand.Uint64())
-	if isSlice {
-		path = fmt.Appendf(path, "&%s", query)
+	resp, err := s.get(path, header)
+	if err != nil {
+		return nil, err
 	}
-	resp, err := s.get(path, header+"Cache-Control: no-cache\r\n")
-	if err == nil && cmp.Or(resp.Header.Get("Age"), "0") != "0" {
+	if NoteAnswer(s.ctx); s.fetcher.fresh && cmp.Or(resp.Header.Get("Age"), "0") != "0" {
 		return nil, errors.New("a cache answered for it")
 	}
-	return resp, err
+	return resp, nil
 }
 
 // readSlice reads from a daemon, which answers with a Bao slice.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
-	"github.com/auditmesh/auditmesh/internal/format/stripe"
 )
 
 const (
@@ -25,12 +24,12 @@ const (
 // assign gives idle holders the cells that nobody is fetching, and returns the transfers to start. A review
 // costs more: it also replaces holders that are late, and tries those that are not sound.
 func (p *plan) assign(now time.Time, review bool) []*transfer {
-	p.starting = p.starting[:0]
+	p.starting, p.narrow, p.forRequests.refused, p.forSpare.refused = p.starting[:0], p.width.isNarrow(), false, false
 	for i, b := range p.blocks {
-		if b.direct && !b.done {
+		if !b.done && (b.direct || p.narrow && b.wanted() < p.code.K) {
 			b.direct = p.askDirectly(i, now)
 		}
-		if b.direct || b.done {
+		if !p.mayWiden(b) {
 			continue
 		}
 		lacking := p.code.K - b.expected()
@@ -38,34 +37,43 @@ func (p *plan) assign(now time.Time, review bool) []*transfer {
 			if lacking <= 0 {
 				break
 			}
-			if p.free(h) && h.sound() && p.lacks(b, h) {
-				p.start(h, p.run(i, h), now)
+			if p.free(h) && h.sound() && p.lacks(b, h) && p.start(h, p.run(i, h), now) {
 				lacking--
 			}
 		}
 	}
 	if review && len(p.blocks) > 0 && !p.blocks[0].done {
 		p.askEveryone(now)
-		p.race(now)
-		p.retry(now)
+		if !p.narrow {
+			p.race(now)
+			p.retry(now)
+		}
+	}
+	if !p.forRequests.refused {
+		p.width.leave(&p.forRequests)
+	}
+	if !p.forSpare.refused {
+		p.room.spare.leave(&p.forSpare)
 	}
 	return p.starting
 }
 
-func (p *plan) free(h *holder) bool {
-	return h.doing == nil && (p.running < minWidth || p.width.hasRoom())
-}
+func (p *plan) free(h *holder) bool { return h.doing == nil && !p.forRequests.refused }
 
 func (p *plan) lacks(b *block, h *holder) bool { return b.open(h) && !b.expects(h.Shard) }
 
-func (p *plan) start(h *holder, blocks []*block, now time.Time) {
-	t := &transfer{holder: h, blocks: slices.Clone(blocks), doubtful: !h.sound(), began: now, heard: now}
+// start begins a transfer, and reports whether the width has room for it.
+func (p *plan) start(h *holder, blocks []*block, now time.Time) bool {
+	if !p.width.take(&p.forRequests, 1) {
+		return false
+	}
+	t := &transfer{holder: h, blocks: slices.Clone(blocks), doubtful: !h.sound(), counted: true, quickBefore: p.width.quickCells(), began: now, heard: now}
 	for _, b := range blocks {
 		b.coming = append(b.coming, t)
 	}
 	h.doing, h.asked, h.lastRun = t, true, max(h.lastRun, len(blocks))
-	p.running, p.starting = p.running+1, append(p.starting, t)
-	p.width.add(1)
+	p.starting = append(p.starting, t)
+	return true
 }
 
 // NextRun returns the most cells that a reader asks of a holder at once, after so many
@@ -85,8 +93,8 @@ func (p *plan) run(i int, h *holder) []*block {
 	}
 	end := i + 1
 	for ; end < min(i+most, len(p.blocks)); end++ {
-		b := p.blocks[end]
-		if p.blocks[end-1].to < stripe.CellSize || b.from > 0 || b.direct || b.expected() >= p.code.K || !p.lacks(b, h) {
+		before, b := p.blocks[end-1], p.blocks[end]
+		if before.at()+before.width() != b.at() || b.expected() >= p.code.K || !p.lacks(b, h) || !p.mayWiden(b) {
 			break
 		}
 	}
@@ -102,7 +110,7 @@ func (p *plan) askDirectly(i int, now time.Time) bool {
 			continue
 		}
 		found := slices.IndexFunc(p.holders, func(h *holder) bool {
-			return h.Shard == shard && b.open(h) && h.sound() && h.latency < slowAnswer && (h.doing == nil || !h.doing.overdue(now))
+			return h.Shard == shard && b.open(h) && h.sound() && (p.narrow || h.latency < slowAnswer && (h.doing == nil || !h.doing.overdue(now)))
 		})
 		if found < 0 {
 			return false
@@ -114,7 +122,9 @@ func (p *plan) askDirectly(i int, now time.Time) bool {
 			p.start(h, p.blocks[i:i+1], now)
 		}
 	}
-	return !slices.ContainsFunc(b.coming, func(t *transfer) bool { return !t.answered && t.overdue(now) || now.Sub(t.began) > slowDirect })
+	return p.narrow || !slices.ContainsFunc(b.coming, func(t *transfer) bool {
+		return (!t.answered && t.overdue(now) || now.Sub(t.began) > slowDirect) && !p.width.starved(t, manySending, now)
+	})
 }
 
 // askEveryone turns to the holders that are not sound, for the first block that the sound ones cannot finish.
@@ -123,7 +133,7 @@ func (p *plan) askEveryone(now time.Time) {
 	i := slices.IndexFunc(p.blocks, func(b *block) bool {
 		return !b.done && !b.direct && count(p.shardsFor(b, reliable)) < p.code.K
 	})
-	if i < 0 {
+	if i < 0 || !p.mayWiden(p.blocks[i]) {
 		return
 	}
 	b := p.blocks[i]
@@ -142,7 +152,7 @@ func (p *plan) race(now time.Time) {
 	needs := func(h *holder, b *block) time.Duration { return h.or(guess).latency + h.or(guess).timeFor(b) }
 	slices.SortStableFunc(idle, func(x, y *holder) int { return cmp.Compare(needs(x, p.blocks[0]), needs(y, p.blocks[0])) })
 	for i, b := range p.blocks {
-		if b.done || b.direct || len(idle) == 0 {
+		if len(idle) == 0 || !p.mayWiden(b) {
 			continue
 		}
 		var waits []time.Duration
@@ -157,8 +167,7 @@ func (p *plan) race(now time.Time) {
 			if len(waits) == 0 || 2*needs(h, b)+raceMargin >= waits[len(waits)-1] {
 				break
 			}
-			if p.free(h) && b.open(h) {
-				p.start(h, p.blocks[i:i+1], now)
+			if p.free(h) && b.open(h) && p.start(h, p.blocks[i:i+1], now) {
 				waits = waits[:len(waits)-1]
 			}
 		}
@@ -186,10 +195,10 @@ func (p *plan) typical() record {
 // retry gives each holder that has failed and rested one cell, late in the window, to show that it is back.
 func (p *plan) retry(now time.Time) {
 	i := len(p.blocks) - 1
-	if p.planned == p.end && p.blocks[i].direct {
+	for i > 0 && p.blocks[i].direct {
 		i--
 	}
-	if i < 1 {
+	if i < 1 || !p.mayWiden(p.blocks[i]) {
 		return
 	}
 	for _, h := range p.holders {

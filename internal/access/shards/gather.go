@@ -2,11 +2,13 @@ package shards
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
@@ -20,9 +22,10 @@ type gathering struct {
 	shardSize uint64
 	ctx       context.Context
 	stop      func()
-	news      chan struct{} // a block is done, or a transfer has failed
+	news      chan struct{} // a block is done, a transfer has failed, or it is the read's turn in a queue
 	transfers sync.WaitGroup
-	taken     *block // the last one, whose cells are lent until the next
+	coder     func() (*stripe.Coder, error) // is made when it is first needed
+	taken     *block                        // the last one, whose cells are lent until the next
 
 	mu       sync.Mutex
 	plan     *plan
@@ -34,7 +37,7 @@ func (r *Reader) gather(ctx context.Context, s Stripe, o order) *gathering {
 	now := time.Now()
 	g := &gathering{reader: r, shardSize: s.ShardSize(), news: make(chan struct{}, 1)}
 	g.ctx, g.stop = context.WithCancel(ctx)
-	g.plan = newPlan(s, o, r, now)
+	g.plan, g.coder = newPlan(s, o, r, g.news, now), sync.OnceValues(func() (*stripe.Coder, error) { return stripe.NewCoder(s.Code) })
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.assign(now)
@@ -68,8 +71,9 @@ func (g *gathering) take() (*block, error) {
 	if len(g.plan.blocks) == 0 {
 		return nil, io.EOF
 	}
-	b := g.plan.take()
-	if g.assign(time.Now()); b != nil {
+	now := time.Now()
+	b := g.plan.take(now)
+	if g.assign(now); b != nil {
 		return b, nil
 	}
 	return nil, g.plan.stuck()
@@ -105,6 +109,8 @@ func (g *gathering) start(t *transfer) {
 	offset, length := first.at(), last.at()+last.width()-first.at()
 	g.transfers.Go(func() {
 		defer cancel()
+		defer time.AfterFunc(slowAnswer, func() { g.locked(func() { g.plan.passOver(t) }) }).Stop()
+		ctx := fetch.OnAnswer(ctx, func() { g.locked(func() { g.plan.beginAnswer(t) }) })
 		in := &receiver{gathering: g, transfer: t}
 		n, err := g.reader.from.Read(ctx, in, t.holder.Source, t.holder.ID, g.shardSize, offset, length)
 		if ctx.Err() != nil {
@@ -122,12 +128,33 @@ func (g *gathering) start(t *transfer) {
 	})
 }
 
+func (g *gathering) locked(do func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	do()
+}
+
+// trim leaves a block that is done with the cells that it wants, and no others. No transfer touches such a block's cells.
+func (g *gathering) trim(b *block) error {
+	if !b.hasWanted() {
+		coder, err := g.coder()
+		if err != nil {
+			return err
+		}
+		if err := b.decode(coder, g.plan.code.K); err != nil {
+			return err
+		}
+	}
+	b.freeUnwanted()
+	return nil
+}
+
 // close ends the transfers, and returns the shares of the holders that were asked.
 func (g *gathering) close() []Share {
 	g.stop()
 	g.transfers.Wait()
 	g.release()
-	g.plan.close()
+	g.locked(g.plan.close)
 	now := time.Now()
 	for _, h := range g.plan.holders {
 		if fetch.OutcomeOf(h.Err) == mesh.BadData { // that says nothing of its other shards
@@ -150,29 +177,37 @@ type receiver struct {
 func (r *receiver) Write(data []byte) (int, error) {
 	t := r.transfer
 	if !t.answered {
-		r.mu.Lock()
-		r.plan.answer(t, time.Now())
-		r.mu.Unlock()
+		r.locked(func() { r.plan.answer(t, time.Now()) })
 	}
 	for rest := data; len(rest) > 0; {
-		if r.cell == nil {
-			r.cell = newCell()
+		if len(t.blocks) == 0 {
+			return 0, errExcess
 		}
 		b := t.blocks[0]
+		if r.cell == nil {
+			r.cell = b.newCell()
+		}
 		n := min(len(rest), int(b.width())-len(r.cell))
 		r.cell, rest = append(r.cell, rest[:n]...), rest[n:]
 		if len(r.cell) == int(b.width()) {
 			r.deliver(b)
 		}
 	}
+	t.got.Store(int64(len(r.cell)))
 	return len(data), nil
 }
+
+var errExcess = errors.New("more bytes came than were asked for")
 
 func (r *receiver) deliver(b *block) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.plan.receive(r.transfer, r.cell, time.Now())
-	if r.cell = nil; b.done {
+	if r.cell = nil; b.done && b.spare > 0 {
+		_ = r.trim(b) // an error comes again when the block is taken
+		r.plan.freeSpare(b)
+	}
+	if b.done {
 		wait.Signal(r.news)
 	}
 }

@@ -2,6 +2,7 @@ package shards
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
@@ -59,10 +60,14 @@ type transfer struct {
 	blocks []*block // those that it has yet to send
 	// doubtful means that others are asked as if this were not, since its holder was not sound.
 	doubtful bool
-	answered bool
-	began    time.Time
-	heard    time.Time // when it began, answered or last sent a cell
-	cancel   func()
+	// sending means that the answer has begun, and answered that some of it has been verified.
+	sending, answered bool
+	counted           bool         // towards the width
+	got               atomic.Int64 // of its next cell
+	quickBefore       int          // the width's count of quick cells when it was last heard
+	began             time.Time
+	heard             time.Time // when it began, answered or last sent a cell
+	cancel            func()
 }
 
 // overdue reports whether the holder has kept the read waiting for a long time.

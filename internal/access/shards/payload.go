@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/auditmesh/auditmesh/internal/format/stripe"
 )
 
 // A payloadReader gives a range of one stripe's payload, and decodes the rows that lack data cells.
 type payloadReader struct {
 	*gathering
-	coder *stripe.Coder // made when it is first needed
 	// What is left of the block that was taken last: so many bytes of these cells, laid end to end.
 	cells [][]byte
 	left  uint64
@@ -52,31 +49,13 @@ func (p *payloadReader) load() error {
 	if err != nil {
 		return err
 	}
-	if !b.hasWanted() {
-		if err := p.decode(b); err != nil {
-			return err
-		}
+	if err := p.trim(b); err != nil {
+		return err
 	}
 	p.own = append(p.own[:0], b.cells[b.first:b.last+1]...)
 	p.cells, p.left = p.own, b.length
 	p.cells[0] = p.cells[0][b.skip:]
 	return nil
-}
-
-// decode fills in a block's data cells. Nothing else reads the cells of a block that has been taken.
-func (p *payloadReader) decode(b *block) (err error) {
-	code := p.plan.code
-	if p.coder == nil {
-		if p.coder, err = stripe.NewCoder(code); err != nil {
-			return err
-		}
-	}
-	for i, cell := range b.cells[:code.K] {
-		if cell == nil {
-			b.cells[i] = newCell()
-		}
-	}
-	return p.coder.Decode(b.cells)
 }
 
 func (p *payloadReader) Read(to []byte) (int, error) {

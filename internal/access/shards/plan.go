@@ -23,6 +23,8 @@ const (
 	spreadRows = 8
 	// refusals is how often a holder must refuse a block before it is asked no more.
 	refusals = 2
+	// mostExcused is how many of a holder's timeouts at one block may be put down to the reader's line. So many cuts end at minWidth.
+	mostExcused = 5
 )
 
 // A plan decides who fetches what in one range of one stripe. It reads no clock and opens no connection.
@@ -38,8 +40,11 @@ type plan struct {
 	// The payload from planned to end is in no block yet.
 	planned, end uint64
 
-	running  int
-	width    *width
+	width *width
+	// These are the read's places in the queues for requests and for spare cells.
+	forRequests, forSpare ticket
+	// narrow is the width's, as of the present round of assigning.
+	narrow   bool
 	starting []*transfer
 }
 
@@ -53,8 +58,9 @@ type order struct {
 	partOf uint64
 }
 
-func newPlan(s Stripe, o order, r *Reader, now time.Time) *plan {
+func newPlan(s Stripe, o order, r *Reader, turn chan struct{}, now time.Time) *plan {
 	p := &plan{code: s.Code, patience: o.patience, spread: o.partOf >= spreadRows*s.Code.RowSize(), planned: o.offset, end: o.end, width: r.width, room: r.room}
+	p.forRequests.turn, p.forSpare.turn = turn, turn
 	if p.long = o.end-o.offset > leastRows*s.Code.RowSize(); p.long {
 		p.room.longReads.Add(1)
 	}
@@ -81,31 +87,59 @@ func (p *plan) extend() {
 		return
 	}
 	for len(p.blocks) < p.window && p.planned < p.end {
-		b := blockAt(p.code, p.planned, p.end)
+		b := blockAt(p.code, p.planned, p.end, p.spread)
 		if !p.room.claim(b, len(p.blocks)) {
 			return
 		}
-		b.direct = b.direct && !p.spread
 		p.blocks, p.planned = append(p.blocks, b), p.planned+b.length
 	}
 }
 
-// take removes and returns the first block, if it is done.
-func (p *plan) take() *block {
+// take removes and returns the first block, if it is done. Otherwise the caller waits for it.
+func (p *plan) take(now time.Time) *block {
 	b := p.blocks[0]
 	if !b.done {
+		if p.forRequests.since.IsZero() {
+			p.forRequests.since, p.forSpare.since = now, now
+		}
 		return nil
 	}
+	p.leaveQueues()
 	p.blocks = slices.Delete(p.blocks, 0, 1)
 	p.room.free(b)
 	p.extend()
 	return b
 }
 
+func (p *plan) leaveQueues() {
+	p.width.leave(&p.forRequests)
+	p.room.spare.leave(&p.forSpare)
+	p.forRequests.since, p.forSpare.since = time.Time{}, time.Time{}
+}
+
+// mayWiden reports whether a block may be asked of any k shards. It takes the memory for all of those at once, so that every block which has begun can finish.
+func (p *plan) mayWiden(b *block) bool {
+	if b.done || b.direct {
+		return false
+	}
+	needs := (p.code.K - b.wanted()) * int(b.width())
+	if b.spare < needs && !p.forSpare.refused && p.room.spare.take(&p.forSpare, needs) {
+		b.spare = needs
+	}
+	return b.spare == needs
+}
+
+func (p *plan) freeSpare(b *block) {
+	p.room.spare.add(-b.spare)
+	b.spare = 0
+}
+
 // close frees the window, once no transfer is left.
 func (p *plan) close() {
+	p.leaveQueues()
 	for _, b := range p.blocks {
 		b.free()
+		p.freeSpare(b)
 		p.room.free(b)
 	}
 	if p.long {
@@ -113,8 +147,35 @@ func (p *plan) close() {
 	}
 }
 
-// answer notes that a transfer has brought its first bytes.
+// count says whether a transfer takes up a place in the width.
+func (p *plan) count(t *transfer, counts bool) {
+	if counts && !t.counted {
+		p.width.add(1)
+	} else if t.counted && !counts {
+		p.width.add(-1)
+	}
+	t.counted = counts
+}
+
+// passOver gives up the place of a transfer whose holder is silent.
+func (p *plan) passOver(t *transfer) {
+	if !t.sending {
+		p.count(t, false)
+	}
+}
+
+// beginAnswer notes that a transfer's holder has begun to send.
+func (p *plan) beginAnswer(t *transfer) {
+	if !t.sending && t.holder.doing == t {
+		t.sending = true
+		p.width.addSending(1)
+		p.count(t, true)
+	}
+}
+
+// answer notes that a transfer has brought its first verified bytes.
 func (p *plan) answer(t *transfer, now time.Time) {
+	p.beginAnswer(t)
 	t.holder.latency = blend(t.holder.latency, now.Sub(t.began), 2)
 	t.answered, t.heard = true, now
 }
@@ -125,9 +186,10 @@ func (p *plan) receive(t *transfer, cell []byte, now time.Time) {
 	if len(cell) == stripe.CellSize {
 		h.cellTime = blend(h.cellTime, took, 4)
 	}
-	p.width.noteCell(took+h.latency, now)
+	p.width.noteCell(took + h.latency)
 	h.Bytes, h.strikes = h.Bytes+uint64(len(cell)), 0
 	t.blocks, t.heard = t.blocks[1:], now
+	t.quickBefore = p.width.quickCells()
 	b.coming = slices.DeleteFunc(b.coming, func(other *transfer) bool { return other == t })
 	if b.done || b.cells[h.Shard] != nil {
 		freeCell(cell)
@@ -155,8 +217,12 @@ func (t *transfer) dropIfUseless() {
 // finish ends a transfer. The error is nil if it was complete or called off, and at is the byte that it failed.
 func (p *plan) finish(t *transfer, at uint64, err error, now time.Time) {
 	h := t.holder
-	h.doing, p.running = nil, p.running-1
-	p.width.add(-1)
+	h.doing = nil
+	defer func() { // a timeout is judged with the transfer still counted
+		if p.count(t, false); t.sending {
+			p.width.addSending(-1)
+		}
+	}()
 	for _, b := range t.blocks {
 		b.coming = slices.DeleteFunc(b.coming, func(other *transfer) bool { return other == t })
 	}
@@ -173,17 +239,23 @@ func (p *plan) finish(t *transfer, at uint64, err error, now time.Time) {
 
 func (p *plan) fail(t *transfer, at uint64, err error, now time.Time) {
 	h, b, damaged := t.holder, t.blocks[0], fetch.OutcomeOf(err) == mesh.BadData
+	if b.failures == nil {
+		b.failures = map[*holder]failure{}
+	}
+	f := b.failures[h]
+	f.err, f.best = err, max(f.best, int(t.got.Load()))
+	if line.TimedOut(err) && p.width.starved(t, 1, now) && f.excused < mostExcused {
+		f.excused++
+		b.failures[h] = f
+		return
+	}
 	h.strikes, h.failedAt = h.strikes+1, now
 	if damaged || fetch.OutcomeOf(h.Err) != mesh.BadData {
 		h.Err, h.FailedAt = err, at
 	}
-	if line.TimedOut(err) {
-		p.width.noteTimeout(t, now)
+	if f.tries++; b.stalled.IsZero() {
+		b.stalled = now
 	}
-	if b.failures == nil {
-		b.failures, b.stalled = map[*holder]failure{}, now
-	}
-	f := failure{err: err, tries: b.failures[h].tries + 1}
 	refused := fetch.Denied(err) || oserr.Is(err, syscall.ECONNREFUSED)
 	f.final = damaged || refused && f.tries >= refusals
 	b.failures[h] = f
@@ -196,10 +268,10 @@ func (p *plan) fail(t *transfer, at uint64, err error, now time.Time) {
 }
 
 // outOfPatience reports whether to give up the holders that have failed a block.
-// That waits while a cell is arriving, or while the failures may be due to too many requests.
+// That waits while one of them gets further with a cell than it did before.
 func (p *plan) outOfPatience(b *block, now time.Time) bool {
-	arriving := slices.ContainsFunc(b.coming, func(t *transfer) bool { return t.answered })
-	return p.patience == 0 || now.Sub(b.stalled) >= p.patience && !arriving && now.Sub(p.width.lastCut()) >= p.patience/2
+	arriving := slices.ContainsFunc(b.coming, func(t *transfer) bool { return int(t.got.Load()) > b.failures[t.holder].best })
+	return p.patience == 0 || now.Sub(b.stalled) >= p.patience && !arriving
 }
 
 // stuck returns an error if the first block can no longer be done.

@@ -8,10 +8,17 @@ const (
 	leastRows, mostRows = 4, 64
 	// sharedBytes bounds the windows of all reads of a Reader together, beyond leastRows each.
 	sharedBytes = 128 << 20
+	// spareBytes bounds the cells that all reads fetch only to decode others from. A short range can need k times its length.
+	spareBytes = 64 << 20
 )
 
 // A room shares out memory for windows.
-type room struct{ longReads, bytes atomic.Int64 }
+type room struct {
+	longReads, bytes atomic.Int64
+	spare            queue
+}
+
+func newRoom() *room { return &room{spare: queue{most: spareBytes}} }
 
 // claim takes a block's bytes, unless the room is full. A read's first leastRows always fit.
 func (r *room) claim(b *block, held int) bool {

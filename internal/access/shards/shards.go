@@ -72,12 +72,12 @@ type Reader struct {
 // NewReader returns a Reader that makes its requests with from, which should keep connections
 // open. It copes with a narrow line by itself, so from should not be on a line.Line.
 func NewReader(from download.Reader) *Reader {
-	return &Reader{from, newMemory(), newWidth(maxWidth), new(room)}
+	return &Reader{from, newMemory(), newWidth(maxWidth), newRoom()}
 }
 
 // NewBackgroundReader is NewReader for an auditor or a daemon. It makes few requests at once, so that it does not crowd out challenges.
 func NewBackgroundReader(from download.Reader) *Reader {
-	return &Reader{from, newMemory(), newWidth(backgroundWidth), new(room)}
+	return &Reader{from, newMemory(), newWidth(backgroundWidth), newRoom()}
 }
 
 // Through returns a Reader that makes its requests with from, and shares all else with r.

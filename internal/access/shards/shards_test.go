@@ -322,7 +322,7 @@ func TestReadsStayWithinTheirWindows(t *testing.T) {
 			if err := group.Wait(); err != nil || written != reads*int(s.Length) || ahead > most {
 				t.Errorf("%d reads wrote %d bytes, at times %d behind the holders, and %v", reads, written, ahead, err)
 			}
-			if r.room.bytes.Load() != 0 || r.room.longReads.Load() != 0 || r.width.running != 0 {
+			if r.room.bytes.Load() != 0 || r.room.longReads.Load() != 0 || r.width.used != 0 {
 				t.Errorf("%d reads did not give back all that they took", reads)
 			}
 		})

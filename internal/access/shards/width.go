@@ -1,12 +1,9 @@
 package shards
 
-import (
-	"sync"
-	"time"
-)
+import "time"
 
 const (
-	// All reads of a Reader together make at most firstWidth requests at once, at first. Each may always make minWidth.
+	// All reads of a Reader together make at most firstWidth requests at once, at first.
 	minWidth, firstWidth, maxWidth = 2, 160, 2048
 	// backgroundWidth bounds those of a background Reader.
 	backgroundWidth = 16
@@ -14,51 +11,61 @@ const (
 	narrowing = 4
 	// quickCell is a time for one request of one cell that shows the reader's own line to have room.
 	quickCell = 2 * time.Second
+	// manySending is how many answers must be slow at once to show a full line before any has timed out.
+	manySending = 8
 )
 
 // A width bounds the requests that share the reader's line. On a narrow one, too many would all time out.
+// A request whose holder has been silent for slowAnswer uses no line, and does not count.
 type width struct {
-	mu            sync.Mutex
-	running, most int
-	limit         int // of most
-	// When a cell last came quickly, and when most was last cut.
-	flowing, narrowed time.Time
+	queue
+	limit    int       // of most
+	sending  int       // the requests whose answers have begun
+	quick    int       // counts the cells that have come quickly
+	narrowed time.Time // when most was last cut
 }
 
-func newWidth(limit int) *width { return &width{most: min(firstWidth, limit), limit: limit} }
-
-func (w *width) hasRoom() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.running < w.most
+func newWidth(limit int) *width {
+	return &width{queue: queue{most: min(firstWidth, limit)}, limit: limit}
 }
 
-func (w *width) add(requests int) {
+// isNarrow reports whether the line has proved narrow, and is busy. A holder that is slow is then not to blame, and asking others would only add to the load.
+func (w *width) isNarrow() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.running += requests
+	return w.most < min(firstWidth, w.limit) && w.sending > 0 && 2*w.used >= w.most
 }
 
-func (w *width) lastCut() time.Time {
+func (w *width) addSending(requests int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.narrowed
+	w.sending += requests
+}
+
+// quickCells returns how many have come so far.
+func (w *width) quickCells() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.quick
 }
 
 // noteCell widens if a cell came quickly.
-func (w *width) noteCell(took time.Duration, now time.Time) {
+func (w *width) noteCell(took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if took < quickCell {
-		w.flowing, w.most = now, min(w.most+1, max(2*w.running, firstWidth), w.limit)
+		w.quick, w.most = w.quick+1, min(w.most+1, max(2*w.used, firstWidth), w.limit)
+		w.callNext()
 	}
 }
 
-// noteTimeout narrows if nothing has come quickly for as long as a transfer waited. Those that began before the last cut do not count.
-func (w *width) noteTimeout(t *transfer, now time.Time) {
+// starved takes a transfer that is late, and reports whether too many requests may be the cause. It narrows if at least so many
+// answers are under way, and few cells have come quickly for as long as the transfer waited. Those that began before the last cut cause no other.
+func (w *width) starved(t *transfer, sending int, now time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.most > minWidth && w.flowing.Before(t.heard) && w.narrowed.Before(t.began) {
-		w.most, w.narrowed = max(min(w.running, w.most)/narrowing, minWidth), now
+	if w.most > minWidth && w.used > minWidth && w.sending >= sending && narrowing*(w.quick-t.quickBefore) < w.used && w.narrowed.Before(t.began) {
+		w.most, w.narrowed = max(min(w.used, w.most)/narrowing, minWidth), now
 	}
+	return !w.narrowed.Before(t.began)
 }

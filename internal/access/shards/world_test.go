@@ -33,7 +33,9 @@ type home struct {
 	refuses bool
 	silent  bool
 	busyTil time.Time
-	damaged map[uint64]bool // rows
+	// stallsAfter, unless 0, is after how many bytes of each answer it falls silent.
+	stallsAfter uint64
+	damaged     map[uint64]bool // rows
 }
 
 // A world is a download.Reader of shards in memory, for virtual time. Holder i has shard i of every stripe.
@@ -103,7 +105,12 @@ func (w *world) Read(ctx context.Context, to io.Writer, from fetch.Source, id me
 	case time.Now().Before(h.busyTil):
 		return 0, fmt.Errorf("status 503")
 	}
+	fetch.NoteAnswer(ctx)
 	for n < length {
+		if h.stallsAfter > 0 && n >= h.stallsAfter {
+			wait.For(ctx, fetch.DefaultTimeout)
+			return n, errTimeout
+		}
 		at := offset + n
 		if h.damaged[(at-stripe.HeaderSize)/stripe.CellSize] {
 			return n, content.ErrMismatch

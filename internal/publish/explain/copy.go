@@ -14,6 +14,8 @@ type Copy struct {
 	Item   mesh.ItemID   `json:"item"`
 	Listed bool          `json:"listed"`           // in the catalog at all
 	Holder *proof.Holder `json:"holder,omitempty"` // nil if it is not placed on this provider
+	// ShardOf is the item that was asked about, if Item is a shard of its stripes.
+	ShardOf *mesh.ItemID `json:"shard_of,omitempty"`
 	// SearchedFrom is the oldest epoch that was searched for challenges of the
 	// copy, or 0 if none was: that needs the catalog.
 	SearchedFrom mesh.Epoch `json:"searched_from"`

@@ -158,7 +158,11 @@ func (x *Explanation) writeJobs(w io.Writer) {
 }
 
 func (c *Copy) writeText(w io.Writer, x *Explanation) {
-	fmt.Fprintf(w, "\nItem %s ", c.Item)
+	if c.ShardOf != nil {
+		fmt.Fprintf(w, "\nItem %s lies in stripes. Their shard %s ", c.ShardOf, c.Item)
+	} else {
+		fmt.Fprintf(w, "\nItem %s ", c.Item)
+	}
 	switch {
 	case !c.Listed:
 		fmt.Fprintln(w, "is not in the catalog.")
@@ -207,7 +211,7 @@ func describe(h *proof.Holder) string {
 	case proof.Unavailable:
 		if f.Skipped() {
 			return fmt.Sprintf("is UNAVAILABLE here: since epoch %d the provider's daemon says that it does not serve it, so it is neither challenged nor paid for. "+
-				"It may be intact, and passes again in the second epoch after the last in which the daemon says so.", f.Since)
+				"It may be intact, and passes again within three epochs once the daemon stops saying so.", f.Since)
 		}
 		return fmt.Sprintf("is UNAVAILABLE here: in epoch %d, %d auditors got no answer for bytes %d to %d. It may be intact, and passes again once they read it back.",
 			f.Since, f.Confirmers, f.Offset, f.Offset+f.Length-1)
