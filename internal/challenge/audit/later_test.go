@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 // Provider 0 is off from one slot of epoch 2 to another, and the auditors' own trouble can leave that only disputed.
@@ -30,15 +31,19 @@ func TestAnOutageBesideTheAuditorsTroubleIsNotPaid(t *testing.T) {
 		"it returns late from a split": {0.2, 7, 0.41, func(r *rig) { r.splitIn2(0.2, 1.5) }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withRig(t, 4, 5, 5, func(r *rig) {
-				r.offIn2(1, c.from, c.to)
-				c.trouble(r)
-				row, sound := r.rowIn2(), &r.rows[1]
-				got := float64(row.Share) / float64(must(challenge.NewPlan(r.Version, 2)).Holdings(0).Bytes) / (float64(sound.Share) / float64(sound.PassingBytes))
-				if sound.Share == 0 || !row.Disputed || got > c.most || got < c.most-0.1 {
-					r.t.Errorf("it gets %.2f of a sound provider's pay by the row %+v", got, row)
-				}
-			})
+			// The rules' number changes every draw. With those of rules 7 each failure is disputed, and with others it may be proved.
+			for _, version := range []uint64{7, rules.Newest} {
+				onRig(t, rigMeshUnder(t, version, 4, 5, 5), func(r *rig) {
+					r.offIn2(1, c.from, c.to)
+					c.trouble(r)
+					row, sound := r.rowIn2(), &r.rows[1]
+					got := float64(row.Share) / float64(must(challenge.NewPlan(r.Version, 2)).Holdings(0).Bytes) / (float64(sound.Share) / float64(sound.PassingBytes))
+					proved := version > 7 && row.ProvenFailed() && row.Share == 0
+					if sound.Share == 0 || !proved && (!row.Disputed || got > c.most || got < c.most-0.1) {
+						r.t.Errorf("under rules %d it gets %.2f of a sound provider's pay by the row %+v", version, got, row)
+					}
+				})
+			}
 		})
 	}
 }

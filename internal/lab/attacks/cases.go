@@ -30,7 +30,9 @@ type CaseOptions struct {
 	OneRun bool
 	// Defaults leaves a small mesh the default parameters. Otherwise placements_per_run is lowered with the roster.
 	Defaults bool
-	Seed     uint64
+	// Rules is their version, or 0 for the newest. It is part of the mesh's ID, so it changes every draw as another Seed does.
+	Rules uint64
+	Seed  uint64
 	// Progress, if not nil, is told as each epoch of a simulation starts.
 	Progress func(simulation string, epoch mesh.Epoch)
 }

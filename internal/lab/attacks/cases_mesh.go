@@ -79,6 +79,7 @@ func newCaseMesh(name string, o CaseOptions, dir string, providers []*caseProvid
 	m := &caseMesh{rand: rand.New(rand.NewPCG(o.Seed, uint64(len(providers)))), providers: providers, name: name, progress: o.Progress}
 	test := meshtest.New(o.Auditors)
 	test.Genesis.Name = fmt.Sprintf("cases %d", o.Seed)
+	test.Genesis.Charter.Params.Rules = cmp.Or(o.Rules, test.Genesis.Charter.Params.Rules)
 	if o.OneRun {
 		test.Genesis.Charter.Params.MinRuns = uint64(o.Auditors)
 	} else if !o.Defaults { // each provider gets the runs that it would from a full roster, and so the same cap on its load

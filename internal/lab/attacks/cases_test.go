@@ -30,6 +30,9 @@ func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 	}
 }
 
+// seededRules keeps the draws for which some seeds and limits were chosen. Later rules differ only in statements, of which those runs have none.
+const seededRules = 7
+
 // tightestCap plays the first release's mesh once, where one run leaves an auditor two reads a slot.
 var tightestCap = sync.OnceValues(func() ([]CaseRow, error) {
 	dir, err := os.MkdirTemp("", "auditmesh-cases-")
@@ -37,7 +40,7 @@ var tightestCap = sync.OnceValues(func() ([]CaseRow, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	return caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 12, Seed: 1}, dir)
+	return caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 12, Rules: seededRules, Seed: 1}, dir)
 })
 
 func wantAtMostPercent(t *testing.T, row CaseRow, percent int) {
@@ -100,7 +103,7 @@ func TestAFirstLossIsInTimeUnderTheTightestCap(t *testing.T) {
 // With these seeds, the votes on a first loss meet a doubted claim's rechecks, and second looks at a refused copy.
 func TestOtherExamsGiveWayToTheVotesOnAFirstLoss(t *testing.T) {
 	for _, seed := range []uint64{34, 234} {
-		rows, err := caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 1, Seed: seed}, t.TempDir())
+		rows, err := caseSteady(CaseOptions{Auditors: 31, Liars: 10, OneRun: true, Epochs: 1, Rules: seededRules, Seed: seed}, t.TempDir())
 		if i := slices.IndexFunc(rows, func(r CaseRow) bool { return r.Name == steadyNames[steadyHit] }); i < 0 || !rows[i].Met {
 			t.Errorf("seed %d: %+v, %v", seed, rows, err)
 		}
