@@ -7,7 +7,7 @@ const (
 	minWidth, firstWidth, maxWidth = 2, 160, 2048
 	// backgroundWidth bounds those of a background Reader.
 	backgroundWidth = 16
-	// narrowing is by how much the width is cut when requests starve each other.
+	// narrowing is by how much the width is cut when requests starve each other. No cut leaves more than manySending, since quick cells soon widen it again.
 	narrowing = 4
 	// quickCell is a time for one request of one cell that shows the reader's own line to have room.
 	quickCell = 2 * time.Second
@@ -33,8 +33,10 @@ func newWidth(limit int) *width {
 func (w *width) isNarrow() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.most < min(firstWidth, w.limit) && w.sending > 0 && 2*w.used >= w.most
+	return w.wasCut() && w.sending > 0 && 2*w.used >= w.most
 }
+
+func (w *width) wasCut() bool { return w.most < min(firstWidth, w.limit) }
 
 func (w *width) addSending(requests int) {
 	w.mu.Lock()
@@ -49,13 +51,15 @@ func (w *width) quickCells() int {
 	return w.quick
 }
 
-// noteCell widens if a cell came quickly.
+// noteCell widens if a cell came quickly. On a line that has proved narrow it also narrows for a slow one, or short cells would widen it until all time out again.
 func (w *width) noteCell(took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if took < quickCell {
 		w.quick, w.most = w.quick+1, min(w.most+1, max(2*w.used, firstWidth), w.limit)
 		w.callNext()
+	} else if took > 2*quickCell && w.wasCut() {
+		w.most = max(w.most-1, minWidth)
 	}
 }
 
@@ -65,7 +69,7 @@ func (w *width) starved(t *transfer, sending int, now time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.most > minWidth && w.used > minWidth && w.sending >= sending && narrowing*(w.quick-t.quickBefore) < w.used && w.narrowed.Before(t.began) {
-		w.most, w.narrowed = max(min(w.used, w.most)/narrowing, minWidth), now
+		w.most, w.narrowed = max(min(min(w.used, w.most)/narrowing, manySending), minWidth), now
 	}
 	return !w.narrowed.Before(t.began)
 }
