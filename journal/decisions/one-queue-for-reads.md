@@ -27,4 +27,8 @@ These are in virtual time, with up to 64 reads at once.
 
 In the third row no request timed out at first, so nothing was cut, and each slow one became 32. 160 MB from 80 home uplinks takes 3.8 s at the median, as before.
 
+Real daemons and TCP waste more. Through a gateway at 1 Mbit/s, 50 files of 100 kB took 8.4 and 8.9 MB on the wire, since short cells widened the limit until all timed out again.
+So a cut now leaves at most 8 requests, and a slow cell takes one away. That took 7.4 MB and 59 s, where whole copies took 12.8 MB and 103 s. Those are single runs on a busy machine, and the model's first row rose to 1.09 times.
+With 1,000 stalled readers and eight holders down, a gateway took 904 MiB, against 2.5 GiB before.
+
 Keeping the part of a cell that a failed request had sent was considered. It would let a holder that stalls in every cell keep a read going at one timeout for each, so it was not built.

@@ -74,7 +74,7 @@ func TestAFewRepairsAreInTimeAndNoLossIsTwoVerdictsLateUnderTheTightestCap(t *te
 // a provider's load rules out where several losses are hit late in an epoch. See journal/limits/votes-under-the-cap.md.
 //
 // Limit (delay): Where several lost copies at a small provider are hit late in an epoch, some are marked one
-// verdict late: 1 to 4% with 31 auditors, and 20% with 300. So is about one in 9,000 first losses, with 31.
+// verdict late: 1 to 5% with 31 auditors, and 20% with 300. So is about one in 9,000 first losses, with 31.
 func TestLimitSomeLossesAreAVerdictLateUnderTheTightestCap(t *testing.T) {
 	rows, err := tightestCap()
 	if err != nil {
