@@ -34,18 +34,25 @@ type debt struct {
 }
 
 // discount reports whether a read that ended with err, which may be nil, is to count as not asked.
-func (p *pauses) discount(genesis *mesh.Genesis, read *audit.Read, err error, now time.Time) bool {
+func (p *pauses) discount(network *Network, read *audit.Read, err error, now time.Time) bool {
 	if err == nil {
 		return p.repay(read.Provider)
 	}
 	paused, ok := errors.AsType[*fetch.Paused](err)
+	genesis := network.Genesis
 	if !ok || genesis == nil {
 		return false
 	}
+	// An auditor goes on with a clock that is up to a slot off, and cannot know whether its own or its peers' is right.
+	byPeers := now
+	if network.ClockOffset != nil {
+		byPeers = now.Add(-network.ClockOffset())
+	}
 	charter, daemon := read.View.Charter, read.View.Catalog.Providers()[read.Provider].Key
+	answer := charter.Params.AnswerTime()
 	for _, text := range paused.Orders {
 		order, err := inspection.ParseText(text)
-		if err == nil && order.Excuses(read.Item, now, charter.Params.AnswerTime()) && order.Binds(charter, p.idOf(genesis), daemon) {
+		if err == nil && (order.Excuses(read.Item, now, answer) || order.Excuses(read.Item, byPeers, answer)) && order.Binds(charter, p.idOf(genesis), daemon) {
 			p.charge(read.Provider, text)
 			return true
 		}

@@ -48,6 +48,17 @@ func TestAReadThatMeetsAPauseIsNotAsked(t *testing.T) {
 	})
 }
 
+func TestAPauseExcusesAReadIfItIsFreshByThisClockOrByThePeers(t *testing.T) {
+	const off = 3 * time.Minute
+	for issued, want := range map[time.Duration]mesh.Outcome{0: mesh.NotAsked, off: mesh.NotAsked, -off: mesh.NoAnswer} {
+		withSite(t, func(t *testing.T, s *site) {
+			s.network.ClockOffset = func() time.Duration { return -off }
+			s.show(func(o *showing) { o.Issued = o.Issued.Add(issued) })
+			s.expect(t, audit.Planned, 1, all(want))
+		})
+	}
+}
+
 func TestNoOtherOrderExcusesARead(t *testing.T) {
 	for name, spoil := range map[string]func(*showing){
 		"a stranger's":       func(o *showing) { o.signer = meshtest.Key("stranger") },
