@@ -44,3 +44,9 @@ func ImportedElsewhere(a *archive.Archive) func(names.File) bool {
 	s := loadSeen(a)
 	return func(f names.File) bool { return len(s) > 0 && !f.Unfinished && !s.has(f) }
 }
+
+// ImportedHere returns a function that reports whether this folder of the archive has itself found a version.
+func ImportedHere(a *archive.Archive) func(names.File) bool {
+	s := loadSeen(a)
+	return func(f names.File) bool { return f.Unfinished || s.has(f) }
+}

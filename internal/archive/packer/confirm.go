@@ -54,13 +54,21 @@ func (p *Packer) confirm(ctx context.Context, imports unconfirmed.Lists) error {
 	})
 }
 
+// confirmAll is confirm for all of the folder's imports. It is for the sake of layouts, so it does nothing in an archive that has none.
+func (p *Packer) confirmAll(ctx context.Context) error {
+	imports, err := unconfirmed.Open(p.archive)
+	if err != nil || len(imports) == 0 || health.CodingOf(p.archive.Version) == nil {
+		return err
+	}
+	return p.confirm(ctx, imports)
+}
+
 // confirmUnlisted is confirm, if a stripe that this folder once listed has lost its place. A false layout would have that given up.
 func (p *Packer) confirmUnlisted(ctx context.Context) error {
 	u, err := readUnlisted(p.archive)
 	for _, n := range u.notes {
 		if n.SeenIn.Seq > 0 && err == nil {
-			imports, err := unconfirmed.Open(p.archive)
-			return cmp.Or(err, p.confirm(ctx, imports))
+			return p.confirmAll(ctx)
 		}
 	}
 	return err

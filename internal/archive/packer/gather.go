@@ -144,7 +144,7 @@ func (p *Packer) gatherCopied(ctx context.Context, folder string) (*writer, []Ba
 
 // batches finds the items' files, and packs those for which codeOf gives a code.
 func (s *selection) batches(ctx context.Context, codeOf func(*writer, Item) stripe.Code) (w *writer, all []Batch, err error) {
-	originals, err := place.FindOriginals(ctx, s.archive, slices.Collect(maps.Keys(s.items)), s.how.Deposit)
+	originals, err := place.FindOriginals(ctx, s.archive, slices.Collect(maps.Keys(s.items)), s.how)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/archive/unconfirmed"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -91,7 +92,8 @@ func HasWork(a *archive.Archive, unplaced, lost bool) (bool, error) {
 	codes, errCodes := ReadCodes(a)
 	_, strays, errStrays := settings.Strays(a.Version)
 	notes, _ := os.ReadDir(a.Path(notesDir))
-	return lost || len(notes)+len(strays) > 0 || unplaced && codes.mayCode(a.Version), cmp.Or(errCodes, errStrays)
+	imports, _ := unconfirmed.Open(a)
+	return lost || len(notes)+len(strays) > 0 || len(imports) > 0 && health.CodingOf(a.Version) != nil || unplaced && codes.mayCode(a.Version), cmp.Or(errCodes, errStrays)
 }
 
 // Pack gives stripes to the new items that are to have one, and to those whose stripes are lost.
@@ -105,6 +107,9 @@ func (p *Packer) Pack(ctx context.Context, each transfer.EachItem) (spent uint64
 	}
 	if err == nil {
 		err = p.run(ctx, func() (*writer, []Batch, error) { return p.gatherLost(ctx) })
+	}
+	if err == nil && !p.placing { // place does it last
+		err = p.confirmAll(ctx)
 	}
 	return p.spent - before, err
 }

@@ -124,7 +124,7 @@ func (p *Packer) unreported(ctx context.Context, got *place.Copied) (map[mesh.It
 	if len(ids) == 0 || err != nil {
 		return nil, err
 	}
-	originals, err := place.FindOriginals(ctx, p.archive, ids, false)
+	originals, err := place.FindOriginals(ctx, p.archive, ids, transfer.Copying{})
 	left := map[mesh.ItemID]archive.Problem{}
 	for _, id := range ids {
 		if p.unplaced[id] != health.Unplaced || !originals.IsOutdated(id) {

@@ -99,6 +99,7 @@ func TestADepositIsStoredThoughAnotherFolderEditsTheNamesBetweenTwoRounds(t *tes
 	_, records := archivetest.NewKeepers(t, 4)
 	w.Check(w.Update(records...))
 	archivetest.FoundMesh(t, w.Archive)
+	w.Add("earlier", 1000)
 	w.Place(packertest.Coded())
 	w.Add("data", 150_000, 150_000, 150_000)
 	_, err := deliver.Submit(t.Context(), w.Archive)
@@ -295,4 +296,39 @@ func TestAnArchiveWithNoWholeCopiesWantsTheDefaultNumber(t *testing.T) {
 	_, err := place.Repair(t.Context(), w.Archive, archivetest.NewHealth(0, 0, 0, 0), health.Policy{}, w.How)
 	w.Check(err)
 	w.WantCopies(place.DefaultCopies, id)
+}
+
+func TestADepositorMakesTheFirstDeposit(t *testing.T) {
+	t.Parallel()
+	w, depositor := packertest.New(t, 4), meshtest.Key("depositor")
+	key, err := archive.NewWorkingKey("lab", depositor.Public().Sign, archive.Depositor)
+	w.Check(err)
+	w.Check(w.ChangeKeys(func(e *archive.KeyEdit) error { return e.Add(key) }))
+	for _, host := range w.Hosts {
+		host.Authority.Update(w.Version.Charter())
+	}
+	w.Check(errors.Join(w.Close(), os.Remove(w.KeyPath), depositor.Save(w.KeyPath)))
+	w.Archive, err = archive.Open(w.Dir, "")
+	w.Check(err)
+	for range 2 {
+		ids := w.Add("data", 30_000)
+		w.Place(packer.Request{})
+		w.WantCopies(2, ids...)
+	}
+	if stored, err := place.StoredCopies(w.Archive); err != nil || stored.Copies != 0 {
+		t.Errorf("the depositor has stored %+v: %v", stored, err)
+	}
+}
+
+func TestRepairStoresAnImportThatHasOnlyAFalseLayout(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, 4)
+	other := w.Add("data", 30_000)[0]
+	w.Place(packertest.Coded())
+	id := w.Add("data", 30_000)[0]
+	var d catalog.Draft
+	stripe.PutLayout(&d, id, w.Layouts(other)[0])
+	w.Check(errors.Join(w.Begin(), w.Commit(d), w.Close()))
+	pack(w)
+	wantReadable(w, id)
 }

@@ -26,8 +26,8 @@ type Originals struct {
 	outdated, elsewhere map[mesh.ItemID]bool
 }
 
-// FindOriginals looks some items up in the names. deposit is that of transfer.Copying.
-func FindOriginals(ctx context.Context, a *archive.Archive, ids []mesh.ItemID, deposit bool) (Originals, error) {
+// FindOriginals looks some items up in the names. how says whether other folders answer for their own files.
+func FindOriginals(ctx context.Context, a *archive.Archive, ids []mesh.ItemID, how transfer.Copying) (Originals, error) {
 	o := Originals{
 		Paths: make(map[mesh.ItemID][]string, len(ids)), Searched: map[mesh.ItemID]bool{}, OfNames: map[mesh.ItemID]bool{},
 		Local: map[string]string{}, outdated: map[mesh.ItemID]bool{}, elsewhere: map[mesh.ItemID]bool{},
@@ -44,14 +44,14 @@ func FindOriginals(ctx context.Context, a *archive.Archive, ids []mesh.ItemID, d
 			imported = append(imported, id)
 		}
 	}
-	isOthers := files.ImportedElsewhere(a)
+	isOwn, isOthers := files.ImportedHere(a), files.ImportedElsewhere(a)
 	return o, names.KnownFilesOf(a, imported, func(f names.File) error {
 		if f.Searched {
 			o.Searched[f.ID] = true
 		}
 		if paths := o.Paths[f.ID]; f.Earlier || f.Deleted != 0 && !looksUnchanged(ctx, a, f) {
 			o.outdated[f.ID] = true
-		} else if deposit && isOthers(f) && !looksUnchanged(ctx, a, f) {
+		} else if (how.Deposit && isOthers(f) || how.Unattended && !isOwn(f)) && !looksUnchanged(ctx, a, f) {
 			o.elsewhere[f.ID] = true
 		} else if len(paths) < maxPaths/2 || len(paths) < maxPaths && looksUnchanged(ctx, a, f) {
 			o.Paths[f.ID] = append(paths, f.Path)
@@ -79,7 +79,7 @@ func (c *copier) findFiles(ctx context.Context, tasks []task) (err error) {
 	for i, t := range tasks {
 		ids[i] = t.item.ID
 	}
-	c.originals, err = FindOriginals(ctx, c.archive, ids, c.Deposit)
+	c.originals, err = FindOriginals(ctx, c.archive, ids, c.Copying)
 	return err
 }
 

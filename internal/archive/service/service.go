@@ -97,7 +97,7 @@ func New(ctx context.Context, config Config) (*Service, error) {
 	s := &Service{Config: config, schedule: a.Genesis.Schedule, dir: a.Dir}
 	s.metrics = newMetrics(s.schedule)
 	s.How.MayRead, s.How.SignEvery, s.How.Lookup = place.ReadAllowance(), s.within(2, signEvery), cachedLookup(s.How.Lookup)
-	s.How.Deposit = true // a depositor may take days to place what it has imported
+	s.How.Unattended = true
 	if s.How.DryRun {
 		return s, nil
 	}

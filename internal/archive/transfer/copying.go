@@ -28,6 +28,8 @@ const (
 type Copying struct {
 	// Deposit leaves the first copy of a file to the folder of the archive that imported it, unless this one can read it.
 	Deposit bool
+	// Unattended does the same even in a folder that has imported nothing, since a depositor may take days to place its files.
+	Unattended bool
 	// Fetcher reaches the providers.
 	Fetcher *fetch.Fetcher
 	// Targets admits providers for new copies. Nil admits all.
