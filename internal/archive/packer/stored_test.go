@@ -101,11 +101,12 @@ func TestADepositIsStoredThoughAnotherFolderEditsTheNamesBetweenTwoRounds(t *tes
 	archivetest.FoundMesh(t, w.Archive)
 	w.Add("earlier", 1000)
 	w.Place(packertest.Coded())
+	w.NoteAdopted(w.Version.Ref())
 	w.Add("data", 150_000, 150_000, 150_000)
 	_, err := deliver.Submit(t.Context(), w.Archive)
 	w.Check(err)
 	rival, theirs := archivetest.BackUp(t, w.Archive), t.TempDir()
-	w.Check(os.WriteFile(filepath.Join(theirs, "empty"), nil, 0o644))
+	w.Check(os.Mkdir(filepath.Join(theirs, "empty"), 0o755)) // which gives place nothing more to do
 	edit := sync.OnceFunc(func() {
 		_, errImport := files.ImportFolder(t.Context(), rival, theirs)
 		_, errSubmit := deliver.Submit(t.Context(), rival)
