@@ -24,7 +24,9 @@ type Outlook struct {
 	// Scheduled is nil if nothing is.
 	Scheduled *Scheduled
 
-	NotBefore mesh.Epoch // of the newest change that does not wait
+	// NotBefore and Seq are those of the newest change that does not wait.
+	NotBefore mesh.Epoch
+	Seq       uint64
 }
 
 // Outlook tells the charter that is about to be in force from scheduled parameters.
@@ -59,7 +61,7 @@ func (a *Archive) SignedOutlook() (Outlook, error) {
 			from = h.NotBefore
 		}
 	}
-	if seq == a.Version.Ref().Seq {
+	if o.Seq = seq; seq == a.Version.Ref().Seq {
 		return o, nil
 	}
 	soon, _, err := a.Store.Charter(seq)

@@ -25,3 +25,8 @@ So the planner replaces such a copy with no code of its own.
 Releases keep their own, stricter tests, `plan.Covered` and `plan.Stripe.Settled`, since they choose among copies and need audits of each.
 
 None of the rejected options was built.
+
+## The test against a model
+
+`TestWhatPlaceHasConfirmedStaysReadableAndTheStatusSaysWhenItIsNot` runs imports, false holders, interrupted runs of `place`, drops, deaths and repairs on real daemons. All three of its seeds fail on df57152e, for a stripe that was left at K or for false holders.
+It has no rival folder, private file, damaged shard or damaged pack of names. Single tests cover those.

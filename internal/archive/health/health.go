@@ -96,6 +96,8 @@ type Health struct {
 	Epoch       mesh.Epoch
 	EpochLength time.Duration         // an hour if it is 0
 	Providers   []verdict.ProviderRow // by ID
+	// Adopted is the newest change that the verdict has adopted, or 0 if that is not known.
+	Adopted uint64
 	// PassedEpochs says, by provider ID, for how many epochs each has passed. It may be short or nil.
 	PassedEpochs []uint64
 	Lost         map[Placed]bool // confirmed losses

@@ -40,6 +40,7 @@ func (r *run) deleteFalseLayouts(ctx context.Context) error {
 		for id, layout := range p.prove(ctx, claims, func(id mesh.ItemID, why error) { isFalse[id] = !errors.Is(why, shards.ErrTooFew) }) {
 			read = append(read, unconfirmed.MarkOf(id, layout))
 		}
+		r.passOverSilent(s, claims, isFalse)
 		claims = slices.DeleteFunc(claims, func(c claim) bool { return !isFalse[c.item] })
 		others := p.proveOthers(ctx, claims, s)
 		if err := cmp.Or(unconfirmed.NoteRead(r.archive, read), ctx.Err()); err != nil || len(others) == 0 {
@@ -51,6 +52,24 @@ func (r *run) deleteFalseLayouts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// passOverSilent takes a best layout for lost, for the rest of the run, if its holders have not given it and its item also lies in a stripe
+// with a takedown. That stripe is then repacked, and does not wait for holders that pass audits and refuse reads.
+func (r *run) passOverSilent(s *survey, claims []claim, isFalse map[mesh.ItemID]bool) {
+	waits := map[mesh.ItemID]bool{}
+	for _, c := range s.twice {
+		waits[c.ID] = slices.ContainsFunc(slices.Concat(c.layouts...), func(e stripe.Extent) bool { return s.uses[e.Stripe].tainted() })
+	}
+	for _, c := range claims {
+		if is, failed := isFalse[c.item]; failed && !is && waits[c.item] {
+			for _, e := range c.layout {
+				if !s.uses[e.Stripe].tainted() {
+					r.silent, r.last = append(r.silent, e.Stripe), nil
+				}
+			}
+		}
+	}
 }
 
 // unreadBest returns the best layouts of the items that have several, except those that the folder has read or tried. It adds them to tried.

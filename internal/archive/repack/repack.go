@@ -60,6 +60,9 @@ type run struct {
 	// hurried is set while withdrawn stripes are retired. Their items' new stripes need not have been audited.
 	hurried bool
 
+	// silent has the stripes that count as lost in this run; see passOverSilent.
+	silent []stripe.ID
+
 	last *survey
 	// worked means that the run may have changed the catalog since that survey.
 	worked bool
@@ -138,7 +141,7 @@ func (r *run) survey() (_ *survey, err error) {
 		return nil, err
 	}
 	if r.last == nil || r.last.version.Ref() != r.archive.Version.Ref() {
-		r.last, err = takeSurvey(r.archive, r.how, r.named)
+		r.last, err = takeSurvey(r.archive, r.how, r.named, r.silent)
 	}
 	r.worked = false
 	return r.last, err

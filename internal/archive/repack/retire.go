@@ -20,7 +20,10 @@ type old struct {
 	// records are the layouts' records that name it, and claims the layouts that its listed items are to be left with.
 	records []catalog.RecordKey
 	claims  []claim
-	table   []stripe.Entry
+	// table is its own. If that cannot be read, it has only the IDs of the items that a layout has ever put in it.
+	table []stripe.Entry
+	// unlaid has the entries of the table that no layout has ever named, and whose items have only whole copies.
+	unlaid []stripe.Entry
 }
 
 func (o *old) has(e stripe.Extent) bool { return e.Stripe == o.id }
@@ -40,16 +43,21 @@ func (r *run) retire(ctx context.Context, s *survey, ids map[stripe.ID]bool) err
 		return err
 	}
 	olds = slices.DeleteFunc(olds, func(o *old) bool {
-		unread := errors.New("too few of its shards are left")
+		why := errors.New("too few of its shards are left")
 		if !o.lost {
-			o.table, unread = p.table(ctx, o.id)
+			o.table, why = p.table(ctx, o.id)
 		}
-		if unread != nil && !r.how.TrimAll {
-			r.fail("stripe "+o.id.String(), fmt.Errorf("no layout needs it, but its own table cannot be read to confirm that; 'auditmesh repair --trim' gives it up all the same: %w", unread))
+		if why != nil && !r.how.TrimAll {
+			r.fail("stripe "+o.id.String(), fmt.Errorf("no layout needs it, but its own table cannot be read to confirm that; 'auditmesh repair --trim' gives it up all the same: %w", why))
 			return true
+		} else if why != nil {
+			o.table = nil
 		}
 		return false
 	})
+	if err := checkTables(r.archive.Store, s.version, olds); err != nil {
+		return err
+	}
 	claims, err := s.claimsOf(olds)
 	if err != nil {
 		return err
@@ -57,6 +65,11 @@ func (r *run) retire(ctx context.Context, s *survey, ids map[stripe.ID]bool) err
 	return r.signCovered(ctx, p, claims, func(covered cover, d *catalog.Draft) (func(), error) {
 		retired := map[stripe.ID]bool{}
 		for _, o := range olds {
+			if relisted, err := o.relist(r.archive.Version, d); err != nil {
+				return nil, err
+			} else if relisted {
+				continue
+			}
 			free, err := r.isCovered(s, o, covered)
 			if free {
 				err = o.takeOut(r.archive.Version, d, retired)
@@ -65,7 +78,7 @@ func (r *run) retire(ctx context.Context, s *survey, ids map[stripe.ID]bool) err
 				return nil, err
 			}
 		}
-		if len(retired) == 0 {
+		if len(d.Records) == 0 {
 			return nil, nil
 		}
 		return func() { r.report.Retired += len(retired) }, r.keepNamed(d)

@@ -94,7 +94,7 @@ type record struct {
 
 // takeSurvey reads every layout of the archive's version. named, unless nil, has the dropped items whose bytes the caller wants gone.
 // The survey is then several times quicker, and holds only for the stripes that have those bytes.
-func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]bool) (*survey, error) {
+func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]bool, silent []stripe.ID) (*survey, error) {
 	s := &survey{version: a.Version, uses: map[stripe.ID]*use{}, more: cmp.Or(place.Exceptions(a), new(health.Exceptions))}
 	takenDown, errNames := names.TakenDown(a)
 	log, errLog := withdrawal.ReadLog(s.version)
@@ -142,6 +142,11 @@ func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]
 	})
 	if err == nil && len(s.twice) > 0 {
 		err = s.markLost(a, how, s.twice)
+	}
+	for _, id := range silent {
+		if u := s.uses[id]; u != nil {
+			u.lost = true
+		}
 	}
 	for _, c := range s.twice {
 		s.addNeed(c)

@@ -83,12 +83,11 @@ func (l *requestLoop) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	signed := make([]request.Signed[request.Answer], len(answers))
+	signed, err := l.signAnswers(a, answers, ids)
+	if err != nil {
+		return err
+	}
 	for i, answer := range answers {
-		answer.Request, answer.Catalog = ids[i], a.Version.Ref().Seq
-		if signed[i], err = request.Sign(a.Secret, l.meshID, answer); err != nil {
-			return err
-		}
 		l.metrics.requests.WithLabelValues(string(answer.Outcome)).Inc()
 		l.Log.Info("request", "provider", answer.Name, "asks", batch[i].Change.String(), "outcome", answer.Outcome, "reason", answer.Reason)
 	}
@@ -96,6 +95,17 @@ func (l *requestLoop) step(ctx context.Context) error {
 		return err
 	}
 	return l.changes.Wait(ctx)
+}
+
+// signAnswers signs the answers to some requests. A provider waits until a verdict adopts the change that its answer names, so that is never a scheduled one.
+func (l *requestLoop) signAnswers(a *archive.Archive, answers []request.Answer, ids []mesh.Hash) ([]request.Signed[request.Answer], error) {
+	outlook, err := a.SignedOutlook()
+	signed := make([]request.Signed[request.Answer], len(answers))
+	for i := 0; i < len(answers) && err == nil; i++ {
+		answers[i].Request, answers[i].Catalog = ids[i], outlook.Seq
+		signed[i], err = request.Sign(a.Secret, l.meshID, answers[i])
+	}
+	return signed, err
 }
 
 // isOurs reports whether there are requests that this service should not leave to another.

@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/format/request"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
@@ -162,5 +163,17 @@ func TestAClockThatIsSlowByUnderAMinuteDoesNotShortenAPayeesWait(t *testing.T) {
 		if listed.FirstAsked.Before(byAuditors) {
 			t.Errorf("the request is dated %v early, which can be in the epoch before", byAuditors.Sub(listed.FirstAsked))
 		}
+	}
+}
+
+func TestAnAnswerRestsOnNoChangeThatIsScheduled(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	must(0, r.SetParams(map[string]uint64{"cheat_epochs": 5}, r.Earliest()+5000))
+	must(0, r.EditProvider("p0", func(p *catalog.Provider) { p.Capacity = 1e9 }))
+	answers := make([]request.Answer, 1)
+	must(r.service.newRequestLoop().signAnswers(r.Archive, answers, make([]mesh.Hash, 1)))
+	if change := must(r.Store.Header(answers[0].Catalog)); change.NotBefore > r.Earliest() || change.ProviderBytes == 0 {
+		t.Errorf("the answer names change %d of %d, which is for epoch %d", change.Seq, r.Version.Ref().Seq, change.NotBefore)
 	}
 }

@@ -28,6 +28,7 @@ func (s *Status) needs() []Need {
 	need(s.Items.Unreadable > 0, "unreadable", "%d items cannot be read. 'auditmesh repair status' names their holders; import the files again if you have them.", s.Items.Unreadable)
 	need(s.Items.AtRisk > 0, "at_risk", "%d items cannot be read if one more holder goes down. 'auditmesh repair status' names them.", s.Items.AtRisk)
 	need(s.Late || runs && service.EpochsBehind > 1, "late", "Verdicts are late, or cannot be fetched, so these figures are old. Run 'auditmesh status %s', and the same for the other auditors that 'auditmesh archive show' lists.", s.auditor)
+	need(s.Unadopted > 0, "unadopted", "Verdicts have not adopted change %d, so no later import, drop or takedown has taken effect. Run 'auditmesh archive submit'. If the auditors have the change, 'auditmesh status %s' says what it waits for.", s.Unadopted, s.auditor)
 	need(s.LongUnplaced > 0, "unplaced", "%d files were imported over a day ago, and have no copy. Run 'auditmesh archive place' where they were imported, or drop them.", s.LongUnplaced)
 	need(s.Room.Unlimited == 0 && s.Room.Free < s.Rented/100*leastRoomPercent, "room", "The free room is under %d%% of what is rented. Invite more providers.", leastRoomPercent)
 	need(s.LostChanges > 0, "lost_changes", "%d changes that were signed in this folder did not stand. 'auditmesh archive submit' names the commands to repeat.", s.LostChanges)

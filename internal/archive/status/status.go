@@ -21,6 +21,8 @@ type Status struct {
 	Late bool `json:"late,omitempty"`
 	// NoVerdict means that none could be fetched, so the figures go by the catalog alone.
 	NoVerdict bool `json:"no_verdict,omitempty"`
+	// Unadopted is the first change that verdicts keep leaving out, or 0.
+	Unadopted uint64 `json:"unadopted_change,omitempty"`
 	// Thin means that the verdict verifies under half of the providers.
 	Thin bool `json:"thin,omitempty"`
 
@@ -74,6 +76,9 @@ func Take(a *archive.Archive, judge *health.Judge, folder string, now time.Time)
 	}
 	if err := s.countFiles(a, folder, troubled); err != nil {
 		s.NoDataSets = err.Error() // a folder without the key has all the rest
+	}
+	if s.Unadopted, err = stuckChange(a, judge.Health); err != nil {
+		return nil, err
 	}
 	s.countProviders(a, judge.Health)
 	room, errRoom := place.FreeRoom(a, judge.Health)

@@ -162,3 +162,24 @@ func TestNoProviderIsSaidToPassWithoutAVerdictForIt(t *testing.T) {
 		t.Errorf("with no verdict, the providers are %+v, and the needs %v", s.Providers, s.Needs)
 	}
 }
+
+func TestAChangeThatVerdictsKeepLeavingOutNeedsAPerson(t *testing.T) {
+	w := packertest.New(t, 2)
+	archivetest.FoundMesh(t, w.Archive)
+	adopted := w.Version.Ref().Seq
+	needsAt := func(epoch mesh.Epoch) string {
+		h := archivetest.NewHealth(0, 0)
+		h.Epoch, h.Adopted = w.Genesis.Schedule.First+epoch, adopted
+		s, err := Take(w.Archive, h.Judge(health.Policy{}), "/", time.Now())
+		w.Check(err)
+		return s.kinds()
+	}
+	w.Check(errors.Join(w.SetParams(map[string]uint64{"cheat_epochs": 5}, w.Earliest()+5000), w.Close()))
+	if got := needsAt(10); got != "" {
+		t.Errorf("scheduled parameters need %q", got)
+	}
+	w.Add("films", 100)
+	if soon, late := needsAt(0), needsAt(10); soon != "" || late != "unadopted" {
+		t.Errorf("a new change needs %q, and one that has waited %q", soon, late)
+	}
+}

@@ -134,7 +134,7 @@ func (r *fixityFlags) files(cmd *cobra.Command, a *archive.Archive, name string)
 			return err
 		}
 		return cmp.Or(v.Under(path, func(f names.File) error {
-			if f.IsRegular() && !f.Unfinished && (r.all || !f.Earlier && f.Deleted == 0) {
+			if f.IsRegular() && (r.all || !f.Earlier && f.Deleted == 0) {
 				files = append(files, f)
 			}
 			return cmd.Context().Err()

@@ -146,7 +146,7 @@ func (w *verdictWatch) by(v *client.Verdict) (_ *health.Health, err error) {
 		}
 	}
 	h := *w.last
-	h.Away = w.away
+	h.Away, h.Adopted = w.away, v.CatalogVersion()
 	h.Thin, h.Late = v.Thin, v.Overdue() || v.Unconfirmed != nil
 	h.News = w.news(v, &h)
 	h.Postponed, err = place.WithUnadopted(w.archive, h.Postponed, h.Epoch, v.CatalogVersion())
