@@ -130,11 +130,19 @@ func probeRival(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher,
 }
 
 // listServed signs the change that adds some holders to the rival's items. The caller holds the folder.
+// A leaver or a convict is listed only if the item would have no other holder, and repair then moves the copy.
 func listServed(a *archive.Archive, r recovery.Rival, served map[mesh.ItemID][]catalog.Holder) error {
+	stays, err := Staying(a)
+	if err != nil {
+		return err
+	}
 	var items []catalog.Item
 	for id, holders := range served {
 		it, unlisted := a.Listed(id)
-		if _, undecided := r.Items[id]; undecided && unlisted == nil {
+		if fit := slices.DeleteFunc(slices.Clone(holders), func(h catalog.Holder) bool { return !stays(h.Provider) }); len(fit)+len(it.Holders) > 0 {
+			holders = fit
+		}
+		if _, undecided := r.Items[id]; undecided && unlisted == nil && len(holders) > 0 {
 			it.Holders = slices.Concat(it.Holders, holders)
 			it.Holders = it.Holders[:min(len(it.Holders), catalog.MaxHolders)]
 			items = append(items, it)
