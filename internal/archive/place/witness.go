@@ -167,16 +167,17 @@ func (w *Witness) ask(ctx context.Context, a *archive.Archive, how transfer.Copy
 	if err != nil {
 		return err
 	}
+	judge := Newest(a, how).Judge(health.Policy{})
 	var asking errgroup.Group
 	asking.SetLimit(probesAtOnce)
 	for _, it := range items {
 		for _, holder := range it.Holders {
 			p := &reader.Version.Providers()[holder.Provider]
-			if it.Size == 0 || !w.isToAsk(it.ID, p) {
+			if it.Size == 0 || !w.isToAsk(it.ID, p, judge.Copy(&it.ID, holder).State.Gone()) {
 				continue
 			}
 			asking.Go(func() error {
-				brief, cancel := context.WithTimeout(ctx, min(probeTime, stallOf(&how)))
+				brief, cancel := context.WithTimeout(ctx, stallOf(&how)) // a holder that only pauses must not cost its items a new stripe
 				defer cancel()
 				length := min(it.Size, probeBytes)
 				_, err := reader.Verify(brief, p, it.ID, it.Size, it.Size-length, length)
@@ -189,13 +190,13 @@ func (w *Witness) ask(ctx context.Context, a *archive.Archive, how transfer.Copy
 	return ctx.Err()
 }
 
-// isToAsk reports whether a copy is yet to be asked for. One whose holder keeps silent counts as unanswered at once.
-func (w *Witness) isToAsk(item mesh.ItemID, p *catalog.Provider) bool {
+// isToAsk reports whether a copy is yet to be asked for. One that is gone by the verdict, or whose holder keeps silent, counts as unanswered at once.
+func (w *Witness) isToAsk(item mesh.ItemID, p *catalog.Provider, gone bool) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	c := namedCopy{item, p.Name}
 	_, served := w.served[maphash.Comparable(w.seed, c)]
-	if !served && w.timeouts[p.ID] >= maxStrikes {
+	if !served && (gone || w.timeouts[p.ID] >= maxStrikes) {
 		w.unanswered[c] = p.ID
 	}
 	_, unanswered := w.unanswered[c]
