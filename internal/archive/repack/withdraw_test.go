@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"testing"
@@ -122,6 +123,12 @@ func TestAWithdrawnStripeStaysUntilItsOtherItemsAreSafe(t *testing.T) {
 			for _, id := range shards[:3] {
 				w.Check(os.Remove(w.CopyPath(w.Item(id).Holders[0].Provider, id)))
 			}
+			w.Intercept(func(_ mesh.ProviderID, answer http.ResponseWriter, r *http.Request) bool { // or the item would get a sound stripe
+				if r.Method == http.MethodPut {
+					answer.WriteHeader(http.StatusInsufficientStorage)
+				}
+				return r.Method == http.MethodPut
+			})
 		},
 	}
 	for name, trouble := range troubles {

@@ -8,4 +8,4 @@
 
 **Cost.** An outage of a sound stripe at that moment costs one repacking too many. The refusing stripe is reported until `repair --trim`.
 
-**Test.** `TestHoldersThatPassAndRefuseReadsHoldUpNoTakedown`.
+**Test.** `TestHoldersThatPassAndRefuseReadsHoldUpNoTakedown`. In `TestAWithdrawnStripeStaysUntilItsOtherItemsAreSafe`, providers whose shards are missing now refuse uploads too, since repair would otherwise make the item safe.
