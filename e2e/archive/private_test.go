@@ -247,6 +247,7 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	if said := s.run("archive", "snapshots"); !regexp.MustCompile(`--end-embargo"?  \(signed by archive, \w+, in change \d+\)  reason: "the paper is out"`).MatchString(said) {
 		t.Errorf("the snapshots are:\n%s", said)
 	}
+	s.giveDaemonsTheGenesis(5)
 	s.run("archive", "withdraw", "ward/"+list, "--reason", "consent", "--phrase-file", "phrase")
 	s.untilAdopted()
 	delete(s.files, list)

@@ -160,10 +160,25 @@ func TestAWithdrawnFileIsServedByNobodyAndLeavesEveryDisk(t *testing.T) {
 	})
 }
 
+// giveDaemonsTheGenesis restarts the first daemons so that they follow the verdicts, as they must to learn of a takedown.
+func (s *site) giveDaemonsTheGenesis(count int) {
+	var daemons []string
+	for i := range count {
+		name := fmt.Sprint("p", i)
+		s.kill(name)
+		s.start(name, ":7500", "provider", "serve", "--dir", name, "--key", name+".key", "--genesis", "archive/genesis.json", "--state", name+"-state", "--allow", "127.0.0.0/8")
+		daemons = append(daemons, name)
+	}
+	s.until("the daemons have a verdict", func(*client.Verdict, *client.Table) bool {
+		return !slices.ContainsFunc(daemons, func(name string) bool { return s.status("http://"+s.host(name)+":7500/healthz") != http.StatusOK })
+	})
+}
+
 // A takedown that was signed and not sent is what a killed command leaves.
 func TestATakedownThatLosesARaceIsNotForgotten(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
+	s.giveDaemonsTheGenesis(4)
 	s.check(os.CopyFS(s.path("other"), os.DirFS(s.path("archive"))))
 	withdraw := []string{"archive", "withdraw", "files/1", "--reason", "why"}
 	s.run(append(withdraw, "--no-submit")...)
