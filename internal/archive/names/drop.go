@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -219,9 +220,13 @@ func (d *drop) choose(names []string) error {
 }
 
 func (d *drop) checkMayGo(id mesh.ItemID) error {
-	if it, _ := d.archive.Listed(id); d.holdsNames(id) || sealed.IsNote(it) {
+	it, _, errItem := d.archive.Version.Item(id)
+	_, _, isShard, err := stripe.ShardOf(d.archive.Version, id, it.Size)
+	if err := cmp.Or(errItem, err); err != nil {
+		return err
+	} else if d.holdsNames(id) || sealed.IsNote(it) {
 		return fmt.Errorf("item %s is part of the archive's names", id)
-	} else if d.coding.IsShard(it) {
+	} else if isShard {
 		return fmt.Errorf("item %s is a shard of a stripe; drop the stripe's items, and it goes with them", id)
 	}
 	return nil
@@ -242,6 +247,9 @@ func (d *drop) holdsNames(id mesh.ItemID) bool {
 
 // takes reports whether the drop takes a version away.
 func (d *drop) takes(f File) bool {
+	if d.now && f.Dropped { // so that the path still leads to the item when the command is repeated
+		return false
+	}
 	c := d.items[f.ID]
 	return f.IsRegular() && c != nil && c.byID || d.paths[f.Path] && !f.Dropped && (d.recursive || !f.Earlier)
 }

@@ -17,16 +17,18 @@ const (
 	dropWord     = "drop "
 	dropNowWords = dropWord + "--now "
 
+	// deadFor is how long the bytes of a dropped item may stay in a stripe, however few they are. So drops rewrite a stripe at most that often.
+	deadFor = 30 * 24 * time.Hour
 	// heldAfterDrop is how long daemons keep the whole copy of a dropped item.
 	heldAfterDrop = 8 * 24 * time.Hour
 	// mostSkew is how far the date of a snapshot may lie ahead, and still be believed.
 	mostSkew = 24 * time.Hour
 )
 
-// DroppedAtLeisure returns the items that lost a name by a drop without --now within some time. Their bytes may wait in their stripes.
-func DroppedAtLeisure(a *archive.Archive, within time.Duration) (ids map[mesh.ItemID]bool, err error) {
+// DroppedAtLeisure returns the items that lost a name by a drop without --now in the last 30 days. Their bytes may wait in their stripes.
+func DroppedAtLeisure(a *archive.Archive) (ids map[mesh.ItemID]bool, err error) {
 	err = with(a, func(s *state) error {
-		since := a.Now().Add(-within)
+		since := a.Now().Add(-deadFor)
 		if ids, err = s.droppedSince(since, Snapshot.isDrop); err != nil {
 			return err
 		}
@@ -59,7 +61,7 @@ func (s *state) droppedSince(since time.Time, counts func(Snapshot) bool) (map[m
 
 // DropNow is Drop, or with recursive DropFolders, for bytes that are to leave their stripes at once. The snapshot says so to whoever repacks.
 //
-// It can be repeated: IDs and paths whose items have all been dropped already are dropped again by those IDs.
+// It also takes IDs and paths whose items have all been dropped already. Those whose bytes could still wait are then dropped by their IDs.
 func DropNow(ctx context.Context, a *archive.Archive, recursive bool, names ...string) (*Dropped, error) {
 	d := newDrop(recursive)
 	d.now = true
@@ -69,13 +71,18 @@ func DropNow(ctx context.Context, a *archive.Archive, recursive bool, names ...s
 	} else if gone == nil {
 		return d.run(ctx, a, names)
 	}
+	waiting, err := DroppedAtLeisure(a)
 	d.again, d.recursive, names = true, false, nil
 	for _, id := range gone {
-		names = append(names, id.String())
+		if waiting[id] {
+			names = append(names, id.String())
+		}
 	}
-	got, err := d.run(ctx, a, names)
-	got.Coded = gone
-	return got, err
+	if len(names) > 0 && err == nil {
+		_, err = d.run(ctx, a, names)
+	}
+	d.report.Coded = gone
+	return &d.report, err
 }
 
 // droppedBefore returns the items that some IDs and paths have had, or nil unless each has been dropped with its items.

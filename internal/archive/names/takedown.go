@@ -198,7 +198,7 @@ func hasBytes(v *catalog.Version, id mesh.ItemID) (bool, error) {
 func CheckMayGo(a *archive.Archive, ids []mesh.ItemID) error {
 	return with(a, func(s *state) (err error) {
 		d := newDrop(false)
-		d.Edit, d.coding = &Edit{archive: a, from: s}, health.CodingOf(a.Version)
+		d.Edit = &Edit{archive: a, from: s}
 		for _, id := range ids {
 			err = cmp.Or(err, d.checkMayGo(id))
 		}

@@ -3,7 +3,6 @@ package repack
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 )
@@ -16,8 +15,6 @@ const (
 	// Short stripes are joined once that makes the longest of them half as long again, so each byte
 	// is rewritten only a few times however often small deposits come. Below cheapToJoin bytes they always are.
 	cheapToJoin = 64 << 20
-	// deadFor is how long the bytes of a dropped item may stay in a stripe, however few they are. So drops rewrite a stripe at most that often.
-	deadFor = 30 * 24 * time.Hour
 )
 
 // isWasteful reports whether a stripe is to be written anew without its dead bytes. With every, any are too many.

@@ -50,7 +50,12 @@ func TestBytesThatWereDroppedNowLeaveThoughANeighbourReturns(t *testing.T) {
 		if w.Check(errors.Join(err, w.Close(), os.Remove(w.Paths[ids[0]]))); len(got.Coded) != 1 {
 			t.Errorf("the drop gives %+v", got)
 		}
+		signed := w.Version.Ref()
+		if got, err = names.DropNow(t.Context(), w.Archive, false, w.Paths[ids[0]]); err != nil || len(got.Coded) != 1 || w.Version.Ref() != signed {
+			t.Errorf("repeating it gives %+v, %v, and change %d after %d", got, err, w.Version.Ref().Seq, signed.Seq)
+		}
 		delete(w.Bytes, ids[0])
+		w.Check(w.Close())
 		_, err = files.Import(t.Context(), w.Archive, w.Data, files.Importing{BringBack: true})
 		w.Check(err)
 		w.Bytes[ids[2]] = large

@@ -166,7 +166,7 @@ func statedCode(a *archive.Archive) (stripe.Code, error) {
 
 // mayWaitTest returns a test of whether the bytes of a dropped item may stay in their stripe for now. While the names cannot say, all may.
 func mayWaitTest(a *archive.Archive) func(coded) bool {
-	recent, err := names.DroppedAtLeisure(a, deadFor)
+	recent, err := names.DroppedAtLeisure(a)
 	if err != nil {
 		return func(coded) bool { return true }
 	}

@@ -6,7 +6,7 @@ After `drop --now`, the old stripe stayed if a large neighbour was brought back 
 **Cause.** Only the running command knew of `--now`, and nothing went by the age of a drop.
 
 **Fix.** The snapshots already say when each item was dropped, and now say `--now` too. A stripe is repacked if it has any dead item that no plain drop of the last 30 days explains.
-A repeated `drop --now` drops the same items again by their IDs.
+`drop --now` of something that a plain drop has taken drops its items again, by their IDs.
 
 A rota, in which each stripe has its day of the month, needs no dates. It was not taken, since a stripe whose day the service misses waits another month.
 
