@@ -23,6 +23,15 @@ func (n *node) steadyNow() replica.Now {
 
 func (n *node) steadyTime() time.Time { return n.steadyNow().Wall }
 
+// otherTimes returns the steady time, and the median of the peers' clocks if that is known.
+func (n *node) otherTimes() []time.Time {
+	times := []time.Time{n.steadyTime()}
+	if snap := n.snapshot.Load(); snap != nil {
+		times = append(times, n.now().Wall.Add(-snap.ClockOffset))
+	}
+	return times
+}
+
 // clockGuard stops auditing under a wrong clock. Slots signed under it would be
 // the wrong ones, and could never be signed again.
 type clockGuard struct {

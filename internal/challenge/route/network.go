@@ -21,8 +21,8 @@ type Network struct {
 	Fetch fetch.Config
 	// Genesis is that of the mesh whose inspections may pause a provider. With none, no pause is excused.
 	Genesis *mesh.Genesis
-	// ClockOffset, unless nil, returns this auditor's clock less the median of its peers'.
-	ClockOffset func() time.Duration
+	// OtherTimes, unless nil, returns what the time may be if the system's clock is wrong.
+	OtherTimes func() []time.Time
 	// Module returns the module with the given hash, of at most limit bytes, from anywhere: it is checked.
 	Module func(ctx context.Context, hash mesh.Hash, limit uint64) ([]byte, error)
 	// KeepModule takes a module that came from a job's provider, so that Module finds it.

@@ -43,16 +43,17 @@ func (p *pauses) discount(network *Network, read *audit.Read, err error, now tim
 	if !ok || genesis == nil {
 		return false
 	}
-	// An auditor goes on with a clock that is up to a slot off, and cannot know whether its own or its peers' is right.
-	byPeers := now
-	if network.ClockOffset != nil {
-		byPeers = now.Add(-network.ClockOffset())
+	// An auditor goes on under a clock that is somewhat off or has jumped, and cannot know which time is right.
+	times := []time.Time{now}
+	if network.OtherTimes != nil {
+		times = append(times, network.OtherTimes()...)
 	}
 	charter, daemon := read.View.Charter, read.View.Catalog.Providers()[read.Provider].Key
 	answer := charter.Params.AnswerTime()
 	for _, text := range paused.Orders {
 		order, err := inspection.ParseText(text)
-		if err == nil && (order.Excuses(read.Item, now, answer) || order.Excuses(read.Item, byPeers, answer)) && order.Binds(charter, p.idOf(genesis), daemon) {
+		excuses := func(at time.Time) bool { return order.Excuses(read.Item, at, answer) }
+		if err == nil && slices.ContainsFunc(times, excuses) && order.Binds(charter, p.idOf(genesis), daemon) {
 			p.charge(read.Provider, text)
 			return true
 		}

@@ -48,11 +48,11 @@ func TestAReadThatMeetsAPauseIsNotAsked(t *testing.T) {
 	})
 }
 
-func TestAPauseExcusesAReadIfItIsFreshByThisClockOrByThePeers(t *testing.T) {
+func TestAPauseExcusesAReadIfItIsFreshByAnyTimeThatMayBeRight(t *testing.T) {
 	const off = 3 * time.Minute
 	for issued, want := range map[time.Duration]mesh.Outcome{0: mesh.NotAsked, off: mesh.NotAsked, -off: mesh.NoAnswer} {
 		withSite(t, func(t *testing.T, s *site) {
-			s.network.ClockOffset = func() time.Duration { return -off }
+			s.network.OtherTimes = func() []time.Time { return []time.Time{time.Now().Add(off)} }
 			s.show(func(o *showing) { o.Issued = o.Issued.Add(issued) })
 			s.expect(t, audit.Planned, 1, all(want))
 		})
