@@ -55,7 +55,14 @@ func (w *walk) doubtAbout(old names.File, around oldFolders) *doubt {
 	} else if now.id != "" && old.Line().Device == now.number(0) { // the file was imported by itself
 		stamp = now.stamp()
 	}
-	switch likeness := now.compare(stamp); {
+	likeness := now.compare(stamp)
+	if likeness == sameSource && now.marker == "" && len(around) > 0 && around[len(around)-1].Mount != "" {
+		// A bare mount point can be on the same volume as what was mounted there.
+		if innermost := around[len(around)-1]; innermost.Mount != mountOf(w.sources.mounts, w.realPath(innermost.Path)) {
+			likeness = unknownSource
+		}
+	}
+	switch {
 	case likeness == otherSource:
 		return &doubt{top, "another disk or share is there, or its own is not mounted; mount that, " + assumeAdvice}
 	case likeness == unknownSource:

@@ -33,3 +33,21 @@ func Mount(t *testing.T, folder string, m *Mounted) {
 
 // ReadMarker is readMarker.
 var ReadMarker = readMarker
+
+// Bind makes whatever *part names at the time seem to be mounted at a folder, or nothing if that is empty. The test must not be parallel.
+func Bind(t *testing.T, folder string, part *string) {
+	list := mountPoints
+	t.Cleanup(func() { mountPoints = list })
+	mountPoints = func() map[string]string {
+		points := list()
+		points[folder] = *part
+		return points
+	}
+}
+
+// Lock makes a folder seem to be locked. The test must not be parallel.
+func Lock(t *testing.T, folder string) {
+	was := isLocked
+	t.Cleanup(func() { isLocked = was })
+	isLocked = func(path string) bool { return path == folder }
+}

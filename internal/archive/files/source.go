@@ -46,15 +46,24 @@ type source struct {
 	volume
 	device uint64
 	marker string // a hash of the nearest MarkerFile
+	// part is the folder of the volume that is mounted, as by a bind mount. It is empty if that is the whole volume.
+	part string
 }
 
 const (
 	volumeLabel = "volume="
 	markerLabel = " marker="
+	partLabel   = " part="
 )
 
 // stamp returns what a folder's record keeps of its source.
-func (s source) stamp() string { return volumeLabel + s.id + markerLabel + s.marker }
+func (s source) stamp() string {
+	stamp := volumeLabel + s.id + markerLabel + s.marker
+	if s.part != "" && s.id != "" && s.marker == "" {
+		stamp += partLabel + s.part
+	}
+	return stamp
+}
 
 // A likeness says whether a source is the one that a folder was imported from.
 type likeness int
@@ -72,17 +81,19 @@ func likenessOf(same bool) likeness {
 	return otherSource
 }
 
-// compare takes the stamp in a folder's record. Markers decide if both have one, so that a copy of a disk can stand for it.
+// compare takes the stamp in a folder's record. A marker decides if the record has one, so that a copy of a disk can stand for it.
 func (s source) compare(stamp string) likeness {
-	id, marker, _ := strings.Cut(strings.TrimPrefix(stamp, volumeLabel), markerLabel)
+	rest, part, _ := strings.Cut(strings.TrimPrefix(stamp, volumeLabel), partLabel)
+	id, marker, _ := strings.Cut(rest, markerLabel)
 	switch {
 	case isOldStamp(stamp):
 		return s.compareOld(stamp)
-	case marker != "" && (s.marker != "" || id == ""):
+	case marker != "":
 		return likenessOf(marker == s.marker)
-	case id != "":
-		return likenessOf(id == s.id)
+	case id != "" && (id != s.id || part != "" || s.part == ""):
+		return likenessOf(id == s.id && part == s.part)
 	}
+	// A record with no part may be of a bind mount all the same, since the sixth release kept none.
 	return unknownSource
 }
 
@@ -101,10 +112,11 @@ func (s source) compareOld(stamp string) likeness {
 type sources struct {
 	byFolder map[string]source
 	byDevice map[uint64]volume
+	mounts   map[string]string // see mountPoints
 }
 
 func newSources() sources {
-	return sources{byFolder: map[string]source{}, byDevice: map[uint64]volume{}}
+	return sources{byFolder: map[string]source{}, byDevice: map[uint64]volume{}, mounts: mountPoints()}
 }
 
 // volumeOf returns the volume of a path that is on a device.
@@ -129,6 +141,9 @@ func (all sources) at(folder string) source {
 	if info, err := os.Lstat(folder); err == nil && info.IsDir() {
 		if device := deviceOf(folder, info); device != s.device {
 			s = source{volume: all.volumeOf(folder, device), device: device}
+		}
+		if root := all.mounts[folder]; root != "" {
+			s.part = strings.TrimSuffix(root, "/")
 		}
 		if marker := readMarker(folder); marker != "" {
 			s.marker = marker

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -83,6 +84,45 @@ func TestAnUnmountedDiskIsNotTakenForDeletions(t *testing.T) {
 			wantContents(f, "", onDisk(t, f.Data))
 		}
 	}
+}
+
+// The folder is a bind mount of another folder of the same disk. It is then unmounted, or a third folder takes its place.
+func TestAnotherPartOfTheSameDiskIsNotTakenForDeletions(t *testing.T) {
+	for _, c := range []struct {
+		marker, then string
+		sixthRelease bool
+	}{{"films", "", false}, {"", "", false}, {"", "/payroll", false}, {"", "", true}, {"", "/payroll", true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			f, part := archivetest.NewFixture(t, 0), "/films"
+			mountAt(f, "disk", "disk")
+			files.Bind(t, filepath.Join(must(filepath.EvalSymlinks(f.Data)), "disk", "data"), &part)
+			f.Write("disk/data/"+files.MarkerFile, []byte(c.marker))
+			f.Write("disk/data/a", []byte("a"))
+			f.Write("disk/data/b", []byte("b"))
+			importPaths(f, "disk/data")
+			check(t, os.Remove(f.DataPath("disk/data/b")))
+			wantOneDeleted(t, importPaths(f, "disk/data"))
+			if folder := archivetest.Entries(f.Archive)[0]; c.sixthRelease {
+				folder.Stamp, _, _ = strings.Cut(folder.Stamp, " part=")
+				f.PutNames(folder)
+			}
+			check(t, errors.Join(os.RemoveAll(f.DataPath("disk/data")), os.Mkdir(f.DataPath("disk/data"), 0o755)))
+			if part = c.then; part != "" {
+				f.Write("disk/data/salaries", []byte("salaries"))
+			}
+			wantLeftOut(t, importPaths(f, "disk/data"), "--assume-deleted")
+		})
+	}
+}
+
+func TestALockedFolderStaysAsItWasLastImported(t *testing.T) {
+	f := archivetest.NewFixture(t, 0)
+	f.Write("home/a", []byte("a"))
+	importPaths(f, "")
+	check(t, os.Rename(f.DataPath("home/a"), f.DataPath("home/scrambled")))
+	files.Lock(t, filepath.Join(must(filepath.EvalSymlinks(f.Data)), "home"))
+	wantLeftOut(t, importPaths(f, ""), "locked")
+	wantLeftOut(t, importPaths(f, "home"), "locked")
 }
 
 // importTwoShares imports a folder of one share, and then that of another with the same paths.

@@ -34,7 +34,6 @@ type walk struct {
 	trustTimes bool // see Importing
 	seen       seen
 	sources    sources
-	mounts     map[string]bool // the mount points
 	unseen     map[string]bool // paths at or under which the walk may have missed something
 	leftOut    map[string]bool // those of them that it does not enter
 	lastShort  string          // the last folder that lacked an entry
@@ -44,26 +43,26 @@ func newWalk(root string) *walk {
 	realRoot, _ := filepath.EvalSymlinks(root) // it fails for an open file under /proc, which can be read all the same
 	return &walk{
 		root: root, realRoot: cmp.Or(realRoot, root), through: len(names.LastLink(root)),
-		sources: newSources(), mounts: mountPoints(), unseen: map[string]bool{}, leftOut: map[string]bool{},
+		sources: newSources(), unseen: map[string]bool{}, leftOut: map[string]bool{},
 	}
 }
 
 // realPath resolves the links in the part of a path that is the walk's root.
 func (w *walk) realPath(path string) string { return filepath.Join(w.realRoot, path[len(w.root):]) }
 
-// mountPoints lists the system's mount points.
-func mountPoints() map[string]bool {
+// mountPoints lists the system's mount points, each with the folder of its file system that is mounted there. Tests replace it.
+var mountPoints = func() map[string]string {
 	list, _ := mountinfo.GetMounts(nil)
-	points := make(map[string]bool, len(list)) // if there is no list, every File.Mount stays unknown
+	points := make(map[string]string, len(list)) // if there is no list, every File.Mount stays unknown
 	for _, m := range list {
-		points[m.Mountpoint] = true
+		points[m.Mountpoint] = cmp.Or(m.Root, "/")
 	}
 	return points
 }
 
 // mountOf returns the mount point of a path that has no links, or nothing if it is unknown.
-func mountOf(mounts map[string]bool, path string) string {
-	for ; !mounts[path]; path = filepath.Dir(path) {
+func mountOf(mounts map[string]string, path string) string {
+	for ; mounts[path] == ""; path = filepath.Dir(path) {
 		if path == filepath.Dir(path) {
 			return ""
 		}
@@ -83,7 +82,7 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 	}
 	_, mode, links := statOf(info)
 	resolved := w.realPath(path)
-	f := names.File{Path: path, Mode: mode, Mount: mountOf(w.mounts, resolved), Through: w.through}
+	f := names.File{Path: path, Mode: mode, Mount: mountOf(w.sources.mounts, resolved), Through: w.through}
 	f.SetModTime(info.ModTime())
 	switch {
 	case slices.ContainsFunc(w.private, func(p fs.FileInfo) bool { return os.SameFile(p, info) }):
@@ -94,6 +93,8 @@ func (w *walk) files(path string, info fs.FileInfo, yield func(names.File) bool)
 		f.Size, f.Stamp, f.Linked = uint64(info.Size()), stamp.Of(path, info), links > 1
 		w.describeVolume(&f, resolved, deviceOf(resolved, info))
 		return !w.readExtras(&f) || yield(f)
+	case info.IsDir() && isLocked(resolved):
+		w.unreadable(path, "it is encrypted by its file system, and locked; unlock it")
 	case info.IsDir():
 		f.Path, f.Stamp = strings.TrimSuffix(path, "/")+"/", w.sources.at(resolved).stamp()
 		return (!w.readExtras(&f) || yield(f)) && w.folder(path, yield)

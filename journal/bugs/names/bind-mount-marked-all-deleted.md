@@ -1,0 +1,11 @@
+# An unmounted bind mount marked every file as deleted
+
+**Found** by an independent test of the operator's tools, by a model. `import` and `restore` exited with 0, and nothing was restored. With another folder mounted in its place, that folder was made public. `581b1067` was right.
+
+**Cause.** A local source was known only by its volume's ID, which the bare mount point shares. A marker that had vanished was passed over if there was an ID.
+
+**Fix.** A folder's record also names the part of the volume that is mounted, and a recorded marker must be there. A record from before has no part. So a missing file is also in doubt if the folder is now on a bind mount, or under another mount point than its record names.
+
+**Cost.** After a marker is removed on purpose, `import` asks for `--assume-deleted` once. So does the first import of a bind mount after the upgrade, if it lacks a file.
+
+**Test.** `TestAnotherPartOfTheSameDiskIsNotTakenForDeletions`, with pretended mounts. Real ones on ext4 were run by hand.
