@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 const (
@@ -104,6 +105,8 @@ type Health struct {
 	Postponed    verdict.Postponed
 	// Unavailable has the copies that are not served and may be intact, with the first verdict that said so.
 	Unavailable map[Placed]mesh.Epoch
+	// Returning has those of them whose statement has run out. Auditors draw them again, and the next verdict pays for them.
+	Returning map[Placed]bool
 	// MissedEpochs has the copies that are or lately were unavailable, with the sum of their absences.
 	// It forgets a copy once that has been audited anew.
 	MissedEpochs map[Placed]uint32
@@ -157,11 +160,19 @@ func NewHealth(epoch mesh.Epoch, providers []verdict.ProviderRow, findings []ver
 	return h
 }
 
-// SetAbsences takes the verdict's record of absences.
-func (h *Health) SetAbsences(absences verdict.Absences) {
-	h.MissedEpochs = make(map[Placed]uint32, len(absences))
+// SetAbsences takes the verdict's record of absences, with its findings and rules.
+func (h *Health) SetAbsences(absences verdict.Absences, findings []verdict.PlacementRow, r rules.Copies) {
+	h.MissedEpochs, h.Returning = make(map[Placed]uint32, len(absences)), map[Placed]bool{}
+	for _, row := range findings {
+		if row.Skipped() {
+			h.Returning[Placed{row.Item, row.Provider}] = true
+		}
+	}
 	for _, a := range absences {
-		h.MissedEpochs[Placed{a.Item, a.Provider}] = a.Epochs
+		c := Placed{a.Item, a.Provider}
+		if h.MissedEpochs[c] = a.Epochs; verdict.Skips(r, a.Stated, h.Epoch+1) {
+			delete(h.Returning, c)
+		}
 	}
 }
 

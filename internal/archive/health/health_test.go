@@ -8,6 +8,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 func TestTheStateOfACopy(t *testing.T) {
@@ -75,7 +76,7 @@ func TestAbsencesAddUpToARepairAndKeepACopyFromCountingForARelease(t *testing.T)
 		want     plan.State
 	}{{hidden, 1, plan.Failing}, {hidden, 3, plan.Absent}, {hidden, 504, plan.Abandoned}, {nil, 4, plan.Good}} {
 		h := NewHealth(600, passing, c.findings, nil)
-		h.SetAbsences(verdict.Absences{{Epochs: c.missed}})
+		h.SetAbsences(verdict.Absences{{Epochs: c.missed}}, nil, rules.Copies{})
 		h.PassedEpochs = []uint64{600}
 		if got := h.Judge(Policy{}).Copy(new(mesh.ItemID), catalog.Holder{}).State; got != c.want {
 			t.Errorf("after %d missed epochs the copy is %v, want %v", c.missed, got, c.want)

@@ -114,7 +114,7 @@ func (v *view) conditions(p mesh.ProviderID) rule.Conditions {
 // owes reports whether a holder must serve its copy of an item, as far as the verdict says.
 func (v *view) owes(id mesh.ItemID, holder catalog.Holder) bool {
 	h, c := v.health, health.Placed{Item: id, Provider: holder.Provider}
-	return h.Finished(holder) && !h.Lost[c] && h.Unavailable[c] == 0 && !h.Damaged[c]
+	return h.Finished(holder) && !h.Lost[c] && (h.Unavailable[c] == 0 || h.Returning[c]) && !h.Damaged[c]
 }
 
 func (v *view) source(id mesh.ProviderID) fetch.Source {

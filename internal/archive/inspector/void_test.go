@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/inspector/rule"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/inspection"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
+	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
 // Daemons answer so when the service's clock is wrong.
@@ -59,6 +62,23 @@ func TestADaemonWithANewKeyIsPausedOnlyOnceAuditorsGoByThatKey(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACopyIsTestedInTheEpochThatPaysForItAgain(t *testing.T) {
+	const stated = 10
+	for _, version := range []uint64{7, rules.Newest} {
+		copies := rules.Of(version).Copies
+		for epoch := mesh.Epoch(stated); verdict.Skips(copies, stated, epoch); epoch++ {
+			skipped, voted := verdict.PlacementRow{Unavailable: true, Since: stated}, verdict.PlacementRow{Unavailable: true, Since: stated, Confirmers: 3}
+			voted.Provider = 1
+			findings := []verdict.PlacementRow{skipped, voted}
+			v := &view{health: health.NewHealth(epoch, nil, findings, nil)}
+			v.health.SetAbsences(verdict.Absences{{Stated: stated}, {Provider: 1, Stated: stated}}, findings, copies)
+			if paidNext := !verdict.Skips(copies, stated, epoch+1); v.owes(mesh.ItemID{}, catalog.Holder{}) != paidNext || v.owes(mesh.ItemID{}, catalog.Holder{Provider: 1}) {
+				t.Errorf("under rules %d, after verdict %d: %+v", version, epoch, v.health)
+			}
+		}
+	}
 }
 
 func TestThreeOtherDaemonsAreEnoughWitnessesForAStoppedOne(t *testing.T) {

@@ -175,7 +175,7 @@ func (w *verdictWatch) read(v *client.Verdict) (*health.Health, error) {
 		return nil, err
 	}
 	h := health.NewHealth(table.Epoch, table.Providers, table.Findings, table.Postponed)
-	h.SetAbsences(table.Absences)
+	h.SetAbsences(table.Absences, table.Findings, v.Charter().Rules().Copies)
 	h.EpochLength, h.PassedEpochs = schedule.EpochLength(), table.Passed
 	h.Suspect, h.ArchiveKey = table.LargeLosses, v.Charter().Archive
 	h.Sleeps = service.Sleeps(w.archive)
