@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -33,11 +34,7 @@ type privateSite struct {
 	secrets [][]byte
 }
 
-const (
-	privateGenesis = "--genesis=archive/genesis.json"
-	// noFolder makes get go by the member's names, though the test's folder has an archive.
-	noFolder = "--published"
-)
+const privateGenesis = "--genesis=archive/genesis.json"
 
 func (s *privateSite) write(name string, data []byte) {
 	s.check(os.MkdirAll(filepath.Dir(s.path("ward", name)), 0o755))
@@ -68,16 +65,30 @@ func (s *privateSite) untilAdopted() {
 	s.until(fmt.Sprint("a verdict has change ", change), func(v *client.Verdict, _ *client.Table) bool { return v.CatalogVersion() >= change })
 }
 
-// elsewhere runs a command in a folder that has no archive.
-func (s *privateSite) elsewhere(args ...string) string {
-	s.Helper()
+// commandElsewhere returns a command that runs in a folder with no archive.
+func (s *privateSite) commandElsewhere(args ...string) *exec.Cmd {
 	cmd := s.command(append(args, "--genesis", s.path("archive/genesis.json"))...)
 	cmd.Dir = s.TempDir()
-	out, err := cmd.CombinedOutput()
+	return cmd
+}
+
+func (s *privateSite) elsewhere(args ...string) string {
+	s.Helper()
+	var said strings.Builder
+	cmd := s.commandElsewhere(args...)
+	cmd.Stderr = &said
+	out, err := cmd.Output()
 	if err != nil {
-		s.Fatalf("%v: %v\n%s", args, err, out)
+		s.Fatalf("%v: %v\n%s%s", args, err, out, &said)
 	}
 	return string(out)
+}
+
+func (s *privateSite) refusedElsewhere(why string, args ...string) {
+	s.Helper()
+	if out, err := s.commandElsewhere(args...).CombinedOutput(); err == nil || !strings.Contains(string(out), why) {
+		s.Errorf("%v gives %v, want a refusal with %q:\n%s", args, err, why, out)
+	}
 }
 
 func (s *privateSite) wantRestored(target string) {
@@ -166,11 +177,11 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 
 	// Members read, with the archive's folder or without.
 	for name, data := range s.files {
-		if s.run("get", "trial/ward/"+name, noFolder, privateGenesis, "--member-key", "bo.key") != string(data) || s.run("get", "ward/"+name, "--member-key", "bo.key") != string(data) {
+		if s.elsewhere("get", "trial/ward/"+name, "--member-key", s.path("bo.key")) != string(data) || s.run("get", "ward/"+name, "--member-key", "bo.key") != string(data) {
 			t.Errorf("%s has other bytes", name)
 		}
 	}
-	if s.run("get", "trial/ward/"+scan, noFolder, privateGenesis, "--member-key", "bo.key", "--offset", "300000", "--length", "70000") != string(s.files[scan][300_000:370_000]) {
+	if s.elsewhere("get", "trial/ward/"+scan, "--member-key", s.path("bo.key"), "--offset", "300000", "--length", "70000") != string(s.files[scan][300_000:370_000]) {
 		t.Error("a range has other bytes")
 	}
 	if said := s.run("ls", "trial", "-r", privateGenesis, "--member-key", "bo.key"); strings.Count(said, "\n") != 4 || !strings.Contains(said, "700000  trial/ward/"+scan) {
@@ -178,7 +189,8 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	}
 	s.elsewhere("restore", "trial/ward", s.path("by-bo"), "--member-key", s.path("bo.key"))
 	s.wantRestored("by-bo")
-	s.refused("in no group", "get", "trial/ward/"+list, noFolder, privateGenesis, "--member-key", "cy.key")
+	s.refusedElsewhere("in no group", "get", "trial/ward/"+list, "--member-key", s.path("cy.key"))
+	s.refused("not in the verdict", "get", "trial/ward/"+list, "--published", privateGenesis, "--member-key", "bo.key")
 	s.refused("not in its group", "get", "ward/"+list, "--member-key", "cy.key")
 	s.refused("nothing is published", "ls", privateGenesis)
 	s.refused("--share-private", "gateway", privateGenesis, "--member-key", "ada.key", "--listen", ":0", "--s3-listen", "")
@@ -197,7 +209,7 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	s.deposit("--code", "2-of-4", "--folder", "ward")
 	s.elsewhere("restore", "trial/ward", s.path("by-cy"), "--member-key", s.path("cy.key"))
 	s.wantRestored("by-cy")
-	s.refused("in no group", "get", "trial/ward/"+list, noFolder, privateGenesis, "--member-key", "bo.key")
+	s.refusedElsewhere("in no group", "get", "trial/ward/"+list, "--member-key", s.path("bo.key"))
 	s.until("the gateway has the new edition", func(*client.Verdict, *client.Table) bool {
 		return s.status("http://"+s.host("gateway")+":7900/files/trial/ward@2/"+list) == http.StatusOK
 	})
@@ -232,7 +244,7 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 	s.untilAdopted()
 	s.start("open", ":7900", "gateway", privateGenesis, "--s3-listen", "")
 	for name, data := range s.files {
-		if s.run("get", "ward/"+name, noFolder, privateGenesis) != string(data) || !bytes.Equal(s.fetch("open", ":7900/files/ward/"+name, ""), data) {
+		if s.run("get", "ward/"+name, "--published", privateGenesis) != string(data) || !bytes.Equal(s.fetch("open", ":7900/files/ward/"+name, ""), data) {
 			t.Errorf("after the embargo, %s has other bytes", name)
 		}
 	}

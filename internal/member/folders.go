@@ -8,23 +8,21 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditmesh/auditmesh/client"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/group"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
-	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 )
 
-// How many verdicts' folders, and how many indexes, a Reader remembers.
+// How many verdicts' groups, and how many indexes, a Reader remembers.
 const (
 	keptVerdicts = 4
 	keptIndexes  = 1024
@@ -35,152 +33,89 @@ type Reader struct {
 	// ByEdition shows a folder only as its editions, FOLDER@1 and so on, in each of which a path names one content for good.
 	// Otherwise FOLDER is the newest, and an edition can be read though it is not listed.
 	ByEdition bool
+	// Warn hears of each folder that is read by an earlier import than its newest, once for each verdict.
+	Warn func(error)
 
 	client   *client.Client
 	key      *client.Key
-	verdicts *lru.Cache[client.Hash, *folders]
+	verdicts *lru.Cache[client.Hash, *grants]
 	indexes  *lru.Cache[client.ItemID, []byte]
-	fetching *semaphore.Weighted // is held while a verdict's folders are found
+	granting *semaphore.Weighted // is held while a verdict's groups are found
+	opening  *semaphore.Weighted // has a unit for each index that is being opened
+	seen     *seenIndexes
 	nodes    nametree.Cache
+	// patience is how long a folder that is open waits for the others of its group, and how long a failure to open one stands.
+	patience time.Duration
 }
 
 // NewReader returns a Reader. With no key it sees only the published names.
 func NewReader(c *client.Client, key *client.Key) *Reader {
-	verdicts, _ := lru.New[client.Hash, *folders](keptVerdicts) // only a size below 1 fails
+	verdicts, _ := lru.New[client.Hash, *grants](keptVerdicts) // only a size below 1 fails
 	indexes, _ := lru.New[client.ItemID, []byte](keptIndexes)
-	return &Reader{client: c, key: key, verdicts: verdicts, indexes: indexes, fetching: semaphore.NewWeighted(1)}
+	return &Reader{
+		Warn: func(error) {}, client: c, key: key, verdicts: verdicts, indexes: indexes, seen: newSeenIndexes(c.StateDir()),
+		granting: semaphore.NewWeighted(1), opening: semaphore.NewWeighted(openedAtOnce), patience: 3 * time.Second,
+	}
 }
 
-// folders are those that a member can see by one verdict.
+// folders are those that a member can see by one verdict, in the groups that a request needs.
 type folders struct {
-	groups []string
-	all    []folder
-	// unread says, for the start of a group's paths, why one of its folders is not known.
+	*grants
+	all []folder
+	// unread says, for the start of some paths, why a folder there is not known.
 	unread map[string]error
-	// takedowns means that the archive has withdrawn something.
-	takedowns bool
+	// unopened has the start of the paths of each other group that has folders.
+	unopened []string
 }
 
 // A folder is one tree of a private folder.
 type folder struct {
+	*opened
 	prefix string // of the paths that the member sees, such as "lab/trial/"
 	listed bool
-	index  group.Index
 	root   nametree.Ref
 }
 
-// foldersBy returns what a verdict lets the member see. Callers share one search.
-func (r *Reader) foldersBy(ctx context.Context, v *client.Verdict) (*folders, error) {
-	if known, ok := r.verdicts.Get(v.Root); ok {
-		return known, nil
+// add takes what has come of opening a group's pointers.
+func (all *folders) add(groupName string, pointers []*opened, byEdition bool) {
+	var open []*opened
+	for _, o := range pointers {
+		if o.err != nil { // its absence says nothing of any path, so this does not wrap ErrNotFound
+			all.unread[groupName+"/"] = fmt.Errorf("the names of a folder of group %q cannot be read: %s", groupName, o.err.Error())
+		} else if o.index.Number > 0 {
+			open = append(open, o)
+		}
 	}
-	if err := r.fetching.Acquire(ctx, 1); err != nil {
-		return nil, err
+	slices.SortFunc(open, func(a, b *opened) int {
+		return cmp.Or(strings.Compare(a.index.Name(), b.index.Name()), cmp.Compare(b.index.Number, a.index.Number))
+	})
+	open = slices.CompactFunc(open, func(a, b *opened) bool { return a.index.Name() == b.index.Name() })
+	// The listed ones come first, since an earlier release let a folder have the name of another's edition.
+	for _, o := range open {
+		if !byEdition {
+			all.all = append(all.all, folder{opened: o, prefix: groupName + "/" + o.index.Name() + "/", listed: true, root: o.index.Root()})
+		}
 	}
-	defer r.fetching.Release(1)
-	if known, ok := r.verdicts.Get(v.Root); ok {
-		return known, nil
+	for _, o := range open {
+		for _, e := range o.index.Editions {
+			prefix := groupName + "/" + o.index.Name() + group.EditionMark + strconv.FormatUint(e.Number, 10) + "/"
+			all.all = append(all.all, folder{opened: o, prefix: prefix, listed: byEdition, root: e.Root})
+		}
 	}
-	found, err := r.findFolders(ctx, v)
-	if err == nil && len(found.unread) == 0 {
-		r.verdicts.Add(v.Root, found)
-	}
-	return found, err
 }
 
-func (r *Reader) findFolders(ctx context.Context, v *client.Verdict) (*folders, error) {
-	found := &folders{unread: map[string]error{}}
-	if has, err := v.HasRecords(ctx); !has {
-		return found, err
-	}
-	groups, err := group.Granted(v.Records(ctx), r.key)
-	if err != nil {
-		return nil, err
-	}
-	if _, found.takedowns, err = withdrawal.Get(v.Records(ctx), 1); err != nil {
-		return nil, err
-	}
-	for _, keys := range groups {
-		var indexes []group.Index
-		err := group.Pointers.EachWithPrefix(v.Records(ctx), keys.ID[:], func(_ catalog.RecordID, ids []client.ItemID) error {
-			x, err := r.newestIndex(ctx, v, keys, ids)
-			if err != nil { // its absence says nothing of any path, so this does not wrap ErrNotFound
-				found.unread[keys.Name+"/"] = fmt.Errorf("the names of a folder of group %q cannot be read: %s", keys.Name, err.Error())
-			} else if x != nil {
-				indexes = append(indexes, *x)
-			}
-			return ctx.Err()
-		})
-		if err != nil {
-			return nil, err
-		}
-		found.groups = append(found.groups, keys.Name)
-		slices.SortFunc(indexes, func(a, b group.Index) int {
-			return cmp.Or(strings.Compare(a.Name(), b.Name()), cmp.Compare(b.Number, a.Number))
-		})
-		for _, x := range slices.CompactFunc(indexes, func(a, b group.Index) bool { return a.Name() == b.Name() }) {
-			found.all = append(found.all, r.treesOf(keys.Name, x)...)
-		}
-	}
-	return found, nil
-}
-
-func (r *Reader) treesOf(groupName string, x group.Index) (trees []folder) {
-	name := groupName + "/" + x.Name()
-	if !r.ByEdition {
-		trees = append(trees, folder{prefix: name + "/", listed: true, index: x, root: x.Root()})
-	}
-	for _, e := range x.Editions {
-		trees = append(trees, folder{prefix: name + "@" + strconv.FormatUint(e.Number, 10) + "/", listed: r.ByEdition, index: x, root: e.Root})
-	}
-	return trees
-}
-
-// newestIndex returns the first of some indexes that the group has made and that has been placed, or nil.
-func (r *Reader) newestIndex(ctx context.Context, v *client.Verdict, keys group.Keys, ids []client.ItemID) (*group.Index, error) {
-	for _, id := range ids {
-		item, known := r.indexes.Get(id)
-		if !known {
-			if placed, err := isPlaced(ctx, v, id); err != nil {
-				return nil, err
-			} else if !placed {
-				continue
-			}
-			var data bytes.Buffer
-			if _, err := r.client.GetRange(ctx, id, 0, group.MaxIndexBytes, &data); err != nil {
-				return nil, err
-			}
-			item = data.Bytes()
-		}
-		x, err := keys.Open(item)
-		if errors.Is(err, group.ErrForeignIndex) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		r.indexes.Add(id, item)
-		if len(x.Packs) == 0 {
-			return &x, nil
-		}
-		if placed, err := isPlaced(ctx, v, x.Packs[len(x.Packs)-1].ID); placed || err != nil {
-			return &x, err
-		}
-	}
-	return nil, nil
-}
-
-func isPlaced(ctx context.Context, v *client.Verdict, id client.ItemID) (bool, error) {
-	item, err := v.Item(ctx, id)
-	if errors.Is(err, client.ErrNotFound) {
-		return false, nil
-	}
-	return err == nil && len(item.Holders)+len(item.Layouts) > 0, err
-}
-
-// of returns the folder that a path lies in, or nil. It fails if the path may lie in one whose names cannot be read.
-func (all *folders) of(path string) (*folder, error) {
+// find returns the folder that a path lies in, or nil.
+func (all *folders) find(path string) *folder {
 	if i := slices.IndexFunc(all.all, func(f folder) bool { return strings.HasPrefix(path, f.prefix) }); i >= 0 {
-		return &all.all[i], nil
+		return &all.all[i]
+	}
+	return nil
+}
+
+// of is find that fails if the path may lie in a folder whose names cannot be read.
+func (all *folders) of(path string) (*folder, error) {
+	if f := all.find(path); f != nil {
+		return f, nil
 	}
 	for prefix, err := range all.unread {
 		if strings.HasPrefix(path, prefix) {
@@ -196,7 +131,11 @@ func (f *folder) key(path string) string { return f.index.Folder + "/" + path[le
 // path is the inverse of key.
 func (f *folder) path(key string) string { return f.prefix + key[len(f.index.Folder)+1:] }
 
+// tree returns a folder's names. Every read of them comes through here, so here the member is warned if newer ones exist.
 func (r *Reader) tree(ctx context.Context, f *folder) nametree.Tree {
+	if f.behind != nil {
+		f.warned.Do(func() { r.Warn(f.behind) })
+	}
 	read := f.index.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error {
 		if _, err := r.client.GetRange(ctx, p.ID, offset, uint64(len(into)), bytes.NewBuffer(into[:0:len(into)])); err != nil {
 			return cmp.Or(ctx.Err(), fmt.Errorf("the names of %q cannot be read: %s", f.prefix, err.Error()))

@@ -21,7 +21,7 @@ func (r *Reader) Lookup(ctx context.Context, path string) (*client.Name, error) 
 	if r.key == nil {
 		return r.client.Lookup(ctx, path)
 	}
-	v, all, err := r.latest(ctx, 0)
+	all, err := r.around(ctx, 0, path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -32,16 +32,17 @@ func (r *Reader) Lookup(ctx context.Context, path string) (*client.Name, error) 
 		name, err := r.client.Lookup(ctx, path)
 		return name, all.explain(err, path)
 	}
-	record, err := r.tree(ctx, f).Get(f.key(path))
+	tree := r.tree(ctx, f)
+	record, err := tree.Get(f.key(path))
 	if err != nil {
 		return nil, err
 	}
-	name, found, err := f.file(f.key(path), record)
+	name, found, err := f.file(tree, f.key(path), record)
 	if found {
 		found, err = r.lives(ctx, name)
 	}
 	if err == nil && !found {
-		return nil, fmt.Errorf("a file at %q is %w of epoch %d", path, client.ErrNotFound, v.Epoch)
+		return nil, fmt.Errorf("a file at %q is %w of epoch %d", path, client.ErrNotFound, all.verdict.Epoch)
 	}
 	return &name, err
 }
@@ -51,7 +52,7 @@ func (r *Reader) Explain(ctx context.Context, absent error, path string) error {
 	if r.key == nil {
 		return absent
 	}
-	_, all, err := r.latest(ctx, 0)
+	all, err := r.around(ctx, 0, "", nil)
 	if err != nil {
 		return absent
 	}
@@ -68,30 +69,47 @@ func (all *folders) explain(err error, path string) error {
 func (all *folders) hint(path string) string {
 	if first, _, _ := strings.Cut(path, "/"); len(all.groups) == 0 && first == "" {
 		return "; and the member's key is in no group"
-	} else if first != "" && !slices.Contains(all.groups, first) {
+	} else if first != "" && !slices.ContainsFunc(all.groups, func(g *granted) bool { return g.keys.Name == first }) {
 		return fmt.Sprintf("; and the member's key is in no group named %q", first)
 	}
 	return "; and no such private folder has been placed"
 }
 
-// latest returns the verdict of an epoch, or with 0 the latest, and its folders.
-func (r *Reader) latest(ctx context.Context, epoch client.Epoch) (v *client.Verdict, all *folders, err error) {
-	if v, err = r.client.Recent(ctx); err == nil && epoch != 0 && epoch != v.Epoch {
+// around returns the folders by the verdict of an epoch, or with 0 the latest. It opens the group
+// that a path lies in, and any other for whose prefix also reports true, unless that is nil.
+func (r *Reader) around(ctx context.Context, epoch client.Epoch, path string, also func(groupPrefix string) bool) (*folders, error) {
+	v, err := r.client.Recent(ctx)
+	if err == nil && epoch != 0 && epoch != v.Epoch {
 		v, err = r.client.At(ctx, epoch)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	all, err = r.foldersBy(ctx, v)
-	return v, all, err
+	all := &folders{unread: map[string]error{}}
+	if all.grants, err = r.grantsBy(ctx, v); err != nil {
+		return nil, err
+	}
+	for _, g := range all.groups {
+		if prefix := g.keys.Name + "/"; strings.HasPrefix(path, prefix) || also != nil && also(prefix) {
+			err = cmp.Or(err, r.open(ctx, all, g, path))
+		} else if len(g.pointers) > 0 {
+			all.unopened = append(all.unopened, prefix)
+		}
+	}
+	return all, err
 }
 
 // file returns the name for a record of the folder's tree, if that is of a file which the last import found.
-func (f *folder) file(key string, record []byte) (name client.Name, found bool, err error) {
+func (f *folder) file(tree nametree.Tree, key string, record []byte) (name client.Name, found bool, err error) {
 	versions, err := names.Decode(key, record)
 	file, found := names.Standing(versions)
 	if err != nil || !found || !file.IsRegular() {
 		return name, false, err
+	}
+	if f.root != f.index.Root() {
+		if file, err = names.AsNowEncrypted(tree.At(f.index.Root()), file); err != nil {
+			return name, false, err
+		}
 	}
 	name = client.Name{Path: f.path(key), Size: file.Size, Modified: time.Unix(file.ModTime().Unix(), 0).UTC()}
 	return client.EncryptedName(name, file.Encrypted), true, nil
@@ -135,11 +153,15 @@ func (r *Reader) List(ctx context.Context, o client.ListOptions) (*client.Page, 
 	if r.key == nil {
 		return r.client.List(ctx, o)
 	}
-	v, all, err := r.latest(ctx, o.Epoch)
+	o.Delimiter = cmp.Or(o.Delimiter, "/")
+	all, err := r.around(ctx, o.Epoch, o.Prefix, func(groupPrefix string) bool {
+		rest, under := strings.CutPrefix(groupPrefix, o.Prefix)
+		return under && (o.Recursive || !strings.Contains(rest, o.Delimiter))
+	})
 	if err != nil {
 		return nil, err
 	}
-	if o.Epoch, o.Delimiter = v.Epoch, cmp.Or(o.Delimiter, "/"); o.Limit <= 0 {
+	if o.Epoch = all.verdict.Epoch; o.Limit <= 0 {
 		o.Limit = client.DefaultListLimit
 	}
 	for {
@@ -170,7 +192,7 @@ func (r *Reader) page(ctx context.Context, all *folders, o client.ListOptions) (
 	}
 	found, err := r.listAbove(ctx, all, o)
 	for _, name := range published.Names {
-		if hiding, _ := all.of(name.Path); hiding == nil {
+		if all.find(name.Path) == nil {
 			found = append(found, name)
 		}
 	}
@@ -193,6 +215,12 @@ func (r *Reader) listAbove(ctx context.Context, all *folders, o client.ListOptio
 	for prefix, unread := range all.unread {
 		if strings.HasPrefix(prefix, o.Prefix) {
 			return nil, unread
+		}
+	}
+	for _, prefix := range all.unopened {
+		if rest, under := strings.CutPrefix(prefix, o.Prefix); under {
+			name, _, _ := strings.Cut(rest, o.Delimiter)
+			found = append(found, client.Name{Path: o.Prefix + name + o.Delimiter})
 		}
 	}
 	for _, f := range all.all {
@@ -232,7 +260,7 @@ func (r *Reader) listFolder(ctx context.Context, f *folder, o client.ListOptions
 		if record == nil {
 			listed, err = f.hasFile(tree, key)
 		} else {
-			name, listed, err = f.file(key, record)
+			name, listed, err = f.file(tree, key, record)
 		}
 		if listed {
 			found = append(found, name)
@@ -247,7 +275,7 @@ func (r *Reader) listFolder(ctx context.Context, f *folder, o client.ListOptions
 
 func (f *folder) hasFile(tree nametree.Tree, prefix string) (found bool, err error) {
 	err = tree.ScanPrefix(prefix, func(key string, record []byte) (err error) {
-		if _, found, err = f.file(key, record); found {
+		if _, found, err = f.file(tree, key, record); found {
 			return nametree.ErrStop
 		}
 		return err
@@ -257,7 +285,7 @@ func (f *folder) hasFile(tree nametree.Tree, prefix string) (found bool, err err
 
 // View returns the whole names of the private folder that a path is or lies in, and that path as they have it.
 func (r *Reader) View(ctx context.Context, path string) (view names.View, imported string, err error) {
-	v, all, err := r.latest(ctx, 0)
+	all, err := r.around(ctx, 0, path+"/", nil)
 	if err != nil {
 		return view, "", err
 	}
@@ -265,7 +293,7 @@ func (r *Reader) View(ctx context.Context, path string) (view names.View, import
 	if err != nil {
 		return view, "", err
 	} else if f == nil {
-		return view, "", fmt.Errorf("a private folder at %q is %w of epoch %d%s", path, client.ErrNotFound, v.Epoch, all.hint(path))
+		return view, "", fmt.Errorf("a private folder at %q is %w of epoch %d%s", path, client.ErrNotFound, all.verdict.Epoch, all.hint(path))
 	}
-	return names.ViewOf(r.tree(ctx, f)), strings.TrimSuffix(f.key(path+"/"), "/"), nil
+	return names.ViewOfEdition(r.tree(ctx, f), f.index.Root()), strings.TrimSuffix(f.key(path+"/"), "/"), nil
 }

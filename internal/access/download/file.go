@@ -13,7 +13,7 @@ import (
 // wrong. Every byte fetched is also written to progress. Blocks of zeros become holes.
 func Resume(ctx context.Context, r Reader, it Item, file *os.File, progress io.Writer) ([]Share, error) {
 	fetchFrom := func(offset uint64) ([]Share, error) {
-		return Range(ctx, r, it, offset, it.Size-offset, io.MultiWriter(&sparseWriter{file, int64(offset)}, progress))
+		return Range(ctx, r, it, offset, it.Size-offset, io.MultiWriter(Sparse(file, offset), progress))
 	}
 	info, err := file.Stat()
 	if err != nil {

@@ -2,6 +2,7 @@ package download
 
 import (
 	"bytes"
+	"io"
 	"os"
 )
 
@@ -10,7 +11,9 @@ const holeBlock = 4096
 
 var zeroBlock [holeBlock]byte
 
-// A sparseWriter appends to a file that ends at offset. It leaves holes in place of zeros, so a sparse file takes no more room than it did.
+// Sparse returns a writer that appends to a file which ends at offset. It leaves holes in place of zeros, so a sparse file takes no more room than it did.
+func Sparse(file *os.File, offset uint64) io.Writer { return &sparseWriter{file, int64(offset)} }
+
 type sparseWriter struct {
 	file   *os.File
 	offset int64

@@ -47,7 +47,7 @@ type Importing struct {
 	// Private is the group for which the folder is encrypted, and Member the key of one of its members. Without that, the root key is needed.
 	Private string
 	Member  *keys.Secret
-	// EncryptAgain gives a private file a new item even if it has one. Without it, only a file whose item is lost gets one.
+	// EncryptAgain gives a private file a new item even if it has one, unless that is published. Without it, only a file whose item is lost gets one.
 	EncryptAgain bool
 	// Lost, unless nil, returns what tells by a verdict whether an item that the catalog has as stored is lost.
 	Lost func() (func(mesh.ItemID) (bool, error), error)
@@ -250,6 +250,8 @@ type importer struct {
 	private *names.PrivateEdit
 	keys    group.Keys
 	isLost  func(mesh.ItemID) (bool, error) // may be nil
+	// published has the private folder's items whose embargo has ended, if it is to be encrypted again.
+	published map[mesh.ItemID]bool
 	// found has the times of import of the entries that were found.
 	found map[int64]bool
 	// unsigned has the paths that noteUnsigned has reported.

@@ -45,7 +45,11 @@ func (im *importer) mayAdd(e *entry) (bool, error) {
 	if im.takenFolder != "" && strings.HasPrefix(f.Path, im.takenFolder) {
 		return false, nil
 	}
-	if free, err := im.before.IsFreeFor(*f); err != nil {
+	before := im.before
+	if im.private != nil {
+		before = im.private.WithDrops(before)
+	}
+	if free, err := before.IsFreeFor(*f); err != nil {
 		return false, err
 	} else if !free {
 		if f.IsFolder() {

@@ -39,6 +39,11 @@ func (im *importer) runPrivate(ctx context.Context, outer *names.Edit, root stri
 	opener := names.NewOpener(ctx, a, func() ([]group.Keys, error) { return []group.Keys{keys}, nil })
 	return outer.EditPrivate(opener, im.name, keys, guard.Marks(root), how.Anew, func(p *names.PrivateEdit) error {
 		im.private, im.keys = p, keys
+		if how.EncryptAgain {
+			if im.published, err = p.PublishedItems(); err != nil {
+				return err
+			}
+		}
 		interrupted, err := im.scan(ctx, p.Edit, root)
 		if err != nil || how.DryRun {
 			return err
@@ -115,7 +120,7 @@ func (im *importer) keepItem(e *entry, old names.File) (bool, error) {
 		e.dropped = !im.how.BringBack
 		return e.dropped, err
 	}
-	if im.how.EncryptAgain {
+	if im.how.EncryptAgain && !im.published[old.Encrypted.Item] { // anyone has the key of a published one
 		return false, nil
 	}
 	lost := !im.private.IsStored(old)

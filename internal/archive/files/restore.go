@@ -61,6 +61,8 @@ type Restored struct {
 	AttributesLeft archive.Listing[archive.Problem] `json:"attributes_left"`
 	// Deleted are the paths that were left out, since an import found them deleted.
 	Deleted archive.Listing[string] `json:"deleted"`
+	// Dropped are the private files that were left out, since the archive has dropped or withdrawn them.
+	Dropped archive.Listing[string] `json:"dropped"`
 	// Unfinished are the paths that were left out, since only an interrupted or overtaken import has found them.
 	Unfinished archive.Listing[string] `json:"unfinished"`
 	// Unconfirmed are the restored paths that only an early release has imported; see names.View.Unconfirmed.
@@ -378,7 +380,7 @@ func (r *Restorer) note(ctx context.Context, w wanted, err error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if errors.Is(err, ErrItemGone) {
-			r.report.Deleted.Add(w.Path)
+			r.report.Dropped.Add(w.Path)
 			return
 		}
 		list := &r.report.Failed

@@ -19,7 +19,7 @@ import (
 // An ItemReader writes a range of an item, verified, to w.
 type ItemReader func(ctx context.Context, id mesh.ItemID, offset, length uint64, w io.Writer) error
 
-// ErrItemGone is what a member's ItemReader returns for an item that is proved to have been dropped. Its file is left out as deleted.
+// ErrItemGone is what a member's ItemReader returns for an item that is proved to have been dropped. Its file is left out.
 var ErrItemGone = errors.New("its item has been dropped")
 
 // A Meter hears how much work there is, and how much is done, as those of an Archive do.
@@ -57,7 +57,7 @@ func (r *Restorer) decrypt(ctx context.Context, f names.File, part *os.File, pro
 		if err := part.Truncate(int64(from)); err != nil {
 			return err
 		}
-		if err := file.WriteRange(ctx, from, f.Size, io.MultiWriter(io.NewOffsetWriter(part, int64(from)), progress)); err != nil || from == 0 {
+		if err := file.WriteRange(ctx, from, f.Size, io.MultiWriter(download.Sparse(part, from), progress)); err != nil || from == 0 {
 			return err
 		}
 		if id, err := content.Hash(io.NewSectionReader(part, 0, int64(f.Size)), f.Size, nil); err != nil || id == f.ID {

@@ -353,7 +353,7 @@ func (d *drop) remove(concerned []string) error {
 				case concerned && !taken:
 					f.Inventoried, f.Added = f.Inventoried || c.inventoried, f.Added || c.added
 					c.inventoried, c.added = false, false
-				case taken && (!concerned || !c.byID):
+				case taken && (!concerned || !c.byID || f.isIndex()):
 					kept = append(kept, f.dropped(d.Revision()))
 				}
 				if !taken {

@@ -29,6 +29,11 @@ const (
 
 func isPrivateFile(path string) bool { return strings.HasPrefix("/"+slashed.Base(path), filePrefix) }
 
+// isIndex reports whether an entry is that of an index. Even a drop by its ID leaves a record, which keeps its number from being used again.
+func (f File) isIndex() bool {
+	return f.Private && strings.HasPrefix("/"+slashed.Base(f.Path), indexPrefix)
+}
+
 // IsEncryptedEntry reports whether a path in a private folder is named as the entries of its items are.
 func IsEncryptedEntry(path string) bool {
 	return slices.ContainsFunc([]string{filePrefix, packPrefix, indexPrefix}, func(prefix string) bool { return strings.HasPrefix("/"+slashed.Base(path), prefix) })

@@ -40,6 +40,9 @@ func (e *Edit) EditPrivate(o *Opener, folder string, keys group.Keys, sources []
 	if err := cmp.Or(err, e.checkMayBePrivate(folder, keys.Name, len(indexes) > 0)); err != nil {
 		return err
 	}
+	if err := e.addNamesakes(used, folder, keys.Name); err != nil {
+		return err
+	}
 	last, err := o.newest(folder, indexes, []group.Keys{keys}, anew)
 	switch {
 	case err != nil:
@@ -73,6 +76,47 @@ func (e *Edit) EditPrivate(o *Opener, folder string, keys group.Keys, sources []
 	return use(p)
 }
 
+// addNamesakes adds the numbers of the earlier folders that members knew by the same name. An edition's number is never used twice.
+func (e *Edit) addNamesakes(used map[uint64]bool, folder, groupName string) error {
+	for other, m := range e.next.marks() {
+		if other == folder || slashed.Base(other) != slashed.Base(folder) {
+			continue
+		}
+		err := e.View().eachIndex(other, func(x indexEntry) {
+			if x.Dropped || m.Group == groupName { // a folder that was dropped may have gone to another group since
+				used[x.number] = true
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNameIsFree refuses a new folder whose paths, as members see them, could be those of an edition or of published files.
+func (e *Edit) checkNameIsFree(folder, groupName string) error {
+	name := slashed.Base(folder)
+	if _, isEdition := group.CutEdition(name); isEdition {
+		return fmt.Errorf("members would take %q for an edition of another folder; give it another name with --as", name)
+	}
+	return e.next.public.EachFile(publicStore{e.archive}, groupName+"/"+name, func(path string, _ nametree.PublicFile) error {
+		if memberFolder(path) == groupName+"/"+name {
+			return fmt.Errorf("members would see the folder in place of the published %q; give it another name with --as", path)
+		}
+		return nil
+	})
+}
+
+// memberFolder returns the GROUP/FOLDER in which a member's reader would look for a path, or nothing.
+func memberFolder(path string) string {
+	if parts := strings.SplitN(path, "/", 3); len(parts) == 3 {
+		name, _ := group.CutEdition(parts[1])
+		return parts[0] + "/" + name
+	}
+	return ""
+}
+
 // checkMayBePrivate refuses a folder that has other names already, or that members could not tell from another.
 func (e *Edit) checkMayBePrivate(folder, groupName string, inUse bool) error {
 	v, marks := e.View(), e.next.marks()
@@ -86,6 +130,11 @@ func (e *Edit) checkMayBePrivate(folder, groupName string, inUse bool) error {
 		return errors.New("/ cannot be a private folder; give it a name with --as")
 	case inUse && marks[folder].Group != "" && marks[folder].Group != groupName:
 		return fmt.Errorf("%q belongs to group %q; for another group, give it another name with --as", folder, marks[folder].Group)
+	}
+	if !inUse {
+		if err := e.checkNameIsFree(folder, groupName); err != nil {
+			return err
+		}
 	}
 	for other, m := range marks {
 		if other == folder || m.Group != groupName || slashed.Base(other) != slashed.Base(folder) {
@@ -112,6 +161,26 @@ func (e *Edit) checkMayBePrivate(folder, groupName string, inUse bool) error {
 func (p *PrivateEdit) WasDropped(f File) (bool, error) {
 	lives, err := View{paths: p.outer.from.paths}.hasPrivateFile(p.folder, f)
 	return !lives, err
+}
+
+// WithDrops returns a view of the folder's own tree in which the versions whose items have been dropped say so.
+func (p *PrivateEdit) WithDrops(v View) View {
+	v.lives = func(f File) (bool, error) { return View{paths: p.outer.from.paths}.hasPrivateFile(p.folder, f) }
+	return v
+}
+
+// PublishedItems returns the folder's items whose embargo has ended, and that are published now.
+func (p *PrivateEdit) PublishedItems() (items map[mesh.ItemID]bool, err error) {
+	items, public := map[mesh.ItemID]bool{}, p.outer.next.public
+	for name, folder := range public.Published() {
+		if Within(folder, p.folder) {
+			err = cmp.Or(err, public.EachFile(publicStore{p.archive}, name+"/", func(_ string, f nametree.PublicFile) error {
+				items[f.ID] = true
+				return nil
+			}))
+		}
+	}
+	return items, err
 }
 
 // IsStored reports whether the catalog lists a copy or a stripe for the item of one of a file's versions.

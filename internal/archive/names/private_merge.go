@@ -72,7 +72,7 @@ func (p *PrivateEdit) join(other nametree.Tree) error {
 		return ViewOf(other).PathsUnder(p.folder, func(theirs []File) error {
 			f := theirs[0]
 			now, errNow := ours.Versions(f.Path)
-			free, err := ours.IsFreeFor(f)
+			free, err := p.WithDrops(ours).IsFreeFor(f)
 			inBlocked := blocked.has(f, !free)
 			if err := cmp.Or(errNow, err); err != nil || !f.IsCurrent() || f.Deleted != 0 || slices.ContainsFunc(now, f.SameContent) {
 				return err

@@ -191,6 +191,25 @@ func (o *Opener) open(outer View, folder string) (*View, error) {
 // ViewOf returns a View of a private folder's own tree.
 func ViewOf(tree nametree.Tree) View { return View{paths: tree} }
 
+// ViewOfEdition is ViewOf for an edition that may be older than the tree at newest; see AsNowEncrypted.
+func ViewOfEdition(tree nametree.Tree, newest nametree.Ref) View {
+	v := ViewOf(tree)
+	if newest != tree.Root {
+		v.newest = new(tree.At(newest))
+	}
+	return v
+}
+
+// AsNowEncrypted gives a file of an earlier edition the item that a newer tree has for the same bytes.
+// If it has been encrypted again, the edition's own item is dropped.
+func AsNowEncrypted(newest nametree.Tree, f File) (File, error) {
+	versions, err := versionsAt(newest, f.Path)
+	if i := slices.IndexFunc(versions, f.SameContent); i >= 0 && f.IsRegular() {
+		f.Encrypted = versions[i].Encrypted
+	}
+	return f, err
+}
+
 // hasPrivateFile reports whether the item of a file in a private folder still has its entry, which a drop takes away.
 func (v View) hasPrivateFile(folder string, f File) (bool, error) {
 	versions, err := versionsAt(v.paths, folder+filePrefix+f.Encrypted.Item.String())
@@ -246,8 +265,8 @@ func (v View) splicing(visit func([]File) error) func([]File) error {
 	var inside string
 	return func(versions []File) (err error) {
 		switch path := versions[0].Path; {
-		case v.lives != nil:
-			versions, err = v.withDrops(versions)
+		case v.lives != nil || v.newest != nil:
+			versions, err = v.asNow(versions)
 		case v.private == nil:
 		case inside != "" && Within(path, inside) && path != inside:
 			return nil
@@ -260,6 +279,17 @@ func (v View) splicing(visit func([]File) error) func([]File) error {
 		}
 		return visit(versions)
 	}
+}
+
+// asNow applies to the versions of a private file what has happened to their items since its tree was written.
+func (v View) asNow(versions []File) (_ []File, err error) {
+	if v.lives != nil {
+		return v.withDrops(versions)
+	}
+	for i := 0; v.newest != nil && i < len(versions) && err == nil; i++ {
+		versions[i], err = AsNowEncrypted(*v.newest, versions[i])
+	}
+	return versions, err
 }
 
 // withDrops marks the versions of a private file whose items have been dropped. A drop needs no member, so it cannot mark them itself.

@@ -36,17 +36,20 @@ func PublishWith(ctx context.Context, a *archive.Archive, request publication.Re
 	}
 	got = new(Published)
 	return got, Change(ctx, a, func(e *Edit) error {
-		v, err := e.viewToPublish(request.Folder, o)
+		v, private, err := e.viewToPublish(request.Folder, o)
 		if err != nil {
 			return err
 		}
-		next, report, err := e.next.public.Publish(publicStore{a}, e.publicFolder(ctx, v, request.Folder), request)
+		if request.Within = private; private != "" && private != request.Folder { // every working key reads the command
+			request.Name = cmp.Or(request.Name, slashed.Base(request.Folder))
+		}
+		next, report, err := e.next.public.Publish(publicStore{a}, e.publicFolder(ctx, v, request), request)
 		if err != nil {
 			return err
 		}
 		got.Report = report
 		e.setPublic(next)
-		command := "publish " + request.Folder
+		command := "publish " + cmp.Or(private, request.Folder)
 		if request.Name != "" { // a publish under another name must not pass for a repeat of this one
 			command += " --as " + request.Name
 		}
@@ -58,40 +61,67 @@ func PublishWith(ctx context.Context, a *archive.Archive, request publication.Re
 	})
 }
 
-// viewToPublish returns the names that have a folder's files. o is nil unless an embargo is to end.
-func (e *Edit) viewToPublish(folder string, o *Opener) (View, error) {
-	v := e.View()
-	private, err := v.PrivateFolderOf(folder)
+// viewToPublish returns the names that have a folder's files, and the private folder that it lies in. o is nil unless an embargo is to end.
+func (e *Edit) viewToPublish(folder string, o *Opener) (v View, private string, err error) {
+	v = e.View()
+	private, err = v.PrivateFolderOf(folder)
 	switch {
 	case err != nil || private == "" && o == nil:
-		return v, err
+		return v, "", err
 	case private == "":
-		return v, fmt.Errorf("%q is not private, so it has no embargo to end", folder)
+		return v, "", fmt.Errorf("%q is not private, so it has no embargo to end", folder)
 	case o == nil:
-		return v, fmt.Errorf("%q is private; --end-embargo lets anyone read it, which cannot be taken back", folder)
+		return v, "", fmt.Errorf("%q is private; --end-embargo lets anyone read it, which cannot be taken back", folder)
 	}
 	inner, err := o.open(v, private)
 	if err != nil {
-		return v, fmt.Errorf("%q: %w", private, err)
+		return v, "", fmt.Errorf("%q: %w", private, err)
 	}
-	return *inner, nil
+	return *inner, private, nil
 }
 
 // publicFolder returns the entries of a folder that may be published.
-func (e *Edit) publicFolder(ctx context.Context, v View, folder string) publication.Folder {
+func (e *Edit) publicFolder(ctx context.Context, v View, request publication.Request) publication.Folder {
+	folder, name := request.Folder, cmp.Or(request.Name, slashed.Base(request.Folder))
 	prefix := strings.TrimSuffix(folder, "/") + "/"
 	return func(visit func(publication.Entry) error) error {
+		hiding, err := e.foldersHiding(name)
+		if err != nil {
+			return err
+		}
 		var count uint64
 		return v.publishable(folder, func(f File) error {
+			if len(hiding) > 0 && hiding[memberFolder(name+"/"+f.Path[len(prefix):])] {
+				return fmt.Errorf("members of group %q have a private folder at the public path of %q; give another name with --as", name, f.Path)
+			}
 			if f.IsRegular() && !isStored(e.archive, f.Item()) {
 				return fmt.Errorf("no provider holds %q yet, so nobody could read it; run 'auditmesh archive place' first", f.Path)
 			}
 			count++
 			e.archive.Progress(count, 0)
 			file := nametree.PublicFile{ID: f.Item(), Size: f.Size, Modified: f.ModTime(), Encrypted: f.Encrypted}
+			if !f.Encrypted.IsZero() {
+				file.Plain = f.ID
+			}
 			return cmp.Or(ctx.Err(), visit(publication.Entry{Path: f.Path[len(prefix):], Link: f.Link, File: file}))
 		})
 	}
+}
+
+// foldersHiding returns the private folders, as GROUP/FOLDER, that would hide paths of a new public name from their members.
+func (e *Edit) foldersHiding(name string) (map[string]bool, error) {
+	hiding := map[string]bool{}
+	for folder, m := range e.next.marks() {
+		if m.Group != name || e.next.public.Folders[name] != "" {
+			continue
+		}
+		private, err := e.View().PrivateFolderOf(folder)
+		if err != nil {
+			return nil, err
+		}
+		hiding[name+"/"+slashed.Base(folder)] = private == folder
+	}
+	return hiding, nil
 }
 
 // Unpublish takes a public name away. It may be repeated, so that the caller can finish storing the edit.

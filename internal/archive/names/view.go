@@ -24,6 +24,8 @@ type View struct {
 	private *privateViews
 	// lives is nil unless the view is that of one such folder. It reports whether a file's item has not been dropped.
 	lives func(File) (bool, error)
+	// newest is nil unless the view is that of such a folder's earlier edition.
+	newest *nametree.Tree
 }
 
 // Newest stands for the newest snapshot.
@@ -145,10 +147,10 @@ func (v View) Versions(path string) ([]File, error) {
 		return nil, err
 	}
 	versions, err := versionsAt(v.paths, path)
-	if err != nil || v.lives == nil {
-		return versions, err
+	if err != nil {
+		return nil, err
 	}
-	return v.withDrops(versions)
+	return v.asNow(versions)
 }
 
 func versionsAt(paths nametree.Tree, path string) ([]File, error) {

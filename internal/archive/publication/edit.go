@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // A Store keeps the items of the published names until providers hold them.
@@ -33,9 +32,9 @@ type edit struct {
 	bindings []nametree.Binding                    // to add
 }
 
-// withdraw takes a path out, and binds it to the item that it had.
-func (e *edit) withdraw(path string, id mesh.ItemID) error {
-	e.bindings = append(e.bindings, nametree.Bind(path, id))
+// withdraw takes a path out, and binds it to the bytes that it had.
+func (e *edit) withdraw(path string, f nametree.PublicFile) error {
+	e.bindings = append(e.bindings, nametree.Bind(path, f.Content()))
 	return e.put(path, nil)
 }
 
@@ -48,6 +47,19 @@ func (e *edit) scan(prefix string, visit func(path string, f nametree.PublicFile
 		}
 		return visit(path, f)
 	})
+}
+
+// EachFile visits the published files whose paths have a prefix, which has at least a public name and its slash.
+func (s State) EachFile(store Store, prefix string, visit func(path string, f nametree.PublicFile) error) error {
+	if name, _, _ := strings.Cut(prefix, "/"); s.Folders[name] == "" {
+		return nil
+	}
+	log, err := store.OpenLog(s.Packs)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	return (&edit{old: nametree.Tree{Root: s.Root, Read: log.Read, Cache: new(nametree.Cache)}}).scan(prefix, visit)
 }
 
 // edited returns the state that has the given folders, and the tree that change makes. It saves the new items.

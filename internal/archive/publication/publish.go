@@ -14,6 +14,8 @@ import (
 // A Request asks to publish an imported folder.
 type Request struct {
 	Folder string // an absolute path
+	// Within is the private folder that Folder is or lies in, if there is one. The state keeps only that, since the names inside it are closed.
+	Within string
 	// Name begins the public paths. The default is the folder's own name.
 	Name string
 	// Withdraw allows taking out the published paths that the folder no longer has.
@@ -75,12 +77,13 @@ func (s State) Publish(store Store, folder Folder, request Request) (State, Repo
 	if strings.ContainsAny(name, "/\x00") || name == "." || name == ".." {
 		return s, Report{}, fmt.Errorf("%q cannot be a public name, which must be like that of one folder; give another with --as", name)
 	}
-	if other := s.Folders[name]; other != "" && other != request.Folder {
+	recorded := cmp.Or(request.Within, request.Folder)
+	if other := s.Folders[name]; other != "" && other != request.Folder && other != recorded {
 		return s, Report{}, fmt.Errorf("%q is published as %q already; unpublish that, or give another name with --as", other, name)
 	}
 	p := &publishing{request: request, report: Report{Name: name}, refusal: Refusal{Edition: s.nextEdition(name)}}
 	_, p.usedBefore = s.Folders[name]
-	next, err := s.edited(store, s.with(name, request.Folder), func(e *edit) error {
+	next, err := s.edited(store, s.with(name, recorded), func(e *edit) error {
 		p.edit = e
 		return p.run(folder)
 	})
@@ -168,7 +171,7 @@ func (p *publishing) add(is record) error {
 		switch {
 		case err != nil:
 			return err
-		case bound && id != is.file.ID:
+		case bound && !is.file.Has(id):
 			p.refusal.Changed.Add(is.path)
 		case !bound && p.closed:
 			p.refusal.Doubted.Add(is.path)
@@ -180,10 +183,10 @@ func (p *publishing) add(is record) error {
 
 // keep handles a path that is published now, and that the folder still has.
 func (p *publishing) keep(was nametree.PublicFile, is record) error {
-	if was.ID != is.file.ID {
+	if !is.file.Has(was.Content()) {
 		p.refusal.Changed.Add(is.path)
 	}
-	if was.Size == is.file.Size && was.Modified.Unix() == is.file.Modified.Unix() {
+	if was.ID == is.file.ID && was.Plain == is.file.Plain && was.Size == is.file.Size && was.Modified.Unix() == is.file.Modified.Unix() {
 		return nil
 	}
 	p.report.Changed++
@@ -196,5 +199,5 @@ func (p *publishing) missing(was record) error {
 		p.refusal.Missing.Add(was.path)
 	}
 	p.report.Changed++
-	return p.withdraw(was.path, was.file.ID)
+	return p.withdraw(was.path, was.file)
 }

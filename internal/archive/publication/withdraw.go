@@ -21,7 +21,7 @@ func (s State) Unpublish(store Store, name string) (next State, withdrawn uint64
 	next, err = s.edited(store, s.with(name, ""), func(e *edit) error {
 		return e.scan(name+"/", func(path string, f nametree.PublicFile) error {
 			withdrawn++
-			return e.withdraw(path, f.ID)
+			return e.withdraw(path, f)
 		})
 	})
 	return next, withdrawn, err
@@ -55,7 +55,7 @@ func (s State) Withdraw(store Store, d Drop) (State, error) {
 				if stays, err := d.keepsLink(e, name, concerned[name], inFolder, f.ID); err != nil || stays {
 					return err
 				}
-				return e.withdraw(path, f.ID)
+				return e.withdraw(path, f)
 			})
 			if err != nil {
 				return err
@@ -114,7 +114,7 @@ func (s State) AfterLoss(store Store, readable bool) (State, error) {
 	return s.edited(store, folders, func(e *edit) error {
 		for _, name := range inPathOrder(folders) {
 			e.bindings = append(e.bindings, closing(name))
-			if err := e.scan(name+"/", func(path string, f nametree.PublicFile) error { return e.withdraw(path, f.ID) }); err != nil {
+			if err := e.scan(name+"/", func(path string, f nametree.PublicFile) error { return e.withdraw(path, f) }); err != nil {
 				return err
 			}
 		}

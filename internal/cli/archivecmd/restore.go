@@ -82,6 +82,9 @@ names the folder as GROUP/FOLDER, as 'auditmesh ls' lists it.`,
 				if got.Deleted.Count > 0 {
 					fmt.Fprintf(w, "Left out %d paths, such as %q, that were deleted before the last import; --deleted restores them too.\n", got.Deleted.Count, got.Deleted.First[0])
 				}
+				if got.Dropped.Count > 0 {
+					fmt.Fprintf(w, "Left out %d files, such as %q, that the archive has dropped or withdrawn.\n", got.Dropped.Count, got.Dropped.First[0])
+				}
 				if got.Unfinished.Count > 0 {
 					fmt.Fprintf(w, "Left out %d paths, such as %q, that only an interrupted or overtaken import has found; --deleted restores those that were placed.\n", got.Unfinished.Count, got.Unfinished.First[0])
 				}

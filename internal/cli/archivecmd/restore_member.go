@@ -45,7 +45,10 @@ func restoreAsMember(cmd *cobra.Command, reach connect.Flags, flag connect.Membe
 	if _, err := reach.Choose(cmd, c); err != nil { // which warns of a late verdict
 		return nil, err
 	}
-	view, imported, err := member.NewReader(c, key).View(cmd.Context(), path.Clean("/" + folder)[1:])
+	var behind error
+	reader := member.NewReader(c, key)
+	reader.Warn = func(why error) { behind = why }
+	view, imported, err := reader.View(cmd.Context(), path.Clean("/" + folder)[1:])
 	if err != nil {
 		return nil, connect.AsAnswer(err)
 	}
@@ -57,5 +60,9 @@ func restoreAsMember(cmd *cobra.Command, reach connect.Flags, flag connect.Membe
 		return err
 	}
 	progress := display.NewWorkProgress(cmd)
-	return files.RestorePrivate(cmd.Context(), view, read, imported, target, how, files.Meter{Expect: progress.Expect, Progress: progress.Report})
+	got, err := files.RestorePrivate(cmd.Context(), view, read, imported, target, how, files.Meter{Expect: progress.Expect, Progress: progress.Report})
+	if behind != nil {
+		got.Failed.Add(archive.Problem{What: folder, Why: behind.Error()})
+	}
+	return got, err
 }

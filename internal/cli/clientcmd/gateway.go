@@ -91,7 +91,7 @@ func (f *gatewayFlags) serve(cmd *cobra.Command, _ []string) error {
 	}
 	defer c.Close()
 	names := member.NewReader(c, key)
-	names.ByEdition = true
+	names.ByEdition, names.Warn = true, func(why error) { log.Warn("a private folder is behind", "why", why) }
 	source := gateway.NewDecrypting(gateway.NewMesh(c), names)
 	g := gateway.New(gateway.Config{Source: source, CacheBytes: int64(min(f.cache, math.MaxInt64)), Hosts: f.hosts, Log: log})
 

@@ -63,7 +63,7 @@ The exit code is 3 if the item or published path is not listed, or if no holder 
 	cmd.Flags().Var(&f.length, "length", "read at most this much (default: to the end)")
 	archivecmd.AddFolderFlag(cmd.Flags(), &f.folder)
 	cmd.Flags().BoolVar(&f.stale, "stale", false, "look up a PATH even if the archive's folder is out of date")
-	cmd.Flags().BoolVar(&f.published, "published", false, "look up a PATH in the published names, even where the archive's folder is")
+	cmd.Flags().BoolVar(&f.published, "published", false, "look up a PATH only in the published names, even where the archive's folder is")
 	f.member.Add(cmd)
 	return f.mesh.Flags.Add(cmd)
 }

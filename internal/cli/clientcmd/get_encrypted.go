@@ -9,21 +9,32 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/cli/archivecmd"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/streams"
 	"github.com/auditmesh/auditmesh/internal/member"
 )
 
 // lookUpName returns the file at a published path, or at one of the member's.
 func (f *getFlags) lookUpName(cmd *cobra.Command, c *client.Client, path string) (*client.Name, error) {
-	key, err := f.member.Load()
-	if err != nil {
-		return nil, err
+	lookUp := c.Lookup
+	if !f.published {
+		key, err := f.member.Load()
+		if err != nil {
+			return nil, err
+		}
+		lookUp = newMemberReader(cmd, c, key).Lookup
 	}
-	name, err := member.NewReader(c, key).Lookup(cmd.Context(), publicPath(path))
+	name, err := lookUp(cmd.Context(), publicPath(path))
 	if err == nil && name.Encrypted != nil {
 		f.encrypted = name
 	}
 	return name, err
+}
+
+func newMemberReader(cmd *cobra.Command, c *client.Client, key *client.Key) *member.Reader {
+	reader := member.NewReader(c, key)
+	reader.Warn = func(why error) { cmd.PrintErrln("warning:", display.Printable(why.Error())) }
+	return reader
 }
 
 // lookUpImported returns the item of an imported file, which may be private.

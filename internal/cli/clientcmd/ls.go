@@ -14,7 +14,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/gateway"
-	"github.com/auditmesh/auditmesh/internal/member"
 )
 
 // NewLsCommand returns the command 'auditmesh ls'.
@@ -47,7 +46,7 @@ The exit code is 3 if nothing is published under FOLDER.`,
 			if folder := publicPath(append(args, "")[0]); folder != "" {
 				how.Prefix = folder + "/"
 			}
-			reader := member.NewReader(c, key)
+			reader := newMemberReader(cmd, c, key)
 			page, err := reader.List(cmd.Context(), how)
 			if err != nil {
 				return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
@@ -104,7 +105,7 @@ func WriteOutput(cmd *cobra.Command, path string, write func(io.Writer) error) e
 		})
 	}
 	begun := false
-	err = durable.Replace(o.Path, 0o666, func(file *os.File) error { begun = true; return write(file) })
+	err = durable.Replace(o.Path, 0o666, func(file *os.File) error { begun = true; return write(download.Sparse(file, 0)) })
 	if err != nil && !begun {
 		return CannotWrite(path, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"path"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
@@ -38,6 +39,18 @@ var indexFields = wire.NewSchema("index of a private folder")
 
 // Name returns what members call the folder.
 func (x Index) Name() string { return path.Base(x.Folder) }
+
+// EditionMark stands between a folder's name and the number of an edition.
+const EditionMark = "@"
+
+// CutEdition returns a name without the mark and number of an edition at its end, and reports whether it has them.
+func CutEdition(name string) (folder string, found bool) {
+	before := strings.TrimRight(name, "0123456789")
+	if folder, found = strings.CutSuffix(before, EditionMark); found && before != name {
+		return folder, true
+	}
+	return name, false
+}
 
 // Root returns the tree of the present names, which is empty in the zero Index.
 func (x Index) Root() nametree.Ref {

@@ -9,7 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// A Binding records which item a withdrawn path had. It is kept in the published tree, under a hash of
+// A Binding records which bytes a withdrawn path had; see PublicFile.Content. It is kept in the published tree, under a hash of
 // the path, so only someone who knows the path can find it.
 type Binding struct {
 	pathHash [16]byte

@@ -1,6 +1,7 @@
 package nametree
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -49,12 +50,23 @@ type PublicFile struct {
 	Modified time.Time // in whole seconds
 	// Encrypted is not zero for a file whose embargo has ended. Its item is ID, and Size is that of the plain bytes.
 	Encrypted encrypted.Ref
+	// Plain is the ID of such a file's plain bytes, which stays if they are encrypted again. The sixth release did not publish it.
+	Plain mesh.ItemID
 }
+
+// Content returns the ID that stands for the file's bytes, and to which its path is bound.
+func (f PublicFile) Content() mesh.ItemID { return cmp.Or(f.Plain, f.ID) }
+
+// Has reports whether the file has the bytes for which another's Content stands.
+func (f PublicFile) Has(content mesh.ItemID) bool { return content == f.ID || content == f.Content() }
 
 // The tagged fields that end a published file's value, if it has any.
 var (
 	publicFields = wire.NewSchema("published file")
 	keyField     = wire.Required(publicFields, 1, "key of an encrypted file", encrypted.Ref.Write, encrypted.ReadRef)
+	plainField   = wire.Optional(publicFields, 2, "ID of the plain bytes",
+		func(id mesh.ItemID, w *wire.Writer) { w.Fixed(id[:]) },
+		func(r *wire.Reader) (id mesh.ItemID) { r.Fixed(id[:]); return id })
 )
 
 // Encode returns the file's value in the tree.
@@ -66,6 +78,9 @@ func (f PublicFile) Encode() []byte {
 	if !f.Encrypted.IsZero() {
 		var fields wire.Fields
 		keyField.Set(&fields, f.Encrypted)
+		if f.Plain != (mesh.ItemID{}) {
+			plainField.Set(&fields, f.Plain)
+		}
 		fields.Write(&w)
 	}
 	return w.Buf
@@ -78,7 +93,9 @@ func DecodePublicFile(value []byte) (f PublicFile, err error) {
 	f.Size = r.UintUpTo(catalog.MaxItemSize)
 	f.Modified = time.Unix(int64(r.Uint()), 0).UTC()
 	if r.Left() > 0 {
-		f.Encrypted, _ = keyField.Get(publicFields.Read(r))
+		fields := publicFields.Read(r)
+		f.Encrypted, _ = keyField.Get(fields)
+		f.Plain, _ = plainField.Get(fields)
 	}
 	if !f.Encrypted.IsZero() && f.Encrypted.Item != f.ID {
 		r.Failf("its key is for another item")
