@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"strings"
 	"testing"
@@ -61,6 +62,12 @@ func TestListsAsToolsWriteThemPassOnlyTheRightBytes(t *testing.T) {
 		"from outside":      "{sha256 one}  d/a.txt\r{sha256 two}\t/staging/d/sub/Müller, 50%.txt \r",
 		"from a Mac":        "SHA256 (a.txt) = {sha256 one}\nSHA2-512(sub/Mu\u0308ller, 50%.txt)= {sha512 two}\n",
 		"B3SUMS":            "{blake3 one}  a.txt\n{blake3 two}  sub/Müller, 50%.txt\n",
+		"with --zero":       "{sha256 one}  a.txt\x00{sha256 two}  sub/Müller, 50%.txt\x00",
+		"another machine's": "Algorithm,Hash,Path\nMD5,{MD5 one},C:\\Users\\ann\\d\\a.txt\nMD5,{MD5 two},\"/home/ann/d/sub/Müller, 50%.txt\"\n",
+		"both spellings":    "{md5 one}  a.txt\n{md5 two}  sub/Müller, 50%.txt\n{md5 two}  sub/Mu\u0308ller, 50%.txt\n",
+		"DROID":             "FILE_PATH,TYPE,MD5_HASH\n/in/d/sub,Folder,\n/in/d/a.txt,File,{md5 one}\n\"/in/d/sub/Müller, 50%.txt\",File,{md5 two}\n",
+		"hashdeep":          "%%%% HASHDEEP-1.0\n%%%% size,md5,filename\n## $ hashdeep -r d\n##\n3,{md5 one},d/a.txt\n3,{md5 two},\"d/sub/Müller, 50%.txt\"\n",
+		"a long title":      "path,MD5 hash value\na.txt,{md5 one}\n\"sub/Müller, 50%.txt\",{md5 two}\n",
 		"from Windows":      utf16,
 		"a spreadsheet":     "\ufeffDeposit 114\n\nFile name;Size;MD5 checksum;SHA-256\na.txt;3;{md5 one};\n;;;\nsub/Müller, 50%.txt;3;{md5 two};{sha256 two}\n",
 		"PowerShell":        "#TYPE FileHashInfo\r\n\"Algorithm\",\"Hash\",\"Path\"\r\n\"SHA256\",\"{SHA256 one}\",\"a.txt\"\r\n\"MD5\",\"{MD5 two}\",\"sub\\Müller, 50%.txt\"\r\n",
@@ -82,6 +89,23 @@ func TestAnEscapedNameIsReadAsSha256sumMeansIt(t *testing.T) {
 	m, err := readList("SUMS", withSums(`\{sha256 one}  back\\slash\nand line`))
 	if err = errors.Join(err, verify(m, map[string]string{"back\\slash\nand line": "one"})); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestANameThatCanBeReadInTwoWaysIsReadAsTheListMeansIt(t *testing.T) {
+	files := map[string]string{"README": "one", "d/README": "two", "Icon\r": "one"}
+	has := func(path string) bool { return files[path] != "" || path == "d" }
+	for _, text := range []string{
+		"{md5 one}  README\n{md5 two}  d/README\n{md5 one}  Icon\r\n",
+		"{md5 one}  d/README\n{md5 two}  d/d/README\n{md5 one}  d/Icon\r\n",
+	} {
+		m, err := List{Name: "SUMS", Folder: "/staging/d", Has: has}.Read(strings.NewReader(withSums(text)))
+		if err == nil {
+			err = verify(m, files)
+		}
+		if err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
 	}
 }
 
@@ -145,6 +169,18 @@ func TestABagIsValidAsItsRFCSays(t *testing.T) {
 		{map[string]string{"data/a.txt": "", "fetch.txt": "https://example.org/a 3 data/a.txt"}, "missing [\"data/a.txt\"]"},
 		{map[string]string{"data/a.txt": "", "data/ü 50%\n": ""}, "no folder data"},
 		{map[string]string{"bag-info.txt": "Payload-Oxum: 7.2"}, "7 bytes in 2 files, and it has 6 in 2"},
+		{map[string]string{"fetch.txt": "https://example.org/a - data/a.txt"}, ""},
+		{map[string]string{"fetch.txt": "https://example.org/b 3 data/never"}, "fetch.txt: line 1: \"data/never\" is part of the payload"},
+		{map[string]string{"fetch.txt": "https://example.org/b 3 data/../../x"}, "not the path of a file in data/"},
+		{map[string]string{"fetch.txt": "https://example.org/b 3 ~/x"}, "not the path of a file in data/"},
+		{map[string]string{"fetch.txt": "data/a.txt"}, "not a URL, a length and a path"},
+		{map[string]string{"bagit.txt": "BagIt-Version: 0.95\nTag-File-Character-Encoding: UTF-8", "package-info.txt": "Payload-Oxum: 25.5"}, "package-info.txt says"},
+		{map[string]string{"bagit.txt": "\ufeff" + old}, "byte-order mark"},
+		{map[string]string{"bagit.txt": "BagIt-Version : 1.0\nTag-File-Character-Encoding : UTF-8"}, "blank before its colon"},
+		{map[string]string{"manifest-md5.txt": "{md5 one} data/a.txt\n{md5 one} data/a.txt\n{md5 two} data/ü 50%25%0A"}, "listed twice"},
+		{map[string]string{"manifest-md5.txt": "{md5 one} data/a.txt\n{md5 two} data/u\u0308 50%25%0A\n{md5 two} data/ü 50%25%0A"}, ""},
+		{map[string]string{"manifest-md5.txt": "{md5 one} data/a.txt\n{md5 one} data/u\u0308 50%25%0A\n{md5 two} data/ü 50%25%0A"}, "missing"},
+		{map[string]string{"bag-info.txt": "Note: " + strings.Repeat("word ", 20_000)}, ""},
 		{map[string]string{"bag-info.txt": "Payload-Oxum: many"}, "bag-info.txt"},
 		{map[string]string{"bagit.txt": ""}, "no bagit.txt"},
 		{map[string]string{"bagit.txt": "BagIt-Version: 2.0\nTag-File-Character-Encoding: UTF-8"}, "BagIt-Version"},
@@ -153,6 +189,16 @@ func TestABagIsValidAsItsRFCSays(t *testing.T) {
 		if err := checkBag(c.edits); (err == nil) != (c.fault == "") || err != nil && !strings.Contains(err.Error(), c.fault) {
 			t.Errorf("%q gives %v, want %q", c.edits, err, c.fault)
 		}
+	}
+}
+
+func TestABagWhosePayloadIsOnlyALinkIsRefused(t *testing.T) {
+	_, err := ReadBag(fstest.MapFS{
+		"bagit.txt": {Data: []byte("BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n")}, "manifest-md5.txt": {},
+		"data": {Data: []byte("elsewhere"), Mode: fs.ModeSymlink}, "elsewhere/scan": {},
+	})
+	if err == nil {
+		t.Error("it is taken")
 	}
 }
 

@@ -7,13 +7,14 @@ import (
 	"io"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
-// maxLine bounds a line of a manifest.
-const maxLine = 64 << 10
+// maxLine bounds a line of a manifest, or of a bag's other tag files.
+const maxLine = 16 << 20
 
 // A List says where a list of checksums is, and which folder it is for.
 type List struct {
@@ -39,20 +40,17 @@ func (l List) Read(from io.Reader) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", l.Name, err)
 	}
-	m := newManifest()
+	var listed []string
+	_ = l.each(string(text), func(name string, _ checksum) error { listed = append(listed, name); return nil }) // the second pass reports its faults
+	m, starts := newManifest(), l.starts(listed)
 	m.needsChecksum = func(name string) bool { return name != l.Own }
-	add := func(name string, sum checksum) error {
+	err = l.each(string(text), func(name string, sum checksum) error {
 		sum.from = path.Base(l.Name)
-		if name = l.resolve(name); name == l.Own { // a list that the shell began before the command ran cannot have its own checksum
+		if name, _ = l.resolve(name, starts); name == l.Own { // a list that the shell began before the command ran cannot have its own checksum
 			return nil
 		}
 		return m.add(name, sum)
-	}
-	if table := findTable(string(text)); table != nil {
-		err = table.read(l.algorithmByName(), add)
-	} else {
-		err = eachLine(strings.NewReader(string(text)), func(line string) error { return l.readLine(line, add) })
-	}
+	})
 	if err == nil && m.Len() == 0 {
 		err = errors.New("it has no checksums")
 	}
@@ -60,6 +58,18 @@ func (l List) Read(from io.Reader) (*Manifest, error) {
 		return nil, fmt.Errorf("%s: %w", l.Name, err)
 	}
 	return m, nil
+}
+
+// each visits the list's checksums, each with its path as the list spells it.
+func (l List) each(text string, visit func(string, checksum) error) error {
+	if name := strings.ToLower(path.Base(l.Name)); strings.Contains(name, "b2sum") || strings.Contains(name, "blake2") {
+		return fmt.Errorf("by its name it has checksums of BLAKE2; this program knows %s", knownAlgorithms)
+	}
+	if table := findTable(text); table != nil {
+		return table.read(l.algorithmByName(), visit)
+	}
+	text = strings.ReplaceAll(text, "\x00", "\n") // as 'sha256sum --zero' ends a line
+	return eachLine(strings.NewReader(text), func(line string) error { return l.readLine(line, visit) })
 }
 
 func (l List) readLine(line string, add func(string, checksum) error) error {
@@ -96,18 +106,44 @@ func (l List) algorithmByName() *algorithm {
 	return nil
 }
 
-// resolve returns the path inside the folder that a line means. That is the line's own if the folder has it. Otherwise the
-// list may have been made on Windows, or outside the folder, or have stray blanks. A wrong guess can only fail the check.
-func (l List) resolve(name string) string {
-	for _, spelling := range []string{name, strings.TrimSpace(name), strings.ReplaceAll(strings.TrimSpace(name), `\`, "/")} {
+// starts returns what may come before a path inside the folder, the likeliest first. If the folder holds one of its
+// own name, a line can be read in two ways. The list was then made above the folder if more of its lines fit that.
+func (l List) starts(listed []string) []string {
+	above, fitBetter := path.Base(l.Folder)+"/", 0
+	for i := 0; i < len(listed) && l.Has(path.Base(l.Folder)); i++ {
+		_, fromAbove := l.resolve(listed[i], []string{above})
+		if _, fromInside := l.resolve(listed[i], []string{""}); fromAbove && !fromInside {
+			fitBetter++
+		} else if fromInside && !fromAbove {
+			fitBetter--
+		}
+	}
+	if fitBetter > 0 {
+		return []string{above, l.Folder + "/", ""}
+	}
+	return []string{"", l.Folder + "/", above}
+}
+
+// elsewhere matches the start of an absolute path, also on Windows.
+var elsewhere = regexp.MustCompile(`^(/|[A-Za-z]:/)`)
+
+// resolve returns the path inside the folder that a line means, and reports whether the folder has it. The list may have been made
+// on Windows, outside the folder or on another machine, or have stray blanks. A name's last carriage return, which macOS gives
+// to a folder's icon, looks like a part of the line's end. A wrong guess can only fail the check.
+func (l List) resolve(name string, starts []string) (inside string, found bool) {
+	for _, spelling := range []string{name, strings.TrimSpace(name), strings.ReplaceAll(strings.TrimSpace(name), `\`, "/"), name + "\r"} {
 		spelling = path.Clean(spelling)
-		for _, start := range []string{"", l.Folder + "/", path.Base(l.Folder) + "/"} {
+		starts, folder := slices.Clip(starts), "/"+path.Base(l.Folder)+"/"
+		if before, _, has := strings.Cut(spelling, folder); has && elsewhere.MatchString(spelling) {
+			starts = append(starts, before+folder)
+		}
+		for _, start := range starts {
 			if inside, has := strings.CutPrefix(spelling, start); has && !path.IsAbs(inside) && !strings.HasPrefix(inside, "../") && l.Has(inside) {
-				return inside
+				return inside, true
 			}
 		}
 	}
-	return strings.TrimPrefix(name, l.Folder+"/")
+	return strings.TrimPrefix(name, l.Folder+"/"), false
 }
 
 // eachLine visits the lines that are not blank. They may end in LF, CR or both. An error gets its line's number.

@@ -2,6 +2,7 @@ package checksums
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,8 +21,9 @@ type Manifest struct {
 	composed map[string]string
 	// needsChecksum reports whether a file may not be left out.
 	needsChecksum func(path string) bool
-	// oxum is nil unless a bag states the size of its payload.
-	oxum *oxum
+	// oxum is nil unless a bag states the size of its payload, in the file oxumFrom.
+	oxum     *oxum
+	oxumFrom string
 
 	mu sync.Mutex
 }
@@ -69,16 +71,19 @@ func (m *Manifest) AllowUnlisted() { m.needsChecksum = func(string) bool { retur
 // NeedsChecksum reports whether the manifest should list a path.
 func (m *Manifest) NeedsChecksum(name string) bool { return m.needsChecksum(name) }
 
+// spellings returns the entries of a path as it is spelled, and with its accents spelled otherwise. Any may be nil.
+func (m *Manifest) spellings(name string) []*entry {
+	composed := norm.NFC.String(name)
+	return []*entry{m.entries[name], m.entries[composed], m.entries[m.composed[composed]]}
+}
+
+func (m *Manifest) find(name string) *entry { return cmp.Or(m.spellings(name)...) }
+
 // Check returns the check for the file of so many bytes at a path, or ErrUnlisted. It may be called again for the same file.
 func (m *Manifest) Check(name string, size uint64) (*Check, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	e := m.entries[name]
-	for _, spelling := range []string{norm.NFC.String(name), m.composed[norm.NFC.String(name)]} {
-		if e == nil {
-			e = m.entries[spelling]
-		}
-	}
+	e := m.find(name)
 	switch {
 	case e == nil && m.needsChecksum(name):
 		return nil, ErrUnlisted
@@ -91,9 +96,19 @@ func (m *Manifest) Check(name string, size uint64) (*Check, error) {
 	return newCheck(e), nil
 }
 
-// Missing returns, in order, the listed paths for which Check has not been called.
+// Missing returns, in order, the listed paths for which Check has not been called. A file may be listed
+// in two spellings of its accents, if both have the same checksums.
 func (m *Manifest) Missing() []string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.entries)), func(name string) bool { return m.entries[name].foundAs != "" })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.entries)), func(name string) bool {
+		return slices.ContainsFunc(m.spellings(name), func(e *entry) bool { return e != nil && e.foundAs != "" && e.covers(m.entries[name]) })
+	})
+}
+
+// covers reports whether an entry has each checksum of another.
+func (e *entry) covers(other *entry) bool {
+	return !slices.ContainsFunc(other.sums, func(wanted checksum) bool {
+		return !slices.ContainsFunc(e.sums, func(sum checksum) bool { return sum.algorithm == wanted.algorithm && bytes.Equal(sum.sum, wanted.sum) })
+	})
 }

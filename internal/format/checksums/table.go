@@ -24,7 +24,9 @@ type table struct {
 	path    int
 	// algorithm is the column that names each row's, as PowerShell writes one, or -1.
 	algorithm int
-	sums      []sumColumn
+	// kind is the column in which DROID says that a row is a folder's, or -1.
+	kind int
+	sums []sumColumn
 }
 
 // A sumColumn has checksums. Its algorithm is nil unless its name gives one.
@@ -51,7 +53,9 @@ func findTable(text string) *table {
 			rows.Comma, rows.FieldsPerRecord, rows.TrimLeadingSpace = separator, -1, separator != '\t'
 			if header, err := rows.Read(); err == nil && strings.TrimSpace(line) != "" {
 				if t := tableWith(header); t != nil {
-					t.rows, t.skipped = rows, skipped
+					if t.rows, t.skipped = rows, skipped; strings.HasPrefix(line, "%%%% ") { // hashdeep's header, which comments follow
+						rows.Comment = '#'
+					}
 					return t
 				}
 			}
@@ -66,7 +70,7 @@ func tableWith(header []string) *table {
 	for i, name := range header {
 		header[i] = plainWord(name)
 		word := header[i]
-		for _, filler := range []string{"checksum", "sum", "hash", "digest"} {
+		for _, filler := range []string{"value", "checksum", "sum", "hash", "digest"} {
 			word = strings.TrimSuffix(strings.TrimPrefix(word, filler), filler)
 		}
 		if a := algorithmNamed(word); a != nil || slices.Contains(checksumColumns, header[i]) {
@@ -78,7 +82,7 @@ func tableWith(header []string) *table {
 			t.path = slices.Index(header, name)
 		}
 	}
-	if t.algorithm = slices.Index(header, "algorithm"); t.path < 0 || len(t.sums) == 0 {
+	if t.algorithm, t.kind = slices.Index(header, "algorithm"), slices.Index(header, "type"); t.path < 0 || len(t.sums) == 0 {
 		return nil
 	}
 	return t
@@ -109,7 +113,7 @@ func (t *table) readRow(row []string, usual *algorithm, add func(string, checksu
 		}
 		return row[i]
 	}
-	if strings.TrimSpace(strings.Join(row, "")) == "" {
+	if strings.TrimSpace(strings.Join(row, "")) == "" || cell(t.kind) == "Folder" {
 		return nil
 	}
 	if name := strings.TrimSpace(cell(t.algorithm)); name != "" {
