@@ -19,7 +19,7 @@ func TestAPrivateImportMarksItsFolderHoweverEarlyItFails(t *testing.T) {
 	for name, c := range map[string]struct {
 		code int
 		flag string
-	}{"typo": {exit.Failure, "--member-key=absent.key"}, "usage": {exit.Usage, "--allow-unlisted"}} {
+	}{"typo": {exit.Failure, "--member-key=absent.key"}, "usage": {exit.Usage, "--allow-unlisted"}, "flag": {exit.Usage, "--membr-key"}} {
 		f.Write(name+"/patients", []byte(name))
 		inArchive(f, c.code, "", "import", f.DataPath(name), "--private", "trial", c.flag)
 	}

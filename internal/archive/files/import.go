@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/checksums"
 	"github.com/auditmesh/auditmesh/internal/format/group"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
@@ -388,7 +389,9 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 		im.note(&im.report.AttributesLeft, f.Path, f.AttributesLeft)
 	}
 	if f.IsRegular() {
-		keepChecksums(f, e.old)
+		if keepChecksums(f, e.old); im.private == nil {
+			f.SearchVersion = intake.Version
+		}
 		if lists, err = im.noteItem(e); err != nil {
 			return err
 		}
@@ -405,7 +408,7 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 		if f.IsRegular() && !f.Linked && !last.Linked { // a device's number may change at a reboot, which is no reason to record every file again
 			last.Device = f.Device
 		}
-		if *f == last && len(superseded) == 1 && !lists && f.Revision > 0 && !im.searchedInPart(last) {
+		if *f == last && len(superseded) == 1 && !lists && f.Revision > 0 {
 			return nil
 		}
 	}
@@ -484,8 +487,13 @@ func (im *importer) pair(ctx context.Context, files lister, entries chan<- *entr
 			e.gone = slices.DeleteFunc(names.Current(old), func(f names.File) bool { return !im.walk.wasDeleted(f, around) })
 		case !found[0].IsRegular():
 			e.found = &found[0]
-		case im.manifest == nil && im.private == nil && !slices.ContainsFunc(old, im.searchedInPart) && recall(old, &found[0]):
-			e.found = im.count(&found[0])
+		case im.manifest == nil && im.private == nil && recall(old, &found[0]):
+			if e.found = &found[0]; searchedInPart(old, e.found.ID) {
+				e.hashing.Add(1)
+				hashers.Go(func() error { defer e.hashing.Done(); e.failure = im.searchAgain(ctx, e); return nil })
+			} else {
+				im.count(e.found)
+			}
 		default:
 			e.found, e.read = &found[0], true
 			e.hashing.Add(1)

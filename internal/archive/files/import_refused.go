@@ -1,13 +1,12 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path"
 	"slices"
-	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/intake"
@@ -46,11 +45,36 @@ func (im *importer) reportFailure(e *entry) (skipped bool, err error) {
 	return skipped, nil
 }
 
-// searchedInPart reports whether an earlier release may have missed a key in a current version. A record does not say
-// for which formats its file was searched. So such a file is read again, and recorded anew unless it is refused.
-func (im *importer) searchedInPart(f names.File) bool {
-	extension := path.Ext(f.Path)
-	return (strings.EqualFold(extension, ".7z") || strings.EqualFold(extension, ".lz4")) && f.IsRegular() && !f.Earlier && im.before.IsConverted(f)
+// searchedInPart reports whether an earlier release may have missed a key in the bytes that were recalled for a file.
+func searchedInPart(versions []names.File, id mesh.ItemID) (inPart bool) {
+	for _, f := range versions {
+		if f.ID == id && f.IsCurrent() {
+			if f.SearchVersion >= intake.Version {
+				return false
+			}
+			inPart = true
+		}
+	}
+	return inPart
+}
+
+// searchAgain reads such a file if its start makes that worth while. Unless it is refused, it is then recorded anew, so this happens once.
+func (im *importer) searchAgain(ctx context.Context, e *entry) error {
+	start, err := readStart(onDisk(*e.found), intake.StartBytes)
+	if err != nil || intake.IsWorthSearchingAgain(start, e.found.Size) {
+		return im.read(ctx, e)
+	}
+	im.count(e.found)
+	return nil
+}
+
+func readStart(path string, length int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, length))
 }
 
 // isOnlySecret reports whether a file is a key file, or one that opens an archive's names, and does not just contain one.
@@ -58,12 +82,7 @@ func isOnlySecret(path string) bool {
 	if keys.IsFile(path) {
 		return true
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	start, err := io.ReadAll(io.LimitReader(file, 2*keys.SeedSpan))
+	start, err := readStart(path, 2*keys.SeedSpan)
 	return err == nil && intake.OpensNames(start)
 }
 

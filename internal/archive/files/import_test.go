@@ -24,7 +24,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
@@ -126,7 +125,7 @@ func importedByAnEarlierRelease(t *testing.T, name string) *archivetest.Fixture 
 
 func TestAKeyThatAnEarlierSearchMissedIsReportedByEveryImport(t *testing.T) {
 	t.Parallel()
-	f := importedByAnEarlierRelease(t, "key.lz4")
+	f := importedByAnEarlierRelease(t, "backup")
 	for range 2 {
 		if got := f.Reimport(); got.Refused.Count != 1 || got.Files != 1 {
 			t.Errorf("got %+v", got)
@@ -134,26 +133,10 @@ func TestAKeyThatAnEarlierSearchMissedIsReportedByEveryImport(t *testing.T) {
 	}
 	check(t, names.Read(f.Archive, names.Newest, func(v names.View) error {
 		return v.Under(f.DataPath("a.lz4"), func(file names.File) error {
-			if v.IsConverted(file) {
+			if file.SearchVersion == 0 {
 				t.Error("the file with no key would be read by every import")
 			}
 			return nil
 		})
 	}))
-}
-
-// A record says that its file was searched, but not for which formats. See journal/bugs/keys/key-in-lz4-and-7z.md.
-//
-// Known issue (harm): `import` does not report a secret key that an earlier release missed, and may have published, if the file is unchanged and its name does not end in `.7z` or `.lz4`.
-// That can be a tar file with a `.7z` file inside. An archive's key loses all power in `archive upgrade`, but still opens the names from before. The key of a provider, auditor or client stays valid.
-// To avoid it: `touch` such files, and import them again.
-func TestKnownBugAKeyThatAnEarlierSearchMissedUnderAnotherNameIsNotReported(t *testing.T) {
-	t.Parallel()
-	f := importedByAnEarlierRelease(t, "backup")
-	unchanged := f.Reimport()
-	check(t, os.Chtimes(f.DataPath("backup"), time.Time{}, time.Unix(1e9+1, 0)))
-	if touched := f.Reimport(); touched.Refused.Count != 1 {
-		t.Fatalf("once the file is touched: %+v", touched)
-	}
-	knownbug.Expect(t, unchanged.Refused.Count == 0, "import refuses %d files", unchanged.Refused.Count)
 }

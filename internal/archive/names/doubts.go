@@ -186,11 +186,6 @@ func finished(versions []File) []File {
 	return slices.DeleteFunc(Current(versions), func(f File) bool { return f.Unfinished })
 }
 
-// IsConverted reports whether an earlier release wrote an entry, and no import or drop has changed it since the conversion.
-func (v View) IsConverted(f File) bool {
-	return len(v.history) > 0 && f.Revision < v.history[0].confirmedFrom
-}
-
 // Unconfirmed returns a function that reports whether an entry was converted, and no import with a scope has found it.
 // The releases before scopes recorded neither drops nor links nor losses in full, so such an entry may be one that should be gone.
 func (v View) Unconfirmed() func(File) bool {

@@ -19,6 +19,7 @@ var (
 	depositedField = textField(wire.Optional, fileFields, 3, "depositor's checksum")
 	privateField   = wire.Required(fileFields, 4, "mark of a private folder", func(bool, *wire.Writer) {}, func(*wire.Reader) bool { return true })
 	encryptedField = wire.Required(fileFields, 5, "encrypted item", encrypted.Ref.Write, encrypted.ReadRef)
+	searchField    = wire.Optional(fileFields, 6, "version of the search", func(n uint64, w *wire.Writer) { w.Uint(n) }, (*wire.Reader).Uint)
 
 	reasonField = textField(wire.Optional, snapshotFields, 1, "reason")
 	makerField  = wire.Optional(snapshotFields, 2, "maker", maker.write, readMaker)
@@ -60,6 +61,7 @@ func (f *File) tagged() wire.Fields {
 	setUnlessZero(depositedField, &fields, f.Deposited)
 	setUnlessZero(privateField, &fields, f.Private)
 	setUnlessZero(encryptedField, &fields, f.Encrypted)
+	setUnlessZero(searchField, &fields, f.SearchVersion)
 	return fields
 }
 
@@ -67,5 +69,6 @@ func (f *File) tagged() wire.Fields {
 func (f *File) setTagged(fields wire.Fields) {
 	f.Source, f.SHA256, f.Deposited = cutField(sourceField, &fields), cutField(sha256Field, &fields), cutField(depositedField, &fields)
 	f.Private, f.Encrypted = cutField(privateField, &fields), cutField(encryptedField, &fields)
+	f.SearchVersion = cutField(searchField, &fields)
 	f.unknown = fields
 }

@@ -39,7 +39,7 @@ func (e *Edit) KeepOnlyRead(root string, began int64) error {
 // putUnfinished puts a version that was read beside those of its path, unless a finished one says as much.
 func putUnfinished(versions []File, read File, put func(string, []File) error) error {
 	known := func(f File) bool {
-		return f.IsCurrent() && !f.Unfinished && f.Deleted == 0 && f.SameContent(read) && (!f.IsRegular() || f.VouchesFor(read))
+		return f.IsCurrent() && !f.Unfinished && f.Deleted == 0 && f.SameContent(read) && (!f.IsRegular() || f.VouchesFor(read) && f.SearchVersion >= read.SearchVersion)
 	}
 	if slices.ContainsFunc(versions, known) {
 		return nil

@@ -50,8 +50,11 @@ The names of very many files go to providers first; if that fails, the exit code
   auditmesh archive import /data/patients --private trial --member-key ada.key
   auditmesh archive import /staging/bag --manifest /staging/bag --as /deposits/2027/smith --reason "accession 114"`,
 		Args:    cobra.ExactArgs(1),
-		PreRunE: func(cmd *cobra.Command, args []string) error { return cmp.Or(how.markPrivate(args[0]), how.check(cmd)) },
+		PreRunE: func(cmd *cobra.Command, args []string) error { return cmp.Or(how.markPrivate(args), how.check(cmd)) },
 		RunE:    how.names.editing(how.run),
+	})
+	cmd.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { // it knows what came before the wrong flag
+		return errors.Join(cmd.Parent().FlagErrorFunc()(cmd, err), how.markPrivate(cmd.Flags().Args()))
 	})
 	flags := cmd.Flags()
 	flags.BoolVar(&how.AssumeDeleted, "assume-deleted", false, "take missing files for deleted, even if another disk is in their place, or another machine imported them")
@@ -79,11 +82,11 @@ func typedOnly(cmd *cobra.Command, names ...string) {
 }
 
 // markPrivate comes before all that can fail, so that no later import publishes a folder which was meant to be private.
-func (f *importFlags) markPrivate(folder string) error {
-	if f.Private == "" || f.DryRun {
+func (f *importFlags) markPrivate(args []string) error {
+	if len(args) == 0 || f.Private == "" || f.DryRun {
 		return nil
 	}
-	return guard.Note(f.names.archive.dir, f.Private, folder)
+	return guard.Note(f.names.archive.dir, f.Private, args[0])
 }
 
 func (f *importFlags) check(cmd *cobra.Command) error {

@@ -20,6 +20,9 @@ var (
 	ErrUnsearchable = errors.New("it cannot be searched for secret keys, since it unpacks to too much or needs too much memory; unpack its outer layer, or encrypt it")
 )
 
+// Version rises whenever the search learns to find more.
+const Version = 1
+
 // A SizeError means that a file ended before or after the size that was stated for it.
 // Some mounts and buckets state a size of 0, or the size of a packed form.
 type SizeError struct{ Stated, Real uint64 }
@@ -76,7 +79,7 @@ func hashAndSearch(data io.Reader, again io.ReaderAt, size uint64, tree io.Write
 	} else if err = cmp.Or(in.failure, err); err != nil {
 		return mesh.ItemID{}, err
 	}
-	return id, cmp.Or(s.result, s.unread)
+	return id, s.outcome()
 }
 
 // A source counts the bytes that are read, and passes them to the search.

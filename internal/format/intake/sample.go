@@ -48,3 +48,13 @@ func isTarHeader(block []byte) bool {
 	}
 	return stated == sum
 }
+
+// StartBytes is how much of a file IsWorthSearchingAgain needs.
+const StartBytes = tarBlock
+
+// IsWorthSearchingAgain reports whether a file that an earlier Version has passed is a container, is packed, or is small enough for a note.
+// The other files are most of an archive's bytes, and every version has searched them for key files.
+func IsWorthSearchingAgain(start []byte, size uint64) bool {
+	const note = 1 << 20
+	return size <= note || len(start) < tarBlock || isContainer(start)
+}

@@ -37,6 +37,8 @@ type search struct {
 	windows uint64 // bytes that their windows take
 	result  error  // nil, ErrSecretKey, ErrUnsearchable or that of a read; the first one ends the search
 	unread  error  // nil, or ErrUnknownPacking for the first part that could not be unpacked
+	// indexes says of each 7z file whether any layer has read its index.
+	indexes map[sevenZipHeader]bool
 }
 
 func newSearch(size uint64) *search { return &search{budget: baseBudget + budgetPerByte*size} }
@@ -140,7 +142,7 @@ func (l *layer) end() {
 	}
 	for _, s := range l.looks {
 		if !l.sampled {
-			l.cannotRead("a 7z archive that is cut short, or is one of several volumes")
+			l.noteIndex(s.header, false)
 		}
 		s.free(l)
 	}

@@ -17,18 +17,21 @@ const (
 	lzmaPropertiesLength  = 5 // that byte, and the size of the window
 )
 
+// A sevenZipHeader begins a file. It has the checksum of the index, and so tells one file from another.
+type sevenZipHeader [32]byte
+
 // unpack7z reads the streams that follow the first header of "7zFormat.txt". Their methods are named only
 // at the end of the file, so it goes by their first bytes, and knows the two that 7-Zip has had as its default.
 // A secondLook searches the rest.
 func unpack7z(m *member) bool {
-	var header [32]byte
+	var header sevenZipHeader
 	if _, err := io.ReadFull(m.in, header[:]); err != nil || crc32.ChecksumIEEE(header[12:]) != binary.LittleEndian.Uint32(header[8:]) {
 		return false
 	}
 	const startsLZMA, mostPerByte = 0, 8 << 10
 	var zeros [16]byte // stored ones would decode as LZMA, very slowly; no encoder begins so
 	bodyLength, indexLength := binary.LittleEndian.Uint64(header[12:]), binary.LittleEndian.Uint64(header[20:])
-	look := m.outer.awaitIndex(m.position(), bodyLength, indexLength)
+	look := m.outer.awaitIndex(header, m.position(), bodyLength, indexLength)
 	for m.end = m.position() + bodyLength; m.position() < m.end; {
 		look.tried = m.position()
 		next, _ := m.in.Peek(len(zeros))

@@ -25,6 +25,7 @@ const (
 // A secondLook waits until the index of a 7z file has passed, and then searches the streams that unpack7z could not find or read.
 // Its offsets are those of its layer.
 type secondLook struct {
+	header           sevenZipHeader
 	body, index, end uint64
 	// tried is where the last stream begins that unpack7z has come to.
 	tried uint64
@@ -34,8 +35,8 @@ type secondLook struct {
 }
 
 // awaitIndex begins a second look. Its body must not begin before the bytes that are being written.
-func (l *layer) awaitIndex(body, bodyLength, indexLength uint64) *secondLook {
-	s := &secondLook{body: body, index: body + bodyLength, end: body + bodyLength + indexLength, tried: body}
+func (l *layer) awaitIndex(header sevenZipHeader, body, bodyLength, indexLength uint64) *secondLook {
+	s := &secondLook{header: header, body: body, index: body + bodyLength, end: body + bodyLength + indexLength, tried: body}
 	if max(bodyLength, indexLength) > math.MaxInt64/4 || indexLength == 0 {
 		return s
 	}
@@ -114,6 +115,7 @@ func (s *secondLook) streams(l *layer) (streams []packedStream) {
 	if id == idEncodedHeader {
 		packed := r.streams()
 		if len(packed) == 1 && packed[0].method == methodAES {
+			l.noteIndex(s.header, true)
 			return nil
 		}
 		index := &io.LimitedReader{R: s.unpackIndex(l, packed), N: int64(min(l.budget, math.MaxInt64))}
@@ -131,9 +133,8 @@ func (s *secondLook) streams(l *layer) (streams []packedStream) {
 	}
 	if r.tooLong {
 		l.finish(ErrUnsearchable)
-	} else if r.bad {
-		l.cannotRead("a 7z archive whose index cannot be read")
 	}
+	l.noteIndex(s.header, !r.bad)
 	return streams
 }
 

@@ -210,5 +210,14 @@ func TestAKeyIsFoundLateInA7zFileWhoseIndexIsInLZMA2(t *testing.T) {
 	}
 }
 
+func TestA7zFileThatAnotherCompressorStoresInBlocksIsNotRefused(t *testing.T) {
+	file := sevenZip("\x01"+methodCopy, noise(rand.New(rand.NewPCG(1, 1)), 300_000), 300_000)
+	for name, data := range map[string][]byte{"gzip": gzipped(0, tarred(file)), "zstd": zstded(file)} {
+		if err := hash(data); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 // lateKeyInBzip2 has 600,000 spaces, and then a key with a seed of zeros.
 const lateKeyInBzip2 = "425a68393141592653590977877b0004981b81d000401400008e001c0a000400082000542490007a80a92868d03d47c1210bd10484314848439bcf199557e1c437675f4f88048107c5dc914e1424025de1dec0"

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
@@ -13,6 +14,27 @@ func (s *search) cannotRead(what string) {
 	if s.unread == nil {
 		s.unread = fmt.Errorf("%w, since it has %s", ErrUnknownPacking, what)
 	}
+}
+
+// noteIndex takes the outcome of one look at a 7z file. Compressors store what they cannot shrink in blocks, so
+// the layer around them sees such a file too, with their headers in its midst. One layer that reads it is enough.
+func (s *search) noteIndex(file sevenZipHeader, read bool) {
+	if s.indexes == nil {
+		s.indexes = map[sevenZipHeader]bool{}
+	}
+	if s.indexes[file] = s.indexes[file] || read; len(s.indexes) > maxStreams {
+		s.finish(ErrUnsearchable)
+	}
+}
+
+// outcome returns what the search has found, once its layers have ended.
+func (s *search) outcome() error {
+	for _, read := range s.indexes {
+		if !read {
+			s.cannotRead("a 7z archive that is damaged, or is one of several volumes")
+		}
+	}
+	return cmp.Or(s.result, s.unread)
 }
 
 // unreadableFormats are known only by their signatures. Other files have those by chance or as text,
