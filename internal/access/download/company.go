@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
 	"github.com/auditmesh/auditmesh/internal/access/line"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -21,39 +23,52 @@ const maxDisturbed = 3
 //
 // If they were all on one line.Line, the trial of a dead holder would stop them all.
 // So a read goes on the line only once its download or its holder has timed out beside other reads.
+// The holders behind one relay share its rate, so their reads go on the line together, even those that are under way.
 type Company struct {
-	// These count reads. One has arrived if it timed out outside the line.
+	// These count reads. One has arrived if it began outside the line, and went on it.
 	running, begun, arrived atomic.Int64
 
 	mu     sync.Mutex
 	line   *line.Line     // nil while no read is on it, so that a jam is forgotten when it is over
-	onLine map[string]int // reads, by their holder's URL
+	onLine map[string]int // reads, by their bottlenecks
 }
 
 // Join returns the Reader for one download.
 func (c *Company) Join(r Reader) Reader { return &member{Company: c, reader: r} }
 
-func (c *Company) hasOnLine(url string) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.onLine[url] > 0
+// bottlenecks returns what a read shares with others: its holder, and then the relays if there is no other way to it.
+func bottlenecks(url string) []string {
+	if address, err := relayed.Parse(url); err == nil && address.Direct == "" {
+		return append([]string{url}, address.Relays...)
+	}
+	return []string{url}
 }
 
-func (c *Company) enter(url string) *line.Line {
+func (c *Company) hasOnLine(names []string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(names, func(name string) bool { return c.onLine[name] > 0 })
+}
+
+func (c *Company) enter(names []string) *line.Line {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.line == nil {
 		c.line, c.onLine = line.New(), map[string]int{}
 	}
-	c.onLine[url]++
+	for _, name := range names {
+		c.onLine[name]++
+	}
 	return c.line
 }
 
-func (c *Company) leave(url string) {
+func (c *Company) leave(names []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.onLine[url]--; c.onLine[url] == 0 {
-		delete(c.onLine, url)
+	for _, name := range names {
+		if c.onLine[name]--; c.onLine[name] == 0 {
+			delete(c.onLine, name)
+		}
 	}
 	if len(c.onLine) == 0 {
 		c.line = nil
@@ -67,7 +82,7 @@ type member struct {
 }
 
 func (m *member) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (written uint64, err error) {
-	timesOut := func(r Reader) bool {
+	timesOut := func(r Reader, w io.Writer) bool {
 		var n uint64
 		n, err = r.Read(ctx, w, from, id, size, offset+written, length-written)
 		written += n
@@ -75,19 +90,25 @@ func (m *member) Read(ctx context.Context, w io.Writer, from fetch.Source, id me
 	}
 	number, first := m.begun.Add(1), m.running.Add(1) == 1
 	defer m.running.Add(-1)
-	if !m.starved.Load() && !m.hasOnLine(from.URL) {
-		if !timesOut(m.reader) || first && m.begun.Load() == number {
+	names := bottlenecks(from.URL)
+	if !m.starved.Load() && !m.hasOnLine(names) {
+		outside := w
+		if relays := names[1:]; len(relays) > 0 {
+			outside = &yieldingWriter{w, func() bool { return m.hasOnLine(relays) }, length}
+		}
+		if timesOut(m.reader, outside) && (!first || m.begun.Load() != number) {
+			m.starved.Store(true)
+		} else if !errors.Is(err, errYield) {
 			return written, err
 		}
-		m.starved.Store(true)
 		m.arrived.Add(1)
 	}
-	shared := m.enter(from.URL)
-	defer m.leave(from.URL)
+	shared := m.enter(names)
+	defer m.leave(names)
 	for left := maxDisturbed; ; left-- {
 		// Each arrival shows that no trial so far was alone, so holders get new names on the line.
 		r := round{member: m, arrived: m.arrived.Load(), last: left == 0}
-		timedOut := timesOut(sharedReader{shared, r, fmt.Sprint(" ", r.arrived)})
+		timedOut := timesOut(sharedReader{shared, r, fmt.Sprint(" ", r.arrived)}, w)
 		if !errors.Is(err, errOutdated) && (!timedOut || !r.outdated()) {
 			return written, err
 		}

@@ -2,12 +2,20 @@ package download
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/format/relayed"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 func TestUnrelatedDownloadsOnANarrowLineAllFinishAndBlameNoHolder(t *testing.T) {
@@ -58,5 +66,44 @@ func TestReadersOfADeadHolderHoldUpNoOthers(t *testing.T) {
 				t.Errorf("a second's work took %v: %v", time.Since(began), err)
 			}
 		}
+	})
+}
+
+// A slowRelay gives all of its rate to the reads of one favoured holder, if there are any.
+type slowRelay struct {
+	favoured string
+	hogs     atomic.Int64
+}
+
+func (r *slowRelay) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (uint64, error) {
+	if from.URL == r.favoured {
+		r.hogs.Add(1)
+		defer r.hogs.Add(-1)
+	} else if r.hogs.Load() > 0 {
+		time.Sleep(fetch.DefaultTimeout)
+		return 0, os.ErrDeadlineExceeded
+	}
+	return servers{{rate: 100_000}}.Read(ctx, w, fetch.Source{}, id, size, offset, length)
+}
+
+func TestAHolderIsNotBlamedWhileOthersFillItsRelay(t *testing.T) {
+	const size = 4 * mb
+	behind := func(key byte, relays ...string) fetch.Source {
+		return fetch.Source{URL: relayed.Address{Key: keys.SignKey{key}, Relays: relays}.String()}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		hog, starved := behind(1, "one.example:7700"), behind(2, "two.example:7700", "one.example:7700")
+		company, network := new(Company), &slowRelay{favoured: hog.URL}
+		var readers sync.WaitGroup
+		for _, from := range []fetch.Source{hog, starved, hog} {
+			readers.Go(func() {
+				var got bytes.Buffer
+				if _, err := company.Join(network).Read(t.Context(), &got, from, mesh.ItemID{}, size, 0, size); err != nil || !bytes.Equal(got.Bytes(), data[:size]) {
+					t.Errorf("%s gave %d bytes: %v", from.URL, got.Len(), err)
+				}
+			})
+			time.Sleep(7 * time.Second)
+		}
+		readers.Wait()
 	})
 }

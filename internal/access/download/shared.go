@@ -25,7 +25,9 @@ type sharedReader struct {
 func (s sharedReader) Read(ctx context.Context, w io.Writer, from fetch.Source, id mesh.ItemID, size, offset, length uint64) (written uint64, err error) {
 	for {
 		err = s.line.Carry(ctx, from.URL+s.suffix, line.TimedOut, func() error {
-			n, err := s.reader.Read(ctx, &yieldingWriter{w, s.line, time.Now(), length - written}, from, id, size, offset+written, length-written)
+			began := time.Now()
+			wanted := func() bool { return s.line.Wanted(time.Since(began)) }
+			n, err := s.reader.Read(ctx, &yieldingWriter{w, wanted, length - written}, from, id, size, offset+written, length-written)
 			if written += n; errors.Is(err, errYield) {
 				return nil
 			}
@@ -41,15 +43,14 @@ var errYield = errors.New("the line is wanted")
 
 // A yieldingWriter ends its read early, after a write, if the line is wanted.
 type yieldingWriter struct {
-	w     io.Writer
-	line  *line.Line
-	began time.Time
-	left  uint64
+	w      io.Writer
+	wanted func() bool
+	left   uint64
 }
 
 func (y *yieldingWriter) Write(data []byte) (int, error) {
 	n, err := y.w.Write(data)
-	if y.left -= uint64(n); err == nil && n > 0 && y.left > 0 && y.line.Wanted(time.Since(y.began)) {
+	if y.left -= uint64(n); err == nil && n > 0 && y.left > 0 && y.wanted() {
 		return n, errYield
 	}
 	return n, err
