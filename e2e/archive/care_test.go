@@ -70,7 +70,7 @@ func TestADaemonReportsItsTroubleShowsItsPayAndFreesItsSpace(t *testing.T) {
 	})
 	browser := exec.CommandContext(t.Context(), "node", "--import", "tsx", "--test-reporter", "spec", "explorer/browser/daemon.test.ts")
 	browser.Dir = "../../web"
-	browser.Env = append(s.command().Env, "PAGE=http://"+page, fmt.Sprintf("PROVIDER=%d", id), "AUDITOR=http://"+s.host("a0")+":7401", "PROGRAM="+s.program, "GENESIS="+s.path("archive/genesis.json"))
+	browser.Env = append(s.command().Env, "PAGE=http://"+page, fmt.Sprintf("PROVIDER=%d", id), "AUDITOR=http://"+s.host("a0")+":7401", "PROGRAM="+s.program)
 	if out, err := browser.CombinedOutput(); err != nil {
 		t.Errorf("%v ('make e2e' installs the browser):\n%s", err, out)
 	}

@@ -124,6 +124,9 @@ func TestOneReadThatFailsHasAllUnservedCopiesStatedUntilTheyAreBack(t *testing.T
 	if got := o.Overview(t.Context()).Unserved; got != (Unserved{Absent: 2, Damaged: 1}) {
 		t.Errorf("the overview has %+v", got)
 	}
+	if got := o.Overview(t.Context()).UnservedIDs; !sameIDs(got.Absent, []mesh.ItemID{o.id(0), o.id(1)}) || !sameIDs(got.Damaged, []mesh.ItemID{o.id(2)}) {
+		t.Errorf("the overview names %v", got)
+	}
 	o.add(o.data[1])
 	o.add(o.data[2])
 	o.expectStated("after a repair", o.id(0))

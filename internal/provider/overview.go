@@ -20,8 +20,9 @@ type Overview struct {
 	DownloadRate, ReceiveRate   uint64
 	// Received counts the bytes of new copies since the daemon started.
 	Received uint64
-	// Unserved counts the copies that it should serve and does not.
-	Unserved Unserved
+	// Unserved counts the copies that it should serve and does not, and UnservedIDs names some.
+	Unserved    Unserved
+	UnservedIDs UnservedIDs
 	// Scrub is nil if the daemon does not scrub.
 	Scrub *scrub.Progress
 	// Inspections has the latest of the archive's orders, newest first.
@@ -32,9 +33,10 @@ type Overview struct {
 
 // Overview returns in time even if the store hangs.
 func (s *Server) Overview(ctx context.Context) Overview {
+	stated := s.stated.Load()
 	o := Overview{
 		NotReady: s.health(ctx), Downloads: s.traffic.used(time.Now()), MonthlyDownloads: s.config.MonthlyDownloads,
-		DownloadRate: s.config.DownloadRate, ReceiveRate: s.config.ReceiveRate, Unserved: s.stated.Load().Unserved,
+		DownloadRate: s.config.DownloadRate, ReceiveRate: s.config.ReceiveRate, Unserved: stated.Unserved, UnservedIDs: stated.first,
 		Inspections: s.Inspections(), Warning: s.InspectionWarning(),
 	}
 	if s.scrubber != nil {

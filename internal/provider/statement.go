@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"slices"
@@ -23,9 +24,23 @@ type Unserved struct {
 // Total returns the sum of both kinds.
 func (u Unserved) Total() int { return u.Absent + u.Damaged }
 
+// MostNamed is how many copies of each kind an Overview names.
+const MostNamed = 20
+
+// UnservedIDs has the lowest IDs among the copies that Unserved counts, in order.
+type UnservedIDs struct{ Absent, Damaged []mesh.ItemID }
+
+// withLowest adds an ID to a sorted list, and keeps the first MostNamed.
+func withLowest(ids []mesh.ItemID, id mesh.ItemID) []mesh.ItemID {
+	at, _ := slices.BinarySearchFunc(ids, id, func(a, b mesh.ItemID) int { return bytes.Compare(a[:], b[:]) })
+	ids = slices.Insert(ids, at, id)
+	return ids[:min(len(ids), MostNamed)]
+}
+
 // stated is what the daemon now says that it does not serve.
 type stated struct {
 	Unserved
+	first     UnservedIDs
 	statement statement.Statement
 }
 
@@ -70,8 +85,10 @@ func (c *checker) state(ctx context.Context, verdict, dueBy mesh.Epoch) error {
 		places, news = append(places, c.placed[id].place), news || !c.told[id]
 		if c.server.unproved.withholds(id) {
 			now.Damaged++
+			now.first.Damaged = withLowest(now.first.Damaged, id)
 		} else {
 			now.Absent++
+			now.first.Absent = withLowest(now.first.Absent, id)
 		}
 	}
 	slices.Sort(places)

@@ -103,6 +103,9 @@ func TestAPenaltyTakesOnlyTheUnseenEpochsThatItCovers(t *testing.T) {
 	p.calm(1)
 	p.unseen(1)
 	expect(2*epoch, 4*epoch)
+	if got := p.earnings(0).Basis.WithheldSpread(); got != 3*epoch {
+		t.Errorf("three unseen epochs withhold %d", got)
+	}
 
 	p.edit(func(p *catalog.Provider) {
 		p.SetConviction(catalog.Conviction{})

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/access/reception"
+	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
 	"github.com/auditmesh/auditmesh/internal/publish/explain"
@@ -46,10 +49,37 @@ func (f *providerServeFlags) listenForPage() (net.Listener, error) {
 // servePage serves until ctx ends.
 func (f *providerServeFlags) servePage(ctx context.Context, l net.Listener, server *provider.Server, keeper *prune.Keeper) {
 	config := page.Config{Daemon: shownDaemon{server, f}, Genesis: f.verdicts.client.Genesis(), Keeper: keeper, Port: f.port}
+	config.Joined, config.Flags = f.member != nil, f.adviceFlags()
 	web := &http.Server{Handler: page.New(ctx, config), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
 	if err := httpd.Serve(ctx, web, l, 0); err != nil {
 		f.config.Log.Warn("this provider's page has stopped", "error", err)
 	}
+}
+
+// adviceFlags returns what the commands on the page need, in whichever folder they are run.
+func (f *providerServeFlags) adviceFlags() page.Flags {
+	path := func(given string) string {
+		whole, _ := filepath.Abs(given) // it fails only if the daemon's own folder is gone
+		return display.ShellWord(cmp.Or(whole, given))
+	}
+	flags := page.Flags{Store: "--dir " + path(f.store.dir), Genesis: "--genesis " + path(f.mesh.Genesis)}
+	if bucket := f.store.bucket; bucket.URL != "" {
+		if flags.Store = "--bucket " + display.ShellWord(bucket.URL); bucket.Region != "" {
+			flags.Store += " --region " + display.ShellWord(bucket.Region)
+		}
+	}
+	var servers []string
+	for _, url := range f.mesh.Options.Servers {
+		servers = append(servers, "--server", display.ShellWord(url))
+	}
+	if f.mesh.Options.OnlyServers {
+		servers = append(servers, "--only")
+	}
+	for _, network := range f.mesh.Allow {
+		servers = append(servers, "--allow", display.ShellWord(network))
+	}
+	flags.Servers = strings.Join(servers, " ")
+	return flags
 }
 
 // shownDaemon is a page.Daemon.
@@ -104,6 +134,20 @@ func (d shownDaemon) Standing(ctx context.Context) (page.Standing, error) {
 	return page.Standing{Epoch: v.Epoch, Late: v.Overdue(), Row: *v.row, Stage: stage, Reasons: reasons}, nil
 }
 
+func (d shownDaemon) Lost(ctx context.Context) (lost []client.ItemID, _ error) {
+	v, err := d.listed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := v.Findings(ctx)
+	for _, found := range findings {
+		if found.Provider == v.row.ID && found.Lost {
+			lost = append(lost, found.Item)
+		}
+	}
+	return lost, err
+}
+
 func (d shownDaemon) Suspension(ctx context.Context) (client.Reason, error) {
 	v, err := d.listed(ctx)
 	if err != nil {
@@ -125,7 +169,7 @@ func (v *ownVerdict) suspension(ctx context.Context) (client.Reason, error) {
 
 func (d shownDaemon) Reach(ctx context.Context) error {
 	if d.member == nil {
-		return fmt.Errorf("%w: run `auditmesh provider check` from another network for that", page.ErrUntested)
+		return fmt.Errorf("%w: only a provider that has joined by invitation has a reception to call it", page.ErrUntested)
 	}
 	state, err := d.member.State()
 	if state.URL == "" {

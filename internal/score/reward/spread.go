@@ -49,11 +49,13 @@ func (p *sliceSums) addUnseen(row *verdict.ProviderRow, slice uint64, withheld b
 }
 
 // worth returns what the provider earns of an unseen slice.
-func (p *sliceSums) worth(unseen uint64) uint64 { return Basis{p.earned, p.seen, unseen}.Spread() }
+func (p *sliceSums) worth(unseen uint64) uint64 {
+	return Basis{Storage: p.earned, Budget: p.seen, Unseen: unseen}.Spread()
+}
 
 // basis returns the sums of a provider.
 func (p *sliceSums) basis() Basis {
-	b := Basis{Storage: p.earned, Budget: p.seen}
+	b := Basis{Storage: p.earned, Budget: p.seen, Withheld: p.withheld}
 	for _, slice := range p.unseen {
 		b.Unseen += slice
 	}
@@ -88,11 +90,13 @@ type Basis struct {
 	Storage uint64 `json:"storage"` // what the provider earned of Budget, before any penalty
 	Budget  uint64 `json:"budget"`  // its slices of the storage budget in the slots that were seen
 	Unseen  uint64 `json:"unseen"`  // its slices in the others, less what penalties take
+	// Withheld is what a pardon would add to Unseen.
+	Withheld uint64 `json:"withheld"`
 }
 
 // Plus returns the basis of two ranges together.
 func (b Basis) Plus(other Basis) Basis {
-	return Basis{b.Storage + other.Storage, b.Budget + other.Budget, b.Unseen + other.Unseen}
+	return Basis{b.Storage + other.Storage, b.Budget + other.Budget, b.Unseen + other.Unseen, b.Withheld + other.Withheld}
 }
 
 // Spread returns what the provider earns of Unseen.
@@ -101,4 +105,10 @@ func (b Basis) Spread() uint64 {
 		return 0
 	}
 	return arith.MulDiv(min(b.Storage, b.Budget), b.Unseen, b.Budget)
+}
+
+// WithheldSpread returns what the provider would earn of Withheld.
+func (b Basis) WithheldSpread() uint64 {
+	b.Unseen = b.Withheld
+	return b.Spread()
 }

@@ -20,6 +20,8 @@ const (
 type period struct {
 	From, To   client.Epoch
 	Paid, Held uint64
+	// Withheld is what a pardon would pay.
+	Withheld uint64
 	// spread is the part of Paid that is for unseen slots, and basis what that went by.
 	spread uint64
 	basis  reward.Basis
@@ -40,7 +42,7 @@ func (p *period) fetch(ctx context.Context, d Daemon, standing Standing) error {
 		p.Paid += share
 	}
 	p.spread, p.basis = earned.Spread, earned.Basis
-	p.Held, p.countedAt = earned.Held, standing.Epoch
+	p.Held, p.Withheld, p.countedAt = earned.Held, earned.Withheld, standing.Epoch
 	return nil
 }
 

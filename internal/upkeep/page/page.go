@@ -28,8 +28,8 @@ const (
 	patience = 2 * time.Second
 	// reachLife is how long a test of the address is shown. The archive's reception limits such tests.
 	reachLife = 10 * time.Second
-	// policy allows no script, and no other site may frame the page.
-	policy = "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
+	// policy allows no script but the page's own file, and no other site may frame the page.
+	policy = "default-src 'none'; script-src 'self'; style-src 'self'; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
 )
 
 // ErrUntested marks an error of Daemon.Reach that says nothing about the address.
@@ -65,6 +65,8 @@ type Daemon interface {
 	Standing(context.Context) (Standing, error)
 	// Suspension returns what a fresh bulletin says of the provider.
 	Suspension(context.Context) (client.Reason, error)
+	// Lost returns the provider's copies that the latest verdict marks lost.
+	Lost(context.Context) ([]client.ItemID, error)
 	// Reach has another machine call the provider's address.
 	Reach(context.Context) error
 	// Earnings is client.Client.Earnings.
@@ -77,12 +79,15 @@ type Config struct {
 	Genesis *client.Genesis
 	// Port is the TCP port on which the daemon serves.
 	Port int
+	// Joined means that the provider has joined by invitation, and so can make requests of the archive.
+	Joined bool
+	Flags  Flags
 	// Keeper is nil if the daemon does not prune.
 	Keeper *prune.Keeper
 }
 
 var (
-	//go:embed page.html archive.html style.css
+	//go:embed page.html archive.html style.css form.js
 	files  embed.FS
 	layout = template.Must(template.New("page.html").Funcs(formats).ParseFS(files, "page.html"))
 )
@@ -94,6 +99,7 @@ type page struct {
 	standing   *figure[Standing]
 	suspension *figure[client.Reason]
 	reach      *figure[struct{}]
+	lost       *figure[[]client.ItemID]
 	earnings   *figure[[]period]
 	chosen     *chosen
 }
@@ -108,6 +114,7 @@ func New(ctx context.Context, config Config) http.Handler {
 		standing:   newFigure(ctx, life, d.Standing),
 		suspension: newFigure(ctx, life, d.Suspension),
 		reach:      newFigure(ctx, reachLife, func(ctx context.Context) (struct{}, error) { return struct{}{}, d.Reach(ctx) }),
+		lost:       newFigure(ctx, life, (&losses{daemon: d}).update),
 		chosen:     &chosen{ctx: ctx, life: life, config: config},
 		earnings:   newFigure(ctx, life, (&history{daemon: d, first: config.Genesis.Schedule.First}).update),
 	}
@@ -115,14 +122,16 @@ func New(ctx context.Context, config Config) http.Handler {
 	return withStyle(p.show)
 }
 
-// withStyle serves a page and its style sheet.
+// withStyle serves a page, with its style sheet and script.
 func withStyle(show http.HandlerFunc) http.Handler {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{$}", show)
-	routes.HandleFunc("GET /style.css", func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", "text/css") // on Windows the registry would decide
-		http.ServeFileFS(w, r, files, "style.css")
-	})
+	for name, kind := range map[string]string{"style.css": "text/css", "form.js": "text/javascript"} {
+		routes.HandleFunc("GET /"+name, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Type", kind) // on Windows the registry would decide
+			http.ServeFileFS(w, r, files, name)
+		})
+	}
 	return onlyLocal(routes)
 }
 
@@ -160,7 +169,7 @@ func (p *page) show(w http.ResponseWriter, r *http.Request) {
 	typed := func(field string) string { return strings.TrimSpace(r.URL.Query().Get(field)) }
 	v := view{Config: p.Config, Budget: typed("budget"), From: typed("from"), To: typed("to")}
 	fetches := []<-chan struct{}{
-		p.overview.refresh(), p.space.refresh(), p.standing.refresh(), p.suspension.refresh(), p.reach.refresh(), p.earnings.refresh(),
+		p.overview.refresh(), p.space.refresh(), p.standing.refresh(), p.suspension.refresh(), p.reach.refresh(), p.lost.refresh(), p.earnings.refresh(),
 	}
 	var chosen *figure[period]
 	if v.Chooses() {
@@ -175,7 +184,7 @@ func (p *page) show(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	v.Overview, v.Space, v.Standing = p.overview.last(), p.space.last(), p.standing.last()
-	v.Suspension, v.Reach, v.Earnings = p.suspension.last(), p.reach.last(), p.earnings.last()
+	v.Suspension, v.Reach, v.Lost, v.Earnings = p.suspension.last(), p.reach.last(), p.lost.last(), p.earnings.last()
 	if chosen != nil {
 		v.Chosen = chosen.last()
 	}

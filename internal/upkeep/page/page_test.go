@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"html/template"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
@@ -26,13 +25,17 @@ import (
 
 const markup = `"><img src=x onerror=alert(1)>`
 
-// fake earns a tenth of each epoch. That of the epochs after settled is held, and those before kept are gone.
+// fake earns a tenth of each epoch. That of the epochs after settled is held or withheld, and those before kept are gone.
 type fake struct {
 	latest, settled, kept client.Epoch
 	trouble               error
 	delay                 time.Duration
 	statements            atomic.Int32
 	unserved              provider.Unserved
+	named                 provider.UnservedIDs
+	lost                  []client.ItemID
+	lostLists             atomic.Int32
+	convicted             bool
 	space                 provider.Space
 	standing              *Standing
 	unreached             error
@@ -41,12 +44,17 @@ type fake struct {
 }
 
 func (f *fake) Overview(context.Context) provider.Overview {
-	return provider.Overview{NotReady: f.trouble, Unserved: f.unserved, Inspections: f.inspections, Warning: f.warning}
+	return provider.Overview{NotReady: f.trouble, Unserved: f.unserved, UnservedIDs: f.named, Inspections: f.inspections, Warning: f.warning}
 }
 
 func (f *fake) Space(context.Context) (provider.Space, error) { return f.space, f.trouble }
 
 func (f *fake) Suspension(context.Context) (client.Reason, error) { return client.Down, f.trouble }
+
+func (f *fake) Lost(context.Context) ([]client.ItemID, error) {
+	f.lostLists.Add(1)
+	return f.lost, nil
+}
 
 func (f *fake) Reach(context.Context) error {
 	time.Sleep(f.delay)
@@ -67,7 +75,9 @@ func (f *fake) Earnings(_ context.Context, _ client.ProviderID, from, to client.
 	f.statements.Add(1)
 	e := &client.Earnings{Paid: map[string]uint64{}}
 	for epoch := from; epoch <= to; epoch++ {
-		if epoch > f.settled {
+		if epoch > f.settled && f.convicted {
+			e.Withheld += client.Whole / 10
+		} else if epoch > f.settled {
 			e.Held += client.Whole / 10
 		} else {
 			e.Paid[[]string{"ann", "bob"}[epoch%2]] += client.Whole / 10
@@ -77,7 +87,7 @@ func (f *fake) Earnings(_ context.Context, _ client.ProviderID, from, to client.
 }
 
 func open(t *testing.T, f *fake) func(address string, wanted ...string) string {
-	handler := New(t.Context(), Config{Daemon: f, Genesis: meshtest.New(4).Genesis, Port: 7512})
+	handler := New(t.Context(), Config{Daemon: f, Genesis: meshtest.New(4).Genesis, Port: 7512, Joined: true, Flags: Flags{"--dir /d", "--genesis /g", "--only"}})
 	return func(address string, wanted ...string) string {
 		t.Helper()
 		answer := httptest.NewRecorder()
@@ -141,14 +151,6 @@ func TestASlowFigureHoldsUpNoOtherAndAnOldOneIsNotShown(t *testing.T) {
 			visit("http://localhost/", "Can be reached")
 			time.Sleep(time.Hour)
 		}
-	})
-}
-
-// A number could be another provider's name.
-func TestThePagesCommandNamesTheProviderAsOneWord(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		visit := open(t, &fake{latest: 124, settled: 124})
-		visit("http://localhost/?budget=1000.00", "--provider "+template.HTMLEscapeString("'"+markup+"'")+" --from")
 	})
 }
 

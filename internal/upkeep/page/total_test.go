@@ -2,6 +2,7 @@ package page
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/auditmesh/auditmesh/internal/score/reward"
 )
@@ -16,4 +17,16 @@ func TestTheTotalSpreadsUnseenSlotsOverAllPeriods(t *testing.T) {
 	if paid := v.Total().Paid; paid != 160 {
 		t.Errorf("two epochs pay %d", paid)
 	}
+	v.Earnings.Value[0].basis = reward.Basis{Withheld: 800}
+	if total := v.Total(); total.Paid != 80 || total.Withheld != 80 {
+		t.Errorf("after a conviction they pay %d, and withhold %d", total.Paid, total.Withheld)
+	}
+}
+
+func TestWithheldPayIsShownForAnyRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		visit := open(t, &fake{latest: 10, settled: 6, convicted: true})
+		visit("http://localhost/?budget=1000.00", "Another 4% is withheld", "60.00 paid, and 0.00 held; 40.00 is withheld", "<th>Withheld")
+		visit("http://localhost/?budget=1000.00&from=6&to=7", "50.00 paid, and 0.00 held; 50.00 is withheld")
+	})
 }

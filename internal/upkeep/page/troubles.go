@@ -15,6 +15,9 @@ type trouble struct {
 	Title, Cause, Next string
 	// Urgent means that it costs pay now.
 	Urgent bool
+	// Named has the first of the copies that it is about, and Copies counts them all.
+	Named  []client.ItemID
+	Copies int
 }
 
 // Troubles returns all that the page's figures show.
@@ -72,7 +75,7 @@ func (v view) absentCopies() *trouble {
 		return nil
 	}
 	return &trouble{
-		Title: copies(n, "absent"), Urgent: true,
+		Title: copies(n, "absent"), Urgent: true, Copies: n, Named: v.Overview.Value.UnservedIDs.Absent,
 		Cause: "The daemon cannot open their files. A disk may be unplugged or hung, or the files deleted. They earn nothing meanwhile, and you are judged on the rest.",
 		Next:  "Mount the disk, or put the files back, and the daemon serves them again by itself. If they are gone for good, do nothing: the archive replaces them.",
 	}
@@ -84,7 +87,7 @@ func (v view) damagedCopies() *trouble {
 		return nil
 	}
 	return &trouble{
-		Title: copies(n, "damaged"), Urgent: true,
+		Title: copies(n, "damaged"), Urgent: true, Copies: n, Named: v.Overview.Value.UnservedIDs.Damaged,
 		Cause: "Their files have wrong or unreadable bytes. They earn nothing meanwhile, and you are judged on the rest.",
 		Next:  "Check the disk's health. If you restore the files from a backup, the daemon reads them whole and serves them again. Otherwise the archive replaces them.",
 	}
@@ -96,7 +99,7 @@ func (v view) lostCopies() *trouble {
 		return nil
 	}
 	return &trouble{
-		Title: copies(n, "marked lost"), Urgent: true,
+		Title: copies(n, "marked lost"), Urgent: true, Copies: n, Named: v.Lost.Value,
 		Cause: fmt.Sprintf("The verdict of epoch %d has them as missing or wrong, so they earn nothing.", v.Standing.Value.Epoch),
 		Next:  "Check the disk's health. The archive replaces them, or lists them again once it has read them whole from you.",
 	}
@@ -111,22 +114,32 @@ func copies(n int, state string) string {
 
 func (v view) noRoom() *trouble {
 	space := v.Space.Value
+	more, less := "start the daemon with a higher --capacity", "ask the archive to place less here"
+	if v.Joined {
+		more = "offer more, as with " + offer(2*space.Used)
+		less = "offer less, as with " + offer(space.Used)
+	}
 	switch {
 	case !v.Space.Known || v.Standing.Value.Stage != InService:
 	case space.Capacity > 0 && space.Used >= space.Capacity:
 		return &trouble{
 			Title: "Your offer is used up",
 			Cause: fmt.Sprintf("The store has the %s that you offered, so it takes no new copies.", humanize.Bytes(space.Capacity)),
-			Next:  "To take more, offer more with 'auditmesh provider set --capacity'. Otherwise do nothing.",
+			Next:  "To take more, " + more + ". Otherwise do nothing.",
 		}
 	case space.DiskFull():
 		return &trouble{
 			Title: "The disk is too full to take copies",
 			Cause: fmt.Sprintf("It has %s free, and the daemon leaves %s of that alone. What you hold is still served and paid for.", humanize.Bytes(space.Free), humanize.Bytes(space.MinFree)),
-			Next:  "Free some space on that disk, or lower --min-free. If you cannot, offer less with 'auditmesh provider set --capacity'.",
+			Next:  "Free some space on that disk, or lower --min-free. If you cannot, " + less + ".",
 		}
 	}
 	return nil
+}
+
+// offer returns the command that offers at least so many bytes.
+func offer(bytes uint64) string {
+	return fmt.Sprintf("'auditmesh provider set --capacity %dMB'", bytes/humanize.MByte+1)
 }
 
 func (v view) leaving() *trouble {

@@ -3,9 +3,8 @@ package page
 import (
 	"errors"
 	"html/template"
-	"regexp"
+	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -31,6 +30,7 @@ type view struct {
 	Standing   result[Standing]
 	Suspension result[client.Reason]
 	Reach      result[struct{}]
+	Lost       result[[]client.ItemID]
 	Earnings   result[[]period]
 	Chosen     result[period]
 }
@@ -43,7 +43,6 @@ var formats = template.FuncMap{
 	"daysAgo":  func(t time.Time) int { return int(max(time.Since(t), 0) / (24 * time.Hour)) },
 	"untested": func(err error) bool { return errors.Is(err, ErrUntested) },
 	"leaving":  func(s Standing) bool { return s.Stage == Leaving && s.Row.Standing == client.Retired },
-	"word":     shellWord,
 	"deed":     deed,
 }
 
@@ -59,16 +58,6 @@ func deed(t inspected.Test) string {
 		return "fetched " + amount + " to test another provider"
 	}
 	return "paused the item for some seconds"
-}
-
-var plainWord = regexp.MustCompile(`^[\w.-]+$`)
-
-// shellWord quotes a name for a POSIX shell, if it needs that.
-func shellWord(name string) string {
-	if plainWord.MatchString(name) {
-		return name
-	}
-	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }
 
 // percent gives three significant digits, since one of 40,000 providers earns about 0.0025%.
@@ -94,10 +83,17 @@ func (v view) Total() period {
 	total := period{From: all[len(all)-1].From, To: all[0].To}
 	for _, p := range all {
 		total.Paid, total.Held = total.Paid+p.Paid-p.spread, total.Held+p.Held
+		total.Withheld += p.Withheld - p.basis.WithheldSpread()
 		total.basis = total.basis.Plus(p.basis)
 	}
 	total.Paid += total.basis.Spread()
+	total.Withheld += total.basis.WithheldSpread()
 	return total
+}
+
+// AnyWithheld reports whether a conviction withholds pay of any period.
+func (v view) AnyWithheld() bool {
+	return slices.ContainsFunc(v.Earnings.Value, func(p period) bool { return p.Withheld > 0 })
 }
 
 // Bar returns a period's pay for each epoch, as a part of the best period's.
@@ -117,6 +113,6 @@ func (v view) Bar(p period) float64 {
 func (v view) Money() result[*reward.Slip] {
 	budget, err := reward.ParseAmount(v.Budget)
 	total := v.Total()
-	earned := &client.Earnings{From: total.From, To: total.To, Paid: map[string]uint64{"": total.Paid}, Held: total.Held}
+	earned := &client.Earnings{From: total.From, To: total.To, Paid: map[string]uint64{"": total.Paid}, Held: total.Held, Withheld: total.Withheld}
 	return result[*reward.Slip]{err == nil, reward.SlipOf(earned, budget), err}
 }

@@ -1,9 +1,11 @@
 // What the browser tests share. They are run by e2e/explorer, which starts the meshes and names them in the environment.
 
 import assert from "node:assert/strict";
+import { exec } from "node:child_process";
 import { existsSync } from "node:fs";
-import { delimiter, join } from "node:path";
+import { delimiter, dirname, join } from "node:path";
 import { after, type TestContext } from "node:test";
+import { promisify } from "node:util";
 import { type BrowserContextOptions, chromium, type Page } from "playwright-core";
 
 export const DESKTOP = { width: 1280, height: 860 };
@@ -48,6 +50,12 @@ export async function settled(page: Page): Promise<void> {
   await page.waitForFunction(
     () => document.querySelector("main > *") && !document.querySelector(".waiting, [aria-busy=true]"),
   );
+}
+
+/** Runs a command in a shell, as a user who pastes it does, and returns what it prints. It fails unless that exits with 0. */
+export async function run(command: string, cwd = "/"): Promise<string> {
+  const PATH = dirname(setting("PROGRAM")) + delimiter + setting("PATH");
+  return (await promisify(exec)(command, { cwd, env: { ...process.env, PATH } })).stdout;
 }
 
 /** Keeps a screenshot if SCREENSHOTS names a folder. */

@@ -1,10 +1,9 @@
 // The page of a provider's daemon. e2e/archive/care_test.go starts the daemon, which has just shrunk.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { percent } from "../src/format.js";
-import { card, DESKTOP, figure, PHONE, sees, setting, settled, shoot, visitor } from "./browser.js";
+import { card, DESKTOP, figure, PHONE, run, sees, setting, settled, shoot, visitor } from "./browser.js";
 
 for (const [device, viewport] of Object.entries({ desktop: DESKTOP, phone: PHONE })) {
   test(`the daemon's page fits a ${device}, and shows names as text`, async (t) => {
@@ -34,14 +33,24 @@ test("a volunteer can choose a range of epochs", async (t) => {
   await choose("2", "10");
   await sees(page, "--from 2 --to 10");
   const shown = await card(page, "Earnings").innerText();
-  const command = /auditmesh (rewards .*)/.exec(shown)?.[1]?.split(" ") ?? assert.fail(shown);
-  const printed = execFileSync(setting("PROGRAM"), [...command, "--genesis", setting("GENESIS"), "--json"], {
-    encoding: "utf8",
-  });
+  const printed = await run(`${/auditmesh rewards .*/.exec(shown)?.[0] ?? assert.fail(shown)} --json`);
   assert.equal(
     /(\S+) paid,/.exec(shown)?.[1],
     (JSON.parse(printed) as { payments: { amount: string }[] }).payments[0]?.amount,
   );
+});
+
+test("a reload keeps what is being typed", async (t) => {
+  const page = await visitor(t);
+  await page.goto(`${setting("PAGE")}?budget=5`);
+  await page.getByLabel("From epoch").fill("2");
+  await page.getByRole("textbox").fill("10");
+  await page.reload();
+  await page.keyboard.type("00.00");
+  await page.getByRole("button").click();
+  await sees(page, /--from 2 --to \d+ --budget 1000.00/);
+  await page.goto(`${setting("PAGE")}?budget=5`);
+  assert.equal(await page.getByRole("textbox").inputValue(), "5");
 });
 
 test("its earnings are those of rewards, and of the explorer", async (t) => {
@@ -53,12 +62,11 @@ test("its earnings are those of rewards, and of the explorer", async (t) => {
   const shown = await card(page, "Earnings").innerText();
   const found = (pattern: RegExp) => pattern.exec(shown)?.[1] ?? assert.fail(shown);
 
-  const rewards = (...flags: string[]) => {
-    const command = [...found(/auditmesh (rewards .*)/).split(" "), "--genesis", setting("GENESIS"), "--json"];
-    const printed = execFileSync(setting("PROGRAM"), [...command, ...flags], { encoding: "utf8" });
+  const rewards = async (flags = "") => {
+    const printed = await run(`${found(/(auditmesh rewards .*)/)} --json ${flags}`);
     return JSON.parse(printed) as { payments: { amount: string }[]; held: string };
   };
-  const slip = rewards();
+  const slip = await rewards();
   assert.deepEqual([found(/(\S+) paid,/), found(/paid, and (\S+) held/)], [slip.payments[0]?.amount, slip.held]);
 
   await page.goto(`${setting("AUDITOR")}/explorer/#/providers/${setting("PROVIDER")}?epoch=${found(/--to (\d+)/)}`);
@@ -71,7 +79,7 @@ test("its earnings are those of rewards, and of the explorer", async (t) => {
   } else {
     const [gain, rounding] = [parseFloat(explored) - parseFloat(paid), 0.15];
     assert.ok(gain >= 0 && gain <= parseFloat(held) + rounding, `${explored} after ${paid} paid and ${held} held`);
-    const settledSlip = rewards("--server", setting("AUDITOR"), "--only");
+    const settledSlip = await rewards(`--server ${setting("AUDITOR")} --only`);
     assert.equal(explored, percent(Number(settledSlip.payments[0]?.amount), 1000));
   }
 });
