@@ -41,7 +41,8 @@ test("an old epoch's earnings are those of the command beside them", async (t) =
   assert.equal(
     await card(page, "Earnings").locator("p").first().innerText(),
     `It is paid ${percent(Number(setting("PAID")), 2 * WHOLE)} for epochs 1 to 2. For an amount of money, ` +
-      "run auditmesh rewards --provider id:1 --from 1 --to 2 --budget AMOUNT.",
+      "save genesis.json, and in its folder run auditmesh rewards --provider id:1 --from 1 --to 2 --budget 100.00 " +
+      "with the archive's budget.",
   );
 });
 

@@ -151,7 +151,9 @@ function Past({ mesh, epoch, latest, route }: { mesh: Mesh; epoch: number; lates
         {epoch < (latest ?? 0) && <a href={link({ epoch: epoch + 1 })}>Later →</a>}
         <a href={link({ epoch: undefined })}>Follow the latest{latest !== undefined && `, now ${latest}`}</a>
       </Notice>
-      <Checked outcome={useCall("at", epoch)}>{(view) => <Page mesh={mesh} view={view} route={route} />}</Checked>
+      <Checked outcome={useCall("at", epoch)}>
+        {(view) => <Page mesh={mesh} view={view} latest={latest} route={route} />}
+      </Checked>
     </>
   );
 }

@@ -11,6 +11,8 @@ export type View = Result<"latest">;
 export interface Shown {
   mesh: Mesh;
   view: View;
+  /** The newest epoch, on a page that is held at one. */
+  latest?: number | undefined;
 }
 
 /** A static mirror answers at once, so requests for the next verdict are at least this far apart. */

@@ -19,8 +19,8 @@ export interface Point {
   value: Earning;
 }
 
-/** "unknown" means that the provider's own rows do not tell. */
-export type Fate = "paid" | "held" | "refused" | "unknown";
+/** "withheld" is paid after a pardon. "unknown" means that the provider's own rows do not tell. */
+export type Fate = "paid" | "held" | "withheld" | "refused" | "unknown";
 
 export type Pay = Record<Fate, number>;
 
@@ -29,9 +29,9 @@ interface Slices {
   /** The provider's slice of the storage budget in the seen slots, and what it earned of that before any penalty. */
   seen: number;
   storage: number;
-  /** Its slice in the other slots, less what a limit on downloads cuts. A conviction makes that `withheld`. */
+  /** Its slice in the other slots, less what a limit on downloads cuts. A conviction makes that `unseenWithheld`. */
   unseen: number;
-  withheld: number;
+  unseenWithheld: number;
 }
 
 export type EpochPay = Pay & Slices & { epoch: number };
@@ -40,14 +40,14 @@ const partOf = (whole: number, part: number | bigint, of: number | bigint) =>
   of > 0 ? Number((BigInt(whole) * BigInt(part < of ? part : of)) / BigInt(of)) : 0;
 
 function slicesOf({ seen, earned, inspection, share, passingBytes }: Earning, convicted: boolean): Slices {
-  if (!seen || !earned) return { seen: 0, storage: 0, unseen: 0, withheld: 0 };
+  if (!seen || !earned) return { seen: 0, storage: 0, unseen: 0, unseenWithheld: 0 };
   const bytes = earned.failedBytes + (inspection?.auditPassingBytes ?? passingBytes);
   const unseen = partOf(partOf(seen.unseen, bytes, seen.bytes), 100 - (inspection?.cutPercent ?? 0), 100);
   return {
     seen: partOf(seen.budget, bytes, seen.bytes),
     storage: share - earned.jobShare + earned.deducted + (inspection?.forfeit ?? 0) + (inspection?.cut ?? 0),
     unseen: convicted ? 0 : unseen,
-    withheld: convicted ? unseen : 0,
+    unseenWithheld: convicted ? unseen : 0,
   };
 }
 
@@ -69,9 +69,15 @@ function fateOfHold(later: Earning[]): Fate {
 
 const WORST_FIRST: Fate[] = ["refused", "unknown", "held", "paid"];
 
-/** Splits each epoch's share by what the later verdicts in `history`, which is oldest first, made of it. */
-export function settle(history: Point[]): EpochPay[] {
-  const conviction = history.at(-1)?.value.inspection;
+/**
+ * Splits each epoch's share by what the later verdicts in `history`, which is oldest first, made of it. `newest` is the
+ * provider's row in the newest verdict that counts.
+ */
+export function settle(
+  history: Point[],
+  newest: Pick<Earning, "inspection"> | undefined = history.at(-1)?.value,
+): EpochPay[] {
+  const conviction = newest?.inspection;
   return history.map(({ epoch, value: row }, i) => {
     const { held, jobPay, earned } = row;
     // The newest verdict decides: a conviction withholds the pay for storage since the last pass, and a pardon repays it.
@@ -89,7 +95,8 @@ export function settle(history: Point[]): EpochPay[] {
       ...slicesOf(row, convicted),
       paid: share,
       held: 0,
-      refused: withheld,
+      withheld,
+      refused: 0,
       unknown: 0,
     };
     pay[ofShare] += held;
@@ -131,7 +138,8 @@ export function sumOver({ from, to }: Range, pays: EpochPay[]): Period {
     to,
     paid: sum("paid") + worth(sum("unseen")),
     held: sum("held"),
-    refused: sum("refused") + worth(sum("withheld")),
+    withheld: sum("withheld") + worth(sum("unseenWithheld")),
+    refused: sum("refused"),
     unknown: sum("unknown"),
   };
 }

@@ -178,6 +178,8 @@ export async function openService(server: string, onBytes: (count: number) => vo
       const found = all.filter((finding) => (state === "all" || stateOf(finding) === state) && matches(finding));
       return { total: all.length, count: found.length, first: found.slice(0, limit) };
     },
+    /** The providers whose other copies are all suspect, with the epoch since when. */
+    largeLosses: async (root: string) => [...(await under(root).largeLosses())],
     wrongJobs: async (root: string, id: number) => (await under(root).ask({ kind: "wrong-jobs", id })).wrongJobs ?? [],
     async inspectionTests(root: string, id: number) {
       const { record } = await under(root).ask({ kind: "record", id: groundsKey(id) });
@@ -186,18 +188,21 @@ export async function openService(server: string, onBytes: (count: number) => vo
     earning: (root: string, id: number) => earningOf(under(root), id),
     /**
      * A provider's pay by period, oldest first, for as far back as the server has statements. Later verdicts settle
-     * what was held, as for `auditmesh rewards`.
+     * what was held, and the newest says whether it is convicted, as for `auditmesh rewards`. `latest` is the newest
+     * epoch that the caller knows of.
      */
-    async earnings(root: string, id: number) {
+    async earnings(root: string, id: number, latest = 0) {
       const verdict = under(root);
+      const known = await newest;
+      const last = known && known.epoch >= verdict.epoch ? known : verdict;
       const ranges = periodsOf(genesis.schedule.firstEpoch, verdict.epoch);
       const { history, first } = await payBackTo(verdict, id, ranges[0]?.from ?? verdict.epoch);
-      const last = total(settle(history), "held") > 0 && (await newest);
-      if (last) history.push(...(await payBackTo(last, id, verdict.epoch + 1)).history);
-      const pays = settle(history);
+      if (total(settle(history), "held") > 0) history.push(...(await payBackTo(last, id, verdict.epoch + 1)).history);
+      const pays = settle(history, await last.provider(id));
       const periods = ranges.filter(({ from }) => from >= first).map((range) => sumOver(range, pays));
       // Each range spreads its own unseen slots, so the periods need not add up to the whole.
-      return { periods, whole: sumOver({ from: periods[0]?.from ?? first, to: verdict.epoch }, pays) };
+      const whole = sumOver({ from: periods[0]?.from ?? first, to: verdict.epoch }, pays);
+      return { periods, whole, isCurrent: last === known && last.epoch >= latest };
     },
     async copies(root: string, suspended: { epoch: number; providers: number[] } | undefined) {
       const verdict = under(root);

@@ -42,6 +42,7 @@ test("a verdict after a gap settles nothing from before it", () => {
     seen: 0,
     storage: 0,
     unseen: 0,
+    unseenWithheld: 0,
     withheld: 0,
     paid: 0,
     held: 0,
@@ -84,4 +85,27 @@ test("a leaver is paid for the unseen epoch in which it held its bytes, and for 
     epochOf(5, 800, gone),
   ]);
   assert.equal(sumOver({ from: 1, to: 5 }, pays).paid, 200);
+});
+
+test("the newest row decides what a conviction withholds, also of earlier epochs", () => {
+  const inspection = {
+    failed: "keeping",
+    lastPassed: 1,
+    forfeit: 100,
+    limitedSince: 0,
+    cutPercent: 0,
+    cut: 0,
+    auditStanding: "passing",
+    auditDisputed: false,
+    auditUnverified: false,
+    auditPassingBytes: 1n,
+  } as const;
+  const history = [epochOf(1, 800, { share: 100 }), epochOf(2, 0, {}), epochOf(3, 800, { inspection })];
+  const sums = (to: number, newest: Partial<Earning>) => {
+    const { paid, withheld } = sumOver({ from: 1, to }, settle(history.slice(0, to), newest));
+    return [paid, withheld];
+  };
+  assert.deepEqual(sums(2, { inspection }), [100, 100]);
+  assert.deepEqual(sums(3, { inspection }), [100, 200]);
+  assert.deepEqual(sums(3, {}), [300, 0]);
 });

@@ -117,7 +117,12 @@ export class Verdict implements Scope {
     return (await this.section("auditors")).map(rows.decodeAuditor);
   }
 
-  /** Every copy that is lost, unavailable or suspect. */
+  /** The providers that have probably lost more than `findings` lists, with the epoch since when. All their copies are suspect. */
+  async largeLosses(): Promise<Map<number, number>> {
+    return this.numbers("large losses");
+  }
+
+  /** Every copy that is lost, unavailable or suspect, but for the other copies of `largeLosses`. */
   async findings(): Promise<rows.Finding[]> {
     return rows.decodeFindings(await this.section("placements"), await this.section("unavailable"));
   }
@@ -128,7 +133,7 @@ export class Verdict implements Scope {
       sampleItems(this.treeFiles(), this.header.after.catalog, this.header.root, count),
       this.providers(),
       this.findings(),
-      this.numbers("large losses"),
+      this.largeLosses(),
       this.numbers("postponed"),
     ]);
     const byCopy = new Map(findings.map((finding) => [`${finding.item}/${finding.provider}`, finding]));

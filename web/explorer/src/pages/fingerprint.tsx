@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { Mesh } from "../follow.js";
+import { Command } from "../parts/command.js";
 import { HashForm } from "../parts/hashform.js";
 import { Card, Facts, Heading, Notice } from "../parts/ui.js";
 import { type Pin, repin } from "../pin.js";
@@ -57,7 +58,7 @@ export function TrustPage({ mesh, pin }: { mesh: Mesh; pin: Pin }) {
             Freshness: "This browser remembers the highest epoch and refuses an older one. Age goes by your own clock.",
             "Not checked": (
               <>
-                The scoring is not run again here. <code>auditmesh verify</code> does that.
+                The scoring is not run again here. To do that, <Command words="verify" />.
               </>
             ),
             "This page":

@@ -27,6 +27,7 @@ export function ItemsPage({ view, subject }: Shown & { subject?: string }) {
           <CopiesCard root={view.root} />
           <Card title="Lost and suspect copies">
             <Findings root={view.root} />
+            <p>The other copies at failed providers do not pass either, and are not listed.</p>
           </Card>
         </>
       )}

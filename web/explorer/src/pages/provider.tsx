@@ -13,7 +13,7 @@ import type { Earning } from "../pay.js";
 import { reason } from "../reason.js";
 import { link } from "../route.js";
 
-export function ProviderPage({ view, id }: Shown & { id: number }) {
+export function ProviderPage({ view, latest, id }: Shown & { id: number }) {
   return (
     <Checked outcome={useCall("earning", view.root, id)}>
       {(row) =>
@@ -32,11 +32,14 @@ export function ProviderPage({ view, id }: Shown & { id: number }) {
             </div>
             {row.lost + row.suspect > 0 && (
               <Card title="Failed items">
+                {hasFailed(row.standing) && (
+                  <p>This provider has failed, so none of its copies passes, whether it is listed here or not.</p>
+                )}
                 <Findings root={view.root} provider={id} />
               </Card>
             )}
             {row.barredUntil > 0 && <WrongJobs root={view.root} id={id} />}
-            <EarningsCard root={view.root} id={id} />
+            <EarningsCard root={view.root} id={id} latest={latest} />
           </>
         ) : (
           <Notice tone="plain" title="Proved absent">
@@ -135,7 +138,7 @@ function History({ root, id }: { root: string; id: number }) {
               }))}
             />
             <Legend keys={{ passing: "good", failed: "bad" }} />
-            <PayHistory history={history} />
+            <PayHistory id={id} history={history} />
           </>
         )}
       </Checked>

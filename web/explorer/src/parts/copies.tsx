@@ -60,7 +60,8 @@ function Scope({ whole, items, ofStripes, byBulletin }: Result<"copies">) {
       {!whole && (
         <>
           {" "}
-          Each item is verified, but a sample misses rare ones. <code>auditmesh repair status</code> counts them all.
+          Each item is verified, but a sample misses rare ones. The archive can count them all, with{" "}
+          <code>auditmesh repair status</code>.
         </>
       )}
     </Notice>

@@ -3,7 +3,7 @@ import { useCall } from "../client.js";
 import { stateOf } from "../finding.js";
 import { bytes, count, short } from "../format.js";
 import { link } from "../route.js";
-import { Badge, Checked, Table } from "./ui.js";
+import { Badge, Checked, Notice, Table } from "./ui.js";
 
 const PAGE = 50;
 
@@ -12,6 +12,28 @@ function ProviderLink({ root, id }: { root: string; id: number }) {
     <a href={link({ page: "providers", subject: String(id) })}>
       <bdi>{useCall("provider", root, id).done?.value?.name ?? `ID ${id}`}</bdi>
     </a>
+  );
+}
+
+/** The verdict has one row for all the other copies of a provider with a large loss. */
+function LargeLosses({ root, provider }: { root: string; provider: number | undefined }) {
+  return (
+    <Checked outcome={useCall("largeLosses", root)}>
+      {(all) => {
+        const losses = all.filter(([id]) => provider === undefined || id === provider);
+        return (
+          <>
+            {losses.slice(0, PAGE).map(([id, since]) => (
+              <Notice key={id} tone="warn" title="This list is not complete">
+                <ProviderLink root={root} id={id} /> has lost so many copies that all its other copies are suspect,
+                since epoch {since}. The verdict names only those that auditors have tested.
+              </Notice>
+            ))}
+            {losses.length > PAGE && <p>That holds for {count(losses.length)} providers in all.</p>}
+          </>
+        );
+      }}
+    </Checked>
   );
 }
 
@@ -26,6 +48,7 @@ export function Findings({ root, provider }: { root: string; provider?: number }
   const label = provider === undefined ? "Filter by item or provider" : "Filter by item";
   return (
     <>
+      <LargeLosses root={root} provider={provider} />
       {outcome.done?.value.total !== 0 && (
         <div class="controls">
           <input
