@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -18,20 +19,49 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// keepStripes surveys the stripes after each verdict, and starts a round of rebuilding if they call for one.
+// restsPerSurvey is how many times as long as a survey took the service waits before another, unless a verdict comes.
+const restsPerSurvey = 20
+
+// A lastSurvey says what the stripes were last surveyed by.
+type lastSurvey struct {
+	epoch    uint64
+	absences health.Absences
+	// rested is the earliest time for another under the same verdict, and retry when one is due if there was a stripe to rebuild.
+	rested, retry time.Time
+}
+
+// isOutdated reports whether there is a new verdict, a bulletin has changed who is down, or a rebuild may have failed.
+func (l lastSurvey) isOutdated(epoch uint64, absences health.Absences, now time.Time) bool {
+	news := !maps.Equal(absences, l.absences) || !l.retry.IsZero() && !now.Before(l.retry)
+	return epoch != l.epoch || news && !now.Before(l.rested)
+}
+
+func (s *Service) absences() health.Absences {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.census.Judge == nil {
+		return nil
+	}
+	return s.census.Judge.Absences()
+}
+
+// keepStripes surveys the stripes whenever the last survey is outdated, and starts a round of rebuilding if they call for one.
 // It does not wait for a round's transfers: the next takes over what that has not begun.
 func (s *Service) keepStripes(ctx context.Context) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
 	rebuilder := &rebuild.Rebuilder{Patience: s.Asked.Patience, Workers: s.Workers, Suspect: s.suspect}
 	var due time.Time // since when there has been work that no round has begun
-	for surveyed := uint64(s.schedule.First - 1); wait.For(ctx, s.within(0.125, lookEvery)); {
-		epoch := s.Epoch()
-		if epoch == surveyed {
+	for last := (lastSurvey{epoch: uint64(s.schedule.First - 1)}); wait.For(ctx, s.within(0.125, lookEvery)); {
+		epoch, absences, began := s.Epoch(), s.absences(), time.Now()
+		if !last.isOutdated(epoch, absences, began) {
 			continue
 		}
 		a, found, err := s.surveyStripes(rebuilder)
-		surveyed = epoch
+		last = lastSurvey{epoch: epoch, absences: absences, rested: time.Now().Add(max(restsPerSurvey*time.Since(began), s.within(1, signEvery)))}
+		if err != nil || found.ToRebuild > 0 {
+			last.retry = began.Add(retryEvery)
+		}
 		if err != nil || found.ToRebuild+len(found.Untidy) == 0 || s.How.DryRun {
 			due = time.Time{}
 			s.noteStripes(ctx, err)
