@@ -19,6 +19,8 @@ const (
 	journalDir = "signed"
 	// overtakenDir has an entry for each command whose edit of the names could not be made again.
 	overtakenDir = journalDir + "/overtaken"
+	// AdoptedDraftsDir has what package names keeps of the folder's edits once they are adopted.
+	AdoptedDraftsDir = journalDir + "/adopted"
 )
 
 // An Entry is what the journal has on one change, or on one overtaken edit of the names.

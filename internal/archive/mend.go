@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -31,6 +32,9 @@ func (a *Archive) CheckVersion() error {
 		if err == nil {
 			err = a.Version.HeldBy(p.ID, func(catalog.Placement) error { return nil })
 		}
+	}
+	for kind := int(catalog.FirstRecordKind); kind <= math.MaxUint8 && err == nil; kind++ {
+		err = a.Version.Records(uint8(kind), nil, func(catalog.RecordID, []byte) error { return nil })
 	}
 	return err
 }

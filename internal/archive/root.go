@@ -46,6 +46,9 @@ func (a *Archive) KeepsRoot() bool {
 	return err == nil && keys.IsFile(path)
 }
 
+// HasRoot reports whether this process has been given the root key.
+func (a *Archive) HasRoot() bool { return a.root != nil }
+
 // ForgetRoot deletes the root key from this machine. From then on only the recovery phrase gives it.
 func (a *Archive) ForgetRoot() error {
 	path, err := keptRootPath(a.Version.Charter().Root())
@@ -76,6 +79,26 @@ func (a *Archive) Root() (*keys.Secret, error) {
 	}
 	a.root = root
 	return root, nil
+}
+
+// formerRoot returns the root key that an unadopted change of the folder replaces, if that is at hand. Auditors may know no other.
+func (a *Archive) formerRoot() *keys.Secret {
+	if a.Genesis == nil {
+		return nil
+	}
+	for seq := a.Store.Head().Seq; seq >= max(a.lastAdopted(), a.Genesis.Catalog.Seq); seq-- {
+		charter, since, err := a.Store.Charter(seq)
+		if err != nil {
+			return nil
+		}
+		if want := charter.Root(); want != a.Version.Charter().Root() {
+			if root, err := a.findRoot(want); err == nil && root.Public().Sign == want {
+				return root
+			}
+		}
+		seq = since
+	}
+	return nil
 }
 
 func (a *Archive) findRoot(want keys.SignKey) (*keys.Secret, error) {

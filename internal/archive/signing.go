@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"path/filepath"
 	"slices"
 
@@ -131,16 +132,21 @@ func (a *Archive) Sign(d catalog.Draft) error {
 	return a.Store.Prune(v.Ref().Seq)
 }
 
-// SignerOfWord returns the key that is to sign the archive's word. Only the root vouches for a marked folder.
-func (a *Archive) SignerOfWord(marked bool) (*keys.Secret, error) {
-	if marked {
-		return a.Root()
+// SignersOfWord yields the keys that may be able to give the archive's word, to be tried in turn, or why there are no more.
+// The working key comes first, so that nobody is asked for the phrase without need. Only the root vouches for a marked folder.
+func (a *Archive) SignersOfWord(marked bool) iter.Seq2[*keys.Secret, error] {
+	return func(yield func(*keys.Secret, error) bool) {
+		if !marked && a.LoadKey() == nil && a.May(mesh.MayVouch) && !yield(a.Secret, nil) {
+			return
+		}
+		root, err := a.Root()
+		if err == nil && !yield(root, nil) {
+			return
+		}
+		if former := a.formerRoot(); former != nil {
+			yield(former, nil)
+		} else if err != nil {
+			yield(nil, err)
+		}
 	}
-	if err := a.LoadKey(); err != nil {
-		return nil, err
-	}
-	if !a.May(mesh.MayVouch) {
-		return a.Root()
-	}
-	return a.Secret, nil
 }

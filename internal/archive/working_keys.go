@@ -113,6 +113,8 @@ type KeyEdit struct {
 	// main is the charter's Archive key, and mainSecret its secret if this edit brings it.
 	main       keys.SignKey
 	mainSecret *keys.Secret
+	// removed returns the working keys that the archive once had. Auditors may refuse them for good.
+	removed func() (map[keys.SignKey]bool, error)
 }
 
 // Named returns the working key with a name, which the caller may edit.
@@ -135,11 +137,14 @@ func (e *KeyEdit) ReplaceMain(next *keys.Secret) {
 
 // Add adds working keys. One that is there already, with the same name and rights, stays as it is.
 func (e *KeyEdit) Add(added ...mesh.WorkingKey) error {
+	removed, err := e.removed()
+	if err != nil {
+		return err
+	}
 	for _, key := range added {
-		revoked := func(u mesh.Undo) bool { return slices.Contains(u.Keys, key.Key) }
 		switch old, _ := e.Named(key.Name); {
-		case slices.ContainsFunc(e.Undone, revoked):
-			return fmt.Errorf("key %q has been revoked; make a new one", key.Name)
+		case removed[key.Key]:
+			return fmt.Errorf("key %q has been revoked or replaced; make a new one", key.Name)
 		case old == nil:
 			e.Working = append(e.Working, key)
 		case old.Key != key.Key || old.Rights != key.Rights:
@@ -165,7 +170,7 @@ func (a *Archive) EditKeys(d *catalog.Draft, edit func(*KeyEdit) error) error {
 	if !divided {
 		return errors.New("this archive has no root key yet; 'auditmesh archive upgrade' makes one")
 	}
-	e := &KeyEdit{Authority: before, main: o.Charter.Archive}
+	e := &KeyEdit{Authority: before, main: o.Charter.Archive, removed: a.removedKeys}
 	e.Working = slices.Clone(e.Working)
 	if err := edit(e); err != nil {
 		return err
@@ -191,6 +196,22 @@ func (a *Archive) EditKeys(d *catalog.Draft, edit func(*KeyEdit) error) error {
 	charter.SetAuthority(e.Authority)
 	d.Charter = &charter
 	return nil
+}
+
+// removedKeys returns the keys that an earlier charter lists, and the newest does not.
+func (a *Archive) removedKeys() (map[keys.SignKey]bool, error) {
+	removed, newest := map[keys.SignKey]bool{}, a.Version.Charter()
+	for seq := a.Store.Head().Seq; seq > 0; seq-- {
+		charter, since, err := a.Store.Charter(seq)
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range charter.KeysThat(0) {
+			removed[key] = !newest.MaySign(key)
+		}
+		seq = since
+	}
+	return removed, nil
 }
 
 // renew returns the keyring that follows old, and makes a draft encrypt the networks for it. main may be nil.

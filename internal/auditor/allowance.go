@@ -13,9 +13,10 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
-var errRevoked = errors.New("the archive has revoked the key that signed it")
+var errRevoked = errors.New("the archive has revoked the key that signed it, or the change before it")
 
 // spending is what the working keys have signed in the last day.
 type spending struct {
@@ -48,49 +49,60 @@ func (n *node) admitChange(change io.Reader) (io.Reader, error) {
 		return nil, err
 	}
 	head := n.catalog.Head().Seq
-	if h.Seq <= max(head, n.cfg.Genesis.Catalog.Seq) {
+	if h.Seq <= n.cfg.Genesis.Catalog.Seq {
+		return whole, nil
+	}
+	if h.Seq <= head && n.catalog.Expect(h.Ref()) != nil { // or ours could be set aside before the import, which would then take it unchecked
+		return nil, fmt.Errorf("%w: this auditor holds another change %d", catalog.ErrConflict, h.Seq)
+	} else if h.Seq <= head {
 		return whole, nil
 	}
 	if h.Seq > head+1 { // or the gap could close before the import, which would then take it unchecked
 		return nil, fmt.Errorf("%w: this is change %d, and the next one needed is %d", catalog.ErrGap, h.Seq, head+1)
 	}
-	if n.revoked.has(h.Signer) {
-		return nil, errRevoked
-	}
-	charter, err := n.newestCharter()
-	if err != nil {
-		return nil, err
-	}
-	key, working := charter.WorkingKey(h.Signer)
-	if !working {
-		return whole, nil
-	}
-	spent, err := n.spentToday(key)
-	if err != nil {
-		return nil, err
-	}
-	if err := handover.CheckLimits(key, spent.Plus(h.LeastAmounts())); err != nil {
-		return nil, err
-	}
-	if h.CharterBytes > verdict.MaxCharterBytes { // it is about to be held in memory
-		return nil, fmt.Errorf("%w: its charter is over the limit of %d bytes", catalog.ErrRefused, verdict.MaxCharterBytes)
-	}
-	amounts, err := catalog.ReadAmounts(h, read, key.DailyProviders)
-	if err != nil && !errors.Is(err, io.EOF) { // the catalog refuses a body that is cut short
-		return nil, err
-	}
-	latest, err := n.catalog.Latest()
-	if err != nil {
-		return nil, err
-	}
-	return whole, cmp.Or(handover.CheckLimits(key, spent.Plus(amounts)), handover.CheckPenalties(key, latest.Providers(), spent, amounts))
+	return whole, n.admitAfterChain(h, read)
 }
 
-func (n *node) spentToday(key mesh.WorkingKey) (catalog.Amounts, error) {
+// admitAfterChain is the one test of a change that nobody vouches for, whether that is the next one or a rival.
+// It judges the change as following this auditor's chain up to the number before, and reads the start of its body.
+func (n *node) admitAfterChain(h *catalog.Header, body io.Reader) error {
+	before, err := n.catalog.At(h.Seq - 1)
+	if err != nil {
+		return err
+	}
+	if revoked := n.revokedKeys(); revoked[h.Signer] {
+		return errRevoked
+	} else if last, err := n.catalog.Header(h.Seq - 1); err != nil {
+		return err
+	} else if revoked[last.Signer] && last.Seq > n.latest.Load().table.After.Catalog.Seq { // it would keep that change from being set aside
+		return errRevoked
+	}
+	key, working := before.Charter().WorkingKey(h.Signer)
+	if !working {
+		return nil
+	}
+	spent, err := n.spentToday(h.Seq-1, key.Key, before.Charter().Root())
+	if err != nil {
+		return err
+	}
+	if err := handover.CheckLimits(key, spent.Own.Plus(h.LeastAmounts())); err != nil {
+		return err
+	}
+	if h.CharterBytes > verdict.MaxCharterBytes { // it is about to be held in memory
+		return fmt.Errorf("%w: its charter is over the limit of %d bytes", catalog.ErrRefused, verdict.MaxCharterBytes)
+	}
+	amounts, err := catalog.ReadAmounts(h, body, key.DailyProviders)
+	if err != nil && !errors.Is(err, io.EOF) { // the catalog refuses a body that is cut short
+		return err
+	}
+	return cmp.Or(handover.CheckLimits(key, spent.Own.Plus(amounts)), handover.CheckPenalties(key, before.Providers(), spent, amounts))
+}
+
+func (n *node) spentToday(last uint64, key, root keys.SignKey) (handover.Day, error) {
 	since := n.adoptedADayAgo()
 	n.spending.Lock()
 	defer n.spending.Unlock()
-	return n.spending.Since(n.catalog, since, key.Key)
+	return n.spending.Between(n.catalog, since, last, key, root)
 }
 
 // adoptedADayAgo returns the newest change that the verdict of a day ago adopted. An auditor that lacks

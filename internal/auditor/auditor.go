@@ -125,6 +125,10 @@ type node struct {
 	prunedTo   uint64              // only keepCatalog touches these two
 	pooled     mesh.Roster
 
+	// waversUntil is the epoch of the next verdict, if the auditor is about to move to a rival or has done so since the last.
+	// Its seal may then name another chain than the one that it holds.
+	waversUntil atomic.Uint64
+
 	revoked        revocations
 	revocationsDue chan struct{}
 

@@ -41,8 +41,7 @@ type probedAuditors = atomic.Pointer[handover.Sightings]
 
 func (n *node) adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64) mesh.CatalogRef {
 	seen := sync.OnceValue(n.sightings)
-	limit = min(limit, n.pending.LastBefore(adopted.Seq, n.revoked.has))
-	return n.pending.Adoptable(adopted, effective, late, limit, func(old, next *mesh.Charter) bool { return seen().HoldUp(old, next) == nil })
+	return n.pending.Adoptable(adopted, effective, late, limit, n.revokedKeys(), func(old, next *mesh.Charter) bool { return seen().HoldUp(old, next) == nil })
 }
 
 // passedOver names a change that this auditor's seals name, and that verdicts go on without, or returns "".

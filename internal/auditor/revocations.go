@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,17 +23,33 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// A revoked key is stopped in three places. Its new changes and words are refused. No seal names
-// a change of it, or one that follows such a change. And after each verdict those changes are set
-// aside, which makes room for the root's. What a verdict adopts all the same is still followed.
+// A revoked key is stopped in three places. Its new changes and words are refused, as is a change that builds on one of its
+// pending ones. No seal names a change of it. And after each verdict those changes are set aside, which makes room for the root's.
+//
+// But a change of another key may have followed them before the revocation came, and may have been confirmed. Seals still
+// name that one, so a verdict adopts the revoked key's changes along with it. The root can then undo those.
+//
+// A revocation counts only while its signer is the root. An auditor with an empty folder knows only the root
+// of the genesis, which may have been replaced since, and stolen.
 
 const revocationsFile = "revocations.json"
+
+// roots has the root keys of the adopted charter and of the newest, which are mostly the same.
+type roots [2]keys.SignKey
+
+// haveSigned reports whether one of the roots has signed a revocation of a key that is neither.
+func (r roots) haveSigned(one revocation.Revocation, meshID mesh.Hash) bool {
+	return !slices.Contains(r[:], one.Key) && (one.SignedBy(r[0], meshID) || r[1] != r[0] && one.SignedBy(r[1], meshID))
+}
 
 // revocations has those that this auditor was given. It is safe for concurrent use.
 type revocations struct {
 	writing sync.Mutex // held while the file is written, so that a slow disk delays no reader
 	mu      sync.Mutex
 	all     []revocation.Revocation
+	// signed are those of all that signers have signed. signers is zero until that has been worked out.
+	signed  []revocation.Revocation
+	signers roots
 }
 
 func (r *revocations) list() []revocation.Revocation {
@@ -44,22 +61,28 @@ func (r *revocations) list() []revocation.Revocation {
 func (r *revocations) set(all []revocation.Revocation) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.all = all
+	r.all, r.signed, r.signers = all, nil, roots{}
 }
 
-func (r *revocations) has(key keys.SignKey) bool { return revokes(r.list(), key) }
-
-func revokes(list []revocation.Revocation, key keys.SignKey) bool {
-	return slices.ContainsFunc(list, func(r revocation.Revocation) bool { return r.Key == key })
+// signedBy returns the revocations that count under some roots. The caller must not edit them.
+func (r *revocations) signedBy(signers roots, meshID mesh.Hash) []revocation.Revocation {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if signers != r.signers {
+		r.signed = slices.DeleteFunc(slices.Clone(r.all), func(one revocation.Revocation) bool { return !signers.haveSigned(one, meshID) })
+		r.signers = signers
+	}
+	return r.signed
 }
 
 // add returns once the revocations are on disk. It reports whether any was new.
+// It drops none, since an auditor that is still fetching the catalog cannot tell which count.
 func (r *revocations) add(dir string, offered []revocation.Revocation) (news bool, err error) {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	all := slices.Clip(r.list())
 	for _, one := range offered {
-		if !revokes(all, one.Key) {
+		if !slices.Contains(all, one) {
 			all, news = append(all, one), true
 		}
 	}
@@ -72,6 +95,21 @@ func (r *revocations) add(dir string, offered []revocation.Revocation) (news boo
 	}
 	r.set(all)
 	return true, nil
+}
+
+// revocationsInForce returns those that count now. It reads no disk.
+func (n *node) revocationsInForce() []revocation.Revocation {
+	adopted := n.latest.Load().after
+	return n.revoked.signedBy(roots{adopted.Root(), cmp.Or(n.pending.Charter(), adopted).Root()}, n.mesh)
+}
+
+// revokedKeys returns the keys that revocationsInForce name.
+func (n *node) revokedKeys() map[keys.SignKey]bool {
+	revoked := map[keys.SignKey]bool{}
+	for _, one := range n.revocationsInForce() {
+		revoked[one.Key] = true
+	}
+	return revoked
 }
 
 // loadRevocations reads the stored ones. Peers send again any that are lost and still matter.
@@ -103,12 +141,8 @@ func (n *node) takeRevocations(w http.ResponseWriter, r *http.Request) {
 		busy(w, "this auditor cannot read its folder yet")
 		return
 	}
-	root := charter.Root()
-	offered = slices.DeleteFunc(offered, func(one revocation.Revocation) bool { return n.revoked.has(one.Key) })
-	if slices.ContainsFunc(offered, func(one revocation.Revocation) bool { return !one.SignedBy(root, n.mesh) }) {
-		answer(w, http.StatusForbidden, "a revocation is not signed by the archive's root key")
-		return
-	}
+	signers, count := roots{n.latest.Load().after.Root(), charter.Root()}, len(offered)
+	offered = slices.DeleteFunc(offered, func(one revocation.Revocation) bool { return !signers.haveSigned(one, n.mesh) })
 	news, err := n.revoked.add(n.cfg.DataDir, offered)
 	if err != nil {
 		n.log.Warn("cannot store a revocation", "error", err)
@@ -118,6 +152,10 @@ func (n *node) takeRevocations(w http.ResponseWriter, r *http.Request) {
 	if news {
 		n.log.Warn("the archive has revoked working keys", "keys", len(offered))
 		wait.Signal(n.revocationsDue)
+	}
+	if len(offered) < count {
+		answer(w, http.StatusForbidden, "a revocation is not signed by the archive's root key")
+		return
 	}
 	w.WriteHeader(http.StatusNoContent)
 }
@@ -135,7 +173,7 @@ func (n *node) spreadRevocations(ctx context.Context) {
 		case <-again.C:
 		}
 		adopted := n.latest.Load().after
-		open := slices.DeleteFunc(slices.Clone(n.revoked.list()), func(r revocation.Revocation) bool { return !adopted.MaySign(r.Key) })
+		open := slices.DeleteFunc(slices.Clone(n.revocationsInForce()), func(r revocation.Revocation) bool { return !adopted.MaySign(r.Key) })
 		if len(open) > 0 {
 			n.sendRevocations(ctx, adopted.Roster, open)
 		}
@@ -157,22 +195,57 @@ func (n *node) sendRevocations(ctx context.Context, roster mesh.Roster, list []r
 	_ = posts.Wait() // the next round tries again
 }
 
-// voidRevoked sets aside the first change after the adopted one that a revoked key has signed, and
-// all that follow it. It must take its turn among the computations, which read changes by number.
-func (n *node) voidRevoked(adopted uint64) (voided bool, err error) {
-	if len(n.revoked.list()) == 0 {
-		return false, nil
+// lastUnrevoked returns the newest change after the adopted one that no revoked key has signed, or else the adopted one.
+// sparing is the first such change that follows a revoked key's, or 0.
+func (n *node) lastUnrevoked(adopted uint64) (last, sparing uint64, err error) {
+	revoked, head := n.revokedKeys(), n.catalog.Head().Seq
+	if len(revoked) == 0 {
+		return max(head, adopted), 0, nil
 	}
-	for seq := adopted + 1; seq <= n.catalog.Head().Seq; seq++ {
+	last = adopted
+	for seq := adopted + 1; seq <= head; seq++ {
 		h, err := n.catalog.Header(seq)
 		if err != nil {
-			return false, err
+			return 0, 0, err
 		}
-		if n.revoked.has(h.Signer) {
-			n.log.Warn("setting aside the changes of a revoked key, which no verdict has adopted", "from", seq)
-			defer wait.Signal(n.catalogDue)
-			return true, n.catalog.GoBack(seq - 1)
+		if revoked[h.Signer] {
+			continue
+		}
+		if seq > last+1 && sparing == 0 {
+			sparing = seq
+		}
+		last = seq
+	}
+	return last, sparing, nil
+}
+
+// voidRevoked sets aside the pending changes of revoked keys that no other key's change follows. If verdicts keep passing
+// over a change that does follow one, it goes too, or the root's would never have a place.
+// It must take its turn among the computations, which read changes by number.
+func (n *node) voidRevoked(base *held) (voided bool, err error) {
+	adopted := base.table.After.Catalog.Seq
+	last, sparing, err := n.lastUnrevoked(adopted)
+	if err == nil && sparing > 0 && n.pending.PassedOver(sparing, base.table.Epoch) {
+		last, err = n.lastBeforeRevoked(adopted)
+	}
+	if err != nil || last >= n.catalog.Head().Seq {
+		return false, err
+	}
+	if h, err := n.catalog.Header(last + 1); err != nil || !n.revokedKeys()[h.Signer] { // it has only just arrived
+		return false, err
+	}
+	n.log.Warn("setting aside the changes of a revoked key, which no verdict has adopted", "from", last+1)
+	defer wait.Signal(n.catalogDue)
+	return true, n.catalog.GoBack(last)
+}
+
+// lastBeforeRevoked returns the change before the first, after the adopted one, that a revoked key has signed.
+func (n *node) lastBeforeRevoked(adopted uint64) (last uint64, err error) {
+	revoked := n.revokedKeys()
+	for last = adopted; last < n.catalog.Head().Seq; last++ {
+		if h, err := n.catalog.Header(last + 1); err != nil || revoked[h.Signer] {
+			return last, err
 		}
 	}
-	return false, nil
+	return last, nil
 }

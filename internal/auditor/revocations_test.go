@@ -120,6 +120,7 @@ func TestOnlyTheRootVouchesForAMarkedFolder(t *testing.T) {
 	n := &node{mesh: mesh.Hash{1}}
 	m := meshtest.New(4)
 	withRoot(m.Genesis)
+	n.latest.Store(&held{after: m.Genesis.Charter})
 	mayGive := func(signer *keys.Secret, marked bool) bool {
 		return n.mayGive(vouch.Sign(signer, n.mesh, vouch.Request{Marked: marked}, m.Genesis.Schedule.Start(1)), m.Genesis.Charter)
 	}
@@ -136,7 +137,7 @@ func TestARevocationOutlastsARestart(t *testing.T) {
 	dir, key := t.TempDir(), meshtest.Key("stolen").Public().Sign
 	must(new(revocations).add(dir, []revocation.Revocation{revocation.Sign(testRoot, mesh.Hash{}, key)}))
 	n := &node{cfg: Config{DataDir: dir}}
-	if n.loadRevocations(); !n.revoked.has(key) {
+	if n.loadRevocations(); len(n.revoked.signedBy(roots{testRoot.Public().Sign}, mesh.Hash{})) != 1 {
 		t.Errorf("the folder has %v", must(os.ReadDir(dir)))
 	}
 }

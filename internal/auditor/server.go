@@ -112,6 +112,7 @@ func (n *node) publicRoutes() http.Handler {
 	mux.Handle("GET /"+layout.Latest, n.withProof(n.whenReady(published)))
 	mux.Handle("GET /"+layout.Route, n.whenReady(published))
 	mux.Handle("GET /"+layout.Epochs+"/{epoch}/{file}", n.whenHeld(published))
+	mux.HandleFunc("GET /"+layout.KeptChanges+"/{seq}", n.serveKept)
 	mux.HandleFunc("GET /v1/receipts/{epoch}/{slot}", n.receipts.serve)
 	mux.Handle("POST /"+remote.CertificatePath, n.certificateHandler())
 	n.intakeRoutes(mux)

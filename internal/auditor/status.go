@@ -12,6 +12,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/challenge/audit"
 	"github.com/auditmesh/auditmesh/internal/challenge/link"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
+	"github.com/auditmesh/auditmesh/internal/format/revocation"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/score"
@@ -48,6 +49,8 @@ type Status struct {
 	// Imported and Adopted are numbers of the archive's changes.
 	Imported uint64 `json:"imported_change"`
 	Adopted  uint64 `json:"adopted_change"`
+	// Revocations are those of working keys that count.
+	Revocations []revocation.Revocation `json:"revocations,omitempty"`
 	// Problems are what the operator could act on, in plain words.
 	Problems    []string      `json:"problems"`
 	Unreachable []Unreachable `json:"unreachable"`
@@ -91,7 +94,7 @@ func (n *node) status() Status {
 		Mesh: n.cfg.Genesis.Name, Genesis: n.mesh, Keys: n.cfg.signKeys(), Ready: n.ready(), FetchingHistory: !n.history.tried.Load(),
 		NewestRules: cmp.Or(n.seams.NewestRules, score.NewestRules), Imported: n.catalog.Head().Seq, Adopted: latest.table.After.Catalog.Seq,
 		Problems: n.problems(), Audit: n.runner.Stats(), Link: n.runner.Health(), Traffic: n.Traffic(),
-		Bulletins: new(n.bulletins.current()),
+		Bulletins: new(n.bulletins.current()), Revocations: n.revocationsInForce(),
 	}
 	s.Problems = append(s.Problems, networkProblems(s.Link, s.Audit.CutOff)...)
 	if why := n.history.doubtProblem(); why != "" {

@@ -47,12 +47,13 @@ func (n *node) takeWord(w http.ResponseWriter, r *http.Request) {
 }
 
 // mayGive reports whether a word is signed by a key that may give it. Only the root vouches for a marked folder.
-func (n *node) mayGive(word vouch.Word, charter *mesh.Charter) bool {
-	signers := []keys.SignKey{charter.Root()}
+// The adopted charter's root may too, so that no pending change holds up the word.
+func (n *node) mayGive(word vouch.Word, newest *mesh.Charter) bool {
+	signers, revoked := []keys.SignKey{newest.Root(), n.latest.Load().after.Root()}, n.revokedKeys()
 	if !word.Marked {
-		signers = charter.KeysThat(mesh.MayVouch)
+		signers = append(signers, newest.KeysThat(mesh.MayVouch)...)
 	}
-	return slices.ContainsFunc(signers, func(key keys.SignKey) bool { return !n.revoked.has(key) && word.SignedBy(key, n.mesh) })
+	return slices.ContainsFunc(signers, func(key keys.SignKey) bool { return !revoked[key] && word.SignedBy(key, n.mesh) })
 }
 
 func (s *session) hearWord(offered offeredWord) {

@@ -90,6 +90,11 @@ func ServeChanges(t *testing.T) (*catalog.Store, *httptest.Server) {
 		path, _ := store.ChangeFile(must(strconv.ParseUint(r.PathValue("seq"), 10, 64)))
 		http.ServeFile(w, r, path)
 	})
+	mux.HandleFunc("GET /"+layout.KeptChanges+"/{seq}", func(w http.ResponseWriter, r *http.Request) {
+		if h, err := store.Header(must(strconv.ParseUint(r.PathValue("seq"), 10, 64))); err == nil {
+			fmt.Fprintln(w, h.Ref().Root)
+		}
+	})
 	mux.HandleFunc("GET /"+layout.Genesis, func(w http.ResponseWriter, _ *http.Request) {
 		if g, ok := Geneses.Load(t); ok {
 			_, _ = w.Write(g.(*mesh.Genesis).Encode())

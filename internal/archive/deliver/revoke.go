@@ -43,3 +43,19 @@ func Revoke(ctx context.Context, a *archive.Archive, stolen []keys.SignKey) erro
 	}
 	return fmt.Errorf("too few auditors have taken the revocation: %w", cmp.Or(s.errs...))
 }
+
+// Revoked returns those of some keys that the root has revoked, as far as the auditors that answer know.
+func Revoked(ctx context.Context, a *archive.Archive, among ...keys.SignKey) (revoked []keys.SignKey) {
+	if a.Genesis == nil {
+		return nil
+	}
+	charter := a.Version.Charter()
+	for _, status := range statuses(ctx, a, charter.Roster) {
+		for _, one := range status.Revocations {
+			if slices.Contains(among, one.Key) && !slices.Contains(revoked, one.Key) && one.SignedBy(charter.Root(), a.Genesis.ID()) {
+				revoked = append(revoked, one.Key)
+			}
+		}
+	}
+	return revoked
+}

@@ -38,3 +38,17 @@ func rosters(ctx context.Context, a *archive.Archive, newest mesh.Roster) ([]mes
 func adoptedChange(ctx context.Context, a *archive.Archive, roster mesh.Roster) uint64 {
 	return RosterStatus{roster, statuses(ctx, a, roster)}.adopted()
 }
+
+// rostersSince returns the roster of a change, and all later ones. The newest is first.
+func rostersSince(a *archive.Archive, change uint64) (rosters []mesh.Roster, err error) {
+	for seq := a.Store.Head().Seq; len(rosters) == 0 || seq >= change; seq-- {
+		var charter *mesh.Charter
+		if charter, seq, err = a.Store.Charter(seq); err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(rosters, func(r mesh.Roster) bool { return slices.Equal(r, charter.Roster) }) {
+			rosters = append(rosters, charter.Roster)
+		}
+	}
+	return rosters, nil
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/revocation"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -27,6 +28,8 @@ type SeatStatus struct {
 	Genesis     mesh.Hash `json:"genesis"`
 	NewestRules uint64    `json:"newest_rules"`
 	Adopted     uint64    `json:"adopted_change"`
+	// Revocations are signed, so a single auditor's word will do.
+	Revocations []revocation.Revocation `json:"revocations"`
 }
 
 // A RosterStatus is a roster, with the status that each of its auditors gives, by URL. One that does not answer has none.

@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // keepUpTime is how long a command that gives no word spends on fetching the latest head.
@@ -34,7 +35,7 @@ type Vouching struct {
 }
 
 // Vouch gives the word to auditors that wait for it, if that is safe with no person to name the
-// epoch. Call it after Submit has found the folder up to date. It needs the key only if somebody waits.
+// epoch. It needs a key only if somebody waits. No pending change holds it up, but it fails with ErrStale if the folder lacks an adopted one.
 // seen is the latest verdict that the caller has verified, or zero.
 //
 // The error wraps ErrMeshWaits if the mesh still cannot go on. The Vouching is valid all the same.
@@ -158,6 +159,9 @@ func (r *round) prove(ctx context.Context, f *finality, mirrors []string) (err e
 	}
 	r.Proved = f.epoch()
 	_ = f.save() // a folder that cannot be written must still be able to restart the mesh
+	if err := f.checkKnowsRosters(ctx); err != nil {
+		return err
+	}
 	r.show(ctx, f.certificate())
 	return nil
 }
@@ -220,37 +224,43 @@ func (r *round) give(ctx context.Context, urls []string) error {
 			return err
 		}
 	}
-	words, err := signFor(r.archive, r.Poll, urls)
-	if err != nil {
-		return err
+	for signer, err := range r.archive.SignersOfWord(anyMarked(r.Poll, urls)) {
+		if err != nil {
+			return err
+		}
+		r.Failed = slices.DeleteFunc(r.Failed, func(p archive.Problem) bool {
+			return slices.ContainsFunc(urls, func(url string) bool { return r.names[url] == p.What })
+		})
+		if urls, err = r.send(ctx, signFor(r.archive, signer, r.Poll, urls)); err != nil || len(urls) == 0 || !r.Stuck() {
+			return err
+		}
 	}
-	return r.send(ctx, words)
+	return nil
+}
+
+func anyMarked(poll vouch.Poll, urls []string) bool {
+	return slices.ContainsFunc(urls, func(url string) bool { return poll.Answers[url].Marked })
 }
 
 // signFor signs the word for the auditors at some URLs.
-func signFor(a *archive.Archive, poll vouch.Poll, urls []string) (map[string]vouch.Word, error) {
-	marked := slices.ContainsFunc(urls, func(url string) bool { return poll.Answers[url].Marked })
-	signer, err := a.SignerOfWord(marked)
-	if err != nil {
-		return nil, err
-	}
+func signFor(a *archive.Archive, signer *keys.Secret, poll vouch.Poll, urls []string) map[string]vouch.Word {
 	words := map[string]vouch.Word{}
 	for _, url := range urls {
 		words[url] = vouch.Sign(signer, a.Genesis.ID(), poll.Answers[url], a.Now())
 	}
-	return words, nil
+	return words
 }
 
-// send posts words by URL, all at once.
-func (r *round) send(ctx context.Context, words map[string]vouch.Word) error {
+// send posts words by URL, all at once. It returns the URLs that have refused the key.
+func (r *round) send(ctx context.Context, words map[string]vouch.Word) (refused []string, _ error) {
 	if len(words) == 0 {
-		return nil
+		return nil, nil
 	}
 	if err := r.checkMayStart(); err != nil {
-		return err
+		return nil, err
 	}
 	if err := spendFoundingWord(r.archive); err != nil {
-		return err
+		return nil, err
 	}
 	urls := slices.Sorted(maps.Keys(words))
 	errs := make([]error, len(urls))
@@ -265,12 +275,15 @@ func (r *round) send(ctx context.Context, words map[string]vouch.Word) error {
 	for i, url := range urls {
 		if errs[i] != nil {
 			r.Failed = append(r.Failed, archive.Problem{What: r.names[url], Why: errs[i].Error()})
+			if status, answered := errors.AsType[*remote.StatusError](errs[i]); answered && status.Code == http.StatusForbidden {
+				refused = append(refused, url)
+			}
 			continue
 		}
 		r.Epoch, r.Given = words[url].Final, r.Given+1
 		r.Answers[url] = vouch.Request{Final: words[url].Final, Vouches: true}
 	}
-	return nil
+	return refused, nil
 }
 
 // outcome returns nil if the mesh can go on, and otherwise says why not and what to do.
@@ -278,13 +291,15 @@ func (r *round) outcome(refusal error) error {
 	if !r.Stuck() {
 		return nil
 	}
-	if r.archive.LoadKey() != nil {
+	if r.archive.LoadKey() != nil && !r.archive.HasRoot() {
 		return r.noteRequests()
 	}
 	switch {
 	case errors.Is(refusal, vouch.ErrUnsure):
 		return fmt.Errorf("%w, and %w; if you know that verdict %d is the mesh's last, run 'auditmesh archive vouch --epoch %[3]d'",
 			ErrMeshWaits, refusal, r.Proved)
+	case errors.Is(refusal, archive.ErrNeedsRoot) && len(r.Failed) > 0:
+		return fmt.Errorf("%w, and %q refused it: %s; %w", ErrMeshWaits, r.Failed[0].What, r.Failed[0].Why, refusal)
 	case errors.Is(refusal, archive.ErrNeedsRoot):
 		return errors.Join(r.noteRequests(), refusal)
 	case refusal != nil:

@@ -37,9 +37,13 @@ func SignWords(a *archive.Archive, final mesh.Epoch) (int, error) {
 	if err := cmp.Or(err, checkLast(final, max(poll.Proved, known.epoch())), checkLast(final, poll.Proved)); err != nil {
 		return 0, err
 	}
-	words, err := signFor(a, poll, poll.Recipients())
-	if err != nil {
-		return 0, err
+	var words map[string]vouch.Word
+	for signer, err := range a.SignersOfWord(anyMarked(poll, poll.Recipients())) {
+		if err != nil {
+			return 0, err
+		}
+		words = signFor(a, signer, poll, poll.Recipients())
+		break
 	}
 	if err := spendFoundingWord(a); err != nil {
 		return 0, err
@@ -60,7 +64,7 @@ func (r *round) sendCarried(ctx context.Context) {
 			delete(words, url)
 		}
 	}
-	if err := r.send(ctx, words); err != nil {
+	if _, err := r.send(ctx, words); err != nil {
 		r.Failed = append(r.Failed, archive.Problem{What: wordsFile, Why: err.Error()})
 	}
 }

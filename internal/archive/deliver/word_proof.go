@@ -135,18 +135,18 @@ func (f *finality) epoch() mesh.Epoch {
 }
 
 // rosters returns those that can have signed after head: the ones that it names, and all later ones. The newest is first.
-func (f *finality) rosters() (rosters []mesh.Roster, err error) {
-	store := f.archive.Store
-	for seq := store.Head().Seq; len(rosters) == 0 || seq >= f.header().Next.Catalog.Seq; seq-- {
-		var charter *mesh.Charter
-		if charter, seq, err = store.Charter(seq); err != nil {
-			return nil, err
-		}
-		if !slices.ContainsFunc(rosters, func(r mesh.Roster) bool { return slices.Equal(r, charter.Roster) }) {
-			rosters = append(rosters, charter.Roster)
-		}
+func (f *finality) rosters() ([]mesh.Roster, error) {
+	return rostersSince(f.archive, f.header().Next.Catalog.Seq)
+}
+
+// checkKnowsRosters returns ErrStale if the folder may lack the roster that can have signed the verdict after the latest known one.
+// The head has fixed those of its next two epochs, so only the changes that it has adopted matter, unless still later verdicts are known.
+func (f *finality) checkKnowsRosters(ctx context.Context) error {
+	if err := CheckAdopted(f.archive, f.header().After.Catalog); err != nil || f.epoch() <= f.header().Epoch+1 {
+		return err
 	}
-	return rosters, nil
+	_, err := CheckCurrent(ctx, f.archive, false)
+	return err
 }
 
 // learn takes in what some servers prove: their latest heads, and the certificates that auditors send with those.

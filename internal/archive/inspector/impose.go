@@ -98,9 +98,9 @@ type Allowance struct {
 	reserved int
 }
 
-// AllowanceAfter returns what a working key has left, in a catalog with those providers.
-func AllowanceAfter(spent catalog.Amounts, providers []catalog.Provider) Allowance {
-	convictions, limits := catalog.DailyPenalties(providers)
+// AllowanceAfter returns what a working key has left, in a catalog with those providers. all is what all working keys have spent.
+func AllowanceAfter(spent, all catalog.Amounts, providers []catalog.Provider) Allowance {
+	convictions, limits := catalog.DailyPenalties(providers, all)
 	return Allowance{int(convictions) - int(spent.Convictions), int(limits) - int(spent.DownloadLimits), int(limits / 2)}
 }
 
@@ -165,7 +165,7 @@ func leftToday(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (Allo
 			return Allowance{}, fmt.Errorf("cannot tell how many penalties this key has signed in a day: %w", err)
 		}
 	}
-	var spent catalog.Amounts
+	var spent, all catalog.Amounts
 	for seq := since + 1; seq <= a.Version.Ref().Seq; seq++ {
 		h, amounts, err := a.Store.Amounts(seq)
 		if err != nil {
@@ -173,6 +173,9 @@ func leftToday(a *archive.Archive, verdicts Verdicts, penalties []Penalty) (Allo
 		} else if h.Signer == key {
 			spent = spent.Plus(amounts)
 		}
+		if h.Signer != a.Version.Charter().Root() {
+			all = all.Plus(amounts)
+		}
 	}
-	return AllowanceAfter(spent, a.Version.Providers()), nil
+	return AllowanceAfter(spent, all, a.Version.Providers()), nil
 }

@@ -130,7 +130,7 @@ func CatchUpAndMend(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetc
 
 // Recover checks the cache, fetches all that it lacks, and makes the displaced drafts again. It signs nothing. The caller holds the names' lock.
 func Recover(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
-	if err := cmp.Or(mendCache(ctx, a), mendDrafts(a)); err != nil {
+	if err := cmp.Or(mendCache(ctx, a), mendDrafts(a), forgetConversion(a)); err != nil {
 		return err
 	}
 	missing := Fetch(ctx, a, fetcher)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -124,7 +125,9 @@ func (h *head) takenDown() map[mesh.ItemID]bool {
 	set := map[mesh.ItemID]bool{}
 	for _, s := range h.snapshots {
 		for _, id := range s.takenDown {
-			set[id] = true
+			if id != catalog.EmptyItem || s.Number > 0 { // the converter took an earlier release's drop of one empty file for that of all
+				set[id] = true
+			}
 		}
 		for _, id := range s.broughtBack {
 			delete(set, id)

@@ -128,7 +128,7 @@ func CheckUpgrade(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetche
 		return err
 	}
 	defer lock.Close()
-	if err := mendCache(ctx, a); err != nil {
+	if err := cmp.Or(forgetConversion(a), mendCache(ctx, a)); err != nil {
 		return err
 	}
 	unread := Fetch(ctx, a, fetcher)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // A draft is displaced if the catalog's history has gone on without it. It is then made again on the newest snapshot.
@@ -47,6 +48,10 @@ func (own *ownEdit) discard(a *archive.Archive) error {
 // One whose paths cannot be read stays as it is, until they can.
 func (s *state) redoDisplaced(ctx context.Context, own *ownEdit) (*state, error) {
 	a := s.archive
+	s, err := s.withTakenBack()
+	if err != nil {
+		return nil, err
+	}
 	if a.Fetcher != nil && len(s.displaced()) > 0 && len(lacked(a, s.base.packs())) > 0 {
 		_ = Fetch(ctx, a, a.Fetcher) // a draft that needs a missing pack says so below
 		now, err := loadOpened(a)
@@ -268,11 +273,23 @@ func EditStands(a *archive.Archive) (stands bool, err error) {
 // ForgetDrafts deletes every draft and every head but the catalog's, so that nothing from after a change that
 // the folder goes back to is signed again. The caller holds the names' lock.
 func ForgetDrafts(a *archive.Archive) error {
+	return forget(a, func(*head) bool { return true })
+}
+
+// ForgetDraftsOf is ForgetDrafts that spares the drafts which other keys have made.
+func ForgetDraftsOf(a *archive.Archive, stolen []keys.SignKey) error {
+	return forget(a, func(h *head) bool {
+		key := h.newest().maker.key
+		return h.draft == nil || slices.Contains(stolen, key) || !a.Version.Charter().MaySign(key)
+	})
+}
+
+func forget(a *archive.Archive, selects func(*head) bool) error {
 	listed, _, err := listedHead(a.Version)
 	for _, suffix := range []string{draftSuffix, headSuffix} {
 		heads, errHeads := loadHeads(a, suffix)
 		for _, h := range heads {
-			if h.newest().ID != listed {
+			if h.newest().ID != listed && selects(h) {
 				err = cmp.Or(err, h.remove(a))
 			}
 		}

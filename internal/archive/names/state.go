@@ -56,6 +56,9 @@ func loadAt(a *archive.Archive, version *catalog.Version) (s *state, err error) 
 	if s.base, err = s.findBase(); err != nil {
 		return nil, err
 	}
+	if !version.Charter().Tagged() { // whatever is converted is from an upgrade that has been set aside
+		s.base, s.drafts = new(head), nil
+	}
 	s.current = s.base
 	for _, h := range s.drafts {
 		if len(h.snapshots) != len(s.current.snapshots)+1 || !h.extends(s.current) {

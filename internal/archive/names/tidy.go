@@ -76,5 +76,5 @@ func (s *state) retireDraft(h *head) bool {
 			return false
 		}
 	}
-	return h.remove(a) == nil
+	return (a.Genesis == nil || h.keepAdopted(a) == nil) && h.remove(a) == nil
 }

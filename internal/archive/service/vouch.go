@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -56,7 +57,7 @@ func (s *Service) noteVerdict(e mesh.Epoch) error {
 }
 
 // vouch gives the word, dated by now, if the mesh waits for it, that is safe, and the providers confirm the time.
-// A folder that is out of date catches up and tries again at once, since a depositor may sign before each later call.
+// No pending change holds it up. A folder that lacks an adopted one catches up, and tries again at once.
 func (s *Service) vouch(ctx context.Context, now func() time.Time) error {
 	err := s.vouchOnce(ctx, now)
 	for tries := 0; errors.Is(err, errOvertaken) && tries < maxCatchUps; tries++ {
@@ -71,14 +72,15 @@ func (s *Service) vouchOnce(ctx context.Context, now func() time.Time) error {
 		return err
 	}
 	a.Now = now
-	var word *deliver.Vouching
-	if err = s.submit(ctx, a); err == nil {
-		word, err = deliver.VouchUnlessRefused(ctx, a, mesh.Epoch(s.Epoch()), func(ctx context.Context) error {
-			return s.confirmClock(ctx, a.Version.Providers(), now)
-		})
+	undelivered := s.submit(ctx, a)
+	if undelivered != nil && deliver.OwesFoundingWord(a) {
+		return s.finish(ctx, a, undelivered)
 	}
+	word, err := deliver.VouchUnlessRefused(ctx, a, mesh.Epoch(s.Epoch()), func(ctx context.Context) error {
+		return s.confirmClock(ctx, a.Version.Providers(), now)
+	})
 	if word != nil && word.Given > 0 {
 		s.Log.Info("gave the archive's word", "epoch", word.Epoch, "auditors", word.Given)
 	}
-	return s.finish(ctx, a, err)
+	return s.finish(ctx, a, cmp.Or(err, undelivered))
 }

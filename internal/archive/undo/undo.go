@@ -59,6 +59,8 @@ type run struct {
 	archive  *archive.Archive
 	theft    Theft
 	caughtUp bool
+	// adoptedBefore is the newest change that was adopted when the keys were revoked.
+	adoptedBefore uint64
 	main     *keys.Secret // the new main key, once it is made
 }
 
@@ -82,10 +84,31 @@ func Run(ctx context.Context, a *archive.Archive, request Request) (Result, erro
 	if err := r.prevail(ctx); err != nil {
 		return r.Result, err
 	}
+	if err := r.finish(); err != nil {
+		return r.Result, err
+	}
 	if err := r.readNames(ctx); err != nil {
 		r.Say(fmt.Sprintf("this folder lacks some names until 'auditmesh archive recover' fetches them: %v", err))
 	}
 	return r.Result, nil
+}
+
+// finish says which changes of the revoked keys were adopted after all, and notes that this command's own lost changes are replaced.
+func (r *run) finish() error {
+	a := r.archive
+	var kept []uint64
+	for seq := r.adoptedBefore + 1; seq <= a.Store.Head().Seq && r.After == 0; seq++ {
+		if h, err := a.Store.Header(seq); err != nil {
+			return err
+		} else if slices.Contains(r.theft.Keys, h.Signer) {
+			kept = append(kept, seq)
+		}
+	}
+	if len(kept) > 0 {
+		r.Say(fmt.Sprintf("%d changes of those keys were adopted meanwhile, along with other keys' later work; if they are a thief's, run 'auditmesh archive undo --after %d'", len(kept), kept[0]-1))
+	}
+	a.LostOwn() // a verdict has adopted the change that replaces them
+	return a.NoteDone()
 }
 
 // readNames brings the names into the folder, as the root's change has left them.
@@ -159,7 +182,7 @@ func keysSince(store *catalog.Store, change uint64) (map[string][]keys.SignKey, 
 }
 
 // prevail signs and sends the root's change until a verdict adopts it. It can lose only to the changes
-// of keys that are not stolen, and to those that were about to be adopted when the revocation came.
+// of keys that are not stolen, which take along the stolen keys' changes before them, and to those that were about to be adopted when the revocation came.
 func (r *run) prevail(ctx context.Context) error {
 	a, said := r.archive, ""
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(a.Genesis.Schedule.SlotLength(), longestPause) {
@@ -185,10 +208,13 @@ func (r *run) try(ctx context.Context) (obstacle string, err error) {
 	}
 	adopted, err := recovery.CatchUpWithout(ctx, a, r.Servers, r.theft.Keys)
 	if err != nil {
+		if _, unvouched := deliver.Vouch(ctx, a, 0); unvouched != nil { // auditors that wait for the word serve no verdict
+			err = unvouched
+		}
 		return fmt.Sprintf("waiting, since %v", err), nil
 	}
 	if !r.caughtUp { // the folder may have lacked the newest keys
-		r.caughtUp = true
+		r.caughtUp, r.adoptedBefore = true, adopted.Seq
 		if err := r.findKeys(); err != nil {
 			return "", err
 		}
@@ -261,7 +287,8 @@ func (r *run) sign(ctx context.Context) error {
 	if err := a.Commit(fix.Draft); err != nil || r.After == 0 {
 		return err
 	}
-	return names.ForgetDrafts(a) // the thief may have used this folder, and the new key must not sign what that left
+	// The thief may have used this folder, and the new key must not sign what that left.
+	return errors.Join(names.ForgetDraftsOf(a, r.theft.Keys), recovery.Distrust(a, r.theft.Keys))
 }
 
 // replaceMain makes a new main key if the present one is stolen, and saves it before any change names it.

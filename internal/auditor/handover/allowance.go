@@ -24,15 +24,18 @@ type spent struct {
 	amounts catalog.Amounts
 }
 
-// Since returns the amounts of the changes that a key has signed in a store, after change seq.
-func (s *Spending) Since(store *catalog.Store, seq uint64, key keys.SignKey) (sum catalog.Amounts, err error) {
+// A Day is what has been signed in a stretch of the chain, by one working key and by all.
+type Day struct{ Own, All catalog.Amounts }
+
+// Between returns the amounts of a store's changes after seq, and up to last. root is the key whose changes do not count.
+func (s *Spending) Between(store *catalog.Store, seq, last uint64, key, root keys.SignKey) (sum Day, err error) {
 	if n := len(s.changes); n > 0 && (s.changes[0].ref.Seq > seq+1 || store.Expect(s.changes[n-1].ref) != nil) {
 		s.changes = nil
 	}
 	for len(s.changes) > 0 && s.changes[0].ref.Seq <= seq {
 		s.changes = s.changes[1:]
 	}
-	for next := seq + uint64(len(s.changes)) + 1; next <= store.Head().Seq; next++ {
+	for next := seq + uint64(len(s.changes)) + 1; next <= last; next++ {
 		h, amounts, err := store.Amounts(next)
 		if err != nil {
 			return sum, err
@@ -40,8 +43,11 @@ func (s *Spending) Since(store *catalog.Store, seq uint64, key keys.SignKey) (su
 		s.changes = append(s.changes, spent{h.Ref(), h.Signer, amounts})
 	}
 	for _, c := range s.changes {
-		if c.signer == key {
-			sum = sum.Plus(c.amounts)
+		if c.ref.Seq > last || c.signer == root {
+			continue
+		}
+		if sum.All = sum.All.Plus(c.amounts); c.signer == key {
+			sum.Own = sum.Own.Plus(c.amounts)
 		}
 	}
 	return sum, nil
@@ -61,13 +67,13 @@ func CheckLimits(key mesh.WorkingKey, day catalog.Amounts) error {
 
 // CheckPenalties returns ErrOverLimit if a change's penalties, with those of its key's day so far, are more than a
 // catalog with these providers allows. A change with none passes, even if the catalog has shrunk meanwhile.
-func CheckPenalties(key mesh.WorkingKey, providers []catalog.Provider, spent, change catalog.Amounts) error {
+func CheckPenalties(key mesh.WorkingKey, providers []catalog.Provider, spent Day, change catalog.Amounts) error {
 	if change.Convictions+change.DownloadLimits == 0 {
 		return nil
 	}
 	const remedy = "wait, or have the root sign it"
-	convictions, limits := catalog.DailyPenalties(providers)
-	day := spent.Plus(change)
+	convictions, limits := catalog.DailyPenalties(providers, spent.All)
+	day := spent.Own.Plus(change)
 	switch {
 	case change.Convictions > 0 && day.Convictions > convictions:
 		return fmt.Errorf("working key %q would be %w of %d convictions; %s", key.Name, ErrOverLimit, convictions, remedy)

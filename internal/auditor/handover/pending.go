@@ -85,8 +85,9 @@ func (p *Pending) Set(adopted mesh.CatalogRef, base *mesh.Charter, changes []Cha
 //
 // It also passes over a change with another roster or other rules, unless the mesh could carry on under it.
 // It passes over one that lowers the rules, as a call-off does that came too late.
+// It passes over the changes of revoked keys, so that those are adopted only together with a later one of another key.
 // It names none if the mesh has adopted a rival since the last refresh.
-func (p *Pending) Adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64, carriesOn func(old, next *mesh.Charter) bool) (newest mesh.CatalogRef) {
+func (p *Pending) Adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late bool, limit uint64, revoked map[keys.SignKey]bool, carriesOn func(old, next *mesh.Charter) bool) (newest mesh.CatalogRef) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	base := p.base
@@ -107,27 +108,11 @@ func (p *Pending) Adoptable(adopted mesh.CatalogRef, effective mesh.Epoch, late 
 		if c.Charter != judged {
 			judged, viable = c.Charter, sameSigning(base, c.Charter) || c.Charter.Params.MayFollow(base.Params.Rules) && carriesOn(base, c.Charter)
 		}
-		if viable && (!late || c.KnownFrom <= effective && !voidsTooMany(base.Roster, c.Charter.Roster)) {
+		if viable && !revoked[c.Signer] && (!late || c.KnownFrom <= effective && !voidsTooMany(base.Roster, c.Charter.Roster)) {
 			newest = c.Ref
 		}
 	}
 	return newest
-}
-
-// LastBefore returns the number of the change before the first, after the adopted one, that a revoked key has signed.
-// If there is none it returns the newest number, so that a change which is listed meanwhile is not taken for checked.
-func (p *Pending) LastBefore(adopted uint64, revoked func(keys.SignKey) bool) uint64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, c := range p.changes {
-		if c.Ref.Seq > adopted && revoked(c.Signer) {
-			return c.Ref.Seq - 1
-		}
-	}
-	if len(p.changes) == 0 {
-		return adopted
-	}
-	return p.changes[len(p.changes)-1].Ref.Seq
 }
 
 // passingsOver is how many verdicts may leave out a change that is due before that is a problem.
@@ -143,6 +128,13 @@ func (p *Pending) Overdue(final mesh.Epoch) (seq uint64) {
 		}
 	}
 	return seq
+}
+
+// PassedOver reports whether passingsOver verdicts up to final have come since a change was listed, whether or not it was due.
+func (p *Pending) PassedOver(seq uint64, final mesh.Epoch) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.changes, func(c Change) bool { return c.Ref.Seq == seq && c.KnownFrom+passingsOver <= final+1 })
 }
 
 // sameSigning reports whether whoever can sign under one charter can under the other.

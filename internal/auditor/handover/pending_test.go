@@ -12,13 +12,13 @@ import (
 
 // named returns the change that a seal names when every roster could carry on.
 func (p *Pending) named(effective mesh.Epoch, late bool) uint64 {
-	return p.Adoptable(p.adopted, effective, late, math.MaxUint64, func(_, _ *mesh.Charter) bool { return true }).Seq
+	return p.Adoptable(p.adopted, effective, late, math.MaxUint64, nil, func(_, _ *mesh.Charter) bool { return true }).Seq
 }
 
 func TestNoSealNamesAChangeThatFollowsADisplacedOne(t *testing.T) {
 	ours, rival := mesh.CatalogRef{Seq: 4, Root: mesh.Hash{1}}, mesh.CatalogRef{Seq: 4, Root: mesh.Hash{2}}
 	p := Pending{changes: []Change{{Ref: ours}, {Ref: mesh.CatalogRef{Seq: 5}}}}
-	if kept, displaced := p.Adoptable(ours, 9, false, 9, nil).Seq, p.Adoptable(rival, 9, false, 9, nil).Seq; kept != 5 || displaced != 0 {
+	if kept, displaced := p.Adoptable(ours, 9, false, 9, nil, nil).Seq, p.Adoptable(rival, 9, false, 9, nil, nil).Seq; kept != 5 || displaced != 0 {
 		t.Errorf("it names change %d after its own, and %d after the rival", kept, displaced)
 	}
 }
@@ -26,7 +26,7 @@ func TestNoSealNamesAChangeThatFollowsADisplacedOne(t *testing.T) {
 func TestAnAmendmentNamesNothingAfterItsLimit(t *testing.T) {
 	p := Pending{changes: []Change{{Ref: mesh.CatalogRef{Seq: 4}}, {Ref: mesh.CatalogRef{Seq: 5}, NotBefore: 20}, {Ref: mesh.CatalogRef{Seq: 6}}}}
 	for limit, want := range map[uint64]uint64{3: 0, 4: 4, 5: 4, 6: 6} {
-		if got := p.Adoptable(p.adopted, 9, false, limit, nil).Seq; got != want {
+		if got := p.Adoptable(p.adopted, 9, false, limit, nil, nil).Seq; got != want {
 			t.Errorf("up to %d it names change %d, want %d", limit, got, want)
 		}
 	}
@@ -74,7 +74,7 @@ func TestACallOffThatComesAfterTheRaiseIsAdoptedLowersNoRules(t *testing.T) {
 		{Ref: mesh.CatalogRef{Seq: 6}, Charter: raised},
 	}}
 	for _, tc := range []struct{ adopted, limit, want uint64 }{{0, 5, 5}, {4, 5, 4}, {4, 6, 6}} {
-		got := p.Adoptable(mesh.CatalogRef{Seq: tc.adopted}, 9, false, tc.limit, func(_, _ *mesh.Charter) bool { return true })
+		got := p.Adoptable(mesh.CatalogRef{Seq: tc.adopted}, 9, false, tc.limit, nil, func(_, _ *mesh.Charter) bool { return true })
 		if got.Seq != tc.want {
 			t.Errorf("%+v: it names change %d", tc, got.Seq)
 		}

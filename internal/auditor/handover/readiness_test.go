@@ -96,7 +96,7 @@ func TestNewRulesWaitForTheRosterThatWillApplyThem(t *testing.T) {
 	old, next := charterOf(recordsOf(0, 4)...), charterOf(recordsOf(0, 4)...)
 	next.Params.Rules++
 	p := Pending{base: old, changes: []Change{{Ref: mesh.CatalogRef{Seq: 4}, Charter: next}}}
-	if named := p.Adoptable(p.adopted, 9, false, 9, func(_, _ *mesh.Charter) bool { return false }); named.Seq != 0 {
+	if named := p.Adoptable(p.adopted, 9, false, 9, nil, func(_, _ *mesh.Charter) bool { return false }); named.Seq != 0 {
 		t.Errorf("change %d is named", named.Seq)
 	}
 }

@@ -111,6 +111,9 @@ func (f *archiveFlags) connect(cmd *cobra.Command, a *archive.Archive) *archive.
 	a.Command = commandLine(cmd)
 	a.Unattended, _ = cmd.Flags().GetBool("follow")
 	a.Phrase = sync.OnceValues(func() (keys.Phrase, error) { return f.askPhrase(cmd) })
+	if a.Unattended {
+		f.askNoPhrase(a)
+	}
 	var waiting sync.Once
 	a.Wait = func() bool {
 		waiting.Do(func() { cmd.PrintErrf("waiting for another command that is changing %s\n", f.dir) })
@@ -123,7 +126,7 @@ func (f *archiveFlags) connect(cmd *cobra.Command, a *archive.Archive) *archive.
 }
 
 // incidentalFlags do not change what a command signs, or only the words that go with it.
-var incidentalFlags = []string{"archive", "archive-secret", "phrase-file", "no-submit", "json", "genesis", "server", "allow", "parallel", "reason"}
+var incidentalFlags = []string{"archive", "archive-secret", "phrase-file", "no-submit", "json", "genesis", "server", "allow", "parallel", "reason", noWaitFlag}
 
 // commandLine returns the running command, in one form for all runs that ask for the same.
 func commandLine(cmd *cobra.Command) string {

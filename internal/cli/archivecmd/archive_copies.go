@@ -88,9 +88,9 @@ func (f *copyFlags) copying(af *archiveFlags, run copyFunc) func(*cobra.Command,
 	return af.changing(f.copies(af, run))
 }
 
-// depositing is copying for a command that several folders may run at once. If it loses a race, it looks again at what is left to do.
+// depositing is copying for a command that several folders may run at once.
 func (f *copyFlags) depositing(af *archiveFlags, run copyFunc) func(*cobra.Command, []string) error {
-	return af.changing(af.racing(f.copies(af, run), func(*cobra.Command, *archive.Archive) (bool, error) { return false, nil }))
+	return af.changing(af.depositing(f.copies(af, run)))
 }
 
 type copyFunc = func(cmd *cobra.Command, a *archive.Archive, args []string) (*place.Copied, error)
@@ -265,6 +265,7 @@ files that have whole copies. 'repair' releases the copies once the stripes have
 	coding.add(cmd)
 	cmd.Flags().IntVar(&copies, "copies", 0, "whole copies of each item that has no stripe (default: the archive's number, or 4; 3 with under four providers)")
 	cmd.Flags().StringVar(&folder, "folder", "", "give --copies, --code or --convert to this imported `folder` alone; --copies 0 and --code auto take those back")
+	cmd.Flags().Bool(noWaitFlag, false, "do not wait for a verdict if some auditor lacks the change; keep the files until a later run succeeds")
 	cmd.Flags().BoolVar(&fewer, "fewer", false, "lower the archive's number to --copies; 'repair --trim' then releases the extra copies")
 	return cmd
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
@@ -207,6 +208,9 @@ func (f *archiveFlags) newPhraseCommand() *cobra.Command {
 			if _, err := a.Root(); err != nil {
 				return outcome{}, err
 			}
+			if err := f.checkRevocationsDone(cmd, a); err != nil {
+				return outcome{}, err
+			}
 			phrase := keys.NewPhrase()
 			if err := printPhrase(cmd.ErrOrStderr(), phrase); err != nil { // first, so that no crash leaves a root that nobody has
 				return outcome{}, err
@@ -214,6 +218,20 @@ func (f *archiveFlags) newPhraseCommand() *cobra.Command {
 			return outcome{}, voidingPhrase(a, a.ReplaceRoot(phrase))
 		}),
 	}
+}
+
+// checkRevocationsDone fails if the charter still lists a key that has been revoked. A new root would end that revocation.
+func (f *archiveFlags) checkRevocationsDone(cmd *cobra.Command, a *archive.Archive) error {
+	if f.noSubmit {
+		return nil
+	}
+	charter := a.Version.Charter()
+	for _, key := range deliver.Revoked(cmd.Context(), a, charter.KeysThat(0)...) {
+		if working, listed := charter.WorkingKey(key); listed {
+			return fmt.Errorf("key %q is revoked and still listed, so a new phrase would let it sign again; first finish 'auditmesh archive keys revoke %s', or the undo", working.Name, working.Name)
+		}
+	}
+	return nil
 }
 
 func (f *archiveFlags) rotateKeyCommand() *cobra.Command {
@@ -226,8 +244,11 @@ func (f *archiveFlags) rotateKeyCommand() *cobra.Command {
 		Example: `  auditmesh keys archive --name films --out next
   auditmesh archive rotate-key next.key && mv next.key archive/archive.key`,
 		Args: cobra.ExactArgs(1),
-		RunE: f.changing(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
+		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 			next, err := keys.Load(args[0])
+			if err == nil && !f.noSubmit && len(deliver.Revoked(cmd.Context(), a, next.Public().Sign)) > 0 {
+				err = fmt.Errorf("the key in %s has been revoked; make a new one", args[0])
+			}
 			if err == nil {
 				err = a.RotateKey(next)
 			}

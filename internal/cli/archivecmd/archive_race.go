@@ -35,12 +35,20 @@ func isLostRace(err error) bool {
 // racing is for a command that several folders may run at once, and that is safe to repeat. It catches up with the
 // others before each change, and delivers the command's changes itself. If another folder's change wins, it signs again.
 func (f *archiveFlags) racing(change changeFunc, resume resumeFunc) changeFunc {
+	return f.racingTo(change, resume, func(*cobra.Command, *archive.Archive, *deliver.Delivery) error { return nil })
+}
+
+// A confirmFunc is the last step of a command whose work is whole, and with a quorum. It may find that the race is lost after all.
+type confirmFunc = func(cmd *cobra.Command, a *archive.Archive, delivered *deliver.Delivery) error
+
+// racingTo is racing with a last step.
+func (f *archiveFlags) racingTo(change changeFunc, resume resumeFunc, confirm confirmFunc) changeFunc {
 	return func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
 		if dryRun, _ := cmd.Flags().GetBool("dry-run"); dryRun || f.noSubmit || a.Genesis == nil {
 			return change(cmd, a, args)
 		}
 		a.Guard, a.GivesWay = recovery.Following(cmd.Context(), a), true
-		r := &race{cmd: cmd, archive: a, resume: resume}
+		r := &race{cmd: cmd, archive: a, resume: resume, confirm: confirm}
 		r.change = func() (outcome, error) { return change(cmd, a, args) }
 		err := r.try()
 		for losses := 1; isLostRace(err) && losses < maxRaces; losses++ {
@@ -59,6 +67,7 @@ type race struct {
 	archive *archive.Archive
 	change  func() (outcome, error)
 	resume  resumeFunc
+	confirm confirmFunc
 
 	out outcome
 	// done reports that the command's work has been signed, and lost that some of it has been set aside since.
@@ -82,6 +91,12 @@ func (r *race) try() error {
 		return r.out.undelivered
 	} else if r.noteLoss() { // the service in this folder has caught up meanwhile
 		return deliver.ErrStale
+	}
+	if r.out.undelivered == nil && r.out.shortfall == nil {
+		if r.out.shortfall = r.confirm(r.cmd, a, r.out.delivery); isLostRace(r.out.shortfall) {
+			r.done = false
+			return r.out.shortfall
+		}
 	}
 	return nil
 }

@@ -103,18 +103,25 @@ func (f *archiveFlags) submit(cmd *cobra.Command, patience time.Duration, vouch 
 		Word *deliver.Vouching `json:"word,omitempty"`
 	}
 	for deadline := time.Now().Add(patience); ; {
-		if result.Delivery, err = submitChanges(cmd, a); result.Delivery == nil {
-			return errors.Unwrap(err)
-		}
-		if err == nil {
+		var undelivered, unvouched error
+		result.Delivery, undelivered = submitChanges(cmd, a)
+		// A change that waits, ours or another folder's, may be waiting for the very verdict that needs the word.
+		if undelivered == nil || a.Genesis != nil && !deliver.OwesFoundingWord(a) {
 			var word *deliver.Vouching
-			if word, err = vouch(cmd.Context(), a); word != nil && word.Given > 0 {
+			if word, unvouched = vouch(cmd.Context(), a); word != nil && word.Given > 0 {
 				if result.Word != nil {
 					word.Given += result.Word.Given
 				}
 				result.Word = word
 			}
 		}
+		if result.Delivery == nil {
+			if result.Word != nil {
+				cmd.PrintErrln(describeWord(result.Word))
+			}
+			return errors.Unwrap(undelivered)
+		}
+		err = errors.Join(undelivered, unvouched)
 		mayPass := !result.Enough || errors.Is(err, deliver.ErrMeshWaits)
 		if !mayPass || time.Now().After(deadline) || !wait.For(cmd.Context(), startRetry) {
 			break
@@ -125,9 +132,13 @@ func (f *archiveFlags) submit(cmd *cobra.Command, patience time.Duration, vouch 
 	}
 	return errors.Join(display.Show(cmd, result, func(w io.Writer) {
 		if printDelivery(w, a, result.Delivery); result.Word != nil {
-			fmt.Fprintf(w, "%d auditors have the archive's word to go on from epoch %d.\n", result.Word.Given, result.Word.Epoch+1)
+			fmt.Fprintln(w, describeWord(result.Word))
 		}
 	}), err, checkLosses(cmd, a), retireRoot(cmd, a))
+}
+
+func describeWord(word *deliver.Vouching) string {
+	return fmt.Sprintf("%d auditors have the archive's word to go on from epoch %d.", word.Given, word.Epoch+1)
 }
 
 const forgetLostFlag = "forget-lost"

@@ -52,8 +52,9 @@ func (f *archiveFlags) revokeKeyCommand() *cobra.Command {
 		Use:   "revoke (KEY-NAME... | --all-keys)",
 		Short: "Take working keys away at once",
 		Long: `Auditors refuse the keys from then on, and void their changes that no verdict has
-adopted. Adopted ones stay; 'archive undo' revokes keys and undoes those too. If the
-main key is among them, a new one takes its place in archive.key.
+adopted, unless another key's change already follows those. The others stay; 'archive
+undo' revokes keys and undoes them too. If the main key is among them, a new one takes
+its place in archive.key.
 
 It returns once a verdict has adopted the change, which can take two epochs.`,
 		Example: "  auditmesh archive keys revoke lab",

@@ -22,14 +22,18 @@ type Amounts struct {
 
 // DailyPenalties returns how many providers of a catalog a working key may convict in a day, and for how many it may set a
 // limit on downloads. Those are more, since they take back no pay, release no copy for weeks, and mostly end by themselves.
-func DailyPenalties(providers []Provider) (convictions, limits uint64) {
+//
+// day has the amounts of all working keys in the last day. The providers that those have added or edited do not count,
+// so that no key can raise its limit by listing more.
+func DailyPenalties(providers []Provider, day Amounts) (convictions, limits uint64) {
 	var listed uint64
 	for i := range providers {
 		if !providers[i].Retired {
 			listed++
 		}
 	}
-	convictions = max(3, listed/100)
+	edited := day.Providers - min(day.Providers, day.Convictions+day.DownloadLimits)
+	convictions = max(3, (listed-min(listed, edited))/100)
 	return convictions, 5 * convictions
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
 
 // RivalName returns the name of a change's file in the folder "rivals".
@@ -26,6 +28,32 @@ func (s *Store) RivalNames() (names []string, err error) {
 		names = append(names, f.Name())
 	}
 	return names, err
+}
+
+// KeepRival fetches a change into the folder "rivals", where Fetch finds it, and displaces nothing.
+// admit may refuse the change by the start of its body, before the rest is read.
+func (s *Store) KeepRival(ctx context.Context, ref mesh.CatalogRef, open Source, admit func(*Header, io.Reader) error) error {
+	return open.read(ctx, ref, func(h *Header, body io.Reader) error {
+		var start bytes.Buffer
+		if err := admit(h, io.TeeReader(body, &start)); err != nil {
+			return err
+		}
+		st, err := s.stage()
+		if err != nil {
+			return err
+		}
+		defer st.discard()
+		if err := cmp.Or(spool(st.change, h, io.MultiReader(&start, body)), durable.MkdirAll(filepath.Join(s.dir, rivalsDir))); err != nil {
+			return err
+		}
+		return install(st.change, s.rivalPath(ref))
+	})
+}
+
+// DisplacedHeader returns the header of a change that was displaced here.
+func (s *Store) DisplacedHeader(ref mesh.CatalogRef) (found *Header, err error) {
+	err = s.rival(ref).read(context.Background(), ref, func(h *Header, _ io.Reader) error { found = h; return nil })
+	return found, err
 }
 
 // LastShared returns the last change of the store's chain that a change is, or descends from.

@@ -52,6 +52,12 @@ func Charter(hash mesh.Hash) string { return Charters + "/" + hash.String() }
 // Change returns the path of one of the archive's signed changes.
 func Change(seq uint64) string { return Changes + "/" + strconv.FormatUint(seq, 10) }
 
+// KeptChanges is where an auditor says, by number, which changes it has no reason to give up for a rival. Mirrors lack it.
+const KeptChanges = "v1/kept"
+
+// KeptChange returns the path at which an auditor gives the root of such a change.
+func KeptChange(seq uint64) string { return KeptChanges + "/" + strconv.FormatUint(seq, 10) }
+
 // Tree returns the path of the catalog's tree file for a change.
 func Tree(seq uint64) string { return Trees + "/" + strconv.FormatUint(seq, 10) }
 

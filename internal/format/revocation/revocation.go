@@ -1,7 +1,8 @@
 // Package revocation is the root's signed statement that a working key is stolen.
 //
 // It has no place in the chain of changes, since a thief could win every race for the next one.
-// An auditor that has it takes no more changes from that key, and lets no verdict adopt those that it holds.
+// An auditor that has it takes no more changes from that key, and lets no verdict adopt those that it holds,
+// unless another key's change already follows them.
 package revocation
 
 import (
@@ -16,7 +17,7 @@ const (
 	MaxBytes = 512 * mesh.MaxWorkingKeys
 )
 
-// A Revocation ends one working key, for good.
+// A Revocation ends one working key, for as long as its signer is the root. The root then takes the key out of the charter.
 type Revocation struct {
 	Key       keys.SignKey   `json:"key"`
 	Signature keys.Signature `json:"signature"`

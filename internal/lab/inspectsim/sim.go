@@ -145,7 +145,7 @@ func (w *world) sign() {
 	for _, s := range w.signed {
 		spent = spent.Plus(s.amounts)
 	}
-	left := inspector.AllowanceAfter(spent, w.placed.providers)
+	left := inspector.AllowanceAfter(spent, spent, w.placed.providers)
 	w.undecided = false
 	for _, l := range w.lives {
 		penalty := inspector.Penalty{From: l.Listed, To: l.Due(), Tested: true}
