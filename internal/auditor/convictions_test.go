@@ -36,3 +36,21 @@ func TestAWorkingKeyConvictsThreeADayAndTheRootMore(t *testing.T) {
 		c.submit(0, must(c.Store.Commit(testRoot, fourth)).Ref().Seq)
 	})
 }
+
+func TestListingProvidersDoesNotRaiseTheLimitOnConvictions(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c := running(t, nil, withRoot, func(g *mesh.Genesis) {
+			authority, _ := g.Charter.Authority()
+			authority.Working[0].DailyProviders = 1000
+			g.Charter.SetAuthority(authority)
+		})
+		listed := len(c.Version.Providers())
+		c.submit(0, c.Change(t, catalog.Draft{Providers: catalogtest.Providers(listed + 500)[listed:]}).Ref().Seq)
+		var four catalog.Draft
+		for _, p := range c.Version.Providers()[:4] {
+			p.SetConviction(catalog.Conviction{Failed: mesh.Keeping, Change: c.Store.Head().Seq + 1})
+			four.Providers = append(four.Providers, p)
+		}
+		c.expect(http.StatusForbidden, http.MethodPost, 0, layout.Changes, c.change(c.Change(t, four).Ref().Seq))
+	})
+}

@@ -141,3 +141,77 @@ func TestARevocationOutlastsARestart(t *testing.T) {
 		t.Errorf("the folder has %v", must(os.ReadDir(dir)))
 	}
 }
+
+// The root stands in for any other key, whose change may have been confirmed.
+func TestARevocationSparesTheChangesThatAnotherKeyHasBuiltOn(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c := running(t, nil, withRoot)
+		c.progress(0, 1, 2, 3)
+		c.Change(t, catalog.Draft{})
+		confirmed := must(c.Store.Commit(testRoot, catalog.Draft{})).Ref()
+		tail := c.Change(t, catalog.Draft{}).Ref()
+		tooLate := must(c.Store.Commit(testRoot, catalog.Draft{})).Ref()
+		for id := range mesh.AuditorID(4) {
+			for seq := confirmed.Seq - 1; seq <= tail.Seq; seq++ {
+				c.submit(id, seq)
+			}
+			c.revoke(http.StatusNoContent, id, testRoot)
+			c.expect(http.StatusForbidden, http.MethodPost, id, layout.Changes, c.change(tooLate.Seq))
+			c.expect(http.StatusOK, http.MethodGet, id, layout.KeptChange(confirmed.Seq), nil)
+			c.expect(http.StatusNotFound, http.MethodGet, id, layout.KeptChange(tail.Seq), nil)
+		}
+		for range 3 {
+			c.progress(0, 1, 2, 3)
+		}
+		if adopted := c.head(0).After.Catalog; adopted != confirmed {
+			t.Errorf("change %d is adopted, want %d", adopted.Seq, confirmed.Seq)
+		}
+		c.expect(http.StatusNotFound, http.MethodGet, 0, layout.Change(tail.Seq), nil)
+	})
+}
+
+func TestAChangeThatIsNeverAdoptedDoesNotKeepARevokedOneInTheRootsWay(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c := running(t, nil, withRoot)
+		c.progress(0, 1, 2, 3)
+		stolen := c.Change(t, catalog.Draft{}).Ref()
+		must(c.Store.Commit(testRoot, catalog.Draft{NotBefore: 9000}))
+		for id := range mesh.AuditorID(4) {
+			c.submit(id, stolen.Seq)
+			c.submit(id, stolen.Seq+1)
+			c.revoke(http.StatusNoContent, id, testRoot)
+		}
+		for range 6 {
+			c.progress(0, 1, 2, 3)
+		}
+		for id := range mesh.AuditorID(4) {
+			c.expect(http.StatusNotFound, http.MethodGet, id, layout.Change(stolen.Seq), nil)
+		}
+	})
+}
+
+// Each auditor takes the old root's revocation while it knows only the genesis, as one with an empty folder does.
+func TestARevocationEndsWithItsRoot(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, next := running(t, nil, withRoot), meshtest.Key("next root")
+		charter := *c.Genesis.Charter
+		authority, _ := charter.Authority()
+		authority.Root = next.Public().Sign
+		charter.SetAuthority(authority)
+		for id := range mesh.AuditorID(4) {
+			c.revoke(http.StatusNoContent, id, testRoot)
+		}
+		replaced := must(c.Store.Commit(testRoot, catalog.Draft{Charter: &charter})).Ref()
+		c.submit(0, replaced.Seq)
+		c.eventually("the new root is adopted", func() bool { return c.head(0).After.Catalog == replaced })
+		c.revoke(http.StatusForbidden, 0, testRoot)
+		own := c.Change(t, catalog.Draft{}).Ref()
+		c.submit(0, own.Seq)
+		c.eventually("the working key's change is adopted", func() bool { return c.head(0).After.Catalog == own })
+
+		key := c.Archive.Public().Sign
+		mixed := []revocation.Revocation{revocation.Sign(testRoot, c.Genesis.ID(), key), revocation.Sign(next, c.Genesis.ID(), key)}
+		c.expect(http.StatusForbidden, http.MethodPost, 0, revocation.Path, must(json.Marshal(mixed)))
+		c.expect(http.StatusForbidden, http.MethodPost, 0, layout.Changes, c.change(c.Change(t, catalog.Draft{}).Ref().Seq))
+	})
+}

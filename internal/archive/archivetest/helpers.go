@@ -1,7 +1,6 @@
 package archivetest
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,9 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
@@ -188,36 +185,6 @@ func (f *Fixture) SetDown(down bool, providers ...mesh.ProviderID) {
 	for _, p := range providers {
 		f.Hosts[p].Down.Store(down)
 	}
-}
-
-// A Keeper is the part of an auditor that takes and serves changes, and can be down.
-type Keeper struct {
-	*catalog.Store
-	Down   atomic.Bool
-	Status atomic.Pointer[deliver.SeatStatus] // nil for none
-	Ahead  atomic.Int64                       // its clock's lead
-}
-
-func NewKeepers(t *testing.T, n mesh.AuditorID) (keepers []*Keeper, records []archive.Record) {
-	for _, record := range AuditorRecords(n) {
-		store, inner := ServeChanges(t)
-		k := &Keeper{Store: store}
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if k.Down.Load() {
-				panic(http.ErrAbortHandler)
-			}
-			w.Header().Set("Date", time.Now().Add(time.Duration(k.Ahead.Load())).UTC().Format(http.TimeFormat))
-			if status := k.Status.Load(); status != nil && r.URL.Path == "/"+deliver.StatusPath {
-				_ = json.NewEncoder(w).Encode(status) // the client sees a failure
-				return
-			}
-			inner.Config.Handler.ServeHTTP(w, r)
-		}))
-		t.Cleanup(server.Close)
-		record.URL = server.URL
-		keepers, records = append(keepers, k), append(records, record)
-	}
-	return keepers, records
 }
 
 // Online makes an archive ask the auditors before it signs, as the commands do.

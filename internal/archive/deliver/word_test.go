@@ -18,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 )
 
@@ -31,6 +32,9 @@ type waitingMesh struct {
 	boasts [4]bool   // the seat has no head for the verdict that it claims
 	shown  [4][]byte // the certificate that was posted to the seat
 	later  [4][]*verdict.Certificate
+
+	revoked bool            // the main key is
+	adopted mesh.CatalogRef // by the verdicts, unless it is zero
 }
 
 func newWaitingMesh(t *testing.T) *waitingMesh {
@@ -69,8 +73,9 @@ func (m *waitingMesh) serve(i int, w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/"+layout.Latest && seat.Final > 0 && !m.boasts[i]:
 		remote.AddLater(w.Header(), m.later[i])
 		_, _ = w.Write(m.head(seat.Final).Encode())
-	case r.URL.Path == "/"+vouch.Path && json.NewDecoder(r.Body).Decode(&word) == nil &&
-		m.isSigned(word) && word.Nonce == seat.Nonce && word.Final == seat.Final && word.Marked == seat.Marked:
+	case r.URL.Path == "/"+vouch.Path && json.NewDecoder(r.Body).Decode(&word) == nil && !m.isSigned(word):
+		w.WriteHeader(http.StatusForbidden)
+	case r.URL.Path == "/"+vouch.Path && word.Nonce == seat.Nonce && word.Final == seat.Final && word.Marked == seat.Marked:
 		*seat = vouch.Request{Final: seat.Final, Vouches: true}
 	default:
 		w.WriteHeader(http.StatusNotFound)
@@ -80,13 +85,16 @@ func (m *waitingMesh) serve(i int, w http.ResponseWriter, r *http.Request) {
 // isSigned reports whether the root has signed a word, or the main key one that is for no marked folder.
 func (m *waitingMesh) isSigned(word vouch.Word) bool {
 	charter, id := m.Genesis.Charter, m.Genesis.ID()
-	return word.SignedBy(charter.Root(), id) || !word.Marked && word.SignedBy(charter.Archive, id)
+	return word.SignedBy(charter.Root(), id) || !word.Marked && !m.revoked && word.SignedBy(charter.Archive, id)
 }
 
 // head returns one that the founders have certified.
 func (m *waitingMesh) head(e mesh.Epoch) *verdict.Head {
 	header := verdict.Origin(m.Genesis).Header
 	header.Epoch, header.Prev = e, header.Root()
+	if m.adopted.Seq > 0 {
+		header.After.Catalog = m.adopted
+	}
 	return publishtest.Certify(header, m.Genesis.Charter.Roster, 3)
 }
 
@@ -229,5 +237,27 @@ func TestAPersonsWordIsRefusedIfANamedMirrorShowsNoVerdict(t *testing.T) {
 		if !m.seats[0].Waits {
 			t.Error("the word was given")
 		}
+	}
+}
+
+func TestTheRootGivesTheWordIfTheWorkingKeyIsRevoked(t *testing.T) {
+	t.Parallel()
+	for _, newPhrase := range []bool{false, true} {
+		m := newWaitingMesh(t)
+		if m.revoked = true; newPhrase { // no auditor knows the new root
+			must(0, m.ReplaceRoot(keys.NewPhrase()))
+		}
+		m.restart(5, 5, 5, 5)
+		_ = wantWord(t, m.Archive, 4, false)
+	}
+}
+
+func TestAFolderThatLacksAnAdoptedChangeGivesNoWord(t *testing.T) {
+	t.Parallel()
+	m := newWaitingMesh(t)
+	m.adopted = mesh.CatalogRef{Seq: m.Store.Head().Seq + 1, Root: mesh.Hash{1}}
+	m.restart(5, 5, 5, 5)
+	if got, err := deliver.Vouch(t.Context(), m.Archive, 0); !errors.Is(err, deliver.ErrStale) {
+		t.Errorf("got %+v and error %v", got, err)
 	}
 }

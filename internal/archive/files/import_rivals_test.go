@@ -17,6 +17,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 func copyOfFolder(t *testing.T, dir string) *archive.Archive {
@@ -281,4 +282,51 @@ func TestAnImportThatLosesToALargeOneFetchesItsPacksAndSignsAgain(t *testing.T) 
 	check(t, other.Ready())
 	must(files.ImportFolder(t.Context(), other, f.DataPath("n")))
 	must(names.Resolve(other, f.DataPath("m/7"), f.DataPath("n/file")))
+}
+
+// Founding anew does that to the changes which the old mesh adopted after the new genesis was made.
+func TestDepositsComeBackAfterTheirAdoptionIsTakenBack(t *testing.T) {
+	t.Parallel()
+	for _, othersImport := range []bool{false, true} {
+		f, other := twoFolders(t, "first")
+		want := map[string]string{}
+		for _, name := range []string{"jan", "feb", "mar"} {
+			f.Write("staging/"+name+"/deed", []byte(name))
+			importPaths(f, "staging/"+name)
+			must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+			f.NoteAdopted(f.Store.Head())
+			check(t, os.RemoveAll(f.DataPath("staging")))
+			want[name] = name
+		}
+		if f.Write("elsewhere/film", []byte("film")); othersImport {
+			must(files.ImportFolder(t.Context(), other, f.DataPath("elsewhere")))
+		} else {
+			check(t, archivetest.Touch(other, 9))
+		}
+		send(f, other)
+		recoverFolder(f, f.Archive)
+		send(f, f.Archive)
+		for name := range want {
+			wantContents(f, "staging/"+name, map[string]string{"deed": name})
+		}
+		check(t, recovery.CheckNothingLost(f.Archive))
+	}
+}
+
+func TestAnUndoKeepsTheDraftsOfKeysThatAreNotStolen(t *testing.T) {
+	t.Parallel()
+	for _, stolen := range []bool{false, true} {
+		f, _ := twoFolders(t, "first")
+		before, key := f.Store.Head().Seq, keys.Generate().Public().Sign
+		f.Write("second", []byte("second"))
+		f.Reimport()
+		if stolen {
+			key = f.Secret.Public().Sign
+		}
+		check(t, errors.Join(f.Close(), f.Store.GoBack(before), f.Reload(), names.ForgetDraftsOf(f.Archive, []keys.SignKey{key})))
+		recoverFolder(f, f.Archive)
+		if got := f.Names(); (got == "first") != stolen {
+			t.Errorf("with the folder's key stolen (%t), the names are %q", stolen, got)
+		}
+	}
 }

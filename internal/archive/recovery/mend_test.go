@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -53,6 +54,23 @@ func TestRecoverMendsTheCatalogAndKeepsAChangeThatWasNotSent(t *testing.T) {
 			check(t, a.Store.CheckChange(t.Context(), seq+1))
 		}
 		check(t, a.Version.Items(func(catalog.Item) error { return nil }))
+	}
+}
+
+func TestRecoverMendsADamagedRecord(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	var d catalog.Draft
+	for i := range 200 {
+		d.SetRecord(catalog.RecordKey{Kind: 250, ID: catalog.RecordID{byte(i)}}, fmt.Appendf(nil, "record number %03d", i))
+	}
+	check(t, errors.Join(f.Begin(), f.Commit(d)))
+	must(deliver.Submit(t.Context(), f.Archive))
+	path := must(f.Store.TreeFile(f.Store.Head().Seq))
+	check(t, os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte("number 100"), []byte("number 101"), 1), 0))
+	key := catalog.RecordKey{Kind: 250, ID: catalog.RecordID{100}}
+	if got, err := must(f.RecoverInPlace(f.Genesis)).Version.Record(key); string(got) != "record number 100" {
+		t.Errorf("the record is %q: %v", got, err)
 	}
 }
 

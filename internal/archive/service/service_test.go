@@ -119,3 +119,29 @@ func TestAFolderThatLacksAnUnadoptedChangeCatchesUpToGiveTheWord(t *testing.T) {
 		t.Errorf("it has not caught up: %v", err)
 	}
 }
+
+func TestNoPendingChangeHoldsUpTheServicesWord(t *testing.T) {
+	t.Parallel()
+	for _, refused := range []bool{true, false} {
+		r := newRig(t)
+		r.StartMesh(r.keepers)
+		if refused {
+			must(0, archivetest.Touch(r.Archive, 8))
+		} else { // a depositor signs again before each try
+			depositor, open, n := archivetest.BackUp(t, r.Archive), r.service.Open, uint64(5)
+			r.service.Open = func() (*archive.Archive, error) {
+				n++
+				must(0, archivetest.Touch(depositor, n))
+				must(deliver.Submit(t.Context(), depositor))
+				return open()
+			}
+		}
+		for _, k := range r.keepers {
+			k.Refuses.Store(refused)
+			k.Waits.Store(true)
+		}
+		if err := r.service.vouch(t.Context(), time.Now); r.keepers[0].Waits.Load() {
+			t.Errorf("with a refused change (%t), the auditors still wait: %v", refused, err)
+		}
+	}
+}
