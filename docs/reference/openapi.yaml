@@ -239,6 +239,16 @@ paths:
         - {$ref: "#/components/parameters/Epoch"}
         - {name: slot, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 15}}
       responses: *file
+  /v1/kept/{seq}:
+    get:
+      tags: [intake]
+      operationId: getKeptChange
+      summary: The root of a change that the auditor holds, and has no reason to give up for a rival.
+      parameters:
+        - {name: seq, in: path, required: true, schema: {type: integer, minimum: 1}}
+      responses:
+        "200": {description: "The root in hex, and a line break.", content: {text/plain: {schema: {type: string}}}}
+        "404": {description: "It lacks the change, is moving to a rival, or is about to set the change aside."}
   /v1/changes:
     post:
       tags: [intake]
@@ -382,7 +392,7 @@ paths:
       responses:
         "204": {description: They are stored.}
         "400": {$ref: "#/components/responses/Malformed"}
-        "403": {description: One is not signed by the root key.}
+        "403": {description: One is not signed by the root key. The others are stored.}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Busy"}
   /v1/word:
@@ -489,6 +499,7 @@ paths:
                   why: {type: string, description: What the next verdict waits for.}
                   imported_change: {type: integer}
                   adopted_change: {type: integer}
+                  revocations: {type: array, items: {type: object}, description: 'Those that count, as posted to /v1/revocations.'}
                   problems: {type: [array, "null"], items: {type: string}}
   /v1/seen:
     get:

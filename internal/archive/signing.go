@@ -136,8 +136,17 @@ func (a *Archive) Sign(d catalog.Draft) error {
 // The working key comes first, so that nobody is asked for the phrase without need. Only the root vouches for a marked folder.
 func (a *Archive) SignersOfWord(marked bool) iter.Seq2[*keys.Secret, error] {
 	return func(yield func(*keys.Secret, error) bool) {
-		if !marked && a.LoadKey() == nil && a.May(mesh.MayVouch) && !yield(a.Secret, nil) {
-			return
+		switch {
+		case marked:
+		case a.LoadKey() == nil:
+			if a.May(mesh.MayVouch) && !yield(a.Secret, nil) {
+				return
+			}
+		case !a.HasRoot(): // the key may be kept away on purpose, so a root that this machine keeps stands in only if the user gives the phrase
+			if _, err := a.Phrase(); err != nil {
+				yield(nil, err)
+				return
+			}
 		}
 		root, err := a.Root()
 		if err == nil && !yield(root, nil) {

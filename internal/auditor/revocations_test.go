@@ -155,6 +155,8 @@ func TestARevocationSparesTheChangesThatAnotherKeyHasBuiltOn(t *testing.T) {
 			for seq := confirmed.Seq - 1; seq <= tail.Seq; seq++ {
 				c.submit(id, seq)
 			}
+		}
+		for id := range mesh.AuditorID(4) {
 			c.revoke(http.StatusNoContent, id, testRoot)
 			c.expect(http.StatusForbidden, http.MethodPost, id, layout.Changes, c.change(tooLate.Seq))
 			c.expect(http.StatusOK, http.MethodGet, id, layout.KeptChange(confirmed.Seq), nil)
@@ -179,8 +181,8 @@ func TestAChangeThatIsNeverAdoptedDoesNotKeepARevokedOneInTheRootsWay(t *testing
 		for id := range mesh.AuditorID(4) {
 			c.submit(id, stolen.Seq)
 			c.submit(id, stolen.Seq+1)
-			c.revoke(http.StatusNoContent, id, testRoot)
 		}
+		c.revoke(http.StatusNoContent, 0, testRoot)
 		for range 6 {
 			c.progress(0, 1, 2, 3)
 		}

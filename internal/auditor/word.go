@@ -49,7 +49,10 @@ func (n *node) takeWord(w http.ResponseWriter, r *http.Request) {
 // mayGive reports whether a word is signed by a key that may give it. Only the root vouches for a marked folder.
 // The adopted charter's root may too, so that no pending change holds up the word.
 func (n *node) mayGive(word vouch.Word, newest *mesh.Charter) bool {
-	signers, revoked := []keys.SignKey{newest.Root(), n.latest.Load().after.Root()}, n.revokedKeys()
+	signers, revoked := []keys.SignKey{newest.Root()}, n.revokedKeys()
+	if adopted, divided := n.latest.Load().after.Authority(); divided {
+		signers = append(signers, adopted.Root)
+	}
 	if !word.Marked {
 		signers = append(signers, newest.KeysThat(mesh.MayVouch)...)
 	}
