@@ -50,7 +50,7 @@ func (k *Keeper) serve(w http.ResponseWriter, r *http.Request, changes http.Hand
 		_ = json.NewEncoder(w).Encode(struct { // the client sees a failure
 			*deliver.SeatStatus
 			vouch.Request
-		}{status, vouch.Request{Waits: k.Waits.Load()}})
+		}{status, k.request()})
 	case path == layout.Latest && latest != nil:
 		_, _ = w.Write(latest.Encode())
 	case path == vouch.Path:
@@ -60,6 +60,13 @@ func (k *Keeper) serve(w http.ResponseWriter, r *http.Request, changes http.Hand
 	default:
 		changes.ServeHTTP(w, r)
 	}
+}
+
+func (k *Keeper) request() vouch.Request {
+	if k.Waits.Load() {
+		return vouch.Request{Waits: true, Nonce: mesh.Hash{1}}
+	}
+	return vouch.Request{}
 }
 
 // StartMesh gives the auditors a status, the catalog and the founding word.

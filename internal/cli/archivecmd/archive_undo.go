@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/archive/undo"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
@@ -91,7 +92,8 @@ func (f *archiveFlags) theftCommand(request *undo.Request, cmd *cobra.Command) *
 		} else if err != nil {
 			return err
 		}
-		if err := display.Show(cmd, result, func(w io.Writer) { printUndone(w, a, result) }); err != nil || !result.Restored.NeedsPerson() {
+		err = errors.Join(display.Show(cmd, result, func(w io.Writer) { printUndone(w, a, result) }), recovery.ReportSetAside(a))
+		if err != nil || !result.Restored.NeedsPerson() {
 			return err
 		}
 		return exit.NegativeError(errors.New("the theft is undone, but the report names something that you must look at"))
