@@ -12,12 +12,21 @@ func (a *Archive) NoteAdopted(ref mesh.CatalogRef) {
 	}
 }
 
-func (a *Archive) lastAdopted() uint64 {
-	var ref mesh.CatalogRef
+func (a *Archive) lastAdopted() uint64 { return a.notedAdopted().Seq }
+
+func (a *Archive) notedAdopted() (ref mesh.CatalogRef) {
 	if found, _ := a.ReadNote(adoptedFile, &ref); !found || a.Store.Expect(ref) != nil {
-		return 0
+		return mesh.CatalogRef{}
 	}
-	return ref.Seq
+	return ref
+}
+
+// Adopted returns the newest change that the folder knows to be final. The mesh must be founded.
+func (a *Archive) Adopted() mesh.CatalogRef {
+	if ref := a.notedAdopted(); ref.Seq > a.Genesis.Catalog.Seq {
+		return ref
+	}
+	return a.Genesis.Catalog
 }
 
 // IsFinal reports whether a change is in the folder's chain, and no rival can take its place.

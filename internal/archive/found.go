@@ -65,6 +65,9 @@ func (a *Archive) SetGenesis(g *mesh.Genesis) error {
 		if err := durable.WriteFile(a.Path("genesis-"+old.ID().Short()+".json"), old.Encode()); err != nil {
 			return err
 		}
+		if err := IgnoreAbsent(a.RemoveNote(adoptedFile)); err != nil { // what the earlier mesh adopted is no longer final
+			return err
+		}
 	}
 	a.Genesis = g
 	return durable.Ensure(a.Path(GenesisFile), g.Encode())

@@ -52,3 +52,10 @@ func rostersSince(a *archive.Archive, change uint64) (rosters []mesh.Roster, err
 	}
 	return rosters, nil
 }
+
+// isInOffice reports whether a roster's auditors say that a change which names them is adopted.
+// Whatever answers at the addresses of earlier rosters then has no say.
+func isInOffice(ctx context.Context, a *archive.Archive, roster mesh.Roster) bool {
+	charter, _, err := a.Store.Charter(min(adoptedChange(ctx, a, roster), a.Store.Head().Seq))
+	return err == nil && slices.Equal(charter.Roster, roster)
+}

@@ -139,9 +139,8 @@ func (s *survey) ask(ctx context.Context, grace func() time.Duration, call func(
 // newest, or a rival that so many hold that the folder's cannot reach a quorum.
 func (s *survey) stale(ctx context.Context, a *archive.Archive) error {
 	rivals := s.auditors(func(err error) bool { return errors.Is(err, catalog.ErrConflict) })
-	outvoted := slices.ContainsFunc(s.rosters, func(r mesh.Roster) bool {
-		return len(r)-seated(r, rivals) < r.Quorum() && !s.canAdopt(ctx, a, r)
-	})
+	outvotes := func(r mesh.Roster) bool { return len(r)-seated(r, rivals) < r.Quorum() && !s.canAdopt(ctx, a, r) }
+	outvoted := outvotes(s.rosters[0]) || slices.ContainsFunc(s.rosters[1:], outvotes) && !isInOffice(ctx, a, s.rosters[0])
 	for i, err := range s.errs {
 		if errors.Is(err, errAhead) || outvoted && errors.Is(err, catalog.ErrConflict) {
 			return fmt.Errorf("auditor %q: %w", s.targets[i].Name, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -182,6 +183,31 @@ func TestAChangeByAnotherCommandInTheSameFolderIsNotStale(t *testing.T) {
 	other := archivetest.Online(t, must(archive.Open(a.Dir, "")))
 	check(t, errors.Join(archivetest.Touch(a, 5), archivetest.Touch(other, 6)))
 	must(deliver.Submit(t.Context(), other))
+	if d := must(deliver.Submit(t.Context(), a)); !d.Enough {
+		t.Errorf("%+v", d)
+	}
+}
+
+func TestAnotherArchiveAtTheFormerAuditorsAddressesHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	former, records := archivetest.NewKeepers(t, 4)
+	present, moved := archivetest.NewKeepers(t, 4)
+	a := foundOn(t, records)
+	check(t, errors.Join(a.Update(moved...), a.Close()))
+	must(deliver.Submit(t.Context(), a))
+	stranger := must(archive.Init(t.TempDir(), "", records...))
+	check(t, stranger.Close())
+	for _, k := range former[:2] {
+		check(t, k.GoBack(0))
+		check(t, k.Fetch(t.Context(), catalog.Goal{Ref: stranger.Store.Head()}, catalog.Changes(stranger.Path(archive.CatalogDir))))
+	}
+	if _, err := deliver.Submit(t.Context(), a); !errors.Is(err, deliver.ErrStale) {
+		t.Errorf("while the former auditors are in office: %v", err)
+	}
+	for _, k := range present {
+		k.Status.Store(&deliver.SeatStatus{Genesis: a.Genesis.ID(), Adopted: a.Store.Head().Seq})
+	}
+	check(t, archivetest.Touch(a, 5))
 	if d := must(deliver.Submit(t.Context(), a)); !d.Enough {
 		t.Errorf("%+v", d)
 	}

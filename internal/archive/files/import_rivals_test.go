@@ -330,3 +330,24 @@ func TestAnUndoKeepsTheDraftsOfKeysThatAreNotStolen(t *testing.T) {
 		}
 	}
 }
+
+func TestADepositOutlastsTheDropOfAnotherFileUnderItsName(t *testing.T) {
+	t.Parallel()
+	f, _ := twoFolders(t, "first")
+	deposit := func(name string) {
+		f.Write("staging/"+name, []byte(name))
+		must(files.Import(t.Context(), f.Archive, f.DataPath("staging"), files.Importing{As: f.DataPath("deposits")}))
+		check(t, os.RemoveAll(f.DataPath("staging")))
+	}
+	deposit("old")
+	send(f, f.Archive)
+	other := copyOfFolder(t, f.Dir)
+	deposit("new")
+	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	must(names.Drop(t.Context(), other, f.DataPath("deposits/old")))
+	send(f, other)
+	recoverFolder(f, f.Archive)
+	send(f, f.Archive)
+	check(t, recovery.CheckNothingLost(f.Archive))
+	wantContents(f, "deposits", map[string]string{"new": "new"})
+}

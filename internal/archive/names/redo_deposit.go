@@ -49,16 +49,17 @@ func (e *Edit) redoDeposit(h *head, before, after nametree.Tree) (bool, error) {
 	}
 	root := h.draft.names[0]
 	private, err := ours.PrivateFolderOf(root)
-	isDropped := func(s scope) bool { return Within(s.root, root) || Within(root, s.root) }
-	if err != nil || private != "" || before.Root == after.Root || slices.ContainsFunc(e.next.dropsUnknownTo(h), isDropped) {
+	if err != nil || private != "" || before.Root == after.Root {
 		return false, err
 	}
 	if above, err := ours.FileAbove(root); above != "" || err != nil {
 		return false, err
 	}
+	drops := e.next.dropsUnknownTo(h)
 	err = each(func(f File, now []File) error {
 		free, err := ours.IsFreeFor(f)
-		dropped := e.takenDown[f.ID] || slices.ContainsFunc(now, func(f File) bool { return f.Dropped })
+		dropped := e.takenDown[f.ID] || slices.ContainsFunc(now, func(f File) bool { return f.Dropped }) ||
+			slices.ContainsFunc(drops, func(s scope) bool { return Within(f.Path, s.root) })
 		if err == nil && (!free || dropped || f.Source == "" || f.Unfinished || f.IsRegular() && isWithdrawn(e.archive, f.ID)) {
 			return errNotFree
 		}

@@ -3,9 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
-	"slices"
 
-	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -33,12 +31,11 @@ func CatchUpHolding(ctx context.Context, a *archive.Archive, servers []string) (
 
 // fetchChanges is CatchUpHolding for a folder with no unfinished change.
 func fetchChanges(ctx context.Context, a *archive.Archive, servers []string) (setAside bool, err error) {
-	pool := remote.New(a.Genesis, remote.Options{Servers: servers, HTTP: deliver.AuditorClient, RosterHTTP: deliver.AuditorClient, Now: a.Now})
-	pool.SetRoster(slices.Concat(a.Genesis.Charter.Roster, a.Version.Charter().Roster))
+	pool := poolOf(a, servers)
 	before := a.Store.Head()
 	adopted, err := fetchAdopted(ctx, a, pool)
 	if err == nil {
-		_, err = fetchPending(ctx, a, adopted)
+		_, err = fetchPending(ctx, a, pool, adopted)
 	}
 	return before.Seq > 0 && a.Store.Expect(before) != nil, errors.Join(err, a.Reload())
 }

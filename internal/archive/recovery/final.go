@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -34,8 +33,7 @@ func AwaitFinal(ctx context.Context, a *archive.Archive, delivered *deliver.Deli
 	if err != nil || a.IsFinal(target) {
 		return err
 	}
-	pool := remote.New(a.Genesis, remote.Options{HTTP: deliver.AuditorClient, RosterHTTP: deliver.AuditorClient, Now: a.Now})
-	pool.SetRoster(slices.Concat(a.Genesis.Charter.Roster, a.Version.Charter().Roster))
+	pool := poolOf(a, nil)
 	latest := pool.Origin()
 	if found, err := pool.Latest(ctx, latest); err == nil { // there may be no verdict yet
 		latest = &found.Head.Header

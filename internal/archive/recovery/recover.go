@@ -5,20 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
-	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
-	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
-	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
@@ -153,15 +147,11 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 		return nil, errors.Join(err, a.Close())
 	}
 	got := new(Recovered)
-	pool := remote.New(a.Genesis, remote.Options{Servers: how.Servers, HTTP: deliver.AuditorClient, RosterHTTP: deliver.AuditorClient, Now: a.Now})
-	if a.Version != nil {
-		pool.SetRoster(slices.Concat(a.Genesis.Charter.Roster, a.Version.Charter().Roster))
-	}
+	pool := poolOf(a, how.Servers)
 	unmended := a.CheckChanges(ctx, pool.Servers()) // it may be a rival, which is about to go
-	pool.SetRoster(a.Genesis.Charter.Roster)
 	adopted, err := fetchAdopted(ctx, a, pool)
 	if err == nil {
-		got.Confirmed, err = fetchPending(ctx, a, adopted)
+		got.Confirmed, err = fetchPending(ctx, a, pool, adopted)
 	}
 	if err == nil {
 		got.Unsalvaged, err = a.Salvage(ctx)
@@ -179,99 +169,6 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 	lost, errLost := Lost(a)
 	got.SetAside = lost.Count() > 0
 	return got, errors.Join(err, errLost)
-}
-
-// fetchAdopted fetches the changes that the latest verdict adopted, and returns the last.
-func fetchAdopted(ctx context.Context, a *archive.Archive, pool *remote.Pool) (mesh.CatalogRef, error) {
-	adopted := a.Genesis.Catalog
-	if found, err := pool.Latest(ctx, pool.Origin()); err == nil { // there may be no verdict yet
-		adopted = found.Head.After.Catalog
-		pool.SetRoster(found.Charter().Roster)
-	} else if err := checkNotReplaced(ctx, a, pool.Servers()); err != nil {
-		return adopted, err
-	}
-	var received uint64
-	progress := transfer.OnWrite(func(n int) { received += uint64(n); a.Progress(a.Store.Head().Seq, received) })
-	err := pool.CatalogTo(ctx, a.Store, catalog.Goal{Ref: adopted, Keep: adopted.Seq, Displace: true}, progress)
-	if err == nil {
-		a.NoteAdopted(adopted)
-	}
-	return adopted, err
-}
-
-// fetchPending fetches the changes after the adopted one, up to any of a void key. It reports whether a quorum of auditors said that those are all.
-func fetchPending(ctx context.Context, a *archive.Archive, adopted mesh.CatalogRef, void ...keys.SignKey) (confirmed bool, err error) {
-	for last := adopted; ; {
-		charter, _, err := a.Store.Charter(last.Seq)
-		if err != nil {
-			return false, err
-		}
-		next, holders, quorum := PollNext(ctx, a, last, withoutKeys(charter, void))
-		if len(holders) == 0 || !quorum && errors.Is(a.Store.Expect(next), catalog.ErrConflict) {
-			return quorum, ctx.Err()
-		}
-		for _, url := range holders {
-			open := archive.ChangesOf(remote.NewServer(url, deliver.AuditorClient))
-			if err = a.Store.Fetch(ctx, catalog.Goal{Ref: next, Displace: true}, open); err == nil {
-				break
-			}
-		}
-		if last = next; err != nil {
-			return false, err
-		}
-	}
-}
-
-// checkNotReplaced fails if more servers have a mesh that succeeds the folder's than have its own.
-func checkNotReplaced(ctx context.Context, a *archive.Archive, servers []remote.Server) error {
-	var own, later atomic.Int32
-	var asking sync.WaitGroup
-	for _, s := range servers {
-		asking.Go(func() {
-			data, _ := s.Get(ctx, layout.Genesis, mesh.MaxGenesisBytes) // no answer is no genesis
-			if g, err := mesh.ParseGenesis(data); err == nil && g.ID() == a.Genesis.ID() {
-				own.Add(1)
-			} else if err == nil && succeeds(g, a.Genesis) {
-				later.Add(1)
-			}
-		})
-	}
-	if asking.Wait(); later.Load() > own.Load() {
-		return errors.New("the auditors say that the mesh has been founded anew since this genesis; give the new one with --genesis")
-	}
-	return nil
-}
-
-// PollNext asks the auditors for the change after last, whose charter is given. It
-// returns the one that most hold, their addresses, and whether a quorum answered.
-func PollNext(ctx context.Context, a *archive.Archive, last mesh.CatalogRef, charter *mesh.Charter) (next mesh.CatalogRef, holders []string, quorum bool) {
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	held, answers := map[mesh.CatalogRef][]string{}, 0
-	for _, auditor := range charter.Roster {
-		asking.Go(func() {
-			c := deliver.NewCourier(a, auditor.URL)
-			h, err := c.Header(ctx, last.Seq+1)
-			if h == nil && err == nil {
-				if ours, _ := c.Has(ctx, last.Seq); !ours {
-					err = c.Identify(ctx)
-				}
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				answers++
-			}
-			if h != nil && deliver.Follows(h, last, charter) {
-				held[h.Ref()] = append(held[h.Ref()], auditor.URL)
-			}
-		})
-	}
-	asking.Wait()
-	if len(held) > 0 {
-		next = slices.MaxFunc(slices.Collect(maps.Keys(held)), func(x, y mesh.CatalogRef) int { return len(held[x]) - len(held[y]) })
-	}
-	return next, held[next], answers >= charter.Roster.Quorum()
 }
 
 // recoverNames fetches the names in the mesh, and counts what the folder then has.

@@ -38,7 +38,7 @@ func CatchUpWithout(ctx context.Context, a *archive.Archive, servers []string, v
 	if err := setAsideVoid(a.Store, adopted.Seq, void); err != nil {
 		return adopted, err
 	}
-	_, err = fetchPending(ctx, a, adopted, void...)
+	_, err = fetchPending(ctx, a, pool, adopted, void...)
 	return adopted, err
 }
 

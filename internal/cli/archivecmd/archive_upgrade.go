@@ -34,7 +34,11 @@ its uploads two epochs later. The old key can sign nothing more.
 
 Afterwards older daemons go on serving, but get no copies or jobs, and older
 clients and gateways see no new verdict. Stop the earlier release's service
-first. If this command is interrupted, run it again.`,
+first. If this command is interrupted, run it again.
+
+An archive on rules 7 has its root key and the formats already. For it only the
+auditors must upgrade first. The command then needs the recovery phrase, changes
+the rules, and makes no phrase and no key.`,
 		Example: "  auditmesh archive upgrade --dry-run\n  auditmesh archive upgrade --remove-auditor north",
 		Args:    cobra.NoArgs,
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, _ []string) (_ outcome, err error) {
@@ -54,7 +58,7 @@ first. If this command is interrupted, run it again.`,
 			if shown {
 				err = voidingPhrase(a, err)
 			}
-			out := outcome{details: result, text: func(w io.Writer) { printUpgrade(w, a, result, options.Check) }}
+			out := outcome{details: result, text: func(w io.Writer) { printUpgrade(w, a, result, options.Check, shown) }}
 			if err == nil && !options.Check && !f.noSubmit {
 				out.shortfall = checkNamesStored(a)
 			}
@@ -80,7 +84,7 @@ func checkNamesStored(a *archive.Archive) error {
 	return exit.NegativeError(errors.New("only this folder has the converted names; run 'archive place' in it once the new rules are in force"))
 }
 
-func printUpgrade(w io.Writer, a *archive.Archive, result upgrade.Result, dryRun bool) {
+func printUpgrade(w io.Writer, a *archive.Archive, result upgrade.Result, dryRun, newKey bool) {
 	switch {
 	case result.From >= result.To:
 		fmt.Fprintf(w, "The archive is on rules %d already.\n", result.From)
@@ -88,6 +92,8 @@ func printUpgrade(w io.Writer, a *archive.Archive, result upgrade.Result, dryRun
 		fmt.Fprintf(w, "The mesh is ready to go from rules %d to rules %d.\n", result.From, result.To)
 	default:
 		fmt.Fprintf(w, "The archive has gone from rules %d to rules %d.\n", result.From, result.To)
-		uploadsFrom(a).text(w)
+		if newKey {
+			uploadsFrom(a).text(w)
+		}
 	}
 }
