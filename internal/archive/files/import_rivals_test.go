@@ -337,13 +337,13 @@ func TestADepositOutlastsTheDropOfAnotherFileUnderItsName(t *testing.T) {
 	deposit := func(name string) {
 		f.Write("staging/"+name, []byte(name))
 		must(files.Import(t.Context(), f.Archive, f.DataPath("staging"), files.Importing{As: f.DataPath("deposits")}))
+		must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
 		check(t, os.RemoveAll(f.DataPath("staging")))
 	}
 	deposit("old")
 	send(f, f.Archive)
 	other := copyOfFolder(t, f.Dir)
 	deposit("new")
-	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
 	must(names.Drop(t.Context(), other, f.DataPath("deposits/old")))
 	send(f, other)
 	recoverFolder(f, f.Archive)

@@ -61,7 +61,7 @@ type run struct {
 	caughtUp bool
 	// adoptedBefore is the newest change that was adopted when the keys were revoked.
 	adoptedBefore uint64
-	main     *keys.Secret // the new main key, once it is made
+	main          *keys.Secret // the new main key, once it is made
 }
 
 // Run revokes stolen keys, undoes what they signed, and returns once a verdict has adopted that. It needs only
