@@ -159,6 +159,9 @@ func LoadAnyKey(a *archive.Archive) (err error) {
 	if a.ReadsAsRoot {
 		return a.ActAsRoot()
 	}
+	if a.Secret = nil; a.LoadKey() == nil { // it finds the former key, if the change that brought a new one has been set aside
+		return nil
+	}
 	if a.Secret, err = keys.Load(a.KeyPath); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the names need the archive's key; put it at %s, or give it to 'archive recover' with --archive-secret, or the recovery phrase with --phrase-file", a.KeyPath)
 	}

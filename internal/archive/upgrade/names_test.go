@@ -22,6 +22,9 @@ func TestASecondUpgradeConvertsTheNamesAfresh(t *testing.T) {
 	must(0, os.WriteFile(manifest, []byte(first), 0o600))
 	m.wantUpgraded(m.upgrade(Options{Anew: true}))
 	must(0, errors.Join(m.Close(), m.Store.GoBack(before), m.Reload(), names.Recover(t.Context(), m.Archive, m.withDefaults(Options{}).Fetcher)))
+	if must(0, names.LoadAnyKey(m.Archive)); !m.HasCurrentKey() {
+		t.Error("the names are read with the key that the first upgrade made")
+	}
 	if back, err := os.ReadFile(manifest); string(back) != first {
 		t.Errorf("the manifest is not back: %v", err)
 	}
