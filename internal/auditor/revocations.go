@@ -99,6 +99,9 @@ func (r *revocations) add(dir string, offered []revocation.Revocation) (news boo
 
 // revocationsInForce returns those that count now. It reads no disk.
 func (n *node) revocationsInForce() []revocation.Revocation {
+	if len(n.revoked.list()) == 0 {
+		return nil
+	}
 	adopted := n.latest.Load().after
 	return n.revoked.signedBy(roots{adopted.Root(), cmp.Or(n.pending.Charter(), adopted).Root()}, n.mesh)
 }

@@ -197,6 +197,7 @@ func TestAnotherArchiveAtTheFormerAuditorsAddressesHoldsNothingUp(t *testing.T) 
 	must(deliver.Submit(t.Context(), a))
 	stranger := must(archive.Init(t.TempDir(), "", records...))
 	check(t, stranger.Close())
+	setDown(former, 2, 3)
 	for _, k := range former[:2] {
 		check(t, k.GoBack(0))
 		check(t, k.Fetch(t.Context(), catalog.Goal{Ref: stranger.Store.Head()}, catalog.Changes(stranger.Path(archive.CatalogDir))))

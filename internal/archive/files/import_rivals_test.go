@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
+	"github.com/auditmesh/auditmesh/internal/archive/founding"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
@@ -284,7 +285,7 @@ func TestAnImportThatLosesToALargeOneFetchesItsPacksAndSignsAgain(t *testing.T) 
 	must(names.Resolve(other, f.DataPath("m/7"), f.DataPath("n/file")))
 }
 
-// Founding anew does that to the changes which the old mesh adopted after the new genesis was made.
+// The old mesh adopts the deposits after the change at which the new one is founded.
 func TestDepositsComeBackAfterTheirAdoptionIsTakenBack(t *testing.T) {
 	t.Parallel()
 	for _, othersImport := range []bool{false, true} {
@@ -298,13 +299,15 @@ func TestDepositsComeBackAfterTheirAdoptionIsTakenBack(t *testing.T) {
 			check(t, os.RemoveAll(f.DataPath("staging")))
 			want[name] = name
 		}
+		anew := must(founding.Found(other, founding.Founding{Name: "m", Anew: true}))
+		archivetest.Geneses.Store(t, anew)
 		if f.Write("elsewhere/film", []byte("film")); othersImport {
 			must(files.ImportFolder(t.Context(), other, f.DataPath("elsewhere")))
 		} else {
 			check(t, archivetest.Touch(other, 9))
 		}
 		send(f, other)
-		recoverFolder(f, f.Archive)
+		f.Archive = must(f.RecoverInPlace(anew))
 		send(f, f.Archive)
 		for name := range want {
 			wantContents(f, "staging/"+name, map[string]string{"deed": name})

@@ -49,9 +49,11 @@ func Lost(a *archive.Archive) (l Losses, _ error) {
 // Count returns how many changes and edits are lost.
 func (l Losses) Count() int { return len(l.entries) }
 
-// HasImport reports whether an import must be run again.
-func (l Losses) HasImport() bool {
-	return slices.ContainsFunc(l.repeat, func(command string) bool { return strings.HasPrefix(command, "import ") })
+// HasDeposit reports whether an import under a lasting name must be run again. No later import makes up for that.
+func (l Losses) HasDeposit() bool {
+	return slices.ContainsFunc(l.repeat, func(command string) bool {
+		return strings.HasPrefix(command, "import ") && strings.Contains(command, " --as ")
+	})
 }
 
 // Err says what is lost and what to do. It is nil if nothing is.

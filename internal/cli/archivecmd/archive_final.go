@@ -20,8 +20,10 @@ func (f *archiveFlags) depositing(change changeFunc) changeFunc {
 }
 
 func confirmDeposit(cmd *cobra.Command, a *archive.Archive, delivered *deliver.Delivery) error {
-	if lost, err := recovery.Lost(a); err != nil || lost.HasImport() {
-		return errors.Join(err, errors.New("an import of this folder did not stand, so keep its files; 'archive submit' names it"))
+	if lost, err := recovery.Lost(a); err != nil {
+		return err
+	} else if lost.HasDeposit() {
+		return errors.New("a deposit of this folder did not stand, so keep its files; 'archive submit' names it")
 	}
 	if deliver.OwesFoundingWord(a) { // or no verdict would come
 		if _, err := deliver.Vouch(cmd.Context(), a, 0); err != nil {
