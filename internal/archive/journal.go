@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -53,7 +54,12 @@ func (a *Archive) Enter(e Entry) error {
 	if e.Settled && (e.Repeated || e.Unattended) {
 		return a.removeEntry(e)
 	}
-	return a.WriteNote(e.file(), e)
+	path := a.Path(e.file())
+	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
+		return err
+	}
+	// A command's arguments may be names of files, which are not public.
+	return durable.Replace(path, 0o600, func(f *os.File) error { return json.NewEncoder(f).Encode(e) })
 }
 
 func (a *Archive) removeEntry(e Entry) error {
