@@ -93,3 +93,18 @@ func TestARepeatFromABackupGivesWayToALaterRequest(t *testing.T) {
 		t.Errorf("the request is %+v", r)
 	}
 }
+
+// The catalog has only the number of a provider's last request, and a verdict has no capacity to compare.
+//
+// Known issue (harm): A volunteer's granted request stays lost, while `provider status` calls it done, if its change is set aside and the archive grants
+// the same provider's next request within about two epochs. A daemon that runs throughout notices that for a payee or a leave, and not for a capacity, an absence or jobs.
+// To avoid it: Run `provider set` again.
+func TestKnownBugALaterGrantHidesALostCapacity(t *testing.T) {
+	lost, later := grantedBy(service, Capacity, 5, time.Hour), grantedBy(service, Trials, 5, 0)
+	lost.Change.Capacity = new(uint64(1000))
+	s, began := State{Name: "ann", Requests: []Request{lost, later}}, time.Unix(0, 0)
+	if s.RepeatLost(Shown{Change: 5, From: began, Until: lossTime, LastRequest: later.Number, Fresh: began}, lossTime); repeated(s) == nil {
+		t.Skip("the capacity is not asked for again")
+	}
+	t.Fatal("the bug is gone")
+}
