@@ -15,5 +15,5 @@ type (
 // public: auditors and providers serve it to anyone who has seen the job's record.
 func NewJobFiles(files ...JobFile) (*JobFiles, error) { return bundle.New(files...) }
 
-// SaveJobFiles puts files into dir, which must be new or empty. It then has all of them, or none.
+// SaveJobFiles puts files into dir, which must be new or empty. After an error it has none of them.
 func SaveJobFiles(dir string, files []JobFile) error { return bundle.Save(dir, files) }

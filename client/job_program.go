@@ -19,6 +19,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// usableMemory is one page less than 4 GiB. Compiled code reads a memory's length in 32 bits, so with all pages it traps at every access.
+const usableMemory = 4<<30 - 64<<10
+
 // A packedJob is a Job as it travels.
 type packedJob struct {
 	manifest *job.Manifest // nil if the job needs none
@@ -78,6 +81,9 @@ func (j Job) order(p packedJob, params mesh.Params, inputSize uint64) (job.Job, 
 	}
 	order.Module, order.Tagged = p.hash, params.Tagged()
 	order.MemoryBytes = cmp.Or(j.MemoryBytes, min(job.DefaultMemoryBytes, params.JobMemoryBytes))
+	if order.MemoryBytes <= params.JobMemoryBytes { // otherwise it is refused below
+		order.MemoryBytes = min(order.MemoryBytes, usableMemory)
+	}
 	order.OutputBytes = cmp.Or(j.OutputBytes, min(output, params.JobOutputBytes))
 	_, unfit := order.ManifestIn(p.sent, params)
 	switch limit := time.Duration(params.JobMillis) * time.Millisecond; {

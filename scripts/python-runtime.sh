@@ -4,6 +4,7 @@
 set -euo pipefail
 mkdir -p "${1:?give a folder for the runtime}"
 out=$(realpath "$1")
+replacements=$(dirname "$(realpath "$0")")/python-runtime.c
 work=$out.build
 mkdir -p "$work"/{lists/partial,cache}
 cd "$work"
@@ -25,14 +26,18 @@ export AR=llvm-ar-16 RANLIB=llvm-ranlib-16 PKG_CONFIG_LIBDIR=/nonexistent PKG_CO
 # zlib gives the modules gzip and zipfile, and lets the standard library be compressed.
 (cd zlib && $CC -O3 -w -DHAVE_UNISTD_H -c ./*.c && $AR rcs libz.a ./*.o)
 
+$CC -O2 -c "$replacements" -o replacements.o
+wraps=$(llvm-nm-16 replacements.o | sed -n 's/.* T __wrap_/-Wl,--wrap=/p' | xargs)
+
 cd python
 CONFIG_SITE=Tools/wasm/config.site-wasm32-wasi ZLIB_CFLAGS="-I$work/zlib" ZLIB_LIBS="$work/zlib/libz.a" CPPFLAGS="-I$work/zlib" LDFLAGS="-L$work/zlib" \
 	./configure -q --host=wasm32-unknown-wasi --build="$(./config.guess)" --with-build-python=/usr/bin/python3.11 --prefix=/in/.python --disable-test-modules --with-pymalloc
-make -s -j"$(nproc)" OPT="-DNDEBUG -fwrapv -O3 -Wno-int-conversion -w" python.wasm pybuilddir.txt
+make -s -j"$(nproc)" OPT="-DNDEBUG -fwrapv -O3 -Wno-int-conversion -w" LDFLAGS="$work/replacements.o $wraps" python.wasm pybuilddir.txt
 llvm-strip-16 python.wasm -o "$out/python.wasm"
 
 # The library is compiled beforehand, so that no job spends its time on that. Its zip file has no dates.
-cp "$(cat pybuilddir.txt)"/_sysconfigdata_*.py Lib/
+# Debian's sysconfig looks for the build's settings under another name than the build gives them.
+cp "$(cat pybuilddir.txt)"/_sysconfigdata_*.py Lib/_sysconfigdata__wasm32-wasi.py
 PYTHONHASHSEED=0 /usr/bin/python3.11 - "$out/python.zip" <<'PYTHON'
 import pathlib, py_compile, sys, zipfile
 

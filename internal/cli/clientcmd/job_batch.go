@@ -67,7 +67,8 @@ func (f *jobBatchFlags) run(cmd *cobra.Command, args []string) error {
 	if streams.ToStdout(o.Out) || !within("parallel", o.Parallel, maxParallelJobs) || !within("confirm", o.Confirm, client.MaxConfirm) {
 		return exit.UsageError(fmt.Errorf("--out must name a file, --parallel be from 1 to %d, and --confirm from 1 to %d", maxParallelJobs, client.MaxConfirm))
 	}
-	list, err := f.sources(cmd).batchList(args[1])
+	o.Notice = func(text string) { cmd.PrintErrln(text) }
+	list, err := f.sources(cmd).batchList(args[1], o.Notice)
 	if err != nil {
 		return err
 	}
@@ -81,14 +82,14 @@ func (f *jobBatchFlags) run(cmd *cobra.Command, args []string) error {
 		providers = v.ProviderCount
 	}
 	o.OutDir, o.Parallel = f.outDir, cmp.Or(o.Parallel, jobbatch.DefaultParallel(providers))
-	o.Progress, o.Notice = display.SlowProgress(cmd), func(text string) { cmd.PrintErrln(text) }
+	o.Progress = display.SlowProgress(cmd)
 	return jobbatch.Run(cmd.Context(), c, key, j, list, o)
 }
 
 // batchList returns the jobs of a local list, or one for each file under a published folder.
-func (s jobSources) batchList(source string) (list []jobbatch.Entry, err error) {
+func (s jobSources) batchList(source string, warn func(string)) (list []jobbatch.Entry, err error) {
 	if info, err := os.Stat(source); source == "-" || isLocal(source) && (err != nil || !info.IsDir()) {
-		return jobbatch.ReadList(s.ctx, source)
+		return jobbatch.ReadList(s.ctx, source, warn)
 	}
 	c, err := s.open()
 	how := client.ListOptions{Prefix: publicPath(source) + "/", Recursive: true}

@@ -40,6 +40,9 @@ Auditors get the signed record, and re-run a secret sample.
 With --local the job runs on this machine, in the same sandbox. It needs no key,
 and INPUT may be a local file.
 
+Python is a 32-bit build. So a C long has 4 bytes, as in array("l") and in struct's
+native formats, and sys.maxsize and hash() differ from those of a 64-bit Python.
+
 The exit code is 3 if no provider qualifies, or the module does not exit with 0.`,
 		Example: `  auditmesh job run count.wasm $ID --key client.key -- --lines
   auditmesh job run align.py reads/a.fastq --file ref.fa=genomes/lambda.fa --out-dir aligned
@@ -159,7 +162,7 @@ func (f *jobRunFlags) runHere(cmd *cobra.Command, args []string, output io.Write
 		return localjob.From(c)(ctx, id, w)
 	}, cmp.Or(f.Options.StateDir, home))
 	defer runner.Close()
-	return runner.Run(cmd.Context(), params, j, order)
+	return runner.Run(cmd.Context(), localjob.Narrow(params, j), j, order)
 }
 
 // openInput opens a local file, and names it as the archive would. So the job gets the random bytes that it would on the mesh.

@@ -9,9 +9,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -52,7 +51,7 @@ func Run(ctx context.Context, c *client.Client, key *client.Key, j client.Job, l
 	if err := b.open(list); err != nil {
 		return err
 	}
-	err := errors.Join(b.runAll(ctx, list), b.folders.tidy(), b.results.close())
+	err := errors.Join(b.runAll(ctx, list), b.folders.tidy(), b.close())
 	o.Notice(fmt.Sprintf("%s. Results are in %s.", b.summary(), o.Out))
 	if err != nil {
 		return err
@@ -73,6 +72,7 @@ type jobBatch struct {
 	key       *client.Key
 	job       client.Job
 	folders   jobFolders
+	dirLock   io.Closer // nil without an --out-dir
 	here      *thisMachine
 	tries     batchTries
 	tooFew    sync.Once     // says that jobs run here for want of providers
@@ -90,67 +90,6 @@ type jobBatch struct {
 	handedOver []handedRecord
 	// withdrawn are the jobs that must run again, since their providers have cheated.
 	withdrawn []Entry
-}
-
-// open reads the batch's earlier results, and saves its job beside them.
-func (b *jobBatch) open(list []Entry) (err error) {
-	var saved savedBatch
-	if _, err := os.Stat(b.Out); err == nil { // otherwise the user is starting over
-		if saved, err = loadSaved(b.Out); err != nil {
-			return err
-		}
-	}
-	// A forgotten flag must not leave the rest unconfirmed, or put their files elsewhere.
-	b.Confirm = cmp.Or(b.Confirm, saved.Confirm, 1)
-	if b.OutDir == "" && saved.OutDir != "" {
-		b.OutDir = locate(filepath.Dir(b.Out), saved.OutDir)
-	}
-	if b.folders, err = newJobFolders(b.Out, b.OutDir); err != nil {
-		return err
-	}
-	if b.results, err = openJobResults(b.Out, b.job, b.Confirm); err != nil {
-		return err
-	}
-	now := savedBatch{Jobs: len(list), Confirm: b.Confirm}
-	for _, e := range list {
-		now.Listed = append(now.Listed, e.name())
-	}
-	if b.folders.chosen() {
-		now.OutDir = b.folders.relative(b.folders.root)
-		if b.results.keepFilesIn(now.OutDir) == 0 && now.OutDir != saved.OutDir {
-			err = b.folders.checkUnused()
-		}
-	}
-	if err == nil {
-		err = errors.Join(now.save(b.Out, b.job), b.folders.tidy())
-	}
-	if err == nil {
-		err = b.followList(newRoll(now.Listed))
-	}
-	if err != nil {
-		return errors.Join(err, b.results.close())
-	}
-	entries := slices.Clone(list)
-	for _, result := range b.results.standing {
-		entries = append(entries, result.job)
-	}
-	b.folders.plan(slices.Values(entries))
-	return nil
-}
-
-// followList takes back the results whose paths now name other inputs, since a second job would count those paths twice.
-func (b *jobBatch) followList(listed roll) error {
-	displaced := listed.displaced(b.results)
-	if err := b.results.displace(displaced, b.folders); err != nil {
-		return err
-	}
-	if len(displaced) > 0 {
-		b.Notice(fmt.Sprintf("%d earlier jobs no longer count, since their paths now name other inputs.", len(displaced)))
-	}
-	if count := listed.unlisted(b.results); count > 0 {
-		b.Notice(fmt.Sprintf("warning: %s also has %d results of jobs that this list lacks. They and their files stay.", b.Out, count))
-	}
-	return b.results.sync()
 }
 
 func (b *jobBatch) summary() string {

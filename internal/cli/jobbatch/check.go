@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/cli/exit"
 )
 
 // CheckOptions are the flags of 'job check'.
@@ -83,7 +84,11 @@ func Check(ctx context.Context, c *client.Client, o CheckOptions) (_ *Report, er
 	if k.saved, err = loadSaved(o.Out); err != nil {
 		return nil, err
 	}
-	if k.results, err = readJobResults(o.Out, k.saved.Confirm, o.RerunPercent > 0); err != nil {
+	out, outDir, err := locateBatch(o.Out, "", k.saved.OutDir)
+	if err != nil {
+		return nil, err
+	}
+	if k.results, err = readJobResults(out, k.saved.Confirm, o.RerunPercent > 0); err != nil {
 		return nil, err
 	}
 	defer k.results.file.Close()
@@ -91,12 +96,10 @@ func Check(ctx context.Context, c *client.Client, o CheckOptions) (_ *Report, er
 	for _, e := range k.listed.displaced(k.results) {
 		k.results.drop(e, whyDisplaced)
 	}
-	outDir := k.saved.OutDir
 	if outDir != "" {
-		k.results.keepFilesIn(outDir)
-		outDir = locate(k.results.folder, outDir)
+		k.results.keepFilesIn(k.saved.OutDir)
 	}
-	if k.folders, err = newJobFolders(o.Out, outDir); err != nil {
+	if k.folders, err = newJobFolders(out, outDir); err != nil {
 		return nil, err
 	}
 	if k.verdict, err = c.Latest(ctx); err == nil {
@@ -118,7 +121,21 @@ func Check(ctx context.Context, c *client.Client, o CheckOptions) (_ *Report, er
 	}
 	k.summarize()
 	k.report.Strays, err = k.folders.strays(maps.Values(k.results.standing))
-	return &k.report, errors.Join(incomplete, err, cheats.gap(), k.print())
+	return &k.report, errors.Join(incomplete, err, cheats.gap(), k.checkListIsKnown(), k.print())
+}
+
+// checkListIsKnown fails if nothing says how many jobs the batch has. The releases whose lines have no records saved no list, so their results only get a warning.
+func (k *check) checkListIsKnown() error {
+	err := fmt.Errorf("cannot tell whether every job has run: %w, or run the batch again with all its flags", errNotSaved(k.Out))
+	if k.saved.exists() {
+		err = k.saved.checkIsOf(k.results, k.Out)
+	} else if r := &k.report; r.Unsigned > 0 && r.Unsigned == r.Standing {
+		r.Warnings, err = append(r.Warnings, err.Error()), nil
+	}
+	if err != nil {
+		return exit.NegativeError(err)
+	}
+	return nil
 }
 
 // inOrder returns the results that stand, in the order of their lines.
@@ -236,7 +253,12 @@ func (k *check) summarize() {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(k.results.lacking)) {
-		r.Problems = append(r.Problems, k.results.lacking[name])
+		if k.listed.names[name] || len(k.saved.Listed) == 0 {
+			r.Problems = append(r.Problems, k.results.lacking[name])
+		}
+	}
+	if count := len(k.results.lacking) - len(r.Problems); count > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d jobs that the batch's latest list lacks have no result", count))
 	}
 	r.Verdict, r.Standing = k.verdict.Epoch, len(k.results.standing)
 	r.NotRun = max(k.listed.withoutLine(k.results), k.saved.Jobs-r.Standing-len(r.Problems))

@@ -2,8 +2,10 @@ package jobbatch
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"math"
@@ -16,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/job/bundle"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 const (
@@ -49,6 +52,18 @@ func newJobFolders(out, dir string) (f jobFolders, err error) {
 // chosen reports whether the root is a folder that the user has asked for.
 func (f jobFolders) chosen() bool { return f.root != f.out+outputsSuffix }
 
+// lock makes a chosen root, and keeps other batches out of it until the lock is closed.
+func (f jobFolders) lock() (io.Closer, error) {
+	if err := durable.MkdirAll(f.root); err != nil {
+		return nil, err
+	}
+	lock := osfile.FolderLock(f.root)
+	if locked, err := lock.TryLock(); !locked {
+		return nil, cmp.Or(err, fmt.Errorf("another batch is writing to %s; give each its own --out-dir", f.root))
+	}
+	return lock, nil
+}
+
 // plan finds the paths that some jobs would share. It ignores case, as some disks do.
 func (f *jobFolders) plan(entries iter.Seq[Entry]) {
 	f.shared = map[string]bool{}
@@ -73,7 +88,7 @@ func (f jobFolders) strays(results iter.Seq[jobResult]) (strays []string, err er
 	if !f.chosen() {
 		return nil, nil
 	}
-	known := map[string]bool{f.out: true, f.out + savedSuffix: true, f.out + outputsSuffix: true}
+	known := map[string]bool{f.out: true, f.out + savedSuffix: true, f.out + outputsSuffix: true, osfile.FolderLock(f.root).Path(): true}
 	for result := range results {
 		known[locate(f.results, result.folder)] = true
 	}
@@ -181,14 +196,6 @@ func (f jobFolders) setAside(dir string) error {
 		}
 	}
 	return durable.SyncDir(filepath.Dir(dir))
-}
-
-// locate returns the path that a line names.
-func locate(resultsFolder, named string) string {
-	if path := filepath.FromSlash(named); filepath.IsAbs(path) {
-		return path
-	}
-	return filepath.Join(resultsFolder, filepath.FromSlash(named))
 }
 
 // readFolder returns a folder's files in the order of a job's output.

@@ -34,6 +34,6 @@ func (m *thisMachine) run(ctx context.Context, j client.Job, order job.Job) (*cl
 		return nil, err
 	}
 	limits := job.Widest(localjob.Params(j), mesh.Params{JobMillis: v.Charter().Params.JobMillis, JobOutputBytes: order.OutputBytes})
-	limits.JobMillis *= job.RerunFactor
+	limits.JobMillis = localjob.Narrow(limits, j).JobMillis * job.RerunFactor
 	return m.Run(ctx, limits, j, order)
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -66,9 +67,9 @@ func (j Entry) name() string {
 	return fmt.Sprintf("%s-%x", j.Input, sum[:16])
 }
 
-// ReadList returns the jobs of a file's lines, each once. It passes over empty lines,
+// ReadList returns the jobs of a file's lines. A repeated line gives one, and so do the copies of an item in an inventory. It passes over empty lines,
 // comments, the header that "archive export" writes, and the sep= line that spreadsheets put above it.
-func ReadList(ctx context.Context, path string) (jobs []Entry, err error) {
+func ReadList(ctx context.Context, path string, warn func(string)) (jobs []Entry, err error) {
 	file, err := streams.OpenInput(ctx, path)
 	if err != nil {
 		return nil, err
@@ -76,14 +77,21 @@ func ReadList(ctx context.Context, path string) (jobs []Entry, err error) {
 	defer file.Close()
 	lines, listed, number := bufio.NewScanner(userfile.Text(file)), map[string]bool{}, 1
 	lines.Split(scanAnyLines)
+	twins := twinFiles{first: map[client.ItemID]string{}}
 	for ; lines.Scan(); number++ {
-		fields := strings.FieldsFunc(lines.Text(), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) })
+		fields := strings.FieldsFunc(lines.Text(), isSeparator)
 		if len(fields) == 0 || fields[0][0] == '#' || len(jobs) == 0 && (isIDHeading(fields[0]) || strings.HasPrefix(fields[0], "sep=")) {
+			if len(fields) > 0 && isIDHeading(fields[0]) {
+				twins.header = fields
+			}
 			continue
 		}
 		j, err := parseEntry(lines.Text(), fields, len(jobs) == 0)
 		if err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", path, number, err)
+		}
+		if fields[0][0] != '{' {
+			j.Path = twins.pathOf(j.Input, lines.Text(), fields)
 		}
 		if name := j.name(); !listed[name] {
 			listed[name] = true
@@ -98,8 +106,46 @@ func ReadList(ctx context.Context, path string) (jobs []Entry, err error) {
 	if len(jobs) == 0 {
 		return nil, fmt.Errorf("%s lists no item", path)
 	}
+	if twins.guessed > 0 {
+		warn(fmt.Sprintf("warning: %d lines of %s are taken for further providers of an item, and run no job. If they are files, begin the list with the line hash,size,path", twins.guessed, path))
+	}
 	return jobs, nil
 }
+
+// twinFiles tells apart the lines of files that have the same bytes, and so the same ID.
+type twinFiles struct {
+	header []string
+	first  map[client.ItemID]string // what follows each ID where it is first listed
+	// guessed counts the lines that were taken for an inventory's, for want of a header.
+	guessed int
+}
+
+var (
+	// sizeColumn is what "archive files" writes before a path.
+	sizeColumn = regexp.MustCompile(`^\d+  `)
+	// inventoryRow is a size and a provider's name.
+	inventoryRow = regexp.MustCompile(`^\d+"?[,;\t]"?[^/,;\t]+$`)
+)
+
+// pathOf returns a name for a line that has an earlier line's ID, and says something else after it. An ID's first
+// line gets none, so that its job keeps the result that an earlier release has for it.
+func (t *twinFiles) pathOf(id client.ItemID, line string, fields []string) string {
+	_, rest, _ := strings.Cut(line, fields[0])
+	rest = strings.TrimFunc(rest, isSeparator)
+	first, repeated := t.first[id]
+	switch {
+	case !repeated:
+		t.first[id] = rest
+	case rest == first || slices.ContainsFunc(t.header, func(column string) bool { return strings.EqualFold(column, "provider") }):
+	case t.header == nil && inventoryRow.MatchString(rest):
+		t.guessed++
+	default:
+		return sizeColumn.ReplaceAllString(rest, "")
+	}
+	return ""
+}
+
+func isSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) }
 
 // parseEntry reads a line that begins with an ID, or is a JSON object.
 func parseEntry(line string, fields []string, atTop bool) (j Entry, err error) {

@@ -16,7 +16,7 @@ func FuzzAJobListGivesEachJobOnceOrAnError(f *testing.F) {
 		if err := os.WriteFile(path, text, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		jobs, err := ReadList(t.Context(), path)
+		jobs, err := ReadList(t.Context(), path, func(string) {})
 		if (err == nil) != (len(jobs) > 0) {
 			t.Fatalf("%d jobs, and the error %v", len(jobs), err)
 		}

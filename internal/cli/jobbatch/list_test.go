@@ -27,7 +27,7 @@ func TestAJobListIsReadAsItWasSavedOrRefusedWithTheCause(t *testing.T) {
 		if err := os.WriteFile(path, fmt.Appendf(nil, form, want[0], want[1]), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		got, err := ReadList(t.Context(), path)
+		got, err := ReadList(t.Context(), path, func(string) {})
 		if cause == "" && !reflect.DeepEqual(got, []Entry{{Input: want[0]}, {Input: want[1]}}) || cause != "" && !strings.Contains(fmt.Sprint(err), cause) {
 			t.Errorf("%q gave %v, %v", form, got, err)
 		}
@@ -41,7 +41,7 @@ func TestALineOfAJobListMayHaveItsOwnArguments(t *testing.T) {
 		if err := os.WriteFile(path, []byte(strings.ReplaceAll(strings.Join(lines, "\n"), "ID", id.String())), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		return ReadList(t.Context(), path)
+		return ReadList(t.Context(), path, func(string) {})
 	}
 	got, err := read("ID", `{"input":"ID"}`, `{"input":"ID","args":["a b"]}`, ` {"args":["a","b"],"input":"ID"}`, `{"input":"ID","args":["a b"]}`, `{"input":"ID","args":[""]}`)
 	if want := []Entry{{Input: id}, {Input: id, Args: []string{"a b"}}, {Input: id, Args: []string{"a", "b"}}, {Input: id, Args: []string{""}}}; !reflect.DeepEqual(got, want) {

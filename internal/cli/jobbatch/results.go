@@ -211,6 +211,8 @@ func (r *jobResults) apply(line jobLine, at span) {
 	delete(r.lacking, e.name())
 }
 
+func (r *jobResults) hasLines() bool { return len(r.standing)+len(r.lacking) > 0 }
+
 // drop notes that a job has no result that stands.
 func (r *jobResults) drop(e Entry, why string) {
 	delete(r.standing, e.name())

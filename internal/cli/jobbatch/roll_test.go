@@ -17,7 +17,7 @@ func TestASecondJobReadsNoFilesOfAnInputThatWasCorrected(t *testing.T) {
 			t.Fatal(err)
 		}
 		folder, err := b.folders.save(e, []client.JobFile{{Name: "count", Data: []byte(text)}})
-		if err := errors.Join(err, b.results.add(e, &batchRun{JobRun: new(client.JobRun), folder: folder}, nil), b.results.close()); err != nil {
+		if err := errors.Join(err, b.results.add(e, &batchRun{JobRun: new(client.JobRun), folder: folder}, nil), b.close()); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/client"
@@ -89,7 +90,7 @@ func readSavedHead(out string) ([]byte, error) {
 	return fs.ReadFile(archive, savedHead)
 }
 
-// loadSaved returns what is saved beside some results. That is the zero value for those of an earlier release.
+// loadSaved returns what is saved beside some results. That is the zero value if the file is missing, as it is for those of an earlier release.
 func loadSaved(out string) (s savedBatch, err error) {
 	head, err := readSavedHead(out)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -104,6 +105,21 @@ func loadSaved(out string) (s savedBatch, err error) {
 		return s, fmt.Errorf("%s: %w; delete it, and run the batch again with all its flags", out+savedSuffix, err)
 	}
 	return s, nil
+}
+
+// exists reports whether loadSaved has found the file.
+func (s savedBatch) exists() bool { return s.Version != 0 }
+
+func errNotSaved(out string) error {
+	return fmt.Errorf("%s is missing, which has the batch's list and flags; put it beside the results under that name", out+savedSuffix)
+}
+
+// checkIsOf fails if some results have taken the place of those that were saved.
+func (s savedBatch) checkIsOf(r *jobResults, out string) error {
+	if r.hasLines() && (r.program.Module != s.Program || !slices.Equal(r.program.Args, s.Args)) {
+		return fmt.Errorf("%s is of another batch than %s; delete it, and run the batch again with all its flags", out+savedSuffix, out)
+	}
+	return nil
 }
 
 // job returns the batch's job, without an input. Its limits on memory and output are in each record.

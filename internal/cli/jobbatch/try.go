@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/system/spool"
@@ -24,7 +23,7 @@ type batchRun struct {
 
 // try runs a job once. A large output and any files are on disk before it returns, and so before a line names them.
 func (b *jobBatch) try(ctx context.Context, e Entry) (*batchRun, error) {
-	buffer := &spool.Buffer{Dir: filepath.Dir(b.Out)}
+	buffer := &spool.Buffer{Dir: b.folders.results}
 	defer buffer.Close()
 	j := e.job(b.job)
 	j.Output, j.Avoid = buffer, b.cheats()
@@ -37,7 +36,7 @@ func (b *jobBatch) try(ctx context.Context, e Entry) (*batchRun, error) {
 	case output.Size() <= maxLineOutput:
 		run.Result.Output, err = io.ReadAll(output)
 	default:
-		run.outputFile, err = saveOutput(b.Out+outputsSuffix, e.name(), output)
+		run.outputFile, err = saveOutput(b.folders.out+outputsSuffix, e.name(), output)
 	}
 	if err == nil {
 		run.folder, err = b.folders.save(e, run.Files)

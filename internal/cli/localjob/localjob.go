@@ -9,9 +9,11 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/encrypted"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/job/bundle"
 	"github.com/auditmesh/auditmesh/internal/job/sandbox"
@@ -54,7 +56,7 @@ func (r *Runner) Close() {
 	r.judge.Close()
 }
 
-// Run runs j as order asks, with this machine's engine. order comes from Job.Order, or from a record of j.
+// Run runs j as order asks, with this machine's engine and the time that params allow. order comes from Job.Order, or from a record of j.
 // The run has the output as Client.Run gives it, and in Record.Result the digest that an honest provider signs.
 func (r *Runner) Run(ctx context.Context, params mesh.Params, j client.Job, order job.Job) (*client.JobRun, error) {
 	return r.run(ctx, params, j, order, func(params mesh.Params, sent []byte, data io.ReaderAt) (sandbox.Outcome, func(), error) {
@@ -96,7 +98,7 @@ func (r *Runner) run(ctx context.Context, params mesh.Params, j client.Job, orde
 		}
 		from.Items, from.Input = append(from.Items, item), item
 	}
-	outcome, release, err := execute(manifest.Narrow(params), sent, volume.New(order, manifest, from))
+	outcome, release, err := execute(params, sent, volume.New(order, manifest, from))
 	defer release()
 	if sandbox.OverLimit(err) || errors.Is(err, sandbox.ErrModule) {
 		return nil, fmt.Errorf("%w: %w", client.ErrUnrunnable, err)
@@ -123,7 +125,19 @@ func (r *Runner) fetch(ctx context.Context, f job.File, buffer *spool.Buffer) (*
 	if err == nil && (id != f.Item || uint64(item.Size()) != f.Size) {
 		err = fmt.Errorf("item %s of %d bytes: %w", f.Item, f.Size, content.ErrMismatch)
 	}
+	start := make([]byte, len(encrypted.Mark))
+	if n, _ := item.ReadAt(start, 0); err == nil && encrypted.MayBeItem(f.Size) && encrypted.IsItem(start[:n]) {
+		err = fmt.Errorf("%w: item %s: %w; download the file with a member's key, and give its path", client.ErrJobRefused, f.Item, client.ErrPrivate)
+	}
 	return item, err
+}
+
+// Narrow returns params with the job's own time limit, if it has one.
+func Narrow(params mesh.Params, j client.Job) mesh.Params {
+	if j.TimeLimit > 0 {
+		params.JobMillis = min(params.JobMillis, uint64((j.TimeLimit + time.Millisecond - 1).Milliseconds()))
+	}
+	return params
 }
 
 // Params returns a mesh's default parameters, with the limits on jobs as high as any mesh can set them. The time stays, unless the job asks for more.

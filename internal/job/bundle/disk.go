@@ -8,9 +8,11 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
+	"github.com/auditmesh/auditmesh/internal/system/osfile"
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
@@ -22,7 +24,7 @@ func Read(name, source string, limit int64) (files []File, err error) {
 		return []File{{Name: name, Data: data}}, err
 	}
 	err = fs.WalkDir(os.DirFS(source), ".", func(p string, entry fs.DirEntry, err error) error {
-		local := filepath.Join(source, filepath.FromSlash(p))
+		local := strings.TrimSuffix(source, "/") + "/" + p // Join would take ".." after a link for the link's own folder
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", source, err)
@@ -78,34 +80,49 @@ func CheckUnused(dir string) error {
 	return err
 }
 
-// Save puts files into dir, which must be new or empty. They are on disk when it returns, and dir has all of them or none.
+// Save puts files into dir, which must be new or empty. They are on disk when it returns, and after an error dir has none of them.
+// A folder that exists is kept, since it may be a mount point or someone's working folder. A crash leaves a hidden folder in that.
 func Save(dir string, files []File) error {
-	dir, err := filepath.Abs(dir)
+	dir, err := osfile.RealPath(dir)
 	if err != nil {
 		return err
-	}
-	if target, err := filepath.EvalSymlinks(dir); err == nil {
-		dir = target
 	}
 	if err := errors.Join(CheckUnused(dir), durable.MkdirAll(filepath.Dir(dir))); err != nil {
 		return err
 	}
-	scratch, err := os.MkdirTemp(filepath.Dir(dir), ".job-files-")
+	parent, publish := dir, moveEntries
+	if _, err := os.Stat(dir); err != nil {
+		parent, publish = filepath.Dir(dir), os.Rename
+	}
+	scratch, err := os.MkdirTemp(parent, ".unfinished-job-files-")
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(scratch)
 	fresh := filepath.Join(scratch, "out") // MkdirTemp's own folder is private, whatever the umask
-	if err := write(fresh, files); err != nil {
-		return err
+	if err = write(fresh, files); err == nil {
+		err = publish(fresh, dir)
 	}
-	if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	return errors.Join(err, os.RemoveAll(scratch), durable.SyncDir(parent))
+}
+
+// moveEntries moves all that a folder has into dir, or nothing. The folder lies in dir's only entry.
+func moveEntries(from, dir string) error {
+	present, errDir := os.ReadDir(dir)
+	entries, errFrom := os.ReadDir(from)
+	if err := errors.Join(errDir, errFrom); err != nil {
 		return err
+	} else if len(present) > 1 { // another program is writing there
+		return CheckUnused(dir)
 	}
-	if err := os.Rename(fresh, dir); err != nil {
-		return err
+	for i, entry := range entries {
+		if err := os.Rename(filepath.Join(from, entry.Name()), filepath.Join(dir, entry.Name())); err != nil {
+			for _, moved := range entries[:i] {
+				err = errors.Join(err, os.RemoveAll(filepath.Join(dir, moved.Name())))
+			}
+			return err
+		}
 	}
-	return durable.SyncDir(filepath.Dir(dir))
+	return nil
 }
 
 // write makes a folder with files. It replaces none, so two names that this machine takes for one give an error.
