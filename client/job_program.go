@@ -36,7 +36,11 @@ func (j Job) pack(module Hash) packedJob {
 	if fit && !j.NoInput && j.Files == nil && len(j.Env) == 0 && j.Seed == "" && j.TimeLimit == 0 && j.DiskBytes == 0 {
 		return packedJob{nil, j.Module, module, j.Args}
 	}
-	m := j.Files.Manifest(job.Part{Hash: module, Size: uint64(len(j.Module))}, j.Seed)
+	manifestFor := j.Files.Manifest
+	if j.Dated {
+		manifestFor = j.Files.DatedManifest
+	}
+	m := manifestFor(job.Part{Hash: module, Size: uint64(len(j.Module))}, j.Seed)
 	m.Env, m.DiskBytes = j.Env, cmp.Or(j.DiskBytes, job.DefaultDiskBytes)
 	m.Millis = uint64(max(j.TimeLimit+time.Millisecond-1, 0) / time.Millisecond)
 	p := packedJob{manifest: m, args: j.Args}
@@ -46,6 +50,19 @@ func (j Job) pack(module Hash) packedJob {
 	p.sent = m.Encode()
 	p.hash = job.ModuleHash(p.sent)
 	return p
+}
+
+// DatesJobs reports whether the mesh runs a job that has Dated set. That needs rules 8.
+func (c *Client) DatesJobs(ctx context.Context) (bool, error) {
+	v, err := c.recent(ctx)
+	if err != nil {
+		return false, err
+	}
+	charters, err := v.Charters(ctx)
+	if err != nil {
+		return false, err
+	}
+	return charters.For(c.epochIn(0)).Params.Row().DatesJobFiles, nil
 }
 
 // Sent returns the bytes that the job's record names by their hash: its manifest if it needs one, and otherwise its module.

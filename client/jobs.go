@@ -86,6 +86,10 @@ type Job struct {
 	TimeLimit time.Duration
 	// DiskBytes is the quota of /tmp and /out together. Zero means 64 MiB. The default of OutputBytes, which counts /out too, grows by it.
 	DiskBytes uint64
+	// Dated gives the job's files times of their own, without which programs take any two of one size for equal, and shows it the empty
+	// folders among its Files. It also keeps TimeLimit and DiskBytes from changing its random bytes. Set it if Client.DatesJobs allows.
+	// It is off by default so that a job of an earlier release gives the result that it gave.
+	Dated bool
 	// Output, if not nil, gets the job's output in place of JobResult.Output. It is written
 	// once, after the provider's signature is verified. Until then a large output is in a temporary file.
 	Output io.Writer

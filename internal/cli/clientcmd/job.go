@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
+	"github.com/auditmesh/auditmesh/internal/cli/jobbatch"
 	"github.com/auditmesh/auditmesh/internal/cli/option"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
@@ -93,14 +94,22 @@ func (f *jobFlags) prepare(cmd *cobra.Command, args []string) (c *client.Client,
 	if err := f.checkNonePrivate(cmd, args[0]); err != nil {
 		return nil, nil, j, err
 	}
-	c, err = f.sources(cmd).open()
-	return c, key, j, err
+	if c, err = f.sources(cmd).open(); err != nil {
+		return nil, nil, j, err
+	}
+	if dated, err := c.DatesJobs(cmd.Context()); err == nil && !dated { // after an error the job says what is wrong
+		j.Dated = false
+		if j.Files != nil {
+			cmd.PrintErrln("warning: until this mesh has rules 8,", jobbatch.UndatedFiles)
+		}
+	}
+	return c, key, j, nil
 }
 
 // describe reads the job that the command line gives, apart from its input. The module is the first argument.
 func (f *jobFlags) describe(cmd *cobra.Command, args []string) (j client.Job, err error) {
 	j = client.Job{
-		InputFile: f.inputFile, Seed: f.seed, TimeLimit: f.time,
+		InputFile: f.inputFile, Seed: f.seed, TimeLimit: f.time, Dated: true,
 		MemoryBytes: uint64(f.memory), OutputBytes: uint64(f.maxOutput), DiskBytes: uint64(f.disk),
 	}
 	_, j.Args = ownArgs(cmd, args)

@@ -114,7 +114,7 @@ func (s jobSources) folder(name, source string) (files []client.JobFile, err err
 func (s jobSources) runtimeFile(folder, name string) ([]byte, error) {
 	if isLocal(folder) {
 		files, err := bundle.Read(name, filepath.Join(folder, name), maxModuleFile)
-		if err != nil || len(files) != 1 {
+		if err != nil || len(files) != 1 || files[0].Folder {
 			return nil, cmp.Or(err, fmt.Errorf("%s is not a file", name))
 		}
 		return files[0].Data, nil

@@ -204,6 +204,7 @@ func readFolder(dir string) ([]client.JobFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	files = slices.DeleteFunc(files, func(f client.JobFile) bool { return f.Folder })
 	slices.SortFunc(files, func(a, b client.JobFile) int { return strings.Compare(a.Name, b.Name) })
 	return files, nil
 }

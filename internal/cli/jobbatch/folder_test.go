@@ -64,12 +64,12 @@ func TestJobsWhosePathsClashGetAFolderEach(t *testing.T) {
 }
 
 func TestTheSavedJobIsTheBatchs(t *testing.T) {
-	files, err := client.NewJobFiles(client.JobFile{Name: "empty"}, client.JobFile{Name: "a/ref", Data: []byte("ref")}, client.JobFile{Name: "item", Item: client.ItemID{1}, Size: 9})
+	files, err := client.NewJobFiles(client.JobFile{Name: "empty"}, client.JobFile{Name: "none", Folder: true}, client.JobFile{Name: "a/ref", Data: []byte("ref")}, client.JobFile{Name: "item", Item: client.ItemID{1}, Size: 9})
 	if err != nil {
 		t.Fatal(err)
 	}
 	out := filepath.Join(t.TempDir(), "out")
-	for _, j := range []client.Job{{Module: []byte("m")}, {Module: []byte("m"), Args: []string{"a"}, Files: files, Env: []string{"A=b"}, Seed: "\xff", TimeLimit: time.Second, DiskBytes: 9}} {
+	for _, j := range []client.Job{{Module: []byte("m")}, {Module: []byte("m"), Args: []string{"a"}, Files: files, Env: []string{"A=b"}, Seed: "\xff", TimeLimit: time.Second, DiskBytes: 9}, {Module: []byte("m"), Files: files, Dated: true}} {
 		if err := (savedBatch{Confirm: 3}).save(out, j); err != nil {
 			t.Fatal(err)
 		}

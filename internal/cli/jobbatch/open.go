@@ -37,7 +37,7 @@ func (b *jobBatch) open(list []Entry) (err error) {
 	if dir != "" { // A module has /out only if its job has a quota.
 		b.job.DiskBytes = cmp.Or(b.job.DiskBytes, job.DefaultDiskBytes)
 	}
-	if b.results, err = openJobResults(out, b.job, b.Confirm); err != nil {
+	if err = b.openResults(); err != nil {
 		return err
 	}
 	if err = b.checkRemembered(saved, given); err == nil {
@@ -47,6 +47,22 @@ func (b *jobBatch) open(list []Entry) (err error) {
 		return errors.Join(err, b.close())
 	}
 	return nil
+}
+
+// UndatedFiles says what a job lacks without client.Job.Dated.
+const UndatedFiles = "a job sees no empty folders, and all its files have one time, so Python's filecmp calls any two of one size equal"
+
+// openResults lets a batch that began before files had times go on with the job that it began with.
+func (b *jobBatch) openResults() (err error) {
+	b.results, err = openJobResults(b.folders.out, b.job, b.Confirm)
+	if !errors.Is(err, errOtherProgram) || !b.job.Dated {
+		return err
+	}
+	b.job.Dated = false
+	if b.results, err = openJobResults(b.folders.out, b.job, b.Confirm); err == nil && b.job.Files != nil {
+		b.Notice("warning: the batch goes on as it began: " + UndatedFiles + ". A batch with another --out does not.")
+	}
+	return err
 }
 
 // checkRemembered fails if the results have lost their saved flags, unless those that their lines show have been given again.

@@ -149,13 +149,15 @@ func (r *jobResults) readEarlier() error {
 	}
 }
 
+var errOtherProgram = errors.New("is of another module or other arguments, files, --seed, --time or --disk; choose another --out")
+
 // remember takes a line that was in the file when it was opened.
 func (r *jobResults) remember(line jobLine, at span) error {
 	if r.program == nil {
 		r.program = &jobLine{Module: line.Module, Args: line.Args}
 	}
 	if line.Module != r.program.Module || !slices.Equal(line.Args, r.program.Args) {
-		return errors.New("is of another module or other arguments, files, --seed, --time or --disk; choose another --out")
+		return errOtherProgram
 	}
 	r.apply(line, at)
 	e := line.entry()

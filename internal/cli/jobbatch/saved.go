@@ -42,6 +42,7 @@ type savedBatch struct {
 	Seed      []byte           `json:"seed,omitempty"`
 	TimeLimit time.Duration    `json:"time_ns,omitzero"`
 	DiskBytes uint64           `json:"disk,omitzero"`
+	Dated     bool             `json:"dated,omitzero"`
 	HasFiles  bool             `json:"has_files,omitzero"`
 	Files     []client.JobFile `json:"files,omitempty"` // without their data
 }
@@ -49,10 +50,10 @@ type savedBatch struct {
 // save writes the file for a batch's results, unless it is there as it should be.
 func (s savedBatch) save(out string, j client.Job) error {
 	s.Version, s.Program, s.Args, s.Env, s.Seed = savedVersion, j.Program(), j.Args, j.Env, []byte(j.Seed)
-	s.TimeLimit, s.DiskBytes, s.HasFiles = j.TimeLimit, j.DiskBytes, j.Files != nil
+	s.TimeLimit, s.DiskBytes, s.Dated, s.HasFiles = j.TimeLimit, j.DiskBytes, j.Dated, j.Files != nil
 	entries := []client.JobFile{{Name: savedHead}, {Name: savedModule, Data: j.Module}}
 	for _, f := range j.Files.List() {
-		if f.Item == (client.ItemID{}) {
+		if f.Item == (client.ItemID{}) && !f.Folder {
 			entries = append(entries, client.JobFile{Name: savedFiles + f.Name, Data: f.Data})
 		}
 		f.Data = nil
@@ -129,11 +130,11 @@ func (s savedBatch) job(out string) (j client.Job, err error) {
 		return j, fmt.Errorf("%w; running the batch's command again writes that file", err)
 	}
 	defer archive.Close()
-	j = client.Job{Args: s.Args, Env: s.Env, Seed: string(s.Seed), TimeLimit: s.TimeLimit, DiskBytes: s.DiskBytes}
+	j = client.Job{Args: s.Args, Env: s.Env, Seed: string(s.Seed), TimeLimit: s.TimeLimit, DiskBytes: s.DiskBytes, Dated: s.Dated}
 	j.Module, err = fs.ReadFile(archive, savedModule)
 	files := make([]client.JobFile, len(s.Files))
 	for i, f := range s.Files {
-		if err == nil && f.Item == (client.ItemID{}) {
+		if err == nil && f.Item == (client.ItemID{}) && !f.Folder {
 			f.Data, err = fs.ReadFile(archive, savedFiles+f.Name)
 		}
 		files[i] = f

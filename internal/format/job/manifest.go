@@ -1,8 +1,10 @@
 package job
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +35,20 @@ const (
 const DefaultDiskBytes = 64 << 20
 
 var manifestFields = wire.NewSchema("job's manifest")
+
+// Both fields need rules with DatesJobFiles.
+var (
+	// StartField is the second after 1970 at which the job's clock starts. Only a job that has it has times on its files.
+	StartField = wire.Required(manifestFields, 1, "start of a job's clock", wire.WriteUint[uint64], func(r *wire.Reader) uint64 {
+		return r.UintUpTo(math.MaxUint32)
+	})
+	// EmptyFoldersField has the paths of the empty folders under /in, in order.
+	EmptyFoldersField = wire.Required(manifestFields, 2, "empty folders of a job", func(paths []string, w *wire.Writer) {
+		wire.WriteList(w, paths, func(p string, w *wire.Writer) { w.Text(p) })
+	}, func(r *wire.Reader) []string {
+		return wire.ReadList(r, MaxFiles, func(r *wire.Reader) string { return r.Text(MaxPathBytes) })
+	})
+)
 
 // A Manifest says what a job with the feature HasManifest runs and sees. The job names it by its
 // ModuleHash, in Program.Module. It and its parts are kept, served and withheld just as modules are.
@@ -87,6 +103,12 @@ func (j Job) ManifestIn(named []byte, params mesh.Params) (*Manifest, error) {
 }
 
 func (m *Manifest) check(j Job, params mesh.Params) error {
+	_, dated := StartField.Get(m.Fields)
+	_, hasFolders := EmptyFoldersField.Get(m.Fields)
+	// Earlier rules allow auditors that cannot read these fields, and those would find that the job gives no result.
+	if (dated || hasFolders) && !params.Row().DatesJobFiles {
+		return fmt.Errorf("times on a job's files, and empty folders, need rules 8, and this mesh has rules %d", params.Rules)
+	}
 	var stored uint64
 	for _, f := range m.Items() {
 		stored += f.Size
@@ -199,7 +221,11 @@ func (m *Manifest) checkForm() error {
 	case slices.ContainsFunc(m.Env, func(entry string) bool { return strings.IndexByte(entry, '=') < 1 }):
 		return errors.New("each entry of its environment must be NAME=VALUE")
 	}
-	return checkPaths(paths)
+	folders, _ := EmptyFoldersField.Get(m.Fields)
+	if err := cmp.Or(checkPaths(paths), checkPaths(folders)); err != nil || len(folders) == 0 {
+		return err
+	}
+	return checkPaths(slices.Sorted(slices.Values(append(paths, folders...))))
 }
 
 func readLongArgs(r *wire.Reader) []string {

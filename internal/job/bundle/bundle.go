@@ -19,18 +19,24 @@ import (
 // other files change, and many small files still make few parts.
 const ownParts = 64 << 10
 
-// A File goes into a job, or comes out of one. It has Data, or else is a stored item.
+// year2000 is when the clock of a job with files starts. Formats such as zip have no dates before 1980.
+const year2000 = 946_684_800
+
+// A File goes into a job, or comes out of one. It has Data, or else is a stored item or an empty folder.
 type File struct {
 	Name string      `json:"name"` // a relative path, with slashes
 	Data []byte      `json:"data"`
 	Item mesh.ItemID `json:"item,omitzero"`
 	Size uint64      `json:"size,omitzero"` // of the item
+	// Folder makes it a folder. One that has files needs no entry, and a job's output has none.
+	Folder bool `json:"folder,omitzero"`
 }
 
 // Files are what jobs see under /in. They are hashed once, and never change. Nil is empty.
 type Files struct {
 	given  []File
 	files  []job.File
+	empty  []string // the folders
 	parts  []job.Part
 	data   map[job.Part][]byte
 	digest mesh.Hash
@@ -50,6 +56,13 @@ func New(files ...File) (*Files, error) {
 			return nil, err
 		}
 		switch {
+		case f.Folder && (!entry.Attached() || len(f.Data) > 0):
+			return nil, fmt.Errorf("folder %q has data or an item", f.Name)
+		case f.Folder:
+			if !anyUnder(files, f.Name) {
+				set.empty = append(set.empty, f.Name)
+			}
+			continue
 		case !entry.Attached() && f.Data != nil:
 			return nil, fmt.Errorf("file %q has both data and an item", f.Name)
 		case !entry.Attached():
@@ -74,12 +87,19 @@ func New(files ...File) (*Files, error) {
 		set.files = append(set.files, entry)
 	}
 	set.cut(small)
+	set.empty = slices.Compact(set.empty)
 	set.digest = mesh.Sum("job files", contents.Buf)
 	if len(files) > job.MaxFiles {
 		return nil, fmt.Errorf("%d files are over the limit of %d", len(files), job.MaxFiles)
 	}
-	_, err := job.DecodeManifest(set.Manifest(job.Part{Size: 1}, "").Encode())
+	_, err := job.DecodeManifest(set.DatedManifest(job.Part{Size: 1}, "").Encode())
 	return set, err
+}
+
+// anyUnder reports whether one of some sorted files lies under a folder.
+func anyUnder(files []File, folder string) bool {
+	i, _ := slices.BinarySearchFunc(files, folder+"/", func(f File, name string) int { return strings.Compare(f.Name, name) })
+	return i < len(files) && strings.HasPrefix(files[i].Name, folder+"/")
 }
 
 func search(what string, data []byte) (mesh.ItemID, error) {
@@ -124,6 +144,26 @@ func (s *Files) Manifest(module job.Part, seed string) *job.Manifest {
 		Seed: mesh.Sum("job manifest seed", module.Hash[:], s.digest[:], []byte(seed)),
 	}
 }
+
+// DatedManifest is Manifest for a job whose files have times, and which sees the empty folders.
+// With no file and no seed the job gets the clock and the random bytes that it would have with no manifest, so that a limit or /out changes neither.
+func (s *Files) DatedManifest(module job.Part, seed string) *job.Manifest {
+	m, start := s.Manifest(module, seed), uint64(year2000)
+	if len(s.List()) == 0 {
+		start = 0
+		if seed == "" {
+			m.Seed = module.Hash
+		}
+	}
+	job.StartField.Set(&m.Fields, start)
+	if empty := s.EmptyFolders(); len(empty) > 0 {
+		job.EmptyFoldersField.Set(&m.Fields, empty)
+	}
+	return m
+}
+
+// EmptyFolders returns the names of those, in order. They must not be changed.
+func (s *Files) EmptyFolders() []string { return cmp.Or(s, new(Files)).empty }
 
 // List returns the files, by name. They must not be changed.
 func (s *Files) List() []File { return cmp.Or(s, new(Files)).given }

@@ -16,7 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/userfile"
 )
 
-// Read returns a local file under a name, or the files of a folder under that name, with at most limit bytes in all.
+// Read returns a local file under a name, or the files and empty folders of a folder under that name, with at most limit bytes in all.
 // It follows a link that the user has named. One inside a folder is refused, since it could make a private file public.
 func Read(name, source string, limit int64) (files []File, err error) {
 	if info, err := os.Stat(source); err != nil || !info.IsDir() {
@@ -24,16 +24,22 @@ func Read(name, source string, limit int64) (files []File, err error) {
 		return []File{{Name: name, Data: data}}, err
 	}
 	err = fs.WalkDir(os.DirFS(source), ".", func(p string, entry fs.DirEntry, err error) error {
-		local := strings.TrimSuffix(source, "/") + "/" + p // Join would take ".." after a link for the link's own folder
+		local := strings.TrimSuffix(source, "/") + "/" + p                                                               // Join would take ".." after a link for the link's own folder
+		if last := len(files) - 1; last >= 0 && files[last].Folder && files[last].Name == path.Join(name, path.Dir(p)) { // it is not empty
+			files = files[:last]
+		}
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", source, err)
-		case entry.IsDir():
-			return nil
-		case !entry.Type().IsRegular():
+		case !entry.IsDir() && !entry.Type().IsRegular():
 			return fmt.Errorf("%s is a link or a special file, which a job's folder may not have", local)
 		case len(files) == job.MaxFiles:
 			return fmt.Errorf("%s has more than %d files", source, job.MaxFiles)
+		case entry.IsDir():
+			if folder := path.Join(name, p); path.Clean(folder) != "." {
+				files = append(files, File{Name: folder, Folder: true})
+			}
+			return nil
 		}
 		data, err := userfile.Read(local, limit)
 		files, limit = append(files, File{Name: path.Join(name, p), Data: data}), limit-int64(len(data))
@@ -156,6 +162,9 @@ func writeFile(root *os.Root, f File) error {
 	name, err := filepath.Localize(f.Name)
 	if err != nil {
 		return err
+	}
+	if f.Folder {
+		return root.MkdirAll(name, 0o777)
 	}
 	if err := root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
 		return err

@@ -20,14 +20,17 @@ type handle struct {
 // fileOffset keeps go vet from taking Seek for io.Seeker's.
 type fileOffset = int64
 
-func (h *handle) Dev() (uint64, wasi.Errno)       { return 0, 0 }
-func (h *handle) Ino() (sys.Inode, wasi.Errno)    { return h.node.inode, 0 }
-func (h *handle) IsDir() (bool, wasi.Errno)       { return h.node.isFolder, 0 }
-func (h *handle) Stat() (sys.Stat_t, wasi.Errno)  { return h.node.stat(), 0 }
-func (h *handle) IsAppend() bool                  { return h.appends }
-func (h *handle) Sync() wasi.Errno                { return 0 }
-func (h *handle) Datasync() wasi.Errno            { return 0 }
-func (h *handle) Utimens(int64, int64) wasi.Errno { return 0 }
+func (h *handle) Dev() (uint64, wasi.Errno)      { return 0, 0 }
+func (h *handle) Ino() (sys.Inode, wasi.Errno)   { return h.node.inode, 0 }
+func (h *handle) IsDir() (bool, wasi.Errno)      { return h.node.isFolder, 0 }
+func (h *handle) Stat() (sys.Stat_t, wasi.Errno) { return h.node.stat(), 0 }
+func (h *handle) IsAppend() bool                 { return h.appends }
+func (h *handle) Sync() wasi.Errno               { return 0 }
+func (h *handle) Datasync() wasi.Errno           { return 0 }
+
+func (h *handle) Utimens(accessed, modified int64) wasi.Errno {
+	return h.fs.setTimes(h.node, accessed, modified)
+}
 
 func (h *handle) SetAppend(appends bool) wasi.Errno {
 	h.appends = appends
@@ -95,6 +98,7 @@ func (h *handle) Pwrite(p []byte, offset int64) (int, wasi.Errno) {
 		h.fs.resize(h.node, end)
 	}
 	h.node.writeAt(p, offset)
+	h.fs.touch(h.node)
 	return len(p), 0
 }
 
@@ -102,6 +106,7 @@ func (h *handle) Truncate(size int64) wasi.Errno {
 	errno := h.may(h.writes, size)
 	if errno == 0 {
 		h.fs.resize(h.node, size)
+		h.fs.touch(h.node)
 	}
 	return errno
 }

@@ -7,7 +7,7 @@
 //
 // Every answer here can reach a job's output, and an auditor that got another would convict an honest
 // provider. So none may ever change: a change needs a new required field in the manifest. Folders are
-// listed by name, inodes are numbered as they are made, all times are 0, and there are no links.
+// listed by name, inodes are numbered as they are made, and there are no links. All times are 0 unless the manifest has job.StartField.
 package jobfs
 
 import (
@@ -39,6 +39,8 @@ type FS struct {
 	root, out *node
 	// read fills p from the job's volume.
 	read func(p []byte, offset int64)
+	// now reads the job's clock. It is nil if files have no times.
+	now func() int64
 
 	inodes      sys.Inode
 	open        int
@@ -48,7 +50,8 @@ type FS struct {
 }
 
 // New returns the file system that a job begins with. read must fill p from its volume, or panic.
-func New(j job.Job, m *job.Manifest, read func(p []byte, offset int64)) *FS {
+// now gives the job's time in nanoseconds since 1970, and a later one at each call.
+func New(j job.Job, m *job.Manifest, read func(p []byte, offset int64), now func() int64) *FS {
 	f := &FS{root: &node{inode: 1, isFolder: true}, inodes: 1, read: read, quota: int64(m.DiskBytes)}
 	in := f.add(f.root, "in", &node{isFolder: true})
 	f.out = f.add(f.root, "out", &node{isFolder: true, writable: true})
@@ -58,16 +61,29 @@ func New(j job.Job, m *job.Manifest, read func(p []byte, offset int64)) *FS {
 	}
 	layout := volume.LayoutOf(j, m)
 	for i, file := range m.Files {
-		folder, names := in, strings.Split(file.Path, "/")
-		for _, name := range names[:len(names)-1] {
-			if folder.child(name) == nil {
-				f.add(folder, name, &node{isFolder: true})
-			}
-			folder = folder.child(name)
-		}
-		f.add(folder, names[len(names)-1], &node{size: int64(file.Size), start: layout.Files[i]})
+		f.mount(in, file.Path, &node{size: int64(file.Size), start: layout.Files[i]})
+	}
+	emptyFolders, _ := job.EmptyFoldersField.Get(m.Fields)
+	for _, name := range emptyFolders {
+		f.mount(in, name, &node{isFolder: true})
+	}
+	if start, dated := job.StartField.Get(m.Fields); dated {
+		f.now = now
+		f.root.dateTree(int64(start) - int64(f.inodes))
 	}
 	return f
+}
+
+// mount adds a read-only node under a folder, with the folders on its path.
+func (f *FS) mount(folder *node, name string, n *node) {
+	names := strings.Split(name, "/")
+	for _, name := range names[:len(names)-1] {
+		if folder.child(name) == nil {
+			f.add(folder, name, &node{isFolder: true})
+		}
+		folder = folder.child(name)
+	}
+	f.add(folder, names[len(names)-1], n)
 }
 
 func (f *FS) add(folder *node, name string, n *node) *node {
@@ -200,7 +216,10 @@ func (f *FS) create(p place, isFolder bool) (*node, wasi.Errno) {
 		panic(Overflow(fmt.Sprintf("/tmp and /out passed the limit of %d files and folders", job.MaxFiles)))
 	}
 	f.charge(nodeBytes)
-	return f.add(p.folder, p.name, &node{isFolder: isFolder, writable: true}), 0
+	n := f.add(p.folder, p.name, &node{isFolder: isFolder, writable: true})
+	f.touch(n, p.folder)
+	n.accessed = n.modified
+	return n, 0
 }
 
 // OpenFile implements wasi.FS, as do the methods below.
@@ -227,6 +246,7 @@ func (f *FS) OpenFile(name string, flag wasi.Oflag, _ fs.FileMode) (wasi.File, w
 		errno = f.readOnly(name)
 	case cuts:
 		f.resize(n, 0)
+		f.touch(n)
 	}
 	if errno != 0 {
 		return nil, errno
@@ -287,6 +307,7 @@ func (f *FS) remove(n *node, isFolder bool) wasi.Errno {
 	case len(n.children) > 0:
 		return wasi.ENOTEMPTY
 	}
+	f.touch(n.parent)
 	n.detach()
 	f.release(n)
 	return 0
@@ -314,6 +335,7 @@ func (f *FS) Rename(oldName, newName string) wasi.Errno {
 			return errno
 		}
 	}
+	f.touch(from.folder, to.folder)
 	from.node.detach()
 	to.folder.adopt(to.name, from.node)
 	return 0
@@ -336,10 +358,16 @@ func (f *FS) Readlink(name string) (string, wasi.Errno) {
 }
 
 // Chmod has no effect.
-func (f *FS) Chmod(name string, _ fs.FileMode) wasi.Errno { return f.Utimens(name, 0, 0) }
-
-// Utimens has no effect. It succeeds, since programs that copy files call it.
-func (f *FS) Utimens(name string, _, _ int64) wasi.Errno {
+func (f *FS) Chmod(name string, _ fs.FileMode) wasi.Errno {
 	_, errno := f.find(name)
 	return errno
+}
+
+// Utimens sets a file's times, if files have any.
+func (f *FS) Utimens(name string, accessed, modified int64) wasi.Errno {
+	p, errno := f.find(name)
+	if errno != 0 {
+		return errno
+	}
+	return f.setTimes(p.node, accessed, modified)
 }

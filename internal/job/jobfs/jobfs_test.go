@@ -20,7 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/job"
 )
 
-func newFS(quota uint64) *FS { return New(job.Job{}, &job.Manifest{DiskBytes: quota}, nil) }
+func newFS(quota uint64) *FS { return New(job.Job{}, &job.Manifest{DiskBytes: quota}, nil, nil) }
 
 // A step does one thing to a file system, and returns all that the job would see of it.
 type step func(on wasi.FS, open *[4]wasi.File) (n int, data []byte, errno wasi.Errno)

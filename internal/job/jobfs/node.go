@@ -21,6 +21,7 @@ type node struct {
 	parent   *node // nil for the root, and once it is removed
 	writable bool
 	opened   int
+	times
 
 	isFolder bool
 	children []*node // by name
@@ -38,7 +39,7 @@ func (n *node) stat() sys.Stat_t {
 	if n.isFolder {
 		mode |= fs.ModeDir | 0o111
 	}
-	return sys.Stat_t{Ino: n.inode, Mode: mode, Nlink: 1, Size: n.size}
+	return sys.Stat_t{Ino: n.inode, Mode: mode, Nlink: 1, Size: n.size, Atim: n.accessed, Mtim: n.modified, Ctim: n.changed}
 }
 
 // search returns where a child is, or belongs.

@@ -30,7 +30,8 @@ type world struct {
 	output     *bufio.Writer
 	outputLeft uint64
 	stderr     stderrEnds
-	clock      int64
+	// clock is how long the job seems to have run, and start when it began. Both are in nanoseconds.
+	clock, start int64
 }
 
 // outputPiece is how much output is gathered before it is passed on.
@@ -47,7 +48,9 @@ func newWorld(data io.ReaderAt, output io.Writer, t task) *world {
 		output: bufio.NewWriterSize(output, outputPiece), outputLeft: t.OutputBytes,
 	}
 	if t.manifest != nil {
-		w.files = jobfs.New(t.Job, t.manifest, func(p []byte, offset int64) { w.input.readAt(p, offset) })
+		w.files = jobfs.New(t.Job, t.manifest, func(p []byte, offset int64) { w.input.readAt(p, offset) }, w.date)
+		start, _ := job.StartField.Get(t.manifest.Fields)
+		w.start = int64(start) * 1e9
 	}
 	return w
 }
@@ -64,7 +67,7 @@ func (w *world) config(t task) wazero.ModuleConfig {
 		WithStdin(w).WithStdout(w).WithStderr(&w.stderr).
 		WithRandSource(randomBytes(t)).
 		WithNanotime(w.now, tick).
-		WithWalltime(func() (int64, int32) { now := w.now(); return now / 1e9, int32(now % 1e9) }, tick).
+		WithWalltime(func() (int64, int32) { now := w.date(); return now / 1e9, int32(now % 1e9) }, tick).
 		WithNanosleep(func(ns int64) { w.clock += ns })
 	for _, entry := range env {
 		name, value, _ := strings.Cut(entry, "=")
@@ -104,6 +107,8 @@ func (w *world) now() int64 {
 	w.clock += tick
 	return w.clock
 }
+
+func (w *world) date() int64 { return w.start + w.now() }
 
 // Read is standard input.
 func (w *world) Read(p []byte) (int, error) {
