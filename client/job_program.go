@@ -113,7 +113,7 @@ func (j Job) order(p packedJob, params mesh.Params, inputSize uint64) (job.Job, 
 	case p.manifest != nil && uint64(len(p.sent)) > params.JobModuleBytes:
 		return order, fmt.Errorf("the job's arguments and list of files take %d bytes, and the limit is %d", len(p.sent), params.JobModuleBytes)
 	}
-	return order, errors.Join(order.Check(params), job.CheckModuleSize(p.sent, params), unfit)
+	return order, errors.Join(order.Check(params), job.CheckModuleSize(p.sent, params), unfit, p.manifest.CheckRules(params))
 }
 
 // jobModules spares a run of jobs the work that their module and files need only once. It is safe for concurrent use.

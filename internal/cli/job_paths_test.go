@@ -72,3 +72,38 @@ func TestAPathThatNamesANewInputHasOnlyTheNewResult(t *testing.T) {
 	m.runOnPaths("one two\n", "one two\n")
 	m.expectPrinted("after the correction was undone", 0, "a: 1 2 8", "b: 1 2 8")
 }
+
+func TestResultsThatHaveLostTheirListPassNoCheckAndKeepTheirConfirm(t *testing.T) {
+	m := newBatchMesh(t, 2)
+	if code, out := m.batch("--confirm", "2"); code != 0 {
+		t.Fatal(out)
+	}
+	text, err := os.ReadFile(m.path("out"))
+	m.check(err)
+	m.check(os.Remove(m.path("out.job.zip")))
+	for _, kept := range [][]byte{nil, text[:bytes.IndexByte(text, '\n')+1]} {
+		m.check(os.WriteFile(m.path("out"), kept, 0o600))
+		if code, out := try(t, append([]string{"job", "check", m.path("out")}, m.flags...)...); code != 3 {
+			t.Errorf("the check of %d bytes exits with %d:\n%s", len(kept), code, out)
+		}
+	}
+	if code, out := m.batch(); code == 0 {
+		t.Errorf("the batch goes on unconfirmed:\n%s", out)
+	}
+	if code, out := m.batch("--confirm", "2"); code != 0 {
+		t.Fatal(out)
+	}
+	if code, r := m.checked(); code != 0 || r.Confirmed != 2 {
+		t.Errorf("at the end the check exits with %d, and reports %+v", code, r)
+	}
+}
+
+func TestACheckPassesOnceAJobWithNoResultIsOffTheList(t *testing.T) {
+	m := newBatchMesh(t, 0)
+	m.check(os.WriteFile(m.path("list"), []byte(content.ID([]byte("not stored")).String()), 0o600))
+	if code, out := m.batch(); code != 3 {
+		t.Fatal(out)
+	}
+	m.runOnPaths("three\n")
+	m.expectPrinted("without that job", 0, "a: 1 1 6")
+}

@@ -56,7 +56,10 @@ func (s *Server) keepJobs() {
 
 // keepModule undertakes to serve a job's module, or its manifest and parts, for its re-runs. Otherwise it refuses the job.
 func (s *Server) keepModule(ctx context.Context, call *jobCall) (err error) {
-	if call.manifest, err = call.ManifestIn(call.named, call.params); err != nil {
+	if call.manifest, err = call.ManifestIn(call.named, call.params); err == nil {
+		err = call.manifest.CheckRules(call.params)
+	}
+	if err != nil {
 		return fault.WithStatus(http.StatusBadRequest, err)
 	}
 	if call.manifest != nil {

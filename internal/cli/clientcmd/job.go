@@ -1,6 +1,7 @@
 package clientcmd
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -97,7 +98,10 @@ func (f *jobFlags) prepare(cmd *cobra.Command, args []string) (c *client.Client,
 	if c, err = f.sources(cmd).open(); err != nil {
 		return nil, nil, j, err
 	}
-	if dated, err := c.DatesJobs(cmd.Context()); err == nil && !dated { // after an error the job says what is wrong
+	switch dated, err := c.DatesJobs(cmd.Context()); {
+	case err != nil && !bytes.Equal(j.Sent(), j.Module): // A job with no manifest is the same either way, and can try again by itself.
+		return nil, nil, j, err
+	case err == nil && !dated:
 		j.Dated = false
 		if j.Files != nil {
 			cmd.PrintErrln("warning: until this mesh has rules 8,", jobbatch.UndatedFiles)

@@ -136,7 +136,7 @@ func (t *twinFiles) pathOf(id client.ItemID, line string, fields []string) strin
 	switch {
 	case !repeated:
 		t.first[id] = rest
-	case rest == first || slices.ContainsFunc(t.header, func(column string) bool { return strings.EqualFold(column, "provider") }):
+	case rest == first || rest == "" || slices.ContainsFunc(t.header, func(column string) bool { return strings.EqualFold(column, "provider") }):
 	case t.header == nil && inventoryRow.MatchString(rest):
 		t.guessed++
 	default:

@@ -53,3 +53,31 @@ func TestALineOfAJobListMayHaveItsOwnArguments(t *testing.T) {
 		}
 	}
 }
+
+func TestEachListedFileGetsAJobThoughItsBytesAreAnothers(t *testing.T) {
+	id := client.ItemID{1}
+	for _, c := range []struct {
+		list  string
+		paths []string
+		warns bool
+	}{
+		{"ID             2  /data/a\nID             2  /data/b c\nID             2  /data/b c\nID             2  /data/a\n", []string{"", "/data/b c"}, false},
+		{"ID  a\r\nID  b\r\nID\r\n", []string{"", "b"}, false},
+		{"hash,sample\nID,1\nID,2\n", []string{"", "2"}, false},
+		{"hash,size,path\nID,2,a\nID,2,b\n", []string{"", "2,b"}, false},
+		{"\"hash\";\"size\";\"provider\"\n\"ID\";2;north\n\"ID\";2;south\n", []string{""}, false},
+		{"ID,2,north\nID,2,south\n", []string{""}, true},
+	} {
+		path, warned := filepath.Join(t.TempDir(), "list"), false
+		if err := os.WriteFile(path, []byte(strings.ReplaceAll(c.list, "ID", id.String())), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var want []Entry
+		for _, path := range c.paths {
+			want = append(want, Entry{Input: id, Path: path})
+		}
+		if got, err := ReadList(t.Context(), path, func(string) { warned = true }); !reflect.DeepEqual(got, want) || warned != c.warns {
+			t.Errorf("%q gives %+v, a warning %v, and %v", c.list, got, warned, err)
+		}
+	}
+}

@@ -37,7 +37,7 @@ func (b *jobBatch) open(list []Entry) (err error) {
 	if dir != "" { // A module has /out only if its job has a quota.
 		b.job.DiskBytes = cmp.Or(b.job.DiskBytes, job.DefaultDiskBytes)
 	}
-	if err = b.openResults(); err != nil {
+	if err = b.openResults(saved); err != nil {
 		return err
 	}
 	if err = b.checkRemembered(saved, given); err == nil {
@@ -53,8 +53,11 @@ func (b *jobBatch) open(list []Entry) (err error) {
 const UndatedFiles = "a job sees no empty folders, and all its files have one time, so Python's filecmp calls any two of one size equal"
 
 // openResults lets a batch that began before files had times go on with the job that it began with.
-func (b *jobBatch) openResults() (err error) {
+func (b *jobBatch) openResults(saved savedBatch) (err error) {
 	b.results, err = openJobResults(b.folders.out, b.job, b.Confirm)
+	if err == nil && b.results.hasLines() && saved.exists() { // The lines do not show it if only single jobs have a manifest.
+		b.job.Dated = b.job.Dated && saved.Dated
+	}
 	if !errors.Is(err, errOtherProgram) || !b.job.Dated {
 		return err
 	}

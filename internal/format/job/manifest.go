@@ -103,12 +103,6 @@ func (j Job) ManifestIn(named []byte, params mesh.Params) (*Manifest, error) {
 }
 
 func (m *Manifest) check(j Job, params mesh.Params) error {
-	_, dated := StartField.Get(m.Fields)
-	_, hasFolders := EmptyFoldersField.Get(m.Fields)
-	// Earlier rules allow auditors that cannot read these fields, and those would find that the job gives no result.
-	if (dated || hasFolders) && !params.Row().DatesJobFiles {
-		return fmt.Errorf("times on a job's files, and empty folders, need rules 8, and this mesh has rules %d", params.Rules)
-	}
 	var stored uint64
 	for _, f := range m.Items() {
 		stored += f.Size
@@ -117,6 +111,19 @@ func (m *Manifest) check(j Job, params mesh.Params) error {
 		within("quota", m.DiskBytes, max(DefaultDiskBytes, params.JobMemoryBytes)),
 		within("attachment", m.AttachedBytes(), params.JobInputBytes/attachedShare),
 		within("input with its mounted items", j.InputSize+stored, params.JobInputBytes))
+}
+
+// CheckRules fails if a mesh may have auditors that cannot read m. They would find that its job gives no result, and accuse
+// the provider, so that must refuse the job. An auditor that can read m re-runs it under any rules. m may be nil.
+func (m *Manifest) CheckRules(params mesh.Params) error {
+	if m == nil || params.Row().DatesJobFiles {
+		return nil
+	}
+	_, dated := StartField.Get(m.Fields)
+	if _, hasFolders := EmptyFoldersField.Get(m.Fields); dated || hasFolders {
+		return fmt.Errorf("times on a job's files, and empty folders, need rules 8, and this mesh has rules %d", params.Rules)
+	}
+	return nil
 }
 
 // Narrow returns params with the job's own time limit, if it has one. m may be nil.

@@ -86,3 +86,50 @@ func TestAFileWithASecretKeyIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnEmptyFolderThatGetsFilesIsNotReplaced(t *testing.T) {
+	dir := t.TempDir()
+	before, _ := os.Stat(dir)
+	if err := Save(dir, []File{{Name: "a"}, {Name: "a/b"}}); err == nil || CheckUnused(dir) != nil {
+		t.Fatalf("it gave %v, or left files", err)
+	}
+	err := Save(dir, []File{{Name: "a/b"}, {Name: "c"}})
+	after, _ := os.Stat(dir)
+	if entries, _ := os.ReadDir(dir); err != nil || !os.SameFile(before, after) || after.Mode() != before.Mode() || len(entries) != 2 {
+		t.Errorf("the folder has mode %v and %v: %v", after.Mode(), entries, err)
+	}
+}
+
+func TestFilesAreSavedAndReadWhereTheShellLooks(t *testing.T) {
+	top := t.TempDir()
+	if err := errors.Join(os.MkdirAll(top+"/disk/project", 0o700), os.Symlink(top+"/disk/project", top+"/link")); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(top + "/link")
+	files := []File{{Name: "a", Data: []byte("1")}}
+	err := Save("../new/out", files)
+	if got, errRead := Read(".", top+"/link/../new/out", 1); !reflect.DeepEqual(got, files) {
+		t.Errorf("got %v: %v", got, errors.Join(err, errRead))
+	}
+}
+
+func TestOnlyTheEmptyFoldersOfAMountAreListed(t *testing.T) {
+	dir := t.TempDir()
+	if err := Save(dir, []File{{Name: "a/b/file"}, {Name: "a/c", Folder: true}, {Name: "d/e", Folder: true}, {Name: "d.f", Folder: true}}); err != nil {
+		t.Fatal(err)
+	}
+	files, errFull := Read("in", dir, 0)
+	empty, errEmpty := Read("none", dir+"/d.f", 0)
+	set, err := New(slices.Concat(files, empty, []File{{Name: "in/d.f/added"}})...)
+	if err := errors.Join(err, errFull, errEmpty); err != nil {
+		t.Fatal(err)
+	}
+	if got, _ := job.EmptyFoldersField.Get(set.DatedManifest(job.Part{}, "").Fields); !slices.Equal(got, []string{"in/a/c", "in/d/e", "none"}) {
+		t.Errorf("got %q", got)
+	}
+	for _, name := range []string{"file", "file/folder"} {
+		if _, err := New(File{Name: "file"}, File{Name: name, Folder: true}); err == nil {
+			t.Errorf("%s is both a file and a folder", name)
+		}
+	}
+}

@@ -179,3 +179,49 @@ func TestARemovedFileClosesAfterTheQuotaHasStoppedTheJob(t *testing.T) {
 		t.Errorf("closing panicked: %v", again)
 	}
 }
+
+func TestNoTwoFilesShareATimeAndEachChangeMovesOne(t *testing.T) {
+	const start = 1000
+	m := &job.Manifest{DiskBytes: 1 << 20, Files: []job.File{{Path: "a/x"}, {Path: "b/x"}}}
+	job.StartField.Set(&m.Fields, start)
+	job.EmptyFoldersField.Set(&m.Fields, []string{"c/empty"})
+	clock := int64(start * 1e9)
+	f := New(job.Job{}, m, nil, func() int64 { clock++; return clock })
+	modified := func(name string) int64 {
+		stat, errno := f.Stat(name)
+		if errno != 0 {
+			t.Fatal(name, errno)
+		}
+		return stat.Mtim
+	}
+	// Auditors compare these answers with those that another release gave. They must never change.
+	for name, second := range map[string]int64{"/": 990, "input": 994, "in/a/x": 996, "in/b/x": 998, "in/c/empty": 1000} {
+		if got := modified(name); got != second*1e9 {
+			t.Errorf("%s has the time %d", name, got)
+		}
+	}
+	var file wasi.File
+	for i, c := range []struct {
+		change func()
+		moves  []string
+	}{
+		{func() { file, _ = f.OpenFile("tmp/f", wasi.O_CREAT|wasi.O_RDWR, 0) }, []string{"tmp", "tmp/f"}},
+		{func() { _, _ = file.Write([]byte("1")) }, []string{"tmp/f"}},
+		{func() { _, _ = file.Pwrite([]byte("2"), 0) }, []string{"tmp/f"}},
+		{func() { _ = file.Truncate(1) }, []string{"tmp/f"}},
+		{func() { _, _ = f.OpenFile("tmp/f", wasi.O_TRUNC|wasi.O_RDWR, 0) }, []string{"tmp/f"}},
+		{func() { _ = f.Rename("tmp/f", "out/f") }, []string{"tmp", "out"}},
+		{func() { _ = f.Mkdir("tmp/d", 0) }, []string{"tmp", "tmp/d"}},
+		{func() { _ = f.Rmdir("tmp/d") }, []string{"tmp"}},
+	} {
+		c.change()
+		for _, name := range c.moves {
+			if got := modified(name); got != start*1e9+int64(i)+1 {
+				t.Errorf("after change %d, %s has the time %d", i, name, got)
+			}
+		}
+	}
+	if f.Utimens("out/f", 1, 2) != 0 || file.Utimens(3, wasi.UTIME_OMIT) != 0 || modified("out/f") != 2 || f.Utimens("in/a/x", 1, 2) != wasi.EROFS {
+		t.Error("times are not set as on a disk")
+	}
+}

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tetratelabs/wazero/api"
 	"github.com/tetratelabs/wazero/experimental"
@@ -70,6 +72,7 @@ func runPython(t *testing.T, s *Sandbox, script []byte) (job.Result, callTrace, 
 	module, errModule := os.ReadFile(filepath.Join(*pythonRuntime, "python.wasm"))
 	library, errLibrary := os.ReadFile(filepath.Join(*pythonRuntime, "python.zip"))
 	set, err := bundle.New(bundle.File{Name: "script.py", Data: script}, bundle.File{Name: "reference", Data: []byte("ACGTACGT")},
+		bundle.File{Name: "variant", Data: []byte("ACGTACGA")}, bundle.File{Name: "samples/none", Folder: true},
 		bundle.File{Name: ".python/lib/python311.zip", Data: library})
 	if err := errors.Join(errModule, errLibrary, err); err != nil {
 		t.Fatal(err)
@@ -78,7 +81,7 @@ func runPython(t *testing.T, s *Sandbox, script []byte) (job.Result, callTrace, 
 	for i := range 200 {
 		input = fmt.Appendf(input, "größe%d,%g\n", i, 1/float64(i+3))
 	}
-	m := set.Manifest(job.PartOf(module), "")
+	m := set.DatedManifest(job.PartOf(module), "")
 	m.Env, m.DiskBytes = []string{"PYTHONHOME=/in/.python", "PYTHONDONTWRITEBYTECODE=1", "PYTHONUTF8=1"}, 1<<20
 	j := jobOf(patient(), m.Encode(), len(input), "/in/script.py")
 	j.Features, j.Input = job.HasManifest, content.ID(input)
@@ -112,7 +115,7 @@ func TestPythonRunsAlikeOnBothEngines(t *testing.T) {
 		{name: "floats.py", says: "0.30000000000000004 7ff8000000000000\n"},
 		{name: "hashes.py", says: "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad\n"},
 		{name: "chance.py", says: "seeded 0.6394267984578837\n"},
-		{name: "clocks.py", says: " 1970-01-01\n"},
+		{name: "clocks.py", says: " 2000-01-01\n"},
 		{name: "files.py", says: "[] ['holes', 'rows.json', 'work.zip']\n"},
 		{name: "errors.py", exitCode: 1, says: "ZeroDivisionError"},
 		{name: "exit", script: "print('leaving'); raise SystemExit(7)", exitCode: 7, says: "leaving"},
@@ -149,6 +152,38 @@ func TestPythonRunsAlikeOnBothEngines(t *testing.T) {
 				t.Errorf("digests %x and %x, %d and %d calls, memories %x and %x", want.Digest(), got.Digest(), len(compiled.calls), len(interpreted.calls), compiled.memory, interpreted.memory)
 			}
 			t.Logf("%d bytes of output, and %d calls, the last with %s", len(want.Output), len(compiled.calls), compiled.calls[len(compiled.calls)-1])
+		})
+	}
+}
+
+// TestPythonAnswersAsItDoesNatively runs the scripts in testdata/python/native here and as jobs. It needs Python 3.11 with glibc.
+func TestPythonAnswersAsItDoesNatively(t *testing.T) {
+	if *pythonRuntime == "" {
+		t.Skip("it needs -python")
+	}
+	s := tracedSandbox(t, Native)
+	scripts, _ := filepath.Glob("testdata/python/native/*.py")
+	for _, path := range scripts {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			script, err := os.ReadFile(path)
+			in := t.TempDir()
+			files := []bundle.File{{Name: "script.py", Data: script}, {Name: "reference", Data: []byte("ACGTACGT")}, {Name: "variant", Data: []byte("ACGTACGA")}, {Name: "samples/none", Folder: true}}
+			if err := errors.Join(err, bundle.Save(in, files), os.Chtimes(in+"/variant", time.Time{}, time.Unix(1e9, 0))); err != nil {
+				t.Fatal(err)
+			}
+			native := exec.CommandContext(t.Context(), "python3.11", in+"/script.py")
+			native.Env, native.Stderr = append(os.Environ(), "TZ=UTC", "PYTHONUTF8=1", "TMPDIR="+t.TempDir()), t.Output()
+			want, errNative := native.Output()
+			got, _, err := runPython(t, s, script)
+			if err := errors.Join(errNative, err); err != nil || got.Failed() {
+				t.Fatalf("%v: %s", err, got.Stderr)
+			}
+			lines := strings.Split(string(got.Output), "\n")
+			for i, line := range strings.Split(strings.TrimSuffix(string(want), "\n"), "\n") {
+				if got := lines[min(i, len(lines)-1)]; got != line {
+					t.Errorf("line %d is %q, and natively %q", i+1, got, line)
+				}
+			}
 		})
 	}
 }

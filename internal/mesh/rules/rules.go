@@ -109,6 +109,8 @@ type Jobs struct {
 	LengthensBars bool
 	// DeductsByOwnInputs judges whether a provider withholds by the held inputs that it was a holder of. Otherwise any other held job excuses it.
 	DeductsByOwnInputs bool
+	// DatesJobFiles means that every auditor can re-run a job whose manifest gives its files times, or lists empty folders.
+	DatesJobFiles bool
 }
 
 // Pay is the differences in scores and in pay for storage.
@@ -196,6 +198,7 @@ var table = build(
 		r.TakesInspections = true
 	},
 	func(r *Row) { // 8
+		r.DatesJobFiles = true
 		r.KeepsSkips = true
 		r.BoundsAbsences = true
 	},
