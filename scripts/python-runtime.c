@@ -8,6 +8,7 @@
 #include <time.h>
 #include <unistd.h>
 #include <wchar.h>
+#include <wctype.h>
 
 // WASI has no permissions, and a mode of 0 would go into every archive that a script makes.
 static int with_mode(int failed, struct stat *s) {
@@ -96,15 +97,16 @@ size_t __wrap_wcsftime(wchar_t *out, size_t room, const wchar_t *format, const s
 			}
 			for (; *format >= '0' && *format <= '9'; format++) f.width = f.width > 1 << 20 ? f.width : 10 * f.width + *format - '0';
 			if (*format == 'E' || *format == 'O') f.modifier = *format++;
-			if (*format && *format < 128) f.letter = *format++;
+			if (*format < 128) f.letter = *format;
+			if (*format) format++;
 		}
 		int known = expand(text, &f, t);
 		const char *rest = text;
 		int fill = f.width - (int)(known ? strlen(text) : format - start);
-		if (f.pad == '0' && *rest == '-') PUT(*rest++);
+		if (f.pad == '0' && f.letter != 's' && *rest == '-') PUT(*rest++);
 		for (; fill > 0; fill--) PUT(f.pad == '0' ? '0' : ' ');
 		while (*rest) PUT(*rest++);
-		for (; !known && start < format; start++) PUT(f.upper && *start < 128 ? toupper(*start) : *start);
+		for (; !known && start < format; start++) PUT(f.upper ? towupper(*start) : *start);
 	}
 	out[n] = 0;
 	return n;
