@@ -1,6 +1,7 @@
 // The linker puts these functions in place of wasi-libc's, where those would give a Python script another answer than Linux does.
 
 #include <ctype.h>
+#include <locale.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -10,10 +11,13 @@
 #include <wchar.h>
 #include <wctype.h>
 
-// WASI has no permissions, and a mode of 0 would go into every archive that a script makes.
+// WASI has no permissions or blocks. A mode of 0 would go into every archive that a script makes.
 static int with_mode(int failed, struct stat *s) {
-	if (!failed) s->st_mode |= S_ISDIR(s->st_mode) ? 0755 : 0644;
-	return failed;
+	if (failed) return failed;
+	s->st_mode |= S_ISDIR(s->st_mode) ? 0755 : 0644;
+	s->st_blksize = 4096;
+	s->st_blocks = (s->st_size + 4095) / 4096 * 8;
+	return 0;
 }
 
 int __real_stat(const char *, struct stat *), __real_lstat(const char *, struct stat *);
@@ -22,6 +26,26 @@ int __wrap_stat(const char *path, struct stat *s) { return with_mode(__real_stat
 int __wrap_lstat(const char *path, struct stat *s) { return with_mode(__real_lstat(path, s), s); }
 int __wrap_fstat(int fd, struct stat *s) { return with_mode(__real_fstat(fd, s), s); }
 int __wrap_fstatat(int fd, const char *path, struct stat *s, int flags) { return with_mode(__real_fstatat(fd, path, s, flags), s); }
+
+// With no times, as in Path.touch, wasi-libc reads them from address 0. They should be the present.
+static const struct timespec *or_now(const struct timespec *times) {
+	static struct timespec now[2];
+	if (times) return times;
+	clock_gettime(CLOCK_REALTIME, now);
+	now[1] = now[0];
+	return now;
+}
+
+int __real_utimensat(int, const char *, const struct timespec *, int), __real_futimens(int, const struct timespec *);
+int __wrap_utimensat(int fd, const char *path, const struct timespec *times, int flags) { return __real_utimensat(fd, path, or_now(times), flags); }
+int __wrap_futimens(int fd, const struct timespec *times) { return __real_futimens(fd, or_now(times)); }
+
+// wasi-libc accepts any locale, and goes on with C's numbers and names of months.
+char *__real_setlocale(int, const char *);
+char *__wrap_setlocale(int category, const char *name) {
+	int is_c = !name || !*name || !strcmp(name, "POSIX") || (name[0] == 'C' && strchr(".;", name[1]));
+	return is_c ? __real_setlocale(category, name) : NULL;
+}
 
 // wasi-libc keeps "." and ".." in the working folder's name. A job has no links, so they can be taken out as text.
 char *__real_getcwd(char *, size_t);

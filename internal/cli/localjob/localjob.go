@@ -127,7 +127,7 @@ func (r *Runner) fetch(ctx context.Context, f job.File, buffer *spool.Buffer) (*
 	}
 	start := make([]byte, len(encrypted.Mark))
 	if n, _ := item.ReadAt(start, 0); err == nil && encrypted.MayBeItem(f.Size) && encrypted.IsItem(start[:n]) {
-		err = fmt.Errorf("%w: item %s: %w; download the file with a member's key, and give its path", client.ErrJobRefused, f.Item, client.ErrPrivate)
+		err = fmt.Errorf("%w: item %s: %w", client.ErrJobRefused, f.Item, client.ErrPrivate)
 	}
 	return item, err
 }

@@ -1,4 +1,4 @@
-import datetime, email.utils, io, string, struct, sysconfig, time, zoneinfo
+import datetime, email.utils, io, locale, string, struct, sysconfig, time, zoneinfo
 
 days = [datetime.datetime(2024, 3, 5, 7, 8, 9), datetime.datetime(2021, 1, 1, 0, 0, 1), datetime.datetime(1969, 12, 31, 23, 59), datetime.datetime(805, 11, 20, 12)]
 for letter in string.ascii_letters + "%+é":
@@ -10,3 +10,8 @@ print(days[0].timestamp(), datetime.datetime.fromtimestamp(2**33), time.strptime
 head = b"TZif2" + bytes(15) + struct.pack(">6I", 0, 0, 0, 0, 1, 4) + struct.pack(">iBB", 3600, 0, 0) + b"CET\0"
 zone = zoneinfo.ZoneInfo.from_file(io.BytesIO(head * 2 + b"\nCET-1CEST,M3.5.0,M10.5.0/3\n"))
 print(datetime.datetime.fromisoformat("2024-07-01T12:00Z").astimezone(zone).strftime("%H:%M %Z %z"), sysconfig.get_config_var("VERSION"))
+locale.setlocale(locale.LC_ALL, locale.setlocale(locale.LC_ALL))
+try:
+    print(locale.setlocale(locale.LC_ALL, "xx_YY.UTF-8"))
+except locale.Error as error:
+    print(error)

@@ -24,6 +24,8 @@ print(filecmp.cmp("a", "b", shallow=False), filecmp.cmp("a", "b"), linecache.get
 shutil.copy2("a", "deep/c")
 os.utime("b", (1e9, 1e9))
 print(os.path.getmtime("a") == os.path.getmtime("deep/c"), os.path.getmtime("b"), os.path.getmtime(given / "reference") < os.path.getmtime("a"))
+pathlib.Path("b").touch()
+print(os.path.getmtime("a") < os.path.getmtime("b"), os.access("b", os.W_OK))
 
 with zipfile.ZipFile(shutil.make_archive(str(work / "all"), "zip"), "a") as archive:
     archive.writestr("text", "more")
