@@ -12,7 +12,7 @@ import (
 // filepath.Abs differs from it where ".." follows a link, as in a working folder that was entered through one.
 func RealPath(path string) (string, error) {
 	resolved, err := Resolve(path)
-	if parent, name := filepath.Split(strings.TrimRight(path, "/"+string(filepath.Separator))); errors.Is(err, fs.ErrNotExist) && name != "" && path != "." {
+	if parent, name := filepath.Split(strings.TrimRight(filepath.ToSlash(path), "/")); errors.Is(err, fs.ErrNotExist) && name != "" && path != "." {
 		parent, err = RealPath(cmp.Or(parent, "."))
 		return filepath.Join(parent, name), err
 	}
