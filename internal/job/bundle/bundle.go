@@ -113,7 +113,7 @@ func search(what string, data []byte) (mesh.ItemID, error) {
 // CheckModule fails for a module that may not leave the machine. That includes any other file that was given as one by a slip.
 func CheckModule(module []byte) error {
 	if !bytes.HasPrefix(module, []byte("\x00asm")) {
-		return fmt.Errorf("%w: the file is no WebAssembly module, and nothing was sent", job.ErrUnrunnable)
+		return fmt.Errorf("%w: unusable module: the file is no WebAssembly module, and nothing was sent", job.ErrUnrunnable)
 	}
 	_, err := search("the module", module)
 	return err
