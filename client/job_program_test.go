@@ -15,7 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-func TestLimitsChangeNeitherAJobsRandomBytesNorItsClock(t *testing.T) {
+func TestAJobsLimitsChangeNeitherItsRandomBytesNorItsClock(t *testing.T) {
 	params := mesh.DefaultParams()
 	plain := client.Job{Module: job.WordCount, Input: client.ItemID{1}, Args: []string{"a"}, Dated: true}
 	timed, withOut, seeded := plain, plain, plain

@@ -8,4 +8,4 @@
 
 **Cost.** Such a job's bytes differ from those that it had with an earlier client. A batch that began then keeps them.
 
-**Test.** `TestLimitsChangeNeitherAJobsRandomBytesNorItsClock`.
+**Test.** `TestAJobsLimitsChangeNeitherItsRandomBytesNorItsClock`.
