@@ -89,7 +89,16 @@ func (all *folders) add(groupName string, pointers []*opened, byEdition bool) {
 	slices.SortFunc(open, func(a, b *opened) int {
 		return cmp.Or(strings.Compare(a.index.Name(), b.index.Name()), cmp.Compare(b.index.Number, a.index.Number))
 	})
+	twins := map[string]bool{} // an earlier release let two imports at once take one name
+	for i := 1; i < len(open); i++ {
+		if a, b := open[i-1].index, open[i].index; a.Name() == b.Name() && a.Folder != b.Folder {
+			twins[a.Name()] = true
+			why := fmt.Errorf("group %q has two folders named %q; the archive must drop one, and import it with --as", groupName, a.Name())
+			all.unread[groupName+"/"+a.Name()+"/"], all.unread[groupName+"/"+a.Name()+group.EditionMark] = why, why
+		}
+	}
 	open = slices.CompactFunc(open, func(a, b *opened) bool { return a.index.Name() == b.index.Name() })
+	open = slices.DeleteFunc(open, func(o *opened) bool { return twins[o.index.Name()] })
 	// The listed ones come first, since an earlier release let a folder have the name of another's edition.
 	for _, o := range open {
 		if !byEdition {

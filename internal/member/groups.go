@@ -171,25 +171,26 @@ func (r *Reader) try(ctx context.Context, v *client.Verdict, keys group.Keys, p 
 // An index with no holders may not have been placed yet, and the one before is then the right one.
 // But if this machine has read it, it has been lost, and the one before would pass for its correction.
 func (r *Reader) openNewest(ctx context.Context, v *client.Verdict, keys group.Keys, p *pointer, o *opened) error {
-	seen, unplaced := r.seen.get(p.id), false
+	seen, passedOver := r.seen.get(p.id), ""
 	for _, id := range p.indexes {
 		x, placed, err := r.index(ctx, v, keys, id)
 		switch {
 		case errors.Is(err, group.ErrForeignIndex):
+			passedOver = "a newer one was not made with the group's keys"
 			continue
 		case err != nil:
 			return err
 		case !placed && id == seen.Item && v.Epoch >= seen.Epoch:
 			return fmt.Errorf("its import number %d, which this machine has read, has lost its holders; tell the archive", seen.Number)
 		case !placed:
-			unplaced = true
+			passedOver = "no provider holds the names of a newer one"
 			continue
 		}
 		name := keys.Name + "/" + x.Name()
 		if o.index = x; x.Number < seen.Number && v.Epoch >= seen.Epoch {
 			o.behind = fmt.Errorf("%q has gone back to its import number %d, though this machine has read number %d", name, x.Number, seen.Number)
-		} else if unplaced {
-			o.behind = fmt.Errorf("%q is as of its import number %d, since no provider holds the names of a newer one", name, x.Number)
+		} else if passedOver != "" {
+			o.behind = fmt.Errorf("%q is as of its import number %d, since %s", name, x.Number, passedOver)
 		}
 		r.seen.note(p.id, seenIndex{Item: id, Number: x.Number, Epoch: v.Epoch})
 		return nil

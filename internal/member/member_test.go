@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -41,6 +40,7 @@ type study struct {
 	*archivetest.Fixture
 	verdicts *publishtest.Mesh
 	handler  atomic.Pointer[http.Handler]
+	now      atomic.Pointer[time.Time]
 	url      string
 	// state is that of the member's machine, and warnings are those of the last reader.
 	state    string
@@ -85,14 +85,18 @@ func (s *study) publish(folder, as string, o *names.Opener) error {
 	return err
 }
 
-// reader closes an epoch, and returns a new reader of the member's.
-func (s *study) reader() *Reader {
+func (s *study) closeEpoch() {
 	must(0, s.Reload())
 	s.verdicts.Store, s.verdicts.Version = s.Store, s.Version
-	now := s.Genesis.Schedule.Cutoff(s.verdicts.Close(publishtest.Epoch{}).Epoch).Add(time.Second)
+	s.now.Store(new(s.Genesis.Schedule.Cutoff(s.verdicts.Close(publishtest.Epoch{}).Epoch).Add(time.Second)))
 	s.handler.Store(new(s.verdicts.Handler()))
+}
+
+// reader closes an epoch, and returns a new reader of the member's.
+func (s *study) reader() *Reader {
+	s.closeEpoch()
 	c := must(client.New(s.Genesis, client.Options{
-		StateDir: s.state, Servers: []string{s.url}, OnlyServers: true, Allow: fetch.Loopback, Now: func() time.Time { return now },
+		StateDir: s.state, Servers: []string{s.url}, OnlyServers: true, Allow: fetch.Loopback, Now: func() time.Time { return *s.now.Load() },
 	}))
 	s.T.Cleanup(c.Close)
 	r := NewReader(c, ada)
@@ -171,6 +175,11 @@ func TestNoPathOfAMembersHasTwoMeanings(t *testing.T) {
 	if got := all.find("trial/run@1/x").index.Folder; got != "/run@1" {
 		t.Errorf("an earlier release's folder /run@1 is taken for %s", got)
 	}
+	all = &folders{unread: map[string]error{}}
+	all.add("trial", []*opened{{index: group.Index{Folder: "/a/run", Number: 1, Editions: edition}}, {index: group.Index{Folder: "/b/run", Number: 1, Editions: edition}}}, true)
+	if f, err := all.of("trial/run@1/x"); err == nil {
+		t.Errorf("of two folders with one name, the reader takes %+v", f)
+	}
 }
 
 func TestAMemberNeverGetsAnEarlierImportInSilence(t *testing.T) {
@@ -246,9 +255,7 @@ func TestEncryptingAgainKeepsEveryPathReadable(t *testing.T) {
 	}
 	s.place()
 	s.want(map[string]string{"open/table": "table", "trial/ward@1/kept": "kept", "trial/ward@1/x": "first", "trial/ward/x": "second"})
-	r, target := s.reader(), t.TempDir()
-	view, imported, err := r.View(t.Context(), "trial/ward@1")
-	restored := must(files.RestorePrivate(t.Context(), view, itemReader(r), must(imported, err), target, files.Restoring{}, noMeter))
+	restored := must(s.reader().Restore(t.Context(), "trial/ward@1", t.TempDir(), files.Restoring{}, noMeter))
 	if restored.Files != 3 {
 		t.Errorf("the first edition restores as %+v", restored)
 	}
@@ -281,13 +288,26 @@ func TestEndingAnEmbargoRecordsNoClosedName(t *testing.T) {
 
 var noMeter = files.Meter{Expect: func(_, _ uint64) {}, Progress: func(_, _ uint64) {}}
 
-func itemReader(r *Reader) files.ItemReader {
-	return func(ctx context.Context, id mesh.ItemID, offset, length uint64, w io.Writer) error {
-		_, err := r.client.GetRange(ctx, id, offset, length, w)
-		if errors.Is(err, client.ErrNotFound) {
-			return files.ErrItemGone
-		}
-		return err
+func TestAListingAndARestoreGoByOneVerdictOrFail(t *testing.T) {
+	t.Parallel()
+	s := newStudy(t)
+	s.Write("ward/y", []byte("other"))
+	s.deposit("ward", "text")
+	r := s.reader()
+	began := must(r.around(t.Context(), 0, "trial/ward/", nil))
+	began.takedowns = true
+	must(r.List(t.Context(), client.ListOptions{Prefix: "trial/ward/"}))
+	for _, id := range must(s.tryImport("ward", files.Importing{EncryptAgain: true})).Superseded {
+		must(names.Drop(t.Context(), s.Archive, id.String()))
+	}
+	s.place()
+	s.closeEpoch()
+	must(r.client.Latest(t.Context()))
+	if page := must(r.List(t.Context(), client.ListOptions{Prefix: "trial/ward/", Epoch: began.verdict.Epoch})); len(page.Names) != 2 {
+		t.Errorf("by the first verdict the folder has %v", page.Names)
+	}
+	if got := must(r.restoreBy(t.Context(), began, "trial/ward", t.TempDir(), files.Restoring{}, noMeter)); got.Files+uint64(got.Failed.Count) != 2 {
+		t.Errorf("a restore that began by it says %+v", got)
 	}
 }
 
@@ -298,9 +318,7 @@ func TestADroppedFileIsNotOfferedAndADepositOfItCanBeCorrected(t *testing.T) {
 	must(s.tryImport("staging", how))
 	s.place()
 	must(names.Drop(t.Context(), s.Archive, must(names.FileAt(s.Archive, s.opener(), "/deposits/smith/x")).Item().String()))
-	r := s.reader()
-	view, imported, err := r.View(t.Context(), "trial/smith")
-	got := must(files.RestorePrivate(t.Context(), view, itemReader(r), must(imported, err), t.TempDir(), files.Restoring{}, noMeter))
+	got := must(s.reader().Restore(t.Context(), "trial/smith", t.TempDir(), files.Restoring{}, noMeter))
 	if got.Dropped.Count != 1 || got.Deleted.Count != 0 {
 		t.Errorf("the restore says %+v", got)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/archive"
+	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
 )
@@ -39,7 +42,7 @@ func (r *Reader) Lookup(ctx context.Context, path string) (*client.Name, error) 
 	}
 	name, found, err := f.file(tree, f.key(path), record)
 	if found {
-		found, err = r.lives(ctx, name)
+		found, err = r.lives(ctx, all.verdict, name.Encrypted.Item)
 	}
 	if err == nil && !found {
 		return nil, fmt.Errorf("a file at %q is %w of epoch %d", path, client.ErrNotFound, all.verdict.Epoch)
@@ -115,9 +118,9 @@ func (f *folder) file(tree nametree.Tree, key string, record []byte) (name clien
 	return client.EncryptedName(name, file.Encrypted), true, nil
 }
 
-// lives reports whether the catalog still lists a file's item. A drop needs no member, so it cannot take the name away.
-func (r *Reader) lives(ctx context.Context, file client.Name) (bool, error) {
-	_, err := r.client.Size(ctx, file.Encrypted.Item)
+// lives reports whether the verdict that gave a file's name lists its item. A drop needs no member, so it cannot take the name away.
+func (r *Reader) lives(ctx context.Context, v *client.Verdict, item client.ItemID) (bool, error) {
+	_, err := v.Item(ctx, item)
 	if errors.Is(err, client.ErrNotFound) {
 		return false, nil
 	}
@@ -128,7 +131,7 @@ func (r *Reader) lives(ctx context.Context, file client.Name) (bool, error) {
 const provedAtOnce = 32
 
 // living returns some names without the private files whose items have gone.
-func (r *Reader) living(ctx context.Context, all []client.Name) ([]client.Name, error) {
+func (r *Reader) living(ctx context.Context, v *client.Verdict, all []client.Name) ([]client.Name, error) {
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(provedAtOnce)
 	for i, name := range all {
@@ -136,7 +139,7 @@ func (r *Reader) living(ctx context.Context, all []client.Name) ([]client.Name, 
 			continue
 		}
 		asking.Go(func() error {
-			lives, err := r.lives(ctx, name)
+			lives, err := r.lives(ctx, v, name.Encrypted.Item)
 			if !lives {
 				all[i] = client.Name{}
 			}
@@ -167,7 +170,7 @@ func (r *Reader) List(ctx context.Context, o client.ListOptions) (*client.Page, 
 	for {
 		page, err := r.page(ctx, all, o)
 		if err == nil && all.takedowns {
-			page.Names, err = r.living(ctx, page.Names)
+			page.Names, err = r.living(ctx, all.verdict, page.Names)
 		}
 		if err != nil {
 			return nil, err
@@ -283,17 +286,36 @@ func (f *folder) hasFile(tree nametree.Tree, prefix string) (found bool, err err
 	return found, err
 }
 
-// View returns the whole names of the private folder that a path is or lies in, and that path as they have it.
-func (r *Reader) View(ctx context.Context, path string) (view names.View, imported string, err error) {
+// Restore gets back the private folder that a path is, or the part of one. It reports as failed a folder that has had a newer import.
+func (r *Reader) Restore(ctx context.Context, path, target string, how files.Restoring, meter files.Meter) (*files.Restored, error) {
 	all, err := r.around(ctx, 0, path+"/", nil)
 	if err != nil {
-		return view, "", err
+		return nil, err
 	}
+	return r.restoreBy(ctx, all, path, target, how, meter)
+}
+
+func (r *Reader) restoreBy(ctx context.Context, all *folders, path, target string, how files.Restoring, meter files.Meter) (*files.Restored, error) {
 	f, err := all.of(path + "/")
 	if err != nil {
-		return view, "", err
+		return nil, err
 	} else if f == nil {
-		return view, "", fmt.Errorf("a private folder at %q is %w of epoch %d%s", path, client.ErrNotFound, all.verdict.Epoch, all.hint(path))
+		return nil, fmt.Errorf("a private folder at %q is %w of epoch %d%s", path, client.ErrNotFound, all.verdict.Epoch, all.hint(path))
 	}
-	return names.ViewOfEdition(r.tree(ctx, f), f.index.Root()), strings.TrimSuffix(f.key(path+"/"), "/"), nil
+	read := func(ctx context.Context, id client.ItemID, offset, length uint64, w io.Writer) error {
+		_, err := r.client.GetRange(ctx, id, offset, length, w)
+		if !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		if lived, err := r.lives(ctx, all.verdict, id); lived || err != nil { // its file may have been encrypted again
+			return cmp.Or(err, errors.New("its item has been dropped since the restore began; run it again"))
+		}
+		return files.ErrItemGone
+	}
+	view := names.ViewOfEdition(r.tree(ctx, f), f.index.Root())
+	got, err := files.RestorePrivate(ctx, view, read, strings.TrimSuffix(f.key(path+"/"), "/"), target, how, meter)
+	if f.behind != nil {
+		got.Failed.Add(archive.Problem{What: path, Why: f.behind.Error()})
+	}
+	return got, err
 }

@@ -227,7 +227,7 @@ func TestOldKeysOpenNoLaterImport(t *testing.T) {
 		must(0, renew(w))
 		w.Write("ward/c", []byte("later"))
 		w.deposit()
-		if got := restoredText(w.Fixture, w.dir, files.Restoring{Private: w.opener(kept...)}); got != bothSecrets {
+		if got := restoredText(w.Fixture, w.dir, files.Restoring{Private: w.opener(kept...)}); got != bothSecrets+", failed ward" {
 			t.Errorf("once %s, the old keys give %q", name, got)
 		}
 		for _, keys := range [][]group.Keys{must(w.GroupKeys(w.ada)), must(w.GroupKeys(nil))} {

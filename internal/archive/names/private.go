@@ -100,7 +100,7 @@ func isPrivateFolder(versions []File) bool {
 // A PrivateMark says that a folder has been imported as private. It outlasts a drop, so that no import makes the folder public by accident.
 type PrivateMark struct {
 	Group string
-	// Sources are the folders on disk that it was imported from, as package files knows them.
+	// Sources are the folders on disk that it was imported from, as package guard knows them. See also sealedPrefix.
 	Sources []string
 	// pointer is the ID of the record that leads members to it.
 	pointer catalog.RecordID
@@ -138,7 +138,11 @@ func (e *Edit) PrivateMarks() map[string]PrivateMark { return e.next.marks() }
 // mark gives a folder a mark. The sources of its earlier mark stay.
 func (e *Edit) mark(folder string, m PrivateMark) {
 	marks, before := e.next.marks(), e.next.fields
-	m.Sources = slices.Compact(slices.Sorted(slices.Values(slices.Concat(marks[folder].Sources, m.Sources))))
+	earlier := marks[folder].Sources
+	if slices.ContainsFunc(m.Sources, isSealedBy) {
+		earlier = slices.DeleteFunc(earlier, isSealedBy)
+	}
+	m.Sources = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier, m.Sources))))
 	marks[folder] = m
 	marksField.Set(&e.next.fields, marks)
 	e.changed = e.changed || e.next.fields != before
@@ -150,6 +154,7 @@ func (e *Edit) markAs(other *head) {
 		if ours, marked := e.next.marks()[folder]; marked {
 			m.Group, m.pointer = ours.Group, ours.pointer
 		}
+		m.Sources = slices.DeleteFunc(m.Sources, isSealedBy)
 		e.mark(folder, m)
 	}
 }

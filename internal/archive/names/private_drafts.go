@@ -39,9 +39,10 @@ func (s *state) guard() (*guard.Guard, error) {
 	return g, err
 }
 
-// withoutPrivateDrafts deletes the drafts that would publish a file of a private folder, and returns the state after that.
-func (s *state) withoutPrivateDrafts(ctx context.Context, own *ownEdit) (*state, error) {
-	drafts := slices.DeleteFunc(slices.Concat(s.unsigned, s.displaced()), own.is)
+// withoutUnfitDrafts deletes the drafts that would publish a file of a private folder, and those of private imports
+// that members could no longer read; see private_unfit.go. It returns the state after that.
+func (s *state) withoutUnfitDrafts(ctx context.Context, own *ownEdit) (*state, error) {
+	drafts := slices.Concat(s.unsigned, s.displaced())
 	if len(drafts) == 0 {
 		return s, nil
 	}
@@ -51,22 +52,41 @@ func (s *state) withoutPrivateDrafts(ctx context.Context, own *ownEdit) (*state,
 	}
 	var deleted bool
 	for _, h := range drafts {
-		folder, err := s.privateFolderIn(ctx, h, g)
+		why, err := s.whyUnreadable(h)
+		if why != "" && h.draft.kind == kindImport {
+			err = tellOvertaken(s.archive, h, own)
+		}
+		if err == nil && why == "" && !own.is(h) {
+			var folder string
+			if folder, err = s.privateFolderIn(ctx, h, g); folder != "" {
+				why = fmt.Sprintf("it was never signed, and has read the private folder %q in the clear", folder)
+			}
+		}
 		if err != nil {
 			return nil, err
-		} else if folder == "" {
+		} else if why == "" {
 			continue
 		}
 		if err := h.remove(s.archive); err != nil {
 			return nil, err
 		}
 		deleted = true
-		s.archive.Warn(fmt.Sprintf("%q was never signed and is given up, since it has read the private folder %q in the clear", h.newest().Command, folder))
+		s.archive.Warn(fmt.Sprintf("%q is given up, since %s", h.newest().Command, why))
 	}
 	if deleted {
 		return load(s.archive)
 	}
 	return s, nil
+}
+
+func tellOvertaken(a *archive.Archive, h *head, own *ownEdit) error {
+	if own.answersFor(h) {
+		own.overtaken = true
+	}
+	if own.is(h) {
+		return nil
+	}
+	return a.NoteOvertaken(h.newest().Command)
 }
 
 // privateFolderIn returns a private folder of which a draft that no change has had would publish a file, or nothing.

@@ -136,13 +136,8 @@ func (e *Edit) checkMayBePrivate(folder, groupName string, inUse bool) error {
 			return err
 		}
 	}
-	for other, m := range marks {
-		if other == folder || m.Group != groupName || slashed.Base(other) != slashed.Base(folder) {
-			continue
-		}
-		if live, err := v.PrivateFolderOf(other); err != nil || live == other {
-			return cmp.Or(err, fmt.Errorf("group %q has the folder %q, and its members see only the last part of a path; give this one another name with --as", groupName, other))
-		}
+	if other, err := v.namesake(marks, folder, groupName); other != "" || err != nil {
+		return cmp.Or(err, fmt.Errorf("group %q has the folder %q, and its members see only the last part of a path; give this one another name with --as", groupName, other))
 	}
 	return v.Under(folder, func(f File) error {
 		switch {
@@ -209,6 +204,11 @@ func (p *PrivateEdit) Finish(began int64, added func(mesh.ItemID) error) error {
 	if err := cmp.Or(err, spool.Sync(p.archive)); err != nil {
 		return err
 	}
+	sealed, err := sealedBy(p.archive.Version, p.keys.ID)
+	if err != nil {
+		return err
+	}
+	p.outer.mark(p.folder, PrivateMark{Group: p.keys.Name, Sources: []string{sealed}, pointer: p.outer.next.marks()[p.folder].pointer})
 	entries = append(entries, File{Path: indexPath(p.folder, p.Revision()), ID: index.ID, Size: index.Size}, File{Path: p.folder + "/"})
 	slices.SortFunc(entries, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
 	return p.outer.Update(func(put func(string, []File) error) error {

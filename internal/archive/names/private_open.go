@@ -176,11 +176,17 @@ func (o *Opener) openIndex(outer View, folder string) (got opened, err error) {
 	return got, got.unread
 }
 
+// errNewerForeign means that a folder has a newer index than the one that is read.
+var errNewerForeign = errors.New("a newer import of it was not made with these keys of its group; import it again, and if a thief has made that one, run 'archive undo'")
+
 // open is openIndex that returns the folder's view, or nil.
 func (o *Opener) open(outer View, folder string) (*View, error) {
 	got, err := o.openIndex(outer, folder)
 	if !got.found {
 		return nil, err
+	}
+	if err == nil && len(got.foreign) > 0 {
+		err = errNewerForeign
 	}
 	inner := ViewOf(o.tree(got.Index))
 	inner.paths.Damaged = outer.paths.Damaged

@@ -48,7 +48,10 @@ func (own *ownEdit) discard(a *archive.Archive) error {
 // One whose paths cannot be read stays as it is, until they can.
 func (s *state) redoDisplaced(ctx context.Context, own *ownEdit) (*state, error) {
 	a := s.archive
-	s, err := s.withTakenBack()
+	s, err := s.withoutUnfitDrafts(ctx, own)
+	if err == nil {
+		s, err = s.withTakenBack()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -75,9 +75,6 @@ func prepare(ctx context.Context, a *archive.Archive, own *ownEdit) (*state, err
 		return nil, err
 	}
 	s, err := loadOpened(a)
-	if err == nil {
-		s, err = s.withoutPrivateDrafts(ctx, own)
-	}
 	switch {
 	case err != nil:
 		return nil, err

@@ -2,23 +2,19 @@ package archivecmd
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"io"
 	"os"
 	"path"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditmesh/auditmesh/client"
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 	"github.com/auditmesh/auditmesh/internal/member"
-	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // HasFolder reports whether a command is to go by an archive's folder: one was named, or the default one is there.
@@ -45,24 +41,7 @@ func restoreAsMember(cmd *cobra.Command, reach connect.Flags, flag connect.Membe
 	if _, err := reach.Choose(cmd, c); err != nil { // which warns of a late verdict
 		return nil, err
 	}
-	var behind error
-	reader := member.NewReader(c, key)
-	reader.Warn = func(why error) { behind = why }
-	view, imported, err := reader.View(cmd.Context(), path.Clean("/" + folder)[1:])
-	if err != nil {
-		return nil, connect.AsAnswer(err)
-	}
-	read := func(ctx context.Context, id mesh.ItemID, offset, length uint64, w io.Writer) error {
-		_, err := c.GetRange(ctx, id, offset, length, w)
-		if errors.Is(err, client.ErrNotFound) {
-			return files.ErrItemGone
-		}
-		return err
-	}
 	progress := display.NewWorkProgress(cmd)
-	got, err := files.RestorePrivate(cmd.Context(), view, read, imported, target, how, files.Meter{Expect: progress.Expect, Progress: progress.Report})
-	if behind != nil {
-		got.Failed.Add(archive.Problem{What: folder, Why: behind.Error()})
-	}
-	return got, err
+	got, err := member.NewReader(c, key).Restore(cmd.Context(), path.Clean("/" + folder)[1:], target, how, files.Meter{Expect: progress.Expect, Progress: progress.Report})
+	return got, connect.AsAnswer(err)
 }

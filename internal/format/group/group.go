@@ -183,6 +183,12 @@ func All(from catalog.RecordReader, root *keys.Secret) (all []Group, err error) 
 	return all, nil
 }
 
+// Digest stands for a group's record, and so for its keys and members. It needs no key.
+func Digest(from catalog.RecordReader, id ID) (mesh.Hash, error) {
+	records, err := groupRecords.AllWhole(from, id[:])
+	return mesh.Sum("group record", records[nameOf(id[:])]), err
+}
+
 // Granted returns the keys of each group that a secret is a member of, by name.
 func Granted(from catalog.RecordReader, member *keys.Secret) (all []Keys, err error) {
 	grants, err := grantRecords.AllWhole(from, NewMember("", member).tag())
