@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 var compressors = map[string]func([]byte) []byte{
@@ -83,4 +84,17 @@ func TestAWrappedKeyTheWrappingSecretAndThePhraseAreEachFound(t *testing.T) {
 	if err := hash([]byte("A phrase looks like auditmesh_root-xxxxx-xxxxx-xxxxx-xxxxx-xxxxx-xxxxx-xxxxx.")); err != nil {
 		t.Errorf("an example of a phrase: %v", err)
 	}
+}
+
+// Reading every file again would take days for a large archive. See journal/bugs/keys/earlier-search-not-repeated.md.
+//
+// Known issue (harm): `import` does not report a secret that an earlier release missed, and may have published, in an unchanged file of over 1 MiB that begins as neither a container nor compressed data.
+// That can be a respaced recovery phrase, a group's key or an invitation in a long log or mailbox.
+// To avoid it: `touch` such files, and import them again.
+func TestKnownBugALargePlainFileThatAnEarlierSearchPassedIsNotSearchedAgain(t *testing.T) {
+	log := slices.Concat(table(rand.New(rand.NewPCG(1, 1)), 2<<20), []byte(strings.ReplaceAll(keys.NewPhrase().Text(), "-", "\u00a0")))
+	if err := hash(log); !errors.Is(err, ErrSecretKey) {
+		t.Fatalf("once it is read: %v", err)
+	}
+	knownbug.Expect(t, !IsWorthSearchingAgain(log[:StartBytes], uint64(len(log))), "the file is not read again")
 }
