@@ -29,4 +29,6 @@ None of the rejected options was built.
 ## The test against a model
 
 `TestWhatPlaceHasConfirmedStaysReadableAndTheStatusSaysWhenItIsNot` runs imports, false holders, interrupted runs of `place`, drops, deaths and repairs on real daemons. All three of its seeds fail on df57152e, for a stripe that was left at K or for false holders.
+Of 40 seeds, one failed on the new code: the status counted a false holder, and called a lost file at risk. The model's verdict lacked the statement that a daemon makes of a copy it does not have, and now has it.
+Until that verdict, other commands than `place` and the spool do count a false holder.
 It has no rival folder, private file, damaged shard or damaged pack of names. Single tests cover those.

@@ -208,6 +208,25 @@ func (m *model) readAll() {
 	}
 }
 
+// status goes by a verdict that also has the daemons' statements of the copies that they lack.
+func (m *model) status() *Status {
+	h := m.How.Verdict()
+	h.Unavailable = map[health.Placed]mesh.Epoch{}
+	m.Check(m.Version.Items(func(it catalog.Item) error {
+		for _, holder := range it.Holders {
+			if _, err := os.Stat(m.CopyPath(holder.Provider, it.ID)); err != nil {
+				h.Unavailable[health.Placed{Item: it.ID, Provider: holder.Provider}] = h.Epoch
+			}
+		}
+		return nil
+	}))
+	policy, err := place.PolicyToJudge(m.Archive, health.Policy{})
+	m.Check(err)
+	s, err := Take(m.Archive, h.Judge(policy), "/", time.Now())
+	m.Check(err)
+	return s
+}
+
 func (m *model) step() {
 	folder := []string{"whole", "coded"}[m.random.IntN(2)]
 	switch n := m.random.IntN(10); {
@@ -245,13 +264,7 @@ func TestWhatPlaceHasConfirmedStaysReadableAndTheStatusSaysWhenItIsNot(t *testin
 			for m.deaths < providers {
 				m.kill()
 				m.showDeaths()
-				var failed []mesh.ProviderID
-				for p := range mesh.ProviderID(providers) {
-					if m.dead[p].Load() {
-						failed = append(failed, p)
-					}
-				}
-				if lost, s := m.unreadable(), take(m.World, time.Now(), failed...); len(lost) > 0 && !strings.Contains(s.kinds(), "unreadable") {
+				if lost, s := m.unreadable(), m.status(); len(lost) > 0 && !strings.Contains(s.kinds(), "unreadable") {
 					t.Fatalf("%q cannot be read, and the status has %+v", lost, s.Items)
 				}
 			}
