@@ -75,10 +75,13 @@ func (f *archiveFlags) recover(cmd *cobra.Command, reach *connect.ArchiveFlags, 
 		a.Warn("the mesh has only the first changes of an interrupted command; 'archive submit' signs the rest")
 	}
 	lost, _, errLost := recovery.Tell(a)
+	if lost.Count() > 0 {
+		a.Warn(lost.Err().Error())
+	}
 	return errors.Join(err, errLost, display.Show(cmd, got, func(w io.Writer) {
 		fmt.Fprintf(w, "%s is at change %d (root %s), and has the names of %d files.\n", f.dir, got.Catalog.Seq, got.Catalog.Root.Short(), got.Files)
 		if lost.Count() > 0 {
-			fmt.Fprintf(w, "It had signed changes that the mesh does not have: %s.\n", display.Printable(lost.Err().Error()))
+			fmt.Fprintln(w, "It had signed changes that the mesh does not have. They are set aside, and a warning says what to do.")
 		}
 		if got.Unsalvaged {
 			fmt.Fprintf(w, "Its damaged catalog, now %s, has changes that the mesh does not have; run their commands again.\n", archive.DamagedDir)
