@@ -12,3 +12,4 @@
 **Cost.** On a day with many joins or edits, fewer convictions are allowed, and never under three. Made-up providers that stay listed for a day do count: 100 more convictions for each day's 10,000. Counting only those that pass would not stop that, since one server can answer for many names.
 
 **Tests.** `TestARivalOverTheDailyLimitIsNotTakenAndKeepsNoSplitOpen` and `TestListingProvidersDoesNotRaiseTheLimitOnConvictions`.
+`TestKnownBugMadeUpProvidersRaiseTheLimitOnConvictionsAfterADay` shows what is left.
