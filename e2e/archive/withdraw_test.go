@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/job"
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
@@ -171,6 +172,11 @@ func (s *site) giveDaemonsTheGenesis(count int) {
 	}
 	s.until("the daemons have a verdict", func(*client.Verdict, *client.Table) bool {
 		return !slices.ContainsFunc(daemons, func(name string) bool { return s.status("http://"+s.host(name)+":7500/healthz") != http.StatusOK })
+	})
+	// Auditors may have found them down meanwhile, and a daemon that has failed gets no shards.
+	whole := must(s.client.Latest(s.Context())).Epoch + 2
+	s.until("the daemons have been up for an epoch", func(v *client.Verdict, table *client.Table) bool {
+		return v.Epoch >= whole && !slices.ContainsFunc(table.Providers, func(p verdict.ProviderRow) bool { return p.FailedEpochs > 0 })
 	})
 }
 
