@@ -36,6 +36,8 @@ type Leftovers struct {
 	Published archive.Listing[string] `json:"published_names"`
 	// Doubts has the paths of which the undo cannot tell what the archive wants. It keeps their bytes, and does not publish them.
 	Doubts archive.Listing[archive.Problem] `json:"doubts"`
+	// NeedsPlace says that readers lack some paths which the thief withdrew, until providers hold the new published names.
+	NeedsPlace bool `json:"needs_place"`
 	// Unlisted has the items that the names need, and that another key dropped while the thief had taken a name away.
 	// The caller lists them again, and repeats the undo.
 	Unlisted []mesh.ItemID `json:"-"`
@@ -62,6 +64,8 @@ type undoing struct {
 	drops  ownDrops
 	// trusted are the published names that readers may be pointed at until providers hold the new ones.
 	trusted publication.State
+	// republished says that the undo publishes some paths again, and trustedIsCut that trusted was built on a thief's edit.
+	republished, trustedIsCut bool
 	Leftovers
 }
 
@@ -219,7 +223,7 @@ func (u *undoing) takenDownByThief() []mesh.ItemID {
 	return slices.SortedFunc(maps.Keys(byThief), catalog.CompareIDs)
 }
 
-// sign makes a draft replace the catalog's head. It points readers at the newest published names that providers hold and no thief has cut down.
+// sign makes a draft replace the catalog's head. It points readers at the newest published names that providers hold, and that are not a thief's.
 func (u *undoing) sign(d *catalog.Draft, h *head) error {
 	a, signed := u.archive, u.newest()
 	if h.isEmpty() {
@@ -230,12 +234,18 @@ func (u *undoing) sign(d *catalog.Draft, h *head) error {
 		return err
 	}
 	unheld := func(p nametree.Pack) bool { return Holders(a, p.ID) == 0 }
-	for _, public := range []publication.State{u.trusted, h.public} {
+	point := func(public publication.State) bool {
 		if public.Head() == (mesh.ItemID{}) {
 			nametree.Published.Delete(d, catalog.RecordID{})
-		} else if !slices.ContainsFunc(public.Items(), unheld) {
+		} else if slices.ContainsFunc(public.Items(), unheld) {
+			return false
+		} else {
 			nametree.Published.Put(d, catalog.RecordID{}, public.Head())
 		}
+		return true
+	}
+	if !point(h.public) {
+		u.NeedsPlace = (!point(u.trusted) || u.trustedIsCut) && u.republished
 	}
 	published := slices.DeleteFunc(h.public.Items(), func(p nametree.Pack) bool { return u.records.carriers[p.ID] != 0 || !unheld(p) || !isCached(a, p) })
 	return carry(d, a, slices.Concat(h.log()[len(signed.log()):], published))

@@ -36,10 +36,18 @@ func (u *undoing) follow(ctx context.Context, e *Edit, before *head, h laterHead
 	}
 	if h.stolen {
 		e.markAs(h.head)
+		standing := standingPaths{ours, map[string][]File{}}
 		return edit(func(path string, now, _, is []File) []File {
 			u.robbed[path] = true
 			all := withAdditions(now, slices.DeleteFunc(is, func(f File) bool { return f.IsRegular() && isWithdrawn(u.archive, f.ID) }))
-			if len(now) == 0 && len(all) > 0 && !all[0].IsFolder() {
+			if len(now) > 0 || len(all) == 0 {
+				return all
+			}
+			clashes := slices.ContainsFunc(all, standing.clashWith)
+			for i := range all {
+				all[i].Earlier = all[i].Earlier || clashes
+			}
+			if !clashes && !all[0].IsFolder() {
 				u.Added.Add(path)
 			}
 			return all
@@ -91,6 +99,32 @@ func withAdditions(now, others []File) []File {
 	}
 	slices.SortStableFunc(all, readFirst)
 	return all
+}
+
+// standingPaths are the names that a stolen key's edit adds to. leaves remembers their current files and links that have the name of a folder.
+type standingPaths struct {
+	paths  nametree.Tree
+	leaves map[string][]File
+}
+
+// clashWith reports whether a new entry would lie under a current file or link, or be one and lie above a current entry; see clashes.go.
+func (s standingPaths) clashWith(f File) bool {
+	for dir := slashed.Dir(f.Path); dir != slashed.Dir(dir); dir = slashed.Dir(dir) {
+		if _, read := s.leaves[dir]; !read {
+			versions, _ := versionsAt(s.paths, dir) // a lost pack blocks only its own paths
+			s.leaves[dir] = Current(versions)
+		}
+		if slices.ContainsFunc(s.leaves[dir], func(leaf File) bool { return leaf.Link == "" || len(dir) > f.Through }) {
+			return true
+		}
+	}
+	found := errors.New("a current entry") // one that cannot be read may be current too
+	return !f.IsFolder() && s.paths.ScanPrefix(f.Path+"/", decoded(func(versions []File) error {
+		if slices.ContainsFunc(versions, File.IsCurrent) {
+			return found
+		}
+		return nil
+	})) != nil
 }
 
 // withChanges returns the versions of a path, with the changes of an edit that turned was into is.

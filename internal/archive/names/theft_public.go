@@ -29,11 +29,12 @@ type ownPublic struct {
 // public returns the newest published names with the paths that the thief withdrew. names are the archive's own after the undo.
 func (u *undoing) public(ctx context.Context, names View) publication.State {
 	public := u.newest().public
-	if !u.hasStolenPublic() {
+	stolenIn := u.firstStolenPublic()
+	if stolenIn == 0 {
 		return public
 	}
 	own, err := u.readOwnPublic(ctx)
-	u.trusted = u.withoutLaterDrops(ctx, own, names)
+	u.trusted, u.trustedIsCut = u.withoutLaterDrops(ctx, own, names), own.lastSeq > stolenIn
 	if err == nil {
 		public, err = u.restorePublic(ctx, own, names)
 	}
@@ -49,16 +50,16 @@ func (u *undoing) public(ctx context.Context, names View) publication.State {
 	return public
 }
 
-// hasStolenPublic reports whether a stolen key has edited the published names.
-func (u *undoing) hasStolenPublic() bool {
+// firstStolenPublic returns the first change in which a stolen key has edited the published names, or 0.
+func (u *undoing) firstStolenPublic() uint64 {
 	before := u.base
 	for _, h := range u.later {
 		if h.stolen && h.public.Head() != before.public.Head() {
-			return true
+			return h.seq
 		}
 		before = h.head
 	}
-	return false
+	return 0
 }
 
 func (u *undoing) restorePublic(ctx context.Context, own ownPublic, names View) (publication.State, error) {
@@ -68,7 +69,9 @@ func (u *undoing) restorePublic(ctx context.Context, own ownPublic, names View) 
 	}
 	own.Earlier = u.readable(ctx, own.Earlier)
 	return newest.Restore(publicStore{u.archive}, own.Wanted, func(name, path string, f nametree.PublicFile) bool {
-		return u.mayPublish(own, names, name, path, f.ID)
+		may := u.mayPublish(own, names, name, path, f.ID)
+		u.republished = u.republished || may
+		return may
 	})
 }
 

@@ -27,11 +27,13 @@ type takenOut struct {
 	stripes map[catalog.RecordKey]bool
 	strays  map[catalog.RecordID]bool
 	layouts map[string]bool
+	// bare has the items that it lists with no holder: new ones, and those whose last copy it releases.
+	bare []mesh.ItemID
 }
 
-// itemsGivenUp counts the items that a change drops other than for upkeep, and those whose only stripe it takes away.
+// itemsGivenUp counts the items that a change drops other than for upkeep, and those whose last copy or stripe it takes away.
 func (s *Service) itemsGivenUp(a *archive.Archive, change archive.Summary) (int, error) {
-	if change.Dropped+change.Records == 0 {
+	if change.Dropped+change.Records+change.Listed == 0 {
 		return 0, nil
 	}
 	t, err := readTakenOut(a, change.Change)
@@ -68,6 +70,8 @@ func readTakenOut(a *archive.Archive, seq uint64) (*takenOut, error) {
 	}}, func(it catalog.Item, dropped bool) {
 		if dropped {
 			t.items = append(t.items, it.ID)
+		} else if len(it.Holders) == 0 {
+			t.bare = append(t.bare, it.ID)
 		}
 	})
 }
@@ -133,7 +137,7 @@ func (t *takenOut) excuseNames() error {
 	return err
 }
 
-// stranded counts the listed items that lose a layout or a stripe by the change, and have neither a copy nor another stripe.
+// stranded counts the listed items that lose a copy, a layout or a stripe by the change, and have neither a copy nor another stripe.
 func (t *takenOut) stranded() (count int, err error) {
 	v, concerned := t.archive.Version, maps.Clone(t.layouts)
 	if len(t.stripes) > 0 {
@@ -155,14 +159,48 @@ func (t *takenOut) stranded() (count int, err error) {
 		}
 		return !listed[e.Stripe]
 	}
+	found := map[mesh.ItemID]bool{}
+	check := func(it catalog.Item) error {
+		if len(it.Holders) > 0 {
+			return nil
+		}
+		layouts, err := stripe.Layouts(v, it.ID, it.Size)
+		if !slices.ContainsFunc(layouts, func(l stripe.Layout) bool { return !slices.ContainsFunc(l, isGone) }) {
+			found[it.ID] = true
+		}
+		return err
+	}
 	for prefix := range concerned {
-		err = cmp.Or(err, v.ItemsWithPrefix([]byte(prefix), func(it catalog.Item) error {
-			layouts, err := stripe.Layouts(v, it.ID, it.Size)
-			if len(it.Holders) == 0 && !slices.ContainsFunc(layouts, func(l stripe.Layout) bool { return !slices.ContainsFunc(l, isGone) }) {
-				count++
-			}
-			return err
-		}))
+		err = cmp.Or(err, v.ItemsWithPrefix([]byte(prefix), check))
+	}
+	count, found = len(found), map[mesh.ItemID]bool{}
+	for _, id := range t.bare {
+		if !concerned[string(stripe.PrefixOf(id))] {
+			err = cmp.Or(err, v.ItemsWithPrefix(id[:], check))
+		}
+	}
+	released, unread := t.heldBefore(found)
+	return count + released, cmp.Or(err, unread)
+}
+
+// heldBefore counts those of some items that had a holder before the change. It reads the chain back to a version that the folder still has.
+func (t *takenOut) heldBefore(sought map[mesh.ItemID]bool) (count int, err error) {
+	take := func(it catalog.Item, _ bool) {
+		if sought[it.ID] && len(it.Holders) > 0 {
+			count++
+		}
+		delete(sought, it.ID)
+	}
+	for seq := t.seq - 1; seq > 0 && len(sought) > 0 && err == nil; seq-- {
+		v, pruned := t.archive.Store.At(seq)
+		if pruned != nil {
+			err = t.archive.Store.ItemsEditedBy(seq, take)
+			continue
+		}
+		for _, id := range slices.SortedFunc(maps.Keys(sought), catalog.CompareIDs) {
+			err = cmp.Or(err, v.ItemsWithPrefix(id[:], func(it catalog.Item) error { take(it, false); return nil }))
+		}
+		break
 	}
 	return count, err
 }

@@ -174,6 +174,33 @@ func TestRetiringAStripeRaisesTheWarningOnlyIfAnItemNeedsIt(t *testing.T) {
 	}
 }
 
+func TestReleasingALastCopyRaisesTheWarningUnlessTheItemHasAStripe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.restarted()
+	list := func(id mesh.ItemID, size uint64, holders ...catalog.Holder) {
+		r.commit(catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: id, Size: size, Holders: holders})})
+	}
+	coded := r.Item(r.StoreStripe(stripe.Code{K: 1, N: 2}, 0, stripetest.Bytes(1, 5000)).Entries[0].Item)
+	list(coded.ID, coded.Size, catalog.Holder{})
+	list(coded.ID, coded.Size)
+	list(mesh.ItemID{1}, 9)
+	if log := r.restarted(); log != "" {
+		t.Errorf("a new item, and the release of a coded one's copy, log %s", log)
+	}
+	for _, later := range []byte{0, 8} { // after some more changes the folder no longer has the version before the release
+		list(mesh.ItemID{1}, 9, catalog.Holder{})
+		r.restarted()
+		list(mesh.ItemID{1}, 9)
+		for i := range later {
+			list(mesh.ItemID{2, i}, 9)
+		}
+		if log := r.restarted(); strings.Count(log, "items=1") != 1 {
+			t.Errorf("with %d later changes, the release of a last copy logs %s", later, log)
+		}
+	}
+}
+
 func TestCorrectingASizeRaisesNoWarning(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -3,6 +3,7 @@ package undo
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -23,6 +24,8 @@ type history struct {
 	needed map[mesh.ItemID]bool
 	// retirements has the changes in which a misled key retires stripes.
 	retirements map[uint64]bool
+	// stolenUntil is the undo by which all the stolen changes that follow has seen are undone.
+	stolenUntil uint64
 }
 
 // trace reads the changes since the theft began to find the entries that it concerns, and then the whole chain for those.
@@ -99,21 +102,33 @@ func (h *history) authorOf(seq uint64, id mesh.ItemID, dropped bool) author {
 // follow takes a change into the trails.
 func (h *history) follow(header *catalog.Header) error {
 	seq, stolen := header.Seq, h.theft.covers(header)
-	stolenEarlier := h.theft.wasUndone(header) // no value of an earlier thief is to come back
+	undoneIn, partOf := h.theft.undoneIn(header), h.theft.partOf(header)
+	stolenEarlier := undoneIn != 0 // no value of an earlier thief is to come back
+	if stolen || stolenEarlier {
+		h.stolenUntil = max(h.stolenUntil, cmp.Or(undoneIn, math.MaxUint64))
+	}
+	// An undo that left some stolen changes standing has trusted those, so what it puts back may be a thief's.
+	misledUndo := partOf != 0 && partOf < h.stolenUntil
+	// An undo has dealt with its own thief's edits of items, unless the present thief had edited them too by then.
+	overlaps := (stolenEarlier || misledUndo) && h.takings.began(max(undoneIn, partOf))
 	return h.store.Replay(seq, catalog.Visitor{
 		Provider: func(p catalog.Provider) {
 			if t := h.providers[p.ID]; t != nil {
-				t.edit(seq, p, stolen || stolenEarlier && t.known)
+				if misledUndo && t.now.Retired && !p.Retired { // the archive needs its copies
+					t.trusted.Retired = false
+				}
+				t.edit(seq, p, stolen || (stolenEarlier || misledUndo) && t.known)
 			}
 		},
 		Record: func(key catalog.RecordKey, value []byte) {
 			if t := h.records[key]; t != nil {
 				p, requested := settings.RequestedBy(key)
-				t.edit(key, value, stolen || stolenEarlier || h.retirements[seq] && isOfStripes(key) || requested && h.providers[p].isImpersonated())
+				ofThief := stolen || stolenEarlier || misledUndo && t.stolen
+				t.edit(key, value, ofThief || h.retirements[seq] && isOfStripes(key) || requested && h.providers[p].isImpersonated())
 			}
 		},
 	}, func(it catalog.Item, dropped bool) {
-		if t := h.items[it.ID]; t != nil && stolen {
+		if t := h.items[it.ID]; t != nil && (stolen || overlaps) {
 			t.edit(it, dropped, thief, true)
 		} else if t != nil {
 			t.edit(it, dropped, h.authorOf(seq, it.ID, dropped), h.takings.began(seq))

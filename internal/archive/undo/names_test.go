@@ -145,7 +145,9 @@ func TestAnUndoPublishesAgainWhatTheThiefWithdrewAndKeepsLaterBindings(t *testin
 	}
 	r.placeAll()
 
-	r.undo()
+	if r.undo().NeedsPerson() {
+		t.Error("the undo asks for a person")
+	}
 	if seen := must(publication.Seen(r.Version)); seen != before {
 		t.Error("readers do not get the earlier names at once")
 	}
@@ -204,5 +206,62 @@ func TestAnUndoNamesWhatTheThiefAddedOrPublished(t *testing.T) {
 	got := r.undo()
 	if !slices.Equal(got.Added.First, []string{r.DataPath("films/planted")}) || !slices.Equal(got.Published.First, []string{"private"}) {
 		t.Errorf("it names %v as added, and %v as published", got.Added, got.Published)
+	}
+}
+
+func TestAnUndoSaysIfReadersLackAFolderUntilTheNextPlace(t *testing.T) {
+	t.Parallel()
+	r := newRobbed(t, 1)
+	publish := func(folder string) {
+		r.deposit(r.honest, folder, "a", folder)
+		must(names.Publish(t.Context(), r.Archive, publication.Request{Folder: r.DataPath(folder)}))
+		r.placeAll()
+	}
+	seen := func() int {
+		folders, _, err := names.ReadersSee(r.Archive)
+		return len(must(folders, err))
+	}
+	publish("films")
+	r.beginTheft()
+	r.Secret = r.thief
+	must(names.Unpublish(t.Context(), r.Archive, "films"))
+	r.placeAll()
+	publish("maps")
+	if got := r.undo(); seen() != 2 && !got.NeedsPerson() {
+		t.Errorf("readers see %d folders, and the undo does not say so", seen())
+	}
+	if r.placeAll(); seen() != 2 {
+		t.Errorf("after place, readers see %d folders", seen())
+	}
+}
+
+func TestWhatAThiefPutInThePlaceOfAFolderOrFileHidesNothingAfterAnUndo(t *testing.T) {
+	for name, c := range map[string]struct{ removed, file, link string }{
+		"a link for a folder": {removed: "data/scans", link: "data/scans"},
+		"a file for a folder": {removed: "data/scans", file: "data/scans"},
+		"a folder for a file": {removed: "data/index", file: "data/index/deep/junk"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRobbed(t, 1)
+			tree := func() (paths []string) {
+				must(0, names.Tree(r.Archive, r.DataPath("data"), func(f names.File) error { paths = append(paths, f.Path); return nil }))
+				return paths
+			}
+			r.Write("data/scans/a", []byte("scan"))
+			r.deposit(r.thief, "data", "index", "index")
+			r.beginTheft()
+			want := append(tree(), r.DataPath("data/tail"))
+			must(0, os.RemoveAll(r.DataPath(c.removed)))
+			if c.file != "" {
+				r.Write(c.file, []byte("junk"))
+			} else if err := os.Symlink("index", r.DataPath(c.link)); err != nil {
+				t.Skip(err)
+			}
+			r.deposit(r.thief, "data", "tail", "it clashes with nothing")
+			if got := r.undo(); !slices.Equal(tree(), want) || got.Added.Count != 1 {
+				t.Errorf("the folder has %v, want %v; it names %v as added", tree(), want, got.Added.First)
+			}
+		})
 	}
 }

@@ -81,18 +81,14 @@ func (r *run) signFirst(fix *repair) error {
 // repairNames makes the repair's draft that of the names.
 func (r *run) repairNames(ctx context.Context, fix *repair) (err error) {
 	a := r.archive
-	signed := func(seq uint64) bool {
-		h, err := a.Store.Header(seq)
-		return err != nil || r.theft.covers(h)
-	}
 	fix.Draft = catalog.Draft{NotBefore: fix.NotBefore}
-	fix.Leftovers, err = names.Undo(ctx, a, r.Fetcher, names.Theft{After: r.After, Signed: signed}, &fix.Draft)
+	fix.Leftovers, err = names.Undo(ctx, a, r.Fetcher, r.theft.ofNames(a.Store, fix.first), &fix.Draft)
 	return err
 }
 
 // NeedsPerson reports whether the undo has left something that only the operator can decide or finish. r may be nil.
 func (r *Restored) NeedsPerson() bool {
-	return r != nil && r.Doubts.Count+r.Skipped.Count+r.WithdrawnShards > 0
+	return r != nil && (r.Doubts.Count+r.Skipped.Count+r.WithdrawnShards > 0 || r.NeedsPlace)
 }
 
 // add counts in a second repair, which repeats what the first has marked or named.

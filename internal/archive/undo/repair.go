@@ -31,9 +31,37 @@ func (t Theft) covers(h *catalog.Header) bool {
 	return h.Seq > t.After && (slices.Contains(t.Keys, h.Signer) || h.Signer == t.Root && h.NotBefore == catalog.Eventually && !finished)
 }
 
-// wasUndone reports whether a change belongs to an earlier theft.
-func (t Theft) wasUndone(h *catalog.Header) bool {
-	return slices.ContainsFunc(t.Earlier, func(u mesh.Undo) bool { return h.Seq > u.After && slices.Contains(u.Keys, h.Signer) })
+// undoneIn returns the change of the first earlier undo that has undone a change, or 0.
+func (t Theft) undoneIn(h *catalog.Header) uint64 {
+	if i := slices.IndexFunc(t.Earlier, func(u mesh.Undo) bool { return h.Seq > u.After && slices.Contains(u.Keys, h.Signer) }); i >= 0 {
+		return t.Earlier[i].Change
+	}
+	return 0
+}
+
+// partOf returns the last change of the earlier undo that a change is a part of, or 0.
+func (t Theft) partOf(h *catalog.Header) uint64 {
+	i := slices.IndexFunc(t.Earlier, func(u mesh.Undo) bool { return h.Seq <= u.Change })
+	if i >= 0 && (h.Seq == t.Earlier[i].Change || h.Signer == t.Root && h.NotBefore == catalog.Eventually) {
+		return t.Earlier[i].Change
+	}
+	return 0
+}
+
+// ofNames returns the theft for the names, given its first change. An undo since then has trusted the thief's edits, and may
+// have put one back. So it is not trusted either, and its work is done again, from where its own theft began.
+func (t Theft) ofNames(store *catalog.Store, first uint64) names.Theft {
+	after, again := t.After, Theft{Root: t.Root}
+	for i, u := range slices.Backward(t.Earlier) {
+		if first != 0 && u.Change > first {
+			after, again.Earlier = min(after, u.After), t.Earlier[i:]
+			first = after + 1
+		}
+	}
+	return names.Theft{After: after, Signed: func(seq uint64) bool {
+		h, err := store.Header(seq)
+		return err != nil || t.covers(h) || again.undoneIn(h) != 0 || again.partOf(h) != 0
+	}}
 }
 
 // Restored counts what an undo does.
@@ -66,11 +94,13 @@ type repair struct {
 	stretches []mesh.Stretch
 	// ofNames says that a stolen key has edited the names, which package names puts back.
 	ofNames bool
+	// first is the first change of a stolen key, or 0.
+	first uint64
 }
 
 // repair returns the change that follows v, the newest version, and can take force from an epoch on.
 func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, error) {
-	r := &repair{Restored: Restored{Changes: h.changes}}
+	r := &repair{Restored: Restored{Changes: h.changes}, first: h.takings.first}
 	for key, t := range h.records {
 		if names.IsRecord(key.Kind) {
 			r.ofNames = true

@@ -2,6 +2,7 @@ package undo
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -56,6 +57,59 @@ func TestASecondUndoBringsBackNothingOfTheFirstThiefs(t *testing.T) {
 	r.undoOf("archive")
 	if payee, coding := r.Version.Providers()[0].Payee, must(settings.WantedCoding(r.Version)); payee != "" || coding.Stated {
 		t.Errorf("the payee is %q, and the code %v", payee, coding)
+	}
+}
+
+func TestASecondUndoTakesBackWhatTheFirstPutBackOfAThiefs(t *testing.T) {
+	for _, how := range []string{"the first began too late", "each has its own key", "the second key was stolen later"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			r, one, two := newRobbed(t, 2), meshtest.Key("one"), meshtest.Key("two")
+			for name, key := range map[string]*keys.Secret{"one": one, "two": two} {
+				must(0, r.ChangeKeys(func(e *archive.KeyEdit) error {
+					return e.Add(must(archive.NewWorkingKey(name, key.Public().Sign, archive.Operator)))
+				}))
+			}
+			r.deposit(r.honest, "data", "file", "right")
+			r.deposit(r.honest, "data", "other", "right too")
+			r.setPayee(r.honest, 1, "ann")
+			item := catalog.Item{ID: mesh.ItemID{1}, Size: 9, Holders: []catalog.Holder{{Provider: 0}, {Provider: 1}}}
+			r.by(r.honest, catalog.Draft{Items: catalog.Sorted(item)})
+			own, policy := r.Version.Providers()[1], must(settings.ReadPolicy(r.Version))
+			steal := func(key *keys.Secret, n int) (before uint64) {
+				before = r.Store.Head().Seq
+				r.deposit(key, "data", "file", fmt.Sprint("forged ", n))
+				p, forged, d := own, policy, catalog.Draft{Drop: []mesh.ItemID{item.ID}}
+				p.Payee, p.URL, p.Key = fmt.Sprint("thief", n), fmt.Sprintf("%s/%d", own.URL, n), meshtest.Key(fmt.Sprint(n)).Public().Sign
+				if forged.Reception = p.URL; n == 1 {
+					d = catalog.Draft{Items: catalog.Sorted(catalog.Item{ID: item.ID, Size: item.Size, Holders: item.Holders[:1]})}
+				}
+				d.Providers = []catalog.Provider{p}
+				r.withSettings(key, d, func(e settings.Edits) { e.ReplacePolicy(policy, forged) })
+				return before
+			}
+			undo := func(name string, after uint64) { r.after = after; r.undoOf(name) }
+			switch first := steal(one, 1); how {
+			case "the first began too late":
+				undo("one", steal(one, 2))
+				undo("one", first)
+			case "each has its own key":
+				steal(two, 2)
+				undo("two", first)
+				undo("one", first)
+			default:
+				second := steal(two, 2)
+				undo("one", first)
+				undo("two", second)
+			}
+			if p, now := r.Version.Providers()[1], must(settings.ReadPolicy(r.Version)); p != own || now.Reception != policy.Reception {
+				t.Errorf("the provider is %+v, and the policy %+v", p, now)
+			}
+			if holders := r.items()[item.ID].Holders; len(holders) != 2 {
+				t.Errorf("the item has the holders %v", holders)
+			}
+			r.wantFiles(map[string]string{"data/file": "right", "data/other": "right too"})
+		})
 	}
 }
 

@@ -111,6 +111,9 @@ func printUndone(w io.Writer, a *archive.Archive, result undo.Result) {
 		if r.WithdrawnShards > 0 {
 			fmt.Fprintf(w, "%d shards with withdrawn bytes are listed and served again, until repair has checked their stripes' other items. Run 'auditmesh repair' now.\n", r.WithdrawnShards)
 		}
+		if r.NeedsPlace {
+			fmt.Fprintln(w, "Readers still lack paths that those keys unpublished. Run 'auditmesh archive place' to publish them again, unless a service runs.")
+		}
 		printProblems(w, "left out the names of", r.Skipped)
 		printProblems(w, "look at", r.Doubts)
 		printFirst(w, r.Published, func(name string) string {

@@ -91,8 +91,9 @@ func abortUploads(ctx context.Context, store storage.Store) error {
 type providerServeFlags struct {
 	verdicts        *ownVerdicts   // nil unless the daemon follows a mesh
 	member          *member.Folder // nil unless join has been run in the store
-	agent           *member.Agent  // likewise
-	joining         bool           // the command is join
+	joined          joinedNote
+	agent           *member.Agent // likewise
+	joining         bool          // the command is join
 	logLevel        slog.LevelVar
 	store           providerStoreFlags
 	listen, admin   string

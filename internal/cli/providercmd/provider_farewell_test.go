@@ -81,6 +81,32 @@ func TestOnlyAProviderThatCannotReturnIsToldToDeleteItsStore(t *testing.T) {
 	}
 }
 
+func TestAProviderThatMayDeleteItsStoreCanJoinThereAgain(t *testing.T) {
+	left := member.State{Requests: []member.Request{{Topic: member.Leave, Change: request.Change{Leave: new(true)}, Outcome: request.Done}}}
+	for _, record := range []settings.Member{{Left: true}, {Leaving: true}} {
+		d, ctx, cmd := retiredDaemon(t, record, left), t.Context(), new(cobra.Command)
+		cmd.Flags().Bool("json", true, "")
+		d.mesh.Options.StateDir = t.TempDir()
+		d.joined = joinedNoteOf(d.store.dir, d.mesh.Options.StateDir)
+		state, err := d.member.State()
+		d.need(err)
+		for name, tell := range map[string]func(){
+			"status": func() {
+				_, err = (&memberFlags{dir: d.store.dir, client: d.verdicts.client, sender: &member.Sender{Folder: d.member}, joined: d.joined}).status(ctx)
+			},
+			"the page":   func() { _, err = shownDaemon{nil, d.providerServeFlags}.Standing(ctx) },
+			"the daemon": func() { (&memberNews{providerServeFlags: d.providerServeFlags, cmd: cmd}).watch(ctx, state) },
+		} {
+			d.need(d.joined.write())
+			tell()
+			d.need(err)
+			if refusal := d.checkNeverJoined(); (refusal == nil) != record.Left {
+				t.Errorf("after %s has read %+v, a join on an empty folder gives %v", name, record, refusal)
+			}
+		}
+	}
+}
+
 // The folder knows of no return: a person has listed the provider again, or the folder is a backup from before its request.
 func TestAProviderThatIsListedAgainIsNotToldToDeleteItsStoreBeforeAVerdictShowsThat(t *testing.T) {
 	left := member.State{Requests: []member.Request{{Topic: member.Leave, Change: request.Change{Leave: new(true)}, Outcome: request.Done}}}

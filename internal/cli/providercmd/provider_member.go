@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -28,8 +27,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/member"
 	"github.com/auditmesh/auditmesh/internal/provider/reach"
-	"github.com/auditmesh/auditmesh/internal/system/durable"
-	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // addressPatience is how long join looks for an address, before it ends and says why it has none.
@@ -40,7 +37,6 @@ func (f *providerServeFlags) recallMember(cmd *cobra.Command) error {
 	if f.store.dir == "" || f.archiveKey != "" {
 		return nil
 	}
-	note := f.joinedNote() // before the saved flags, which are gone with the disk
 	folder, err := member.Open(f.store.dir)
 	if errors.Is(err, member.ErrNotJoined) {
 		return f.checkNeverJoined()
@@ -56,33 +52,11 @@ func (f *providerServeFlags) recallMember(cmd *cobra.Command) error {
 	if folder.Genesis, err = mesh.LoadGenesis(f.mesh.Genesis); err != nil {
 		return err
 	}
-	if f.member = folder; note != "" {
-		if err := durable.Ensure(note, nil); err != nil {
-			cmd.PrintErrf("warning: cannot note that this store has a key; give --state a folder on another disk: %v\n", err)
-		}
+	f.member, f.joined = folder, joinedNoteOf(f.store.dir, f.mesh.Options.StateDir)
+	if err := f.joined.write(); err != nil {
+		cmd.PrintErrf("warning: cannot note that this store has a key; give --state a folder on another disk: %v\n", err)
 	}
 	return applyMemberSettings(cmd, folder)
-}
-
-// checkNeverJoined is for a store with no member's folder. It fails if the store once had one, as when its disk is not mounted.
-// Without that folder the daemon would have no relays and make no requests, and join would fill the mount point as a new store.
-func (f *providerServeFlags) checkNeverJoined() error {
-	note := f.joinedNote()
-	if _, absent := os.Stat(note); absent != nil {
-		return nil
-	}
-	return fmt.Errorf("%s had a provider's key and has none now; mount its disk, or delete %s if that is gone for good", f.store.dir, note)
-}
-
-// joinedNote returns the path of a file outside the store that says that the store has a key, or "" if there is no such place.
-func (f *providerServeFlags) joinedNote() string {
-	home, _ := durable.StateHome()
-	base := cmp.Or(f.mesh.Options.StateDir, home)
-	store, err := filepath.Abs(f.store.dir)
-	if base == "" || err != nil {
-		return ""
-	}
-	return filepath.Join(base, "joined-"+mesh.Sum("joined store", []byte(osfile.Fold(store))).Short())
 }
 
 func applyMemberSettings(cmd *cobra.Command, folder *member.Folder) error {
@@ -202,9 +176,13 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	if n.checked == nil || n.beganOverdue && n.reclaimsUntil > 0 {
 		n.reclaimsUntil = v.Epoch + reclaimVerdicts
 	}
+	if v.row != nil {
+		_ = n.joined.write() // a provider that had left may be listed again; the daemon warned of a failure when it started
+	}
+	newPayee := n.checked != nil && n.checked.row != nil && v.row != nil && n.checked.row.Payee != v.row.Payee
 	n.checked, n.beganOverdue = v, n.checked == nil && v.Overdue()
 	n.followReception(ctx, v.Verdict)
-	n.followGrants(ctx, v, state)
+	n.followGrants(ctx, v, state, newPayee)
 	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL {
 		n.watchOtherAddress(ctx, v)
 	}
@@ -214,10 +192,10 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 }
 
 // followGrants has the requests repeated whose grant the archive has undone or lost. If that fails, the next verdict is tried.
-func (n *memberNews) followGrants(ctx context.Context, v *ownVerdict, state member.State) {
+func (n *memberNews) followGrants(ctx context.Context, v *ownVerdict, state member.State, newPayee bool) {
 	authority, _ := connect.NewestCharter(ctx, v.Verdict).Authority()
 	schedule := n.member.Genesis.Schedule
-	shown := member.Shown{Change: v.CatalogVersion(), From: schedule.Start(schedule.First), Until: schedule.Start(v.Epoch).Add(-schedule.EpochLength())}
+	shown := member.Shown{Change: v.CatalogVersion(), From: schedule.Start(schedule.First), Until: schedule.Start(v.Epoch).Add(-schedule.EpochLength()), NewPayee: newPayee}
 	if shown.Fresh = shown.Until.Add(-2 * schedule.EpochLength()); shown.Fresh.Before(n.started) {
 		shown.Fresh = n.started
 	}
@@ -279,7 +257,8 @@ func (n *memberNews) watchRetirement(ctx context.Context, v *client.Verdict, sta
 		_, _ = n.member.Update(func(s *member.State) { s.RetiredIn(v.CatalogVersion(), time.Now()) })
 	default:
 		if n.retired, _ = hasLeftForGood(ctx, n.verdicts.client, v, row, state, n.store.dir); n.retired { // or else the next verdict is tried
-			advice, _ := farewell(ctx, n.verdicts.client.Genesis(), v, row, n.store.dir)
+			advice, mayDelete := farewell(ctx, n.verdicts.client.Genesis(), v, row, n.store.dir)
+			n.joined.removeIf(mayDelete)
 			n.config.Log.Info(advice)
 			tell(n.cmd, "%s", advice)
 		}

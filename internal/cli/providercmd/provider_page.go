@@ -124,7 +124,8 @@ func (d shownDaemon) Standing(ctx context.Context) (page.Standing, error) {
 	stage := page.InService
 	switch {
 	case left:
-		advice, _ := farewell(ctx, d.verdicts.client.Genesis(), v.Verdict, v.row, d.store.dir)
+		advice, mayDelete := farewell(ctx, d.verdicts.client.Genesis(), v.Verdict, v.row, d.store.dir)
+		d.joined.removeIf(mayDelete)
 		stage, reasons = page.Left, []string{advice}
 	case state.Leaving() && hasLeft(ctx, d.verdicts.client, v.Verdict, v.row):
 		stage = page.MayStop

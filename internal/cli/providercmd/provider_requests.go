@@ -32,6 +32,7 @@ type memberFlags struct {
 
 	client *client.Client
 	sender *member.Sender
+	joined joinedNote
 }
 
 // command completes a command whose work needs the member's folder and a client of its mesh.
@@ -40,6 +41,7 @@ func (f *memberFlags) command(cmd *cobra.Command, work func(cmd *cobra.Command, 
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	f.mesh.Add(cmd).Flag("genesis").Hidden = true
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		f.joined = joinedNoteOf(f.dir, f.mesh.Options.StateDir)
 		folder, err := member.Open(f.dir)
 		if err == nil {
 			err = applyMemberSettings(cmd, folder)

@@ -21,6 +21,8 @@ type Answered struct {
 	By keys.SignKey `json:"by"`
 	In uint64       `json:"in"`
 	At uint64       `json:"at"`
+	// Adopted says that a verdict has had the grant. Other terms in a later verdict are then somebody's edit, and no loss.
+	Adopted bool `json:"adopted,omitempty"`
 }
 
 // Shown is what a verdict has of a provider's requests.
@@ -33,6 +35,8 @@ type Shown struct {
 	// Payee and Leaving are the provider's terms there. A retired one counts as leaving.
 	Payee   string
 	Leaving bool
+	// NewPayee says that the verdict before had another payee. A lost grant would have left that one.
+	NewPayee bool
 	// Fresh is the time from which grants are compared with those terms. An older one may have been
 	// overruled by the archive, or by a request that this folder, perhaps a backup, does not know.
 	Fresh time.Time
@@ -41,8 +45,9 @@ type Shown struct {
 // lacks reports whether a request is lost. Its number does not show that if a later request was granted after the loss.
 func (v Shown) lacks(r Request) bool {
 	c := r.Change
-	differs := *cmp.Or(c.Payee, &v.Payee) != v.Payee || *cmp.Or(c.Leave, &v.Leaving) != v.Leaving
-	return r.Number > v.LastRequest || r.Number < v.LastRequest && r.Topic != Join && r.Answered.At >= millis(v.Fresh) && differs
+	differs := *cmp.Or(c.Payee, &v.Payee) != v.Payee && !v.NewPayee || *cmp.Or(c.Leave, &v.Leaving) != v.Leaving
+	inDoubt := r.Number < v.LastRequest && r.Topic != Join && !r.Answered.Adopted && r.Answered.At >= millis(v.Fresh)
+	return r.Number > v.LastRequest || inDoubt && differs
 }
 
 // isDue reports whether a request was granted lately, and a verdict should have that by now.
@@ -61,8 +66,13 @@ func (s *State) HasGrantIn(v Shown, now time.Time) bool {
 	return slices.ContainsFunc(s.Requests, func(r Request) bool { return r.isDue(v, now) })
 }
 
-// RepeatLost repeats the granted requests that a verdict should have, and lacks.
+// RepeatLost repeats the granted requests that a verdict should have, and lacks. It notes the others as adopted.
 func (s *State) RepeatLost(v Shown, now time.Time) {
+	for i, r := range s.Requests {
+		if r.Answered.At != 0 && r.isDue(v, now) && !v.lacks(r) {
+			s.Requests[i].Answered.Adopted = true
+		}
+	}
 	s.repeatFrom(func(r Request) bool { return r.isDue(v, now) && v.lacks(r) })
 }
 
@@ -81,11 +91,13 @@ func (s *State) UndoneBy(undone []mesh.Undo, now time.Time) {
 	}
 }
 
-// repeatFrom repeats the first request that is lost, and all granted ones after it, since a join would undo them.
+// repeatFrom repeats the requests that are lost, and the granted ones after them that may be lost too.
+// One that a verdict has adopted is left alone, since the archive may have overruled it, unless a repeated join would undo it.
 func (s *State) repeatFrom(isLost func(Request) bool) {
+	rejoins := false
 	for i := slices.IndexFunc(s.Requests, isLost); 0 <= i && i < len(s.Requests); i++ {
-		if r := &s.Requests[i]; r.Outcome == request.Done {
-			r.Outcome, r.Number = "", 0
+		if r := &s.Requests[i]; r.Outcome == request.Done && (isLost(*r) || !r.Answered.Adopted || rejoins) {
+			r.Outcome, r.Number, rejoins = "", 0, rejoins || r.Topic == Join
 		}
 	}
 }

@@ -17,7 +17,7 @@ var (
 
 func grantedBy(key keys.SignKey, topic Topic, change uint64, ago time.Duration) Request {
 	at := millis(lossTime.Add(-ago))
-	return Request{Topic: topic, Outcome: request.Done, Number: at, AsOf: at, Answered: Answered{key, change, at}}
+	return Request{Topic: topic, Outcome: request.Done, Number: at, AsOf: at, Answered: Answered{By: key, In: change, At: at}}
 }
 
 func repeated(s State) (topics []Topic) {
@@ -80,6 +80,39 @@ func TestOnlyWhatAStolenKeyGrantedIsRepeatedAfterAnUndoAndOnlyOnce(t *testing.T)
 	}
 }
 
+// payeeThenCapacity returns a state with those two grants, and a verdict that has both and lists a payee.
+func payeeThenCapacity(listed string) (State, Shown) {
+	payee, capacity, began := grantedBy(service, Payee, 5, time.Hour), grantedBy(service, Capacity, 7, 0), time.Unix(0, 0)
+	payee.Change.Payee = new("ann")
+	return State{Name: "ann", Requests: []Request{payee, capacity}},
+		Shown{Change: 7, From: began, Until: lossTime, Fresh: began, LastRequest: capacity.Number, Payee: listed}
+}
+
+func TestAPayeeThatTheArchiveHasOverruledIsNotAskedForAgain(t *testing.T) {
+	s, edited := payeeThenCapacity("the operator's")
+	first := edited
+	first.Change, first.LastRequest, first.Payee = 5, s.Requests[0].Number, "ann"
+	s.RepeatLost(first, lossTime)
+	if s.RepeatLost(edited, lossTime); repeated(s) != nil {
+		t.Errorf("after a verdict had the grant, it repeats %v", repeated(s))
+	}
+	s.Requests = slices.Insert(s.Requests, 0, grantedBy(stolen, Away, 4, 2*time.Hour))
+	if s.UndoneBy([]mesh.Undo{{After: 3, Change: 9, Keys: []keys.SignKey{stolen}}}, lossTime); !slices.Equal(repeated(s), []Topic{Away}) {
+		t.Errorf("after the undo of an earlier grant, it repeats %v", repeated(s))
+	}
+
+	s, _ = payeeThenCapacity("")
+	for _, edited.NewPayee = range []bool{true, false} {
+		if s.RepeatLost(edited, lossTime); repeated(s) != nil {
+			t.Errorf("when one verdict has the grant and the edit, it repeats %v", repeated(s))
+		}
+	}
+	s, lost := payeeThenCapacity("the old one")
+	if s.RepeatLost(lost, lossTime); !slices.Equal(repeated(s), []Topic{Payee}) {
+		t.Errorf("when the payee has never changed, it repeats %v", repeated(s))
+	}
+}
+
 func TestARepeatFromABackupGivesWayToALaterRequest(t *testing.T) {
 	ann := grantedBy(stolen, Payee, 5, time.Hour)
 	s, bob := State{Name: "ann", LastNumber: ann.Number, Requests: []Request{ann}}, ann.Number+1000
@@ -105,6 +138,19 @@ func TestKnownBugALaterGrantHidesALostCapacity(t *testing.T) {
 	s, began := State{Name: "ann", Requests: []Request{lost, later}}, time.Unix(0, 0)
 	if s.RepeatLost(Shown{Change: 5, From: began, Until: lossTime, LastRequest: later.Number, Fresh: began}, lossTime); repeated(s) == nil {
 		t.Skip("the capacity is not asked for again")
+	}
+	t.Fatal("the bug is gone")
+}
+
+// A verdict then looks just as it does when the grant was set aside.
+//
+// Known issue (harm): A daemon asks for its new payee once more, and the service grants that, if three things happen between two verdicts: the archive grants the payee,
+// the operator sets the earlier payee again, and the archive grants another request of that provider.
+// To avoid it: Wait until a verdict shows the new payee before you set the earlier one again.
+func TestKnownBugAPayeeThatIsPutBackAtOnceLooksLost(t *testing.T) {
+	s, putBack := payeeThenCapacity("the old one")
+	if s.RepeatLost(putBack, lossTime); repeated(s) != nil {
+		t.Skip("the payee is asked for again")
 	}
 	t.Fatal("the bug is gone")
 }
