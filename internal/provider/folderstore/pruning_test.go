@@ -10,7 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/provider/aside"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
-	"github.com/auditmesh/auditmesh/internal/system/symlink"
+	"github.com/auditmesh/auditmesh/internal/system/ostest"
 )
 
 // On a full ext4 disk, a rename into an empty folder succeeds, and making a folder does not.
@@ -31,6 +31,7 @@ func TestPruningNeedsNoNewFolder(t *testing.T) {
 }
 
 func TestACopyOnALinkedDiskIsPrunedAndIsPutBackAfterACrash(t *testing.T) {
+	ostest.NeedLinks(t)
 	f, err := Open(t.TempDir())
 	check(t, err)
 	data, disk := []byte("a copy"), filepath.Join(t.TempDir(), "disk")
@@ -38,7 +39,7 @@ func TestACopyOnALinkedDiskIsPrunedAndIsPutBackAfterACrash(t *testing.T) {
 	check(t, storage.Put(t.Context(), f, id, uint64(len(data)), bytes.NewReader(data)))
 	fan := filepath.Dir(f.path(content.ItemPath(id)))
 	check(t, os.Rename(fan, disk))
-	check(t, symlink.Make(disk, fan))
+	check(t, os.Symlink(disk, fan))
 	real := aside.Rename
 	t.Cleanup(func() { aside.Rename = real })
 	aside.Rename = func(from, to string) error {
