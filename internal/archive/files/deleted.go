@@ -56,9 +56,9 @@ func (w *walk) doubtAbout(old names.File, around oldFolders) *doubt {
 		stamp = now.stamp()
 	}
 	likeness := now.compare(stamp)
-	if likeness == sameSource && now.marker == "" && len(around) > 0 && around[len(around)-1].Mount != "" {
+	if likeness == sameSource && len(around) > 0 && around[len(around)-1].Mount != "" {
 		// A bare mount point can be on the same volume as what was mounted there.
-		if innermost := around[len(around)-1]; innermost.Mount != mountOf(w.sources.mounts, w.realPath(innermost.Path)) {
+		if innermost := around[len(around)-1]; !now.isMarkedUnder(innermost.Mount) && innermost.Mount != mountOf(w.sources.mounts, w.realPath(innermost.Path)) {
 			likeness = unknownSource
 		}
 	}

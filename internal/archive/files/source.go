@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 
@@ -46,8 +47,14 @@ type source struct {
 	volume
 	device uint64
 	marker string // a hash of the nearest MarkerFile
-	// part is the folder of the volume that is mounted, as by a bind mount. It is empty if that is the whole volume.
-	part string
+	marked string // the folder that has it
+	part   string // see partAt
+	point  string // where that is mounted
+}
+
+// isMarkedUnder reports whether the marker is at or under a mount point of the source. One above says nothing of what is mounted there.
+func (s source) isMarkedUnder(point string) bool {
+	return s.marker != "" && len(s.marked) >= len(point)
 }
 
 const (
@@ -59,7 +66,7 @@ const (
 // stamp returns what a folder's record keeps of its source.
 func (s source) stamp() string {
 	stamp := volumeLabel + s.id + markerLabel + s.marker
-	if s.part != "" && s.id != "" && s.marker == "" {
+	if s.part != "" && s.id != "" && !s.isMarkedUnder(s.point) {
 		stamp += partLabel + s.part
 	}
 	return stamp
@@ -88,13 +95,25 @@ func (s source) compare(stamp string) likeness {
 	switch {
 	case isOldStamp(stamp):
 		return s.compareOld(stamp)
-	case marker != "":
-		return likenessOf(marker == s.marker)
-	case id != "" && (id != s.id || part != "" || s.part == ""):
-		return likenessOf(id == s.id && part == s.part)
+	case marker == "" && id == "":
+		return unknownSource
+	case marker != "" && marker != s.marker, marker == "" && id != s.id:
+		return otherSource
+	case marker != "" && (s.isMarkedUnder(s.point) || s.id == ""):
+		return likenessOf(part == "")
+	case part == "" && s.part != "":
+		return unknownSource // it may be of a bind mount all the same, since the sixth release kept no part
 	}
-	// A record with no part may be of a bind mount all the same, since the sixth release kept none.
-	return unknownSource
+	return likenessOf(part == s.part)
+}
+
+// partAt says which folder of a volume is mounted at a point, as by a bind mount. It leaves out the names with which both paths end,
+// so a folder that is bound onto itself, as in a sandbox, is the same part as without that. The whole volume is the empty part.
+func partAt(point, root string) string {
+	for root != "/" && filepath.Base(root) == filepath.Base(point) {
+		root, point = path.Dir(root), filepath.Dir(point)
+	}
+	return strings.TrimSuffix(root, "/")
 }
 
 func isOldStamp(stamp string) bool { return !strings.HasPrefix(stamp, volumeLabel) }
@@ -143,10 +162,10 @@ func (all sources) at(folder string) source {
 			s = source{volume: all.volumeOf(folder, device), device: device}
 		}
 		if root := all.mounts[folder]; root != "" {
-			s.part = strings.TrimSuffix(root, "/")
+			s.part, s.point = partAt(folder, root), folder
 		}
 		if marker := readMarker(folder); marker != "" {
-			s.marker = marker
+			s.marker, s.marked = marker, folder
 		}
 	}
 	if len(all.byFolder) >= cachedSources {

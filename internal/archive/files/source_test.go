@@ -89,14 +89,19 @@ func TestAnUnmountedDiskIsNotTakenForDeletions(t *testing.T) {
 // The folder is a bind mount of another folder of the same disk. It is then unmounted, or a third folder takes its place.
 func TestAnotherPartOfTheSameDiskIsNotTakenForDeletions(t *testing.T) {
 	for _, c := range []struct {
-		marker, then string
+		marked, then string
 		sixthRelease bool
-	}{{"films", "", false}, {"", "", false}, {"", "/payroll", false}, {"", "", true}, {"", "/payroll", true}} {
+	}{
+		{"disk/data", "", false}, {"", "", false}, {"", "/payroll", false}, {"", "", true}, {"", "/payroll", true},
+		{"disk", "", false}, {"disk", "/payroll", false}, {"disk", "", true}, {"disk", "/payroll", true},
+	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			f, part := archivetest.NewFixture(t, 0), "/films"
 			mountAt(f, "disk", "disk")
 			files.Bind(t, filepath.Join(must(filepath.EvalSymlinks(f.Data)), "disk", "data"), &part)
-			f.Write("disk/data/"+files.MarkerFile, []byte(c.marker))
+			if c.marked != "" {
+				f.Write(c.marked+"/"+files.MarkerFile, []byte("films"))
+			}
 			f.Write("disk/data/a", []byte("a"))
 			f.Write("disk/data/b", []byte("b"))
 			importPaths(f, "disk/data")
@@ -112,6 +117,20 @@ func TestAnotherPartOfTheSameDiskIsNotTakenForDeletions(t *testing.T) {
 			}
 			wantLeftOut(t, importPaths(f, "disk/data"), "--assume-deleted")
 		})
+	}
+}
+
+// A sandbox binds the folder onto itself, and a shell does not.
+func TestAFolderThatIsBoundOntoItselfIsTheSameSource(t *testing.T) {
+	f, part := archivetest.NewFixture(t, 0), ""
+	mountAt(f, "disk", "disk")
+	files.Bind(t, filepath.Join(must(filepath.EvalSymlinks(f.Data)), "disk", "data"), &part)
+	for night, bound := range []string{"", "/data", ""} {
+		part = bound
+		f.Write(fmt.Sprint("disk/data/", night), []byte{byte(night)})
+		if got := importPaths(f, "disk/data"); got.Files != uint64(night+1) {
+			t.Errorf("night %d: %+v", night, got)
+		}
 	}
 }
 

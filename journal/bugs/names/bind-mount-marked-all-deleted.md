@@ -9,3 +9,6 @@
 **Cost.** After a marker is removed on purpose, `import` asks for `--assume-deleted` once. So does the first import of a bind mount after the upgrade, if it lacks a file.
 
 **Test.** `TestAnotherPartOfTheSameDiskIsNotTakenForDeletions`, with pretended mounts. Real ones on ext4 were run by hand.
+
+**The first fix had two faults,** both found by an independent test of it, by a model. A marker in a folder above the bind mount switched the check off. And a folder that a sandbox binds onto itself counted as another disk, which `df57152e` had got right.
+Now a marker speaks only for the mount that it is in, and the part leaves out the names with which the mount point ends too. `TestAFolderThatIsBoundOntoItselfIsTheSameSource` shows the second.
