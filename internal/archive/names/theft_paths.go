@@ -34,9 +34,9 @@ func (u *undoing) follow(ctx context.Context, e *Edit, before *head, h laterHead
 			})
 		})
 	}
+	standing := standingPaths{ours, map[string][]File{}}
 	if h.stolen {
 		e.markAs(h.head)
-		standing := standingPaths{ours, map[string][]File{}}
 		return edit(func(path string, now, _, is []File) []File {
 			u.robbed[path] = true
 			all := withAdditions(now, slices.DeleteFunc(is, func(f File) bool { return f.IsRegular() && isWithdrawn(u.archive, f.ID) }))
@@ -57,13 +57,21 @@ func (u *undoing) follow(ctx context.Context, e *Edit, before *head, h laterHead
 	e.followWishes(before, h.head)
 	dropped := u.drops.addSnapshots(h, before)
 	imported := map[string]bool{} // the private folders that get an index
+	var clashing []string         // the paths at which the edit may have replaced a file or folder that the thief had taken away
 	err := edit(func(path string, now, was, is []File) []File {
 		u.drops.addPath(h.seq, path, was, is)
 		if folder, _, isIndex := strings.Cut(path, indexPrefix); isIndex && len(is) > 0 && is[0].Revision > before.revision && !is[0].Dropped {
 			imported[folder] = true
 		}
+		isCovered := len(clashing) > 0 && Within(path, clashing[len(clashing)-1])
+		if len(u.robbed) > 0 && !isCovered && !slices.ContainsFunc(now, File.IsCurrent) && slices.ContainsFunc(Current(is), standing.clashWith) {
+			clashing = append(clashing, slashed.Clean(path))
+		}
 		return withChanges(now, was, is)
 	})
+	for _, path := range clashing {
+		err = cmp.Or(err, e.SettleClashes(path, func(string) {}))
+	}
 	for _, folder := range slices.Sorted(maps.Keys(imported)) {
 		err = cmp.Or(err, u.keepHiddenIndex(e, folder, View{paths: ours}, View{paths: theirs}))
 	}
@@ -101,7 +109,7 @@ func withAdditions(now, others []File) []File {
 	return all
 }
 
-// standingPaths are the names that a stolen key's edit adds to. leaves remembers their current files and links that have the name of a folder.
+// standingPaths are the names that an edit adds to. leaves remembers their current files and links that have the name of a folder.
 type standingPaths struct {
 	paths  nametree.Tree
 	leaves map[string][]File

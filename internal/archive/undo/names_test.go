@@ -265,3 +265,20 @@ func TestWhatAThiefPutInThePlaceOfAFolderOrFileHidesNothingAfterAnUndo(t *testin
 		})
 	}
 }
+
+func TestALaterImportReplacesTheFolderOrFileThatAThiefHadTakenFromItsPlace(t *testing.T) {
+	for stolen, later := range map[string]string{"scans/a": "scans", "scans": "scans/a"} {
+		t.Run(stolen, func(t *testing.T) {
+			t.Parallel()
+			r := newRobbed(t, 1)
+			r.deposit(r.honest, "data", stolen, "before")
+			r.beginTheft()
+			r.Secret = r.thief
+			must(names.DropFolders(t.Context(), r.Archive, r.DataPath("data")))
+			must(0, os.RemoveAll(r.DataPath("data/scans")))
+			r.deposit(r.honest, "data", later, "since")
+			r.undo()
+			r.wantFiles(map[string]string{"data/" + later: "since"})
+		})
+	}
+}
