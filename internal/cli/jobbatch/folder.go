@@ -35,6 +35,8 @@ type jobFolders struct {
 	results string // the folder that has those
 	// shared has the paths that cannot name a folder, in lower case: several jobs have them, or one lies under another.
 	shared map[string]bool
+	// beforeWrite, if not nil, must succeed before any file goes under the root.
+	beforeWrite func() error
 }
 
 // newJobFolders uses dir, or if that is empty the folder for large outputs.
@@ -148,6 +150,11 @@ func (f jobFolders) save(e Entry, files []client.JobFile) (string, error) {
 
 // write makes a folder that is absent. What a kill leaves of it lies where tidy looks, and not among the results.
 func (f jobFolders) write(e Entry, dir string, files []client.JobFile) error {
+	if f.beforeWrite != nil {
+		if err := f.beforeWrite(); err != nil {
+			return err
+		}
+	}
 	staged := filepath.Join(f.root, stagingFolder, e.name())
 	if err := errors.Join(client.SaveJobFiles(staged, files), durable.MkdirAll(filepath.Dir(dir))); err != nil {
 		return err

@@ -77,7 +77,7 @@ func ReadList(ctx context.Context, path string, warn func(string)) (jobs []Entry
 	defer file.Close()
 	lines, listed, number := bufio.NewScanner(userfile.Text(file)), map[string]bool{}, 1
 	lines.Split(scanAnyLines)
-	twins := twinFiles{first: map[client.ItemID]string{}}
+	twins := twinFiles{least: map[client.ItemID]string{}}
 	for ; lines.Scan(); number++ {
 		fields := strings.FieldsFunc(lines.Text(), isSeparator)
 		if len(fields) == 0 || fields[0][0] == '#' || len(jobs) == 0 && (isIDHeading(fields[0]) || strings.HasPrefix(fields[0], "sep=")) {
@@ -106,8 +106,11 @@ func ReadList(ctx context.Context, path string, warn func(string)) (jobs []Entry
 	if len(jobs) == 0 {
 		return nil, fmt.Errorf("%s lists no item", path)
 	}
-	if twins.guessed > 0 {
-		warn(fmt.Sprintf("warning: %d lines of %s are taken for further providers of an item, and run no job. If they are files, begin the list with the line hash,size,path", twins.guessed, path))
+	if twins.merged > 0 {
+		warn(fmt.Sprintf("warning: %d lines of %s are taken for further providers of an item, and run no job. If they are files, begin the list with the line hash,size,path", twins.merged, path))
+	}
+	if twins.split > 0 {
+		warn(fmt.Sprintf("warning: %d lines of %s are taken for further files with an item's bytes, and each runs a job. If they are its providers, begin the list with the line hash,provider", twins.split, path))
 	}
 	return jobs, nil
 }
@@ -115,34 +118,41 @@ func ReadList(ctx context.Context, path string, warn func(string)) (jobs []Entry
 // twinFiles tells apart the lines of files that have the same bytes, and so the same ID.
 type twinFiles struct {
 	header []string
-	first  map[client.ItemID]string // what follows each ID where it is first listed
-	// guessed counts the lines that were taken for an inventory's, for want of a header.
-	guessed int
+	least  map[client.ItemID]string // of the texts that have followed each ID, the one that sorts first
+	// For want of a header, merged lines were taken for an inventory's, and split ones for files.
+	merged, split int
 }
 
 var (
 	// sizeColumn is what "archive files" writes before a path.
 	sizeColumn = regexp.MustCompile(`^\d+  `)
-	// inventoryRow is a size and a provider's name.
-	inventoryRow = regexp.MustCompile(`^\d+"?[,;\t]"?[^/,;\t]+$`)
+	// inventoryRow is a size and a provider's name, and then perhaps the columns of "archive export" that begin with "copying".
+	inventoryRow   = regexp.MustCompile(`^\d+"?[,;\t][^/,;\t]*($|[,;\t]"?(?i:true|false)\b)`)
+	providerColumn = regexp.MustCompile(`(?i)^(provider([-_]?name)?|holder)$`)
 )
 
-// pathOf returns a name for a line that has an earlier line's ID, and says something else after it. An ID's first
-// line gets none, so that its job keeps the result that an earlier release has for it.
+// pathOf returns the path of the job that a line adds, or "" for the ID's own job. That job has no path, so that it keeps the result
+// that an earlier release has for it. It stands for the file that sorts first, which may be on this line: the path is then that of
+// the file it stood for until now. So the order of the lines changes no job, and a batch's lists never give it more jobs than files.
 func (t *twinFiles) pathOf(id client.ItemID, line string, fields []string) string {
-	_, rest, _ := strings.Cut(line, fields[0])
-	rest = strings.TrimFunc(rest, isSeparator)
-	first, repeated := t.first[id]
-	switch {
-	case !repeated:
-		t.first[id] = rest
-	case rest == first || rest == "" || slices.ContainsFunc(t.header, func(column string) bool { return strings.EqualFold(column, "provider") }):
-	case t.header == nil && inventoryRow.MatchString(rest):
-		t.guessed++
-	default:
-		return sizeColumn.ReplaceAllString(rest, "")
+	_, afterID, _ := strings.Cut(line, fields[0])
+	rest, least := strings.TrimFunc(afterID, isSeparator), t.least[id]
+	if least == "" {
+		t.least[id] = rest
+		return ""
 	}
-	return ""
+	switch {
+	case rest == least || rest == "" || slices.ContainsFunc(t.header, providerColumn.MatchString):
+		return ""
+	case t.header != nil || strings.HasPrefix(afterID, "  "): // Two spaces follow the ID in "ls", "archive files" and b3sum.
+	case inventoryRow.MatchString(rest):
+		t.merged++
+		return ""
+	case !strings.Contains(rest, "/"):
+		t.split++
+	}
+	t.least[id] = min(rest, least)
+	return sizeColumn.ReplaceAllString(max(rest, least), "")
 }
 
 func isSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) }

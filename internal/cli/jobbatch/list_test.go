@@ -2,6 +2,7 @@ package jobbatch
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -67,6 +68,12 @@ func TestEachListedFileGetsAJobThoughItsBytesAreAnothers(t *testing.T) {
 		{"hash,size,path\nID,2,a\nID,2,b\n", []string{"", "2,b"}, false},
 		{"\"hash\";\"size\";\"provider\"\n\"ID\";2;north\n\"ID\";2;south\n", []string{""}, false},
 		{"ID,2,north\nID,2,south\n", []string{""}, true},
+		{"ID,2,north,false\nID,2,south,true\n", []string{""}, true},
+		{"ID,2,north,false,\nID,2,south,false,\n", []string{""}, true},
+		{"\"ID\";2;\"north\";FALSE;\n\"ID\";2;\"south\";FALSE;\n", []string{""}, true},
+		{"hash,size,holder\nID,2,north\nID,2,south\n", []string{""}, false},
+		{"ID,north\nID,south\n", []string{"", "south"}, true},
+		{"ID,2,data/a\nID,2,data/b\n", []string{"", "2,data/b"}, false},
 	} {
 		path, warned := filepath.Join(t.TempDir(), "list"), false
 		if err := os.WriteFile(path, []byte(strings.ReplaceAll(c.list, "ID", id.String())), 0o600); err != nil {
@@ -78,6 +85,28 @@ func TestEachListedFileGetsAJobThoughItsBytesAreAnothers(t *testing.T) {
 		}
 		if got, err := ReadList(t.Context(), path, func(string) { warned = true }); !reflect.DeepEqual(got, want) || warned != c.warns {
 			t.Errorf("%q gives %+v, a warning %v, and %v", c.list, got, warned, err)
+		}
+	}
+}
+
+func TestListsInAnyOrderNeverGiveMoreJobsThanFiles(t *testing.T) {
+	path, random := filepath.Join(t.TempDir(), "list"), rand.New(rand.NewPCG(1, 2))
+	for range 50 {
+		files, jobs := map[int]bool{}, map[string]bool{}
+		for range 4 { // The batch goes on with another list each time.
+			var text []byte
+			listed := random.Perm(4)[random.IntN(4):]
+			for _, file := range listed {
+				text, files[file] = fmt.Appendf(text, "%s  %12d  data/%d\n", client.ItemID{1}, 2, file), true
+			}
+			noError(t, os.WriteFile(path, text, 0o600))
+			list, err := ReadList(t.Context(), path, func(string) {})
+			for _, e := range list {
+				jobs[e.name()] = true
+			}
+			if len(list) != len(listed) || len(jobs) > len(files) {
+				t.Fatalf("the files %v give %+v, and the %d files so far have %d jobs: %v", listed, list, len(files), len(jobs), err)
+			}
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/format/job"
 )
@@ -96,10 +97,15 @@ func (b *jobBatch) begin(list []Entry, saved savedBatch) (err error) {
 			return err
 		}
 		now.OutDir = b.folders.relative(b.folders.root)
-		if b.results.keepFilesIn(now.OutDir) == 0 && now.OutDir != saved.OutDir {
+		if b.results.keepFilesIn(now.OutDir) == 0 && (now.OutDir != saved.OutDir || saved.Unwritten) {
 			if err := b.folders.checkUnused(); err != nil {
 				return err
 			}
+			now.Unwritten = true
+			b.folders.beforeWrite = sync.OnceValue(func() error {
+				now.Unwritten = false
+				return now.save(b.Out, b.job)
+			})
 		}
 	}
 	if err := errors.Join(now.save(b.Out, b.job), b.folders.tidy()); err != nil {

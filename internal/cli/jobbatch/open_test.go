@@ -68,6 +68,28 @@ func TestTwoBatchesCannotWriteToOneFolder(t *testing.T) {
 	noError(t, first.close())
 }
 
+func TestABatchThatHasWrittenNoFileLeavesAFolderThatAnotherHasFilledSince(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for range 2 {
+		openAndClose(t, client.Job{}, Options{Out: "first", OutDir: "dir"})
+	}
+	runOnce(t, client.Job{}, Options{Out: "second", OutDir: "dir"})
+	expectRefusal(t, client.Job{}, Options{Out: "first", OutDir: "dir"}, "not empty")
+	expectRefusal(t, client.Job{}, Options{Out: "first"}, "not empty")
+}
+
+func TestABatchThatWasKilledBetweenItsFirstFilesAndTheirLineGoesOn(t *testing.T) {
+	t.Chdir(t.TempDir())
+	o := Options{Out: "out", OutDir: "dir"}
+	b, err := opened(client.Job{}, o)
+	noError(t, err)
+	_, err = b.folders.save(onlyEntry, []client.JobFile{{Name: "n"}})
+	noError(t, err, b.close())
+	for range 2 {
+		openAndClose(t, client.Job{}, o)
+	}
+}
+
 func TestAFolderWithOldFilesStaysRefusedAfterStartingOver(t *testing.T) {
 	t.Chdir(t.TempDir())
 	o := Options{Out: "out", OutDir: "dir"}

@@ -6,6 +6,6 @@
 
 **Fix.** The folder is locked too.
 
-**Cost.** The folder is made at the start, also if no job leaves files. A batch that was killed before its first result can still go on in a folder that another has filled since; the other's check then fails.
+**Cost.** The folder is made at the start, also if no job leaves files. The lock does not cover [a batch that was killed](killed-batch-takes-anothers-folder.md).
 
 **Test.** `TestTwoBatchesCannotWriteToOneFolder`.
