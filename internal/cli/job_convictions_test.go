@@ -57,6 +57,10 @@ var otherInput = []byte("three\n")
 func newBatchMesh(t *testing.T, jobs int) *batchMesh { return newBatchMeshOf(t, jobs, 2) }
 
 func newBatchMeshOf(t *testing.T, jobs, n int) *batchMesh {
+	return newBatchMeshUnder(t, mesh.DefaultParams().Rules, jobs, n)
+}
+
+func newBatchMeshUnder(t *testing.T, rules uint64, jobs, n int) *batchMesh {
 	m, data := &batchMesh{t: t, dir: t.TempDir()}, []byte("one two\n")
 	m.refuses, m.lies, m.disputes = make([]atomic.Bool, n), make([]atomic.Bool, n), make([]atomic.Int32, n)
 	serve := func(handler func() http.Handler, refuses *atomic.Bool) string {
@@ -71,7 +75,7 @@ func newBatchMeshOf(t *testing.T, jobs, n int) *batchMesh {
 		return s.URL
 	}
 	founders, providers := meshtest.New(4), catalogtest.WithJobs(catalogtest.Providers(n))
-	founders.Genesis.Charter.Params.MinRuns = 8
+	founders.Genesis.Charter.Params.Rules, founders.Genesis.Charter.Params.MinRuns = rules, 8
 	founders.Genesis.Schedule.StartMillis = time.Now().Add(-117 * time.Minute).UnixMilli() // so daemons take jobs of epochs 2 and 3
 	auditor, daemons := http.NewServeMux(), make([]http.Handler, n)
 	for i := range founders.Genesis.Charter.Roster {

@@ -50,6 +50,7 @@ type jobFlags struct {
 	time                    time.Duration
 
 	client func() (*client.Client, error)
+	opened *client.Client // nil until client has given one
 }
 
 func (f *jobFlags) add(cmd *cobra.Command) *cobra.Command {
@@ -79,13 +80,17 @@ func jobArgs(cmd *cobra.Command, args []string) error {
 // sources returns the finder of the command's files. All of them share one client.
 func (f *jobFlags) sources(cmd *cobra.Command) jobSources {
 	if f.client == nil {
-		f.client = sync.OnceValues(func() (*client.Client, error) { return f.OpenWarning(cmd) })
+		f.client = sync.OnceValues(func() (*client.Client, error) {
+			c, err := f.OpenWarning(cmd)
+			f.opened = c
+			return c, err
+		})
 	}
 	return jobSources{cmd.Context(), f.client}
 }
 
-// prepare returns all that a job needs but its input.
-func (f *jobFlags) prepare(cmd *cobra.Command, args []string) (c *client.Client, key *client.Key, j client.Job, err error) {
+// prepare returns all that a job needs but its input. noInput says that the job, or one of a batch, will have none.
+func (f *jobFlags) prepare(cmd *cobra.Command, args []string, noInput bool) (c *client.Client, key *client.Key, j client.Job, err error) {
 	if key, err = client.LoadKey(f.keyPath); err != nil {
 		return nil, nil, j, err
 	}
@@ -98,16 +103,25 @@ func (f *jobFlags) prepare(cmd *cobra.Command, args []string) (c *client.Client,
 	if c, err = f.sources(cmd).open(); err != nil {
 		return nil, nil, j, err
 	}
+	sample := j
+	sample.NoInput = noInput
+	hasManifest := !bytes.Equal(sample.Sent(), j.Module)
 	switch dated, err := c.DatesJobs(cmd.Context()); {
-	case err != nil && !bytes.Equal(j.Sent(), j.Module): // A job with no manifest is the same either way, and can try again by itself.
+	case err != nil && hasManifest: // A job with no manifest is the same either way, and can try again by itself.
 		return nil, nil, j, err
 	case err == nil && !dated:
 		j.Dated = false
 		if j.Files != nil {
-			cmd.PrintErrln("warning: until this mesh has rules 8,", jobbatch.UndatedFiles)
+			warnOfUndatedFiles(cmd)
+		} else if hasManifest {
+			cmd.PrintErrln("warning: until this mesh has rules 8, a run with --local gives this job other random bytes, unless its input is a stored item")
 		}
 	}
 	return c, key, j, nil
+}
+
+func warnOfUndatedFiles(cmd *cobra.Command) {
+	cmd.PrintErrln("warning: until this mesh has rules 8,", jobbatch.UndatedFiles)
 }
 
 // describe reads the job that the command line gives, apart from its input. The module is the first argument.

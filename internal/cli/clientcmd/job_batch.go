@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -72,7 +73,7 @@ func (f *jobBatchFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	c, key, j, err := f.prepare(cmd, args)
+	c, key, j, err := f.prepare(cmd, args, slices.ContainsFunc(list, func(e jobbatch.Entry) bool { return e.NoInput }))
 	if err != nil {
 		return err
 	}

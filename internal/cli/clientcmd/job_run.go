@@ -106,11 +106,12 @@ func (f *jobRunFlags) run(cmd *cobra.Command, args []string) error {
 }
 
 func (f *jobRunFlags) runOnMesh(cmd *cobra.Command, args []string, output io.Writer) (*client.JobRun, error) {
-	c, key, j, err := f.prepare(cmd, args)
+	own, _ := ownArgs(cmd, args)
+	c, key, j, err := f.prepare(cmd, args, len(own) == 1)
 	if err != nil {
 		return nil, err
 	}
-	if own, _ := ownArgs(cmd, args); len(own) == 1 {
+	if len(own) == 1 {
 		j.NoInput = true
 	} else if j.Input, err = client.ParseItemID(own[1]); err != nil {
 		file, err := f.sources(cmd).item(own[1])
@@ -144,6 +145,13 @@ func (f *jobRunFlags) runHere(cmd *cobra.Command, args []string, output io.Write
 		return nil, err
 	}
 	j.Input, j.Output = input.Item, output
+	if f.opened != nil { // A job that reads from a mesh runs as it would there. Any other needs no mesh, and has the newest rules.
+		if j.Dated, err = f.opened.DatesJobs(cmd.Context()); err != nil {
+			return nil, err
+		} else if !j.Dated && j.Files != nil {
+			warnOfUndatedFiles(cmd)
+		}
+	}
 	params := localjob.Params(j)
 	order, err := j.Order(params, input.Size)
 	if err != nil {

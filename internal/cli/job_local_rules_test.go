@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditmesh/auditmesh/client"
+	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/job"
+)
+
+func TestALocalJobOnAStoredItemIsTheOneThatTheMeshRuns(t *testing.T) {
+	for _, rules := range []uint64{7, 8} {
+		m := newBatchMeshUnder(t, rules, 0, 2)
+		_, out := try(t, append([]string{"job", "run", m.path("module"), content.ID(otherInput).String(), "--time", "5m", "--json", "--local"}, m.flags...)...)
+		// The manifest has the job's seed and its clock, and the record has the manifest's hash.
+		onMesh := client.Job{Module: job.WordCount, TimeLimit: 5 * time.Minute, Dated: rules == 8}
+		if !strings.Contains(out, onMesh.Program().String()) {
+			t.Errorf("under rules %d, --local runs another job:\n%s", rules, out)
+		}
+	}
+}
+
+func TestAJobWithNoInputWarnsThatRules7GiveItOtherRandomBytes(t *testing.T) {
+	for _, rules := range []uint64{7, 8} {
+		m := newBatchMeshUnder(t, rules, 0, 2)
+		m.check(os.WriteFile(m.path("list"), []byte(`{"no_input":true}`), 0o600))
+		_, single := try(t, append([]string{"job", "run", m.path("module"), "--key", m.path("key")}, m.flags...)...)
+		_, batch := m.batch()
+		for _, out := range []string{single, batch} {
+			if strings.Contains(out, "other random bytes") != (rules == 7) {
+				t.Errorf("under rules %d it prints:\n%s", rules, out)
+			}
+		}
+	}
+}
