@@ -31,6 +31,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"hash"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -100,6 +101,7 @@ type Archive struct {
 	// Command is the running command, as the journal has it. Unattended means that it is the service.
 	Command    string
 	Unattended bool
+	input      hash.Hash // of the running command's files; see NewInput
 	// Reason is the user's word on why this process edits the names. Its snapshots keep it.
 	Reason string
 	// signed has all of this process's changes, and own the last of each chain that it depends on; see LostOwn.

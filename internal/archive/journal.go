@@ -2,8 +2,10 @@ package archive
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,11 +31,15 @@ type Entry struct {
 	// Change is zero for an overtaken edit.
 	Change  mesh.CatalogRef `json:"change,omitzero"`
 	Command string          `json:"command"`
+	// Input is the hash of what the command has read from its files, or zero if it takes none.
+	Input mesh.Hash `json:"input,omitzero"`
 	// Unattended means that the service signed it. The service plans afresh, so nobody has to repeat its work.
 	Unattended bool `json:"unattended,omitempty"`
 	// Inherited means that the change is from before the journal. The entry then stands for all earlier changes too.
 	Inherited bool `json:"inherited,omitempty"`
 
+	// Distrusted means that the key which signed it has been undone as stolen.
+	Distrusted bool `json:"distrusted,omitempty"`
 	// Settled means that all has been signed again that the program can sign by itself, and that more is missing.
 	Settled bool `json:"settled,omitempty"`
 	// Repeated means that the command has been run again, or that a person no longer wants it.
@@ -73,12 +79,26 @@ func (a *Archive) removeEntry(e Entry) error {
 // enterSigned is called between the signing of a change and its commit. Until the mesh is founded no change can be lost.
 func (a *Archive) enterSigned(ref mesh.CatalogRef) error {
 	if a.Genesis != nil {
-		if err := a.Enter(Entry{Change: ref, Command: a.Command, Unattended: a.Unattended}); err != nil {
+		if err := a.Enter(Entry{Change: ref, Command: a.Command, Input: a.inputHash(), Unattended: a.Unattended}); err != nil {
 			return err
 		}
 	}
 	a.MayHaveSigned, a.signed = true, append(a.signed, ref)
 	return nil
+}
+
+// NewInput returns where the running command writes what it reads from its files, before it signs.
+// The same arguments with other input make another command, which does not replace a lost one.
+func (a *Archive) NewInput() io.Writer {
+	a.input = sha256.New()
+	return a.input
+}
+
+func (a *Archive) inputHash() mesh.Hash {
+	if a.input == nil {
+		return mesh.Hash{}
+	}
+	return mesh.Hash(a.input.Sum(nil))
 }
 
 // SetAside returns the entries of this folder's changes that its chain lacks now, newest first.
@@ -145,13 +165,14 @@ func (a *Archive) Overtaken() ([]Entry, error) {
 var ErrSetAside = errors.New("another folder signed first, so this command's change is set aside; run the command again")
 
 // NoteDone is called when the running command has done all its work. That replaces the lost changes of this run,
-// and of earlier runs with the same arguments. It fails with ErrSetAside if the chain lacks some of that work.
+// and of earlier runs with the same arguments and input. It fails with ErrSetAside if the chain lacks some of that work.
 func (a *Archive) NoteDone() error {
 	entries, err := a.SetAside() // first, so that no change is marked which is lost after the test
 	if a.LostOwn() {
 		return errors.Join(err, ErrSetAside)
 	}
-	return errors.Join(err, a.markRepeated(entries, func(e Entry) bool { return e.Command == a.Command && !e.Inherited }))
+	input := a.inputHash()
+	return errors.Join(err, a.markRepeated(entries, func(e Entry) bool { return e.Command == a.Command && e.Input == input && !e.Inherited }))
 }
 
 // Repeating notes that the running command is about to repeat what it has itself signed and lost, so no other command need tell of that.

@@ -21,6 +21,6 @@ An entry is done with once `place` has signed its names and copies again, and it
 `submit` and `archive status` fail until then. Other commands fail once, as before, and then warn: a lost `params` should not stop a nightly import. `recover` names the loss and exits with 0, since scripts restore files after it.
 
 **Cost.** One more file and two syncs for each change, beside the three files that the catalog writes. That was counted, and not timed. A script that runs `submit` now fails until a person has acted.
-A command counts as repeated by its arguments, so `add x.json` with other contents in that file also clears the entry.
+A command counts as repeated by its arguments, and by [a hash of the records or inventory that it read](../bugs/archive/same-words-hid-a-lost-change.md).
 
 `withdrawing.json` stays, since it also covers a takedown that was interrupted before it was signed.

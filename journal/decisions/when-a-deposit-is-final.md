@@ -20,6 +20,7 @@ One that has begun to count before the others took the change could still move, 
 
 - Each `place` makes one more search for the latest verdict, and one more request to each auditor.
 - With one auditor down, in a split, or on an earlier release, it waits for the next verdict: up to an hour with hourly epochs. On a roster of 300 that will be the usual case. It holds no lock meanwhile. `--no-wait` gives the earlier behaviour, with a warning.
+- It also waits if the chain [ends with another working key's edits of items](../bugs/archive/revocation-voided-anothers-deposit.md).
 - If verdicts have stopped, it now exits with 1 after two epochs, where a quorum's word used to do.
 
 **Left.** Other commands still end at a quorum. Their folder keeps [failing `submit`](journal-of-signed-changes.md) if such a change is lost, and no bytes depend on it.

@@ -105,6 +105,10 @@ func probeRival(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher,
 		if slices.ContainsFunc(now.Holders, func(h catalog.Holder) bool { return !slices.Contains(had.Holders, h) }) {
 			r.LeaveToPerson(id)
 		}
+		length := min(now.Size, probeLength)
+		if r.IsDistrusted(id) {
+			length = now.Size
+		}
 		for _, h := range had.Holders {
 			if _, holds := now.Holder(h.Provider); holds || r.IsForeign(id, h.Provider) {
 				continue
@@ -116,7 +120,7 @@ func probeRival(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher,
 				unheld = append(unheld, id)
 			}
 			probes.Go(func() error {
-				if _, err := reader.Verify(ctx, &providers[h.Provider], id, now.Size, 0, min(now.Size, probeLength)); err == nil {
+				if _, err := reader.Verify(ctx, &providers[h.Provider], id, now.Size, 0, length); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
 					served[id] = append(served[id], h)

@@ -15,6 +15,7 @@ import (
 
 // A change that a quorum holds can still lose, since f+1 seals adopt a rival: one honest auditor's, and the liars'.
 // It is final once a verdict has adopted it, or once every auditor holds it and none is moving to a rival.
+// The second does not hold for another working key's change, which auditors set aside if that key is revoked.
 
 const (
 	// verdictsAwaited is how many verdicts may go by without a change, before the wait for it fails.
@@ -47,7 +48,11 @@ func AwaitFinal(ctx context.Context, a *archive.Archive, delivered *deliver.Deli
 				return err
 			}
 		}
-		if len(delivered.Failed) == 0 && deliver.KeptByAll(ctx, a, target, latest.Next.Catalog.Seq) {
+		revocable, err := restsOnAnotherKey(a, target, latest.After.Catalog.Seq)
+		if err != nil {
+			return err
+		}
+		if !revocable && len(delivered.Failed) == 0 && deliver.KeptByAll(ctx, a, target, latest.Next.Catalog.Seq) {
 			return nil
 		}
 		if verdicts == 0 && !mayWait() || verdicts == verdictsAwaited {
@@ -57,6 +62,22 @@ func AwaitFinal(ctx context.Context, a *archive.Archive, delivered *deliver.Deli
 			return errors.Join(ctx.Err(), fmt.Errorf("no verdict has come to adopt change %d, so %w", target.Seq, ErrNotFinal))
 		}
 	}
+}
+
+// restsOnAnotherKey reports whether revoking a key other than the folder's could void an edit of items, among the changes
+// after the adopted one and up to target. A revocation spares all that comes before a change of the folder's key or the root's.
+func restsOnAnotherKey(a *archive.Archive, target mesh.CatalogRef, adopted uint64) (bool, error) {
+	hasKey, root := a.LoadKey() == nil, a.Version.Charter().Root()
+	for seq := target.Seq; seq > adopted; seq-- {
+		h, err := a.Store.Header(seq)
+		if err != nil || h.Signer == root || hasKey && h.Signer == a.Secret.Public().Sign {
+			return false, err
+		}
+		if h.ItemBytes > 0 {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func awaitVerdict(ctx context.Context, a *archive.Archive, pool *remote.Pool, after *verdict.Header) (*verdict.Header, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
@@ -68,6 +69,9 @@ func (l Losses) Err() error {
 	if named := slices.DeleteFunc(slices.Clone(l.repeat), func(command string) bool { return command == "" }); len(named) > 0 {
 		text += fmt.Sprintf("; these did not stand, so run each again: %q", strings.Join(named, "; "))
 	}
+	if slices.ContainsFunc(l.entries, func(e archive.Entry) bool { return e.Input != mesh.Hash{} }) {
+		text += "; a run counts only if its files have the contents that they had then"
+	}
 	if slices.Contains(l.repeat, "") {
 		text += "; any other command whose change was unsent must be repeated"
 	}
@@ -123,11 +127,12 @@ func forgetSetAside(a *archive.Archive) error {
 }
 
 // Distrust keeps what stolen keys have signed in this folder from being signed again. A person is told of it, and may repeat it.
+// Only the copies of an item that has no other holder are still listed again, since its file may be gone.
 func Distrust(a *archive.Archive, stolen []keys.SignKey) error {
 	entries, err := a.SetAside()
 	entries = slices.DeleteFunc(entries, func(e archive.Entry) bool {
 		h, unread := a.Store.DisplacedHeader(e.Change)
 		return unread == nil && !slices.Contains(stolen, h.Signer)
 	})
-	return errors.Join(err, Losses{entries: entries}.amend(a, func(e *archive.Entry) { e.Settled = true }))
+	return errors.Join(err, Losses{entries: entries}.amend(a, func(e *archive.Entry) { e.Distrusted = true }))
 }

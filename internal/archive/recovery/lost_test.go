@@ -62,6 +62,22 @@ func TestACommandThatRepeatsItsOwnWorkHidesNoOtherCommandsLoss(t *testing.T) {
 	wantLost(t, racing, "")
 }
 
+func TestTheSameCommandWithOtherInputHidesNoLoss(t *testing.T) {
+	t.Parallel()
+	f, other := foundedTwice(t)
+	run := func(input string, n uint64) {
+		a := runningIn(f.Dir, "update new.json")
+		must(a.NewInput().Write([]byte(input)))
+		check(t, errors.Join(archivetest.Touch(a, n), a.NoteDone()))
+	}
+	run("one", 6)
+	loseTo(t, other, f.Archive)
+	run("two", 7)
+	wantLost(t, f.Archive, "update new.json")
+	run("one", 6)
+	wantLost(t, f.Archive, "")
+}
+
 func TestTheServicesLostChangesCallNobody(t *testing.T) {
 	t.Parallel()
 	f, other := foundedTwice(t)

@@ -46,6 +46,9 @@ func (r Rival) IsForeign(id mesh.ItemID, provider mesh.ProviderID) bool {
 	return r.foreign[copyAt{id, provider}]
 }
 
+// IsDistrusted reports whether one of the rival's items was listed with a key that has been undone as stolen.
+func (r Rival) IsDistrusted(id mesh.ItemID) bool { return r.listedBy[id].Distrusted }
+
 // LeaveToPerson notes that something which the rival did to one of its items is not signed again.
 func (r Rival) LeaveToPerson(id mesh.ItemID) { r.listedBy[id].byHand = true }
 
@@ -80,7 +83,7 @@ func readRival(a *archive.Archive, newest archive.Entry, unread map[mesh.Catalog
 	var own *ownChange // of the change that is being read, or nil if that is another folder's
 	begin := func(ref mesh.CatalogRef) {
 		if e, ours := unread[ref]; ours {
-			own = &ownChange{Entry: e}
+			own = &ownChange{Entry: e, byHand: e.Distrusted}
 			r.entries = append(r.entries, own)
 			delete(unread, ref)
 		} else if own != nil && !own.Inherited {
@@ -113,6 +116,11 @@ func readRival(a *archive.Archive, newest archive.Entry, unread map[mesh.Catalog
 
 // noteItem takes an item as one change lists it. The changes come newest first, and own is nil for another folder's.
 func (r *Rival) noteItem(a *archive.Archive, it catalog.Item, own *ownChange) {
+	if own != nil && own.Distrusted {
+		if now, _ := a.Listed(it.ID); len(now.Holders) > 0 { // the item is safe without copies that may be a thief's
+			own = nil
+		}
+	}
 	if _, later := r.Items[it.ID]; !later {
 		if own == nil {
 			return

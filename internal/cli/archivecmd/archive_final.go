@@ -33,7 +33,7 @@ func confirmDeposit(cmd *cobra.Command, a *archive.Archive, delivered *deliver.D
 	noWait, _ := cmd.Flags().GetBool(noWaitFlag)
 	err := recovery.AwaitFinal(cmd.Context(), a, delivered, func() bool {
 		if !noWait {
-			cmd.PrintErrln("Not every auditor has confirmed the change, so this waits for the next verdict. It is safe to interrupt, and to run the command again later.")
+			cmd.PrintErrln("Not every auditor has confirmed the change, or another key has signed it, so this waits for the next verdict. It is safe to interrupt, and to run the command again later.")
 		}
 		return !noWait
 	})

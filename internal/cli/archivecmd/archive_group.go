@@ -77,7 +77,9 @@ func (f *archiveFlags) listGroups(cmd *cobra.Command, _ []string) error {
 	})
 }
 
-func loadMembers(paths []string) (members []group.Member, err error) {
+// loadMembers reads members' files, and notes them as the command's input.
+func loadMembers(a *archive.Archive, paths []string) (members []group.Member, err error) {
+	input := a.NewInput()
 	for _, path := range paths {
 		data, err := userfile.ReadText(path, group.MaxRecordBytes)
 		if err != nil {
@@ -87,6 +89,7 @@ func loadMembers(paths []string) (members []group.Member, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+		_, _ = input.Write(data) // a hash takes every write
 		members = append(members, m)
 	}
 	return members, nil
@@ -124,7 +127,7 @@ group gets the keys that it had, so that its folders can be read again. That nee
 		Example: "  auditmesh archive group create trial ada.json bo.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: f.editingGroup(func(cmd *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			members, err := loadMembers(args[1:])
+			members, err := loadMembers(a, args[1:])
 			if err != nil {
 				return outcome{}, err
 			}
@@ -188,7 +191,7 @@ func (f *archiveFlags) addMembersCommand() *cobra.Command {
 		Example: "  auditmesh archive group add trial cy.json",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: f.editingGroup(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			members, err := loadMembers(args[1:])
+			members, err := loadMembers(a, args[1:])
 			if err != nil {
 				return outcome{}, err
 			}

@@ -50,7 +50,7 @@ name. Nothing is imported if any line is wrong. FILE may be - for standard input
 			}
 			var got *archive.Listed
 			err := place.FollowInventory(a, func() (err error) {
-				got, err = a.ImportInventory(cmd.Context(), in, how)
+				got, err = a.ImportInventory(cmd.Context(), io.TeeReader(in, a.NewInput()), how)
 				return err
 			})
 			if err != nil && !errors.Is(err, archive.ErrNoChange) {

@@ -79,7 +79,7 @@ func (f *archiveFlags) addKeyCommand() *cobra.Command {
 		Example: "  auditmesh keys archive --name lab --out lab     # on the depositor's machine\n  auditmesh archive keys add --duty depositor lab.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: f.changing(func(_ *cobra.Command, a *archive.Archive, args []string) (outcome, error) {
-			records, err := archive.LoadRecords(args...)
+			records, err := loadInputRecords(a, args)
 			if err != nil {
 				return outcome{}, err
 			}

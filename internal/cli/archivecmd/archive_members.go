@@ -1,6 +1,7 @@
 package archivecmd
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -41,12 +42,21 @@ state stays as it is. Every field that changes is printed.`,
 
 func (f *archiveFlags) withRecords(change func(*archive.Archive, ...archive.Record) error) func(*cobra.Command, []string) error {
 	return f.changing(func(cmd *cobra.Command, a *archive.Archive, paths []string) (outcome, error) {
-		records, err := archive.LoadRecords(paths...)
+		records, err := loadInputRecords(a, paths)
 		if err != nil {
 			return outcome{}, err
 		}
 		return changeMembers(cmd, a, records, func() error { return change(a, records...) })
 	})
+}
+
+// loadInputRecords reads records' files, and notes them as the command's input.
+func loadInputRecords(a *archive.Archive, paths []string) ([]archive.Record, error) {
+	records, err := archive.LoadRecords(paths...)
+	if err != nil {
+		return nil, err
+	}
+	return records, json.NewEncoder(a.NewInput()).Encode(records)
 }
 
 // changeMembers runs change, and reports what it did to the members that the records name.
