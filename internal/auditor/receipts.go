@@ -5,12 +5,15 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 )
@@ -18,7 +21,7 @@ import (
 // maxUnwrittenReceipts bounds the receipts that wait for the disk.
 const maxUnwrittenReceipts = 256
 
-// A receiptFolder has the receipts for this auditor's batches. The protocol never reads them, so it does not wait for the disk.
+// A receiptFolder has the receipts for this auditor's batches. Agreement never reads them, so it does not wait for the disk.
 type receiptFolder struct {
 	dir       string
 	log       *slog.Logger
@@ -89,6 +92,22 @@ func (n *node) keep(receipt *exchange.Receipt) {
 		n.observe(Event{Step: ReceiptObtained, Epoch: b.Epoch, Slot: b.Slot, Hash: b.ID(n.mesh), Receipt: receipt.Encode()})
 	}
 	n.receipts.add(receipt)
+}
+
+// recallReceipts tells the runner again of the receipts for the slots of some batches, so that it goes on skipping the copies that those name.
+func (n *node) recallReceipts(batches []*batch.Batch) {
+	paths := map[string]bool{}
+	for _, b := range batches {
+		for range b.Statements() {
+			paths[n.receipts.path(b.Epoch, b.Slot)] = true
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(paths)) {
+		data, _ := os.ReadFile(path) // without a receipt, the copies are only asked for again
+		if receipt, err := exchange.DecodeReceipt(data); err == nil {
+			n.runner.Acknowledged(receipt.Batch.Header)
+		}
+	}
 }
 
 // keepReceipts keeps receipts for as long as the verdicts that they can be held against.

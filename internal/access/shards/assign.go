@@ -64,10 +64,11 @@ func (p *plan) lacks(b *block, h *holder) bool { return b.open(h) && !b.expects(
 
 // start begins a transfer, and reports whether the width has room for it.
 func (p *plan) start(h *holder, blocks []*block, now time.Time) bool {
-	if !p.width.take(&p.forRequests, 1) {
+	admitted, probe := p.width.admit(&p.forRequests, p.stripe)
+	if !admitted {
 		return false
 	}
-	t := &transfer{holder: h, blocks: slices.Clone(blocks), doubtful: !h.sound(), counted: true, quickBefore: p.width.quickCells(), began: now, heard: now}
+	t := &transfer{holder: h, blocks: slices.Clone(blocks), doubtful: !h.sound(), counted: true, probe: probe, quickBefore: p.width.quickCells(), began: now, heard: now}
 	for _, b := range blocks {
 		b.coming = append(b.coming, t)
 	}

@@ -104,7 +104,7 @@ func TestStalledReadsHoldOnlyTheCellsThatTheyWant(t *testing.T) {
 		for _, p := range payloads {
 			p.close()
 		}
-		if r.room.spare.used != 0 || r.width.used != 0 || r.width.sending != 0 || len(r.width.waiting)+len(r.room.spare.waiting) > 0 {
+		if r.room.spare.used != 0 || r.width.used != 0 || r.width.sending != 0 || r.width.probes+len(r.width.byStripe) != 0 || len(r.width.waiting)+len(r.room.spare.waiting) > 0 {
 			t.Error("the reads did not give back all that they took")
 		}
 	})
@@ -148,6 +148,33 @@ func TestReadsOfADarkStripeHoldUpNoOther(t *testing.T) {
 				t.Errorf("a sound stripe took %v: %v", time.Since(began), err)
 			}
 		}
+		reads.Wait()
+	})
+}
+
+// The reader's line is fast. Many reads wait for the slow holders of one stripe, which looks like a full line.
+func TestReadsOfASlowStripeHoldUpNoOther(t *testing.T) {
+	slowData, data := stripetest.Bytes(1, 3<<20), stripetest.Bytes(2, 50_000)
+	slowCoded, coded := stripetest.Pack(t, small, slowData), stripetest.Pack(t, small, data)
+	bubble.Test(t, func(t *testing.T) {
+		w, slow := newWorld(coded), newWorld(slowCoded)
+		slow.line = 4 * mbit // which stands for its holders' uplinks
+		r := NewReader(w)
+		forgetful := r.Through(slow)
+		forgetful.memory = newMemory()
+		ctx, cancel := context.WithCancel(t.Context())
+		var reads sync.WaitGroup
+		for range 60 {
+			reads.Go(func() { _, _, _ = slow.get(ctx, forgetful, slow.item(slowData, slowCoded.Layout(0))) })
+		}
+		for range 5 {
+			time.Sleep(20 * time.Second)
+			began := time.Now()
+			if _, _, err := w.get(t.Context(), r, w.item(data, coded.Layout(0))); err != nil || time.Since(began) > time.Second {
+				t.Errorf("a sound stripe took %v: %v", time.Since(began), err)
+			}
+		}
+		cancel()
 		reads.Wait()
 	})
 }

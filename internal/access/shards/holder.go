@@ -62,7 +62,7 @@ type transfer struct {
 	doubtful bool
 	// sending means that the answer has begun, and answered that some of it has been verified.
 	sending, answered bool
-	counted           bool         // towards the width
+	counted, probe    bool         // towards the width, and beyond it
 	got               atomic.Int64 // of its next cell
 	quickBefore       int          // the width's count of quick cells when it was last heard
 	began             time.Time

@@ -30,6 +30,7 @@ const (
 // A plan decides who fetches what in one range of one stripe. It reads no clock and opens no connection.
 type plan struct {
 	code     stripe.Code
+	stripe   mesh.ItemID // its first shard
 	patience time.Duration
 	spread   bool      // no block waits for its own data shards
 	holders  []*holder // best first
@@ -59,7 +60,7 @@ type order struct {
 }
 
 func newPlan(s Stripe, o order, r *Reader, turn chan struct{}, now time.Time) *plan {
-	p := &plan{code: s.Code, patience: o.patience, spread: o.partOf >= spreadRows*s.Code.RowSize(), planned: o.offset, end: o.end, width: r.width, room: r.room}
+	p := &plan{code: s.Code, stripe: s.Shards[0], patience: o.patience, spread: o.partOf >= spreadRows*s.Code.RowSize(), planned: o.offset, end: o.end, width: r.width, room: r.room}
 	p.forRequests.turn, p.forSpare.turn = turn, turn
 	if p.long = o.end-o.offset > leastRows*s.Code.RowSize(); p.long {
 		p.room.longReads.Add(1)
@@ -150,9 +151,9 @@ func (p *plan) close() {
 // count says whether a transfer takes up a place in the width.
 func (p *plan) count(t *transfer, counts bool) {
 	if counts && !t.counted {
-		p.width.add(1)
+		p.width.addRequests(p.stripe, t.probe, 1)
 	} else if t.counted && !counts {
-		p.width.add(-1)
+		p.width.addRequests(p.stripe, t.probe, -1)
 	}
 	t.counted = counts
 }

@@ -1,6 +1,10 @@
 package shards
 
-import "time"
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
 
 const (
 	// All reads of a Reader together make at most firstWidth requests at once, at first.
@@ -13,20 +17,55 @@ const (
 	quickCell = 2 * time.Second
 	// manySending is how many answers must be slow at once to show a full line before any has timed out.
 	manySending = 8
+	// maxProbes is how many requests may go beyond the width, for stripes that have none within it.
+	maxProbes = 2
 )
 
 // A width bounds the requests that share the reader's line. On a narrow one, too many would all time out.
 // A request whose holder has been silent for slowAnswer uses no line, and does not count.
+//
+// A stripe's slow holders look like a narrow line. So other stripes may probe, and their quick cells widen it again.
 type width struct {
 	queue
 	limit    int       // of most
 	sending  int       // the requests whose answers have begun
 	quick    int       // counts the cells that have come quickly
 	narrowed time.Time // when most was last cut
+	probes   int
+	byStripe map[mesh.ItemID]int // the requests within the width, by their stripe's first shard
 }
 
 func newWidth(limit int) *width {
-	return &width{queue: queue{most: min(firstWidth, limit)}, limit: limit}
+	return &width{queue: queue{most: min(firstWidth, limit)}, limit: limit, byStripe: map[mesh.ItemID]int{}}
+}
+
+// admit reports whether a read of a stripe may make a request, and whether that is a probe.
+func (w *width) admit(t *ticket, stripe mesh.ItemID) (admitted, probe bool) {
+	admitted = w.take(t, 1)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case admitted:
+		w.byStripe[stripe]++
+	case t.waits && w.wasCut() && w.byStripe[stripe] == 0 && w.probes < maxProbes:
+		w.probes, t.refused, admitted, probe = w.probes+1, false, true, true
+	}
+	return admitted, probe
+}
+
+// addRequests changes what an admitted request takes up.
+func (w *width) addRequests(stripe mesh.ItemID, probe bool, requests int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if probe {
+		w.probes += requests
+		return
+	}
+	if w.byStripe[stripe] += requests; w.byStripe[stripe] == 0 {
+		delete(w.byStripe, stripe)
+	}
+	w.used += requests
+	w.callNext()
 }
 
 // isNarrow reports whether the line has proved narrow, and is busy. A holder that is slow is then not to blame, and asking others would only add to the load.

@@ -299,6 +299,7 @@ func (d *Desk) Hear(b *batch.Batch) {
 			if d.signed[origin] = b; t != nil {
 				d.recall(t, b)
 			}
+			d.statementsReceipted(b)
 		}
 	}
 	d.take(t, b)
@@ -389,7 +390,7 @@ func (d *Desk) planOf(t *term, b *batch.Batch) *challenge.Plan {
 // Acknowledged takes the header of an own batch for which there is a receipt.
 func (d *Desk) Acknowledged(h *batch.Header) {
 	d.receipted[h.Origin()] = h.ID(d.mesh)
-	if b := d.signed[h.Origin()]; b != nil && b.ID() == d.receipted[h.Origin()] {
+	if b := d.signed[h.Origin()]; b != nil {
 		d.statementsReceipted(b)
 	}
 }

@@ -58,6 +58,7 @@ type rig struct {
 	inputSize uint64       // that jobOnItem states
 	offset    atomic.Int64 // of every clock
 	cut       atomic.Bool  // too few peers are in reach
+	held      atomic.Bool  // peers wait for the archive's word, and give no receipts
 
 	mu        sync.Mutex
 	runners   []*Runner
@@ -221,7 +222,7 @@ func (r *rig) publish(b *batch.Batch) error {
 			runner.Hear(b)
 		}
 	}
-	if !r.cut.Load() {
+	if !r.cut.Load() && !r.held.Load() {
 		r.runners[b.Author].Acknowledged(b.Header)
 	}
 	return nil

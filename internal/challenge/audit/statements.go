@@ -58,8 +58,11 @@ func neediestFirst(plan *challenge.Plan, parts []batch.StatementPart) []batch.St
 	return parts
 }
 
-// statementsReceipted takes an own batch that has a receipt.
+// statementsReceipted takes an own batch, and passes over it unless it has a receipt.
 func (d *Desk) statementsReceipted(b *batch.Batch) {
+	if b.ID() != d.receipted[b.Origin()] {
+		return
+	}
 	for _, part := range b.Statements() {
 		copies, err := d.statedCopies(b.Epoch, part)
 		if d.note(err); err == nil {

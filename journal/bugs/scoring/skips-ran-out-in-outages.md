@@ -9,3 +9,10 @@
 **Cost.** A statement lasts for three epochs, so a copy that is back is paid for one epoch later. One that comes back during an outage stays unpaid until three epochs after it. Meshes on rules 7 keep the bug until `archive upgrade`.
 
 **Tests.** `TestWhileVerdictsAreLateADaemonIsJudgedOnTheRestAndPaidForNoMore`, `TestAnOutageOfTheAuditorsEndsNoSkip` and `TestAVerdictKeepsTheSkipsThatMoreThanFLateAuditorsWentBy`.
+
+**Two other forms,** found by an independent test of the fix, by a model.
+
+- A statement that was carried just before the outage was in no verdict yet, and ran out. A restart also forgot its receipt. Those of the two epochs after the latest verdict now last while verdicts are late, and an auditor reads their receipts when it starts.
+  `TestAStatementThatNoVerdictHasCountedLastsWhileVerdictsAreLate` shows that. Reading the receipts from disk was tested only on real processes.
+- **Open:** a statement that is first made during the outage gets no receipt, so nobody may rely on it. `TestKnownBugCopiesThatAreFirstNamedInAnOutageAreStillAskedFor` shows it.
+  Skipping without a receipt would pay for copies that nobody asked for, if the verdict then lacks the statement. A verdict could leave out the failures at copies that the one before it skips, but scoring sees only counts for each run.

@@ -13,7 +13,7 @@ import (
 // A copy that is skipped must not be paid for. So an auditor skips one only if it is sure that the verdict will list
 // it: the last verdict has counted the statement, or a quorum has carried it, the auditor's own batch with a receipt
 // among them. More than f of a quorum are honest, and the receipt shows that this auditor is in touch with the mesh.
-// Under rules that keep skips, an auditor whose verdicts are late also goes on skipping what its latest does. Its batches
+// Under rules that keep skips, an auditor whose verdicts are late also goes on skipping what its latest does, and what was stated just after. Its batches
 // say so, and the verdict lists those copies if more than f auditors' batches do.
 // Skipping decides no claim, so rechecks and votes take no notice of it.
 
@@ -136,8 +136,14 @@ func (a *Agenda) Skipped(t batch.Target) bool {
 // Gone reports whether a copy is skipped, or known to be lost.
 func (a *Agenda) Gone(t batch.Target) bool { return a.Lost(t) || a.Skipped(t) }
 
+// lasts reports whether a statement that no verdict has counted yet is still gone by. While verdicts are late,
+// those of the epochs just after the latest do not run out. Later ones do, which bounds what the agenda keeps.
+func (a *Agenda) lasts(stated mesh.Epoch) bool {
+	return verdict.Skips(a.rules, stated, a.running) || verdict.Skips(a.rules, a.LateVerdict(), stated)
+}
+
 func (a *Agenda) skipIfSure(stated mesh.Epoch, p *heardPart) {
-	if !p.sure() || stated > a.running || !verdict.Skips(a.rules, stated, a.running) {
+	if !p.sure() || stated > a.running || !a.lasts(stated) {
 		return
 	}
 	for _, t := range p.copies {
@@ -162,7 +168,7 @@ func (a *Agenda) renewSkips(running mesh.Epoch) {
 	clear(a.skippedAt)
 	clear(a.remaining)
 	maps.DeleteFunc(a.statements, func(epoch mesh.Epoch, _ *heardStatements) bool {
-		return epoch <= a.settled || !verdict.Skips(a.rules, epoch, running)
+		return epoch <= a.settled || !a.lasts(epoch)
 	})
 	asOf := cmp.Or(a.LateVerdict(), running)
 	for _, record := range a.state.Absences {
