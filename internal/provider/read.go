@@ -34,7 +34,7 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) error {
 	if r.Header.Get(batch.SubjectHeader) != "" { // an earlier release on a forgotten machine has made it
 		return fault.Refuse(http.StatusConflict, "this daemon has made no such admission")
 	}
-	if s.withdrawn.Refuses(id, !storage.GivesWay(want)) || s.unlisted.Refuses(id, time.Now) {
+	if s.withdrawn.Refuses(id, !storage.GivesWay(want)) || s.refusesUnlisted(w, r, id) {
 		return errWithdrawn
 	}
 	if s.inspections != nil {

@@ -169,7 +169,6 @@ func NewServer(config Config) *Server {
 	s.metrics.gauge("unserved_copies", "Copies that the daemon should serve and does not.", func() float64 { return float64(s.stated.Load().Total()) })
 	s.route("read", "GET "+content.SlicePrefix+"{id}", s.read)
 	s.route("upload", "PUT /v1/items/{fan}/{id}", s.upload)
-	s.route("lend", "POST /v1/items/{fan}/{id}", s.lendShard)
 	s.routes.HandleFunc("GET "+storeid.Path, s.giveStoreID)
 	s.route("in-place", "POST "+inplace.Path, s.sayInPlace)
 	s.route("job", "POST "+job.Path, s.runJob)

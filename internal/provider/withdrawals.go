@@ -79,22 +79,16 @@ func (s *Server) saveUnlisted() error {
 	return s.writeNote(unlistedNote, s.unlisted.State())
 }
 
-// lendShard lets one of the archive's keys read a shard that was never listed, and that a takedown has closed.
-func (s *Server) lendShard(w http.ResponseWriter, r *http.Request) error {
-	id, err := mesh.ParseItemID(r.PathValue("id"))
-	if err != nil {
-		return fault.WithStatus(http.StatusBadRequest, err)
+// refusesUnlisted reports whether a takedown has closed a shard to a request. One of the archive's keys may still read
+// it with a permit: if its change lost a race, the shard may be all that is left of its other items.
+func (s *Server) refusesUnlisted(w http.ResponseWriter, r *http.Request, id mesh.ItemID) bool {
+	if !s.unlisted.IsClosed(id) {
+		return false
 	}
+	w.Header()["Cache-Control"] = noCaching
 	header := r.Header.Get(upload.Header)
-	if err := s.checkPermit(header, id, 0); err != nil {
-		return err
-	}
-	if p, _ := upload.DecodePermit(header); !s.config.Authority.charter.Load().Next.MaySign(p.Key) { // checkPermit has decoded it
-		return fault.Refuse(http.StatusForbidden, "only the archive may ask for that")
-	}
-	s.unlisted.Lend(id, time.Now())
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	p, err := upload.DecodePermit(header)
+	return err != nil || s.config.Authority == nil || s.checkPermit(header, id, 0) != nil || !s.config.Authority.charter.Load().Next.MaySign(p.Key)
 }
 
 // IsWithdrawn reports whether the daemon refuses downloads of an item or shard, because of a takedown.

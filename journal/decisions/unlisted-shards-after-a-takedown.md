@@ -14,10 +14,10 @@
 
 **Choice.** The last, since no reader needs a shard that was never listed. A verdict that places the shard opens it again.
 
-Its sender may need it: if its change lost a race, the stripe can be all that is left of its items. The first draft would have made those unreadable. So a key of the archive can have a closed shard served for an hour, and `place` asks for that before it reads an earlier upload.
+Its sender may need it: if its change lost a race, the stripe can be all that is left of its items. The first draft would have made those unreadable. So a daemon serves a closed shard to a read that a key of the archive has signed, and `place` signs its reads of an earlier upload. At first one signed request opened the shard for an hour, [to everybody](../bugs/providers/lent-shard-served-strangers.md).
 
 A command that has not heard of the takedown may still upload the bytes afterwards. So for a day, later shards are closed too once they have gone unlisted for 3 hours. Closing them at the first verdict would break the read-back of every running `place`.
 
-**Cost.** For each shard that it takes, a daemon reads 16 KiB and syncs one small note. It asks for one proof at each verdict until the shard is placed. A killed `place` that resumes after a takedown uploads its shards again. One request is new, and earlier daemons need none.
+**Cost.** For each shard that it takes, a daemon reads 16 KiB and syncs one small note. It asks for one proof at each verdict until the shard is placed. A killed `place` that resumes after a takedown uploads its shards again. Earlier daemons ignore the signature.
 
 **Left.** Shards that a daemon took before this release, and the up to 3 hours for which a late upload is served.

@@ -103,6 +103,13 @@ func (f *Fetcher) Within(timeout time.Duration) *Fetcher {
 	return &other
 }
 
+// WithHeader returns a Fetcher whose reads carry one more header.
+func (f *Fetcher) WithHeader(name, value string) *Fetcher {
+	other := *f
+	other.header += name + ": " + value + "\r\n"
+	return &other
+}
+
 // Fresh returns a Fetcher whose reads come from the provider's store, and not from a
 // cache in front of it. Each request has an address that no cache has seen, and an
 // answer that admits to an age is refused. Providers can tell such reads from others.

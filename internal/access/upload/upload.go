@@ -121,19 +121,6 @@ func (u Uploader) Upload(ctx context.Context, url string, provider keys.SignKey,
 	return Put(ctx, u.HTTP, url, u.Headers(provider, id, size), id, size, data)
 }
 
-// AskBack asks a provider to serve, for the next hour, a shard that was uploaded and never listed. After a takedown it otherwise refuses such shards.
-// It returns no error, since the read that follows shows whether the shard is served.
-func (u Uploader) AskBack(ctx context.Context, url string, provider keys.SignKey, id mesh.ItemID) {
-	ask, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(url, "/")+"/"+content.ItemPath(id), http.NoBody)
-	if err != nil {
-		return
-	}
-	ask.Header.Set(Header, u.Permit(provider, id, 0).Encode())
-	if resp, err := u.HTTP.Do(ask); err == nil {
-		resp.Body.Close()
-	}
-}
-
 // Headers returns what lets anyone upload one item to one provider, for an hour.
 func (u Uploader) Headers(provider keys.SignKey, id mesh.ItemID, size uint64) http.Header {
 	h := http.Header{}

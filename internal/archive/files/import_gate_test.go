@@ -1,8 +1,10 @@
 package files_test
 
 import (
+	"cmp"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
@@ -19,6 +21,10 @@ func TestNothingSignsAnInterruptedImportOfAFolderThatIsNowPrivate(t *testing.T) 
 			how := w.how()
 			how.As = "/deposits/ward"
 			must(files.Import(t.Context(), w.Archive, w.dir, how))
+		},
+		"one after a move": func(w *ward) {
+			must(0, os.Rename(w.dir, w.dir+"-moved"))
+			must(files.Import(t.Context(), w.Archive, w.dir+"-moved", w.how()))
 		},
 		"one that fails, and then place": func(w *ward) { must(0, guard.Note(w.Dir, "trial", w.dir)); w.place() },
 		"one that fails, and then the same import": func(w *ward) {
@@ -37,6 +43,25 @@ func TestNothingSignsAnInterruptedImportOfAFolderThatIsNowPrivate(t *testing.T) 
 			next(w)
 			w.wantNothingInTheClear()
 		})
+	}
+}
+
+func TestAFolderWhosePlainFilesWaitForTheirUploadDoesNotBecomePrivate(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{"", "/slip"} {
+		w := newWard(t)
+		must(files.Import(t.Context(), w.Archive, w.dir, files.Importing{As: first}))
+		how := w.how()
+		how.As = "/study"
+		for _, how.DryRun = range []bool{true, false} {
+			if _, err := files.Import(t.Context(), w.Archive, w.dir, how); err == nil || !strings.Contains(err.Error(), "would upload") {
+				t.Errorf("after an import as %q, dry: %v: got %v", first, how.DryRun, err)
+			}
+		}
+		must(names.DropFolders(t.Context(), w.Archive, cmp.Or(first, w.dir)))
+		must(files.Import(t.Context(), w.Archive, w.dir, how))
+		w.place()
+		w.wantNothingInTheClear()
 	}
 }
 

@@ -2,11 +2,16 @@ package files
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/auditmesh/auditmesh/internal/archive/guard"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 )
 
 func realPath(path string) string {
@@ -46,7 +51,17 @@ func (g *importGuard) keepsOut(name, resolved string, isFolder bool) string {
 	if group, found := g.inUse[name]; found {
 		return fmt.Sprintf("it is a private folder; import it with --private %s", group)
 	}
-	return whyPrivate(cmp.Or(group, g.marked.GroupOfName(name)))
+	if group != "" {
+		return g.whyMarked(resolved, group)
+	}
+	return whyPrivate(g.marked.GroupOfName(name))
+}
+
+func (g *importGuard) whyMarked(resolved, group string) string {
+	if other := g.marked.MountedIn(resolved); other != "" {
+		return fmt.Sprintf("a mount makes it the same folder as %q, which is private for group %s; unmount that, or import this folder alone with --public if anyone may read it", other, group)
+	}
+	return whyPrivate(group)
 }
 
 func whyPrivate(group string) string {
@@ -70,7 +85,35 @@ func (g *importGuard) checkRoot(v names.View, name, root string) error {
 		}
 	}
 	if folder, group := g.marked.Around(root); group != "" {
-		return fmt.Errorf("nothing is imported from %q: %s", folder, whyPrivate(group))
+		return fmt.Errorf("nothing is imported from %q: %s", folder, g.whyMarked(folder, group))
 	}
 	return nil
+}
+
+// checkNothingPlainWaits fails if an import in the clear has listed a file of a folder that is to become private, and the
+// file is not stored yet. It reads all names, so it is for a folder's first import. Those under its own name stop that anyway.
+func (im *importer) checkNothingPlainWaits(ctx context.Context, v names.View, root string) error {
+	resolved, version := guard.Resolve(root), im.archive.Version
+	isIn := func(path, folder string) bool { return strings.HasPrefix(path, strings.TrimSuffix(folder, "/")+"/") }
+	err := v.Under("/", func(f names.File) error {
+		if !f.IsRegular() || f.Private || f.Dropped || f.Size == 0 || isIn(f.Path, im.name) {
+			return ctx.Err()
+		}
+		path := f.LocalPath(im.archive)
+		if !isIn(path, root) && !isIn(path, resolved) && (f.Through == 0 || !isIn(guard.Resolve(path), resolved)) {
+			return ctx.Err()
+		}
+		item, listed, err := version.Item(f.ID)
+		if err != nil || !listed || len(item.Holders) > 0 {
+			return err
+		}
+		if layouts, err := stripe.Layouts(version, f.ID, f.Size); err != nil || len(layouts) > 0 {
+			return err
+		}
+		return fmt.Errorf("nothing is imported, since the archive has %q in the clear, and the next 'place' would upload it for anyone to read; first drop that import with 'auditmesh archive drop'", f.Path)
+	})
+	if errors.Is(err, nametree.ErrDamaged) { // place cannot find the files of those names either
+		return nil
+	}
+	return err
 }

@@ -36,6 +36,11 @@ func (im *importer) runPrivate(ctx context.Context, outer *names.Edit, root stri
 	if err := im.noteUnsigned(ctx, outer, root); err != nil {
 		return err
 	}
+	if _, marked := outer.PrivateMarks()[im.name]; !marked {
+		if err := im.checkNothingPlainWaits(ctx, outer.View(), root); err != nil {
+			return err
+		}
+	}
 	opener := names.NewOpener(ctx, a, func() ([]group.Keys, error) { return []group.Keys{keys}, nil })
 	return outer.EditPrivate(opener, im.name, keys, guard.Marks(root), how.Anew, func(p *names.PrivateEdit) error {
 		im.private, im.keys = p, keys

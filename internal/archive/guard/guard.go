@@ -156,6 +156,21 @@ func (g *Guard) GroupAt(resolved string, isFolder bool) (group string) {
 	return group
 }
 
+// MountedIn returns the other path of a folder that is private only since a bind mount shows it in a private folder, or nothing.
+func (g *Guard) MountedIn(resolved string) string {
+	if g.IsEmpty() || g.groupOf(ownMarks(resolved)) != "" {
+		return ""
+	}
+	for _, other := range g.mounts.joined[resolved] {
+		for above := range upwards(other) {
+			if g.groupOf(ownMarks(above)) != "" {
+				return other
+			}
+		}
+	}
+	return ""
+}
+
 // Around returns the private folder that a path on disk is or lies in, with its group. Both are empty if there is none.
 func (g *Guard) Around(path string) (folder, group string) {
 	if g.IsEmpty() {

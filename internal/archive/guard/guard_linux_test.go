@@ -7,6 +7,7 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
@@ -48,6 +49,9 @@ func TestAPartOfAPrivateFolderIsKnownAtEveryMount(t *testing.T) {
 			t.Errorf("%s has the group %q, want %q", name, got, want)
 		}
 	}
+	if other, own := g.MountedIn(at("disk/more")), g.MountedIn(at("ward")); other != at("ward/more") || own != "" {
+		t.Errorf("the mounts to name are %q and %q", other, own)
+	}
 	if g.GroupAt(at("work/list.csv"), false) == "" {
 		t.Error("a walk takes a file that is mounted by itself")
 	}
@@ -65,4 +69,17 @@ func TestAContainerKnowsAPartOfAPrivateFolderThatItCannotSee(t *testing.T) {
 	if input, other := g.GroupAt(at("input"), true), g.GroupAt(at("other"), true); input != "trial" || other != "" {
 		t.Errorf("the volumes have the groups %q and %q", input, other)
 	}
+}
+
+// A mount does not say whether it brings public data in, or is where the private data lies.
+//
+// Known issue (delay): A public folder that is bind-mounted inside a private one counts as private at its own path too. An import in the clear leaves it out, and names the mount.
+// To avoid it: Import that folder alone with `--public`, or unmount it.
+func TestKnownBugAPublicFolderMountedInAPrivateOneIsLeftOut(t *testing.T) {
+	at := withMounts(t, []string{"ward/ref", "data/ref"}, [2]string{"", "/"})
+	marks := Marks(at("ward"))
+	setMounts(t, at, [2]string{"", "/"}, [2]string{"ward/ref", "/data/ref"})
+	g := new(Guard)
+	g.Add("trial", marks...)
+	knownbug.Expect(t, g.GroupAt(at("data/ref"), true) != "", "it counts as private")
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	slashed "path"
 	"slices"
 	"strings"
@@ -59,7 +61,7 @@ func (s *state) withoutUnfitDrafts(ctx context.Context, own *ownEdit) (*state, e
 		if err == nil && why == "" && !own.is(h) {
 			var folder string
 			if folder, err = s.privateFolderIn(ctx, h, g); folder != "" {
-				why = fmt.Sprintf("it was never signed, and has read the private folder %q in the clear", folder)
+				why = fmt.Sprintf("it was never signed, and has read %q in the clear, which is private, or is gone and may be private elsewhere", folder)
 			}
 		}
 		if err != nil {
@@ -90,6 +92,7 @@ func tellOvertaken(a *archive.Archive, h *head, own *ownEdit) error {
 }
 
 // privateFolderIn returns a private folder of which a draft that no change has had would publish a file, or nothing.
+// For an interrupted import a folder that is gone counts too, since it may have been moved and then made private.
 func (s *state) privateFolderIn(ctx context.Context, h *head, g *guard.Guard) (private string, err error) {
 	command := strings.TrimSuffix(strings.TrimSuffix(h.newest().Command, overtakenMark), " --manifest")
 	if g.IsEmpty() || h.draft.seenIn.Seq != 0 || strings.HasSuffix(command, Public) {
@@ -100,6 +103,9 @@ func (s *state) privateFolderIn(ctx context.Context, h *head, g *guard.Guard) (p
 		if folder := slashed.Dir(f.LocalPath(s.archive)); folder != last {
 			last = folder
 			private, _ = g.Around(folder)
+			if _, err := os.Stat(folder); private == "" && h.draft.kind == kindInterrupted && errors.Is(err, fs.ErrNotExist) {
+				private = folder
+			}
 		}
 		if private != "" {
 			return errPrivateFound

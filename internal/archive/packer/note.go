@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
@@ -34,10 +33,6 @@ type note struct {
 	Saved   time.Time `json:"saved"`
 	// SeenIn is a change that listed the stripe, or zero. Another folder's change may yet take its place.
 	SeenIn mesh.CatalogRef `json:"seen_in,omitzero"`
-
-	// asking guards askedBack, which is when its holders were last asked to serve it.
-	asking    sync.Mutex
-	askedBack time.Time
 }
 
 func noteName(id stripe.ID) string { return filepath.Join(notesDir, id.String()+".json") }

@@ -93,8 +93,7 @@ func (w *writer) sources(it Item) (all []source) {
 	}
 	for _, way := range w.unlisted.ways(it.ID, it.Size) {
 		all = append(all, source{"an earlier upload", opening(func(ctx context.Context, to io.Writer, offset, length uint64) error {
-			w.askBack(ctx, way)
-			_, err := reader.Shards.Item(ctx, itemIn(reader.Version, it, way), offset, length, to)
+			_, err := reader.UnlistedShards(w.sender.Secret()).Item(ctx, itemIn(reader.Version, it, way), offset, length, to)
 			return err
 		}), true})
 	}

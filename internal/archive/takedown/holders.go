@@ -24,7 +24,7 @@ import (
 // askedAtOnce is how many providers are asked at a time. Each gets one request at a time.
 const askedAtOnce = 128
 
-// AskHolders fills in Stock and Deaf. It asks every provider on which the chain has ever placed one of the items, or a shard with their bytes.
+// AskHolders fills in Stock, Deaf and Unasked. It asks every provider on which the chain has ever placed one of the items, or a shard with their bytes.
 //
 // A daemon that follows the mesh's verdicts refuses those by itself, and so will one that is down. A stock
 // server that does not answer counts as serving until it is retired.
@@ -41,21 +41,30 @@ func (p *Plan) AskHolders(ctx context.Context, a *archive.Archive, fetcher *fetc
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(askedAtOnce)
-	p.Stock, p.Deaf = nil, nil
+	p.Stock, p.Deaf, p.Unasked = nil, nil, nil
 	for id, items := range held {
 		h := holder{a.Version.Providers()[id], client}
 		asking.Go(func() error {
-			served, list := h.stillServed(ctx, a.Genesis, items), &p.Stock
-			if h.Kind == catalog.Daemon {
+			var served []Copy
+			list, deaf, answered := &p.Stock, false, true
+			if h.Kind == catalog.Daemon && a.Genesis != nil {
 				list = &p.Deaf
+				deaf, answered = h.isDeaf(ctx, a.Genesis)
+			}
+			if h.Kind != catalog.Daemon || deaf {
+				served = h.stillServed(ctx, items)
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			*list = append(*list, served...)
+			if !answered && !h.Retired {
+				p.Unasked = append(p.Unasked, h.Name)
+			}
 			return nil
 		})
 	}
 	_ = asking.Wait() // they give no errors
+	slices.Sort(p.Unasked)
 	for _, list := range [][]Copy{p.Stock, p.Deaf} {
 		slices.SortFunc(list, func(x, y Copy) int {
 			return cmp.Or(cmp.Compare(x.Provider, y.Provider), catalog.CompareIDs(x.Item, y.Item))
@@ -107,10 +116,7 @@ type holder struct {
 }
 
 // stillServed returns those of some items that the holder may go on serving after a takedown.
-func (h holder) stillServed(ctx context.Context, g *mesh.Genesis, items map[mesh.ItemID]bool) (served []Copy) {
-	if h.Kind == catalog.Daemon && (g == nil || !h.isDeaf(ctx, g)) {
-		return nil
-	}
+func (h holder) stillServed(ctx context.Context, items map[mesh.ItemID]bool) (served []Copy) {
 	answers := true
 	for id := range items {
 		status := 0
@@ -134,14 +140,14 @@ func (h holder) stillServed(ctx context.Context, g *mesh.Genesis, items map[mesh
 }
 
 // isDeaf reports whether a daemon answers, and does not show that it follows a mesh. One that does signs a statement for it.
-func (h holder) isDeaf(ctx context.Context, g *mesh.Genesis) bool {
+func (h holder) isDeaf(ctx context.Context, g *mesh.Genesis) (deaf, answered bool) {
 	q := statement.Ask(0)
 	status, answer := h.get(ctx, statement.Path+"?"+q.Query())
 	if status != http.StatusOK {
-		return status == http.StatusNotFound
+		return status == http.StatusNotFound, status == http.StatusNotFound
 	}
 	_, err := statement.Open(answer, h.ID, h.Key, g.ID(), q)
-	return err != nil
+	return err != nil, true
 }
 
 // get returns the status of an answer, or 0 if there is none, and the start of its body.

@@ -20,6 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -77,4 +78,25 @@ func TestADaemonThatFollowsNoVerdictsIsNamed(t *testing.T) {
 	if got := askHolders(f, id).Deaf; !slices.Equal(got, []takedown.Copy{{Item: id, Provider: "p1"}, {Item: id, Provider: "p2"}}) {
 		t.Errorf("the plan has %v", got)
 	}
+}
+
+// Nothing records which daemons follow verdicts, and in a large mesh some holder is nearly always down.
+//
+// Known issue (harm): `archive withdraw` exits with 0 if a daemon that runs without `--genesis` is down at that moment. It names the daemon as not asked, and the daemon serves the file when it is back.
+// To avoid it: Run `withdraw` again once the daemons that it names are back.
+func TestKnownBugAStoppedDaemonThatFollowsNoVerdictsDoesNotCountAsServing(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFixture(t, 1)
+	id := f.ImportFiles(1)[0]
+	must(place.Place(t.Context(), f.Archive, 1, f.How))
+	archivetest.FoundMesh(t, f.Archive)
+	f.Hosts[0].Before.Store(new(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusBadGateway)
+		return true
+	}))
+	plan := askHolders(f, id)
+	if len(plan.Deaf) == 0 && !slices.Equal(plan.Unasked, []string{"p0"}) {
+		t.Fatalf("the plan names %q", plan.Unasked)
+	}
+	knownbug.Expect(t, len(plan.Deaf) == 0, "the daemon does not count as serving")
 }

@@ -30,6 +30,8 @@ type Plan struct {
 	// Both go on until somebody deletes the files. AskHolders finds them.
 	Stock []Copy `json:"stock_copies,omitempty"`
 	Deaf  []Copy `json:"copies_at_daemons_without_verdicts,omitempty"`
+	// Unasked are the daemons that have had the bytes, are not retired, and did not say whether they follow verdicts.
+	Unasked []string `json:"unasked_daemons,omitempty"`
 	// Tombstones are recorded as the Items are, so that no private import brings their bytes back.
 	Tombstones []mesh.ItemID `json:"tombstones,omitempty"`
 	// Unsearched are the private folders and older snapshots that may have more of the bytes.

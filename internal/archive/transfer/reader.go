@@ -30,6 +30,7 @@ type Reader struct {
 	Fetcher download.Reader // reads over line
 	Shards  *shards.Reader  // reads stripes, and is not on the line
 	plain   *fetch.Fetcher  // what Fetcher is made from
+	keeping *fetch.Fetcher  // plain, with connections that stay open
 	Version *catalog.Version
 	archive *archive.Archive // only for its notes
 	health  *health.Health   // nil if there is no verdict to go by
@@ -49,7 +50,7 @@ func NewReader(a *archive.Archive, fetcher *fetch.Fetcher, health *health.Health
 	if fetcher != nil { // a caller that needs no bytes may have none
 		keeping = fetcher.Keeping(fetch.NewPool(shards.KeptConnections, keptFor))
 	}
-	return &Reader{Line: shared, Fetcher: download.Over(shared, fetcher), Shards: shards.NewReader(keeping), plain: fetcher, archive: a, Version: a.Version, health: health}, a.Version.KeepItems()
+	return &Reader{Line: shared, Fetcher: download.Over(shared, fetcher), Shards: shards.NewReader(keeping), plain: fetcher, keeping: keeping, archive: a, Version: a.Version, health: health}, a.Version.KeepItems()
 }
 
 // Read calls run with an item's holders and stripes, and learns from how they do. The doubtful

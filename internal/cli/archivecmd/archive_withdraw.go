@@ -120,6 +120,9 @@ func (w *withdrawing) print(to io.Writer) {
 	for _, c := range w.plan.Deaf {
 		fmt.Fprintf(to, "daemon %q follows no verdicts, and has %s\n", c.Provider, c.Item)
 	}
+	for _, name := range w.plan.Unasked {
+		fmt.Fprintf(to, "daemon %q could not be asked; if it follows no verdicts it will serve its copies, so run this again once it is back\n", name)
+	}
 	fmt.Fprintf(to, "%s %d items, with %d names.\n", sum, len(w.plan.Items), w.plan.Files.Count)
 	w.purge.print(to)
 }

@@ -101,6 +101,22 @@ func TestPackingThatCannotBeReadIsRefusedOnlyWhereAFileBegins(t *testing.T) {
 	}
 }
 
+func TestOrdinaryFilesAreNotTakenForPackedOnes(t *testing.T) {
+	if err := hash([]byte("hsqs" + string(make([]byte, 24)) + "\x04\x00\x00\x00 packed")); !errors.Is(err, ErrUnknownPacking) {
+		t.Errorf("a SquashFS image: got %v", err)
+	}
+	for _, text := range []string{"hsqsaagllk\n", "hsqsaagllkmvlspadktnvkaawgkvgahageygaealermf\n"} {
+		if err := hash([]byte(text)); err != nil {
+			t.Errorf("%q: got %v", text, err)
+		}
+	}
+	for name, isVolume := range map[string]bool{"a.zip.002": true, "a.7z.1000": true, "a.zip.2024": false, "a.zip.20240131": false} {
+		if err := CheckName(name); (err != nil) != isVolume {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 // Unpacking all compressed data would make an import of it many times slower. See journal/decisions/one-gate.md.
 //
 // Known issue (harm): `import` publishes a secret past the first 256 KiB of a compressed file that is no container, such as a log or a disk image, or under compression that has no signature, such as Brotli.

@@ -56,7 +56,8 @@ func HashFile(data io.Reader, file io.ReaderAt, size uint64) (mesh.ItemID, error
 }
 
 // laterVolume matches the names that 7-Zip gives to the parts of an archive. Only the first has a signature.
-var laterVolume = regexp.MustCompile(`(?i)\.(7z|zip)\.\d{3,}$`)
+// A number from 2000 on is taken for a date.
+var laterVolume = regexp.MustCompile(`(?i)\.(7z|zip)\.[01]?\d{3}$`)
 
 // CheckName fails with ErrUnknownPacking for a file that only its name shows to be packed.
 func CheckName(name string) error {

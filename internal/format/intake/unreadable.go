@@ -48,7 +48,6 @@ func unreadableFormats() (all []format) {
 		{"LZIP\x01", "lzip's compression"},
 		{"\x02\x21\x4c\x18", "lz4's legacy format"},
 		{"\x1f\x9d\x90", "the compression of .Z files"},
-		{"hsqs", "a SquashFS image"},
 	} {
 		all = append(all, format{signature: []byte(known.signature), unpack: func(m *member) bool {
 			if at := m.position(); at == 0 || at%tarBlock == 0 && len(known.signature) >= long {
@@ -57,5 +56,17 @@ func unreadableFormats() (all []format) {
 			return false
 		}})
 	}
-	return all
+	return append(all, format{signature: []byte("hsqs"), unpack: noteSquashFS})
+}
+
+// noteSquashFS looks at the major version too, since a text may begin with the signature's four letters.
+func noteSquashFS(m *member) bool {
+	const versionAt, lastVersion = 28, 4
+	if m.position() != 0 {
+		return false
+	}
+	if start, err := m.in.Peek(versionAt + 2); err == nil && start[versionAt] <= lastVersion && start[versionAt+1] == 0 {
+		m.outer.cannotRead("a SquashFS image")
+	}
+	return false
 }

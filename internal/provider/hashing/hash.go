@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 
@@ -115,11 +116,16 @@ type hasher struct {
 // file handles one original. Trouble reading it is reported and passed over;
 // trouble writing the store ends the run.
 func (h *hasher) file(ctx context.Context, o storage.Original) error {
-	id, known := h.progress.find(o)
+	id, searchVersion, known := h.progress.find(o)
 	if known && h.isReadable(ctx, o) && h.treeIsRight(ctx, id, o.Size) {
-		return h.serve(ctx, id, o, 0)
+		if searchVersion == intake.Version {
+			return h.serve(ctx, id, o, 0)
+		} else if !h.isWorthSearchingAgain(ctx, o) {
+			return errors.Join(h.progress.add(o, id), h.serve(ctx, id, o, 0))
+		}
 	}
-	id, tree, err := h.hash(ctx, o)
+	// What an earlier run has served stays, even if it cannot be unpacked.
+	id, tree, err := h.hash(ctx, o, h.AllowUnsearched || known)
 	defer tree.Discard()
 	if errors.Is(err, intake.ErrSecretKey) {
 		return h.withhold(ctx, id, o)
@@ -141,6 +147,17 @@ func (h *hasher) file(ctx context.Context, o storage.Original) error {
 	return h.serve(ctx, id, o, o.Size)
 }
 
+// isWorthSearchingAgain is for an original in which an earlier release found no secret key.
+func (h *hasher) isWorthSearchingAgain(ctx context.Context, o storage.Original) bool {
+	data, err := h.Store.Read(ctx, o)
+	if err != nil {
+		return true
+	}
+	defer data.Close()
+	start, err := io.ReadAll(io.LimitReader(data, intake.StartBytes))
+	return err != nil || intake.IsWorthSearchingAgain(start, o.Size)
+}
+
 // treeIsRight reports whether the store has the whole tree file of an item, if it needs one.
 func (h *hasher) treeIsRight(ctx context.Context, id mesh.ItemID, size uint64) bool {
 	if content.TreeSize(size) == 0 {
@@ -154,12 +171,12 @@ func (h *hasher) treeIsRight(ctx context.Context, id mesh.ItemID, size uint64) b
 	return content.VerifyTree(tree, id, size) == nil
 }
 
-func (h *hasher) hash(ctx context.Context, o storage.Original) (mesh.ItemID, storage.ScratchFile, error) {
+func (h *hasher) hash(ctx context.Context, o storage.Original, allowUnsearched bool) (mesh.ItemID, storage.ScratchFile, error) {
 	if err := catalog.CheckSize(o.Size); err != nil {
 		return mesh.ItemID{}, storage.ScratchFile{}, err
 	}
 	hash := intake.HashStrictly
-	if h.AllowUnsearched {
+	if allowUnsearched {
 		hash = intake.Hash
 	} else if err := intake.CheckName(o.Name); err != nil {
 		return mesh.ItemID{}, storage.ScratchFile{}, err
@@ -244,7 +261,7 @@ func (h *hasher) link(ctx context.Context, id mesh.ItemID, o storage.Original) e
 
 // isIntact reports whether a bucket's own object has the item's bytes. It reads each version of one once.
 func (h *hasher) isIntact(ctx context.Context, id mesh.ItemID, own storage.Original) bool {
-	known, _ := h.progress.find(own)
+	known, _, _ := h.progress.find(own)
 	return known == id || storage.Verify(ctx, h.Store, id, own) == nil && h.progress.add(own, id) == nil
 }
 

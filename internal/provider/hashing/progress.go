@@ -13,6 +13,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/auditmesh/auditmesh/internal/format/intake"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
@@ -32,8 +33,12 @@ type progressKey [16]byte
 
 // keyOf has another purpose than in earlier releases, whose records therefore count as nothing.
 // They neither looked for a file's real end nor searched all of it for secret keys.
-func keyOf(o storage.Original) progressKey {
-	return keyFor(o, "hashed original, read to its end and searched")
+func keyOf(o storage.Original, searchVersion int) progressKey {
+	purpose := "hashed original, read to its end and searched"
+	if searchVersion > 0 {
+		purpose += fmt.Sprintf(" by version %d", searchVersion)
+	}
+	return keyFor(o, purpose)
 }
 
 // storeKey stands for a store that a run has filled.
@@ -135,13 +140,19 @@ func encodeRecord(key progressKey, id mesh.ItemID) []byte {
 	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record))
 }
 
-// find returns the ID of an original that has not changed since an earlier run added it.
-func (p *progress) find(o storage.Original) (mesh.ItemID, bool) {
-	id, found := p.known[keyOf(o)]
-	return id, found
+// find returns the ID of an original that has not changed since an earlier run added it, and the intake.Version that searched it.
+func (p *progress) find(o storage.Original) (id mesh.ItemID, searchVersion int, found bool) {
+	for searchVersion = intake.Version; searchVersion >= 0; searchVersion-- {
+		if id, found := p.known[keyOf(o, searchVersion)]; found {
+			return id, searchVersion, true
+		}
+	}
+	return id, 0, false
 }
 
-func (p *progress) add(o storage.Original, id mesh.ItemID) error { return p.append(keyOf(o), id) }
+func (p *progress) add(o storage.Original, id mesh.ItemID) error {
+	return p.append(keyOf(o, intake.Version), id)
+}
 
 func (p *progress) append(key progressKey, id mesh.ItemID) error {
 	p.mu.Lock()

@@ -13,23 +13,19 @@ import (
 
 // A notice names the shards of listed stripes. The archive knows nothing of those that a killed command in another
 // folder has uploaded, and a shard does not say whose bytes it has. So a takedown closes every shard that was uploaded
-// and has never been placed. No reader needs such a shard but its sender, who can ask for it; see Uploads.Lend.
+// and has never been placed. No reader needs such a shard but its sender, whose requests are signed.
 
 const (
 	// A command that has not heard of a takedown may go on uploading its bytes. So for watchedFor after
 	// a takedown, shards are also closed once they have gone unplaced for listedWithin.
 	watchedFor   = 24 * time.Hour
 	listedWithin = 3 * time.Hour
-	// lentFor is how long a closed shard is served after its sender has asked.
-	lentFor = time.Hour
 )
 
 // An Upload is a shard that no verdict has placed here yet.
 type Upload struct {
 	At     time.Time `json:"at"`
 	Closed bool      `json:"closed,omitempty"`
-
-	lentUntil time.Time
 }
 
 // Uploads has all those. It is safe for concurrent use, but for Follow. The zero value has none.
@@ -65,24 +61,14 @@ func (u *Uploads) Add(id mesh.ItemID, now time.Time) {
 	u.all[id] = Upload{At: now}
 }
 
-// Lend opens a closed shard for a while. If its change lost a race, it may be all that is left of its other items.
-func (u *Uploads) Lend(id mesh.ItemID, now time.Time) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if upload, has := u.all[id]; has {
-		upload.lentUntil = now.Add(lentFor)
-		u.all[id] = upload
-	}
-}
-
-// Refuses reports whether a shard is closed.
-func (u *Uploads) Refuses(id mesh.ItemID, now func() time.Time) bool {
+// IsClosed reports whether a shard is closed.
+func (u *Uploads) IsClosed(id mesh.ItemID) bool {
 	if !u.anyClosed.Load() {
 		return false
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.all[id].Closed && !now().Before(u.all[id].lentUntil)
+	return u.all[id].Closed
 }
 
 // Follow forgets the shards that a verdict places, and closes those that the latest takedown may concern. It reports whether it has changed anything.

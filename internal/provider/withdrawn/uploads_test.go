@@ -22,14 +22,13 @@ func TestATakedownClosesTheUploadsThatMayHaveItsBytesUntilTheyArePlaced(t *testi
 	} {
 		var u withdrawn.Uploads
 		u.Add(shard, takedown.Add(c.uploaded))
-		now := func() time.Time { return takedown.Add(c.now) }
 		for _, placed := range []bool{false, true, false} {
-			v := withdrawn.Verdict{Now: now(), Placed: func(context.Context, []mesh.ItemID) (map[mesh.ItemID]bool, error) {
+			v := withdrawn.Verdict{Now: takedown.Add(c.now), Placed: func(context.Context, []mesh.ItemID) (map[mesh.ItemID]bool, error) {
 				return map[mesh.ItemID]bool{shard: placed}, nil
 			}}
 			c.closed = c.closed && !placed
-			if _, err := u.Follow(t.Context(), v, takedown, func(mesh.ItemID) bool { return true }); err != nil || u.Refuses(shard, now) != c.closed {
-				t.Errorf("an upload %s, placed: %v: it is refused: %v; %v", name, placed, u.Refuses(shard, now), err)
+			if _, err := u.Follow(t.Context(), v, takedown, func(mesh.ItemID) bool { return true }); err != nil || u.IsClosed(shard) != c.closed {
+				t.Errorf("an upload %s, placed: %v: it is refused: %v; %v", name, placed, u.IsClosed(shard), err)
 			}
 		}
 	}

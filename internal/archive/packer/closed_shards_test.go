@@ -10,11 +10,13 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/packer"
 	"github.com/auditmesh/auditmesh/internal/archive/packer/packertest"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/format/withdrawal"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/provider/withdrawn"
@@ -43,7 +45,7 @@ func TestAfterATakedownOnlyTheirSenderCanReadShardsThatWereNeverListed(t *testin
 	_, err := deliver.Submit(t.Context(), w.Archive)
 	w.Check(err)
 	rival := archivetest.BackUp(t, w.Archive)
-	w.Add("data", 5000, 6000)
+	gone := w.Add("data", 5000, 6000)[0]
 	w.Place(packertest.Coded())
 	w.RemoveFiles()
 	stripes := w.Stripes()
@@ -52,7 +54,21 @@ func TestAfterATakedownOnlyTheirSenderCanReadShardsThatWereNeverListed(t *testin
 	w.Check(err)
 
 	showTakedown(w)
-	refused := 0
+	wantRefused(w, stripes)
+	w.Guard = recovery.Following(t.Context(), w.Archive)
+	w.Check(w.Ready())
+	_, err = names.Drop(t.Context(), w.Archive, gone.String()) // so the other item needs a new stripe
+	w.Check(err)
+	delete(w.Bytes, gone)
+	w.Place(packer.Request{})
+	w.WantCoded(0)
+	wantRefused(w, stripes)
+}
+
+// wantRefused checks that no holder of a stripe gives a stranger its shard.
+func wantRefused(w *packertest.World, stripes map[stripe.ID]stripe.Stripe) {
+	t, refused := w.T, 0
+	t.Helper()
 	for _, s := range stripes {
 		for _, id := range s.Shards {
 			for p, host := range w.Hosts {
@@ -67,8 +83,4 @@ func TestAfterATakedownOnlyTheirSenderCanReadShardsThatWereNeverListed(t *testin
 	if refused != packertest.Code.N {
 		t.Errorf("%d shards are refused", refused)
 	}
-	w.Guard = recovery.Following(t.Context(), w.Archive)
-	w.Check(w.Ready())
-	w.Place(packer.Request{})
-	w.WantCoded(0)
 }
