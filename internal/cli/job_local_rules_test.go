@@ -36,3 +36,16 @@ func TestAJobWithNoInputWarnsThatRules7GiveItOtherRandomBytes(t *testing.T) {
 		}
 	}
 }
+
+// Known issue (harm): In a mesh with rules 7, a job with no input gets other random bytes than its run with `--local`, so an honest result can look wrong.
+// So does a job with `--time`, `--disk` or `--out-dir` if `--local` reads its input from a local file. The run on the mesh warns of it.
+// To avoid it: Move the mesh to rules 8, or check a batch with `job check --rerun`.
+func TestKnownBugALocalJobWithNoInputIsNotTheOneThatRules7Run(t *testing.T) {
+	m := newBatchMeshUnder(t, 7, 0, 2)
+	code, out := try(t, append([]string{"job", "run", m.path("module"), "--json", "--local"}, m.flags...)...)
+	onMesh := client.Job{Module: job.WordCount, NoInput: true}
+	if code != 0 || strings.Contains(out, onMesh.Program().String()) {
+		t.Fatalf("the bug no longer shows:\n%s", out)
+	}
+	t.Skip("--local runs the job under rules 8")
+}

@@ -8,4 +8,4 @@
 
 **Cost.** A local job that reads nothing from a mesh still differs from its run under rules 7. Asking a mesh for its sake was rejected, since `--local` would then wait or fail with no network.
 
-**Test.** `TestALocalJobOnAStoredItemIsTheOneThatTheMeshRuns` and `TestAJobWithNoInputWarnsThatRules7GiveItOtherRandomBytes`.
+**Test.** `TestALocalJobOnAStoredItemIsTheOneThatTheMeshRuns` and `TestAJobWithNoInputWarnsThatRules7GiveItOtherRandomBytes`. `TestKnownBugALocalJobWithNoInputIsNotTheOneThatRules7Run` shows what is left.
