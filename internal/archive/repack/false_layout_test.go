@@ -76,7 +76,7 @@ func TestPlaceFailsForAFalseLayoutUntilItCanStoreTheFile(t *testing.T) {
 	}
 }
 
-func TestPlaceReadsThroughAnotherFoldersLayoutOnceAndThroughItsOwnNever(t *testing.T) {
+func TestPlaceReadsThroughAnotherFoldersLayoutOnceAndOnlyProbesTheHoldersOfKnownOnes(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.Place(packertest.Coded())

@@ -69,11 +69,15 @@ func tracedSandbox(t *testing.T, engine Engine) *Sandbox {
 
 // runPython runs a script as 'job run' would, on a table of 200 rows.
 func runPython(t *testing.T, s *Sandbox, script []byte) (job.Result, callTrace, error) {
+	return runPythonWith(t, s, (*bundle.Files).DatedManifest, script, bundle.File{Name: "variant", Data: []byte("ACGTACGA")}, bundle.File{Name: "samples/none", Folder: true})
+}
+
+// runPythonWith is runPython with a kind of manifest, and the files besides the script, its reference and the library.
+func runPythonWith(t *testing.T, s *Sandbox, manifest func(*bundle.Files, job.Part, string) *job.Manifest, script []byte, files ...bundle.File) (job.Result, callTrace, error) {
 	module, errModule := os.ReadFile(filepath.Join(*pythonRuntime, "python.wasm"))
 	library, errLibrary := os.ReadFile(filepath.Join(*pythonRuntime, "python.zip"))
-	set, err := bundle.New(bundle.File{Name: "script.py", Data: script}, bundle.File{Name: "reference", Data: []byte("ACGTACGT")},
-		bundle.File{Name: "variant", Data: []byte("ACGTACGA")}, bundle.File{Name: "samples/none", Folder: true},
-		bundle.File{Name: ".python/lib/python311.zip", Data: library})
+	set, err := bundle.New(append(files, bundle.File{Name: "script.py", Data: script}, bundle.File{Name: "reference", Data: []byte("ACGTACGT")},
+		bundle.File{Name: ".python/lib/python311.zip", Data: library})...)
 	if err := errors.Join(errModule, errLibrary, err); err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +85,7 @@ func runPython(t *testing.T, s *Sandbox, script []byte) (job.Result, callTrace, 
 	for i := range 200 {
 		input = fmt.Appendf(input, "größe%d,%g\n", i, 1/float64(i+3))
 	}
-	m := set.DatedManifest(job.PartOf(module), "")
+	m := manifest(set, job.PartOf(module), "")
 	m.Env, m.DiskBytes = []string{"PYTHONHOME=/in/.python", "PYTHONDONTWRITEBYTECODE=1", "PYTHONUTF8=1"}, 1<<20
 	j := jobOf(patient(), m.Encode(), len(input), "/in/script.py")
 	j.Features, j.Input = job.HasManifest, content.ID(input)
@@ -152,6 +156,45 @@ func TestPythonRunsAlikeOnBothEngines(t *testing.T) {
 				t.Errorf("digests %x and %x, %d and %d calls, memories %x and %x", want.Digest(), got.Digest(), len(compiled.calls), len(interpreted.calls), compiled.memory, interpreted.memory)
 			}
 			t.Logf("%d bytes of output, and %d calls, the last with %s", len(want.Output), len(compiled.calls), compiled.calls[len(compiled.calls)-1])
+		})
+	}
+}
+
+// Clients of df57152e send manifests with no date, and auditors must re-run their jobs as that release did.
+// The digests are from it. They hold for one build of the runtime, and what the scripts say holds for any.
+func TestAnUndatedPythonJobRunsAsItDidWhenItWasReleased(t *testing.T) {
+	if *pythonRuntime == "" || Native.Interprets() {
+		t.Skip("it needs -python, and amd64")
+	}
+	module, errModule := os.ReadFile(filepath.Join(*pythonRuntime, "python.wasm"))
+	library, errLibrary := os.ReadFile(filepath.Join(*pythonRuntime, "python.zip"))
+	if err := errors.Join(errModule, errLibrary); err != nil {
+		t.Fatal(err)
+	}
+	recorded := crc32.ChecksumIEEE(append(module, library...)) == 0x456f6153
+	if !recorded {
+		t.Log("the digests are for another build of the runtime, and are not compared")
+	}
+	compiler, interpreter := tracedSandbox(t, Native), tracedSandbox(t, Interpreter)
+	for _, c := range []struct{ name, says, digest string }{
+		{"clocks.py", " 1970-01-01\n", "1919e14ded5c9aa15400b2589df4dd96"},
+		{"files.py", "st_mtime=0, ", "b1a0f6cf5bf80a535dc35b9e5f2ae5e9"},
+		{"chance.py", "seeded 0.6394267984578837\n", "d7109fc98320a7615facf2546d9983b6"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			script, err := os.ReadFile(filepath.Join("testdata", "python", c.name))
+			got, compiled, errCompiled := runPythonWith(t, compiler, (*bundle.Files).Manifest, script)
+			again, interpreted, errInterpreted := runPythonWith(t, interpreter, (*bundle.Files).Manifest, script)
+			if err := errors.Join(err, errCompiled, errInterpreted); err != nil {
+				t.Fatal(err)
+			}
+			if got.Failed() || !strings.Contains(string(got.Output), c.says) || recorded && fmt.Sprintf("%x", got.Digest()) != c.digest {
+				t.Errorf("it ends as %v with the digest %x, and says:\n%s\n%.2000q", got.Status, got.Digest(), got.Stderr, got.Output)
+			}
+			if !reflect.DeepEqual(again, got) || !reflect.DeepEqual(interpreted, compiled) {
+				t.Errorf("the interpreter's digest is %x after %d calls, and the compiler's %x after %d", again.Digest(), len(interpreted.calls), got.Digest(), len(compiled.calls))
+			}
 		})
 	}
 }

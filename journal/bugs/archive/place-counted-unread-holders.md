@@ -10,4 +10,4 @@ Adding the new holders to the listed stripe was considered. It can give one home
 
 **Cost.** One small read for each copy of a file whose bytes were stored already, and N for each stripe. The first `place` after an import of inventoried files asks for each of their copies once.
 
-**Test.** `TestPlaceCountsNoHolderThatDoesNotAnswerIt`, `TestPlaceFailsIfTheOnlyListedHoldersAreDown` and `TestAFileThatIsBroughtBackRestsOnNoDeadStripe`. `TestPlaceReadsThroughAnotherFoldersLayoutOnceAndThroughItsOwnNever` allowed no read of a known stripe, and now asks for exactly one from each holder.
+**Test.** `TestPlaceCountsNoHolderThatDoesNotAnswerIt`, `TestPlaceFailsIfTheOnlyListedHoldersAreDown` and `TestAFileThatIsBroughtBackRestsOnNoDeadStripe`. `TestPlaceReadsThroughAnotherFoldersLayoutOnceAndOnlyProbesTheHoldersOfKnownOnes`, under an earlier name, allowed no read of a known stripe, and now asks for exactly one from each holder.
