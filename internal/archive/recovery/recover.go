@@ -166,6 +166,9 @@ func Recover(ctx context.Context, a *archive.Archive, how Recovery) (*Recovered,
 	if got.DamagedManifest, err = names.MendManifest(a); err == nil {
 		err = recoverNames(ctx, a, how.Fetcher, got)
 	}
+	if err == nil {
+		err = setDamagedNotesAside(a)
+	}
 	lost, errLost := Lost(a)
 	got.SetAside = lost.Count() > 0
 	return got, errors.Join(err, errLost)
