@@ -3,17 +3,37 @@ package status
 import (
 	"cmp"
 	"os"
+	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 )
 
 // adoptedWithin is for how many epochs a change that is due may go unadopted before a person is needed. The next verdict usually adopts it.
 const adoptedWithin = 4
 
 // stuckChange returns the first change that a verdict should have adopted long ago and has not, or 0. All later ones wait behind it.
-// A change has no date, so it goes by when the folder got it.
 func stuckChange(a *archive.Archive, h *health.Health) (uint64, error) {
+	return firstLeftOut(a, h, adoptedWithin, func(*catalog.Header) bool { return true })
+}
+
+// WaitingCharter returns the first change to the charter, such as a new roster, that a verdict has left out, or 0.
+// Auditors adopt such a change only when they are ready for it, so there is no telling how long later ones will wait.
+func WaitingCharter(a *archive.Archive, h *health.Health) (uint64, error) {
+	if h == nil || h.Adopted == 0 {
+		return 0, nil
+	}
+	adopted, err := a.Store.Header(h.Adopted)
+	if err != nil {
+		return 0, err
+	}
+	return firstLeftOut(a, h, 1, func(change *catalog.Header) bool { return change.Charter != adopted.Charter })
+}
+
+// firstLeftOut returns the first unadopted change that is due and counts, if it has waited for so many epochs, or 0.
+// A change has no date, so it goes by when the folder got it.
+func firstLeftOut(a *archive.Archive, h *health.Health, epochs int, counts func(*catalog.Header) bool) (uint64, error) {
 	if h.Adopted == 0 {
 		return 0, nil
 	}
@@ -22,12 +42,12 @@ func stuckChange(a *archive.Archive, h *health.Health) (uint64, error) {
 		change, err := a.Store.Header(seq)
 		if err != nil {
 			return 0, err
-		} else if change.NotBefore > h.Epoch { // it schedules parameters
+		} else if change.NotBefore > h.Epoch || !counts(change) { // one that is not due schedules parameters
 			continue
 		}
 		path, errPath := a.Store.ChangeFile(seq)
 		info, errInfo := os.Stat(path)
-		if err := cmp.Or(errPath, errInfo); err != nil || schedule.Cutoff(h.Epoch).Sub(info.ModTime()) < adoptedWithin*schedule.EpochLength() {
+		if err := cmp.Or(errPath, errInfo); err != nil || schedule.Cutoff(h.Epoch).Sub(info.ModTime()) < time.Duration(epochs)*schedule.EpochLength() {
 			return 0, err
 		}
 		return seq, nil

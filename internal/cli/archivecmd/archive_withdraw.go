@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/status"
 	"github.com/auditmesh/auditmesh/internal/archive/takedown"
 	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
@@ -39,7 +40,8 @@ Gateways and daemons stop serving them at the next verdict, and import refuses t
 Their stripes are repacked at once, and the old ones go once the new are read back.
 
 The exit code is 3 if an old stripe is still listed, if some names cannot be searched,
-or if a stock server or a daemon that follows no verdicts still serves a copy.
+if a stock server or a daemon that follows no verdicts still serves a copy, or if the
+takedown waits behind a change of the roster that verdicts have left out.
 Repeat the command to finish it; 'repair' and the service do so too.`,
 		Example: `  auditmesh archive withdraw /data/study/patients.csv --dry-run
   auditmesh archive withdraw /data/study/patients.csv --reason "consent revoked, case 2027-14"`,
@@ -69,8 +71,24 @@ func (w *withdrawing) prevail(cmd *cobra.Command, a *archive.Archive, args []str
 			return out, err
 		}
 	}
-	_ = names.CheckWithdrawals(a, out.delivery != nil && out.undelivered == nil) // the report has its error
+	delivered := out.delivery != nil && out.undelivered == nil
+	_ = names.CheckWithdrawals(a, delivered) // the report has its error
+	if delivered {
+		if err := w.checkNotHeldUp(a); err != nil {
+			out.shortfall, out.forReaders = errors.Join(out.shortfall, err), false
+		}
+	}
 	return out, nil
+}
+
+// checkNotHeldUp fails, with exit code 3, while verdicts leave out a new roster or another change to the charter, since all later changes wait for it.
+func (w *withdrawing) checkNotHeldUp(a *archive.Archive) error {
+	waiting, err := status.WaitingCharter(a, w.copies.Verdict())
+	if waiting == 0 {
+		return err
+	}
+	return exit.NegativeError(fmt.Errorf("verdicts have not adopted change %d, and no later takedown takes effect until they do; 'auditmesh status %s' says what it waits for",
+		waiting, a.Version.Charter().Roster[0].URL))
 }
 
 func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string) (out outcome, err error) {

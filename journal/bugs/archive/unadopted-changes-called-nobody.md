@@ -4,6 +4,6 @@
 
 **Cause.** The status never compared the folder's changes with those that the verdict had adopted.
 
-**Fix.** It has the need `unadopted` once a due change has waited four epochs, and so have the page and the webhook. `withdraw` itself still exits with 0 once a quorum holds its change.
+**Fix.** It has the need `unadopted` once a due change has waited four epochs, and so have the page and the webhook. `withdraw` itself [says so too](withdraw-succeeded-behind-a-roster.md).
 
 **Test.** `TestAChangeThatVerdictsKeepLeavingOutNeedsAPerson`.
