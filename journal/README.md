@@ -8,7 +8,7 @@ at the time, and [performance](../docs/reference/performance.md) has the current
 | [decisions](decisions/README.md) | design decision |
 | [limits](limits/README.md) | thing that the design cannot do, with the argument and the attempts |
 | [runs](runs/README.md) | measurement or review |
-| bugs | bug, with its cause, fix, cost and test: [archive](bugs/archive/README.md), [auditing](bugs/auditing/README.md), [auditors](bugs/auditors/README.md), [clients](bugs/clients/README.md), [gateway](bugs/gateway/README.md), [jobs](bugs/jobs/README.md), [keys](bugs/keys/README.md), [names](bugs/names/README.md), [providers](bugs/providers/README.md), [relays](bugs/relays/README.md), [scoring](bugs/scoring/README.md), [tests](bugs/tests/README.md) |
+| bugs | bug, with its cause, fix, cost and test: [archive](bugs/archive/README.md), [auditing](bugs/auditing/README.md), [auditors](bugs/auditors/README.md), [clients](bugs/clients/README.md), [gateway](bugs/gateway/README.md), [jobs](bugs/jobs/README.md), [keys](bugs/keys/README.md), [names](bugs/names/README.md), [private](bugs/private/README.md), [providers](bugs/providers/README.md), [relays](bugs/relays/README.md), [scoring](bugs/scoring/README.md), [tests](bugs/tests/README.md) |
 
 After adding an entry, run `go test ./journal -update` to rewrite its folder's list.
 
