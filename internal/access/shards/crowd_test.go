@@ -18,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestManyReadsOnANarrowLineAllEndAndFetchLittleMore(t *testing.T) {
@@ -152,31 +153,53 @@ func TestReadsOfADarkStripeHoldUpNoOther(t *testing.T) {
 	})
 }
 
-// The reader's line is fast. Many reads wait for the slow holders of one stripe, which looks like a full line.
-func TestReadsOfASlowStripeHoldUpNoOther(t *testing.T) {
+// besideASlowStripe returns how long a small file takes at worst, whose data shards have such holders. The reader's line is fast.
+// So many other reads wait for the slow holders of another stripe, which looks like a full line.
+func besideASlowStripe(t *testing.T, others int, holder home) (longest time.Duration) {
 	slowData, data := stripetest.Bytes(1, 3<<20), stripetest.Bytes(2, 50_000)
 	slowCoded, coded := stripetest.Pack(t, small, slowData), stripetest.Pack(t, small, data)
 	bubble.Test(t, func(t *testing.T) {
 		w, slow := newWorld(coded), newWorld(slowCoded)
+		for i := range small.K {
+			w.homes[i] = holder
+		}
 		slow.line = 4 * mbit // which stands for its holders' uplinks
 		r := NewReader(w)
 		forgetful := r.Through(slow)
 		forgetful.memory = newMemory()
 		ctx, cancel := context.WithCancel(t.Context())
 		var reads sync.WaitGroup
-		for range 60 {
+		for range others {
 			reads.Go(func() { _, _, _ = slow.get(ctx, forgetful, slow.item(slowData, slowCoded.Layout(0))) })
 		}
 		for range 5 {
 			time.Sleep(20 * time.Second)
 			began := time.Now()
-			if _, _, err := w.get(t.Context(), r, w.item(data, coded.Layout(0))); err != nil || time.Since(began) > time.Second {
-				t.Errorf("a sound stripe took %v: %v", time.Since(began), err)
+			if _, _, err := w.get(t.Context(), r, w.item(data, coded.Layout(0))); err != nil {
+				t.Error(err)
 			}
+			longest = max(longest, time.Since(began))
 		}
 		cancel()
 		reads.Wait()
 	})
+	return longest
+}
+
+func TestReadsOfASlowStripeHoldUpNoOther(t *testing.T) {
+	if took := besideASlowStripe(t, 60, home{}); took > time.Second {
+		t.Errorf("a sound stripe took %v", took)
+	}
+}
+
+// See journal/bugs/clients/slow-stripe-held-up-others.md.
+//
+// Known issue (delay): While many readers of one program wait for a stripe's slow holders, it takes its own line for full.
+// A small file in another stripe then waits for a slow holder of its own bytes, though quick ones could stand in.
+func TestKnownBugASlowHolderIsNotRacedBesideASlowStripe(t *testing.T) {
+	slow := home{rate: 5000}
+	alone, beside := besideASlowStripe(t, 0, slow), besideASlowStripe(t, 60, slow)
+	knownbug.Expect(t, beside > 2*alone, "it takes %v, and %v with no other readers", beside, alone)
 }
 
 // wayward is a world whose reads give too much, too little, or the same bytes twice. A fetch.Fetcher does none of that.
