@@ -7,7 +7,7 @@
 //	// To avoid it: What the user can do. This line is optional.
 //
 // The severity is "harm" if the bug can lose data, leak a secret, give a wrong answer or crash, and
-// "delay" if it costs only time or availability.
+// "delay" if it costs only time or availability. The README gives each bug one line, written by hand.
 //
 // A limit is what happens outside an assumption of the guarantees, or a delay that the design accepts.
 // Its test is named TestLimit..., ends in the same way, and names the assumption:

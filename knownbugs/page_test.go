@@ -146,3 +146,16 @@ func TestThePagesListEveryKnownBugAndLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReadmeHasALineForEachOpenBug(t *testing.T) {
+	readme, err := os.ReadFile("../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	bugs := slices.DeleteFunc(entries(t), func(e entry) bool { return e.limit })
+	if lines := strings.Count(section, "\n- "); lines != len(bugs) {
+		t.Errorf("the README lists %d known issues, and %d tests show one", lines, len(bugs))
+	}
+}
