@@ -22,10 +22,32 @@ func TestItemsJobsAndIdleAuditorsMeetTheirTargets(t *testing.T) {
 	}
 	for _, row := range rows {
 		t.Logf("%s: %s", row.Name, row.Measured)
-		// The cap on a provider's load delays some of these at full scale, and none in this mesh.
-		capped := row.Name == steadyNames[steadyFewHit] || row.Name == steadyNames[steadyManyHit] || row.Name == steadyNames[steadyManyRepaired]
-		if !row.Met || capped && !strings.HasPrefix(row.Measured, "0 of ") {
+		if !row.Met {
 			t.Errorf("missed: %s", row.Name)
+		}
+		if isCapped(row) {
+			wantAtMostPercent(t, row, 1)
+		}
+	}
+}
+
+// isCapped reports whether the cap on a provider's load delays some of what a row counts, at full scale.
+func isCapped(row CaseRow) bool {
+	return row.Name == steadyNames[steadyFewHit] || row.Name == steadyNames[steadyManyHit] || row.Name == steadyNames[steadyManyRepaired]
+}
+
+// With other draws it delays up to 3 of 1,800 losses.
+func TestTheUsualCapDelaysNothingWithTheseDraws(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	rows, err := caseSteady(CaseOptions{Auditors: 31, Liars: 10, Epochs: 12, Rules: seededRules, Seed: 1}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range rows {
+		if isCapped(row) {
+			wantAtMostPercent(t, row, 0)
 		}
 	}
 }
