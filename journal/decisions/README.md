@@ -60,6 +60,7 @@
 - [Held job pay waits for re-runs of jobs that the verdict draws](job-pay-waits.md)
 - [The client countersigns a job's record, and names the epoch that pays it](job-records.md)
 - [Modules are rewritten before wazero runs them](job-sandbox.md): Modules are rewritten before wazero runs them, so that re-runs are exact.
+- [A journal of the changes that each command signs](journal-of-signed-changes.md)
 - [Keys and hashes](keys.md): Three keys from one seed, ZIP 215, and a BLS library in pure Go.
 - [Knock, and count a refusal at once](knocks-and-refusals.md)
 - [Simulating 40,000 providers with real proofs](laboratory.md): 40,000 providers are simulated, with real proofs.
@@ -82,9 +83,12 @@
 - [Running a mirror again](mirror-again.md)
 - [A model small enough to check in full](model-check.md): The model is small enough to check in full.
 - [Keeping the names in the mesh](names-in-the-mesh.md): The manifest is stored as encrypted items, which the key and the genesis can find.
+- [One gate for what leaves the machine](one-gate.md)
 - [One history of names](one-history-of-names.md)
 - [A verdict that one auditor alone has](one-holder.md): Catching up asks the auditor that claims a verdict, since it may be the only one with it.
+- [One judge of how well an item is stored](one-judge.md)
 - [One planner, and one test for every release](one-planner.md)
+- [All reads of stripes share one queue](one-queue-for-reads.md): Requests and spare cells go to the read that has waited longest, and a slow holder is not replaced while the reader's own line is full.
 - [One runner, and one judge](one-runner.md): meshlab runs every scenario, and the checker judges every run.
 - [One screen for the archive](one-screen.md)
 - [One debt for each provider ends an overload](overload.md): An overload on the datagram path never ended. One debt for each provider bounds all repeated work.
@@ -121,12 +125,14 @@
 - [A repeated cheat is barred for four times as long each time](repeated-bars.md)
 - [False reports of damage](reports-of-damage.md): Senders' networks share the reads, so a flood cannot starve a true report.
 - [What an auditor or the archive may believe of its own disk and clock](restarts-and-clocks.md)
+- [A revocation spares the changes that another key has built on](revocation-spares-other-keys.md)
 - [Calling the roll](roll-call.md): Unusual silence stands only if a quorum answers a call. Hearing peers is not enough. *Superseded by [link](link.md).*
 - [A root key stays offline, and working keys can destroy nothing](root-and-working-keys.md): The root is a recovery phrase. Auditors hold working keys to rights and daily limits, a revocation needs no place in the chain, and one command undoes a theft.
 - [Changes that could stop the mesh](roster-and-rivals.md): A roster waits until a quorum of it is ready, and of two rival changes the adopted one wins.
 - [Timers against the slowest attacks on agreement](round-timers.md)
 - [Rules 3: judging only on more than liars could say](rules-3.md): Judgement needs more than liars could say, and pay waits for evidence.
 - [Rules 5 stand beside frozen rules 1 to 4](rules-5.md)
+- [Rules 8 bound statements, and keep them through outages](rules-8.md): Auditors carry a bounded number of copies, a verdict lists a bounded number, and a skip does not run out while no statement can get through.
 - [Rules are signed only if a quorum says that it knows them](rules-need-a-quorum.md)
 - [A sample confirms an alarm before all auditors read](sampled-trials.md)
 - [Who gets a pause when there are too few](scarce-pauses.md)
@@ -158,12 +164,15 @@
 - [Tests keep their temporary files in memory](tests-in-memory.md): `make quick` takes a quarter less time. The aim was half.
 - [The pause is the test of keeping, and the keyed hash only helps](tests-of-keeping.md)
 - [One service runs the archive](the-archives-service.md)
+- [Times on a job's files](times-on-job-files.md)
 - [Tree files hold every sixth level, not a Bao outboard](tree-files.md)
 - [Measuring agreement between auditors](trust-measure.md): Trust is distance from the median auditor, plus a test for herding.
 - [Survey: EigenTrust and its variants against collusion](trust-survey.md): Survey of EigenTrust and its variants. None withstands a colluding third as published.
 - [Three rules that traded one wrong answer for another](two-worlds-attempts.md)
 - [The daemon prunes by itself, from proofs](unattended-pruning.md)
+- [What an undo keeps of the work that followed a theft](undo-and-honest-work.md)
 - [When no two seals are alike: follow the lead](unlike-seals.md): When all seals differ, auditors propose the best-echoed ones and follow the leading value. *Following the lead is superseded by [spread-then-vote](spread-then-vote.md).*
+- [Unlisted shards after a takedown](unlisted-shards-after-a-takedown.md)
 - [Nobody uses a verdict that it has not recorded](unrecorded-verdicts.md)
 - [A daemon says only what it does not serve](unserved-copies.md): It no longer tells a lost copy from one that is away. This replaces the admissions and withdrawals of [lost-copies.md](lost-copies.md) from rules 7 on.
 - [How a client picks among servers that it cannot trust](untrusted-servers.md): A client asks servers until one has the epoch that its clock calls for.
@@ -173,6 +182,7 @@
 - [A verdict is sorted maps in one file](verdict-format.md): A verdict is sorted Merkle maps in one file.
 - [Votes: all-to-all or through collectors](votes.md): All-to-all votes against collectors.
 - [Waiting for a quorum of seals without a forker's](waiting-for-clean-seals.md)
+- [When a deposit is final](when-a-deposit-is-final.md)
 - [Where copies go](where-copies-go.md)
 - [One rule for asking more sources](widening.md): Every search asks more sources by one rule.
 - [The port to Windows](windows.md)

@@ -114,11 +114,13 @@ func TestStalledReadsHoldOnlyTheCellsThatTheyWant(t *testing.T) {
 func cellsHeld(payloads []*payloadReader) (cells int) {
 	synctest.Wait()
 	for _, p := range payloads {
+		p.mu.Lock()
 		for _, b := range append([]*block{p.taken}, p.plan.blocks...) {
 			for i := 0; b != nil && i < len(b.cells); i++ {
 				cells += min(cap(b.cells[i]), 1)
 			}
 		}
+		p.mu.Unlock()
 	}
 	return cells
 }

@@ -45,6 +45,7 @@
 - [A backlog of sampled re-runs kept a caught cheat from being barred](samples-starve-claims.md)
 - [A mesh that was short of processor time stopped finalizing](short-of-processor.md)
 - [Restored or emptied auditors signed final epochs again](silence-taken-for-proof.md)
+- [Auditors with wrong clocks charged pauses to the provider](slow-clock-charged-pauses.md)
 - [A stalled upload that an auditor meant to refuse was never answered or cut](stalled-body.md)
 - [A slow read held the whole line](trial-stops-line.md)
 - [True claims went last, and a first loss's votes lost their room](true-claims-went-last.md)

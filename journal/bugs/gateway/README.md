@@ -22,6 +22,7 @@
 - [`rclone sync` deleted files when the gateway was in doubt](rclone-deletes-in-doubt.md)
 - [rclone saved a listing in place of a folder](rclone-saves-listing.md)
 - [A gateway that is down cannot keep rclone from deleting](rclone-without-answer.md)
+- [Readers starved each other behind relays, and got 503](readers-starved-behind-relays.md)
 - [Common tools hung, deleted files or kept wrong ones](readers-tools.md)
 - [Anyone could learn the length of the file that had replaced a hashed one](replaced-file-length.md)
 - [A gateway cannot recognize the resumption of a download that it never saw](resume-elsewhere.md)

@@ -2,6 +2,7 @@
 
 <!-- Written by `go test ./journal -update`. -->
 
+- [A remembered `--out-dir` did not reach a module](batch-forgets-out-dir.md)
 - [After a full disk, `job batch` could never resume](batch-full-disk.md)
 - [A resumed batch ignored its new limits](batch-ignores-new-limits.md)
 - [`job batch` could not wait for its last records](batch-leaves-last-records.md)
@@ -11,13 +12,21 @@
 - [After a power cut, `job batch` could not resume](batch-power-cut.md)
 - [`job batch` never got past 20 unrunnable items at the start of its list](batch-stuck.md)
 - [A resumed batch counted jobs whose outputs were gone](batch-trusts-missing-outputs.md)
+- [Two batches replaced each other's folders](batches-share-an-out-dir.md)
 - [With one liar, a provider that signed only wrong results was not convicted](cheat-never-convicted.md)
 - [A cheat that every auditor had caught went free after a long split](cheat-outlasts-split.md)
 - [A cheat that withheld its inputs was paid while half of the providers were off](cheat-paid-while-half-are-off.md)
 - [A cheat that withholds a job's input is paid](cheat-withholds-input.md)
+- [A check never passed once a job was left out](check-fails-on-unlisted-job.md)
+- [A check passed half a batch](check-passes-half-a-batch.md)
 - [A held cheat was paid once the archive dropped the input that it withheld](drop-pays-held-cheat.md)
+- [`--file` dropped empty folders](empty-folders-vanish.md)
+- [A file with equal bytes was counted twice](equal-files-counted-twice.md)
+- [Rows of `archive export` ran once for each copy](export-rows-run-for-each-copy.md)
 - [An auditor that was away reported paid job records as missed](false-missed.md)
+- [Python called different files equal](files-share-one-time.md)
 - [A carrier's fork failed a provider that had owned up](forked-carrier.md)
+- [A job trapped with all of 4 GiB](full-memory-traps.md)
 - [Job pay that was held, and then freed, was lost or shrank](held-job-pay-lost.md)
 - [Nothing told a provider that its job pay was held](held-job-pay-unseen.md)
 - [A held job that is too slow for auditors is never freed](held-job-too-slow.md)
@@ -35,11 +44,16 @@
 - [`job results` left out a cheat's last jobs](job-results-omit-last-jobs.md)
 - [Wrong results escaped re-runs after a change of key, limit or item](job-terms.md)
 - [No job runs after all clocks are stepped ahead](jobs-stop-after-a-step.md)
+- [A killed batch went on in a folder that another had filled](killed-batch-takes-anothers-folder.md)
 - [One auditor of seven that stays off loses late records of a removed client](late-record-needs-all-three-auditors.md)
 - [A late record was never paid once its client was removed](late-record-of-removed-client.md)
 - [A liar could leave out the records that would be drawn](liar-leaves-out-drawn-jobs.md)
 - [One liar could steer the draw of held jobs](liar-steers-job-draw.md)
 - [Liars can foretell the draw of held jobs](liars-foretell-job-draw.md)
+- [`--time` changed a module's random bytes](limits-change-random-bytes.md)
+- [Files with equal bytes ran once](list-merges-equal-files.md)
+- [Under rules 7, `--local` gave other random bytes than the mesh](local-job-differs-under-rules-7.md)
+- [`--local` ran on ciphertext](local-job-reads-ciphertext.md)
 - [Long jobs outlasted two waits that were sized for short ones](long-jobs-outlast-their-waits.md)
 - [A held input that was lost and dropped held all later job pay](lost-input-holds-pay.md)
 - [A held cheat was paid once no auditor had the module](lost-module-frees-cheat.md)
@@ -48,8 +62,11 @@
 - [Auditors that dripped modules stopped all re-runs](modules-dripped.md)
 - [A module could read a raw NaN, and get an honest provider convicted](nan-leak.md)
 - [One lying auditor could swallow a job's record](one-liar-swallows-record.md)
+- [`--out-dir ../x` landed beside a link](out-dir-beside-a-link.md)
+- [`job run` replaced its `--out-dir`](out-dir-is-replaced.md)
 - [An outage of the auditors ran out an honest provider's hold](outage-runs-out-hold.md)
 - [A batch kept two results for one path, and a check believed any path](path-counted-twice.md)
+- [Python's `strftime`, modes and `zoneinfo` differed from Linux's](python-runtime-differs.md)
 - [Every job got the same random bytes](random-bytes-are-zeros.md)
 - [The fetchers of a held input could starve each other for good](readers-starve-a-held-input.md)
 - [Job records that only cut-off auditors hold are never paid](record-cut-off.md)

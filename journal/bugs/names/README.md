@@ -11,6 +11,7 @@
 - [A backup mended only the newest snapshot, and undid joined drops](backup-mends-older-snapshots.md)
 - [A restored folder undid a later request](backup-repeats-request.md)
 - [A backup of a lost head was stuck if a pack had ever been given up](backup-stuck-after-second-loss.md)
+- [An unmounted bind mount marked every file as deleted](bind-mount-marked-all-deleted.md)
 - [A damaged line of an old manifest became a name](damaged-line-of-an-old-manifest.md)
 - [With `..` after a link, `get -o` replaced another file and `provider hash` published another folder](dotdot-through-link.md)
 - [`drop PATH` on an old manifest destroyed an item that had another name in the mesh](drop-after-partial-recover.md)
@@ -49,8 +50,10 @@
 - [Of two sizes in a line of JSON, the last was taken](json-inventory-with-two-sizes.md)
 - [`prune` deleted an item that was dropped and then uploaded again](known2-dropped-again.md)
 - [A link and what was imported through it displaced each other, and `publish` exposed the target](link-imported-by-its-own-path.md)
+- [A locked fscrypt folder had all its files marked as deleted](locked-folder-marked-all-deleted.md)
 - [A folder's number of copies was lost with a head, and no backup brought it back](lost-head-forgets-folder-copies.md)
 - [`place` reused a part of the names that had no copy left, and then no name could be recovered](lost-names-part.md)
+- [A lost pack blocked the folders beside its own](lost-pack-blocked-its-neighbours.md)
 - [One lost pack of the names held back all the others, and giving it up forgot every snapshot](lost-pack-of-names.md)
 - [Giving up a lost pack published files that had been taken back](lost-pack-revives-a-draft.md)
 - [`restore --at` gave another snapshot for one that was lost](lost-snapshot-has-a-stand-in.md)
@@ -92,12 +95,14 @@
 - [`restore --overwrite` put old files over the newest, through a link](restore-through-link.md)
 - [An import that was set aside lost each file whose bytes had ever been dropped](rival-import-loses-dropped-bytes.md)
 - [Rival chains that too few seals named froze adoption](rivals-that-no-seal-names.md)
+- [An import published what the second release had dropped](second-releases-drops-came-back.md)
 - [Files came back after a pipe, socket or key had taken their name](skipped-name-revives-files.md)
 - [A snapshot made under a clock that was behind stood for every date since](snapshot-under-wrong-clock.md)
 - [`import` refused an sshfs share that was only remounted](sshfs-inodes.md)
 - [Starting again from a backup published dropped files](starting-again-undoes-drops.md)
 - [Taking back an interrupted import made its files public](taken-back-import-is-listed.md)
 - [`drop PATH` gave up an item that an inventory of the first three releases had listed](unmarked-inventory.md)
+- [Names that could not be read counted as no names](unread-names-counted-as-none.md)
 - [A folder that the second version had imported kept its old files once it became a link](upgraded-folder-becomes-link.md)
 - [After an upgrade from the first version, `restore` left out the newest files in silence](v1-kind-change.md)
 - [Manifests of version 2: a dropped name came back, and a folder outlived its link](version-2-drops-and-links.md)

@@ -14,9 +14,12 @@
 - [A stalled body from a bucket hung `provider hash`](bucket-stall.md)
 - [A damaged object in a bucket passed for replaced](bucket-unreplaced-copy.md)
 - [One reader's bursts of small files failed a provider on a thin line](bursts-fill-a-thin-line.md)
+- [A volunteer that had left could not join again in the same folder](could-not-join-after-leaving.md)
 - [A crash while the names were being stored left uploads that were never pruned](crash-leaves-uploads.md)
 - [A clock that had been wrong reset the monthly limit, and barred requests](daemon-clock-was-wrong.md)
 - [A daemon deleted the rate of trials that the archive had set](daemon-deletes-trial-rate.md)
+- [A daemon forgot takedowns](daemon-forgot-takedowns.md)
+- [A daemon overturned the operator's edit of its payee](daemon-overturned-a-payee.md)
 - [After `archive done`, a daemon admitted no loss among those copies](done-never-admitted.md)
 - [Deleting a duplicate got an untouched hashed file admitted lost](duplicate-loses-hashed-copy.md)
 - [Duplicates on absent disks were lost, unlinked or awaited for ever](duplicates-on-absent-disks.md)
@@ -28,8 +31,10 @@
 - [A forgotten daemon could still get intact copies marked lost](forgotten-daemons-admission.md)
 - [With a full or read-only store, the daemon stopped following the mesh](full-disk-charter.md)
 - [An auditor exited at its start if its disk had filled just after a verdict's head was written](full-disk-exit.md)
+- [A granted request vanished, and the daemon never asked again](granted-requests-vanished.md)
 - [`hash --copy` left a damaged copy of the right size](hash-copy-same-size.md)
 - [`provider hash` listed an item whose stored upload was damaged](hash-keeps-damaged-upload.md)
+- [`provider hash` never searched again what an earlier search had missed](hash-kept-a-missed-secret.md)
 - [`hash` left links to private files](hash-links-private-files.md)
 - [`provider hash` exited 0 before its links were on disk](hash-power-cut.md)
 - [`hash films --bucket` also published `films-private/`](hash-takes-sibling-prefix.md)
@@ -38,10 +43,12 @@
 - [The archive admitted a provider whose name had only IPv6](ipv6-only-name-admitted.md)
 - [A setting for history shortened what `prune` keeps](keep-setting-shortens-prune.md)
 - [Another mesh could prune the copies of a daemon with no key](keyless-daemon-unrecorded.md)
+- [Late verdicts shortened the wait of `provider prune`](late-verdicts-shortened-the-keep-time.md)
 - [`leave --cancel` was refused too early](leave-cannot-be-cancelled.md)
 - [One move barred a provider from taking a leaver's copies](leaver-barred-by-move.md)
 - [A leaver was told to delete a store that another name still needed](leaver-deletes-shared-store.md)
 - [A leaver's unproven row loses its flag, and then its held pay](leaver-loses-its-flag.md)
+- [A closed shard was served to everybody once its sender had asked for it](lent-shard-served-strangers.md)
 - [Downloads without losses kept new ones from starting](lossless-downloads-starve-new-ones.md)
 - [One reader's lossy line slowed all other readers](lossy-reader-slows-all.md)
 - [One lost read overloaded a thin line](lost-read-overloads-thin-line.md)
@@ -53,6 +60,7 @@
 - [On a network folder, dropping an old verdict counted as a failed disk](network-folder-prune.md)
 - [Files dropped under the first release were listed again after the upgrade](old-drop-breaks-restore.md)
 - [An outage of the auditors made a fast line count as thin](outage-makes-line-thin.md)
+- [The daemon's page gave commands that failed, named no copies, and wiped its form](page-advice-failed-as-printed.md)
 - [`import` took another disk for the first, by one file or one path](part-vouches-for-disk.md)
 - [Reads for bulletins met missing copies, and forgot them](patrol-forgot-missing-copies.md)
 - [`place`, run again after a kill, never delivered its change](place-again-sends-nothing.md)
@@ -82,10 +90,13 @@
 - [A provider that came back got no reads for 15 hours](returning-provider-ranks-last.md)
 - [A second leave told a volunteer to delete its only copies](second-leave-says-delete.md)
 - [Restores of small files, and floods of short reads, failed a provider](short-reads-fill-the-line.md)
+- [A member started without its disk](started-without-its-disk.md)
 - [The daemon wrote its state to a disk that was not its own](state-on-another-disk.md)
+- [A store on two disks took no copies on the second, and freed none](store-on-two-disks.md)
 - [Uploads failed if `v1/items` or `v1/trees` was another file system](store-on-two-file-systems.md)
 - [A stray item, or an empty disk, passed for a disk inside the store](stray-item-proves-disk.md)
 - [Disks that swapped places inside the store had their copies admitted lost](swapped-fans-lost.md)
+- [A takedown missed the shards of a killed `place`](takedown-missed-unlisted-shards.md)
 - [A tree file with a wrong first byte was never built again](tree-first-byte.md)
 - [Trials overloaded very thin lines](trials-overload-thin-lines.md)
 - [A daemon did not own up when reads found its copies cut short](truncated-not-admitted.md)

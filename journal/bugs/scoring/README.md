@@ -5,6 +5,7 @@
 - [A dead provider was spared after an epoch with no reported pass](away-with-no-reported-pass.md)
 - [Liars could delay the flag for a large loss by crowding its votes](crowded-large-loss.md)
 - [A provider that died just after a break was paid in full](dead-paid-after-break.md)
+- [A dead provider was only disputed after a split (open)](dead-provider-only-disputed.md)
 - [A dead provider was only disputed while most runs were unasked](dead-spared.md)
 - [`explain` and the explorer gave a false reason for a dispute](disputed-false-reason.md)
 - [Emptying a provider cleared its failure](emptied-excused.md)
@@ -23,6 +24,8 @@
 - [A new payee got the pay of the present epoch](payee-skips-the-wait.md)
 - [A lead that `rewards` silently drops held pay whose verdicts have expired](rewards-after-keep.md)
 - [Liars cancelled a sound provider's pay by not reporting on it](silent-liars-cancel-pay.md)
+- [A skip ran out while the auditors had an outage](skips-ran-out-in-outages.md)
 - [A split failed sound providers that more than `f` auditors still had](split-fails-small-side.md)
+- [Statements of unserved copies filled every auditor's memory](statements-fill-memory.md)
 - [Wrong answers that no rule can wholly put right](two-worlds.md)
 - [The first import after an upgrade took another share for the imported one](wrong-share-after-upgrade.md)

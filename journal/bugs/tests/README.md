@@ -9,8 +9,11 @@
 - [Four tests of trials had been eased](eased-tests-of-trials.md)
 - [Bugs that were noticed by reading, and now have tests](leads-without-tests.md)
 - [A waiting move held up the rest of a scenario](move-held-up-the-scenario.md)
+- [A new version of the rules changed the seeds of four tests](new-rules-changed-seeds.md)
 - [The test of pruning could share a health check that began too early](prune-test-shares-a-health-check.md)
+- [A test of `release` ran a whole move inside a probe with a fixed time limit](release-test-raced-a-probe.md)
 - [The soak test took a stall for a leak](soak-test-stall.md)
+- [A test of private folders raced its restarted daemons](takedown-test-raced-restarted-daemons.md)
 - [The tests of real meshes failed now and then](test-meshes-starved.md)
 - [Three tests could fail by chance](three-tests-failed-by-chance.md)
 - [Wine failed to start now and then](wine-fails-to-start.md)
