@@ -75,6 +75,7 @@
 - [Putting a copy back deleted it in favour of a stub](put-back-deletes-copy.md)
 - [The automatic raise held back every later change](raise-holds-changes.md)
 - [A kill while a raise was signed again left the old rules](raise-lost-in-a-kill.md)
+- [`recover` left damaged notes](recover-left-damaged-notes.md)
 - [`recover` left damaged layouts](recover-missed-damaged-records.md)
 - [After an outage, `recover` stopped at the founding, or walked the whole history](recover-stopped-at-the-founding.md)
 - [Holders that refused reads held up a takedown](refusing-holders-held-up-a-takedown.md)
@@ -142,3 +143,4 @@
 - [A pause that no holder obeyed counted as a pass](void-pauses-counted-as-passes.md)
 - [A phrase that was called void became the root key](void-phrase-became-root.md)
 - [`withdraw` said nothing of a daemon that was down](withdraw-silent-about-stopped-daemon.md)
+- [`withdraw` succeeded behind a roster that waited](withdraw-succeeded-behind-a-roster.md)
