@@ -188,11 +188,16 @@ func TestAHolderThatFailsIsReplaced(t *testing.T) {
 
 func TestAHolderThatIsFarSlowerThanTheOthersIsReplaced(t *testing.T) {
 	packer.SlowAfter(t, 50*time.Millisecond)
-	w := packertest.New(t, 5)
+	w := packertest.New(t, 16) // on a busy machine sound holders are slow too, and use up others
 	w.Add("data", 100_000)
 	w.How.Stall = time.Hour // as if it made some progress all the time
+	var first atomic.Pointer[mesh.ProviderID]
 	w.Intercept(func(p mesh.ProviderID, _ http.ResponseWriter, r *http.Request) bool {
-		slow := p == 1 && r.Method == http.MethodPut
+		if r.Method != http.MethodPut {
+			return false
+		}
+		first.CompareAndSwap(nil, &p)
+		slow := p == *first.Load()
 		if slow {
 			_, _ = io.Copy(io.Discard, r.Body)
 			<-r.Context().Done()

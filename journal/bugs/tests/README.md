@@ -12,6 +12,7 @@
 - [A new version of the rules changed the seeds of four tests](new-rules-changed-seeds.md)
 - [The test of pruning could share a health check that began too early](prune-test-shares-a-health-check.md)
 - [A test of `release` ran a whole move inside a probe with a fixed time limit](release-test-raced-a-probe.md)
+- [The test of a slow holder hung on a busy machine](slow-holder-test-hung.md)
 - [The soak test took a stall for a leak](soak-test-stall.md)
 - [A test of private folders raced its restarted daemons](takedown-test-raced-restarted-daemons.md)
 - [The tests of real meshes failed now and then](test-meshes-starved.md)
