@@ -100,7 +100,7 @@ func TestAProviderThatMayDeleteItsStoreCanJoinThereAgain(t *testing.T) {
 			d.need(d.joined.write())
 			tell()
 			d.need(err)
-			if refusal := d.checkNeverJoined(); (refusal == nil) != record.Left {
+			if refusal := d.checkNeverJoined(true); (refusal == nil) != record.Left || d.checkNeverJoined(false) == nil {
 				t.Errorf("after %s has read %+v, a join on an empty folder gives %v", name, record, refusal)
 			}
 		}

@@ -89,7 +89,7 @@ func (f *providerServeFlags) checkJoin(change request.Change) error {
 // prepareJoin makes the member's folder, and leaves the request in it for the daemon to send.
 func (f *providerServeFlags) prepareJoin(cmd *cobra.Command, inv *invitation.Invitation, change request.Change) (err error) {
 	if _, err := member.Open(f.store.dir); errors.Is(err, member.ErrNotJoined) {
-		if err := f.checkNeverJoined(); err != nil {
+		if err := f.checkNeverJoined(true); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,6 @@ package providercmd
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -32,18 +31,21 @@ func (n joinedNote) write() error {
 	return durable.Ensure(string(n), nil)
 }
 
-// removeIf removes the note if the provider is told that it may delete its store, so that it can join there again.
-func (n joinedNote) removeIf(mayDelete bool) {
-	if mayDelete {
-		_ = os.Remove(string(n)) // join names a note that stays
+// releasedNote is the text of a note whose provider has left. Other notes are empty.
+const releasedNote = "left\n"
+
+// releaseIf lets a provider join in its store's folder again, if it is told that it may delete that store.
+func (n joinedNote) releaseIf(mayDelete bool) {
+	if mayDelete && n != "" {
+		_ = durable.Ensure(string(n), []byte(releasedNote)) // join names a note that stays
 	}
 }
 
 // checkNeverJoined is for a store with no member's folder. It fails if the store once had one, as when its disk is not mounted.
 // Without that folder the daemon would have no relays and make no requests, and join would fill the mount point as a new store.
-func (f *providerServeFlags) checkNeverJoined() error {
+func (f *providerServeFlags) checkNeverJoined(joining bool) error {
 	note := joinedNoteOf(f.store.dir, f.mesh.Options.StateDir)
-	if _, absent := os.Stat(string(note)); absent != nil {
+	if text, absent := osfile.ReadFile(string(note)); absent != nil || joining && string(text) == releasedNote {
 		return nil
 	}
 	return fmt.Errorf("%s had a provider's key and has none now; mount its disk, or delete %s if that is gone for good", f.store.dir, note)

@@ -39,7 +39,7 @@ func (f *providerServeFlags) recallMember(cmd *cobra.Command) error {
 	}
 	folder, err := member.Open(f.store.dir)
 	if errors.Is(err, member.ErrNotJoined) {
-		return f.checkNeverJoined()
+		return f.checkNeverJoined(false)
 	} else if err != nil {
 		return err
 	}
@@ -258,7 +258,7 @@ func (n *memberNews) watchRetirement(ctx context.Context, v *client.Verdict, sta
 	default:
 		if n.retired, _ = hasLeftForGood(ctx, n.verdicts.client, v, row, state, n.store.dir); n.retired { // or else the next verdict is tried
 			advice, mayDelete := farewell(ctx, n.verdicts.client.Genesis(), v, row, n.store.dir)
-			n.joined.removeIf(mayDelete)
+			n.joined.releaseIf(mayDelete)
 			n.config.Log.Info(advice)
 			tell(n.cmd, "%s", advice)
 		}

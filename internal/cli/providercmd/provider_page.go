@@ -125,7 +125,7 @@ func (d shownDaemon) Standing(ctx context.Context) (page.Standing, error) {
 	switch {
 	case left:
 		advice, mayDelete := farewell(ctx, d.verdicts.client.Genesis(), v.Verdict, v.row, d.store.dir)
-		d.joined.removeIf(mayDelete)
+		d.joined.releaseIf(mayDelete)
 		stage, reasons = page.Left, []string{advice}
 	case state.Leaving() && hasLeft(ctx, d.verdicts.client, v.Verdict, v.row):
 		stage = page.MayStop

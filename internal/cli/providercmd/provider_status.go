@@ -69,7 +69,7 @@ func (f *memberFlags) status(ctx context.Context) (*memberStatus, error) {
 	left, unknown := hasLeftForGood(ctx, f.client, v, s.Row, state, f.dir)
 	if left {
 		s.Farewell, s.MaySwitchOff = farewell(ctx, f.client.Genesis(), v, s.Row, f.dir)
-		f.joined.removeIf(s.MaySwitchOff)
+		f.joined.releaseIf(s.MaySwitchOff)
 	}
 	account, err := v.Account(ctx, s.Row.ID)
 	if account != nil {
