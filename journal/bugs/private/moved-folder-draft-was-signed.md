@@ -9,3 +9,5 @@
 **Cost.** Such an import hashes its files again, even if the folder was only deleted or unmounted. A folder that is moved and has another made in its place is still missed.
 
 **Test.** `TestNothingSignsAnInterruptedImportOfAFolderThatIsNowPrivate`, "one after a move".
+
+**Open.** `TestKnownBugAnInterruptedImportOfAMovedAndReplacedFolderIsSigned` shows the form that is missed.

@@ -11,3 +11,6 @@ A `place` that is run in spite of that still uploads the files, as the finished 
 **Cost.** The first private import under each name reads all names once. That was not timed. The files are found by their paths, so one that was imported through a bind mount is missed.
 
 **Test.** `TestAFolderWhosePlainFilesWaitForTheirUploadDoesNotBecomePrivate`.
+
+**Open,** found by a second independent test, by a model. The check runs only for a name that is new, so a second folder under an old private name passes. It should also run if the name lacks the marks of the folder on disk.
+`TestKnownBugASecondFolderUnderAPrivateNameLeavesItsPlainFilesWaiting` shows that.
