@@ -49,13 +49,13 @@ type doubt struct{ folder, why string }
 // doubtAbout returns the doubt that an entry would raise if it were missing, or nil. around has entered it.
 func (w *walk) doubtAbout(old names.File, around oldFolders) *doubt {
 	folder := filepath.Dir(old.Path) // a folder's path ends in a slash, so this is the folder itself
-	now, top, stamp := w.sources.at(w.realPath(folder)), folder, ""
+	now, top, stamp, point := w.sources.at(w.realPath(folder)), folder, "", ""
 	if len(around) > 0 {
-		top, stamp = around.top(), around[len(around)-1].Stamp
+		top, stamp, point = around.top(), around[len(around)-1].Stamp, around[len(around)-1].Mount
 	} else if now.id != "" && old.Line().Device == now.number(0) { // the file was imported by itself
 		stamp = now.stamp()
 	}
-	likeness := now.compare(stamp)
+	likeness := now.compare(stamp, point)
 	if likeness == sameSource && len(around) > 0 && around[len(around)-1].Mount != "" {
 		// A bare mount point can be on the same volume as what was mounted there.
 		if innermost := around[len(around)-1]; !now.isMarkedUnder(innermost.Mount) && innermost.Mount != mountOf(w.sources.mounts, w.realPath(innermost.Path)) {
@@ -86,7 +86,7 @@ func (w *walk) leaveOutDoubted(ctx context.Context, before names.View) error {
 			return ctx.Err()
 		}
 		around.enter(old)
-		moved := old.IsFolder() && w.sources.at(w.realPath(old.Path)).compare(old.Stamp) == otherSource
+		moved := old.IsFolder() && w.sources.at(w.realPath(old.Path)).compare(old.Stamp, old.Mount) == otherSource
 		if d := w.doubtAbout(old, around); d != nil && (moved || isMissing(old.Path)) {
 			if moved {
 				d.folder = old.Path

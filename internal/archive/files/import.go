@@ -390,7 +390,7 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 	}
 	if f.IsRegular() {
 		if keepChecksums(f, e.old); im.private == nil {
-			f.SearchVersion = intake.Version
+			f.SearchVersion, f.Public = intake.Version, im.how.Public
 		}
 		if lists, err = im.noteItem(e); err != nil {
 			return err
@@ -405,6 +405,7 @@ func (im *importer) record(e *entry, put func(string, []names.File) error) (err 
 	if i := slices.IndexFunc(superseded, f.SameContent); i >= 0 {
 		last := superseded[i]
 		f.Imported, f.Revision, f.Inherited, f.Inventoried, f.Added = last.Imported, last.Revision, last.Inherited, last.Inventoried, last.Added
+		f.Public = f.Public || last.Public
 		if f.IsRegular() && !f.Linked && !last.Linked { // a device's number may change at a reboot, which is no reason to record every file again
 			last.Device = f.Device
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/guard"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/content"
 )
 
 func TestNothingSignsAnInterruptedImportOfAFolderThatIsNowPrivate(t *testing.T) {
@@ -24,6 +25,12 @@ func TestNothingSignsAnInterruptedImportOfAFolderThatIsNowPrivate(t *testing.T) 
 		},
 		"one after a move": func(w *ward) {
 			must(0, os.Rename(w.dir, w.dir+"-moved"))
+			must(files.Import(t.Context(), w.Archive, w.dir+"-moved", w.how()))
+		},
+		"one after a move, with a new folder in its place": func(w *ward) {
+			must(0, os.Rename(w.dir, w.dir+"-moved"))
+			w.Write("ward/a", []byte("next week's"))
+			w.Write("ward/sub/c", []byte("next week's"))
 			must(files.Import(t.Context(), w.Archive, w.dir+"-moved", w.how()))
 		},
 		"one that fails, and then place": func(w *ward) { must(0, guard.Note(w.Dir, "trial", w.dir)); w.place() },
@@ -46,6 +53,38 @@ func TestNothingSignsAnInterruptedImportOfAFolderThatIsNowPrivate(t *testing.T) 
 	}
 }
 
+func TestAnInterruptedImportIsKeptIfItsFoldersStay(t *testing.T) {
+	t.Parallel()
+	w := newWard(t)
+	w.deposit()
+	for _, name := range []string{"a", "b", "log/c", "z"} {
+		w.Write("open/"+name, []byte(name))
+	}
+	if importUntil(t, w.Archive, w.DataPath("open"), 3) {
+		t.Fatal("the import finished")
+	}
+	check(t, os.Remove(w.DataPath("open/a")))
+	check(t, os.WriteFile(w.DataPath("open/log/c"), []byte("it has grown"), 0o644))
+	must(files.Import(t.Context(), w.Archive, w.dir, w.how()))
+	if _, listed, _ := w.Version.Item(content.ID([]byte("b"))); !listed {
+		t.Error("the interrupted import was given up")
+	}
+}
+
+func TestASecondFolderWhosePlainFilesWaitDoesNotGoUnderAPrivateName(t *testing.T) {
+	t.Parallel()
+	w := newWard(t)
+	how := w.how()
+	how.As = "/study"
+	must(files.Import(t.Context(), w.Archive, w.dir, how))
+	w.place()
+	w.Write("later/c", []byte("third secret"))
+	must(files.Import(t.Context(), w.Archive, w.DataPath("later"), files.Importing{}))
+	if _, err := files.Import(t.Context(), w.Archive, w.DataPath("later"), how); err == nil || !strings.Contains(err.Error(), "waits to be uploaded") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAFolderWhosePlainFilesWaitForTheirUploadDoesNotBecomePrivate(t *testing.T) {
 	t.Parallel()
 	for _, first := range []string{"", "/slip"} {
@@ -54,7 +93,7 @@ func TestAFolderWhosePlainFilesWaitForTheirUploadDoesNotBecomePrivate(t *testing
 		how := w.how()
 		how.As = "/study"
 		for _, how.DryRun = range []bool{true, false} {
-			if _, err := files.Import(t.Context(), w.Archive, w.dir, how); err == nil || !strings.Contains(err.Error(), "would upload") {
+			if _, err := files.Import(t.Context(), w.Archive, w.dir, how); err == nil || !strings.Contains(err.Error(), "waits to be uploaded") {
 				t.Errorf("after an import as %q, dry: %v: got %v", first, how.DryRun, err)
 			}
 		}

@@ -92,6 +92,7 @@ func (g *importGuard) checkRoot(v names.View, name, root string) error {
 
 // checkNothingPlainWaits fails if an import in the clear has listed a file of a folder that is to become private, and the
 // file is not stored yet. It reads all names, so it is for a folder's first import. Those under its own name stop that anyway.
+// It only spares the user a surprise: place.Originals refuses such files too, whatever path they came by.
 func (im *importer) checkNothingPlainWaits(ctx context.Context, v names.View, root string) error {
 	resolved, version := guard.Resolve(root), im.archive.Version
 	isIn := func(path, folder string) bool { return strings.HasPrefix(path, strings.TrimSuffix(folder, "/")+"/") }
@@ -110,7 +111,7 @@ func (im *importer) checkNothingPlainWaits(ctx context.Context, v names.View, ro
 		if layouts, err := stripe.Layouts(version, f.ID, f.Size); err != nil || len(layouts) > 0 {
 			return err
 		}
-		return fmt.Errorf("nothing is imported, since the archive has %q in the clear, and the next 'place' would upload it for anyone to read; first drop that import with 'auditmesh archive drop'", f.Path)
+		return fmt.Errorf("nothing is imported, since the archive has %q in the clear, and it waits to be uploaded for anyone to read; first drop that import with 'auditmesh archive drop'", f.Path)
 	})
 	if errors.Is(err, nametree.ErrDamaged) { // place cannot find the files of those names either
 		return nil

@@ -36,13 +36,14 @@ func (im *importer) runPrivate(ctx context.Context, outer *names.Edit, root stri
 	if err := im.noteUnsigned(ctx, outer, root); err != nil {
 		return err
 	}
-	if _, marked := outer.PrivateMarks()[im.name]; !marked {
+	marks, known := guard.Marks(root), outer.PrivateMarks()[im.name].Sources
+	if slices.ContainsFunc(marks, func(mark string) bool { return !slices.Contains(known, mark) }) {
 		if err := im.checkNothingPlainWaits(ctx, outer.View(), root); err != nil {
 			return err
 		}
 	}
 	opener := names.NewOpener(ctx, a, func() ([]group.Keys, error) { return []group.Keys{keys}, nil })
-	return outer.EditPrivate(opener, im.name, keys, guard.Marks(root), how.Anew, func(p *names.PrivateEdit) error {
+	return outer.EditPrivate(opener, im.name, keys, marks, how.Anew, func(p *names.PrivateEdit) error {
 		im.private, im.keys = p, keys
 		if how.EncryptAgain {
 			if im.published, err = p.PublishedItems(); err != nil {

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -48,7 +49,7 @@ type source struct {
 	device uint64
 	marker string // a hash of the nearest MarkerFile
 	marked string // the folder that has it
-	part   string // see partAt
+	part   string // the folder of the volume that is mounted, as by a bind mount, or nothing for the whole
 	point  string // where that is mounted
 }
 
@@ -88,8 +89,8 @@ func likenessOf(same bool) likeness {
 	return otherSource
 }
 
-// compare takes the stamp in a folder's record. A marker decides if the record has one, so that a copy of a disk can stand for it.
-func (s source) compare(stamp string) likeness {
+// compare takes the stamp and the mount point in a folder's record. A marker decides if the record has one, so that a copy of a disk can stand for it.
+func (s source) compare(stamp, point string) likeness {
 	rest, part, _ := strings.Cut(strings.TrimPrefix(stamp, volumeLabel), partLabel)
 	id, marker, _ := strings.Cut(rest, markerLabel)
 	switch {
@@ -100,20 +101,25 @@ func (s source) compare(stamp string) likeness {
 	case marker != "" && marker != s.marker, marker == "" && id != s.id:
 		return otherSource
 	case marker != "" && (s.isMarkedUnder(s.point) || s.id == ""):
-		return likenessOf(part == "")
+		return likenessOf(part == "" || id == s.id && s.showsSame(point, part))
 	case part == "" && s.part != "":
 		return unknownSource // it may be of a bind mount all the same, since the sixth release kept no part
 	}
-	return likenessOf(part == s.part)
+	return likenessOf(s.showsSame(point, part))
 }
 
-// partAt says which folder of a volume is mounted at a point, as by a bind mount. It leaves out the names with which both paths end,
-// so a folder that is bound onto itself, as in a sandbox, is the same part as without that. The whole volume is the empty part.
-func partAt(point, root string) string {
-	for root != "/" && filepath.Base(root) == filepath.Base(point) {
-		root, point = path.Dir(root), filepath.Dir(point)
+// showsSame reports whether the source has the part that was mounted at a point, or shows the same folders at the same paths.
+// The second is so if a sandbox binds a folder onto itself.
+func (s source) showsSame(point, part string) bool {
+	return part == s.part || widest(point, part) == widest(s.point, s.part)
+}
+
+// widest returns the point and part of the largest mount that would show what a given one does.
+func widest(point, part string) [2]string {
+	for part = cmp.Or(part, "/"); part != "/" && path.Base(part) == filepath.Base(point); {
+		point, part = filepath.Dir(point), path.Dir(part)
 	}
-	return strings.TrimSuffix(root, "/")
+	return [2]string{point, part}
 }
 
 func isOldStamp(stamp string) bool { return !strings.HasPrefix(stamp, volumeLabel) }
@@ -162,7 +168,7 @@ func (all sources) at(folder string) source {
 			s = source{volume: all.volumeOf(folder, device), device: device}
 		}
 		if root := all.mounts[folder]; root != "" {
-			s.part, s.point = partAt(folder, root), folder
+			s.part, s.point = strings.TrimSuffix(root, "/"), folder
 		}
 		if marker := readMarker(folder); marker != "" {
 			s.marker, s.marked = marker, folder

@@ -120,16 +120,41 @@ func TestAnotherPartOfTheSameDiskIsNotTakenForDeletions(t *testing.T) {
 	}
 }
 
+func TestAFolderAndItsParentAreNotTheSameSourceUnderTheFoldersName(t *testing.T) {
+	for _, parts := range [][2]string{{"/srv/data", "/srv"}, {"/srv", "/srv/data"}, {"/data", "/"}, {"/", "/data"}} {
+		t.Run(fmt.Sprint(parts), func(t *testing.T) {
+			f, part := archivetest.NewFixture(t, 0), parts[0]
+			mountAt(f, "disk", "disk")
+			files.Bind(t, filepath.Join(must(filepath.EvalSymlinks(f.Data)), "disk", "data"), &part)
+			f.Write("disk/data/a", []byte("a"))
+			importPaths(f, "disk/data")
+			part = parts[1]
+			check(t, os.Remove(f.DataPath("disk/data/a")))
+			f.Write("disk/data/payroll/salaries", []byte("salaries"))
+			wantLeftOut(t, importPaths(f, "disk/data"), "--assume-deleted")
+		})
+	}
+}
+
 // A sandbox binds the folder onto itself, and a shell does not.
 func TestAFolderThatIsBoundOntoItselfIsTheSameSource(t *testing.T) {
-	f, part := archivetest.NewFixture(t, 0), ""
-	mountAt(f, "disk", "disk")
-	files.Bind(t, filepath.Join(must(filepath.EvalSymlinks(f.Data)), "disk", "data"), &part)
-	for night, bound := range []string{"", "/data", ""} {
-		part = bound
-		f.Write(fmt.Sprint("disk/data/", night), []byte{byte(night)})
-		if got := importPaths(f, "disk/data"); got.Files != uint64(night+1) {
-			t.Errorf("night %d: %+v", night, got)
+	for _, top := range []string{"/", "/subvolume"} {
+		for _, marker := range []string{"", "films"} {
+			t.Run(top+" "+marker, func(t *testing.T) {
+				f, part := archivetest.NewFixture(t, 0), ""
+				disk := filepath.Join(must(filepath.EvalSymlinks(f.Data)), "disk")
+				mountAt(f, "disk", "disk")
+				files.Bind(t, disk, &top)
+				files.Bind(t, filepath.Join(disk, "data"), &part)
+				f.Write("disk/"+files.MarkerFile, []byte(marker))
+				for night, bound := range []string{"", filepath.Join(top, "data"), ""} {
+					part = bound
+					f.Write(fmt.Sprint("disk/data/", night), []byte{byte(night)})
+					if got := importPaths(f, "disk/data"); got.Files != uint64(night+1) {
+						t.Errorf("night %d: %+v", night, got)
+					}
+				}
+			})
 		}
 	}
 }

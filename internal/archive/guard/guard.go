@@ -1,5 +1,5 @@
 // Package guard knows the folders on this machine that have been imported as private. Whatever sends local
-// files away in the clear asks it first: an import, the signing of an earlier import's draft, and a job.
+// files away in the clear asks it first: an import, the signing of an earlier import's draft, an upload, and a job.
 //
 // A folder is known by marks: its name in the archive, its path without links, its inode, which stays when it is
 // renamed, and its place in its file system, which is all that a container sees of it. The archive's names have
@@ -12,9 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -76,9 +78,18 @@ func isFolder(path string) bool {
 
 // Marks returns the ways to know a folder on disk.
 func Marks(folder string) []string {
-	resolved := Resolve(folder)
-	return append(ownMarks(resolved), loadMounts().placeMarks(resolved, false)...)
+	resolved, mounts := Resolve(folder), loadMounts()
+	marks := append(ownMarks(resolved), mounts.placeMarks(resolved, false)...)
+	for _, point := range slices.Sorted(maps.Keys(mounts.at)) {
+		if point != resolved && strings.HasPrefix(point, withSlash(resolved)) {
+			marks = append(marks, mountMark(point))
+		}
+	}
+	return marks
 }
+
+// mountMark says that a folder was mounted in a private one when that was imported. Folders with no time of birth share one.
+func mountMark(point string) string { return "mounted " + stamp.Birth(point) }
 
 func ownMarks(resolved string) []string {
 	if birth := stamp.Birth(resolved); birth != "" {
@@ -96,8 +107,11 @@ func Resolve(path string) string {
 	return cmp.Or(resolved, filepath.Clean(path))
 }
 
-// A Guard tells the group of a private folder. The zero Guard knows none. It is not safe for concurrent use.
+// A Guard tells the group of a private folder. The zero Guard knows none. Once it has its marks, it is safe for concurrent use.
 type Guard struct {
+	// IsPublic, unless nil, reports whether the archive has files of a folder in the clear. It must be safe for concurrent use.
+	IsPublic func(resolved string) bool
+
 	groups map[string]string // by mark
 	mounts *mounts           // nil until it is needed
 }
@@ -145,10 +159,8 @@ func (g *Guard) GroupAt(resolved string, isFolder bool) (group string) {
 	if isFolder {
 		group = g.groupOf(ownMarks(resolved))
 	}
-	for _, other := range g.mounts.joined[resolved] {
-		for above := range upwards(other) {
-			group = cmp.Or(group, g.groupOf(ownMarks(above)))
-		}
+	if group == "" {
+		_, group = g.throughMounts(resolved)
 	}
 	if group == "" && (isFolder || g.mounts.at[resolved] != nil) {
 		group = g.groupOf(g.mounts.placeMarks(resolved, g.mounts.at[resolved] != nil))
@@ -161,14 +173,28 @@ func (g *Guard) MountedIn(resolved string) string {
 	if g.IsEmpty() || g.groupOf(ownMarks(resolved)) != "" {
 		return ""
 	}
+	other, _ := g.throughMounts(resolved)
+	return other
+}
+
+// throughMounts returns another path to the same folder or file that lies in a private folder, with its group.
+//
+// A mount does not say whether it brings public data into a private folder, or is where the private data lies.
+// So what is mounted there stays public only if it is that already, and no private import has had the mount.
+func (g *Guard) throughMounts(resolved string) (other, group string) {
 	for _, other := range g.mounts.joined[resolved] {
 		for above := range upwards(other) {
-			if g.groupOf(ownMarks(above)) != "" {
-				return other
+			group := g.groupOf(ownMarks(above))
+			if group == "" {
+				continue
+			}
+			isNewMount := above != other && g.mounts.at[other] != nil && g.groups[mountMark(other)] == ""
+			if !isNewMount || g.IsPublic == nil || !g.IsPublic(resolved) {
+				return other, group
 			}
 		}
 	}
-	return ""
+	return "", ""
 }
 
 // Around returns the private folder that a path on disk is or lies in, with its group. Both are empty if there is none.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
@@ -71,15 +70,24 @@ func TestAContainerKnowsAPartOfAPrivateFolderThatItCannotSee(t *testing.T) {
 	}
 }
 
-// A mount does not say whether it brings public data in, or is where the private data lies.
-//
-// Known issue (delay): A public folder that is bind-mounted inside a private one counts as private at its own path too. An import in the clear leaves it out, and names the mount.
-// To avoid it: Import that folder alone with `--public`, or unmount it.
-func TestKnownBugAPublicFolderMountedInAPrivateOneIsLeftOut(t *testing.T) {
-	at := withMounts(t, []string{"ward/ref", "data/ref"}, [2]string{"", "/"})
-	marks := Marks(at("ward"))
-	setMounts(t, at, [2]string{"", "/"}, [2]string{"ward/ref", "/data/ref"})
-	g := new(Guard)
-	g.Add("trial", marks...)
-	knownbug.Expect(t, g.GroupAt(at("data/ref"), true) != "", "it counts as private")
+func TestAFolderThatIsMountedInAPrivateOneStaysPublicUntilAPrivateImportHasIt(t *testing.T) {
+	at := withMounts(t, []string{"ward/ref", "ward/scans", "data/ref", "work"}, [2]string{"", "/"})
+	before := Marks(at("ward"))
+	setMounts(t, at, [2]string{"", "/"}, [2]string{"ward/ref", "/data/ref"}, [2]string{"work", "/ward/scans"})
+	for _, c := range []struct {
+		marks    []string
+		isPublic bool
+		want     string
+	}{{before, true, ""}, {before, false, "trial"}, {Marks(at("ward")), true, "trial"}} {
+		g := &Guard{IsPublic: func(string) bool { return c.isPublic }}
+		g.Add("trial", c.marks...)
+		if _, got := g.Around(at("data/ref")); got != c.want {
+			t.Errorf("%+v: got %q", c, got)
+		}
+		for _, name := range []string{"ward/ref", "work"} {
+			if _, got := g.Around(at(name)); got != "trial" {
+				t.Errorf("%+v: %s has the group %q", c, name, got)
+			}
+		}
+	}
 }

@@ -1,9 +1,11 @@
 package guard
 
 import (
+	"fmt"
 	"iter"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/moby/sys/mountinfo"
 
@@ -18,7 +20,7 @@ type mounts struct {
 	// joined has, for a mount point and for each other path to the same folder, the others.
 	joined map[string][]string
 	// volumes remembers the ID of each mount point's file system.
-	volumes map[string]string
+	volumes sync.Map
 }
 
 // listMounts is a variable for tests.
@@ -26,7 +28,7 @@ var listMounts = func() ([]*mountinfo.Info, error) { return mountinfo.GetMounts(
 
 func loadMounts() *mounts {
 	list, _ := listMounts()
-	m := &mounts{at: map[string]*mountinfo.Info{}, joined: map[string][]string{}, volumes: map[string]string{}}
+	m := &mounts{at: map[string]*mountinfo.Info{}, joined: map[string][]string{}}
 	byDevice := map[[2]int][]*mountinfo.Info{}
 	for _, mount := range list {
 		device := [2]int{mount.Major, mount.Minor}
@@ -62,14 +64,15 @@ func (m *mounts) placeMarks(resolved string, above bool) (marks []string) {
 		if mount == nil {
 			continue
 		}
-		if _, known := m.volumes[point]; !known {
-			m.volumes[point] = stamp.FileSystem(point)
+		volume, known := m.volumes.Load(point)
+		if !known {
+			volume, _ = m.volumes.LoadOrStore(point, stamp.FileSystem(point))
 		}
-		if m.volumes[point] == "" || mount.Root == "" {
+		if volume == "" || mount.Root == "" {
 			return nil
 		}
 		for place := range upwards(filepath.Join(mount.Root, resolved[len(point):])) {
-			if marks = append(marks, "place "+m.volumes[point]+" "+place); !above {
+			if marks = append(marks, fmt.Sprint("place ", volume, " ", place)); !above {
 				break
 			}
 		}

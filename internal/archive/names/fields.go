@@ -20,6 +20,7 @@ var (
 	privateField   = wire.Required(fileFields, 4, "mark of a private folder", func(bool, *wire.Writer) {}, func(*wire.Reader) bool { return true })
 	encryptedField = wire.Required(fileFields, 5, "encrypted item", encrypted.Ref.Write, encrypted.ReadRef)
 	searchField    = wire.Optional(fileFields, 6, "version of the search", func(n uint64, w *wire.Writer) { w.Uint(n) }, (*wire.Reader).Uint)
+	publicField    = wire.Optional(fileFields, 7, "mark of an import with --public", func(bool, *wire.Writer) {}, func(*wire.Reader) bool { return true })
 
 	reasonField = textField(wire.Optional, snapshotFields, 1, "reason")
 	makerField  = wire.Optional(snapshotFields, 2, "maker", maker.write, readMaker)
@@ -62,6 +63,7 @@ func (f *File) tagged() wire.Fields {
 	setUnlessZero(privateField, &fields, f.Private)
 	setUnlessZero(encryptedField, &fields, f.Encrypted)
 	setUnlessZero(searchField, &fields, f.SearchVersion)
+	setUnlessZero(publicField, &fields, f.Public)
 	return fields
 }
 
@@ -69,6 +71,6 @@ func (f *File) tagged() wire.Fields {
 func (f *File) setTagged(fields wire.Fields) {
 	f.Source, f.SHA256, f.Deposited = cutField(sourceField, &fields), cutField(sha256Field, &fields), cutField(depositedField, &fields)
 	f.Private, f.Encrypted = cutField(privateField, &fields), cutField(encryptedField, &fields)
-	f.SearchVersion = cutField(searchField, &fields)
+	f.SearchVersion, f.Public = cutField(searchField, &fields), cutField(publicField, &fields)
 	f.unknown = fields
 }

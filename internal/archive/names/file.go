@@ -52,6 +52,8 @@ type File struct {
 	Searched bool `json:"searched,omitempty"`
 	// SearchVersion is the intake.Version of the last import in the clear that recorded the file, or 0 up to the sixth release.
 	SearchVersion uint64 `json:"-"`
+	// Public marks a file that was imported with --public, so that it is uploaded even from a private folder.
+	Public bool `json:"-"`
 	// Mount is the mount point of the file system that held the path, if it is known.
 	Mount string `json:"mount,omitempty"`
 	// Through is the length of the start of Path that was a symbolic link, if the

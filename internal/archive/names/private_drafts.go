@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
 	"os"
 	slashed "path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/guard"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/nametree"
+	"github.com/auditmesh/auditmesh/internal/system/stamp"
 )
 
 // Any edit signs the drafts before it, such as that of an import which was interrupted. If a folder has become
@@ -38,7 +41,31 @@ func (s *state) guard() (*guard.Guard, error) {
 	for folder, m := range s.current.marks() {
 		g.Add(m.Group, append(m.Sources, folder)...)
 	}
+	var mu sync.Mutex
+	known, version := map[string]bool{}, s.archive.Version
+	g.IsPublic = func(folder string) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if _, found := known[folder]; !found {
+			known[folder] = View{paths: s.paths}.hasInTheClear(version, folder)
+		}
+		return known[folder]
+	}
 	return g, err
+}
+
+// hasInTheClear reports whether a finished import has listed a file from under a folder in the clear. In doubt it reports false.
+func (v View) hasInTheClear(version *catalog.Version, folder string) bool {
+	return errors.Is(v.Under(folder, func(f File) error {
+		if !f.IsRegular() || !f.IsCurrent() || f.Unfinished || f.Private || f.Source != "" || f.Size == 0 {
+			return nil
+		}
+		_, listed, err := version.Item(f.ID)
+		if listed {
+			return errFound
+		}
+		return err
+	}), errFound)
 }
 
 // withoutUnfitDrafts deletes the drafts that would publish a file of a private folder, and those of private imports
@@ -92,33 +119,49 @@ func tellOvertaken(a *archive.Archive, h *head, own *ownEdit) error {
 }
 
 // privateFolderIn returns a private folder of which a draft that no change has had would publish a file, or nothing.
-// For an interrupted import a folder that is gone counts too, since it may have been moved and then made private.
+// For an interrupted import, a folder that no longer has any of the files that were read in it counts too.
+// It may have been moved and then made private, whether or not another has taken its place.
 func (s *state) privateFolderIn(ctx context.Context, h *head, g *guard.Guard) (private string, err error) {
 	command := strings.TrimSuffix(strings.TrimSuffix(h.newest().Command, overtakenMark), " --manifest")
 	if g.IsEmpty() || h.draft.seenIn.Seq != 0 || strings.HasSuffix(command, Public) {
 		return "", nil
 	}
 	var last string
+	inPlace := map[string]bool{} // by folder
 	err = s.plainFilesOf(ctx, h, func(f File) error {
-		if folder := slashed.Dir(f.LocalPath(s.archive)); folder != last {
+		path := f.LocalPath(s.archive)
+		if folder := slashed.Dir(path); folder != last {
 			last = folder
 			private, _ = g.Around(folder)
-			if _, err := os.Stat(folder); private == "" && h.draft.kind == kindInterrupted && errors.Is(err, fs.ErrNotExist) {
-				private = folder
-			}
+		}
+		if h.draft.kind == kindInterrupted && !inPlace[last] {
+			inPlace[last] = f.isStillAt(path)
 		}
 		if private != "" {
-			return errPrivateFound
+			return errFound
 		}
 		return nil
 	})
-	if errors.Is(err, errPrivateFound) || errors.Is(err, nametree.ErrDamaged) { // a draft that cannot be read cannot be signed either
-		err = nil
+	if errors.Is(err, errFound) || errors.Is(err, nametree.ErrDamaged) { // a draft that cannot be read cannot be signed either
+		return private, nil
+	} else if err != nil {
+		return "", err
 	}
-	return private, err
+	for _, folder := range slices.Sorted(maps.Keys(inPlace)) {
+		if !inPlace[folder] {
+			return folder, nil
+		}
+	}
+	return "", nil
 }
 
-var errPrivateFound = errors.New("a private file is found")
+// isStillAt reports whether the file at a path is the one that was read. It may have been edited, or be on a share whose inodes change.
+func (f File) isStillAt(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && (stamp.SameInode(f.Stamp, stamp.Of(path, info)) || uint64(info.Size()) == f.Size && info.ModTime().Equal(f.ModTime()))
+}
+
+var errFound = errors.New("the file is found")
 
 // plainFilesOf visits the files in the clear that a draft has recorded, and whose items the catalog lacks.
 func (s *state) plainFilesOf(ctx context.Context, h *head, visit func(File) error) error {

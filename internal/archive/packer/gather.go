@@ -167,7 +167,7 @@ func (s *selection) batches(ctx context.Context, codeOf func(*writer, Item) stri
 	var byCode []Batch
 	for _, it := range ordered {
 		it.Paths, it.Searched = originals.Paths[it.ID], originals.Searched[it.ID]
-		it.local = originals.Local
+		it.originals = &originals
 		var code stripe.Code
 		if !originals.OfNames[it.ID] || s.again {
 			code = codeOf(w, it)

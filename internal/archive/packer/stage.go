@@ -14,7 +14,9 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/access/download"
 	"github.com/auditmesh/auditmesh/internal/access/shards"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/content"
 	"github.com/auditmesh/auditmesh/internal/format/intake"
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
@@ -36,8 +38,8 @@ type Item struct {
 	// Paths are files that may have its bytes. Searched means that those need no search for secret keys.
 	Paths    []string
 	Searched bool
-	// local is place.Originals.Local.
-	local map[string]string
+	// originals opens the Paths.
+	originals *place.Originals
 	// lost means that its stripes are. They may still give it, since damage costs only the rows that it is in.
 	lost bool
 	// silent, unless nil, is shared by the items of a stripe that has too few holders left for any row. Once
@@ -74,8 +76,8 @@ func (w *writer) sources(it Item) (all []source) {
 		patience = transfer.OriginalPatience
 	}
 	for _, path := range it.Paths {
-		path = cmp.Or(it.local[path], path)
-		all = append(all, source{fmt.Sprintf("file %q", path), transfer.Original{Path: path, Patience: patience}.OpenRange, it.Searched})
+		file := it.originals.At(path, catalog.Item{ID: it.ID, Size: it.Size}, patience)
+		all = append(all, source{fmt.Sprintf("file %q", file.Path), file.OpenRange, it.Searched})
 	}
 	if stored && (it.silent == nil || !it.silent.Load()) {
 		all = append(all, source{"its holders", opening(func(ctx context.Context, to io.Writer, offset, length uint64) error {

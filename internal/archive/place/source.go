@@ -77,8 +77,9 @@ func (s *source) findOriginal(ctx context.Context) bool {
 }
 
 func (s *source) tryNextFile(ctx context.Context, patience time.Duration) {
-	id := s.task.item.ID
-	s.original = &transfer.Original{Path: s.copier.originals.OnDisk(s.copier.originals.Paths[id][s.filesTried]), Item: s.task.item, Patience: patience, Searched: s.copier.originals.Searched[id]}
+	originals, item := s.copier.originals, s.task.item
+	original := originals.At(originals.Paths[item.ID][s.filesTried], item, patience)
+	s.original = &original
 	s.filesTried++
 	s.spoiled(ctx)
 }

@@ -41,6 +41,8 @@ type Original struct {
 	Patience time.Duration
 	// Searched means that an import has searched the item's bytes for secret keys.
 	Searched bool
+	// Permit, unless nil, fails for a path that must not be read. It may ask the disk.
+	Permit func(path string) error
 }
 
 // Check returns nil if the file has its item's bytes, and they hold no secret key.
@@ -81,7 +83,7 @@ func (o Original) OpenRange(ctx context.Context, offset, length uint64) io.ReadC
 func (o Original) copyTo(w *io.PipeWriter, offset, length uint64) error {
 	patiently := func(call func() error) error { return watched(o.Patience, func() { w.CloseWithError(errHung) }, call) }
 	var f *os.File
-	if err := patiently(func() (err error) { f, err = openOriginal(o.Path); return err }); err != nil {
+	if err := patiently(func() (err error) { f, err = o.openFile(); return err }); err != nil {
 		return err
 	}
 	defer func() { go f.Close() }() // which may hang as well
@@ -106,9 +108,14 @@ func (o Original) copyTo(w *io.PipeWriter, offset, length uint64) error {
 	return nil
 }
 
-// openOriginal does not compare sizes, since some file systems state wrong ones.
-func openOriginal(path string) (*os.File, error) {
-	f, err := os.Open(path)
+// openFile does not compare sizes, since some file systems state wrong ones.
+func (o Original) openFile() (*os.File, error) {
+	if o.Permit != nil {
+		if err := o.Permit(o.Path); err != nil {
+			return nil, err
+		}
+	}
+	f, err := os.Open(o.Path)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ package stamp
 import (
 	"fmt"
 	"io/fs"
+	"strings"
 )
 
 // Of returns a text that changes whenever the file is written or replaced. info
@@ -16,4 +17,10 @@ import (
 func Of(path string, info fs.FileInfo) string {
 	changedAt, inode := status(path, info)
 	return fmt.Sprintf("%d-%d-%d", info.ModTime().UnixNano(), changedAt, inode)
+}
+
+// SameInode reports whether two stamps are of one inode. It reports false where the system has none.
+func SameInode(x, y string) bool {
+	inode := x[strings.LastIndex(x, "-")+1:]
+	return inode != "" && inode != "0" && strings.HasSuffix(y, "-"+inode)
 }

@@ -13,5 +13,7 @@
 **The first fix had two faults,** both found by an independent test of it, by a model. A marker in a folder above the bind mount switched the check off. And a folder that a sandbox binds onto itself counted as another disk, which `df57152e` had got right.
 Now a marker speaks only for the mount that it is in, and the part leaves out the names with which the mount point ends too. `TestAFolderThatIsBoundOntoItselfIsTheSameSource` shows the second.
 
-**Open,** found by a third independent test, by a model. Leaving out those names makes a folder and its parent the same part, if the mount point is named like the folder. The first fix had that right.
-`TestKnownBugABindMountOfTheParentCountsAsTheSameSource` shows it. Recording the path of each folder within its volume would tell all three apart.
+**So had the second,** found by a third independent test, by a model. Leaving out those names made a folder and its parent the same part, if the mount point is named like the folder.
+Now the record has the whole part, and two mounts are compared by both part and mount point, each without the names that they share at the end. `TestAFolderAndItsParentAreNotTheSameSourceUnderTheFoldersName` shows it.
+
+Recording each folder's own path in its volume was rejected. A link such as `current`, which is pointed at a new folder for each release, would then count as another disk.

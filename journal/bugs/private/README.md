@@ -12,5 +12,5 @@
 - [A private folder went out in the clear in four ways](private-folder-passed-the-guard.md)
 - [A private import succeeded while the folder's plain files waited for `place`](private-import-over-waiting-plain-files.md)
 - [A private path gave other bytes](private-path-gave-other-bytes.md)
-- [A public folder that is mounted inside a private one is left out](public-folder-mounted-in-private.md)
+- [A public folder that is mounted inside a private one was left out](public-folder-mounted-in-private.md)
 - [Published and private paths were mixed](published-and-private-paths-mixed.md)

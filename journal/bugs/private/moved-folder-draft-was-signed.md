@@ -4,10 +4,9 @@
 
 **Cause.** The draft has only the old path, where no mark of the folder can be found.
 
-**Fix.** In an archive with a private folder, an interrupted import is also given up if a folder that it read is gone.
+**Fix.** In an archive with a private folder, an interrupted import is also given up if a folder no longer has any of the files that were read in it. A file counts as the same if it has its inode, or its size and time.
+The first fix asked only whether the folder was gone, and so missed one that was replaced. Asking for every file would have cost a long import all its hashing for one deleted file.
 
-**Cost.** Such an import hashes its files again, even if the folder was only deleted or unmounted. A folder that is moved and has another made in its place is still missed.
+**Cost.** Such an import hashes its files again, even if the folder was only deleted or unmounted.
 
-**Test.** `TestNothingSignsAnInterruptedImportOfAFolderThatIsNowPrivate`, "one after a move".
-
-**Open.** `TestKnownBugAnInterruptedImportOfAMovedAndReplacedFolderIsSigned` shows the form that is missed.
+**Tests.** `TestNothingSignsAnInterruptedImportOfAFolderThatIsNowPrivate`, in its two forms with a move, and `TestAnInterruptedImportIsKeptIfItsFoldersStay`.

@@ -6,11 +6,14 @@
 
 **Fix.** A folder's first private import, and its dry run, fail while the names have a file of that folder which is listed in the clear and not stored. The message says to drop it.
 
-A `place` that is run in spite of that still uploads the files, as the finished import in the clear has asked. It could not refuse all files of private folders, since the names do not record which came with `--public`.
-
 **Cost.** The first private import under each name reads all names once. That was not timed. The files are found by their paths, so one that was imported through a bind mount is missed.
 
 **Test.** `TestAFolderWhosePlainFilesWaitForTheirUploadDoesNotBecomePrivate`.
 
-**Open,** found by a second independent test, by a model. The check runs only for a name that is new, so a second folder under an old private name passes. It should also run if the name lacks the marks of the folder on disk.
-`TestKnownBugASecondFolderUnderAPrivateNameLeavesItsPlainFilesWaiting` shows that.
+**The first fix had three holes.** A second independent test, by a model, found that the check ran only for a new name, so a second folder under an old private name passed. It also missed an import through a bind mount, and a `place` that was run although the private import had refused.
+
+All three had one cause: uploads never asked the guard. Now every read of an imported file does, when it opens the file, so a hung disk holds up only that read. The names record which files came with `--public`, in an optional field. The early check also runs whenever the name lacks one of the folder's marks.
+
+That costs a few system calls for each folder above each uploaded file, and only in an archive with a private folder. A file that `df57152e` imported with `--public` has no such record, so it must be imported again before it is read from a private folder.
+
+`TestPlainFilesAreUploadedFromAPrivateFolderOnlyAfterAnImportWithPublic` and `TestASecondFolderWhosePlainFilesWaitDoesNotGoUnderAPrivateName` show these.
