@@ -78,11 +78,13 @@ func runProcess(ctx context.Context, role run.Role, index int, out string) (err 
 	case run.Auditor:
 		return node.Run(ctx, w, g, mesh.AuditorID(index), plan.DataDir(name), log)
 	case run.Farm:
-		return farm.Run(ctx, w, g, index, log)
+		return farm.Run(ctx, w, g, index, plan.DataDir(name), log)
 	case run.Crowd:
 		return load.Crowd(ctx, w, g, index, plan.DataDir(name), log)
 	case run.Witness:
 		return load.Witness(ctx, w, g, plan.DataDir(name), logs, log)
+	case run.Archive:
+		return load.Archive(ctx, w, g, plan.DataDir(name), log)
 	case run.Outsider:
 		return rig.Watch(ctx, w, g, plan, plan.DataDir(name), logs)
 	}
@@ -99,16 +101,18 @@ func profile(ctx context.Context, base string) error {
 	return pprof.StartCPUProfile(cpu)
 }
 
-// profileCloses writes a CPU profile of the seconds around each cutoff.
+// profileCloses writes a CPU profile of the seconds around each cutoff, and then a profile of the heap.
 func profileCloses(ctx context.Context, schedule mesh.Schedule, base string) {
 	const before, after = 2 * time.Second, 5 * time.Second
 	for epoch := schedule.First; wait.Until(ctx, schedule.Cutoff(epoch).Add(-before)); epoch++ {
-		var cpu bytes.Buffer
+		var cpu, heap bytes.Buffer
 		if pprof.StartCPUProfile(&cpu) != nil {
 			return // the whole run is being profiled
 		}
 		wait.Until(ctx, schedule.Cutoff(epoch).Add(after))
 		pprof.StopCPUProfile()
-		_ = os.WriteFile(fmt.Sprintf("%s.close-%d.prof", base, epoch), cpu.Bytes(), 0o644) // a run does not depend on it
+		_ = pprof.WriteHeapProfile(&heap) // a run does not depend on profiles
+		_ = os.WriteFile(fmt.Sprintf("%s.close-%d.prof", base, epoch), cpu.Bytes(), 0o644)
+		_ = os.WriteFile(fmt.Sprintf("%s.close-%d.heap.prof", base, epoch), heap.Bytes(), 0o644)
 	}
 }

@@ -77,6 +77,7 @@ A real scenario's machines also need a copy of the --setup that --prepare made.`
 	flags.StringVar(&o.Plan.Work, "work", "", "`folder` for data, and for catalogs, which later runs reuse (default DIR/work)")
 	flags.IntVar(&o.Plan.Slow, "slow", 1, "stretch the scenario's time by this `factor`, for a machine with few cores")
 	flags.BoolVar(&o.PrepareOnly, "prepare", false, "only build the catalog, or found a real scenario's mesh")
+	flags.StringVar(&o.CatalogRoot, "catalog-root", "", "the `root` that --prepare printed, so that a machine with only providers or clients builds no catalog")
 	flags.StringVar(&o.Plan.Setup, "setup", "", "`folder` with the keys and items of a real scenario on separate machines")
 	flags.StringVar(&o.Plan.Product, "auditmesh", "", "the `program` that real scenarios and --watch run (default: beside this one)")
 	flags.Uint64Var(&o.Plan.Shuffle, "shuffle", 0, "replace a real scenario's faults with random ones from this `seed`")

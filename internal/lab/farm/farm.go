@@ -31,6 +31,8 @@ type farm struct {
 	params  mesh.Params
 	numbers []map[uint64]uint32 // in parts, by the first bytes of the ID
 	daemon  *provider.Server
+	// daemons has the servers of the providers that follow verdicts. The others share daemon.
+	daemons map[mesh.ProviderID]*provider.Server
 	sandbox *sandbox.Sandbox
 	ledger  *ledger
 	homes   *homes
@@ -38,7 +40,7 @@ type farm struct {
 }
 
 // Run serves the providers of farm number index until ctx ends.
-func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *record.Log) error {
+func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, dataDir string, log *record.Log) error {
 	f := &farm{World: w, meshID: g.ID(), params: g.Charter.Params, sandbox: sandbox.New(sandbox.Native), ledger: newLedger(w, index, log)}
 	f.numbers, f.homes = heldBy(w, index), newHomes(w)
 	defer f.homes.log(index, log)
@@ -48,6 +50,9 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, index int, log *r
 	defer keeping.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	if err := f.startDaemons(ctx, g, dataDir, &keeping); err != nil {
+		return err
+	}
 	keeping.Go(func() { f.ledger.keep(ctx) })
 	keeping.Go(func() { f.watchStalls(ctx) })
 	return f.serve(ctx, w.Farm(index))
@@ -60,17 +65,28 @@ const leastPart = 20_000_000
 // took a gigabyte, and touching fresh memory is slow on a virtual machine.
 // Each core makes one part, since a million items take it up to 3.5 s.
 func heldBy(w *world.World, farm int) []map[uint64]uint32 {
-	parts := make([]map[uint64]uint32, min(1+w.Items/leastPart, runtime.GOMAXPROCS(0)))
+	parts := make([]map[uint64]uint32, min(1+(w.Items+w.Shards())/leastPart, runtime.GOMAXPROCS(0)))
 	var making sync.WaitGroup
 	for i := range parts {
 		making.Go(func() {
 			parts[i] = map[uint64]uint32{}
+			add := func(n int) {
+				id := w.Content.ID(n)
+				parts[i][binary.LittleEndian.Uint64(id[:])] = uint32(n)
+			}
 			var holders []mesh.ProviderID
 			for n := i; n < w.Items; n += len(parts) {
 				holders = w.Holders(holders[:0], n)
 				if slices.ContainsFunc(holders, func(p mesh.ProviderID) bool { return w.FarmOf(p) == farm }) {
-					id := w.Content.ID(n)
-					parts[i][binary.LittleEndian.Uint64(id[:])] = uint32(n)
+					add(n)
+				}
+			}
+			for s := i; s < w.Stripes; s += len(parts) {
+				holders = w.ShardHolders(holders[:0], s)
+				for shard, p := range holders {
+					if w.FarmOf(p) == farm {
+						add(w.FirstShard(s) + shard)
+					}
 				}
 			}
 		})

@@ -57,7 +57,7 @@ func start(t *testing.T) (w *world.World, largest int) {
 	g.Charter.Params.AnswerMillis = 600_000
 	ctx, stop := context.WithCancel(context.Background())
 	done := make(chan error, 1)
-	go func() { done <- farm.Run(ctx, w, g, 0, log) }()
+	go func() { done <- farm.Run(ctx, w, g, 0, "", log) }()
 	t.Cleanup(func() { stop(); check(t, <-done) })
 	for ; len(done) == 0; time.Sleep(time.Millisecond) {
 		if conn, err := net.Dial("tcp", w.Farm(0).String()); err == nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/statement"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
@@ -100,6 +101,10 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.URL.Path = path
 	if r.Method == http.MethodPost {
 		d.runJob(w, r, p)
+		return
+	}
+	if daemon := d.daemons[p]; daemon != nil && path == "/"+statement.Path {
+		daemon.ServeHTTP(w, r)
 		return
 	}
 	var refusal string

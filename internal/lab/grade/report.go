@@ -42,6 +42,8 @@ type Report struct {
 	Epochs   []Epoch                   `json:"epochs"`
 	Requests map[string]record.Latency `json:"requests"`
 
+	Deliveries []record.Delivery `json:"deliveries,omitzero"`
+
 	PerfectSuspended int               `json:"perfect_providers_suspended"`
 	GuessedBulletins int               `json:"reads_with_unlogged_bulletin"`
 	Groups           map[string]*Group `json:"groups"`
@@ -99,6 +101,9 @@ type Epoch struct {
 	ComputeSeconds float64                  `json:"compute_s_median"`
 	VerifySeconds  float64                  `json:"outsider_verify_s"`
 
+	// Daemons is set if some providers follow verdicts.
+	Daemons *Daemons `json:"daemons,omitzero"`
+
 	// Phases and Stragglers are set if the run traced its closes.
 	Phases     []Phase     `json:"phases,omitzero"`
 	Stragglers []Straggler `json:"last_auditors,omitzero"`
@@ -152,6 +157,9 @@ func Grade(w *world.World, dir string) (*Report, error) {
 	}
 	if !w.Real {
 		r.measureRouting(h)
+		for _, e := range h.entries[record.Delivered] {
+			r.Deliveries = append(r.Deliveries, *e.Delivery)
+		}
 		r.Processes, r.ListenOverflows = h.processes(), h.overflows()
 	}
 	return r, nil
@@ -218,6 +226,7 @@ func (h *history) epoch(witnessed record.Entry) Epoch {
 		}
 	}
 	h.measure(&e)
+	e.Daemons = h.daemons(epoch)
 	e.Phases, e.Stragglers = h.phases(epoch)
 	h.load(&e, review)
 	return e
@@ -254,6 +263,8 @@ func (r *Report) Print(out io.Writer) error {
 		l := r.Requests[kind]
 		fmt.Fprintf(w, "%s: %d done, %d failed; median %.1f ms, slowest 1%% %.1f ms, worst %.1f ms\n", kind, l.Done, l.Failed, l.P50, l.P99, l.Max)
 	}
+	r.printDaemons(w)
+	r.printDeliveries(w)
 	r.printPhases(w)
 	r.printProcesses(w)
 	if r.Whole.Reads > 0 {

@@ -57,6 +57,9 @@ func (c *crowd) checkRow(u *user, v *client.Verdict, p mesh.ProviderID, row *cli
 }
 
 func (c *crowd) lookUpItem(ctx context.Context, u *user, v *client.Verdict) error {
+	if c.Stripes > 0 {
+		return c.lookUpCoded(ctx, u, v)
+	}
 	n := hot(c.Items)
 	item, err := v.Item(ctx, c.Content.ID(n))
 	if errors.Is(err, client.ErrNotFound) {
@@ -75,6 +78,17 @@ func (c *crowd) lookUpItem(ctx context.Context, u *user, v *client.Verdict) erro
 		c.misled(u, "epoch %d: item %d has size %d and holders %v", v.Epoch, n, item.Size, got)
 	}
 	return nil
+}
+
+// lookUpCoded proves where an item lies in its stripe, and who holds the shards.
+func (c *crowd) lookUpCoded(ctx context.Context, u *user, v *client.Verdict) error {
+	n := hot(c.CodedItems())
+	want, _ := c.Coded(n)
+	item, err := v.Item(ctx, want.ID)
+	if errors.Is(err, client.ErrNotFound) || err == nil && (item.Size != want.Size || len(item.Layouts) != 1) {
+		c.misled(u, "epoch %d: coded item %d is absent, or has another size or no layout", v.Epoch, n)
+	}
+	return err
 }
 
 // small returns the first item from n on that is not large.

@@ -44,6 +44,9 @@ func Run(ctx context.Context, w *world.World, g *mesh.Genesis, id mesh.AuditorID
 	_, n.secret = meshtest.Auditor(id)
 	seams := auditor.Seams{Observe: n.observe, Posted: n.logBulletins(), Started: func(h auditor.Handle) { n.handle.Store(&h) }}
 	var reports audit.Seams
+	if w.Daemons.Count > 0 {
+		seams.Listen = n.listenForStrangers
+	}
 	n.addLinks(&seams)
 	n.addTroubles(&seams, &reports)
 	if !w.Honest(id) {

@@ -32,6 +32,10 @@ const (
 	Missed  = "missed"  // Provider refused an honest read, or answered it late; logged at most once in MissedPace
 	Visited = "visited" // the auditors' Visits to the homes in one farm, of the group named Note
 
+	Delivered = "delivered" // the archive's Delivery of a change, from a time in Epoch
+	Looked    = "looked"    // the daemon of Provider had the verdict of Epoch, by a look that Took so long; or the look failed, because of Note
+	Notified  = "notified"  // the daemon of Provider asked the auditors to fetch its statement, which Took so long; Note says why that failed
+
 	FarmStarted = "farm_started" // farm Who began a life
 	Peak        = "peak"         // Provider got Count requests in its busiest slot of Epoch
 	Served      = "served"       // a farm answered Count requests in Epoch
@@ -70,6 +74,24 @@ type Entry struct {
 	Refusals *Refusals `json:"refusals,omitzero"`
 	Latency  *Latency  `json:"latency,omitzero"`
 	Review   *Review   `json:"review,omitzero"`
+	Delivery *Delivery `json:"delivery,omitzero"`
+}
+
+// Delivery is how one change reached the auditors. Times are seconds from when its first upload was due.
+type Delivery struct {
+	Change uint64    `json:"change"`
+	Bytes  int64     `json:"bytes"`
+	Due    time.Time `json:"due"`
+	// First and Quorum are when one auditor and a quorum had taken an upload, or 0. Others may have fetched it from their peers.
+	First  float64 `json:"first_s"`
+	Quorum float64 `json:"quorum_s"`
+	// Done is when the archive had finished. Accepted auditors then held the change, and Failure says why that is too few.
+	Done     float64 `json:"done_s"`
+	Accepted int     `json:"accepted"`
+	Failure  string  `json:"failure,omitzero"`
+	// Uploads counts those begun, and Cut those that got no answer.
+	Uploads int `json:"uploads"`
+	Cut     int `json:"uploads_cut"`
 }
 
 // Cost is what an auditor's process has used since it started.

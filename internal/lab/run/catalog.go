@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -24,22 +25,29 @@ func prepare(w *world.World, work string) (catalogs, error) {
 	if _, err := os.Stat(done); err == nil {
 		return c, nil
 	}
-	draft, err := w.Founding()
-	if err := errors.Join(err, os.RemoveAll(dir)); err != nil {
+	if err := os.RemoveAll(dir); err != nil {
 		return c, err
 	}
-	if err := commit(c.founding, draft); err != nil {
+	store, err := catalog.Open(c.founding)
+	if err != nil {
+		return c, err
+	}
+	founding, err := w.Found(store)
+	if err != nil {
+		return c, err
+	}
+	if err := store.Prune(founding.Ref().Seq); err != nil {
 		return c, err
 	}
 	if err := world.LinkTree(c.founding, c.complete); err != nil {
 		return c, err
 	}
 	if len(w.ActsOf(scenario.Join, scenario.Leave)) > 0 {
-		if err := commit(c.complete, w.Joining(draft.Charter)); err != nil {
+		if err := commit(c.complete, w.Joining(founding.Charter())); err != nil {
 			return c, err
 		}
 	}
-	for draft := range w.Ingested() {
+	for _, draft := range w.Drafts {
 		if err := commit(c.complete, draft); err != nil {
 			return c, err
 		}
@@ -60,15 +68,7 @@ func (s *supervisor) foundSimulated(sc *scenario.Scenario) (g *mesh.Genesis, err
 	if s.Plan.Self != "" && (s.Plan.Start.IsZero() && !s.PrepareOnly || len(s.Plan.Hosts.Clients) == 0) {
 		return nil, errors.New("separate machines need a common start time, and hosts for clients")
 	}
-	fmt.Fprintf(s.Progress, "preparing a catalog of %d items on %d providers\n", sc.Items, sc.Providers)
-	if s.catalogs, err = prepare(world.New(sc, s.Plan.Hosts, s.Plan.Start), s.Plan.Work); err != nil {
-		return nil, err
-	}
-	store, err := catalog.Open(s.catalogs.founding)
-	if err != nil {
-		return nil, err
-	}
-	founding, err := store.Latest()
+	root, err := s.catalogRoot(world.New(sc, s.Plan.Hosts, s.Plan.Start))
 	if err != nil {
 		return nil, err
 	}
@@ -78,5 +78,25 @@ func (s *supervisor) foundSimulated(sc *scenario.Scenario) (g *mesh.Genesis, err
 	if sc.SkipFirstEpoch {
 		s.Plan.Start = s.Plan.Start.Add(-sc.Epoch)
 	}
-	return world.New(sc, s.Plan.Hosts, s.Plan.Start).Genesis(founding), nil
+	return world.New(sc, s.Plan.Hosts, s.Plan.Start).Genesis(root)
+}
+
+// catalogRoot returns the root of the founding catalog. It builds the catalogs, unless this machine can do without them.
+func (s *supervisor) catalogRoot(w *world.World) (root mesh.Hash, err error) {
+	readers := slices.Concat(w.Hosts.Auditors, []string{"", w.CrowdHost(0), w.ArchiveHost()})
+	if s.CatalogRoot != "" && !s.Plan.Watch && !slices.Contains(readers, s.Plan.Self) {
+		err = root.UnmarshalText([]byte(s.CatalogRoot))
+		return root, err
+	}
+	fmt.Fprintf(s.Progress, "preparing a catalog of %d items and %d stripes on %d providers\n", w.Items, w.Stripes, w.Providers)
+	if s.catalogs, err = prepare(w, s.Plan.Work); err != nil {
+		return root, err
+	}
+	store, err := catalog.Open(s.catalogs.founding)
+	if err != nil {
+		return root, err
+	}
+	root = store.Head().Root
+	fmt.Fprintf(s.Progress, "catalog root %x\n", root[:])
+	return root, nil
 }

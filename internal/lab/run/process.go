@@ -26,6 +26,7 @@ const (
 	Farm    Role = "farm"
 	Crowd   Role = "crowd"
 	Witness Role = "witness"
+	Archive Role = "archive"
 	// Outsider watches a simulated run. The rest are of real runs.
 	Outsider Role = "outsider"
 	Provider Role = "provider"

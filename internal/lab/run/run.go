@@ -28,6 +28,8 @@ type Options struct {
 	Plan world.Plan
 	// PrepareOnly stops after building the catalog, or founding a real mesh.
 	PrepareOnly bool
+	// CatalogRoot, if set, is what preparing printed. A machine with only providers or clients then builds no catalog.
+	CatalogRoot string
 	Progress    io.Writer
 }
 

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -42,6 +41,7 @@ func (s *supervisor) castSimulated() error {
 	add(Auditor, w.Auditors, func(i int) string { return w.Peer(mesh.AuditorID(i)).Host })
 	add(Crowd, w.CrowdCount(), w.CrowdHost)
 	add(Witness, 1, w.CrowdHost)
+	add(Archive, min(len(w.Sendings()), 1), func(int) string { return w.ArchiveHost() })
 	if s.Plan.Watch {
 		s.add(Outsider, 0)
 	}
@@ -58,12 +58,10 @@ func (s *supervisor) castSimulated() error {
 		case p.role == Witness:
 			p.env, p.catalog = oneCore, s.catalogs.complete
 			if joins := w.ActsOf(scenario.Join, scenario.Leave); len(joins) > 0 {
-				s.tasks = append(s.tasks, func(ctx context.Context) error {
-					return s.submitChanges(ctx, func(uint64) time.Time { return joins[0].From.Time(w.Schedule) }, false)
-				})
-			} else {
-				s.tasks = append(s.tasks, func(ctx context.Context) error { return s.submitChanges(ctx, w.IngestTime, true) })
+				s.tasks = append(s.tasks, func(ctx context.Context) error { return s.submitJoining(ctx, joins[0].From.Time(w.Schedule)) })
 			}
+		case p.role == Archive:
+			p.catalog = s.catalogs.founding
 		case p.role == Outsider && s.Plan.Self != "":
 			p.catalog = s.catalogs.complete
 		}
@@ -97,34 +95,19 @@ func (s *supervisor) allHaveTheLastVerdict() bool {
 	return true
 }
 
-// submitChanges sends the changes after the founding one, each at its time. The first of them has the number 1.
-func (s *supervisor) submitChanges(ctx context.Context, timeOf func(uint64) time.Time, toAll bool) error {
+// submitJoining gives the change after the founding to one auditor. The others must learn of it from their peers.
+func (s *supervisor) submitJoining(ctx context.Context, at time.Time) error {
 	store, err := catalog.Open(s.catalogs.complete)
-	for seq := uint64(2); err == nil && seq <= store.Head().Seq; seq++ {
-		err = s.submit(ctx, store, seq, timeOf(seq-1), toAll)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// submit gives a change to all auditors, as the archive does, or to one. The others must then learn of it from their peers.
-func (s *supervisor) submit(ctx context.Context, store *catalog.Store, seq uint64, at time.Time, toAll bool) error {
-	path, err := store.ChangeFile(seq)
+	path, err := store.ChangeFile(store.Head().Seq)
 	if err != nil {
 		return err
 	}
 	change, err := os.ReadFile(path)
 	if err != nil {
 		return err
-	}
-	if toAll && wait.Until(ctx, at) {
-		brief, cancel := context.WithTimeout(ctx, 10*time.Second)
-		defer cancel()
-		var sending sync.WaitGroup
-		for to := range mesh.AuditorID(s.world.Auditors) {
-			server := remote.Server{URL: s.world.AuditorURL(to), HTTP: http.DefaultClient}
-			sending.Go(func() { _, _ = server.Send(brief, http.MethodPost, layout.Changes, change) }) // its peers tell one that is down
-		}
-		sending.Wait()
 	}
 	for try := 0; wait.Until(ctx, at); try, at = try+1, time.Now().Add(100*time.Millisecond) {
 		to := mesh.AuditorID(try % s.world.Auditors)

@@ -59,6 +59,8 @@ const (
 	ShareLine  Verb = "share_line"
 	// Shirk is Drop, and the checker also requires that a provider that refuses 15% or more fails within two epochs.
 	Shirk Verb = "shirk"
+	// Unserved is Lose at a daemon that finds the loss itself, and states it to the auditors.
+	Unserved Verb = "unserved"
 	// LoseOne denies the first of a provider's items. Erase deletes copies from its disk, and Prune has it do so.
 	LoseOne Verb = "lose_one"
 	Erase   Verb = "erase"
@@ -150,7 +152,7 @@ var verbs = map[Verb]struct {
 	Drop: {ByProvider, refusals}, Lose: {ByProvider, refusals}, AnswerOnly: {ByProvider, refusals},
 	ShutOut: {ByProvider, refusals}, OnOff: {ByProvider, refusals},
 	Slow: {role: ByProvider}, Replay: {role: ByProvider}, WrongJobs: {role: ByProvider}, Join: {role: ByProvider},
-	Shirk: {ByProvider, refusals}, ShareLine: {role: ByProvider},
+	Shirk: {ByProvider, refusals}, ShareLine: {role: ByProvider}, Unserved: {role: ByProvider},
 
 	Slander: {Lie, []string{Late}}, Cover: {role: Lie}, SlanderItems: {role: Lie}, SlanderJobs: {role: Lie},
 	Idle: {role: Lie}, Copy: {role: Lie}, Coin: {role: Lie},

@@ -13,6 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -59,6 +60,10 @@ type Scenario struct {
 	Farms   int     `yaml:"farms"`
 	Clients Clients `yaml:"clients"`
 	Network Network `yaml:"network"`
+	// Stripes is the number of full stripes in the catalog, beside Items, which have whole copies.
+	Stripes int      `yaml:"stripes"`
+	Daemons Daemons  `yaml:"daemons"`
+	Changes []Change `yaml:"changes"`
 	// Ingest has the archive list so many new stripes in a change, again and again. They have no bytes, and are never due.
 	Ingest struct {
 		Every   time.Duration `yaml:"every"`
@@ -95,6 +100,24 @@ type Clients struct {
 		From  Moment  `yaml:"from"`
 		Times float64 `yaml:"times"`
 	} `yaml:"job_surge"`
+}
+
+// Daemons describes the providers that follow verdicts and check their copies, by the daemon's own code.
+type Daemons struct {
+	// Count is the least number. All providers that have the act Unserved are among them.
+	Count int `yaml:"count"`
+	// Hold is the time after each cutoff in which they begin no look for a verdict. A daemon waits
+	// for a part of a slot by itself, so with short epochs it would meet the close, as no real one does.
+	Hold time.Duration `yaml:"hold"`
+}
+
+// Change lists new stripes, which have no bytes and are never due.
+type Change struct {
+	// At is when the archive's first upload begins.
+	At      Moment `yaml:"at"`
+	Stripes int    `yaml:"stripes"`
+	// Kbit caps each upload, each second. Zero is no cap.
+	Kbit int `yaml:"kbit"`
 }
 
 // Network spreads auditors over sites in turn, and slows the links between sites.
@@ -163,8 +186,8 @@ func (s *Scenario) checkReal() error {
 		}
 		return nil
 	}
-	if s.Generated || s.SkipFirstEpoch || s.End.Set() || s.LargePercent != 0 || s.Keep != 0 || s.Network.Sites != 1 || c.LookupsPerSecond+c.ReadsPerSecond+c.NewPerSecond != 0 || c.JobsPerEpoch != 0 || c.Think <= 0 {
-		return errors.New("a real run needs clients.think, and has no outcomes_generated, skip_first_epoch, end, large_percent, keep, network or rates of clients")
+	if s.Generated || s.SkipFirstEpoch || s.End.Set() || s.LargePercent != 0 || s.Keep != 0 || s.Daemons.Count != 0 || s.Network.Sites != 1 || c.LookupsPerSecond+c.ReadsPerSecond+c.NewPerSecond != 0 || c.JobsPerEpoch != 0 || c.Think <= 0 {
+		return errors.New("a real run needs clients.think, and has no outcomes_generated, skip_first_epoch, end, large_percent, keep, daemons, network or rates of clients")
 	}
 	return errors.Join(
 		within("the number of machines", s.Machines(), 0, maxMachines),
@@ -229,7 +252,9 @@ func (s *Scenario) check() error {
 		within("providers", s.Providers, 1, 1<<20),
 		within("items", s.Items, 1, 1<<29),
 		within("copies", s.Copies, 1, min(s.Providers, 8)),
-		s.checkIngest(),
+		s.checkStripes(),
+		within("stripes", s.Stripes, 0, 1<<22),
+		within("daemons.count", s.Daemons.Count, 0, s.Providers),
 		within("large_percent", int(math.Floor(s.LargePercent)), 0, 90),
 		within("epochs", s.Epochs, 1, 1<<20),
 		within("farms", s.Farms, 1, 256),
@@ -269,10 +294,20 @@ func checkGroups(kind string, groups map[string]int, total int) error {
 	return within("the size of all "+kind+" groups", sum, 0, total)
 }
 
-func (s *Scenario) checkIngest() error {
+// StripeCode is the code of every stripe.
+var StripeCode = stripe.Code{K: 32, N: 80}
+
+func (s *Scenario) checkStripes() error {
 	joins := slices.ContainsFunc(s.Acts, func(a Act) bool { return a.Do == Join || a.Do == Leave })
-	if s.Ingest.Stripes != 0 && (s.Ingest.Stripes < 0 || s.Ingest.Every < time.Second || s.Providers < 80 || s.Real || joins) {
-		return errors.New("ingest needs a second or more between changes, 80 simulated providers, and no act join or leave")
+	switch {
+	case (s.Stripes != 0 || s.Ingest.Stripes != 0 || len(s.Changes) > 0) && (s.Providers < StripeCode.N || s.Real || joins):
+		return errors.New("stripes, changes and ingest need 80 simulated providers, and no act join or leave")
+	case s.Ingest.Stripes != 0 && (s.Ingest.Stripes < 0 || s.Ingest.Every < time.Second):
+		return errors.New("ingest needs a second or more between changes")
+	case slices.ContainsFunc(s.Changes, func(c Change) bool { return !c.At.Set() || c.Stripes < 1 || c.Kbit < 0 }):
+		return errors.New("each change needs a time in at, and a number of stripes")
+	case s.Daemons.Hold < 0 || s.Daemons.Hold > s.Epoch/2:
+		return errors.New("daemons.hold may be at most half an epoch")
 	}
 	return nil
 }

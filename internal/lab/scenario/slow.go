@@ -20,7 +20,10 @@ func (s *Scenario) SlowDown(factor int) error {
 		return fmt.Errorf("slowing the scenario: %w", err)
 	}
 	s.Grace = s.Schedule(time.Unix(0, 0)).Grace() // its default does not grow with the epoch for ever
-	durations := []*time.Duration{&s.Epoch, &s.Grace, &s.Warmup, &s.Patience, &s.Keep, &s.Network.RoundTrip, &s.Clients.Think, &s.End.Offset}
+	durations := []*time.Duration{&s.Epoch, &s.Grace, &s.Warmup, &s.Patience, &s.Keep, &s.Network.RoundTrip, &s.Clients.Think, &s.End.Offset, &s.Daemons.Hold}
+	for i := range s.Changes {
+		durations = append(durations, &s.Changes[i].At.Offset)
+	}
 	for i := range s.Acts {
 		act := &s.Acts[i]
 		durations = append(durations, &act.From.Offset, &act.Until.Offset, &act.By, &act.Spread)

@@ -121,7 +121,10 @@ func supervise(ctx context.Context) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	g := w.Genesis(founding)
+	g, err := w.Genesis(founding.Ref().Root)
+	if err != nil {
+		return err
+	}
 	if err := os.WriteFile(filepath.Join(runDir(), world.GenesisFile), g.Encode(), 0o644); err != nil {
 		return err
 	}
@@ -176,9 +179,8 @@ func found(d day.Day) (*world.World, *catalog.Version, error) {
 	}
 	founding, err := store.Latest()
 	if err != nil {
-		draft, invalid := w.Founding()
-		if founding, err = store.Commit(world.ArchiveKey(), draft); errors.Join(invalid, err) != nil {
-			return nil, nil, errors.Join(invalid, err)
+		if founding, err = w.Found(store); err != nil {
+			return nil, nil, err
 		}
 	}
 	if err := world.LinkTree(kept, filepath.Join(runDir(), "data", auditor.CatalogDir)); err != nil {
@@ -207,5 +209,5 @@ func play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return farm.Run(ctx, w, g, 0, log)
+	return farm.Run(ctx, w, g, 0, "", log)
 }

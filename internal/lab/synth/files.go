@@ -24,8 +24,8 @@ func (f *dataFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		switch {
 		case at < tailAt:
 			n += copy(p[n:min(len(p), n+tailAt-at)], filler[at%len(filler):])
-		case at < tailAt+tailSize:
-			n += copy(p[n:], f.tail[at-tailAt:])
+		case at < tailAt+tailSize-f.unused:
+			n += copy(p[n:], f.tail[at-tailAt:tailSize-f.unused])
 		default:
 			return n, io.EOF
 		}

@@ -34,6 +34,7 @@ const (
 const (
 	streamSize  = 0
 	streamLarge = math.MaxUint64
+	streamShape = math.MaxUint64 - 1
 )
 
 type chainingValue = [8]uint32
@@ -44,6 +45,8 @@ type Content struct {
 	seed       uint64
 	largeShare float64
 	filler     func() *filler
+	// firstShard is the number of the first item that is a shard, and shards the number in a stripe, or 0 if there are none.
+	firstShard, shards int
 }
 
 // A filler is the fixed random bytes that all generated items share, with their BLAKE3 subtree hashes.
@@ -59,7 +62,7 @@ func New(seed uint64, largeShare float64) *Content {
 	if largeShare > 0 {
 		groups = maxLargeGroups
 	}
-	return &Content{seed, largeShare, sync.OnceValue(func() *filler { return newFiller(groups) })}
+	return &Content{seed: seed, largeShare: largeShare, filler: sync.OnceValue(func() *filler { return newFiller(groups) })}
 }
 
 // newFiller computes the hashes for items of up to this many groups of chunks. The bytes repeat every maxChunks chunks.
@@ -142,21 +145,28 @@ type item struct {
 	content *Content
 	chunks  int // of filler
 	tail    [tailSize]byte
+	unused  int // of the tail's last bytes
 }
 
 func (c *Content) item(n int) *item {
-	it := &item{content: c, chunks: c.chunks(n)}
+	it := &item{content: c}
+	if number := n &^ twinBit; c.shards > 0 && number >= c.firstShard {
+		rows, trailer := c.StripeShape((number - c.firstShard) / c.shards)
+		it.chunks, it.unused = shardChunks(rows), tailSize-trailer
+	} else {
+		it.chunks = c.chunks(n)
+	}
 	binary.LittleEndian.PutUint64(it.tail[:], c.seed)
 	binary.LittleEndian.PutUint64(it.tail[8:], uint64(n))
 	return it
 }
 
-func (it *item) size() uint64 { return uint64(it.chunks*guts.ChunkSize + tailSize) }
+func (it *item) size() uint64 { return uint64(it.chunks*guts.ChunkSize + tailSize - it.unused) }
 
 // edge returns the highest node over the tail that is at most of the given height.
 func (it *item) edge(height int) guts.Node {
 	subtree := it.content.filler().subtree
-	node := guts.CompressSlice(it.tail[:], &guts.IV, uint64(it.chunks), 0)
+	node := guts.CompressSlice(it.tail[:tailSize-it.unused], &guts.IV, uint64(it.chunks), 0)
 	for rest := uint(it.chunks); bits.TrailingZeros(rest) < height; rest &= rest - 1 {
 		h := bits.TrailingZeros(rest)
 		node = guts.ParentNode(subtree[h][rest>>h-1], guts.ChainingValue(node), &guts.IV, 0)

@@ -118,6 +118,8 @@ func (w *World) React(req Request) (r Reaction) {
 			r.Refusal = scenario.Wrong
 		case act.Do == scenario.Lose && r.Refusal == "" && w.lost(act, req):
 			r.Refusal, r.Lost = cmp.Or(act.How, scenario.Missing), true
+		case act.Do == scenario.Unserved && r.Refusal == "" && req.Item != mesh.ItemID{} && w.lost(act, req): // auditors pass over stated copies, so a generated outcome is a pass
+			r.Refusal, r.Lost = scenario.Missing, true
 		case w.refuses(act, req):
 			r.Refusal, r.Lost = cmp.Or(act.How, scenario.Silence), false
 		}

@@ -50,29 +50,35 @@ func (a Address) Listen() string {
 func (a Address) Plus(ports int) Address { return Address{a.Host, a.Port + ports} }
 
 // FarmCount returns the number of processes that host providers.
-func (w *World) FarmCount() int { return w.Farms * len(w.Hosts.Providers) }
+func (w *World) FarmCount() int { return w.farmsOnHost() * len(w.Hosts.Providers) }
 
 // FarmOf returns the farm that hosts p.
 func (w *World) FarmOf(p mesh.ProviderID) int { return w.farms()[p] }
 
 // spread gives each home, the busiest first, to the farm with the fewest
 // runs so far. At full scale one large provider draws as many as 200 others.
+// Daemons are dealt out in turn, to the last farms.
 func (w *World) spread() (farms []int) {
 	params, err := w.MeshParams()
 	if err != nil {
 		panic(err) // the scenario was checked
 	}
 	runs, order := make([]uint64, w.Providers), make([]int, w.Providers)
-	perWeight, below := float64(w.Items*w.Copies)/w.share[w.Providers-1], 0.0
+	perWeight, below := float64(w.Items*w.Copies+w.Shards())/w.share[w.Providers-1], 0.0
 	charter := &mesh.Charter{Params: params, Roster: make([]mesh.Auditor, w.Auditors)}
 	for p, upTo := range w.share {
 		runs[p], order[p] = challenge.RunsFor(uint64((upTo-below)*perWeight)+1, charter), p
 		below = upTo
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(runs[b], runs[a]) })
-	farms, load := make([]int, w.Providers), make([]uint64, w.FarmCount())
-	ofHome := map[mesh.ProviderID]int{}
+	farms, load := make([]int, w.Providers), make([]uint64, w.Farms*len(w.Hosts.Providers))
+	ofHome, daemons := map[mesh.ProviderID]int{}, 0
 	for _, p := range order {
+		if w.daemons[p] {
+			farms[p] = len(load) + daemons%(w.FarmCount()-len(load))
+			daemons++
+			continue
+		}
 		home := w.HomeOf(mesh.ProviderID(p)).First
 		if _, placed := ofHome[home]; !placed {
 			ofHome[home] = slices.Index(load, slices.Min(load))
@@ -88,7 +94,7 @@ func (w *World) spread() (farms []int) {
 func (w *World) Farm(farm int) Address {
 	hosts := w.Hosts.Providers
 	round, at := farm/len(hosts), farm%len(hosts)
-	return Address{hosts[at], w.Hosts.Port + (count(hosts[:at], hosts[at])*w.Farms+round)*portsPerFarm}
+	return Address{hosts[at], w.Hosts.Port + (count(hosts[:at], hosts[at])*w.farmsOnHost()+round)*portsPerFarm}
 }
 
 func count(hosts []string, host string) (n int) {
@@ -110,7 +116,7 @@ func (w *World) Peer(a mesh.AuditorID) Address {
 	hosts := w.Hosts.Auditors
 	round, at := int(a)/len(hosts), int(a)%len(hosts)
 	host := hosts[at]
-	farms := w.Farms * max(count(w.Hosts.Providers, host), 1)
+	farms := w.farmsOnHost() * max(count(w.Hosts.Providers, host), 1)
 	earlier := round*count(hosts, host) + count(hosts[:at], host)
 	return Address{host, w.Hosts.Port + farms*portsPerFarm + earlier*3}
 }
@@ -130,7 +136,9 @@ func (w *World) Machine(index int) string {
 }
 
 // CrowdCount returns the number of processes that host clients.
-func (w *World) CrowdCount() int { return w.Clients.Processes * len(w.Hosts.Clients) }
+func (w *World) CrowdCount() int {
+	return max(w.Clients.Processes, w.processesFor(w.Clients.Count, len(w.Hosts.Clients))) * len(w.Hosts.Clients)
+}
 
 // CrowdHost returns the machine of a process that hosts clients.
 func (w *World) CrowdHost(crowd int) string { return w.Hosts.Clients[crowd%len(w.Hosts.Clients)] }

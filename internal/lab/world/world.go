@@ -29,6 +29,13 @@ const (
 	streamCopies
 )
 
+// Streams for stripes, far from those of the copies.
+const (
+	streamShards = 1<<32 + iota
+	streamCodedID
+	streamCodedSize
+)
+
 // jobRunners is about how many providers run jobs, if there are that many.
 const jobRunners = 400
 
@@ -46,6 +53,9 @@ type World struct {
 	share []float64
 	// farms returns the farm of each provider.
 	farms func() []int
+	// daemons says which providers follow verdicts.
+	daemons     []bool
+	daemonCount int
 	// homes has the providers that share a line with others.
 	homes map[mesh.ProviderID]Home
 	// conduct lists what the providers of each group do.
@@ -59,6 +69,9 @@ type World struct {
 // New returns the world whose first epoch begins at start.
 func New(s *scenario.Scenario, hosts Hosts, start time.Time) *World {
 	w := &World{Scenario: s, Hosts: hosts, Schedule: s.Schedule(start), Content: synth.New(s.Seed, s.LargePercent/100), Founders: s.Providers}
+	if s.Stripes > 0 {
+		w.Content = w.Content.WithShards(s.Items, scenario.StripeCode.N)
+	}
 	rng := rand.New(rand.NewPCG(s.Seed, 0))
 	w.auditorGroup = deal(rng, s.AuditorGroups, s.Auditors)
 
@@ -86,6 +99,7 @@ func New(s *scenario.Scenario, hosts Hosts, start time.Time) *World {
 	w.farms = sync.OnceValue(w.spread)
 	w.indexHomes()
 	w.indexConduct()
+	w.chooseDaemons()
 	return w
 }
 
@@ -184,8 +198,7 @@ func (w *World) LastEpoch() mesh.Epoch { return mesh.Epoch(w.Epochs) }
 // Holders appends the providers of item n by rising ID, late joiners too.
 func (w *World) Holders(holders []mesh.ProviderID, n int) []mesh.ProviderID {
 	for try := uint64(0); len(holders) < w.Copies; try++ {
-		at := synth.Uniform(w.Seed, streamCopies+try, uint64(n)) * w.share[len(w.share)-1]
-		if p := mesh.ProviderID(sort.SearchFloat64s(w.share, at)); !slices.Contains(holders, p) {
+		if p := w.drawProvider(synth.Uniform(w.Seed, streamCopies+try, uint64(n))); !slices.Contains(holders, p) {
 			holders = append(holders, p)
 		}
 	}
@@ -193,12 +206,17 @@ func (w *World) Holders(holders []mesh.ProviderID, n int) []mesh.ProviderID {
 	return holders
 }
 
+// drawProvider turns a uniform number below 1 into a provider, in proportion to their sizes.
+func (w *World) drawProvider(uniform float64) mesh.ProviderID {
+	return mesh.ProviderID(sort.SearchFloat64s(w.share, uniform*w.share[len(w.share)-1]))
+}
+
 // RunsJobs reports whether the catalog marks p as running jobs.
 func (w *World) RunsJobs(p mesh.ProviderID) bool {
 	return int(p)%max(w.Providers/jobRunners, 1) == 0 || w.Does(p, scenario.WrongJobs)
 }
 
-// ProviderKey returns the secret of a provider that runs jobs.
+// ProviderKey returns the secret of a provider that runs jobs or is a daemon.
 func ProviderKey(p mesh.ProviderID) *keys.Secret { return meshtest.Key(ProviderName(p)) }
 
 // ProviderName returns p's name in the catalog.
