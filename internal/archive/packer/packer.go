@@ -72,6 +72,7 @@ type Packer struct {
 // New returns a Packer that goes by the archive's codes.
 func New(a *archive.Archive, how transfer.Copying) (*Packer, error) {
 	codes, err := ReadCodes(a)
+	how.Silent = cmp.Or(how.Silent, new(transfer.SilentProviders))
 	return &Packer{
 		Codes: codes, Budget: place.NewBudget(how.MaxBytes), archive: a, how: how, witness: place.NewWitness(),
 		passed: outcomes{of: map[mesh.ItemID]outcome{}}, left: map[mesh.ItemID]bool{}, unplaced: map[mesh.ItemID]health.Level{}, renewed: map[mesh.ItemID]bool{},

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditmesh/auditmesh/internal/access/fetch"
+	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/plan"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -29,8 +30,6 @@ const (
 
 // leastSlow is how long an upload takes before it can count as slow.
 var leastSlow = 30 * time.Second
-
-var errSlow = errors.New("its upload is far slower than the others")
 
 // An upload gives each shard of one stripe a holder.
 type upload struct {
@@ -95,7 +94,7 @@ func (u *upload) choose() error {
 			holders[i], u.note.Holders = p, append(u.note.Holders, p)
 		}
 	}
-	chosen, err := u.reserve(code.N-len(u.note.Holders), u.note.Holders, nil)
+	chosen, err := u.reserve(plan.ShardRequest{Code: code, Size: u.size, Count: code.N - len(u.note.Holders), Holders: u.note.Holders})
 	if u.note.Holders = append(u.note.Holders, chosen...); err != nil {
 		return err
 	}
@@ -108,11 +107,15 @@ func (u *upload) choose() error {
 	return nil
 }
 
-func (u *upload) reserve(count int, beside, barred []mesh.ProviderID) (chosen []mesh.ProviderID, err error) {
-	u.sender.WithChooser(func(c *plan.Chooser) {
-		chosen, err = c.ChooseShards(plan.ShardRequest{Code: u.note.Stripe.Code, Size: u.size, Count: count, Holders: beside, Barred: barred})
-	})
+func (u *upload) reserve(r plan.ShardRequest) (chosen []mesh.ProviderID, err error) {
+	u.sender.WithChooser(func(c *plan.Chooser) { chosen, err = c.ChooseShards(r) })
 	return chosen, err
+}
+
+// successor asks for another holder of a shard. The caller holds the lock.
+func (u *upload) successor(shard int) plan.ShardRequest {
+	others := slices.Delete(slices.Clone(u.note.Holders), shard, shard+1)
+	return plan.ShardRequest{Code: u.note.Stripe.Code, Size: u.size, Count: 1, Holders: others, Barred: append(slices.Clone(u.barred), u.note.Holders[shard])}
 }
 
 // sendAll uploads some shards. The note has their holders before, and again afterwards if any was replaced.
@@ -133,7 +136,7 @@ func (u *upload) sendAll(ctx context.Context, todo []int) error {
 	return err
 }
 
-// place gives one shard to its holder, or else to others in turn. Each try bars one provider, so it ends.
+// place gives one shard to its holder, or else to others in turn. Each try bars one provider or uses up another, so it ends.
 func (u *upload) place(ctx context.Context, shard int) error {
 	if err := u.sending.Acquire(ctx, 1); err != nil {
 		return err
@@ -145,14 +148,19 @@ func (u *upload) place(ctx context.Context, shard int) error {
 	}
 	for {
 		to := u.holder(shard)
-		err := u.send(ctx, shard, to)
+		other := func() plan.ShardRequest {
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			return u.successor(shard)
+		}
+		err := u.sender.UnlessSilent(ctx, to, other, func(ctx context.Context) error { return u.send(ctx, shard, to) })
 		switch {
 		case ctx.Err() != nil || errors.Is(err, errSpool):
 			return cmp.Or(ctx.Err(), err)
 		case u.holder(shard) != to: // it was too slow
 		case err == nil:
 			return nil
-		case !u.replace(shard, err):
+		case !u.replace(shard, err) && !errors.Is(err, place.ErrSilent): // another shard may have taken the last other provider
 			return u.noOther(err)
 		}
 	}
@@ -171,7 +179,7 @@ func (u *upload) send(ctx context.Context, shard int, to mesh.ProviderID) error 
 	began := time.Now()
 	watcher.Go(func() {
 		for wait.For(ctx, leastSlow/8) {
-			if took := time.Since(began); took > leastSlow && u.isSlow(took) && u.replace(shard, errSlow) {
+			if took := time.Since(began); took > leastSlow && u.isSlow(took) && u.replace(shard, place.ErrSlow) {
 				cancel()
 				return
 			}
@@ -218,8 +226,7 @@ func (u *upload) replace(shard int, why error) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	old := u.note.Holders[shard]
-	others := slices.Delete(slices.Clone(u.note.Holders), shard, shard+1)
-	next, err := u.reserve(1, others, append(slices.Clip(u.barred), old))
+	next, err := u.reserve(u.successor(shard))
 	if err == nil {
 		u.sender.GiveBack(old, u.size, why)
 		u.note.Holders[shard], u.barred = next[0], append(u.barred, old)

@@ -120,6 +120,7 @@ type written struct {
 func (w *writer) writeAll(ctx context.Context, batches []Batch) error {
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	defer w.sender.Watch(running)()
 	results := make(chan written)
 	go func() {
 		defer close(results)
@@ -145,6 +146,8 @@ func (w *writer) writeAll(ctx context.Context, batches []Batch) error {
 	}()
 	due := time.NewTicker(cmp.Or(w.how.SignEvery, signEvery))
 	defer due.Stop()
+	news := time.NewTicker(time.Second)
+	defer news.Stop()
 	var done []written
 	var unsigned error
 	for open := true; open; {
@@ -154,6 +157,9 @@ func (w *writer) writeAll(ctx context.Context, batches []Batch) error {
 				done = append(done, one)
 				continue
 			}
+		case <-news.C:
+			w.sender.FollowNews()
+			continue
 		case <-due.C:
 		}
 		if len(done) > 0 && unsigned == nil {

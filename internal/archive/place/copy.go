@@ -132,6 +132,7 @@ type copier struct {
 	// superseded reports whether a later round has taken over the items that this one has not begun.
 	superseded func() bool
 	probed     bool
+	asked      time.Time // for the verdict, last
 	// unattended marks the service's copier; see placingLock.
 	unattended bool
 
@@ -216,12 +217,15 @@ func newCopier(a *archive.Archive, how transfer.Copying) *copier {
 
 // newPlanner returns a copier that can plan tasks, and cannot reach a provider.
 func newPlanner(a *archive.Archive, how transfer.Copying) *copier {
+	how.Silent = cmp.Or(how.Silent, new(transfer.SilentProviders))
 	c := &copier{Copying: how, archive: a, began: a.Version.Ref().Seq}
 	c.networks = locator{how: &c.Copying, archive: a, resolved: c.noteAliases, byHost: map[string]string{}}
 	c.verifier = verifier{how: &c.Copying, archive: a, began: c.began, health: &c.health, provider: c.provider, noteChanged: c.noteChanged}
 	c.unsigned = unsignedResults{now: func() time.Time { return a.Now() }, taken: a.Now()}
 	c.tasks, c.budget, c.superseded = new(Tasks), NewBudget(how.MaxBytes), func() bool { return false }
 	c.pool = &pool{insist: how.Insist, busyPatience: cmp.Or(how.Busy, defaultBusy), records: map[mesh.ProviderID]*record{}}
+	c.pool.callTime = cmp.Or(how.Call, transfer.AskTimeout)
+	c.pool.doubts, c.pool.watched = map[mesh.ProviderID]doubt{}, map[*watchedUpload]struct{}{}
 	c.stuck = map[mesh.ItemID]string{}
 	return c
 }

@@ -59,8 +59,10 @@ func (c *copier) round(ctx context.Context, tasks []task) error {
 	most := transfer.TasksAtOnce(c.Parallel, len(c.pool.inUse)+len(c.pool.idle))
 	l := &launcher{copier: c, most: most, running: semaphore.NewWeighted(most), ended: make(chan struct{}, 1), queues: map[bottleneck][]task{}}
 	running, stop := context.WithCancel(ctx)
+	stopWatching := c.watchSilence(running)
 	err := l.runAll(running, tasks)
 	stop()
+	stopWatching()
 	if l.workers.Wait(); err == nil {
 		err = c.sign()
 	}
@@ -330,6 +332,7 @@ func (c *copier) signWhile(ctx context.Context, wait func(context.Context) error
 }
 
 func (c *copier) signIfDue() error {
+	c.followNews(timePerChange)
 	if !c.unsigned.due(cmp.Or(c.SignEvery, timePerChange)) {
 		return nil
 	}

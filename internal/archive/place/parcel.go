@@ -56,6 +56,7 @@ func (c *copier) send(ctx context.Context, p parcel, to *catalog.Provider) error
 			limit += time.Duration(p.size/storeRate) * time.Second
 		}
 		watchdog.Reset(limit)
+		c.pool.noteProgress(to.ID)
 	}
 	c.mu.Lock()
 	uploader := c.uploader

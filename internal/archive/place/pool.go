@@ -34,6 +34,7 @@ const (
 type pool struct {
 	insist       bool // on providers that fail
 	busyPatience time.Duration
+	callTime     time.Duration
 
 	// These change only in fill.
 	providers []catalog.Provider
@@ -51,6 +52,8 @@ type pool struct {
 	mu      sync.Mutex
 	chooser *plan.Chooser
 	records map[mesh.ProviderID]*record
+	doubts  map[mesh.ProviderID]doubt // see silence.go
+	watched map[*watchedUpload]struct{}
 	struck  archive.Listing[archive.Problem] // the providers that were given up on, and why
 }
 
@@ -61,6 +64,8 @@ type record struct {
 	out       bool
 	// fetched and unfetched count the assignments that it has finished, and those for which it needed an upload.
 	fetched, unfetched int
+	// These are the last times at which an upload to it moved, at which it confirmed one, and at which it was called.
+	moved, answered, called time.Time
 }
 
 // fillPool offers the providers of the newest version. Those that were given up on stay so.
@@ -134,6 +139,13 @@ func (c *copier) fillPool(h *health.Health) (err error) {
 	}
 	p.chooser = plan.NewChooser(offers, h.Epochs(health.Probation), rand.New(source))
 	p.openHomes = p.chooser.Homes(leastRoom)
+	for id, host := range p.providers { // the verdict has been asked afresh
+		p.setDoubt(mesh.ProviderID(id), doubtUnfit, false)
+		if offers[id].Open && c.Silent.Has(host.URL) {
+			p.setDoubt(host.ID, doubtSilent, true)
+			p.recordOf(host.ID).called = time.Now()
+		}
+	}
 	return nil
 }
 
@@ -158,6 +170,8 @@ func (p *pool) cancel(id mesh.ProviderID, size uint64, why error) {
 	defer p.mu.Unlock()
 	if p.chooser.GiveBack(id, size); errors.Is(why, upload.ErrNoRoom) {
 		p.chooser.Refused(id, size)
+	} else if errors.Is(why, ErrSlow) {
+		p.setDoubt(id, doubtSlow, true)
 	}
 }
 
@@ -265,7 +279,8 @@ func (p *pool) judge(ctx context.Context, id mesh.ProviderID, failure error) {
 	defer p.mu.Unlock()
 	switch r := p.recordOf(id); {
 	case failure == nil:
-		r.strikes, r.busySince = 0, time.Time{}
+		r.strikes, r.busySince, r.answered = 0, time.Time{}, time.Now()
+		p.setDoubt(id, doubtSilent|doubtLate|doubtSlow, false)
 	case errors.Is(failure, upload.ErrNoRoom): // a smaller item may fit
 	case errors.Is(failure, upload.ErrOldDaemon):
 		p.strikeOut(id, failure)

@@ -34,20 +34,17 @@ func (c *copier) probeIdle(ctx context.Context) {
 		return
 	}
 	c.probed = true
-	idle, holders := map[string][]mesh.ProviderID{}, []string(nil)
-	for _, id := range c.pool.idle {
-		url := c.provider(id).URL
-		idle[url] = append(idle[url], id)
-	}
+	idle, holders := c.byURL(c.pool.idle), []string(nil)
 	for _, id := range c.pool.inUse {
 		holders = append(holders, c.provider(id).URL)
 	}
-	mute := func(ctx context.Context, url string) bool { return transfer.Silence(ctx, c.uploader.HTTP, url) != nil }
-	absent := line.Absent(ctx, slices.Collect(maps.Keys(idle)), holders, mute)
+	for _, url := range line.Absent(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(idle)), c.Silent.Has), holders, c.isMute) {
+		c.Silent.Note(url)
+	}
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	for _, url := range absent {
-		for _, id := range idle[url] {
+	for _, id := range c.pool.idle {
+		if c.Silent.Has(c.pool.providers[id].URL) {
 			c.pool.strikeOut(id, errors.New("it holds nothing, and does not answer"))
 		}
 	}

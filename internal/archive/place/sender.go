@@ -17,8 +17,8 @@ import (
 )
 
 // A Sender chooses providers and uploads to them, for a caller that makes its own bytes and signs its own changes,
-// as those who write shards do. It knows the providers as they were when it was made, and gives up on any that keep failing.
-// It is safe for concurrent use, and does not use the archive's handle again.
+// as those who write shards do. It knows the providers that there were when it was made, and gives up on any that keep failing.
+// It is safe for concurrent use, and only FollowNews uses the archive's handle again.
 type Sender struct{ c *copier }
 
 // NewSender reads the newest version and verdict. Unless it is a dry run, the archive's key must be loaded.
@@ -29,6 +29,22 @@ func NewSender(ctx context.Context, a *archive.Archive, how transfer.Copying) (*
 	}
 	c.probeIdle(ctx)
 	return &Sender{c}, nil
+}
+
+// Watch looks out for providers that hang, until stop returns. See UnlessSilent.
+func (s *Sender) Watch(ctx context.Context) (stop func()) { return s.c.watchSilence(ctx) }
+
+// FollowNews makes it choose last the providers that have failed or been suspended since it was made.
+// Call it about once a second, from the goroutine that uses the archive's handle. It asks auditors only now and then.
+func (s *Sender) FollowNews() { s.c.followNews(newsEvery) }
+
+// UnlessSilent runs the upload of a shard. It ends that with ErrSilent if Watch finds the provider
+// silent, and another provider can take the shard. other asks for that one, and is called from another goroutine.
+func (s *Sender) UnlessSilent(ctx context.Context, to mesh.ProviderID, other func() plan.ShardRequest, upload func(context.Context) error) error {
+	return s.c.unlessSilent(ctx, to, func() bool {
+		r := other()
+		return s.c.pool.hasOther(plan.Request{Size: r.Size, Barred: append(r.Barred, to), AllowNewcomer: true, Shard: &r})
+	}, upload)
 }
 
 // Health returns the verdict that the providers were judged by.

@@ -196,6 +196,7 @@ func (c *copier) count(edits []edit) {
 // askVerdict returns what the newest verdict says of copies, and keeps it for the tasks.
 func (c *copier) askVerdict() *health.Health {
 	h := Newest(c.archive, c.Copying)
+	c.asked = c.archive.Now()
 	c.health.Store(h)
 	c.judge.Store(nil)
 	return h

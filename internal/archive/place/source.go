@@ -29,6 +29,8 @@ type source struct {
 	// The fetches of these targets have stalled, or go on slowly. patient means that no other target is left to try.
 	stalled, slow []mesh.ProviderID
 	patient       bool
+	// elsewhere, unless nil, reports whether another provider could take the copy that is under way.
+	elsewhere func() bool
 
 	filesTried   int
 	holdersTried bool

@@ -272,8 +272,10 @@ func (c *copier) addCopies(ctx context.Context, source *source, need int, restor
 			busy, pause = nil, min(2*pause, longestPause)
 			continue
 		}
+		other := t.request(slices.Concat(restored, added), slices.Concat(failed, busy, chosen, []mesh.ProviderID{target}))
+		source.elsewhere = func() bool { return c.pool.hasOther(other) }
 		err := c.copyTo(ctx, source, target)
-		if err == nil {
+		if source.elsewhere = nil; err == nil {
 			added = append(added, target)
 			continue
 		}
@@ -327,16 +329,18 @@ func (c *copier) tryUpload(ctx context.Context, source *source, to *catalog.Prov
 	if err := source.find(ctx); err != nil {
 		return err
 	}
-	leave, err := c.enter(ctx, to.ID, c.tasks.turns.at(to.ID).uploads, c.lineClass(source.task))
-	if err != nil {
-		return fmt.Errorf("provider %q: %w", to.Name, err)
-	}
-	defer leave()
-	if err = c.sendByAnyWay(ctx, source.parcel(), to); err != nil && ctx.Err() == nil && !errors.Is(err, errDropped) && source.spoiled(ctx) {
-		err = errSpoiled
-	}
-	c.pool.judge(ctx, to.ID, err)
-	return err
+	return c.unlessSilent(ctx, to.ID, source.elsewhere, func(ctx context.Context) error {
+		leave, err := c.enter(ctx, to.ID, c.tasks.turns.at(to.ID).uploads, c.lineClass(source.task))
+		if err != nil {
+			return fmt.Errorf("provider %q: %w", to.Name, err)
+		}
+		defer leave()
+		if err = c.sendByAnyWay(ctx, source.parcel(), to); err != nil && ctx.Err() == nil && !errors.Is(err, errDropped) && source.spoiled(ctx) {
+			err = errSpoiled
+		}
+		c.pool.judge(ctx, to.ID, err)
+		return err
+	})
 }
 
 // whileListed gives an item's bytes only for as long as the newest version lists it.

@@ -71,7 +71,7 @@ type Request struct {
 // A Chooser picks providers for new copies. It gives no owner two copies of an item. Among the
 // other providers with room it prefers, in this order:
 //
-//  1. those that share a payee, a network or all relays with the fewest staying copies;
+//  1. those that are not avoided, and then those that share a payee, a network or all relays with the fewest staying copies;
 //  2. those that are not draining, and then those that run jobs if the copy is for jobs;
 //  3. those that have passed longest, unless the copy is the item's one at a newcomer;
 //  4. those that share no relay and no hour of sleep with the holder of a staying copy.
@@ -99,7 +99,7 @@ type seat struct {
 	Owner, Home, Passed                uint32
 	Sleeps                             Hours
 	Open, Draining, Leaving, NoMending bool
-	RunsJobs                           bool
+	RunsJobs, avoided                  bool
 	payee, network                     int32
 	relays                             [relayed.MaxRelays]int32
 	relayCount                         int32
@@ -174,6 +174,7 @@ const (
 	flawNoJobs   flaw = 1 << 8 // above any tier
 	flawDraining flaw = 1 << 9
 	flawShared   flaw = 1 << 10 // for each payee, network or set of relays
+	flawAvoided  flaw = 1 << 24 // above any sharing
 	unfit        flaw = math.MaxUint32
 )
 
@@ -186,7 +187,7 @@ func (c *Chooser) flawOf(id mesh.ProviderID, r *Request) flaw {
 	if s.Owner != 0 && (slices.ContainsFunc(r.Staying, sameOwner) || slices.ContainsFunc(r.Absent, sameOwner)) {
 		return unfit
 	}
-	f := flawShared*flaw(c.shared(id, r.Staying)) + flawDraining*flaw(count(s.Draining))
+	f := flawShared*flaw(c.shared(id, r.Staying)) + flawDraining*flaw(count(s.Draining)) + flawAvoided*flaw(count(s.avoided))
 	if r.ForJobs && !s.RunsJobs {
 		f += flawNoJobs
 	}
@@ -330,6 +331,23 @@ func (c *Chooser) Refused(id mesh.ProviderID, size uint64) {
 
 // Close stops a provider from being chosen.
 func (c *Chooser) Close(id mesh.ProviderID) { c.SetOpen(id, false) }
+
+// SetAvoided says whether a provider is to be chosen only if no other can take the copy.
+func (c *Chooser) SetAvoided(id mesh.ProviderID, avoided bool) {
+	if int(id) < len(c.seats) {
+		c.seats[id].avoided = avoided
+	}
+}
+
+// Upcoming returns those of the next n providers in the deck that are open and not avoided.
+func (c *Chooser) Upcoming(n int) (next []mesh.ProviderID) {
+	for i := range min(n, len(c.deck)) {
+		if id := c.deck[(c.next+i)%len(c.deck)]; c.seats[id].Open && !c.seats[id].avoided {
+			next = append(next, id)
+		}
+	}
+	return next
+}
 
 // SetOpen closes a provider, or opens it again. One that was not open when the Chooser was made is never chosen.
 func (c *Chooser) SetOpen(id mesh.ProviderID, open bool) {

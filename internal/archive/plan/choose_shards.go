@@ -35,7 +35,7 @@ type ShardRequest struct {
 //
 // No home ever gets two shards of a stripe. Among the other providers with room it prefers, in this order:
 //
-//  1. those whose payee and network have the fewest shards, and whose relays do not carry a full share;
+//  1. those that are not avoided, and then those whose payee and network have the fewest shards, and whose relays do not carry a full share;
 //  2. those that are not draining;
 //  3. those that have passed longest, once newcomers have a full share;
 //  4. those that sleep at no hour at which a full share does.
@@ -146,6 +146,9 @@ func (t *tally) flawOf(id mesh.ProviderID) flaw {
 		shared += t.relays[s.relaySet()] / t.share
 	}
 	f := flawShared*flaw(shared) + flawDraining*flaw(count(s.Draining)) + flawOverlaps*flaw(count(s.Sleeps&t.sleepy != 0))
+	if s.avoided {
+		f += flawAvoided
+	}
 	if r.NoNewcomer || t.newcomers >= t.share {
 		f += flawTier * flaw(s.tier)
 	}

@@ -131,15 +131,11 @@ func (j *job) chooseAll() (wanted []int, short error) {
 	return wanted, short
 }
 
-// choose reserves the next target of a shard, in a home that has no other shard of the stripe.
-// If there is none, the shard is written again at a daemon that has lost it.
-func (j *job) choose(shard int) (mesh.ProviderID, error) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	delete(j.targets, shard)
+// request asks for the next target of a shard, in a home that has no other shard of the stripe. The caller holds the lock.
+func (j *job) request(shard int) plan.ShardRequest {
 	r := plan.ShardRequest{Code: j.Code, Size: j.ID.ShardSize(), Count: 1, Barred: slices.Clone(j.barred)}
 	for i, copies := range j.Shards {
-		if p, chosen := j.targets[i]; chosen {
+		if p, chosen := j.targets[i]; chosen && i != shard {
 			r.Holders = append(r.Holders, p)
 		}
 		for _, c := range copies {
@@ -153,6 +149,15 @@ func (j *job) choose(shard int) (mesh.ProviderID, error) {
 			}
 		}
 	}
+	return r
+}
+
+// choose reserves the next target of a shard. If there is none, the shard is written again at a daemon that has lost it.
+func (j *job) choose(shard int) (mesh.ProviderID, error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	delete(j.targets, shard)
+	r := j.request(shard)
 	var chosen []mesh.ProviderID
 	var err error
 	j.sender.WithChooser(func(c *plan.Chooser) { chosen, err = c.ChooseShards(r) })
@@ -252,8 +257,13 @@ func (j *job) place(ctx context.Context, result built, shard int) error {
 	j.mu.Lock()
 	to := j.targets[shard]
 	j.mu.Unlock()
+	other := func() plan.ShardRequest {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		return j.request(shard)
+	}
 	for tries := 1; ; tries++ {
-		err := j.upload(ctx, result, shard, to)
+		err := j.sender.UnlessSilent(ctx, to, other, func(ctx context.Context) error { return j.upload(ctx, result, shard, to) })
 		if err == nil || ctx.Err() != nil || errors.Is(err, place.ErrCarrier) || tries == triesEach {
 			return err
 		}
@@ -273,7 +283,9 @@ func (j *job) upload(ctx context.Context, result built, shard int, to mesh.Provi
 	size, p := j.ID.ShardSize(), j.provider(to)
 	brief, cancel := context.WithTimeout(ctx, 2*cmp.Or(j.how.Stall, place.DefaultStall)+time.Duration(size/leastRate)*time.Second)
 	defer cancel()
-	if err := result.send(brief, j.sender, shard, to); err != nil {
+	if err := result.send(brief, j.sender, shard, to); err != nil && brief.Err() != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: %w", place.ErrSlow, err)
+	} else if err != nil {
 		return err
 	}
 	var err error

@@ -142,6 +142,7 @@ func queue(needs []health.StripeNeed) []health.StripeNeed {
 func (r *round) runAll(ctx context.Context, queue []health.StripeNeed) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	defer r.sender.Watch(ctx)()
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {
@@ -163,6 +164,7 @@ func (r *round) runAll(ctx context.Context, queue []health.StripeNeed) (err erro
 			r.finish(j)
 		case <-ended:
 		case <-tick.C:
+			r.sender.FollowNews()
 		}
 		if err == nil && r.archive.Now().Sub(r.signed) >= cmp.Or(r.how.SignEvery, defaultSignEvery) {
 			err = r.signAndTell()

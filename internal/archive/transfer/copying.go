@@ -84,6 +84,10 @@ type Copying struct {
 	SignEvery time.Duration
 	// Busy is how long a provider may say that it is busy before it is given up on. The default is 30 seconds.
 	Busy time.Duration
+	// Call is how long a provider whose uploads stand still has to answer a call. The default, and the most, is AskTimeout.
+	Call time.Duration
+	// Silent, unless nil, is shared by the steps of one command.
+	Silent *SilentProviders
 }
 
 // Commit signs a change whose drops are all shards that no item needs. The caller holds the folder.
