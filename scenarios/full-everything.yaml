@@ -7,7 +7,7 @@ providers: 40000
 stripes: 224000 # with 12 million items
 items: 100000   # have whole copies, for reads and jobs
 epoch: 2m
-grace: 6s
+grace: 10s
 epochs: 6
 skip_first_epoch: true
 warmup: 60s
@@ -15,6 +15,7 @@ patience: 100s
 outcomes_generated: true
 real_percent: 1 # and the 2% that lose copies
 farms: 1
+profiled: 8
 daemons: {count: 1333, hold: 30s}
 clients: {count: 10000, lookups_per_second: 1000, reads_per_second: 100, new_per_second: 20, jobs_per_epoch: 21000, job_surge: {from: start 4, times: 3}}
 changes:
@@ -35,25 +36,25 @@ acts:
 
   - {do: pause, auditors: liars, from: cutoff 3 - 1s, until: cutoff 3 + 25s}
 
-  - {do: answer_only, providers: bad/shy, auditors: liars, from: start 4 + 35s}
-  - {do: lose, providers: holed, percent: 10, how: silence, from: start 4 + 35s}
-  - {do: drop, providers: bad/dead, from: start 4 + 35s}
-  - {do: drop, providers: bad/giant, from: start 4 + 35s}
-  - {do: shut_out, providers: teasers, auditors: teased, from: start 4 + 35s}
+  - {do: answer_only, providers: bad/shy, auditors: liars, from: start 4 + 40s}
+  - {do: lose, providers: holed, percent: 10, how: silence, from: start 4 + 40s}
+  - {do: drop, providers: bad/dead, from: start 4 + 40s}
+  - {do: drop, providers: bad/giant, from: start 4 + 40s}
+  - {do: shut_out, providers: teasers, auditors: teased, from: start 4 + 40s}
 
-  - {do: cover, auditors: liars, providers: bad, from: start 4 + 35s}
-  - {do: slander, auditors: liars/slanderers, providers: rest, percent: 5, how: late, from: start 4 + 45s}
-  - {do: slander_items, auditors: liars/claimants, providers: rest, from: start 4 + 45s}
-  - {do: equivocate, auditors: liars/forkers, from: start 4 + 45s}
-  - {do: flood, auditors: liars/forkers, from: start 4 + 45s}
-  - {do: withhold, auditors: liars/hoarders, from: start 4 + 45s}
-  - {do: flood, auditors: liars/hoarders, from: start 4 + 45s}
-  - {do: stall, auditors: liars/stallers, from: start 4 + 45s}
-  - {do: phantom, auditors: liars/stallers, from: start 4 + 45s}
+  - {do: cover, auditors: liars, providers: bad, from: start 4 + 40s}
+  - {do: slander, auditors: liars/slanderers, providers: rest, percent: 5, how: late, from: start 4 + 50s}
+  - {do: slander_items, auditors: liars/claimants, providers: rest, from: start 4 + 50s}
+  - {do: equivocate, auditors: liars/forkers, from: start 4 + 50s}
+  - {do: flood, auditors: liars/forkers, from: start 4 + 50s}
+  - {do: withhold, auditors: liars/hoarders, from: start 4 + 50s}
+  - {do: flood, auditors: liars/hoarders, from: start 4 + 50s}
+  - {do: stall, auditors: liars/stallers, from: start 4 + 50s}
+  - {do: phantom, auditors: liars/stallers, from: start 4 + 50s}
 
-  - {do: vouch, auditors: liars, providers: bad, from: start 4 + 45s}
-  - {do: accuse, auditors: liars, providers: flaky, from: start 4 + 45s}
-  - {do: false_alarms, auditors: liars, from: start 4 + 45s}
-  - {do: replay_bulletins, auditors: liars/slanderers, from: start 4 + 45s}
-  - {do: stall_bulletins, auditors: liars/stallers, from: start 4 + 45s}
-  - {do: mute_bulletins, auditors: liars/hoarders, from: start 4 + 45s}
+  - {do: vouch, auditors: liars, providers: bad, from: start 4 + 50s}
+  - {do: accuse, auditors: liars, providers: flaky, from: start 4 + 50s}
+  - {do: false_alarms, auditors: liars, from: start 4 + 50s}
+  - {do: replay_bulletins, auditors: liars/slanderers, from: start 4 + 50s}
+  - {do: stall_bulletins, auditors: liars/stallers, from: start 4 + 50s}
+  - {do: mute_bulletins, auditors: liars/hoarders, from: start 4 + 50s}

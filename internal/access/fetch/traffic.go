@@ -18,6 +18,9 @@ type countedConn struct {
 	traffic *traffic
 }
 
+// NetConn returns the connection beneath, as a tls.Conn does.
+func (c *countedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *countedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.traffic.received.Add(uint64(n))

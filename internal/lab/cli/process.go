@@ -66,7 +66,7 @@ func runProcess(ctx context.Context, role run.Role, index int, out string) (err 
 		}
 		defer pprof.StopCPUProfile()
 	}
-	if slices.Contains(strings.Split(os.Getenv(profileVariable), ","), name+"/close") {
+	if slices.Contains(strings.Split(os.Getenv(profileVariable), ","), name+"/close") || role == run.Auditor && w.IsProfiled(mesh.AuditorID(index)) {
 		go profileCloses(ctx, w.Schedule, filepath.Join(logs, name))
 	}
 	var sampling sync.WaitGroup
@@ -103,7 +103,7 @@ func profile(ctx context.Context, base string) error {
 
 // profileCloses writes a CPU profile of the seconds around each cutoff, and then a profile of the heap.
 func profileCloses(ctx context.Context, schedule mesh.Schedule, base string) {
-	const before, after = 2 * time.Second, 5 * time.Second
+	const before, after = 3 * time.Second, 4 * time.Second
 	for epoch := schedule.First; wait.Until(ctx, schedule.Cutoff(epoch).Add(-before)); epoch++ {
 		var cpu, heap bytes.Buffer
 		if pprof.StartCPUProfile(&cpu) != nil {

@@ -20,17 +20,17 @@ func (h *history) daemons(epoch mesh.Epoch) *Daemons {
 	if len(h.entries[record.Looked]) == 0 {
 		return nil
 	}
-	sum := func(kind string) (l record.Latency) {
+	sum := func(kind string) record.Latency {
 		var millis []float64
+		failed := 0
 		for _, e := range h.entries[kind] {
 			if running, _, _ := h.Schedule.At(e.Time); e.Note != "" && running == epoch {
-				l.Failed++
+				failed++
 			} else if e.Note == "" && e.Epoch == epoch {
 				millis = append(millis, e.Took.Seconds()*1000)
 			}
 		}
-		l.Done, l.P50, l.P99, l.Max = len(millis), record.Percentile(millis, 50), record.Percentile(millis, 99), record.Percentile(millis, 100)
-		return l
+		return record.LatencyOf(millis, failed)
 	}
 	return &Daemons{sum(record.Looked), sum(record.Notified)}
 }

@@ -1,6 +1,8 @@
 package grade
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/auditor"
@@ -29,7 +31,8 @@ func (h *history) measure(e *Epoch) {
 		e.Served += entry.Count
 	}
 
-	waits := h.waits(e.Epoch, cutoff)
+	waits, arrivals := h.waits(e.Epoch, cutoff)
+	e.Arrival = record.Percentile(arrivals, 99)
 	e.WaitMedian, e.Wait = record.Percentile(waits, 50), record.Percentile(waits, 99)
 	e.WaitAfterEnd, e.WaitAfterFault = e.Wait+h.Schedule.Grace().Seconds(), e.Wait
 	for _, act := range h.ActsOf(scenario.Kill, scenario.Pause, scenario.Partition, scenario.FullDisk) {
@@ -43,17 +46,20 @@ func (h *history) measure(e *Epoch) {
 
 // waits returns the seconds from cutoff until each client had verified this
 // epoch or a later one, and a row under it. One that never did waited to the end.
-func (h *history) waits(epoch mesh.Epoch, cutoff time.Time) []float64 {
-	waits := make([]float64, h.Clients.Count)
+// It also returns the seconds until the last answer that each needed had reached its machine.
+func (h *history) waits(epoch mesh.Epoch, cutoff time.Time) (waits, arrivals []float64) {
+	waits = make([]float64, h.Clients.Count)
 	for i := range waits {
 		waits[i] = h.Deadline().Sub(cutoff).Seconds()
 	}
+	arrivals = slices.Clone(waits)
 	for _, e := range h.entries[record.Followed] {
 		if e.Epoch >= epoch {
 			waits[e.Who] = min(waits[e.Who], e.Time.Sub(cutoff).Seconds())
+			arrivals[e.Who] = min(arrivals[e.Who], (e.Time.Sub(cutoff) - e.Took).Seconds())
 		}
 	}
-	return waits
+	return waits, arrivals
 }
 
 // costs takes differences of the totals that auditors log at each verdict.
@@ -87,13 +93,30 @@ func (h *history) costs(e *Epoch) {
 	}
 }
 
-// requests adds up the crowds' counts, and keeps the worst of their times.
+// requests adds up the crowds' counts, and joins their samples of times.
 func requests(entries []record.Entry) map[string]record.Latency {
-	all := map[string]record.Latency{}
+	type sample struct{ millis, requests float64 }
+	all, samples := map[string]record.Latency{}, map[string][]sample{}
 	for _, e := range entries {
-		sum, l := all[e.Note], e.Latency
-		all[e.Note] = record.Latency{Done: sum.Done + l.Done, Failed: sum.Failed + l.Failed,
-			P50: max(sum.P50, l.P50), P99: max(sum.P99, l.P99), Max: max(sum.Max, l.Max)}
+		sum := all[e.Note]
+		all[e.Note] = record.Latency{Done: sum.Done + e.Latency.Done, Failed: sum.Failed + e.Latency.Failed, Max: max(sum.Max, e.Latency.Max)}
+		for _, millis := range e.Millis {
+			samples[e.Note] = append(samples[e.Note], sample{millis, float64(e.Latency.Done) / float64(len(e.Millis))})
+		}
+	}
+	for kind, l := range all {
+		slices.SortFunc(samples[kind], func(a, b sample) int { return cmp.Compare(a.millis, b.millis) })
+		faster := 0.0
+		for _, s := range samples[kind] {
+			if faster < 0.5*float64(l.Done) {
+				l.P50 = s.millis
+			}
+			if faster < 0.99*float64(l.Done) {
+				l.P99 = s.millis
+			}
+			faster += s.requests
+		}
+		all[kind] = l
 	}
 	return all
 }

@@ -95,6 +95,7 @@ type Epoch struct {
 	// Steps has the median honest auditor's time for each step.
 	Steps          map[auditor.Step]float64 `json:"steps_s"`
 	Wait           float64                  `json:"verdict_wait_s"`
+	Arrival        float64                  `json:"verdict_arrival_s"`
 	WaitMedian     float64                  `json:"verdict_wait_median_client_s"`
 	WaitAfterFault float64                  `json:"verdict_wait_after_fault_s"`
 	WaitAfterEnd   float64                  `json:"verdict_wait_after_last_challenge_s"`
@@ -249,14 +250,14 @@ func (r *Report) Print(out io.Writer) error {
 		return nil
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "epoch\troot\tobservations\tmade\tbatches\tdecided\tfinal\tmedian wait\twait\tafter fault\tpeers MB\tCPU s\tµs each\tpeak load\tunverified\tdisputed\tliars\tlost\tcheats\tfailed")
+	fmt.Fprintln(w, "epoch\troot\tobservations\tmade\tbatches\tdecided\tfinal\tmedian wait\tarrived\twait\tafter fault\tpeers MB\tCPU s\tµs each\tpeak load\tunverified\tdisputed\tliars\tlost\tcheats\tfailed")
 	for _, e := range r.Epochs {
 		var failed []string
 		for _, group := range slices.Sorted(maps.Keys(e.FailedByGroup)) {
 			failed = append(failed, fmt.Sprintf("%d %s", e.FailedByGroup[group], group))
 		}
-		fmt.Fprintf(w, "%d\t%s\t%d\t%.1f%%\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%d\t%.1f%%\t%d\t%d\t%s\n", e.Epoch, e.Root.Short(), e.Observations,
-			e.MadePercent, e.Batches, e.Steps[auditor.Decided], e.Steps[auditor.Final], e.WaitMedian, e.Wait, e.WaitAfterFault,
+		fmt.Fprintf(w, "%d\t%s\t%d\t%.1f%%\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%d\t%.1f%%\t%d\t%d\t%s\n", e.Epoch, e.Root.Short(), e.Observations,
+			e.MadePercent, e.Batches, e.Steps[auditor.Decided], e.Steps[auditor.Final], e.WaitMedian, e.Arrival, e.Wait, e.WaitAfterFault,
 			float64(e.PeerBytes)/1e6, e.CPUSeconds, e.MicrosPerChallenge.Median, e.PeakLoad, e.Unverified, e.Disputed, 100*e.LiarsWeight, e.FailedCopies, e.Cheats, strings.Join(failed, ", "))
 	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Requests)) {

@@ -77,13 +77,14 @@ func (c *crowd) follow(ctx context.Context, u *user) {
 	wait.Until(ctx, c.Schedule.Start(c.Schedule.First))
 	for seen := mesh.Epoch(0); seen < c.LastEpoch() && ctx.Err() == nil; {
 		p := mesh.ProviderID(hot(c.Founders))
-		v, answer, err := u.NextAnswer(ctx, seen, client.Question{Kind: client.AskProvider, Provider: p})
+		var answers arrivals
+		v, answer, err := u.NextAnswer(answers.watching(ctx), seen, client.Question{Kind: client.AskProvider, Provider: p})
 		if err != nil {
 			wait.For(ctx, retryTime)
 			continue
 		}
 		c.checkRow(u, v, p, answer.Provider)
-		c.log.Add(record.Entry{Kind: record.Followed, Who: u.number, Epoch: v.Epoch, Hash: v.Root})
+		c.log.Add(record.Entry{Kind: record.Followed, Who: u.number, Epoch: v.Epoch, Hash: v.Root, Took: answers.sinceLast()})
 		u.verdict.Store(v)
 		seen = v.Epoch
 	}
@@ -133,9 +134,6 @@ func (c *crowd) drive(ctx context.Context, name string, t traffic) {
 	inFlight.Wait()
 	for epoch, _, _ := c.Schedule.At(time.Now()); epoch >= c.Schedule.First; epoch-- {
 		took := millis[epoch]
-		c.log.Add(record.Entry{Kind: record.Requests, Who: c.index, Epoch: epoch, Note: name, Latency: &record.Latency{
-			Done: len(took), Failed: failed[epoch],
-			P50: record.Percentile(took, 50), P99: record.Percentile(took, 99), Max: record.Percentile(took, 100),
-		}})
+		c.log.Add(record.Entry{Kind: record.Requests, Who: c.index, Epoch: epoch, Note: name, Latency: new(record.LatencyOf(took, failed[epoch])), Millis: record.Thinned(took)})
 	}
 }

@@ -42,8 +42,8 @@ const (
 	Refused     = "refused"      // Provider's Refusals in Epoch
 	LostCopy    = "lost_copy"    // Provider first refused Item, which it has lost
 	WrongJob    = "wrong_job"    // Provider gave a wrong result to the job Hash
-	Followed    = "followed"     // client Who verified root Hash of Epoch, and a row under it
-	Requests    = "requests"     // a crowd's Latency for the operation Note, begun in Epoch
+	Followed    = "followed"     // client Who verified root Hash of Epoch, and a row under it, and Took so long once the last answer had come
+	Requests    = "requests"     // a crowd's Latency for the operation Note, begun in Epoch, and a sample of its Millis
 	Misled      = "misled"       // a client was given a wrong answer, described in Note
 	JobDone     = "job_done"     // a client got a result for job Hash from Provider; Note is "wrong" if it was
 	Witnessed   = "witnessed"    // an outsider's Review of Epoch, whose root is Hash
@@ -64,6 +64,7 @@ type Entry struct {
 	Took     time.Duration   `json:"took_ns,omitzero"`
 	Note     string          `json:"note,omitzero"`
 	Receipt  []byte          `json:"receipt,omitzero"`
+	Millis   []float64       `json:"millis,omitzero"`
 
 	Bulletin *Bulletin `json:"bulletin,omitzero"`
 	Read     *Read     `json:"read,omitzero"`
@@ -165,6 +166,20 @@ type Latency struct {
 	P50    float64 `json:"p50_ms"`
 	P99    float64 `json:"p99_ms"`
 	Max    float64 `json:"max_ms"`
+}
+
+// LatencyOf sums up the times of the operations that succeeded, and sorts them.
+func LatencyOf(millis []float64, failed int) Latency {
+	return Latency{len(millis), failed, Percentile(millis, 50), Percentile(millis, 99), Percentile(millis, 100)}
+}
+
+// Thinned returns up to 200 sorted values that stand for equal shares of all. Each is the largest of its share.
+func Thinned(sorted []float64) []float64 {
+	sample := make([]float64, min(len(sorted), 200))
+	for i := range sample {
+		sample[i] = sorted[(i+1)*len(sorted)/len(sample)-1]
+	}
+	return sample
 }
 
 // Review is what an outsider found in an epoch's published files.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ func prepare(w *world.World, work string) (catalogs, error) {
 	if err := os.RemoveAll(dir); err != nil {
 		return c, err
 	}
+	defer debug.FreeOSMemory()
+	defer debug.SetGCPercent(debug.SetGCPercent(20)) // most of the heap has no pointers, so collecting is cheap
 	store, err := catalog.Open(c.founding)
 	if err != nil {
 		return c, err

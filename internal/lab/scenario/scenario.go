@@ -70,6 +70,9 @@ type Scenario struct {
 		Stripes int           `yaml:"stripes"`
 	} `yaml:"ingest"`
 
+	// Profiled is how many honest auditors write profiles around each cutoff.
+	Profiled int `yaml:"profiled"`
+
 	// Groups give a name to so many auditors or providers, drawn at random.
 	// No two share a member.
 	AuditorGroups  map[string]int `yaml:"auditor_groups"`

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/auditmesh/auditmesh/internal/format/content"
+	"github.com/auditmesh/auditmesh/internal/format/stripe"
 )
 
 func TestItemsAndProofsEqualThoseOfTheRealBytes(t *testing.T) {
@@ -32,6 +33,25 @@ func TestItemsAndProofsEqualThoseOfTheRealBytes(t *testing.T) {
 	}
 	if large == 0 {
 		t.Error("no item was large")
+	}
+}
+
+func TestAShardHasAStripesSizeAndTheProofsOfItsBytes(t *testing.T) {
+	const first, number = 10, 10 + 80*3 + 7
+	c := New(5, 0).WithShards(first, 80)
+	rows, trailer := c.StripeShape(3)
+	id, item := content.InMemory(c.Bytes(number))
+	if want := uint64(stripe.HeaderSize + rows*stripe.CellSize + trailer); id != c.ID(number) || item.Size != want || c.Size(number) != want {
+		t.Fatalf("the shard has another ID than its bytes, or %d bytes in place of %d", item.Size, want)
+	}
+	for _, chunk := range []uint64{0, 70_001, item.Size / content.ChunkSize} {
+		want, _ := item.AppendChunkProof(nil, chunk)
+		if got, err := c.Stored(number).AppendChunkProof(nil, chunk); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("the proof of chunk %d differs (%v)", chunk, err)
+		}
+	}
+	if c.ID(first-1) != New(5, 0).ID(first-1) {
+		t.Error("shards changed an item before them")
 	}
 }
 

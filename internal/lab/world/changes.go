@@ -11,6 +11,9 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
+// neverDue is the epoch from which the shards of a change are due. No farm has them, and a run may go on after its last epoch.
+const neverDue = 1 << 24
+
 // Sendings returns the scenario's changes and those of its ingest, in order of time.
 func (w *World) Sendings() []scenario.Change {
 	all, first := slices.Clone(w.Changes), w.Schedule.First
@@ -28,7 +31,7 @@ func (w *World) Sendings() []scenario.Change {
 // changeSizes returns all that the drafts of the changes depend on, beside the seed and the providers.
 func (w *World) changeSizes() (sizes []int) {
 	for _, change := range w.Sendings() {
-		sizes = append(sizes, change.Stripes, w.Epochs)
+		sizes = append(sizes, change.Stripes)
 	}
 	return sizes
 }
@@ -36,7 +39,7 @@ func (w *World) changeSizes() (sizes []int) {
 // Drafts yields each of Sendings with its draft, which adds made-up stripes.
 func (w *World) Drafts(yield func(scenario.Change, catalog.Draft) bool) {
 	random := rand.New(rand.NewPCG(w.Seed, 1))
-	holder := stripetest.AtRandom(random, 0, mesh.ProviderID(w.Founders), w.LastEpoch()+2) // no farm has the shards, so none may come due
+	holder := stripetest.AtRandom(random, 0, mesh.ProviderID(w.Founders), neverDue)
 	for _, change := range w.Sendings() {
 		var draft catalog.Draft
 		var items []catalog.Item

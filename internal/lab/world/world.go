@@ -192,6 +192,17 @@ func (w *World) Honest(a mesh.AuditorID) bool {
 	return !slices.ContainsFunc(w.ActsBy(a), func(act *scenario.Act) bool { return act.Do.Role() != scenario.Trouble })
 }
 
+// IsProfiled reports whether auditor a is among the first honest ones, of which the scenario wants profiles.
+func (w *World) IsProfiled(a mesh.AuditorID) bool {
+	earlier := 0
+	for other := range a {
+		if w.Honest(other) {
+			earlier++
+		}
+	}
+	return earlier < w.Profiled && w.Honest(a)
+}
+
 // LastEpoch returns the epoch whose verdict ends the run.
 func (w *World) LastEpoch() mesh.Epoch { return mesh.Epoch(w.Epochs) }
 
