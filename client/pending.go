@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
@@ -32,6 +34,22 @@ func (v *Verdict) ListedSince(ctx context.Context, providers ...keys.SignKey) (l
 	pending.Listed = func(p catalog.Provider) { listed = listed || !p.Retired && slices.Contains(providers, p.Key) }
 	err = v.readPending(ctx, pending, func(ItemID) {})
 	return listed, err
+}
+
+// HasChanges reports, for each of some changes, whether the verdict has adopted it. It downloads each header back to the oldest of them.
+func (v *Verdict) HasChanges(ctx context.Context, changes ...mesh.CatalogRef) (map[mesh.CatalogRef]bool, error) {
+	has, at := map[mesh.CatalogRef]bool{}, v.head.After.Catalog
+	for _, change := range slices.SortedFunc(slices.Values(changes), func(x, y mesh.CatalogRef) int { return cmp.Compare(y.Seq, x.Seq) }) {
+		for at.Seq > max(change.Seq, 1) {
+			h, err := v.client.pool.ChangeHeader(ctx, at)
+			if err != nil {
+				return nil, err
+			}
+			at = mesh.CatalogRef{Seq: at.Seq - 1, Root: h.Prev}
+		}
+		has[change] = at == change
+	}
+	return has, nil
 }
 
 // laterChanges returns a reader of the changes after the newest that v has adopted.

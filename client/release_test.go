@@ -115,3 +115,18 @@ func TestNobodyMayDeleteTheInputOfAHeldJob(t *testing.T) {
 		}
 	}
 }
+
+func TestAVerdictHasOnlyTheChangesOfItsOwnChain(t *testing.T) {
+	w := newWorld(t)
+	earlier := w.Version.Ref()
+	w.Change(t, catalog.Draft{Drop: []client.ItemID{content.ID(w.data)}})
+	w.Change(t, catalog.Draft{Drop: []client.ItemID{content.ID(w.small)}})
+	w.pass(5)
+	newest, displaced, later := w.Version.Ref(), earlier, w.Version.Ref()
+	displaced.Root[0]++
+	later.Seq++
+	got := must(w.latest().HasChanges(t.Context(), earlier, later, displaced, newest))
+	if len(got) != 4 || !got[earlier] || !got[newest] || got[displaced] || got[later] {
+		t.Errorf("got %v", got)
+	}
+}

@@ -21,6 +21,7 @@
 //	unlisted-copies-*  the copies that a running or killed command has made, and not signed
 //	stripes-begun/  where the shards of each new stripe were sent, until a verdict has adopted its change
 //	unconfirmed/, layouts-read.cache  the imported items that place has yet to see stored, and the layouts that the folder has read
+//	takedown-answers.json  which daemons have shown since the latest takedown that they follow verdicts
 //	aliases.json    the providers whose names lead to another's IP address
 //	stores.json     the ID of the store at each provider's address
 //	networks.json   a cache: the network of each provider's name

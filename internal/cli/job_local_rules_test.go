@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,29 +26,31 @@ func TestALocalJobOnAStoredItemIsTheOneThatTheMeshRuns(t *testing.T) {
 	}
 }
 
-func TestAJobWithNoInputWarnsThatRules7GiveItOtherRandomBytes(t *testing.T) {
+func TestALocalJobThatReadsNothingFromTheMeshIsTheOneThatTheMeshRuns(t *testing.T) {
 	for _, rules := range []uint64{7, 8} {
 		m := newBatchMeshUnder(t, rules, 0, 2)
-		m.check(os.WriteFile(m.path("list"), []byte(`{"no_input":true}`), 0o600))
-		_, single := try(t, append([]string{"job", "run", m.path("module"), "--key", m.path("key")}, m.flags...)...)
-		_, batch := m.batch()
-		for _, out := range []string{single, batch} {
-			if strings.Contains(out, "other random bytes") != (rules == 7) {
-				t.Errorf("under rules %d it prints:\n%s", rules, out)
+		m.check(os.WriteFile(m.path("input"), otherInput, 0o600))
+		for _, c := range []struct {
+			args   []string
+			onMesh client.Job
+		}{{nil, client.Job{NoInput: true}}, {[]string{m.path("input"), "--time", "5m"}, client.Job{TimeLimit: 5 * time.Minute}}} {
+			code, out := try(t, slices.Concat([]string{"job", "run", m.path("module"), "--json", "--local"}, c.args, m.flags)...)
+			c.onMesh.Module, c.onMesh.Dated = job.WordCount, rules == 8
+			if code != 0 || !strings.Contains(out, c.onMesh.Program().String()) || strings.Contains(out, "warning") {
+				t.Errorf("under rules %d, --local with %q runs another job:\n%s", rules, c.args, out)
 			}
 		}
 	}
 }
 
-// Known issue (harm): In a mesh with rules 7, a job with no input gets other random bytes than its run with `--local`, so an honest result can look wrong.
-// So does a job with `--time`, `--disk` or `--out-dir` if `--local` reads its input from a local file. The run on the mesh warns of it.
-// To avoid it: Move the mesh to rules 8, or check a batch with `job check --rerun`.
-func TestKnownBugALocalJobWithNoInputIsNotTheOneThatRules7Run(t *testing.T) {
+func TestALocalJobRunsUnderTheRulesOfItsGenesisIfTheMeshDoesNotAnswer(t *testing.T) {
 	m := newBatchMeshUnder(t, 7, 0, 2)
-	code, out := try(t, append([]string{"job", "run", m.path("module"), "--json", "--local"}, m.flags...)...)
+	absent := httptest.NewServer(http.NotFoundHandler())
+	defer absent.Close()
+	genesis := m.flags[slices.Index(m.flags, "--genesis")+1]
+	code, out := try(t, "job", "run", m.path("module"), "--json", "--local", "--genesis", genesis, "--state", t.TempDir(), "--only", "--server", absent.URL)
 	onMesh := client.Job{Module: job.WordCount, NoInput: true}
-	if code != 0 || strings.Contains(out, onMesh.Program().String()) {
-		t.Fatalf("the bug no longer shows:\n%s", out)
+	if code != 0 || !strings.Contains(out, onMesh.Program().String()) || !strings.Contains(out, "does not answer") {
+		t.Errorf("it exits with %d, and prints:\n%s", code, out)
 	}
-	t.Skip("--local runs the job under rules 8")
 }

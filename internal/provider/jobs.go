@@ -61,7 +61,7 @@ func (s *Server) runJob(w http.ResponseWriter, r *http.Request) error {
 
 // admitInput refuses a job on an item that is withdrawn, or if the limits on downloads stand against it.
 func (s *Server) admitInput(ctx context.Context, answer http.Header, asked job.Job, params mesh.Params) error {
-	if s.withdrawn.RefusesJob(asked.Input) {
+	if s.withdrawn.RefusesJob(asked.Input) || s.unlisted.IsClosed(asked.Input) {
 		return errWithdrawn
 	}
 	if !asked.HasInput() || s.mayFetch(ctx, asked.Input) { // auditors do not need it from here

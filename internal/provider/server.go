@@ -124,6 +124,7 @@ type Server struct {
 	unproved       unproved
 	withdrawn      withdrawn.List
 	unlisted       withdrawn.Uploads
+	searchedFor    atomic.Pointer[mesh.Hash] // see unlistedState
 	savingUnlisted sync.Mutex
 	stated         atomic.Pointer[stated]
 	rebuilds       *rebuilds

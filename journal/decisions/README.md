@@ -78,6 +78,7 @@
 - [At most three reads a run, and contests over the whole epoch](load.md): At most three reads a run in a slot, and contests over the whole epoch.
 - [Spare reads lengthen a contest](long-contests.md): Spare reads lengthen a contest, and what the cap on load still costs.
 - [A loss stops the draws, and a provider may own up](lost-copies.md): From rules 7 on, [statements](unserved-copies.md) replace admissions and withdrawals.
+- [How a daemon knows that a grant stands](lost-grants.md)
 - [Version 4 of the manifest has a checksum on each line](manifest-checksums.md)
 - [Importing and placing millions of files](millions-of-files.md): Import merges two sorted streams, and small uploads go 64 at a time.
 - [Running a mirror again](mirror-again.md)

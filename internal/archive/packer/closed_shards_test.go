@@ -2,9 +2,11 @@ package packer_test
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +40,29 @@ func showTakedown(w *packertest.World) {
 
 func TestAfterATakedownOnlyTheirSenderCanReadShardsThatWereNeverListed(t *testing.T) {
 	t.Parallel()
+	t.Run("to list the same stripe again", func(t *testing.T) {
+		t.Parallel()
+		w, _, stripes := withClosedStripe(t)
+		w.Place(packer.Request{})
+		w.WantCoded(0)
+		if !slices.Equal(slices.Collect(maps.Keys(w.Stripes())), slices.Collect(maps.Keys(stripes))) {
+			t.Error("another stripe is listed")
+		}
+	})
+	t.Run("to make a new one", func(t *testing.T) {
+		t.Parallel()
+		w, gone, stripes := withClosedStripe(t)
+		_, err := names.Drop(t.Context(), w.Archive, gone.String()) // so the other item needs a new stripe
+		w.Check(err)
+		delete(w.Bytes, gone)
+		w.Place(packer.Request{})
+		w.WantCoded(0)
+		wantRefused(w, stripes)
+	})
+}
+
+// withClosedStripe returns a world whose only stripe has lost a race, and has then been closed by a takedown. It also returns one of its two items.
+func withClosedStripe(t *testing.T) (*packertest.World, mesh.ItemID, map[stripe.ID]stripe.Stripe) {
 	w := packertest.New(t, 5)
 	_, records := archivetest.NewKeepers(t, 4)
 	w.Check(w.Update(records...))
@@ -57,12 +82,7 @@ func TestAfterATakedownOnlyTheirSenderCanReadShardsThatWereNeverListed(t *testin
 	wantRefused(w, stripes)
 	w.Guard = recovery.Following(t.Context(), w.Archive)
 	w.Check(w.Ready())
-	_, err = names.Drop(t.Context(), w.Archive, gone.String()) // so the other item needs a new stripe
-	w.Check(err)
-	delete(w.Bytes, gone)
-	w.Place(packer.Request{})
-	w.WantCoded(0)
-	wantRefused(w, stripes)
+	return w, gone, stripes
 }
 
 // wantRefused checks that no holder of a stripe gives a stranger its shard.

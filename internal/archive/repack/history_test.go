@@ -17,7 +17,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/stripe"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestTheSmallestDropLeavesItsStripeAfterThirtyDays(t *testing.T) {
@@ -141,22 +140,4 @@ func TestBytesThatWereDroppedBeforeStartingAgainStillLeaveTheirStripe(t *testing
 			w.WantSound()
 		})
 	}
-}
-
-// An export has the records of the newest catalog, and only the old chain says which stripes an item once lay in.
-//
-// Known issue (harm): After an archive starts again, `withdraw` does not know the stripes that the old archive had retired.
-// A daemon that had not yet pruned their shards goes on serving them to anyone who knows their IDs.
-// To avoid it: Withdraw before you start again, or start again over a week after the last repack.
-func TestKnownBugATakedownMissesStripesThatWereRetiredBeforeStartingAgain(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	ids := w.Add("data", 2000, 3000)
-	w.Place(packertest.Coded())
-	retired := w.Stripes()[w.Layouts(ids[0])[0][0].Stripe]
-	w.drop(true, ids[1])
-	w.settle()
-	w.startAgain()
-	w.withdraw(ids[0])
-	knownbug.Expect(t, !w.withdrawn().Shards[retired.Shards[0]], "the notice lacks the shards of the retired stripe")
 }

@@ -100,9 +100,14 @@ func (l *requestLoop) step(ctx context.Context) error {
 // signAnswers signs the answers to some requests. A provider waits until a verdict adopts the change that its answer names, so that is never a scheduled one.
 func (l *requestLoop) signAnswers(a *archive.Archive, answers []request.Answer, ids []mesh.Hash) ([]request.Signed[request.Answer], error) {
 	outlook, err := a.SignedOutlook()
+	if err != nil {
+		return nil, err
+	}
+	change, err := a.Store.Header(outlook.Seq)
 	signed := make([]request.Signed[request.Answer], len(answers))
 	for i := 0; i < len(answers) && err == nil; i++ {
-		answers[i].Request, answers[i].Catalog = ids[i], outlook.Seq
+		answers[i].Request = ids[i]
+		answers[i].RestOn(change.Ref())
 		signed[i], err = request.Sign(a.Secret, l.meshID, answers[i])
 	}
 	return signed, err

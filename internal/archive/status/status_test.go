@@ -183,3 +183,26 @@ func TestAChangeThatVerdictsKeepLeavingOutNeedsAPerson(t *testing.T) {
 		t.Errorf("a new change needs %q, and one that has waited %q", soon, late)
 	}
 }
+
+func TestANewRosterMayHoldUpLaterChangesFromTheStart(t *testing.T) {
+	w := packertest.New(t, 2)
+	archivetest.FoundMesh(t, w.Archive)
+	h := archivetest.NewHealth(0, 0)
+	h.Epoch, h.Adopted = w.Genesis.Schedule.First-1, w.Version.Ref().Seq
+	want := func(when string, seq uint64) {
+		t.Helper()
+		if got, err := WaitingCharter(w.Archive, h); got != seq || err != nil {
+			t.Errorf("%s it gives %d, %v", when, got, err)
+		}
+	}
+	w.Check(errors.Join(w.SetParams(map[string]uint64{"cheat_epochs": 5}, 0), w.Close()))
+	w.Add("films", 100)
+	want("after new parameters", 0)
+	h.Adopted = w.Version.Ref().Seq
+	w.Check(errors.Join(w.Archive.Add(archivetest.AuditorRecords(5)[4]), w.Close()))
+	want("with nothing behind the roster", 0)
+	w.Add("more", 100)
+	want("behind the roster", h.Adopted+1)
+	h.Adopted++
+	want("once that is adopted", 0)
+}

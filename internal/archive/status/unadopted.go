@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive"
@@ -18,17 +19,30 @@ func stuckChange(a *archive.Archive, h *health.Health) (uint64, error) {
 	return firstLeftOut(a, h, adoptedWithin, func(*catalog.Header) bool { return true })
 }
 
-// WaitingCharter returns the first change to the charter, such as a new roster, that a verdict has left out, or 0.
-// Auditors adopt such a change only when they are ready for it, so there is no telling how long later ones will wait.
+// WaitingCharter returns the first unadopted change to the charter that may hold later ones up, or 0. Auditors adopt another roster
+// or other rules only when they are ready for them, so those count from the start. Any other counts once a verdict has left it out.
 func WaitingCharter(a *archive.Archive, h *health.Health) (uint64, error) {
 	if h == nil || h.Adopted == 0 {
 		return 0, nil
 	}
-	adopted, err := a.Store.Header(h.Adopted)
-	if err != nil {
+	header, errHeader := a.Store.Header(h.Adopted)
+	adopted, _, errCharter := a.Store.Charter(h.Adopted)
+	soon, errSoon := a.SignedOutlook()
+	if err := cmp.Or(errHeader, errCharter, errSoon); err != nil {
 		return 0, err
 	}
-	return firstLeftOut(a, h, 1, func(change *catalog.Header) bool { return change.Charter != adopted.Charter })
+	differs := func(change *catalog.Header) bool { return change.Charter != header.Charter }
+	if adopted.Params.Rules == soon.Charter.Params.Rules && slices.Equal(adopted.Roster, soon.Charter.Roster) {
+		return firstLeftOut(a, h, 1, differs)
+	}
+	for seq := h.Adopted + 1; seq < a.Version.Ref().Seq; seq++ { // nothing waits behind the newest
+		if change, err := a.Store.Header(seq); err != nil {
+			return 0, err
+		} else if differs(change) {
+			return seq, nil
+		}
+	}
+	return 0, nil
 }
 
 // firstLeftOut returns the first unadopted change that is due and counts, if it has waited for so many epochs, or 0.

@@ -26,13 +26,17 @@ const askedAtOnce = 128
 
 // AskHolders fills in Stock, Deaf and Unasked. It asks every provider on which the chain has ever placed one of the items, or a shard with their bytes.
 //
-// A daemon that follows the mesh's verdicts refuses those by itself, and so will one that is down. A stock
-// server that does not answer counts as serving until it is retired.
+// A daemon that follows the mesh's verdicts refuses those by itself, and so will one that is down; see followers.
+// Any other provider that does not answer counts as serving until it is retired.
 func (p *Plan) AskHolders(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
 	if err := p.stripes().read(ctx, a); err != nil {
 		return err
 	}
 	held, err := pastCopies(ctx, a, slices.AppendSeq(slices.Clone(p.Items), maps.Keys(p.past.shards)))
+	if err != nil {
+		return err
+	}
+	following, err := loadFollowers(a)
 	if err != nil {
 		return err
 	}
@@ -57,7 +61,9 @@ func (p *Plan) AskHolders(ctx context.Context, a *archive.Archive, fetcher *fetc
 			mu.Lock()
 			defer mu.Unlock()
 			*list = append(*list, served...)
-			if !answered && !h.Retired {
+			if answered && list == &p.Deaf {
+				following.Answers[id] = !deaf
+			} else if !answered && !h.Retired && !following.has(id) {
 				p.Unasked = append(p.Unasked, h.Name)
 			}
 			return nil
@@ -70,7 +76,10 @@ func (p *Plan) AskHolders(ctx context.Context, a *archive.Archive, fetcher *fetc
 			return cmp.Or(cmp.Compare(x.Provider, y.Provider), catalog.CompareIDs(x.Item, y.Item))
 		})
 	}
-	return ctx.Err()
+	if ctx.Err() != nil || !p.carried {
+		return ctx.Err()
+	}
+	return following.save(a)
 }
 
 // pastCopies returns, by provider, those of some items that any change has placed there.

@@ -1,6 +1,8 @@
 package takedown_test
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/takedown"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/statement"
@@ -20,7 +23,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh/meshtest"
 	"github.com/auditmesh/auditmesh/internal/provider"
 	"github.com/auditmesh/auditmesh/internal/provider/folderstore"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -80,23 +82,38 @@ func TestADaemonThatFollowsNoVerdictsIsNamed(t *testing.T) {
 	}
 }
 
-// Nothing records which daemons follow verdicts, and in a large mesh some holder is nearly always down.
-//
-// Known issue (harm): `archive withdraw` exits with 0 if a daemon that runs without `--genesis` is down at that moment. It names the daemon as not asked, and the daemon serves the file when it is back.
-// To avoid it: Run `withdraw` again once the daemons that it names are back.
-func TestKnownBugAStoppedDaemonThatFollowsNoVerdictsDoesNotCountAsServing(t *testing.T) {
+func TestASilentDaemonCountsAsServingUnlessItIsKnownToFollowVerdicts(t *testing.T) {
 	t.Parallel()
-	f := archivetest.NewFixture(t, 1)
-	id := f.ImportFiles(1)[0]
-	must(place.Place(t.Context(), f.Archive, 1, f.How))
+	f := archivetest.NewFixture(t, 3)
+	ids := f.ImportFiles(2)
+	must(place.Place(t.Context(), f.Archive, 3, f.How))
 	archivetest.FoundMesh(t, f.Archive)
-	f.Hosts[0].Before.Store(new(func(w http.ResponseWriter, _ *http.Request) bool {
-		w.WriteHeader(http.StatusBadGateway)
-		return true
-	}))
-	plan := askHolders(f, id)
-	if len(plan.Deaf) == 0 && !slices.Equal(plan.Unasked, []string{"p0"}) {
-		t.Fatalf("the plan names %q", plan.Unasked)
+	invited := settings.Edits{}
+	invited.PutMember(2, settings.Member{Invitation: 1})
+	must(0, errors.Join(f.Ready(), f.Commit(catalog.Draft{Records: invited})))
+	var up atomic.Int32
+	for i, host := range f.Hosts {
+		follower := provider.NewServer(provider.Config{
+			Store: must(folderstore.Open(t.TempDir())), Secret: meshtest.Key(fmt.Sprint("p", i)), Authority: provider.NewAuthority(f.Genesis), Log: slog.New(slog.DiscardHandler),
+		})
+		defer follower.Close()
+		host.Before.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+			if up.Load() == int32(i) {
+				follower.ServeHTTP(w, r)
+			} else {
+				w.WriteHeader(http.StatusBadGateway)
+			}
+			return true
+		}))
 	}
-	knownbug.Expect(t, len(plan.Deaf) == 0, "the daemon does not count as serving")
+	for _, step := range []struct {
+		item int
+		up   int32
+		want []string
+	}{{0, -1, []string{"p0", "p1"}}, {0, 0, []string{"p1"}}, {0, 1, nil}, {1, 1, []string{"p0"}}} {
+		up.Store(step.up)
+		if got := askHolders(f, ids[step.item]).Unasked; !slices.Equal(got, step.want) {
+			t.Errorf("%+v: the plan names %q", step, got)
+		}
+	}
 }

@@ -30,7 +30,7 @@ type Plan struct {
 	// Both go on until somebody deletes the files. AskHolders finds them.
 	Stock []Copy `json:"stock_copies,omitempty"`
 	Deaf  []Copy `json:"copies_at_daemons_without_verdicts,omitempty"`
-	// Unasked are the daemons that have had the bytes, are not retired, and did not say whether they follow verdicts.
+	// Unasked are the daemons that have had the bytes, are not retired, do not answer, and are not known to follow verdicts.
 	Unasked []string `json:"unasked_daemons,omitempty"`
 	// Tombstones are recorded as the Items are, so that no private import brings their bytes back.
 	Tombstones []mesh.ItemID `json:"tombstones,omitempty"`
@@ -41,6 +41,8 @@ type Plan struct {
 	unmeant []mesh.ItemID
 	paths   []string
 	past    *pastStripes
+	// carried means that the takedown is recorded, and this is no dry run.
+	carried bool
 }
 
 // IDs returns all that the takedown records.
@@ -166,6 +168,7 @@ func (p *Plan) withdraw(ctx context.Context, a *archive.Archive, reason string, 
 			return err
 		}
 	}
+	p.carried = true
 	return names.Forget(ctx, a, items)
 }
 

@@ -40,8 +40,8 @@ Gateways and daemons stop serving them at the next verdict, and import refuses t
 Their stripes are repacked at once, and the old ones go once the new are read back.
 
 The exit code is 3 if an old stripe is still listed, if some names cannot be searched,
-if a stock server or a daemon that follows no verdicts still serves a copy, or if the
-takedown waits behind a change of the roster that verdicts have left out.
+if a stock server or a daemon that follows no verdicts may still serve a copy, or if the
+takedown waits behind a change of the roster that no verdict has adopted yet.
 Repeat the command to finish it; 'repair' and the service do so too.`,
 		Example: `  auditmesh archive withdraw /data/study/patients.csv --dry-run
   auditmesh archive withdraw /data/study/patients.csv --reason "consent revoked, case 2027-14"`,
@@ -81,13 +81,13 @@ func (w *withdrawing) prevail(cmd *cobra.Command, a *archive.Archive, args []str
 	return out, nil
 }
 
-// checkNotHeldUp fails, with exit code 3, while verdicts leave out a new roster or another change to the charter, since all later changes wait for it.
+// checkNotHeldUp fails, with exit code 3, while no verdict has adopted a new roster, or verdicts leave out another change to the charter, since all later changes wait for it.
 func (w *withdrawing) checkNotHeldUp(a *archive.Archive) error {
 	waiting, err := status.WaitingCharter(a, w.copies.Verdict())
 	if waiting == 0 {
 		return err
 	}
-	return exit.NegativeError(fmt.Errorf("verdicts have not adopted change %d, and no later takedown takes effect until they do; 'auditmesh status %s' says what it waits for",
+	return exit.NegativeError(fmt.Errorf("verdicts have not adopted change %d, and no later takedown takes effect until they do; run the command again after the next verdict, and if it still waits, 'auditmesh status %s' says for what",
 		waiting, a.Version.Charter().Roster[0].URL))
 }
 
@@ -117,6 +117,7 @@ func (w *withdrawing) run(cmd *cobra.Command, a *archive.Archive, args []string)
 		{w.plan.Unsearched.Count, "%d folders may still have the same bytes; run the command again once their names can be read"},
 		{len(w.plan.Stock), "stock servers go on serving %d copies, until their operators delete the files"},
 		{len(w.plan.Deaf), "daemons that follow no verdicts go on serving %d copies, until their operators restart them with --genesis or delete the files"},
+		{len(w.plan.Unasked), "%d daemons do not answer, and may follow no verdicts; run the command again once they are back or retired"},
 	} {
 		if left.count > 0 {
 			out.shortfall = errors.Join(out.shortfall, exit.NegativeError(fmt.Errorf(left.text, left.count)))

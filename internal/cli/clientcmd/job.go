@@ -113,8 +113,6 @@ func (f *jobFlags) prepare(cmd *cobra.Command, args []string, noInput bool) (c *
 		j.Dated = false
 		if j.Files != nil {
 			warnOfUndatedFiles(cmd)
-		} else if hasManifest {
-			cmd.PrintErrln("warning: until this mesh has rules 8, a run with --local gives this job other random bytes, unless its input is a stored item")
 		}
 	}
 	return c, key, j, nil

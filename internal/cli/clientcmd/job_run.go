@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -145,12 +146,10 @@ func (f *jobRunFlags) runHere(cmd *cobra.Command, args []string, output io.Write
 		return nil, err
 	}
 	j.Input, j.Output = input.Item, output
-	if f.opened != nil { // A job that reads from a mesh runs as it would there. Any other needs no mesh, and has the newest rules.
-		if j.Dated, err = f.opened.DatesJobs(cmd.Context()); err != nil {
-			return nil, err
-		} else if !j.Dated && j.Files != nil {
-			warnOfUndatedFiles(cmd)
-		}
+	if j.Dated, err = f.datesHere(cmd, j); err != nil {
+		return nil, err
+	} else if !j.Dated && j.Files != nil {
+		warnOfUndatedFiles(cmd)
 	}
 	params := localjob.Params(j)
 	order, err := j.Order(params, input.Size)
@@ -171,6 +170,34 @@ func (f *jobRunFlags) runHere(cmd *cobra.Command, args []string, output io.Write
 	}, cmp.Or(f.Options.StateDir, home))
 	defer runner.Close()
 	return runner.Run(cmd.Context(), localjob.Narrow(params, j), j, order)
+}
+
+// rulesPatience is how long a local job that needs nothing else of a mesh waits to learn its rules.
+const rulesPatience = 5 * time.Second
+
+// datesHere returns client.Job.Dated as the user's mesh would have it. With no genesis at hand, a job has the newest rules.
+func (f *jobRunFlags) datesHere(cmd *cobra.Command, j client.Job) (bool, error) {
+	if f.opened != nil {
+		return f.opened.DatesJobs(cmd.Context())
+	}
+	if bytes.Equal(j.Sent(), j.Module) { // A job with no manifest is the same either way.
+		return true, nil
+	}
+	genesis, unusable := client.LoadGenesis(f.Genesis)
+	if unusable != nil || genesis.Charter.Params.Row().DatesJobFiles {
+		return true, nil //nolint:nilerr // a local job needs no genesis
+	}
+	c, err := f.sources(cmd).open()
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), rulesPatience)
+	defer cancel()
+	dated, err := c.DatesJobs(ctx)
+	if err != nil {
+		cmd.PrintErrf("warning: the mesh does not answer, so the job runs under the rules of its genesis, and may differ from a run there: %v\n", err)
+	}
+	return dated, cmd.Context().Err()
 }
 
 // openInput opens a local file, and names it as the archive would. So the job gets the random bytes that it would on the mesh.

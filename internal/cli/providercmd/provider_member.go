@@ -105,7 +105,7 @@ func (f *providerServeFlags) serveAsMember(cmd *cobra.Command, server *provider.
 	ctx, stop := context.WithCancelCause(cmd.Context())
 	defer stop(nil)
 
-	news := &memberNews{providerServeFlags: f, cmd: cmd, stop: stop, started: time.Now()}
+	news := &memberNews{providerServeFlags: f, cmd: cmd, stop: stop}
 	f.agent.Watch = func(s member.State) { news.watch(ctx, s) }
 	background.Go(func() { f.agent.Run(ctx) })
 	if ways, searching := public.(*reach.Listener); searching {
@@ -146,9 +146,8 @@ func (f *providerServeFlags) followAddress(ctx context.Context, stop context.Can
 // memberNews tells the user when the provider has joined, and when it has left.
 type memberNews struct {
 	*providerServeFlags
-	cmd     *cobra.Command
-	stop    context.CancelCauseFunc
-	started time.Time
+	cmd  *cobra.Command
+	stop context.CancelCauseFunc
 
 	told     member.Request // what was last said of the join
 	checked  *ownVerdict    // the last that was searched for the reception and a retirement
@@ -179,10 +178,9 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 	if v.row != nil {
 		_ = n.joined.write() // a provider that had left may be listed again; the daemon warned of a failure when it started
 	}
-	newPayee := n.checked != nil && n.checked.row != nil && v.row != nil && n.checked.row.Payee != v.row.Payee
 	n.checked, n.beganOverdue = v, n.checked == nil && v.Overdue()
 	n.followReception(ctx, v.Verdict)
-	n.followGrants(ctx, v, state, newPayee)
+	n.followGrants(ctx, v, state)
 	if v.row != nil && v.CatalogVersion() >= state.URLIn && v.row.URL != state.URL {
 		n.watchOtherAddress(ctx, v)
 	}
@@ -192,14 +190,11 @@ func (n *memberNews) watch(ctx context.Context, state member.State) {
 }
 
 // followGrants has the requests repeated whose grant the archive has undone or lost. If that fails, the next verdict is tried.
-func (n *memberNews) followGrants(ctx context.Context, v *ownVerdict, state member.State, newPayee bool) {
+func (n *memberNews) followGrants(ctx context.Context, v *ownVerdict, state member.State) {
 	authority, _ := connect.NewestCharter(ctx, v.Verdict).Authority()
 	schedule := n.member.Genesis.Schedule
-	shown := member.Shown{Change: v.CatalogVersion(), From: schedule.Start(schedule.First), Until: schedule.Start(v.Epoch).Add(-schedule.EpochLength()), NewPayee: newPayee}
-	if shown.Fresh = shown.Until.Add(-2 * schedule.EpochLength()); shown.Fresh.Before(n.started) {
-		shown.Fresh = n.started
-	}
-	known := state.HasGrantIn(shown, time.Now()) && n.readTerms(ctx, v, state.Name, &shown) == nil
+	shown := member.Shown{Change: v.CatalogVersion(), From: schedule.Start(schedule.First), Until: schedule.Start(v.Epoch).Add(-schedule.EpochLength())}
+	known := state.HasGrantIn(shown, time.Now()) && n.readGrants(ctx, v, state, &shown) == nil
 	_, _ = n.member.Update(func(s *member.State) { // the agent reports a folder that fails
 		if s.UndoneBy(authority.Undone, time.Now()); known {
 			s.RepeatLost(shown, time.Now())
@@ -207,11 +202,11 @@ func (n *memberNews) followGrants(ctx context.Context, v *ownVerdict, state memb
 	})
 }
 
-// readTerms fills in what a verdict has of the provider, if it lists this key.
-func (n *memberNews) readTerms(ctx context.Context, v *ownVerdict, name string, shown *member.Shown) error {
+// readGrants fills in what a verdict has of the provider's requests, if it lists this key.
+func (n *memberNews) readGrants(ctx context.Context, v *ownVerdict, state member.State, shown *member.Shown) error {
 	row, err := v.row, error(nil)
 	if row == nil {
-		row, err = v.ProviderNamed(ctx, name)
+		row, err = v.ProviderNamed(ctx, state.Name)
 	}
 	if errors.Is(err, client.ErrNotFound) || err == nil && row.Key != n.member.Secret.Public().Sign {
 		return nil
@@ -219,8 +214,11 @@ func (n *memberNews) readTerms(ctx context.Context, v *ownVerdict, name string, 
 		return err
 	}
 	record, err := settings.FindMember(settingsIn(ctx, v.Verdict), row.ID)
-	shown.LastRequest, shown.Leaving = record.LastRequest, record.Leaving || row.Standing == client.Retired
-	shown.Payee = row.Payee
+	if err != nil {
+		return err
+	}
+	shown.LastRequest = record.LastRequest
+	shown.Has, err = v.HasChanges(ctx, state.InDoubt(*shown, time.Now())...)
 	return err
 }
 

@@ -120,6 +120,26 @@ type Answer struct {
 	Catalog uint64 `json:"catalog"`
 }
 
+// rootLabel begins the Reason of a grant that names the root of its change. Daemons and receptions of earlier releases would refuse a field for that.
+const rootLabel = "catalog root "
+
+// RestOn names the change that the answer rests on. A grant gets its root too, by which the provider can tell if it is set aside.
+func (a *Answer) RestOn(change mesh.CatalogRef) {
+	if a.Catalog = change.Seq; a.Outcome == Done {
+		a.Reason = rootLabel + change.Root.String()
+	}
+}
+
+// CutRoot takes the root of a grant's change out of its Reason. It returns zero if the service has given none.
+func (a *Answer) CutRoot() (root mesh.Hash) {
+	text, found := strings.CutPrefix(a.Reason, rootLabel)
+	if !found || root.UnmarshalText([]byte(text)) != nil {
+		return mesh.Hash{}
+	}
+	a.Reason = ""
+	return root
+}
+
 // Relays are those that the archive suggests. They are signed, since a provider's relays together can fail it.
 type Relays struct {
 	// Hosts has the host:port of each.

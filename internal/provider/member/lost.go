@@ -21,7 +21,9 @@ type Answered struct {
 	By keys.SignKey `json:"by"`
 	In uint64       `json:"in"`
 	At uint64       `json:"at"`
-	// Adopted says that a verdict has had the grant. Other terms in a later verdict are then somebody's edit, and no loss.
+	// Root is that of change In. It is zero if a service of an earlier release has answered.
+	Root mesh.Hash `json:"root,omitzero"`
+	// Adopted says that a verdict has had the grant.
 	Adopted bool `json:"adopted,omitempty"`
 }
 
@@ -32,22 +34,30 @@ type Shown struct {
 	From, Until time.Time
 	// LastRequest is the number of the provider's last request in its catalog, or 0.
 	LastRequest uint64
-	// Payee and Leaving are the provider's terms there. A retired one counts as leaving.
-	Payee   string
-	Leaving bool
-	// NewPayee says that the verdict before had another payee. A lost grant would have left that one.
-	NewPayee bool
-	// Fresh is the time from which grants are compared with those terms. An older one may have been
-	// overruled by the archive, or by a request that this folder, perhaps a backup, does not know.
-	Fresh time.Time
+	// Has says which of the changes that InDoubt has returned are in its chain.
+	Has map[mesh.CatalogRef]bool
 }
 
-// lacks reports whether a request is lost. Its number does not show that if a later request was granted after the loss.
+func (a Answered) change() mesh.CatalogRef { return mesh.CatalogRef{Seq: a.In, Root: a.Root} }
+
+// isInDoubt reports whether only the chain can show that a grant stands, since a later request may have been granted after its loss.
+func (v Shown) isInDoubt(r Request) bool {
+	return r.Number < v.LastRequest && !r.Answered.Adopted && r.Answered.Root != mesh.Hash{}
+}
+
+// lacks reports whether a request is lost. It compares no terms, since the archive may have overruled a grant that stands.
 func (v Shown) lacks(r Request) bool {
-	c := r.Change
-	differs := *cmp.Or(c.Payee, &v.Payee) != v.Payee && !v.NewPayee || *cmp.Or(c.Leave, &v.Leaving) != v.Leaving
-	inDoubt := r.Number < v.LastRequest && r.Topic != Join && !r.Answered.Adopted && r.Answered.At >= millis(v.Fresh)
-	return r.Number > v.LastRequest || inDoubt && differs
+	return r.Number > v.LastRequest || v.isInDoubt(r) && !v.Has[r.Answered.change()]
+}
+
+// InDoubt returns the changes for which RepeatLost needs Shown.Has.
+func (s *State) InDoubt(v Shown, now time.Time) (changes []mesh.CatalogRef) {
+	for _, r := range s.Requests {
+		if r.isDue(v, now) && v.isInDoubt(r) {
+			changes = append(changes, r.Answered.change())
+		}
+	}
+	return changes
 }
 
 // isDue reports whether a request was granted lately, and a verdict should have that by now.
@@ -67,7 +77,13 @@ func (s *State) HasGrantIn(v Shown, now time.Time) bool {
 }
 
 // RepeatLost repeats the granted requests that a verdict should have, and lacks. It notes the others as adopted.
+// It waits for the next verdict if a request has been answered since InDoubt was asked.
 func (s *State) RepeatLost(v Shown, now time.Time) {
+	for _, change := range s.InDoubt(v, now) {
+		if _, known := v.Has[change]; !known {
+			return
+		}
+	}
 	for i, r := range s.Requests {
 		if r.Answered.At != 0 && r.isDue(v, now) && !v.lacks(r) {
 			s.Requests[i].Answered.Adopted = true

@@ -17,7 +17,16 @@ var (
 
 func grantedBy(key keys.SignKey, topic Topic, change uint64, ago time.Duration) Request {
 	at := millis(lossTime.Add(-ago))
-	return Request{Topic: topic, Outcome: request.Done, Number: at, AsOf: at, Answered: Answered{By: key, In: change, At: at}}
+	return Request{Topic: topic, Outcome: request.Done, Number: at, AsOf: at, Answered: Answered{By: key, In: change, Root: mesh.Hash{byte(change)}, At: at}}
+}
+
+// having returns Shown.Has for a chain that has, or lacks, the changes of some grants.
+func having(has bool, granted ...Request) map[mesh.CatalogRef]bool {
+	all := map[mesh.CatalogRef]bool{}
+	for _, r := range granted {
+		all[r.Answered.change()] = has
+	}
+	return all
 }
 
 func repeated(s State) (topics []Topic) {
@@ -38,12 +47,12 @@ func TestAGrantThatAVerdictLacksIsRepeated(t *testing.T) {
 		want  []Topic
 	}{
 		"not adopted yet":         {Shown{Change: 4, Until: early}, nil},
-		"adopted":                 {Shown{Change: 6, Until: lossTime, LastRequest: leave.Number}, nil},
+		"adopted":                 {Shown{Change: 6, Until: lossTime, LastRequest: leave.Number, Has: having(true, join)}, nil},
 		"both displaced":          {Shown{Change: 6, Until: early}, []Topic{Join, Leave}},
 		"by a chain that is less": {Shown{Change: 5, Until: lossTime, LastRequest: join.Number}, []Topic{Leave}},
-		"a later one from a copy": {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1, Fresh: lossTime}, nil},
-		"a later one of its own":  {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1, Fresh: early, Leaving: true}, nil},
-		"lost before a later one": {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1, Fresh: early}, []Topic{Leave}},
+		"a later one":             {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1, Has: having(true, join, leave)}, nil},
+		"not looked up yet":       {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1}, nil},
+		"lost before a later one": {Shown{Change: 9, Until: lossTime, LastRequest: leave.Number + 1, Has: map[mesh.CatalogRef]bool{join.Answered.change(): true, leave.Answered.change(): false}}, []Topic{Leave}},
 		"in another mesh":         {Shown{Change: 9, From: lossTime, Until: lossTime}, nil},
 	} {
 		s := State{Name: "ann", Requests: []Request{join, leave}}
@@ -80,36 +89,31 @@ func TestOnlyWhatAStolenKeyGrantedIsRepeatedAfterAnUndoAndOnlyOnce(t *testing.T)
 	}
 }
 
-// payeeThenCapacity returns a state with those two grants, and a verdict that has both and lists a payee.
-func payeeThenCapacity(listed string) (State, Shown) {
-	payee, capacity, began := grantedBy(service, Payee, 5, time.Hour), grantedBy(service, Capacity, 7, 0), time.Unix(0, 0)
-	payee.Change.Payee = new("ann")
-	return State{Name: "ann", Requests: []Request{payee, capacity}},
-		Shown{Change: 7, From: began, Until: lossTime, Fresh: began, LastRequest: capacity.Number, Payee: listed}
+// The verdict's terms play no part, so it makes no difference what the operator has set since.
+func TestOnlyTheChainSaysWhetherAGrantBeforeALaterOneStands(t *testing.T) {
+	for _, topic := range []Topic{Payee, Capacity, Away, Jobs, Leave} {
+		for _, stands := range []bool{true, false} {
+			first, later := grantedBy(service, topic, 5, time.Hour), grantedBy(service, Trials, 7, 0)
+			s := State{Name: "ann", Requests: []Request{first, later}}
+			v := Shown{Change: 7, From: time.Unix(0, 0), Until: lossTime, LastRequest: later.Number}
+			if got := s.InDoubt(v, lossTime); !slices.Equal(got, []mesh.CatalogRef{first.Answered.change()}) {
+				t.Fatalf("it asks about %v", got)
+			}
+			v.Has = having(stands, first)
+			if s.RepeatLost(v, lossTime); slices.Contains(repeated(s), topic) == stands || len(s.InDoubt(v, lossTime)) > 0 {
+				t.Errorf("%s, stands: %t: it repeats %v, and still asks about %v", topic, stands, repeated(s), s.InDoubt(v, lossTime))
+			}
+		}
+	}
 }
 
-func TestAPayeeThatTheArchiveHasOverruledIsNotAskedForAgain(t *testing.T) {
-	s, edited := payeeThenCapacity("the operator's")
-	first := edited
-	first.Change, first.LastRequest, first.Payee = 5, s.Requests[0].Number, "ann"
-	s.RepeatLost(first, lossTime)
-	if s.RepeatLost(edited, lossTime); repeated(s) != nil {
-		t.Errorf("after a verdict had the grant, it repeats %v", repeated(s))
-	}
+func TestAGrantThatAVerdictHasHadIsNotRepeatedWithAnEarlierOne(t *testing.T) {
+	payee := grantedBy(service, Payee, 5, time.Hour)
+	s := State{Name: "ann", Requests: []Request{payee}}
+	s.RepeatLost(Shown{Change: 5, From: time.Unix(0, 0), Until: lossTime, LastRequest: payee.Number}, lossTime)
 	s.Requests = slices.Insert(s.Requests, 0, grantedBy(stolen, Away, 4, 2*time.Hour))
 	if s.UndoneBy([]mesh.Undo{{After: 3, Change: 9, Keys: []keys.SignKey{stolen}}}, lossTime); !slices.Equal(repeated(s), []Topic{Away}) {
 		t.Errorf("after the undo of an earlier grant, it repeats %v", repeated(s))
-	}
-
-	s, _ = payeeThenCapacity("")
-	for _, edited.NewPayee = range []bool{true, false} {
-		if s.RepeatLost(edited, lossTime); repeated(s) != nil {
-			t.Errorf("when one verdict has the grant and the edit, it repeats %v", repeated(s))
-		}
-	}
-	s, lost := payeeThenCapacity("the old one")
-	if s.RepeatLost(lost, lossTime); !slices.Equal(repeated(s), []Topic{Payee}) {
-		t.Errorf("when the payee has never changed, it repeats %v", repeated(s))
 	}
 }
 
@@ -125,32 +129,4 @@ func TestARepeatFromABackupGivesWayToALaterRequest(t *testing.T) {
 	if s.answeredAt(lossTime, r.Number, request.Answer{Outcome: request.Stale, Last: bob}); r.Outcome != request.Refused {
 		t.Errorf("the request is %+v", r)
 	}
-}
-
-// The catalog has only the number of a provider's last request, and a verdict has no capacity to compare.
-//
-// Known issue (harm): A volunteer's granted request stays lost, while `provider status` calls it done, if its change is set aside and the archive grants
-// the same provider's next request within about two epochs. A daemon that runs throughout notices that for a payee or a leave, and not for a capacity, an absence or jobs.
-// To avoid it: Run `provider set` again.
-func TestKnownBugALaterGrantHidesALostCapacity(t *testing.T) {
-	lost, later := grantedBy(service, Capacity, 5, time.Hour), grantedBy(service, Trials, 5, 0)
-	lost.Change.Capacity = new(uint64(1000))
-	s, began := State{Name: "ann", Requests: []Request{lost, later}}, time.Unix(0, 0)
-	if s.RepeatLost(Shown{Change: 5, From: began, Until: lossTime, LastRequest: later.Number, Fresh: began}, lossTime); repeated(s) == nil {
-		t.Skip("the capacity is not asked for again")
-	}
-	t.Fatal("the bug is gone")
-}
-
-// A verdict then looks just as it does when the grant was set aside.
-//
-// Known issue (harm): A daemon asks for its new payee once more, and the service grants that, if three things happen between two verdicts: the archive grants the payee,
-// the operator sets the earlier payee again, and the archive grants another request of that provider.
-// To avoid it: Wait until a verdict shows the new payee before you set the earlier one again.
-func TestKnownBugAPayeeThatIsPutBackAtOnceLooksLost(t *testing.T) {
-	s, putBack := payeeThenCapacity("the old one")
-	if s.RepeatLost(putBack, lossTime); repeated(s) != nil {
-		t.Skip("the payee is asked for again")
-	}
-	t.Fatal("the bug is gone")
 }

@@ -99,12 +99,13 @@ func (s *Sender) send(ctx context.Context, topic Topic) (replied bool, err error
 	if ctx.Err() != nil {
 		return false, nil
 	}
+	root := answer.CutRoot()
 	rejection, rejected := errors.AsType[*reception.Rejection](failure)
 	rejected = rejected && !rejection.Temporary()
 	_, err = s.Update(func(state *State) {
 		if failure == nil {
 			if r := state.sent(due.Number); r != nil {
-				r.Answered = Answered{By: by, In: answer.Catalog, At: millis(time.Now())}
+				r.Answered = Answered{By: by, In: answer.Catalog, Root: root, At: millis(time.Now())}
 			}
 			state.answeredAt(time.Now(), due.Number, answer)
 		} else if r := state.sent(due.Number); r != nil {

@@ -14,6 +14,7 @@ import (
 // A notice names the shards of listed stripes. The archive knows nothing of those that a killed command in another
 // folder has uploaded, and a shard does not say whose bytes it has. So a takedown closes every shard that was uploaded
 // and has never been placed. No reader needs such a shard but its sender, whose requests are signed.
+// Nor does an archive that has started again know the stripes that the old one had retired, so their shards count as such uploads.
 
 const (
 	// A command that has not heard of a takedown may go on uploading its bytes. So for watchedFor after
@@ -26,6 +27,8 @@ const (
 type Upload struct {
 	At     time.Time `json:"at"`
 	Closed bool      `json:"closed,omitempty"`
+	// Since is set in place of At for a shard that was found in the store. Versions of the catalog before that one may place it.
+	Since uint64 `json:"since,omitempty"`
 }
 
 // Uploads has all those. It is safe for concurrent use, but for Follow. The zero value has none.
@@ -61,6 +64,20 @@ func (u *Uploads) Add(id mesh.ItemID, now time.Time) {
 	u.all[id] = Upload{At: now}
 }
 
+// AddFound notes shards that the store had before the daemon followed this mesh, and that a verdict does not place here.
+func (u *Uploads) AddFound(ids []mesh.ItemID, v Verdict) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.all == nil {
+		u.all = map[mesh.ItemID]Upload{}
+	}
+	for _, id := range ids {
+		if upload, known := u.all[id]; !known || upload.At.IsZero() { // the version of one that was found before is another mesh's
+			u.all[id] = Upload{Since: v.Adopted, Closed: upload.Closed}
+		}
+	}
+}
+
 // IsClosed reports whether a shard is closed.
 func (u *Uploads) IsClosed(id mesh.ItemID) bool {
 	if !u.anyClosed.Load() {
@@ -87,7 +104,7 @@ func (u *Uploads) Follow(ctx context.Context, v Verdict, takedown time.Time, may
 			delete(u.all, id)
 			changed = true
 			continue
-		} else if !upload.Closed && upload.mayHaveBytesOf(takedown, v.Now) {
+		} else if !upload.Closed && upload.Since <= v.Audited && upload.mayHaveBytesOf(takedown, v.Now) {
 			upload.Closed, changed = true, true
 			u.all[id] = upload
 		}
@@ -98,5 +115,8 @@ func (u *Uploads) Follow(ctx context.Context, v Verdict, takedown time.Time, may
 }
 
 func (u Upload) mayHaveBytesOf(takedown, now time.Time) bool {
+	if takedown.IsZero() {
+		return false
+	}
 	return u.At.Before(takedown) || u.At.Before(takedown.Add(watchedFor)) && now.Sub(u.At) > listedWithin
 }

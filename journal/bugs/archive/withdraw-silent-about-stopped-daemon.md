@@ -4,6 +4,10 @@
 
 **Cause.** A daemon that did not answer counted as one that follows verdicts.
 
-**Fix.** In part: `withdraw` names each daemon that it could not ask. It still exits with 0. Nothing records which daemons follow verdicts, and with 80 holders for a stripe an exit of 3 for each silent one would fail most takedowns.
+**Fix.** A silent daemon counts as serving, and `withdraw` exits with 3, unless it is known to follow verdicts. One that joined by invitation does. So does one that has shown it since the latest takedown, which the archive's folder notes.
 
-**Test.** `TestKnownBugAStoppedDaemonThatFollowsNoVerdictsDoesNotCountAsServing`, which also checks that the daemon is named.
+A first fix only named the daemon. With 80 holders for a stripe, some are nearly always down, so a rule that needs all answers in one run might never give 0. With the note, each has to answer once.
+
+**Cost.** A daemon that the archive listed by its record keeps the exit code at 3 until it answers or is retired. An invited one that its owner has since started without the genesis is missed while it is down.
+
+**Test.** `TestASilentDaemonCountsAsServingUnlessItIsKnownToFollowVerdicts`.

@@ -6,6 +6,8 @@
 
 **Fix.** After delivery it looks at the newest verdict. If that has left out a change to the charter which the folder had for a whole epoch, it exits with 3 and names the change. The four epochs of the status's need would have missed the case as it was found, two verdicts after the roster's change.
 
-**Cost.** A change has no date, so one that was signed long before it was sent also gives 3, until the next verdict. A roster that is under an epoch old, or whose auditor fails later, is not yet known to wait; `archive status` [reports that](unadopted-changes-called-nobody.md).
+That still gave 0 behind a roster that was under an epoch old, as a reading of the code showed. So another roster or other rules now count from the moment that they are signed, since only those depend on the auditors being ready.
 
-**Test.** `TestWithdrawDoesNotSucceedBehindARosterThatWaits`.
+**Cost.** A takedown just after a sound change of roster also gives 3, until the next verdict.
+
+**Tests.** `TestWithdrawDoesNotSucceedBehindARosterThatWaits` and `TestANewRosterMayHoldUpLaterChangesFromTheStart`.

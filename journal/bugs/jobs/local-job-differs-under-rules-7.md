@@ -4,8 +4,10 @@
 
 **Cause.** `--local` always used the sandbox of rules 8, whose [seed differs](limits-change-random-bytes.md) for a job with a manifest and no files. The client warned only of jobs with files.
 
-**Fix.** A local job that reads from a mesh follows that mesh's rules. On a mesh with rules 7, every job with a manifest gives a warning.
+**Fix.** A local job follows the rules of the mesh whose genesis is at hand. It asks only if the job has a manifest and the mesh was founded before rules 8. After 5 s with no answer it warns, and uses the rules of the genesis.
 
-**Cost.** A local job that reads nothing from a mesh still differs from its run under rules 7. Asking a mesh for its sake was rejected, since `--local` would then wait or fail with no network.
+A first fix followed the mesh only if the job read from it, and warned otherwise. That left `df57152e`'s users with a wrong comparison.
 
-**Test.** `TestALocalJobOnAStoredItemIsTheOneThatTheMeshRuns` and `TestAJobWithNoInputWarnsThatRules7GiveItOtherRandomBytes`. `TestKnownBugALocalJobWithNoInputIsNotTheOneThatRules7Run` shows what is left.
+**Cost.** Such a local job makes a few requests, and waits up to 5 s with no network. With no genesis there is no mesh to follow, and the job has rules 8.
+
+**Tests.** `TestALocalJobOnAStoredItemIsTheOneThatTheMeshRuns`, `TestALocalJobThatReadsNothingFromTheMeshIsTheOneThatTheMeshRuns` and `TestALocalJobRunsUnderTheRulesOfItsGenesisIfTheMeshDoesNotAnswer`.

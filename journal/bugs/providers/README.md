@@ -41,6 +41,7 @@
 - [A health check wrote to the store after the daemon was closed](health-check-outlives-daemon.md)
 - [A hung disk's copies were marked lost](hung-disk-marked-lost.md)
 - [The archive admitted a provider whose name had only IPv6](ipv6-only-name-admitted.md)
+- [A job could read a shard that a takedown had closed](jobs-read-closed-shards.md)
 - [A setting for history shortened what `prune` keeps](keep-setting-shortens-prune.md)
 - [Another mesh could prune the copies of a daemon with no key](keyless-daemon-unrecorded.md)
 - [Late verdicts shortened the wait of `provider prune`](late-verdicts-shortened-the-keep-time.md)
@@ -87,6 +88,7 @@
 - [A restore that skipped unchanged files and kept no times went unnoticed](restore-by-checksum.md)
 - [A restore that skipped the stamp gave an epoch two roots](restore-skips-the-stamp.md)
 - [A provider's retired key and one liar marked all its copies lost](retired-key-admits.md)
+- [A takedown missed stripes that were retired before the archive started again](retired-shards-outlived-a-new-start.md)
 - [A provider that came back got no reads for 15 hours](returning-provider-ranks-last.md)
 - [A second leave told a volunteer to delete its only copies](second-leave-says-delete.md)
 - [Restores of small files, and floods of short reads, failed a provider](short-reads-fill-the-line.md)

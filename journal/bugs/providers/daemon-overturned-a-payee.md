@@ -4,8 +4,8 @@
 
 **Cause.** The [repeat of lost grants](granted-requests-vanished.md) took any other payee in a verdict for a loss, once a later request hid the numbers. It also repeated every grant that followed a lost one.
 
-**Fix.** The daemon notes when a verdict has had a grant, and compares its terms no more. A payee that has changed since the verdict before is no loss either. Only a repeated join takes adopted grants along.
+**Fix.** The daemon compares no terms. A grant names its change's root, and the daemon [looks for that in the verdict's chain](../../decisions/lost-grants.md). Only a repeated join takes adopted grants along.
 
-**Open.** If the operator sets the earlier payee again before any verdict has the grant, and another request is granted in that time, the verdict looks just as after a loss. The daemon asks once more. An answer would have to name its change's hash to tell the two apart.
+**A first fix** stopped comparing terms once a verdict had had the grant, or another payee than the verdict before. It still failed if the operator set the earlier payee again before any verdict.
 
-**Test.** `TestAPayeeThatTheArchiveHasOverruledIsNotAskedForAgain`, and `TestKnownBugAPayeeThatIsPutBackAtOnceLooksLost` for what is open.
+**Tests.** `TestOnlyTheChainSaysWhetherAGrantBeforeALaterOneStands` and `TestAGrantThatAVerdictHasHadIsNotRepeatedWithAnEarlierOne`.

@@ -7,6 +7,6 @@ After an undo, a provider that had run `join --key` was back at its old address 
 
 **Fix.** For 14 days the daemon repeats each granted request that is later than the last one in a verdict's catalog. It also notes which key answered, and after an undo repeats only what the stolen keys granted. A repeat keeps its date.
 
-**Cost.** One proof for each verdict in those 14 days. If the archive grants a later request before a verdict has shown the loss, the numbers hide it. A daemon that has run since then compares its payee and leave with the verdict. Such a loss of a capacity, an absence or an offer of jobs is not noticed.
+**Cost.** One proof for each verdict in those 14 days. If the archive grants a later request before a verdict has shown the loss, the numbers hide it. The daemon then [asks the chain](../../decisions/lost-grants.md).
 
 **Test.** `TestAGrantThatAVerdictLacksIsRepeated`, `TestOnlyWhatAStolenKeyGrantedIsRepeatedAfterAnUndoAndOnlyOnce` and `TestARepeatFromABackupGivesWayToALaterRequest`. The second replaces a test which asserted that a join is never repeated.
