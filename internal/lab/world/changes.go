@@ -11,8 +11,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// neverDue is the epoch from which the shards of a change are due. No farm has them, and a run may go on after its last epoch.
-const neverDue = 1 << 24
+// afterTheRun returns the epoch from which the shards of a change are due. No farm has them, and machines may run until the deadline.
+func (w *World) afterTheRun() mesh.Epoch {
+	last, _, _ := w.Schedule.At(w.Deadline())
+	return last + 2
+}
 
 // Sendings returns the scenario's changes and those of its ingest, in order of time.
 func (w *World) Sendings() []scenario.Change {
@@ -31,7 +34,7 @@ func (w *World) Sendings() []scenario.Change {
 // changeSizes returns all that the drafts of the changes depend on, beside the seed and the providers.
 func (w *World) changeSizes() (sizes []int) {
 	for _, change := range w.Sendings() {
-		sizes = append(sizes, change.Stripes)
+		sizes = append(sizes, change.Stripes, int(w.afterTheRun()))
 	}
 	return sizes
 }
@@ -39,7 +42,7 @@ func (w *World) changeSizes() (sizes []int) {
 // Drafts yields each of Sendings with its draft, which adds made-up stripes.
 func (w *World) Drafts(yield func(scenario.Change, catalog.Draft) bool) {
 	random := rand.New(rand.NewPCG(w.Seed, 1))
-	holder := stripetest.AtRandom(random, 0, mesh.ProviderID(w.Founders), neverDue)
+	holder := stripetest.AtRandom(random, 0, mesh.ProviderID(w.Founders), w.afterTheRun())
 	for _, change := range w.Sendings() {
 		var draft catalog.Draft
 		var items []catalog.Item

@@ -22,11 +22,11 @@ func placed(t *testing.T, text string, hosts int) *World {
 	s, err := scenario.Parse([]byte(text))
 	check(t, err)
 	all := slices.Repeat([]string{"127.0.0.1"}, hosts)
-	return New(s, Hosts{Auditors: all, Providers: all, Clients: all, Port: 10000}, time.Time{})
+	return New(s, Hosts{Auditors: all, Providers: all, Clients: all, Port: 10000}, time.Now())
 }
 
 func TestTheCatalogListsEveryShardAndLayoutAsTheProductReadsThem(t *testing.T) {
-	w := placed(t, "{auditors: 4, providers: 200, items: 50, stripes: 5, epoch: 1m}", 1)
+	w := placed(t, "{auditors: 4, providers: 200, items: 50, stripes: 5, epoch: 1m, changes: [{at: cutoff 1, stripes: 1}]}", 1)
 	store, err := catalog.Open(t.TempDir())
 	check(t, err)
 	version, err := w.Found(store)
@@ -34,6 +34,10 @@ func TestTheCatalogListsEveryShardAndLayoutAsTheProductReadsThem(t *testing.T) {
 	g, err := w.Genesis(version.Ref().Root)
 	check(t, err)
 	check(t, store.Bind(g))
+	for _, draft := range w.Drafts {
+		version, err = store.Commit(ArchiveKey(), draft)
+		check(t, err)
+	}
 	for s := range w.Stripes {
 		for shard, holder := range w.ShardHolders(nil, s) {
 			id := w.Content.ID(w.FirstShard(s) + shard)
