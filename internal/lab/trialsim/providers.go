@@ -34,6 +34,8 @@ type Provider struct {
 	Stock     bool
 	// Sibling is its place among the machines of its home, which have consecutive IDs.
 	Sibling uint8
+	// Machine, unless 0, is the number of the one in Config.Machines that serves it, counted from 1.
+	Machine uint16
 }
 
 // bad reports whether liars cover for the provider. They slander all others.

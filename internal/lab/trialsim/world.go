@@ -31,6 +31,7 @@ type Config struct {
 	Seed            uint64
 	Auditors, Liars int // the liars have the lowest IDs
 	Providers       []Provider
+	Machines        []Machine
 	Attack          Attack
 	// Agree has the real machines of bulletinsim agree on the bulletins, which is much slower.
 	Agree bool
@@ -55,6 +56,8 @@ type World struct {
 	Messages int
 	// Loads is by provider.
 	Loads []Load
+	// MachineLoads is by machine.
+	MachineLoads []MachineLoad
 	// LongestQueue is the most that one of them waited behind others on its home's uplink.
 	LongestQueue time.Duration
 
@@ -78,7 +81,7 @@ type Load struct {
 // New returns a mesh at time zero.
 func New(c Config) *World {
 	w := &World{Config: c, Changes: make([][]time.Duration, len(c.Providers)), rand: rand.New(rand.NewPCG(c.Seed, 0)), busy: map[uint64]time.Duration{}}
-	w.Loads = make([]Load, len(c.Providers))
+	w.Loads, w.MachineLoads = make([]Load, len(c.Providers)), make([]MachineLoad, len(c.Machines))
 	terms := trial.Terms{Answer: answer, Epoch: time.Hour, Orders: trial.NewOrders(c.Seed, c.Auditors), Planned: slots * len(c.Providers) * w.runs()}
 	for id := range mesh.AuditorID(c.Auditors) {
 		terms.Roster = append(terms.Roster, id)
@@ -162,6 +165,10 @@ func (w *World) step() {
 			w.charge(r)
 		}
 		a.joinQueues()
+		a.placeCalls()
+	}
+	for i := range w.Machines {
+		w.serve(&w.Machines[i], &w.MachineLoads[i])
 	}
 }
 
