@@ -2,6 +2,7 @@
 
 <!-- Written by `go test ./journal -update`. -->
 
+- [Homes at one address share a cap that falls](a-cap-for-each-address.md)
 - [Absence is not loss](absence.md)
 - [Addresses stay in the catalog, and a line is slow until it is measured](addresses-and-thin-lines.md): Private names are refused, an address that is found automatically needs a relay, and newcomers begin at the lowest rate of trials.
 - [Tendermint's rules, with no proposer in the first round](agreement.md): Tendermint's rules, with no proposer in the first round. *Its later rounds are superseded by [spread-then-vote](spread-then-vote.md).*

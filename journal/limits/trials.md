@@ -3,8 +3,8 @@
 Each part gives two worlds in which an auditor gets the same inputs, and which need different answers.
 
 **Two names for one line.** In one world `a.example` and `b.example` are two homes. In the other they lead to one home, by two addresses or through relays, which hide the daemon's address.
-Until the line is overloaded, every read gives the same result in both. One cap for both would have to be one cap for all providers. So only the owner can know, and can have each state a share with `--trial-rate`.
-Test: `TestKnownBugTwoNamesForOneLineEachGetAWholeCap`.
+Until the line is overloaded, every read gives the same result in both. Names that lead to one address [share a cap](../decisions/a-cap-for-each-address.md). One cap for these would have to be one cap for all providers. So only the owner can know, and can have each state a share with `--trial-rate`.
+Test: `TestKnownBugTwoAddressesOfOneLineEachGetAWholeCap`.
 
 **Hundreds of providers behind one name.** In one world they are a storage service that has died. In the other they share a line of 2 Mbit/s, which was down for a moment.
 The alarms are the same. Suspending 200 of them takes 150 auditors' own reads of each, which is 90 MB if they answer. Within 20 s, that breaks the home's cap thirtyfold in the second world.
@@ -27,4 +27,4 @@ By calculation, 2,000 busy clients would then send each of 300 auditors 670 requ
 If it then skips the planned challenge, a silent provider escapes challenges. If not, four arrive. Over any two slots at most six leave.
 
 **Overloaded hosts.** A host whose listen queue overflows drops handshakes before any daemon sees them. Auditors and clients meet the same silence as at a provider that drops reads on purpose, which promise 4 says must fail.
-The [runs that suspended 351 providers](../runs/bulletins-on-real-machines.md) had thousands of them on each machine, declared as separate homes. Under one host name they would have shared one cap.
+The [runs that suspended 351 providers](../runs/bulletins-on-real-machines.md) had thousands of them on each machine, declared as separate homes. They now share the cap of their address.

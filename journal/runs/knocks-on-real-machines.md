@@ -44,7 +44,7 @@ The figures are seconds from the fault's end until the machine received under 60
 **Such a machine is held down without knocks too, and knocks seem to prolong it:** by 20 s at the median, and in four pairs of six. Two of the six with knocks also stalled a second time, when others recovered, and none of those without.
 The 28 machines with no fault had no sound provider suspended, and took 1,538 connections a second with knocks and 1,535 without.
 
-We keep knocks. They are capped for each home as reads are, and save 39 s for a dead stock server. Providers that share a line under different names each get a whole cap, which is a [known issue](../../docs/reference/known-issues.md).
+We keep knocks. They are capped for each home as reads are, and save 39 s for a dead stock server. Providers that shared a machine under different names each got a whole cap, until [they shared that of their address](../decisions/a-cap-for-each-address.md).
 **Still not shown:** a run at full scale with knocks in which no sound provider is suspended. It needs providers' machines that keep their cores, or fewer providers on each.
 
 The two runs held 492 cores for 32 minutes.

@@ -77,13 +77,14 @@ type Fetcher struct {
 	dialer   *dialer
 	arrivals *arrivals
 	chains   *chains
-	pool     *Pool                   // nil unless made by Keeping
-	fresh    bool                    // see Fresh
-	testing  bool                    // see Testing
-	header   string                  // further lines for each request
-	extra    *atomic.Int32           // see Counting
-	pace     func(net.Conn) net.Conn // see Pacing
-	stalls   *wait.Stalls            // see Excusing
+	pool     *Pool                           // nil unless made by Keeping
+	fresh    bool                            // see Fresh
+	testing  bool                            // see Testing
+	header   string                          // further lines for each request
+	extra    *atomic.Int32                   // see Counting
+	reached  func(url string, at netip.Addr) // see Locating
+	pace     func(net.Conn) net.Conn         // see Pacing
+	stalls   *wait.Stalls                    // see Excusing
 	leeway   time.Duration
 
 	impatient bool // see Impatient
@@ -100,6 +101,14 @@ func New(config Config) *Fetcher {
 func (f *Fetcher) Within(timeout time.Duration) *Fetcher {
 	other := *f
 	other.config.Timeout = timeout
+	return &other
+}
+
+// Locating returns a Fetcher that tells reached where each verified answer came from: the URL of the way
+// that was asked, and the address that its connection went to. Calls may overlap.
+func (f *Fetcher) Locating(reached func(url string, at netip.Addr)) *Fetcher {
+	other := *f
+	other.reached = reached
 	return &other
 }
 
@@ -200,6 +209,11 @@ func (f *Fetcher) readAt(ctx context.Context, w io.Writer, from Source, id mesh.
 				return f.readAt(ctx, out.w, from, id, size, rest, time.Now().Add(f.config.Timeout), download)
 			}
 			return err
+		}
+	}
+	if f.reached != nil && s.socket != nil {
+		if at, ok := s.socket.RemoteAddr().(*net.TCPAddr); ok {
+			f.reached(from.URL, at.AddrPort().Addr().Unmap())
 		}
 	}
 	s.suspend(from.URL)

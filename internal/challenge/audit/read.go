@@ -67,6 +67,9 @@ const LoadFactor = exam.LoadFactor
 func (m *Machine) NoteWays(id ReadID, ways Ways) {
 	m.flights.byID[id].hearsay, m.flights.byID[id].declined = ways.Hearsay, ways.Declined
 	m.Charge(id, ways.ExtraTries)
+	if m.patrol != nil {
+		m.patrol.Reached(m.flights.byID[id].Provider, ways.Address)
+	}
 }
 
 // Charge takes a read's extra tries from what is left of its provider's load in this slot.

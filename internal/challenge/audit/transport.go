@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -28,4 +29,6 @@ type Ways struct {
 	// Declined says that the outcome is NoAnswer, but that the daemon answered that it does not serve the copy.
 	// Batches report that as silence, and so do votes. It is followed up and rechecked as quickly as bad data.
 	Declined bool
+	// Address, if valid, is where the provider's own host gave a verified answer. A relay's is left out.
+	Address netip.Addr
 }

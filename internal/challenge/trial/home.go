@@ -22,10 +22,15 @@ const (
 	TLSBytes    = 4_000 // more, for the handshake
 )
 
+// testHost is where the providers of a test mesh listen.
+const testHost = "127.0.0.1"
+
 // Provider is what trials need to know of one. The zero value is one that is not audited.
 type Provider struct {
 	// Home is the same for providers that share a line.
 	Home uint64
+	// Host is the same for providers whose own machines have one name. It is 0 if only relays reach the provider.
+	Host uint64
 	// Bytes is what it sends for one read.
 	Bytes uint32
 	// Rate is the most trial reads a second that it has room for, from all auditors together. Zero means that it states none.
@@ -47,8 +52,11 @@ func At(listed *catalog.Provider) Provider {
 	if listed.Kind == catalog.Stock {
 		p.Bytes = StockBytes
 	}
-	if name := relayed.Home(listed.URL); name != "" && name != "127.0.0.1" && name != "localhost" {
+	if name := relayed.Home(listed.URL); name != "" && name != testHost && name != "localhost" {
 		host = name
+		if relayed.OwnHost(listed.URL) != "" {
+			p.Host = hashOf(name)
+		}
 	}
 	if home := listed.Home(); home != 0 {
 		host = fmt.Sprint("home ", home)
@@ -56,10 +64,14 @@ func At(listed *catalog.Provider) Provider {
 	if u, err := url.Parse(listed.URL); err == nil && u.Scheme == "https" {
 		p.Bytes += TLSBytes
 	}
-	hash := fnv.New64a()
-	hash.Write([]byte(host))
-	p.Home = hash.Sum64()
+	p.Home = hashOf(host)
 	return p
+}
+
+func hashOf(name string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(name))
+	return hash.Sum64()
 }
 
 // home is when this auditor may next read from a home.

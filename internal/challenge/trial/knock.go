@@ -39,7 +39,7 @@ func (m *Machine) knockSample(seat int, id mesh.ProviderID, t *tally) {
 	// Knocks have rations of their own. Many false alarms would otherwise leave none for the samples for dropping.
 	if who := payer(m.auditors + seat); m.pay(who, p, 1, 0) {
 		w := m.watch(id)
-		w.knock = trialRead{at: at, payer: who, echo: true}
+		w.knock = trialRead{at: at, asked: m.now, payer: who, echo: true}
 		m.review(w)
 	}
 }
@@ -48,7 +48,7 @@ func (m *Machine) knockSample(seat int, id mesh.ProviderID, t *tally) {
 func (m *Machine) knockConfirmed(w *watch) {
 	if p := &m.providers[w.id]; p.stock() && p.knockable() && m.pay(everybody, p, 1, 0) {
 		at := m.nextTurn(p, m.now, time.Duration(m.auditors)*fastKnockTurn)
-		w.knock = trialRead{at: at, payer: everybody, echo: at < m.now+echoTurns*fastKnockTurn}
+		w.knock = trialRead{at: at, asked: m.now, payer: everybody, echo: at < m.now+echoTurns*fastKnockTurn}
 	}
 }
 
@@ -58,8 +58,14 @@ func doorOf(p *provider) uint64 { return ^p.Home }
 // tryKnock begins the planned knock, or puts it off. All of a home's machines together get one in a round.
 func (m *Machine) tryKnock(w *watch, why purpose, admit func() bool) {
 	p := &m.providers[w.id]
-	if free := m.homes[doorOf(p)].free; m.now < free {
+	if m.outlived(w, w.knock) {
+		m.cancel(&w.knock)
+		return
+	} else if free := m.homes[doorOf(p)].free; m.now < free {
 		w.knock.at = free
+		return
+	} else if again := m.addressBusy(p, why, true); again != 0 {
+		w.knock.at = again
 		return
 	}
 	if !admit() {
@@ -67,6 +73,7 @@ func (m *Machine) tryKnock(w *watch, why purpose, admit func() bool) {
 		return
 	}
 	m.homes[doorOf(p)] = home{free: m.now + time.Duration(m.auditors)*fastKnockTurn}
+	m.chargeAddress(p, true)
 	m.starts.spent++
 	r := m.launch(flight{provider: w.id, purpose: why, wasUp: w.up(p), trial: w.knock, knock: true})
 	r.Knock, w.knock = true, trialRead{}

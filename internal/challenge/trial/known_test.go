@@ -5,38 +5,17 @@ import (
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/bulletin"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 // journal/limits/trials.md says why these stay.
 
-// drawnFromTwoNames returns the bytes a second that all auditors' trials draw from two providers with different names.
-func drawnFromTwoNames(home uint32) int {
-	r := newRig(1, 300, 2)
-	for i, url := range []string{"http://a.example", "http://b.example"} {
-		listed := catalog.Provider{URL: url}
-		listed.SetHome(home)
-		r.terms.Providers[i] = At(&listed)
-	}
-	r.Follow(r.terms)
-	r.LearnBulletin([]bulletin.Entry{{Provider: 0, Reason: bulletin.Flaky}, {Provider: 1, Reason: bulletin.Flaky}})
-	r.run(time.Minute)
-	return len(r.reads) * r.auditors * DaemonBytes / 60
-}
-
-func TestTwoNamesThatTheArchiveGivesOneHomeShareACap(t *testing.T) {
-	if drawn := drawnFromTwoNames(1); drawn == 0 || drawn > HomeBytesPerSecond {
-		t.Errorf("all auditors draw %d bytes a second", drawn)
-	}
-}
-
-// Known issue (harm): Two providers on one line that the archive lists from their records, under different names, each get a whole cap on trials.
+// Known issue (harm): Two providers on one line that the archive lists from their records each get a whole cap on trials, if they have different addresses or only relays reach them.
 // Together they can crowd out challenges. Those that join by invitation share one cap.
 // To avoid it: Invite them, or give each a share of the line with `archive edit-provider --trial-rate`.
-func TestKnownBugTwoNamesForOneLineEachGetAWholeCap(t *testing.T) {
-	drawn := drawnFromTwoNames(0)
+func TestKnownBugTwoAddressesOfOneLineEachGetAWholeCap(t *testing.T) {
+	drawn := drawnFromTwoNames(0, "192.0.2.1", "192.0.2.2")
 	knownbug.Expect(t, drawn > HomeBytesPerSecond, "all auditors draw %d bytes a second", drawn)
 }
 

@@ -82,9 +82,11 @@ type Machine struct {
 	confirmed []*watch  // whose read for a confirmed alarm is due
 	routines  []*watch  // whose routine read is due
 	homes     map[uint64]home
-	starts    bucket   // for all of the machine's reads
-	rations   []bucket // by seat, for reads and then for knocks
-	commons   bucket   // for confirmed alarms
+	tenants   map[uint32]int32  // how many homes each address has
+	crowds    map[uint64]*crowd // by address, or by Provider.Host until that is known
+	starts    bucket            // for all of the machine's reads
+	rations   []bucket          // by seat, for reads and then for knocks
+	commons   bucket            // for confirmed alarms
 	unsent    []Alarm
 	sendAt    instant
 	sent      instant
@@ -107,14 +109,16 @@ type provider struct {
 	summoned bool
 	// searched is set once it has had a whole trial for dropping in this epoch.
 	searched bool
-	sibling  uint8  // its number among the machines of its home, modulo siblingShifts
+	sibling  uint8           // its number among the machines of its home, modulo siblingShifts
+	first    mesh.ProviderID // the first that is listed at its host
+	host     host
 	watch    *watch // nil while nothing is amiss
 	tallies  *tally // a list, with one for each reason at most
 }
 
 // New returns a machine that does nothing until Follow. Nobody else may be able to predict r.
 func New(r *rand.Rand) *Machine {
-	return &Machine{rand: r, now: origin, swept: origin, aged: origin, homes: map[uint64]home{}}
+	return &Machine{rand: r, now: origin, swept: origin, aged: origin, homes: map[uint64]home{}, tenants: map[uint32]int32{}, crowds: map[uint64]*crowd{}}
 }
 
 // Follow sets the terms. Call it at least when an epoch begins.
@@ -149,10 +153,14 @@ func (m *Machine) Follow(t Terms) {
 			p.sibling = siblings[next.Home]
 			siblings[next.Home] = (p.sibling + 1) % siblingShifts
 		}
+		if next.Host != p.Host {
+			p.host = host{}
+		}
 		if p.Provider = next; wasAudited != p.audited() && (p.watch != nil || p.listed.Listed()) {
 			m.reconsider(mesh.ProviderID(id))
 		}
 	}
+	m.countHomes()
 }
 
 func (m *Machine) grow(providers int) {
@@ -241,6 +249,7 @@ func (m *Machine) sweep() {
 	}
 	m.swept = m.now
 	maps.DeleteFunc(m.homes, func(_ uint64, h home) bool { return max(h.free, h.reserved) <= m.now })
+	maps.DeleteFunc(m.crowds, func(_ uint64, c *crowd) bool { return max(c.reads.free, c.used+m.minute) <= m.now })
 	for id := range m.providers {
 		m.providers[id].dropTallies(m.now)
 	}

@@ -2,7 +2,7 @@ package trial
 
 // A payer is whose ration a trial's read is taken from: a seat, that plus the roster's size for a knock, or one of the constants below.
 // Every auditor keeps all the rations for itself, counted in its own reads.
-type payer int
+type payer int32
 
 const (
 	// everybody pays for the trials that a sample has confirmed.

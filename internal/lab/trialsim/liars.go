@@ -19,7 +19,7 @@ type Attack struct {
 	// Partial has them report each death at once, to one auditor too few for a suspension.
 	// Those are the true alarms that they mix in. A third of them keep their rations for it.
 	Partial bool
-	// Hound has each of them raise both alarms once in this time about every provider with a Room, one liar after another.
+	// Hound has each of them, from FalseFrom on, raise both alarms once in this time about every provider with a Room or a Machine, one liar after another.
 	Hound time.Duration
 	// Echoing has them say that those alarms come from trials.
 	Echoing bool
@@ -43,8 +43,8 @@ func (w *World) lies() (messages []message) {
 		if w.Attack.Pile && (w.Now-tick)%slot < time.Second {
 			m.alarms = append(m.alarms, w.pile(func(p *Provider) bool { return p.Lying })...)
 		}
-		if every := w.Attack.Hound; every > 0 && (w.Now+every*time.Duration(liar)/time.Duration(w.Liars))%every < time.Second {
-			m.alarms = append(m.alarms, w.pile(func(p *Provider) bool { return p.Room > 0 })...)
+		if every := w.Attack.Hound; every > 0 && w.Now >= w.Attack.FalseFrom && (w.Now+every*time.Duration(liar)/time.Duration(w.Liars))%every < time.Second {
+			m.alarms = append(m.alarms, w.pile(func(p *Provider) bool { return p.Room > 0 || p.Machine > 0 })...)
 		}
 		if len(m.alarms) > 0 {
 			messages = append(messages, m)

@@ -52,6 +52,9 @@ func (p *Provider) faulty(now time.Duration) bool {
 func (w *World) listing(id mesh.ProviderID) trial.Provider {
 	p := &w.Providers[id]
 	listed := trial.Provider{Home: uint64(id) - uint64(p.Sibling), Bytes: trial.DaemonBytes, Rate: p.Rate, Direct: !p.Relayed}
+	if p.Machine > 0 {
+		listed.Host = ^uint64(id)
+	}
 	if p.Stock {
 		listed.Bytes = trial.StockBytes
 	}

@@ -48,6 +48,7 @@
 - [Auditors with wrong clocks charged pauses to the provider](slow-clock-charged-pauses.md)
 - [A stalled upload that an auditor meant to refuse was never answered or cut](stalled-body.md)
 - [A slow read held the whole line](trial-stops-line.md)
+- [Trials held a struggling machine down](trials-held-a-machine-down.md)
 - [True claims went last, and a first loss's votes lost their room](true-claims-went-last.md)
 - [An outage of the resolver was cached for a day](unanswered-lookups-cached.md)
 - [With no spare provider, an unavailable copy was never mended](unavailable-never-rewritten.md)
