@@ -18,6 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/provider/storage"
 	"github.com/auditmesh/auditmesh/internal/system/durable"
 	"github.com/auditmesh/auditmesh/internal/system/osfile"
+	"github.com/auditmesh/auditmesh/internal/upkeep/duty"
 )
 
 // follow makes the daemon learn from the mesh's verdicts who is authorized, and how it stands.
@@ -34,28 +35,19 @@ func (f *providerServeFlags) follow(cmd *cobra.Command) error {
 	}
 	f.config.Users = append(f.config.Users, meshUsers(c.Genesis())...)
 	f.config.Fetch.Allow = c.Allowed()
-	f.verdicts = &ownVerdicts{client: c, key: f.config.Secret}
-	f.config.Locate = f.verdicts.locate
-	own, notedKey := ownRow{key: f.config.Secret.Public().Sign}, c.Genesis().Charter.Archive
-	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, func(ctx context.Context) (*mesh.Charters, provider.Standing, error) {
-		v, err := c.Poll(ctx)
-		if errors.Is(err, client.ErrState) {
-			err = fmt.Errorf("%w: %w", provider.ErrState, err)
-		}
-		if err != nil {
-			return nil, own.Standing, err
-		}
-		if v.Epoch > own.Epoch {
-			if err = own.update(ctx, v.Epoch, v); err == nil {
-				f.onVerdict(v, own.Row)
+	notedKey := c.Genesis().Charter.Archive
+	f.verdicts = &ownVerdicts{client: c}
+	f.verdicts.Follower = duty.NewFollower(c, f.config.Secret, duty.Hooks{
+		Verdict: f.onVerdict,
+		Listing: f.verdicts.listing.Store,
+		Charters: func(ctx context.Context, charters *mesh.Charters) {
+			if charters.After.Archive != notedKey && f.noteRotation(ctx, c.Genesis(), charters.After.Archive) == nil {
+				notedKey = charters.After.Archive
 			}
-		}
-		charters, unfetched := v.Charters(ctx)
-		if unfetched == nil && charters.After.Archive != notedKey && f.noteRotation(ctx, c.Genesis(), charters.After.Archive) == nil {
-			notedKey = charters.After.Archive
-		}
-		return charters, own.Standing, errors.Join(err, unfetched)
+		},
 	})
+	f.config.Locate = f.verdicts.locate
+	f.config.Authority = provider.Follow(cmd.Context(), c.Genesis(), f.config.Log, f.verdicts.Look)
 	f.config.Authority.RecallVerdict(c.RecordedEpoch())
 	return nil
 }
@@ -92,48 +84,4 @@ func (f *providerServeFlags) onVerdict(v *client.Verdict, row *client.Provider) 
 	if row != nil && row.Standing.Failed() {
 		f.config.Log.Warn("this provider is failed; `auditmesh explain` says why", "name", row.Name, "epoch", v.Epoch, "standing", row.Standing)
 	}
-}
-
-// ownRow finds a provider in each verdict by its key, since a daemon is not told its name.
-type ownRow struct {
-	provider.Standing
-	key keys.SignKey
-	// absentFrom is the version of the catalog that was last found to lack the key. Proving that takes all rows.
-	absentFrom *uint64
-}
-
-func (o *ownRow) is(row client.Provider) bool {
-	return row.Key == o.key && row.Standing != client.Retired
-}
-
-// providerRows is what ownRow needs of a verdict.
-type providerRows interface {
-	CatalogVersion() uint64
-	Provider(context.Context, client.ProviderID) (*client.Provider, error)
-	ProviderWithKey(context.Context, keys.SignKey) (*client.Provider, error)
-}
-
-func (o *ownRow) update(ctx context.Context, epoch client.Epoch, v providerRows) (err error) {
-	var row *client.Provider
-	if o.Row != nil {
-		row, err = v.Provider(ctx, o.Row.ID)
-	}
-	if err == nil && (row == nil || !o.is(*row)) {
-		row, err = o.search(ctx, v)
-	}
-	if err == nil {
-		o.Standing = provider.Standing{Epoch: epoch, Row: row, Catalog: v.CatalogVersion()}
-	}
-	return err
-}
-
-func (o *ownRow) search(ctx context.Context, v providerRows) (*client.Provider, error) {
-	if o.absentFrom != nil && *o.absentFrom == v.CatalogVersion() {
-		return nil, nil
-	}
-	if row, err := v.ProviderWithKey(ctx, o.key); !errors.Is(err, client.ErrNotFound) {
-		return row, err
-	}
-	o.absentFrom = new(v.CatalogVersion())
-	return nil, nil
 }

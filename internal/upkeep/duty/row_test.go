@@ -1,4 +1,4 @@
-package providercmd
+package duty
 
 import (
 	"context"
