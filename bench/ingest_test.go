@@ -32,10 +32,10 @@ func newIngestSite(t *testing.T) *site {
 }
 
 // writeLarge makes files of random bytes, of 32 MB each.
-func (s *site) writeLarge() (files, total int) {
+func (s *site) writeLarge(megabytes int) (files, total int) {
 	const size = 32e6
 	must(0, os.MkdirAll(s.path("files"), 0o700))
-	for ; total < *ingestMB*1e6; files, total = files+1, total+size {
+	for ; total < megabytes*1e6; files, total = files+1, total+size {
 		var key [32]byte
 		binary.BigEndian.PutUint64(key[:], s.rand.Uint64())
 		file := must(os.Create(s.path(filepath.Join("files", fmt.Sprint(files)))))
@@ -71,7 +71,7 @@ func (s *site) ingest(files, total int) (cost, place.Striped) {
 func TestIngestOfLargeFiles(t *testing.T) {
 	s := newIngestSite(t)
 	s.enrol()
-	s.ingest(s.writeLarge())
+	s.ingest(s.writeLarge(*ingestMB))
 }
 
 // TestIngestOfSmallFiles does the same for files with a median of 3 KB.
@@ -94,7 +94,7 @@ func TestIngestOverHomeLines(t *testing.T) {
 		return s.forward(must(net.Listen("tcp", freeAddress())), func() (net.Conn, error) { return own.Dial(t.Context(), new(net.Dialer), inner) })
 	}
 	s.enrol()
-	placed, got := s.ingest(s.writeLarge())
+	placed, got := s.ingest(s.writeLarge(*ingestMB))
 	row("the archive's line, outwards, from start to end", "%.0f%% full", 100*float64(got.Uploaded)/placed.wall.Seconds()/(*ingestLine*homeline.Mbit))
 }
 
