@@ -35,15 +35,17 @@ var badConditions = []int{day.Good: 70, day.ServesOnlyLiars: 5, day.SilentOnATen
 // for an outsider, who starts from the published files. Run it with -cpu 1.
 func BenchmarkDay(b *testing.B) {
 	calm, bad := day.Day{Jobs: 21_000}, day.Day{Bad: true, Jobs: 63_000, Losses: 20_000}
-	worst, minute := bad, bad
-	worst.Worst, minute.Jobs = true, 1050
+	worst, minute, stating := bad, bad, bad
+	worst.Worst, minute.Jobs, stating.Stated, stating.Later = true, 1050, 36_000, true
 	for _, d := range []generated{
-		{"calm", 300, calm}, {"bad", 300, bad}, {"worst", 300, worst}, {"bad-minute", 300, minute}, {"calm-1000", 1000, calm}, {"bad-1000", 1000, bad},
+		{"calm", 300, calm}, {"bad", 300, bad}, {"worst", 300, worst}, {"bad-minute", 300, minute}, {"stating", 300, stating},
+		{"calm-1000", 1000, calm}, {"bad-1000", 1000, bad},
 	} {
 		b.Run(d.name, func(b *testing.B) {
 			in := d.input(b, b.TempDir())
 			want := must(Compute(in))
 			d.check(b, want)
+			fmt.Printf("The root of %s is %s.\n", d.name, want.Root().Short())
 			same := func(b *testing.B, in Input, want *verdict.Table) {
 				if must(Compute(in)).Root() != want.Root() {
 					b.Fatal("another root")
@@ -65,34 +67,54 @@ func BenchmarkDay(b *testing.B) {
 				b.ReportMetric(float64(with-liveBytes())/1e6, "MB-held")
 			})
 			without := func(omit func(*batch.Batch) bool) Input {
-				less, liars := in, mesh.AuditorID(mesh.Faulty(d.auditors))
-				less.Set = inputs.New(in.Set.Epoch, in.Set.Adopt, slices.DeleteFunc(slices.Clone(in.Set.Batches), func(b *batch.Batch) bool {
-					return b.Author < liars && omit(b)
-				}), nil)
+				less := in
+				less.Set = inputs.New(in.Set.Epoch, in.Set.Adopt, slices.DeleteFunc(slices.Clone(in.Set.Batches), omit), nil)
 				return less
 			}
+			liar, last := func(b *batch.Batch) bool { return int(b.Author) < mesh.Faulty(d.auditors) }, mesh.Slot(slots-1)
+			fewer := without(func(b *batch.Batch) bool { return b.Author%60 == 0 && b.Slot == last })
+			unadopted := in
+			unadopted.Set = inputs.New(in.Set.Epoch, in.Prev.After.Catalog, in.Set.Batches, nil)
 			for _, c := range []struct {
 				name          string
 				heard, agreed Input
+				guessed       bool // The verdict of the heard set was computed before.
 			}{
-				{"own-set", in, in},
-				{"other-set", in, without(func(b *batch.Batch) bool { return b.Slot == slots-1 })}, // so every liar is read again
-				{"liars-unheard", without(func(*batch.Batch) bool { return true }), in},
+				{"own-set", in, in, false},
+				{"other-set", in, without(func(b *batch.Batch) bool { return liar(b) && b.Slot == last }), false}, // so every liar is read again
+				{"liars-unheard", without(liar), in, false},
+				{"twenty-unheard", without(func(b *batch.Batch) bool { return b.Author%15 == 0 }), in, false},
+				{"again-five-late", fewer, in, true},
+				{"again-unadopted", in, unadopted, true},
 			} {
 				b.Run(c.name, func(b *testing.B) {
 					want := must(Compute(c.agreed))
 					b.ReportAllocs()
 					for b.Loop() {
 						b.StopTimer()
-						c.agreed.Draft = draftOf(c.heard)
+						var guess *verdict.Table
+						if c.heard.Draft = draftOf(c.heard); c.guessed {
+							guess = must(Compute(c.heard))
+						}
+						c.agreed.Draft = c.heard.Draft
 						b.StartTimer()
 						same(b, c.agreed, want)
+						runtime.KeepAlive(guess)
 					}
 				})
 			}
+			scope := batch.Scope{Mesh: in.Prev.Mesh, Slots: slots, Charter: in.Genesis.Charter}
+			b.Run("opening-twenty", func(b *testing.B) {
+				for b.Loop() {
+					for _, late := range in.Set.Batches {
+						if late.Author%15 == 0 {
+							must(scope.Open(late.Bytes()))
+						}
+					}
+				}
+			})
 			prev, set := in.Prev.Encode(), in.Set.Encode()
 			b.Run("outsider", func(b *testing.B) {
-				scope := batch.Scope{Mesh: in.Prev.Mesh, Slots: slots, Charter: in.Genesis.Charter}
 				for b.Loop() {
 					read := Input{Genesis: in.Genesis, Prev: must(verdict.DecodeTable(prev)), Set: must(inputs.Open(scope, set)), Catalogs: in.Catalogs}
 					same(b, read, want)
@@ -159,12 +181,33 @@ func (d generated) input(b testing.TB, dir string) Input {
 	for p := 0; d.Bad && p < providers; p++ {
 		conditions[p] = hundred[r.IntN(len(hundred))]
 	}
-	reporter := day.NewReporter(d.Day, day.Mesh{ID: c.last.Mesh, Slots: slots, Auditors: c.Auditors, Archive: c.Archive, Conditions: conditions}, c.plan(1))
-	var batches []*batch.Batch
-	for range slots {
-		batches = append(batches, reporter.Next()...)
+	report := func() (batches []*batch.Batch) {
+		reporter := day.NewReporter(d.Day, day.Mesh{ID: c.last.Mesh, Slots: slots, Auditors: c.Auditors, Archive: c.Archive, Conditions: conditions}, c.plan(1))
+		for range slots {
+			batches = append(batches, reporter.Next()...)
+		}
+		return batches
 	}
-	in := c.input(batches)
+	if d.Stated > 0 { // This day is the second of its kind, and adopts a change.
+		c.finish(report())
+		c.Change(b, packing(items, providers))
+	}
+	in := c.input(report())
 	in.Vouchers = new(docket.Vouchers)
 	return in
+}
+
+// packing returns a change that releases the copies of one item in a hundred, and places
+// as many new items with one holder each. That is all that scoring sees of new stripes.
+func packing(items, providers int) (change catalog.Draft) {
+	var shards []catalog.Item
+	for old := range catalogtest.Uneven(items, providers, 3) {
+		if old.ID[len(old.ID)-1] < 3 {
+			holder := catalog.Holder{Provider: old.Holders[0].Provider, Due: 5}
+			change.Drop = append(change.Drop, old.ID)
+			shards = append(shards, catalog.Item{ID: mesh.ItemID(mesh.Sum("shard", old.ID[:])), Size: old.Size, Holders: []catalog.Holder{holder}})
+		}
+	}
+	change.Items = catalog.Sorted(shards...)
+	return change
 }

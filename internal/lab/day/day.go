@@ -20,6 +20,10 @@ type Day struct {
 	Worst  bool // each liar gives each run another result than its neighbours', which is the most to unpack
 	Jobs   int
 	Losses int // claims by honest auditors, which are confirmed; some are of the same copy
+	// Stated is how many copies the daemons of 3% of the providers say that they do not serve. It needs rules 7 or later.
+	Stated int
+	// Later has honest auditors go on with a run after its first failure, as they do from rules 7 on.
+	Later bool
 }
 
 // Condition is how a provider behaves.
@@ -51,6 +55,7 @@ type Reporter struct {
 	rand    *rand.Rand
 	records []job.Record
 	lost    []batch.Claim
+	stated  []batch.StatementPart
 
 	slot    int
 	earlier []*batch.Batch // of the slot before
@@ -74,7 +79,23 @@ func NewReporter(d Day, m Mesh, plan *challenge.Plan) *Reporter {
 			r.lost = append(r.lost, r.claim(mesh.ProviderID(p)))
 		}
 	}
+	r.state()
 	return r
+}
+
+// statingOneIn is the share of the providers that make a statement.
+const statingOneIn = 33
+
+// state divides the stated copies equally, as far as each provider has so many.
+func (r *Reporter) state() {
+	each := uint64(r.Stated * statingOneIn / len(r.Conditions))
+	for p := mesh.ProviderID(0); int(p) < len(r.Conditions); p += statingOneIn {
+		places := make([]uint64, min(each, r.plan.Holdings(p).Placements/2))
+		for i := range places {
+			places[i] = 2 * uint64(i)
+		}
+		r.stated = append(r.stated, batch.NewStatementParts(p, r.plan.Catalog.Ref().Seq, places)...)
+	}
 }
 
 // Liars returns how many of the first seats lie.
@@ -88,17 +109,32 @@ func (r *Reporter) Liars() int {
 // Next returns the next slot's batches, by seat.
 func (r *Reporter) Next() (batches []*batch.Batch) {
 	results, seq := make([]batch.Result, r.plan.Runs()), r.plan.Catalog.Ref().Seq
+	later := make([]batch.Result, len(results))
 	for seat, secret := range r.Auditors {
+		honest := seat >= r.Liars()
 		for run := range results {
-			if results[run] = (batch.Result{}); !r.ended[seat][run] {
+			if results[run], later[run] = (batch.Result{}), (batch.Result{}); !r.ended[seat][run] {
 				results[run] = r.result(seat, run)
 				r.ended[seat][run] = results[run].End.Failed()
+			} else if r.Later && honest {
+				if later[run] = r.result(seat, run); later[run].Passes > 0 {
+					later[run] = batch.Passed
+				}
 			}
 		}
 		body := batch.Body{Results: r.series[seat].Shorten(seq, batch.Compress(results)), Evidence: r.evidence(seat), Newest: seq}
 		r.series[seat].Next(seq, &body.Results)
 		body.Tickets = Tickets(body.Results)
 		h := batch.Header{Version: batch.V2, Epoch: r.plan.Epoch, Slot: mesh.Slot(r.slot), Author: mesh.AuditorID(seat), Catalog: seq}
+		if r.Later || r.Stated > 0 {
+			h.Version = batch.V5
+		}
+		if r.Later && honest {
+			body.SetLater(batch.Compress(later))
+		}
+		if part := (r.slot + seat) % r.Slots; honest { // Each auditor meets the providers in another order.
+			body.SetStatements(r.stated[part*len(r.stated)/r.Slots : (part+1)*len(r.stated)/r.Slots])
+		}
 		batches = append(batches, batch.Sign(secret, r.ID, h, body))
 	}
 	r.slot, r.earlier = r.slot+1, batches
