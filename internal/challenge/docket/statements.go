@@ -20,8 +20,11 @@ func CountStatements(roster mesh.Roster, batches []*batch.Batch) (counted []batc
 	carried := map[mesh.AuditorID]int{}
 	var carrying []*batch.Batch
 	for _, b := range batches {
-		if _, seated := roster.Seat(b.Author); seated && b.StatementCount() > 0 {
-			carried[b.Author] += b.StatementCount()
+		if _, seated := roster.Seat(b.Author); !seated {
+			continue
+		}
+		if count := b.StatementCount(); count > 0 {
+			carried[b.Author] += count
 			carrying = append(carrying, b)
 		}
 	}

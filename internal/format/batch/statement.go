@@ -61,8 +61,10 @@ func (u StatementPart) Write(w *wire.Writer) {
 }
 
 // ReadStatementPart is the inverse of StatementPart.Write.
-func ReadStatementPart(r *wire.Reader) StatementPart {
-	u := StatementPart{mesh.ProviderID(r.Uint32()), r.Uint(), r.Uint32(), ReadSet(r, WindowCopies)}
+func ReadStatementPart(r *wire.Reader) StatementPart { return readPart(r, ReadSet) }
+
+func readPart(r *wire.Reader, readSet func(*wire.Reader, int) Set) StatementPart {
+	u := StatementPart{mesh.ProviderID(r.Uint32()), r.Uint(), r.Uint32(), readSet(r, WindowCopies)}
 	if u.Copies.Len() == 0 {
 		r.Failf("it names no copy")
 	}
@@ -78,7 +80,7 @@ var statementsField = wire.Required(bodyFields, 25, "statements",
 	func(r *wire.Reader) []byte {
 		list, parts := r.Take(r.Left()), 0
 		each := wire.NewReader("statements", list)
-		for range eachPart(each, list) {
+		for range eachPart(each, list, ReadSet) {
 			parts++
 		}
 		if err := each.Close(); err != nil {
@@ -90,11 +92,11 @@ var statementsField = wire.Required(bodyFields, 25, "statements",
 	})
 
 // eachPart yields the encoding and the value of each part that r reads from the start of a list. Both alias the list.
-func eachPart(r *wire.Reader, list []byte) iter.Seq2[[]byte, StatementPart] {
+func eachPart(r *wire.Reader, list []byte, readSet func(*wire.Reader, int) Set) iter.Seq2[[]byte, StatementPart] {
 	return func(yield func([]byte, StatementPart) bool) {
 		for range r.Count(maxStatementParts) {
 			from := len(list) - r.Left()
-			if part := ReadStatementPart(r); r.Err() != nil || !yield(list[from:len(list)-r.Left()], part) {
+			if part := readPart(r, readSet); r.Err() != nil || !yield(list[from:len(list)-r.Left()], part) {
 				return
 			}
 		}
@@ -112,18 +114,19 @@ func (b *Body) SetStatements(parts []StatementPart) {
 	}
 }
 
-// Statements yields those parts, each with the bytes of its Key.
+// Statements yields those parts, each with the bytes of its Key, which must not be changed.
+// It does not walk their sets again, since the field is required and so was checked when the batch was opened.
 func (b *Body) Statements() iter.Seq2[[]byte, StatementPart] {
-	list, _ := statementsField.Get(b.Fields)
+	list, _ := statementsField.Encoded(b.Fields)
 	if len(list) == 0 {
 		return func(func([]byte, StatementPart) bool) {}
 	}
-	return eachPart(wire.NewReader("statements", list), list)
+	return eachPart(wire.NewReader("statements", list), list, takeSet)
 }
 
 // StatementCount returns the number of those parts.
 func (b *Body) StatementCount() int {
-	list, _ := statementsField.Get(b.Fields)
+	list, _ := statementsField.Encoded(b.Fields)
 	count, _ := binary.Uvarint(list)
 	return int(count)
 }

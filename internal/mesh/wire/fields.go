@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"unsafe"
 )
 
 // ErrTooNew is wrapped by the error for input that only a later release can read.
@@ -72,11 +73,12 @@ func (f Fields) search(number uint32) (entries []entry, at int, found bool) {
 	return entries, at, found
 }
 
+// entries returns f's entries. Their values alias its string, and must never be changed.
 func (f Fields) entries() []entry {
 	if f.IsZero() {
 		return nil
 	}
-	return readEntries(NewReader("fields", []byte(f.encoded)))
+	return readEntries(NewReader("fields", unsafe.Slice(unsafe.StringData(f.encoded), len(f.encoded))))
 }
 
 // WithEdits returns f with each field that differs between before and after as it is in after.
@@ -223,15 +225,24 @@ func (f Field[T]) decode(value []byte) (T, error) {
 
 // Get returns the field's value, and whether there is one. A malformed optional field counts as absent.
 func (f Field[T]) Get(from Fields) (value T, present bool) {
-	entries, at, found := from.search(f.number)
-	if !found || entries[at].required != f.required {
+	encoded, present := f.Encoded(from)
+	if !present {
 		return value, false
 	}
-	decoded, err := f.decode(entries[at].value)
+	decoded, err := f.decode(slices.Clone(encoded))
 	if err != nil {
 		return value, false
 	}
 	return decoded, true
+}
+
+// Encoded returns the field's bytes without copying or checking them. The caller must not change them.
+func (f Field[T]) Encoded(from Fields) (value []byte, present bool) {
+	entries, at, found := from.search(f.number)
+	if !found || entries[at].required != f.required {
+		return nil, false
+	}
+	return entries[at].value, true
 }
 
 // Set adds or replaces the field.
