@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"sort"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -37,7 +38,7 @@ type Roster []Auditor
 
 // Seat returns where id sits in the roster.
 func (r Roster) Seat(id AuditorID) (seat int, ok bool) {
-	return slices.BinarySearchFunc(r, id, func(a Auditor, id AuditorID) int { return cmp.Compare(a.ID, id) })
+	return sort.Find(len(r), func(seat int) int { return cmp.Compare(id, r[seat].ID) })
 }
 
 // Quorum returns the least count above two-thirds of the roster.

@@ -3,7 +3,6 @@ package docket
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 	"sync"
 
@@ -14,17 +13,18 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/hashsort"
 )
 
-// countReporters returns, for each position below size, how many auditors
-// listed it in any of their batches. A batch's list rises.
-func countReporters(authors [][]*batch.Batch, size int, listed func(*batch.Batch) iter.Seq[int]) []uint32 {
+// countReporters returns, for each position below size, how many auditors listed it in any of their
+// batches. Place gives the position for each entry of a batch's list, or -1 to skip it.
+func countReporters(authors [][]*batch.Batch, size int, list func(*batch.Batch) batch.Set, place func(b *batch.Batch, entry int) int) []uint32 {
 	reporters, last := make([]uint32, size), make([]uint16, size)
 	for seat, batches := range authors {
 		for _, b := range batches {
-			for at := range listed(b) {
+			for entry := range list(b).All() {
+				at := place(b, entry)
 				if at >= size {
 					break
 				}
-				if last[at] != uint16(seat+1) {
+				if at >= 0 && last[at] != uint16(seat+1) {
 					last[at] = uint16(seat + 1)
 					reporters[at]++
 				}
@@ -35,7 +35,8 @@ func countReporters(authors [][]*batch.Batch, size int, listed func(*batch.Batch
 }
 
 func countShutOuts(authors [][]*batch.Batch, providers []ProviderFindings) {
-	for id, n := range countReporters(authors, len(providers), func(b *batch.Batch) iter.Seq[int] { return b.ShutOut.All() }) {
+	shutOut, itself := func(b *batch.Batch) batch.Set { return b.ShutOut }, func(_ *batch.Batch, p int) int { return p }
+	for id, n := range countReporters(authors, len(providers), shutOut, itself) {
 		providers[id].ShutOutBy, providers[id].ShutOut = n, int(n) > mesh.Faulty(len(authors))
 	}
 }
@@ -44,26 +45,23 @@ func countShutOuts(authors [][]*batch.Batch, providers []ProviderFindings) {
 // peers, or listed too few for the passes that it reported.
 func findIdle(in Input, authors [][]*batch.Batch) []bool {
 	idle := make([]bool, len(authors))
-	for seat, n := range countReporters(authors, len(authors), in.idleSeats) {
+	for seat, n := range countReporters(authors, len(authors), func(b *batch.Batch) batch.Set { return b.Idle }, in.idleSeat) {
 		idle[seat] = int(n) > mesh.Faulty(len(authors)) || tooFewTickets(authors[seat])
 	}
 	return idle
 }
 
-// idleSeats yields the epoch's seats for those that b calls idle. Its own are of
+// idleSeat returns the epoch's seat for one that b calls idle. Its own are of
 // an older roster if its author ran ahead of late verdicts.
-func (in Input) idleSeats(b *batch.Batch) iter.Seq[int] {
+func (in *Input) idleSeat(b *batch.Batch, named int) int {
 	known := in.Drawn[b.Catalog].Catalog.Charter().Roster
-	return func(yield func(int) bool) {
-		for named := range b.Idle.All() {
-			if named >= len(known) {
-				return
-			}
-			if seat, ok := in.Charter.Roster.Seat(known[named].ID); ok && !yield(seat) {
-				return
-			}
-		}
+	if named >= len(known) {
+		return len(in.Charter.Roster)
 	}
+	if seat, ok := in.Charter.Roster.Seat(known[named].ID); ok {
+		return seat
+	}
+	return -1
 }
 
 // shortDeviations is how many standard deviations too few tickets an auditor may list.
@@ -86,7 +84,7 @@ func tooFewTickets(batches []*batch.Batch) bool {
 // check what they carry, so after one forgery its author's records are not read:
 // otherwise forgeries could cost seconds of signature checks. It returns the new verdict's lists.
 func (e *Evidence) countJobs(in Input, authors [][]*batch.Batch) Paid {
-	counting, lists, records := Counting{in.Charter, job.ClientsOf(in.Charter), in.Prev.Paid, in.Prev.Former}, [][]paidJob{}, 0
+	counting, records := Counting{in.Charter, job.ClientsOf(in.Charter), in.Prev.Paid, in.Prev.Former}, 0
 	vouchers, ofFormer := in.Vouchers, Carriers{}
 	if vouchers == nil {
 		vouchers = vouchInLots(in.Mesh, counting, in.Batches)
@@ -103,20 +101,21 @@ func (e *Evidence) countJobs(in Input, authors [][]*batch.Batch) Paid {
 					jobs = append(jobs, j)
 				}
 			}
-			lists, records = append(lists, jobs), records+len(jobs)
-			if len(jobs) > 0 {
+			if records += len(jobs); len(jobs) > 0 {
 				e.carriers = append(e.carriers, carrier{b, jobs})
 			}
 		}
 	}
-	paid := make([]uint64, 0, records)
-	for _, j := range distinct(lists, records) {
-		if in.Charter.Rules().PaysEachJobOnce && in.Prev.Paid.hasSince(j.id, j.ran) {
+	jobs, once := e.distinctJobs(records), in.Charter.Rules().PaysEachJobOnce
+	paid := make([]uint64, 0, len(jobs))
+	e.Counted = jobs[:0]
+	for _, j := range jobs {
+		if once && in.Prev.Paid.hasSince(j.ShortID, j.Ran) {
 			continue
 		}
-		if paid = append(paid, j.short); int(j.provider) < len(e.Providers) {
-			e.Providers[j.provider].Jobs++
-			e.counted = append(e.counted, j.paidJob)
+		if paid = append(paid, j.ShortID); int(j.Provider) < len(e.Providers) {
+			e.Providers[j.Provider].Jobs++
+			e.Counted = append(e.Counted, j)
 		}
 	}
 	if batch.VersionUnder(in.Charter) == batch.V1 {
@@ -134,9 +133,9 @@ type carrier struct {
 // JobsOf returns the records that count for some providers, in the order of the batches that first carry them.
 func (e *Evidence) JobsOf(providers map[mesh.ProviderID]bool) map[mesh.ProviderID][]job.Record {
 	wanted := map[mesh.Hash]bool{}
-	for _, j := range e.counted {
-		if providers[j.provider] {
-			wanted[j.id] = true
+	for _, j := range e.Counted {
+		if providers[j.Provider] {
+			wanted[*j.id] = true
 		}
 	}
 	found := map[mesh.ProviderID][]job.Record{}
@@ -152,25 +151,22 @@ func (e *Evidence) JobsOf(providers map[mesh.ProviderID]bool) map[mesh.ProviderI
 	return found
 }
 
-// sortedJob is a job with the start of its ID at hand, which nearly always decides its place.
-type sortedJob struct {
-	short uint64
-	*paidJob
-}
-
-// distinct returns each of the jobs in lists once, by rising ID. There are so many in all.
-func distinct(lists [][]paidJob, total int) []sortedJob {
-	all := make([]sortedJob, 0, total)
-	for _, jobs := range lists {
-		for i := range jobs {
-			all = append(all, sortedJob{ShortID(jobs[i].id), &jobs[i]})
+// distinctJobs returns each of the carriers' jobs once, by rising ID. They have so many in all.
+func (e *Evidence) distinctJobs(records int) []CountedJob {
+	carried := func(yield func(CountedJob) bool) {
+		for _, c := range e.carriers {
+			for i := range c.jobs {
+				if j := &c.jobs[i]; !yield(CountedJob{ShortID(j.id), j.provider, j.ran, &j.id}) {
+					return
+				}
+			}
 		}
 	}
-	all = hashsort.Sorted(all, func(j sortedJob) uint64 { return j.short }, func(a, b sortedJob) int {
-		if a.short != b.short {
-			return cmp.Compare(a.short, b.short)
+	jobs := hashsort.Sorted(carried, records, func(j CountedJob) uint64 { return j.ShortID }, func(a, b CountedJob) int {
+		if a.ShortID != b.ShortID {
+			return cmp.Compare(a.ShortID, b.ShortID)
 		}
 		return bytes.Compare(a.id[:], b.id[:])
 	})
-	return slices.CompactFunc(all, func(a, b sortedJob) bool { return a.short == b.short && a.id == b.id })
+	return slices.CompactFunc(jobs, func(a, b CountedJob) bool { return a.ShortID == b.ShortID && *a.id == *b.id })
 }

@@ -46,8 +46,7 @@ type Findings struct {
 	State     *State
 	Providers []ProviderFindings // by ID
 	Idle      []bool             // by seat: shown to have reported work that it did not do
-
-	counted []*paidJob // by rising ID
+	Counted   []CountedJob       // by rising ID
 }
 
 // CountedJob is a job that the epoch counts.
@@ -55,15 +54,8 @@ type CountedJob struct {
 	ShortID  uint64
 	Provider mesh.ProviderID
 	Ran      mesh.Epoch
-}
 
-// Counted yields those jobs, by rising ID.
-func (f *Findings) Counted(yield func(CountedJob) bool) {
-	for _, j := range f.counted {
-		if !yield(CountedJob{ShortID(j.id), j.provider, j.ran}) {
-			return
-		}
-	}
+	id *mesh.Hash
 }
 
 // ProviderFindings sums up the evidence on one provider.

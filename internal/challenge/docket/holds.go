@@ -87,7 +87,7 @@ func (s *State) Timely(c *batch.Claim, epoch mesh.Epoch, charter *mesh.Charter) 
 		return false
 	default:
 		id := rec.ID()
-		return s.Holding(rec) || s.Paid.hasSince(id, first) || soonest <= batch.LastEpoch(charter, rec) && s.Paid.Owes(id, rec.Due)
+		return s.Holding(rec) || s.Paid.hasSince(ShortID(id), first) || soonest <= batch.LastEpoch(charter, rec) && s.Paid.Owes(id, rec.Due)
 	}
 }
 

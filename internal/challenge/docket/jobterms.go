@@ -146,10 +146,21 @@ const (
 
 const sharesPerRow = 1024
 
-func (t *JobTerms) section() *merkle.Map {
+// usualShareBytes covers a JobShare in a row.
+const usualShareBytes = 8
+
+// rows returns those of verdict.JobTermsSection.
+func (t *JobTerms) rows() *merkle.Builder {
 	var section merkle.Builder
+	shares := 0
+	for _, pay := range t.Revocable {
+		shares += len(pay.Shares)
+	}
+	section.Grow(shares/sharesPerRow+len(t.Revocable), usualShareBytes*shares)
+	var value []byte
+	var numbers []uint64
 	add := func(key []byte, numbers ...uint64) {
-		value := []byte{rowVersion}
+		value = append(value[:0], rowVersion)
 		for _, n := range numbers {
 			value = binary.AppendUvarint(value, n)
 		}
@@ -163,7 +174,7 @@ func (t *JobTerms) section() *merkle.Map {
 	}
 	for _, pay := range t.Revocable {
 		for shares := range slices.Chunk(pay.Shares, sharesPerRow) {
-			numbers := make([]uint64, 0, 2*len(shares))
+			numbers = numbers[:0]
 			for _, s := range shares {
 				numbers = append(numbers, uint64(s.Provider), s.Share)
 			}
@@ -174,7 +185,7 @@ func (t *JobTerms) section() *merkle.Map {
 	for _, p := range slices.Sorted(maps.Keys(t.Bars)) {
 		add(binary.BigEndian.AppendUint32([]byte{barRow}, uint32(p)), t.Bars[p].Count, uint64(t.Bars[p].Until))
 	}
-	return section.Map()
+	return &section
 }
 
 func (t *JobTerms) addRow(key, value []byte) error {

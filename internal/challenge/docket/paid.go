@@ -53,11 +53,16 @@ func (e paidEpoch) has(id uint64) bool {
 func ShortID(id mesh.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 // Has reports whether a listed verdict counted the job.
-func (p Paid) Has(id mesh.Hash) bool { return p.hasSince(id, 0) }
+func (p Paid) Has(id mesh.Hash) bool { return p.hasSince(ShortID(id), 0) }
 
-// hasSince is Has by the verdicts from an epoch on.
-func (p Paid) hasSince(id mesh.Hash, first mesh.Epoch) bool {
-	return slices.ContainsFunc(p, func(e paidEpoch) bool { return e.epoch >= first && e.has(ShortID(id)) })
+// hasSince is Has for a ShortID, by the verdicts from an epoch on.
+func (p Paid) hasSince(id uint64, first mesh.Epoch) bool {
+	for i := len(p) - 1; i >= 0 && p[i].epoch >= first; i-- {
+		if p[i].has(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // First returns the epoch of the oldest list, or 0.

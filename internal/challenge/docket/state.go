@@ -53,6 +53,9 @@ const jobsPerRow = 4096
 // usualPlacementBytes covers a row of verdict.Placements, with its key.
 const usualPlacementBytes = 56
 
+// unavailableBytes is the size of a row of verdict.UnavailableSection.
+const unavailableBytes = 38
+
 // usualCaseBytes returns about how long the rows of verdict.Cases are, or a little more.
 func (s *State) usualCaseBytes() int {
 	const perRow, perClaim = 64, 40
@@ -113,15 +116,26 @@ func (s *State) JobsOnRecord(p mesh.ProviderID) int {
 
 // Sections returns the state as sections of a verdict.
 func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
+	return s.SectionsLike(new(verdict.Table))
+}
+
+// SectionsLike is Sections, and saves work by another verdict's as merkle.Builder.MapLike does.
+func (s *State) SectionsLike(like *verdict.Table) map[verdict.SectionName]*merkle.Map {
 	var placements, unavailable, trials, wrongJobs, cases, paid, holds merkle.Builder
-	findings := s.Findings()
-	placements.Grow(len(findings), usualPlacementBytes*len(findings))
+	findings, unserved := len(s.Placements)+len(s.Skipped), len(s.Skipped)
+	for i := range s.Placements {
+		if s.Placements[i].Unavailable {
+			unserved++
+		}
+	}
+	placements.Grow(findings, usualPlacementBytes*findings)
+	unavailable.Grow(unserved, unavailableBytes*unserved)
 	var value []byte
-	for i := range findings {
-		value = findings[i].Append(value[:0])
-		placements.Add(findings[i].Key(), value)
-		if findings[i].Unavailable {
-			unavailable.Add(findings[i].Key(), nil)
+	for row := range s.eachFinding {
+		value = row.Append(value[:0])
+		placements.Add(row.Key(), value)
+		if row.Unavailable {
+			unavailable.Add(row.Key(), nil)
 		}
 	}
 	for i := range s.Trials {
@@ -152,12 +166,17 @@ func (s *State) Sections() map[verdict.SectionName]*merkle.Map {
 	} else {
 		s.Paid.addTo(&cases)
 	}
-	return map[verdict.SectionName]*merkle.Map{
-		verdict.Placements: placements.Map(), verdict.WrongJobs: wrongJobs.Map(), verdict.Cases: cases.Map(), verdict.PaidSection: paid.Map(),
-		verdict.PostponedSection: s.Postponed.Section(), verdict.TrialsSection: trials.Map(), verdict.AbsencesSection: s.Absences.Section(),
-		verdict.JobHolds: holds.Map(), verdict.UnavailableSection: unavailable.Map(), verdict.JobTermsSection: s.section(),
-		verdict.UnlistedSection: s.Unlisted.Section(),
+	sections := map[verdict.SectionName]*merkle.Map{
+		verdict.PostponedSection: s.Postponed.Section(), verdict.UnlistedSection: s.Unlisted.Section(),
+		verdict.AbsencesSection: s.Absences.Section(like.Section(verdict.AbsencesSection)),
 	}
+	for name, rows := range map[verdict.SectionName]*merkle.Builder{
+		verdict.Placements: &placements, verdict.UnavailableSection: &unavailable, verdict.TrialsSection: &trials, verdict.WrongJobs: &wrongJobs,
+		verdict.Cases: &cases, verdict.PaidSection: &paid, verdict.JobHolds: &holds, verdict.JobTermsSection: s.JobTerms.rows(),
+	} {
+		sections[name] = rows.MapLike(like.Section(name))
+	}
+	return sections
 }
 
 // Load returns the state that a verdict carries.

@@ -105,10 +105,31 @@ func (s *State) Findings() []verdict.PlacementRow {
 	if len(s.Skipped) == 0 {
 		return s.Placements
 	}
-	rows := slices.Concat(s.Skipped, s.Placements)
-	compare := func(a, b verdict.PlacementRow) int { return ComparePlacements(&a.Target, &b.Target) }
-	slices.SortStableFunc(rows, compare)
-	return slices.CompactFunc(rows, func(a, b verdict.PlacementRow) bool { return compare(a, b) == 0 })
+	rows := make([]verdict.PlacementRow, 0, len(s.Skipped)+len(s.Placements))
+	for row := range s.eachFinding {
+		rows = append(rows, *row)
+	}
+	return rows
+}
+
+// eachFinding yields the rows of Findings.
+func (s *State) eachFinding(yield func(*verdict.PlacementRow) bool) {
+	for skipped, others := s.Skipped, s.Placements; len(skipped)+len(others) > 0; {
+		order := len(skipped) - len(others) // decides once either list has run out
+		if len(skipped) > 0 && len(others) > 0 {
+			order = ComparePlacements(&others[0].Target, &skipped[0].Target)
+		}
+		var row *verdict.PlacementRow
+		if order <= 0 {
+			row, others = &others[0], others[1:]
+		}
+		if order >= 0 {
+			row, skipped = &skipped[0], skipped[1:]
+		}
+		if !yield(row) {
+			return
+		}
+	}
 }
 
 // loadFindings is the inverse of Findings, and also reads the absences.

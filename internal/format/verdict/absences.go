@@ -65,22 +65,24 @@ func (u Unlisted) Section() *merkle.Map {
 // Absences are in the order of their keys.
 type Absences []Absence
 
-// Section returns the section AbsencesSection.
-func (absences Absences) Section() *merkle.Map {
+// Section returns the section AbsencesSection. It saves work by another one as merkle.Builder.MapLike does.
+func (absences Absences) Section(like *merkle.Map) *merkle.Map {
+	const usualRowBytes = 47
 	var b merkle.Builder
-	for _, a := range absences {
-		var w wire.Writer
-		for _, v := range [...]uint64{rowVersion, uint64(a.Epochs), uint64(a.Stated), a.Passed} {
-			w.Uint(v)
-		}
-		b.Add(PlacementKey(a.Item, a.Provider), w.Buf)
+	b.Grow(len(absences), len(absences)*usualRowBytes)
+	var value []byte
+	for i := range absences {
+		a := &absences[i]
+		value = appendRow(value[:0], uint64(a.Epochs), uint64(a.Stated), a.Passed)
+		b.Add(PlacementKey(a.Item, a.Provider), value)
 	}
-	return b.Map()
+	return b.MapLike(like)
 }
 
 // FindAbsences returns all of a verdict's.
 func FindAbsences(r Reader) (absences Absences, _ error) {
 	rows, err := r.Find(Prefix(AbsencesSection, nil))
+	absences = slices.Grow(absences, len(rows))
 	for _, row := range rows {
 		var a Absence
 		if len(row.Key) != len(a.Item)+4 {

@@ -2,8 +2,6 @@ package verdict
 
 import (
 	"encoding/binary"
-	"maps"
-	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
@@ -16,22 +14,32 @@ const CountedJobsSection SectionName = "counted jobs"
 
 const countedPerRow = 1024
 
-// CountedJobs has the first eight bytes of each job's ID, rising.
-type CountedJobs map[mesh.ProviderID][]uint64
+// CountedJobs has the first eight bytes of each job's ID, by provider and then rising.
+type CountedJobs struct {
+	IDs  []uint64
+	Ends []uint32 // by provider: the place in IDs after its last job
+}
 
-// Section returns the lists as a CountedJobsSection.
-func (c CountedJobs) Section() *merkle.Map {
+// Section returns the lists as a CountedJobsSection. It saves work by another one as merkle.Builder.MapLike does.
+func (c CountedJobs) Section(like *merkle.Map) *merkle.Map {
+	const rowOverhead = 12 // the key, the version and two lengths
 	var b merkle.Builder
-	for _, p := range slices.Sorted(maps.Keys(c)) {
-		for first := 0; first < len(c[p]); first += countedPerRow {
-			value := []byte{rowVersion}
-			for _, id := range c[p][first:min(first+countedPerRow, len(c[p]))] {
+	rows := min(len(c.IDs), len(c.Ends)) + len(c.IDs)/countedPerRow
+	b.Grow(rows, rows*rowOverhead+8*len(c.IDs))
+	var key, value []byte
+	start := uint32(0)
+	for p, end := range c.Ends {
+		for first := start; first < end; first += countedPerRow {
+			key = binary.BigEndian.AppendUint32(append(key[:0], ProviderKey(mesh.ProviderID(p))...), first-start)
+			value = append(value[:0], rowVersion)
+			for _, id := range c.IDs[first:min(first+countedPerRow, end)] {
 				value = binary.BigEndian.AppendUint64(value, id)
 			}
-			b.Add(binary.BigEndian.AppendUint32(ProviderKey(p), uint32(first)), value)
+			b.Add(key, value)
 		}
+		start = end
 	}
-	return b.Map()
+	return b.MapLike(like)
 }
 
 // CountedJobsQuery returns the query for FindCountedJobs.

@@ -20,6 +20,7 @@ const passedPerRow = 256
 func PassedEpochsSection(passed []uint64) *merkle.Map {
 	var b merkle.Builder
 	var w wire.Writer
+	b.Grow(len(passed)/passedPerRow+1, 2*len(passed))
 	for first := 0; first < len(passed); first += passedPerRow {
 		w.Buf = w.Buf[:0]
 		w.Uint(rowVersion)

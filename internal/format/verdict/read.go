@@ -15,7 +15,10 @@ import (
 const usualProviderBytes = 96
 
 // ProviderSection returns the Providers section for rows in the order of their IDs.
-func ProviderSection(rows []ProviderRow) *merkle.Map {
+func ProviderSection(rows []ProviderRow) *merkle.Map { return ProviderSectionLike(rows, nil) }
+
+// ProviderSectionLike is ProviderSection, and saves work by another verdict's section as merkle.Builder.MapLike does.
+func ProviderSectionLike(rows []ProviderRow, like *merkle.Map) *merkle.Map {
 	size := 0
 	for i := range rows {
 		size += usualProviderBytes + len(rows[i].Name) + len(rows[i].URL) + len(rows[i].Payee)
@@ -27,7 +30,7 @@ func ProviderSection(rows []ProviderRow) *merkle.Map {
 		value = rows[i].Append(value[:0])
 		b.Add(ProviderKey(rows[i].ID), value)
 	}
-	return b.Map()
+	return b.MapLike(like)
 }
 
 // NameSection returns what a Names section, which may be nil, becomes when some providers

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,15 @@ const (
 )
 
 const rowVersion = 1
+
+// appendRow appends the value of a row that has only numbers.
+func appendRow(dst []byte, numbers ...uint64) []byte {
+	dst = append(dst, rowVersion)
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
 
 func readUnits(r *wire.Reader) uint32 { return uint32(r.UintUpTo(Unit)) }
 

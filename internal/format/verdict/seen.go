@@ -2,9 +2,7 @@ package verdict
 
 import (
 	"fmt"
-	"maps"
 	"math/bits"
-	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
@@ -85,22 +83,25 @@ func (e Earned) Storage(share uint64) uint64 { return share - min(e.JobShare, sh
 // Earnings is the rows of an EarnedSection.
 type Earnings map[mesh.ProviderID]Earned
 
-// Section returns the rows as an EarnedSection.
-func (all Earnings) Section() *merkle.Map {
-	var b merkle.Builder
-	var w wire.Writer
-	for _, id := range slices.Sorted(maps.Keys(all)) {
-		if e := all[id]; e != (Earned{}) {
-			w.Buf = w.Buf[:0]
-			w.Uint(rowVersion)
-			w.Uint(uint64(e.Served))
-			w.Uint(e.JobShare)
-			w.Uint(e.Deducted)
-			w.Uint(e.FailedBytes)
-			b.Add(ProviderKey(id), w.Buf)
+// EarnedSectionOf returns the EarnedSection for rows by provider ID. It saves work by another one as merkle.Builder.MapLike does.
+func EarnedSectionOf(all []Earned, like *merkle.Map) *merkle.Map {
+	const usualRowBytes = 18
+	rows := 0
+	for i := range all {
+		if all[i] != (Earned{}) {
+			rows++
 		}
 	}
-	return b.Map()
+	var b merkle.Builder
+	b.Grow(rows, rows*usualRowBytes)
+	var value []byte
+	for id, e := range all {
+		if e != (Earned{}) {
+			value = appendRow(value[:0], uint64(e.Served), e.JobShare, e.Deducted, e.FailedBytes)
+			b.Add(ProviderKey(mesh.ProviderID(id)), value)
+		}
+	}
+	return b.MapLike(like)
 }
 
 func decodeEarned(value []byte) (Earned, error) {

@@ -47,14 +47,30 @@ func (b *Builder) Add(key, value []byte) {
 }
 
 // Map hashes the rows and resets the builder. It costs two SHA-256 calls a row.
-func (b *Builder) Map() *Map {
+func (b *Builder) Map() *Map { return b.MapLike(nil) }
+
+// MapLike is Map, but does not hash the pages that another map has at the same place.
+// It returns that map itself if it has the same rows. The other map may be nil.
+func (b *Builder) MapLike(like *Map) *Map {
 	if b.unsorted {
 		b.sort()
 	}
-	m := &Map{starts: append(b.starts, uint32(len(b.rows)))}
-	m.stored, m.root = appendIndex(b.rows, b.rows, m.starts)
+	rows, m := b.rows, &Map{starts: append(b.starts, uint32(len(b.rows)))}
 	*b = Builder{}
+	if like != nil && bytes.Equal(rows, like.stored[:like.starts[like.Len()]]) {
+		return like
+	}
+	m.stored, m.root = appendIndex(rows, rows, m.starts, like)
 	return m
+}
+
+// rootOfPage returns the root of a full page, if m has that page with just these encoded rows.
+func (m *Map) rootOfPage(page int, rows []byte) (root mesh.Hash, same bool) {
+	if (page+1)*pageRows > m.Len() || !bytes.Equal(rows, m.stored[m.starts[page*pageRows]:m.starts[(page+1)*pageRows]]) {
+		return root, false
+	}
+	roots := int(m.starts[m.Len()]) + 4*(width(m.Len(), pageLevel)+1)
+	return mesh.Hash(m.stored[roots+hashSize*page:]), true
 }
 
 func (b *Builder) sort() {
@@ -72,11 +88,19 @@ func (b *Builder) sort() {
 }
 
 // appendIndex hashes encoded rows, and appends their page offsets and tree.
-func appendIndex(dst, rows []byte, starts []uint32) ([]byte, mesh.Hash) {
-	pages := width(len(starts)-1, pageLevel)
+func appendIndex(dst, rows []byte, starts []uint32, like *Map) ([]byte, mesh.Hash) {
+	count := len(starts) - 1
+	pages := width(count, pageLevel)
 	index := indexer{offsets: make([]byte, 0, 4*pages), pages: make([]mesh.Hash, 0, pages)}
-	for i := range len(starts) - 1 {
-		index.add(rows[starts[i]:starts[i+1]])
+	for page := range pages {
+		first, end := page*pageRows, min((page+1)*pageRows, count)
+		if root, same := like.rootOfPage(page, rows[starts[first]:starts[end]]); same {
+			index.addPage(starts[end]-starts[first], root)
+			continue
+		}
+		for i := first; i < end; i++ {
+			index.add(rows[starts[i]:starts[i+1]])
+		}
 	}
 	return index.appendTo(dst)
 }
@@ -100,6 +124,12 @@ func (x *indexer) add(encodedRow []byte) {
 	if x.rows%pageRows == 0 {
 		x.pages = append(x.pages, fold(x.leaves[:]))
 	}
+}
+
+// addPage takes a full page whose root is known, after other full ones.
+func (x *indexer) addPage(size uint32, root mesh.Hash) {
+	x.offsets, x.pages = binary.BigEndian.AppendUint32(x.offsets, x.size), append(x.pages, root)
+	x.rows, x.size = x.rows+pageRows, x.size+size
 }
 
 // appendTo appends the page offsets and the tree, and returns the root too. It may be called once.
@@ -156,7 +186,7 @@ func Decode(stored []byte, want Commitment) (*Map, error) {
 	}
 	m.starts = append(m.starts, uint32(size))
 	var index []byte
-	if index, m.root = appendIndex(nil, stored, m.starts); m.root != want.Root {
+	if index, m.root = appendIndex(nil, stored, m.starts, nil); m.root != want.Root {
 		return nil, ErrWrongRoot
 	}
 	if !bytes.Equal(index, stored[size:]) {

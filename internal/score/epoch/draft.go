@@ -3,6 +3,7 @@ package epoch
 import (
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -33,6 +34,8 @@ type Draft struct {
 	tags    *docket.Tags
 	locator *docket.Locator
 	early   [][mesh.MaxSlots]*batch.Batch // by seat: batches that came before those of earlier slots
+
+	computed weak.Pointer[verdict.Table] // the last result, for as long as somebody else holds it
 }
 
 // NewDraft returns an empty draft of the verdict after prev, whose epoch has the given terms.

@@ -4,8 +4,10 @@
 package epoch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"weak"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -13,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
 )
 
 // An Epoch is an input set together with the catalog versions that it is read under.
@@ -26,6 +29,9 @@ type Epoch struct {
 	Plans         map[uint64]*challenge.Plan // by version: those that batches name, and those that Plan has given
 	AdoptedBefore *catalog.Version           // by the last verdict
 	Adoption
+
+	// Like is the verdict that probably has most in common with the new one. It changes only the time taken.
+	Like *verdict.Table
 }
 
 // Open returns the epoch of an input. The caller must Close it.
@@ -33,7 +39,7 @@ func Open(in Input) (*Epoch, error) {
 	if in.Set.Epoch != in.Prev.Epoch+1 {
 		return nil, fmt.Errorf("the verdict given as the one before is of epoch %d", in.Prev.Epoch)
 	}
-	e := &Epoch{Input: in, Plans: map[uint64]*challenge.Plan{}}
+	e := &Epoch{Input: in, Plans: map[uint64]*challenge.Plan{}, Like: in.Prev}
 	if !e.Draft.Follows(in.Prev) {
 		e.Draft = nil
 	}
@@ -61,8 +67,18 @@ func Open(in Input) (*Epoch, error) {
 	}
 	if e.Draft != nil {
 		e.Draft.mu.Lock()
+		e.Like = cmp.Or(e.Draft.computed.Value(), e.Like)
 	}
 	return e, nil
+}
+
+// Table returns the new verdict, and lets the draft's next computation be like it.
+func (e *Epoch) Table(sections map[verdict.SectionName]*merkle.Map) *verdict.Table {
+	t := verdict.NewTable(e.Header, sections)
+	if e.Draft != nil {
+		e.Draft.computed = weak.Make(t)
+	}
+	return t
 }
 
 // Close lets the epoch's draft hear batches again.

@@ -33,15 +33,13 @@ type Rows struct {
 
 	// From rules 7 on, these are set and Held is all zeros.
 	Seen   *verdict.Seen
-	Earned verdict.Earnings
+	Earned []verdict.Earned // by provider ID
 }
 
 // NoteDeduction enters in Earned, under the rules that have it, an amount that was taken out of a provider's pay for storage.
 func (r *Rows) NoteDeduction(p mesh.ProviderID, amount uint64) {
 	if r.Earned != nil {
-		earned := r.Earned[p]
-		earned.Deducted += amount
-		r.Earned[p] = earned
+		r.Earned[p].Deducted += amount
 	}
 }
 

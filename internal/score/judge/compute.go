@@ -76,7 +76,7 @@ func Compute(ctx context.Context, opened *epoch.Epoch) (*verdict.Table, error) {
 		}
 	}
 	e.Header.Plan, e.Header.Unallocated = e.usual.Catalog.Ref().Seq, e.rows.Unallocated
-	return verdict.NewTable(e.Header, e.sections), nil
+	return e.Table(e.sections), nil
 }
 
 // openDocket gathers what the claims are decided on.
@@ -124,7 +124,7 @@ func (e *scoring) grade() error {
 
 // writeAuditSections adds the sections that go by the auditors' reports alone.
 func (e *scoring) writeAuditSections() (err error) {
-	maps.Copy(e.sections, e.settled.State.Sections())
+	maps.Copy(e.sections, e.settled.State.SectionsLike(e.Like))
 	if e.sections[verdict.LargeLossSection], err = e.markLargeLosses(e.rows.Providers, e.settled); err != nil {
 		return err
 	}
@@ -136,14 +136,15 @@ func (e *scoring) writeAuditSections() (err error) {
 func (e *scoring) writeSections() (err error) {
 	rows, settled, sections := &e.rows, e.settled, e.sections
 	sections[verdict.AwaySection] = awaySection(e.hearing, e.Charter.Roster)
-	sections[verdict.Providers] = verdict.ProviderSection(rows.Providers)
+	sections[verdict.Providers] = verdict.ProviderSectionLike(rows.Providers, e.Like.Section(verdict.Providers))
 	sections[verdict.Names] = e.Names
 	sections[verdict.CopiesSection] = e.Copies
 	sections[verdict.Auditors] = verdict.AuditorSection(rows.Auditors)
 	sections[verdict.HeldSection] = verdict.NumberSection(rows.Held)
 	sections[verdict.JobPaySection] = rows.JobPays.Section()
 	if rows.Seen != nil {
-		sections[verdict.SeenSection], sections[verdict.EarnedSection] = rows.Seen.Section(), rows.Earned.Section()
+		sections[verdict.SeenSection] = rows.Seen.Section()
+		sections[verdict.EarnedSection] = verdict.EarnedSectionOf(rows.Earned, e.Like.Section(verdict.EarnedSection))
 	}
 	rows.Coverage.AddTo(sections)
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
@@ -43,11 +42,15 @@ func (d *decider) keepJobCases() error {
 // decideClaims applies the withdrawals, the votes on every open claim, and then the admissions.
 func (d *decider) decideClaims() error {
 	admissions := d.takeWithdrawals(d.evidence.Admissions)
-	ballots, open := d.evidence.Ballots, 0
+	ballots, unrefuted, f := d.evidence.Ballots, 0, d.Charter.Roster.Faulty()
 	for _, b := range ballots {
-		open += bits.OnesCount32(b.Open)
+		for i := range docket.Members(b.Open) {
+			if b.Refuters[i] <= f {
+				unrefuted++
+			}
+		}
 	}
-	d.rows = make([]verdict.PlacementRow, 0, open+len(d.Prev.Placements))
+	d.rows = make([]verdict.PlacementRow, 0, unrefuted+len(d.Prev.Placements))
 	for _, b := range ballots {
 		if err := d.decideFiling(b); err != nil {
 			return err
@@ -96,13 +99,17 @@ func bestOfEach(rows []verdict.PlacementRow, earlier int) []verdict.PlacementRow
 		prefix      uint64 // of the item's ID, which nearly always decides
 		rank, index int32
 	}
-	keys := make([]key, len(rows))
-	for i := range rows {
-		keys[i] = key{binary.BigEndian.Uint64(rows[i].Item[:]), 2, int32(i)}
-		if i >= earlier {
-			keys[i].rank = 0
-		} else if rows[i].Fails() {
-			keys[i].rank = 1
+	unsorted := func(yield func(key) bool) {
+		for i := range rows {
+			k := key{binary.BigEndian.Uint64(rows[i].Item[:]), 2, int32(i)}
+			if i >= earlier {
+				k.rank = 0
+			} else if rows[i].Fails() {
+				k.rank = 1
+			}
+			if !yield(k) {
+				return
+			}
 		}
 	}
 	compare := func(a, b key) int {
@@ -111,7 +118,7 @@ func bestOfEach(rows []verdict.PlacementRow, earlier int) []verdict.PlacementRow
 		}
 		return docket.ComparePlacements(&rows[a.index].Target, &rows[b.index].Target)
 	}
-	keys = hashsort.Sorted(keys, func(k key) uint64 { return k.prefix }, func(a, b key) int {
+	keys := hashsort.Sorted(unsorted, len(rows), func(k key) uint64 { return k.prefix }, func(a, b key) int {
 		if order := compare(a, b); order != 0 {
 			return order
 		}

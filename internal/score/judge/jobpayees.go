@@ -19,7 +19,8 @@ func (e *scoring) payFormerPayees() error {
 		return err
 	}
 	jobs := make([]uint64, len(payees))
-	for j := range e.settled.Counted {
+	for i := 0; len(payees) > 0 && i < len(e.settled.Counted); i++ {
+		j := &e.settled.Counted[i]
 		at, _ := slices.BinarySearchFunc(payees, verdict.FormerPayee{Provider: j.Provider, Until: j.Ran}, compareFormerPayees)
 		if at < len(payees) && payees[at].Provider == j.Provider {
 			jobs[at]++

@@ -35,7 +35,7 @@ func payForSeen(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cu
 	rows.JobShares = arith.Apportion(forJobs, jobs)
 	rows.JobPays = withholdJobPay(rows.JobShares, findings)
 
-	rows.Seen, rows.Earned, rows.Held = seen, verdict.Earnings{}, make([]uint64, len(findings))
+	rows.Seen, rows.Earned, rows.Held = seen, make([]verdict.Earned, len(findings)), make([]uint64, len(findings))
 	rows.StorageShare, rows.JobShare = 0, 0
 	for i := range rows.Providers {
 		p, rate := &rows.Providers[i], served[i]
@@ -45,10 +45,7 @@ func payForSeen(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cu
 		storage := arith.MulDiv(slices[i], uint64(rate), unit)
 		p.Share = storage + rows.JobShares[i]
 		rows.StorageShare, rows.JobShare = rows.StorageShare+storage, rows.JobShare+rows.JobShares[i]
-		earned := verdict.Earned{Served: served[i], JobShare: rows.JobShares[i], FailedBytes: less(bytes[i], p.PassingBytes)}
-		if earned != (verdict.Earned{}) {
-			rows.Earned[mesh.ProviderID(i)] = earned
-		}
+		rows.Earned[i] = verdict.Earned{Served: served[i], JobShare: rows.JobShares[i], FailedBytes: less(bytes[i], p.PassingBytes)}
 	}
 	rows.Unallocated = verdict.Whole - rows.StorageShare - rows.JobShare
 }

@@ -56,9 +56,9 @@ func (e *scoring) stopJobs(rows *epoch.Rows, state *docket.State) (withholding m
 // It returns the pay that the next verdict can take back: that for jobs which can still be claimed,
 // and whatever is left of a provider that is barred or whose pay is held.
 func takeBack(rows *epoch.Rows, now mesh.Epoch, before []docket.JobShares, state *docket.State, withholding map[mesh.ProviderID]bool) (after []docket.JobShares) {
-	keep := func(e mesh.Epoch, s docket.JobShare) {
+	keep := func(e mesh.Epoch, s docket.JobShare, most int) {
 		if len(after) == 0 || after[len(after)-1].Epoch != e {
-			after = append(after, docket.JobShares{Epoch: e})
+			after = append(after, docket.JobShares{Epoch: e, Shares: make([]docket.JobShare, 0, most)})
 		}
 		last := &after[len(after)-1]
 		last.Shares = append(last.Shares, s)
@@ -79,13 +79,13 @@ func takeBack(rows *epoch.Rows, now mesh.Epoch, before []docket.JobShares, state
 				}
 			}
 			if s.Share > 0 && (convicted || isHeld || pay.Epoch >= state.ClaimsFrom()) {
-				keep(pay.Epoch, s)
+				keep(pay.Epoch, s, len(pay.Shares))
 			}
 		}
 	}
 	for p, share := range rows.JobShares {
 		if share > 0 {
-			keep(now, docket.JobShare{Provider: mesh.ProviderID(p), Share: share})
+			keep(now, docket.JobShare{Provider: mesh.ProviderID(p), Share: share}, len(rows.JobShares)-p)
 		}
 	}
 	return after

@@ -2,28 +2,29 @@
 package hashsort
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 )
 
-// Sorted returns a copy of values in the order of compare, which must put a lower prefix first.
-// It is not stable.
+// Sorted returns about so many values in the order of compare, which must put a lower prefix first.
+// It is not stable, and reads the values twice.
 //
 // It deals the values into buckets by their prefixes, and sorts each bucket. That takes linear
 // time if the prefixes are spread evenly, and little longer than slices.SortFunc if they are not.
-func Sorted[T any](values []T, prefix func(T) uint64, compare func(a, b T) int) []T {
-	bucketBits := bits.Len(uint(len(values) / 4))
+func Sorted[T any](values iter.Seq[T], about int, prefix func(T) uint64, compare func(a, b T) int) []T {
+	bucketBits := bits.Len(uint(about / 4))
 	shift := 64 - bucketBits
-	next := make([]int, 1<<bucketBits) // by bucket: first its size, then where its next value goes
-	for _, v := range values {
+	next := make([]int32, 1<<bucketBits) // by bucket: first its size, then where its next value goes
+	for v := range values {
 		next[prefix(v)>>shift]++
 	}
-	start := 0
+	start := int32(0)
 	for bucket, size := range next {
 		next[bucket], start = start, start+size
 	}
-	sorted := make([]T, len(values))
-	for _, v := range values {
+	sorted := make([]T, start)
+	for v := range values {
 		place := &next[prefix(v)>>shift]
 		sorted[*place] = v
 		*place++

@@ -14,7 +14,7 @@ func TestSortedMatchesAPlainSortHoweverThePrefixesAreSpread(t *testing.T) {
 		for i := range values {
 			values[i] = r.Uint64() & mask
 		}
-		got := Sorted(values, func(v uint64) uint64 { return v &^ 0xffff }, cmp.Compare[uint64])
+		got := Sorted(slices.Values(values), size, func(v uint64) uint64 { return v &^ 0xffff }, cmp.Compare[uint64])
 		if slices.Sort(values); !slices.Equal(got, values) {
 			t.Fatalf("%d values under the mask %x: got %x, want %x", size, mask, got, values)
 		}
