@@ -18,7 +18,6 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/batch"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -80,16 +79,7 @@ func Locate(plan *challenge.Plan, c *batch.Claim) (t batch.Target, owed bool, er
 
 // LocateAll is Locate for many claims, whose look-ups overlap. It calls owed in order.
 func LocateAll(plan *challenge.Plan, claims []batch.Claim, owed func(i int, t batch.Target)) error {
-	ids := make([]mesh.ItemID, len(claims))
-	for i := range claims {
-		ids[i] = claims[i].Item
-	}
-	return plan.Catalog.Find(ids, func(i int, item catalog.Item) {
-		c := &claims[i]
-		if holder, held := item.Holder(c.Provider); held && plan.RunsOf(c.Provider) > 0 && holder.Due <= plan.Epoch && c.Chunk*batch.ChunkBytes < item.Size {
-			owed(i, claimedRange(c, item.Size))
-		}
-	})
+	return (*Locator)(nil).Owed(plan, len(claims), func(i int) batch.Claim { return claims[i] }, owed)
 }
 
 // claimedRange returns the range that c names in an item of a size.

@@ -46,7 +46,7 @@ func TestALocatorFindsWhatTheCatalogHas(t *testing.T) {
 		if filings = append(filings, Filing{Origin: b.Origin(), Batch: b.ID(), Claims: claims}); r.IntN(5) > 0 {
 			locator.Hear(b)
 		}
-		locator.Advance(plans[step/70%2], r.IntN(20))
+		locator.Advance(plans[step/70%2], r.IntN(300))
 
 		f, plan := &filings[r.IntN(len(filings))], plans[r.IntN(2)]
 		mask, got, want := r.Uint32()>>(32-len(f.Claims)), map[int]batch.Target{}, map[int]batch.Target{}
@@ -68,7 +68,7 @@ func TestClaimsThatWereLookedUpAreSettledWithoutTheCatalog(t *testing.T) {
 	in.Charter = new(*in.Charter)
 	in.Charter.Params.Rules, in.Plan.Catalog, in.Locator = mesh.DefaultParams().Rules, counting, NewLocator(c.state)
 	in.Locator.Hear(b)
-	in.Locator.Advance(in.Plan, 1)
+	in.Locator.Advance(in.Plan, 2)
 	counting.lookUps = 0
 	found, err := Settle(in)
 	if err != nil {

@@ -3,6 +3,7 @@ package docket
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
@@ -40,5 +41,13 @@ func decodeFiling(value []byte) (f Filing, err error) {
 
 // ComparePlacements orders copies as their keys are ordered.
 func ComparePlacements(a, b *batch.Target) int {
-	return cmp.Or(bytes.Compare(a.Item[:], b.Item[:]), cmp.Compare(a.Provider, b.Provider))
+	return CompareCopies(&a.Item, a.Provider, &b.Item, b.Provider)
+}
+
+// CompareCopies is ComparePlacements for two items, each at a provider.
+func CompareCopies(a *mesh.ItemID, atA mesh.ProviderID, b *mesh.ItemID, atB mesh.ProviderID) int {
+	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+		return cmp.Compare(x, y)
+	}
+	return cmp.Or(bytes.Compare(a[:], b[:]), cmp.Compare(atA, atB))
 }

@@ -72,13 +72,13 @@ func StatedCopies(version challenge.Catalog, part batch.StatementPart) ([]batch.
 	if err != nil {
 		return nil, err
 	}
-	var picks []catalog.Pick
+	picks := make([]catalog.Pick, 0, min(uint64(part.Copies.Len()), held.Placements))
 	for place := range part.Places() {
 		if place < held.Placements {
 			picks = append(picks, catalog.Pick{Provider: part.Provider, At: place})
 		}
 	}
-	var copies []batch.Target
+	copies := slices.Grow([]batch.Target(nil), len(picks))
 	for some := range slices.Chunk(picks, catalog.PicksAtOnce) {
 		if err := version.Pick(catalog.Eventually, some); err != nil {
 			return nil, err

@@ -58,7 +58,8 @@ func (d *Draft) Expect(version *catalog.Version) {
 	if version.Ref().Seq <= d.adoptedBefore.Ref().Seq || version.NotBefore() > d.plan.Epoch+2 {
 		version = d.adoptedBefore
 	}
-	if d.expects(version.Ref()) != nil {
+	if a := d.expects(version.Ref()); a != nil {
+		d.prefer(a)
 		return
 	}
 	plan := d.plan
@@ -69,14 +70,23 @@ func (d *Draft) Expect(version *catalog.Version) {
 		}
 	}
 	if a, err := adopt(d.prev, d.adoptedBefore, plan); err == nil {
-		d.expected.Store(&a)
+		d.prefer(&a)
+	}
+}
+
+func (d *Draft) prefer(a *Adoption) {
+	if last := d.expected.Swap(a); last != a {
+		d.displaced.Store(last)
 	}
 }
 
 // expects returns the adoption of a version if d, which may be nil, has prepared it.
 func (d *Draft) expects(ref mesh.CatalogRef) *Adoption {
-	if d != nil {
-		if a := d.expected.Load(); a != nil && a.Newest.Catalog.Ref() == ref {
+	if d == nil {
+		return nil
+	}
+	for _, a := range [...]*Adoption{d.expected.Load(), d.displaced.Load()} {
+		if a != nil && a.Newest.Catalog.Ref() == ref {
 			return a
 		}
 	}

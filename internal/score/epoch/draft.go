@@ -19,7 +19,7 @@ import (
 // time, and Compute redoes that only for authors of whom the set lacks a batch that
 // the draft has read. So a draft changes the time taken, and never the verdict.
 //
-// It holds a testimony for each auditor, a byte for each vote and eight for each claim. It is safe
+// It holds a testimony for each auditor, a byte for each vote, and 80 or more for each copy that is claimed lost or listed. It is safe
 // for concurrent use: Hear and Compute take turns.
 type Draft struct {
 	prev  *verdict.Table
@@ -27,12 +27,15 @@ type Draft struct {
 	state *docket.State   // of prev
 
 	adoptedBefore *catalog.Version // by prev
-	expected      atomic.Pointer[Adoption]
+	// The adoption that it expects, and the one that it expected before, which a set without the newest change needs.
+	expected, displaced atomic.Pointer[Adoption]
 
 	mu      sync.Mutex
 	counts  *tally.Draft
 	tags    *docket.Tags
 	locator *docket.Locator
+	heard   int                           // batches
+	stating []*batch.Batch                // those of them that carry statements
 	early   [][mesh.MaxSlots]*batch.Batch // by seat: batches that came before those of earlier slots
 
 	computed weak.Pointer[verdict.Table] // the last result, for as long as somebody else holds it
@@ -72,7 +75,7 @@ func (d *Draft) Hear(b *batch.Batch) {
 		return
 	}
 	d.tags.Hear(b)
-	d.locateClaims(b)
+	d.locate(b)
 	early[b.Slot] = b
 	for slot := d.counts.Next(seat); slot < len(early) && early[slot] != nil; slot++ {
 		d.counts.Add(seat, new(reportOf(early[slot])))
@@ -80,16 +83,42 @@ func (d *Draft) Hear(b *batch.Batch) {
 	}
 }
 
-// filingsPerBatch is how many filings a draft looks up for each batch that it hears. A batch brings
-// at most one. The others catch up with the last verdict's filings, and after a change of the catalog.
-const filingsPerBatch = 4
+// copiesPerBatch is how many copies a draft looks up under a plan for each batch that it hears. A batch claims a
+// quarter as many at most. The rest catches up with the last verdict's copies, and after a change of the catalog.
+const copiesPerBatch = 4 * batch.MaxClaims
 
-// locateClaims spreads the look-ups over the epoch. It makes none for a batch of the last
-// slot, which arrives during the close, where Compute looks up only the claims that matter.
-func (d *Draft) locateClaims(b *batch.Batch) {
+// locate spreads the look-ups over the epoch. It makes none for a batch of the last
+// slot, which arrives during the close, where Compute looks up only the copies that matter.
+func (d *Draft) locate(b *batch.Batch) {
 	d.locator.Hear(b)
-	if a := d.expected.Load(); a != nil && int(b.Slot) < d.counts.Slots-1 {
-		d.locator.Advance(a.Newest, filingsPerBatch)
+	if d.heard++; b.StatementCount() > 0 {
+		d.stating = append(d.stating, b)
+	}
+	a := d.expected.Load()
+	if a == nil || int(b.Slot) == d.counts.Slots-1 {
+		return
+	}
+	if d.heard%(2*d.counts.Seats) == 0 { // Counting statements reads all of them again.
+		d.locateStated()
+	}
+	if d.locator.Advance(a.Newest, copiesPerBatch); a.Newest != d.plan {
+		d.locator.Advance(d.plan, copiesPerBatch)
+	}
+}
+
+// locateStated finds the copies of the statements that count so far. An error is left for Compute to meet again.
+func (d *Draft) locateStated() {
+	budget := verdict.MaxAbsences
+	for _, part := range docket.CountStatements(d.plan.Catalog.Charter().Roster, d.stating) {
+		if budget -= part.Copies.Len(); budget < 0 {
+			return
+		}
+		for _, version := range [...]challenge.Catalog{d.adoptedBefore, d.plan.Catalog} {
+			if version.Ref().Seq == part.Catalog {
+				_ = d.locator.Stated(version, part, func(batch.Target) {})
+				break
+			}
+		}
 	}
 }
 

@@ -31,6 +31,9 @@ func layoutOf(plan *challenge.Plan) tally.Layout {
 func (e *Epoch) Record(hearing *tally.Hearing, plan *challenge.Plan, release func(*batch.Batch, *tally.Report)) {
 	others := map[uint64]tally.Layout{}
 	for seq, other := range e.Plans {
+		if other == plan {
+			continue
+		}
 		if layout := layoutOf(other); !slices.Equal(layout, hearing.Layout) {
 			others[seq] = layout
 		}

@@ -22,7 +22,6 @@ type decider struct {
 	next                *docket.State
 	restored, withdrawn map[*verdict.PlacementRow]bool // rows of Prev
 	rows                []verdict.PlacementRow         // new findings, oldest claim first, and then earlier losses
-	located             []batch.Claim                  // room for the claims that are being looked up in the catalog
 }
 
 // keepJobCases carries over the holds, and the wrong jobs that still matter.
@@ -218,11 +217,8 @@ func (d *decider) takeWithdrawals(carried []docket.Carried) (admissions []batch.
 // a restoration, since only the provider may know where a copy is damaged.
 func (d *decider) admit(admissions []batch.Admission) error {
 	for _, a := range admissions {
-		d.located = d.located[:0]
-		for _, item := range a.Items {
-			d.located = append(d.located, batch.Claim{Provider: a.Provider, Item: item, Chunks: 1})
-		}
-		if err := docket.LocateAll(d.Plan, d.located, func(_ int, t batch.Target) {
+		claim := func(i int) batch.Claim { return batch.Claim{Provider: a.Provider, Item: a.Items[i], Chunks: 1} }
+		if err := d.Locator.Owed(d.Plan, len(a.Items), claim, func(_ int, t batch.Target) {
 			d.rows = append(d.rows, verdict.PlacementRow{Target: t, Lost: true, Since: d.Plan.Epoch})
 		}); err != nil {
 			return err

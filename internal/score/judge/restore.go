@@ -71,15 +71,15 @@ func (d *decider) keepTrials() error {
 // eachKept calls keep for the last verdict's rows that fail a copy which is neither restored nor released.
 func (d *decider) eachKept(rows []verdict.PlacementRow, keep func(*verdict.PlacementRow)) error {
 	var maybeReleased []*verdict.PlacementRow
-	d.located = d.located[:0]
 	for i := range rows {
 		switch row := &rows[i]; {
 		case !row.Fails() || d.restored[row] || d.Plan.RunsOf(row.Provider) == 0:
 		case d.Plan.Catalog.ReleasedSince(row.Provider, d.Prev.Catalog):
-			d.located, maybeReleased = append(d.located, docket.ClaimOn(batch.Lost, row.Target)), append(maybeReleased, row)
+			maybeReleased = append(maybeReleased, row)
 		default:
 			keep(row)
 		}
 	}
-	return docket.LocateAll(d.Plan, d.located, func(i int, _ batch.Target) { keep(maybeReleased[i]) })
+	claim := func(i int) batch.Claim { return docket.ClaimOn(batch.Lost, maybeReleased[i].Target) }
+	return d.Locator.Owed(d.Plan, len(maybeReleased), claim, func(i int, _ batch.Target) { keep(maybeReleased[i]) })
 }

@@ -29,19 +29,22 @@ func (e *scoring) boundParts(parts []batch.StatementPart) []batch.StatementPart 
 }
 
 // boundRecords deletes the records of the providers whose absences do not fit.
-func (e *scoring) boundRecords(records map[copyID]verdict.Absence) {
+func (e *scoring) boundRecords(records verdict.Absences) verdict.Absences {
+	if len(records) <= verdict.MaxAbsences {
+		return records
+	}
 	counts := map[mesh.ProviderID]int{}
-	for c := range records {
-		counts[c.provider]++
+	for i := range records {
+		counts[records[i].Provider]++
 	}
 	leftOut := e.overflow(counts)
-	for c, record := range records {
-		if leftOut[c.provider] {
-			e.forgotten[c.provider] = true
-			e.unlist(c.provider, record.Stated)
-			delete(records, c)
+	return slices.DeleteFunc(records, func(record verdict.Absence) bool {
+		if leftOut[record.Provider] {
+			e.forgotten[record.Provider] = true
+			e.unlist(record.Provider, record.Stated)
 		}
-	}
+		return leftOut[record.Provider]
+	})
 }
 
 // overflow returns the fewest providers without which the counts fit in a verdict. Among equals the highest ID goes first.

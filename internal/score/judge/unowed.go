@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 
+	"github.com/auditmesh/auditmesh/internal/challenge/docket"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
@@ -17,13 +18,9 @@ func (d *decider) dropUnowed() error {
 		return err
 	}
 	if len(d.Postponed) > 0 {
-		ids := make([]mesh.ItemID, len(rows))
-		for i := range rows {
-			ids[i] = rows[i].Item
-		}
-		if err := d.Plan.Catalog.Find(ids, func(i int, item catalog.Item) {
-			holder, _ := item.Holder(rows[i].Provider)
-			void[i] = void[i] || d.Postponed.Due(holder.Due) > d.Plan.Epoch
+		copyOf := func(i int) docket.Copy { return docket.Copy{Item: rows[i].Item, Provider: rows[i].Provider} }
+		if err := d.Locator.Held(d.Plan, len(rows), copyOf, func(i int, _ uint64, due mesh.Epoch) {
+			void[i] = void[i] || d.Postponed.Due(due) > d.Plan.Epoch
 		}); err != nil {
 			return err
 		}

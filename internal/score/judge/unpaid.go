@@ -1,12 +1,10 @@
 package judge
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
-	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/merkle"
@@ -24,65 +22,78 @@ type auditedLosses struct {
 func (e *scoring) auditedLosses(prev *verdict.Table, before, after *docket.State) (auditedLosses, error) {
 	out := auditedLosses{bytes: make([]uint64, e.Newest.Providers())}
 	releases := func(p mesh.ProviderID) bool { return e.Newest.Catalog.ReleasedSince(p, e.usual.Catalog.Ref().Seq) }
-	var unsure []verdict.PlacementRow
-	for _, row := range after.Unpaid() {
-		switch p := row.Provider; {
-		case releases(p) || e.Newest.Holdings(p) != e.usual.Holdings(p):
-			unsure = append(unsure, row)
-		default:
+	unsure := slices.DeleteFunc(failing(after.Placements, after.Trials, after.Skipped), func(row *verdict.PlacementRow) bool {
+		p := row.Provider
+		sure := !releases(p) && e.Newest.Holdings(p) == e.usual.Holdings(p)
+		if sure {
 			out.bytes[p] += row.Size
 		}
-	}
-	cleared := before.Unpaid()
-	for key, value := range prev.Section(verdict.ReleasedLosses).All() {
-		row, err := verdict.DecodePlacementRow(key, value)
-		if err != nil {
-			return out, err
-		}
-		cleared = append(cleared, row)
-	}
-	cleared = slices.DeleteFunc(append(cleared, e.stated...), func(row verdict.PlacementRow) bool {
-		return !releases(row.Provider) || after.Loss(row.Provider, row.Item) != nil
+		return sure
 	})
-	_, released, err := splitByDue(e.Newest, cleared) // Those that are still due are restored, or on trial.
-	if err == nil {
-		released, _, err = splitByDue(e.usual, released)
-	}
-	if err == nil {
-		unsure, _, err = splitByDue(e.usual, unsure)
-	}
+	unsure, err := e.keepByDue(e.usual, unsure, true)
 	if err != nil {
 		return out, err
 	}
-	slices.SortStableFunc(released, func(a, b verdict.PlacementRow) int { return bytes.Compare(a.Key(), b.Key()) })
-	released = slices.CompactFunc(released, func(a, b verdict.PlacementRow) bool { return bytes.Equal(a.Key(), b.Key()) })
-	for _, row := range slices.Concat(unsure, released) {
-		out.bytes[row.Provider] += row.Size
+
+	earlier := make([]verdict.PlacementRow, prev.Section(verdict.ReleasedLosses).Len())
+	for i := range earlier {
+		row := prev.Section(verdict.ReleasedLosses).At(i)
+		if earlier[i], err = verdict.DecodePlacementRow(row.Key, row.Value); err != nil {
+			return out, err
+		}
 	}
+	released := failing(before.Placements, before.Trials, before.Skipped, earlier, e.stated)
+	released = slices.DeleteFunc(released, func(row *verdict.PlacementRow) bool { return !releases(row.Provider) })
+	if released, err = e.keepByDue(e.Newest, released, false); err != nil { // Those that are still due are restored, or on trial.
+		return out, err
+	}
+	released = slices.DeleteFunc(released, func(row *verdict.PlacementRow) bool { return after.Loss(row.Provider, row.Item) != nil })
+	if released, err = e.keepByDue(e.usual, released, true); err != nil {
+		return out, err
+	}
+	compare := func(a, b *verdict.PlacementRow) int { return docket.ComparePlacements(&a.Target, &b.Target) }
+	slices.SortStableFunc(released, compare)
+	released = slices.CompactFunc(released, func(a, b *verdict.PlacementRow) bool { return compare(a, b) == 0 })
+
 	var section merkle.Builder
-	for i := range released {
-		section.Add(released[i].Key(), released[i].Encode())
+	for _, row := range released {
+		out.bytes[row.Provider] += row.Size
+		section.Add(row.Key(), row.Encode())
+	}
+	for _, row := range unsure {
+		out.bytes[row.Provider] += row.Size
 	}
 	out.released = section.Map()
 	return out, nil
 }
 
-// splitByDue returns the rows whose copies a plan has, and the others.
-func splitByDue(plan *challenge.Plan, rows []verdict.PlacementRow) (due, others []verdict.PlacementRow, err error) {
-	ids, planned := make([]mesh.ItemID, len(rows)), make([]bool, len(rows))
-	for i := range rows {
-		ids[i] = rows[i].Item
+// failing returns the rows of some lists whose copies earn nothing, in order.
+func failing(lists ...[]verdict.PlacementRow) []*verdict.PlacementRow {
+	total := 0
+	for _, rows := range lists {
+		total += len(rows)
 	}
-	err = plan.Catalog.Find(ids, func(i int, item catalog.Item) {
-		holder, held := item.Holder(rows[i].Provider)
-		planned[i] = held && holder.Due <= plan.Epoch
-	})
-	for i, row := range rows {
-		if planned[i] {
-			due = append(due, row)
-		} else {
-			others = append(others, row)
+	all := make([]*verdict.PlacementRow, 0, total)
+	for _, rows := range lists {
+		for i := range rows {
+			if rows[i].Fails() {
+				all = append(all, &rows[i])
+			}
 		}
 	}
-	return due, others, err
+	return all
+}
+
+// keepByDue keeps the rows whose copies are due under a plan, or else the others. It overwrites the list.
+func (e *scoring) keepByDue(plan *challenge.Plan, rows []*verdict.PlacementRow, keepDue bool) ([]*verdict.PlacementRow, error) {
+	planned := make([]bool, len(rows))
+	copyOf := func(i int) docket.Copy { return docket.Copy{Item: rows[i].Item, Provider: rows[i].Provider} }
+	err := e.cases.Locator.Held(plan, len(rows), copyOf, func(i int, _ uint64, due mesh.Epoch) { planned[i] = due <= plan.Epoch })
+	kept := rows[:0]
+	for i, row := range rows {
+		if planned[i] == keepDue {
+			kept = append(kept, row)
+		}
+	}
+	return kept, err
 }
