@@ -37,7 +37,7 @@ type Input struct {
 	Batches []*batch.Batch
 	// These may be nil, and change only the time taken.
 	Vouchers *Vouchers
-	Tags     *Tags
+	Ballots  *BallotBox
 	Locator  *Locator
 }
 

@@ -32,7 +32,7 @@ type Draft struct {
 
 	mu      sync.Mutex
 	counts  *tally.Draft
-	tags    *docket.Tags
+	ballots *docket.BallotBox
 	locator *docket.Locator
 	heard   int                           // batches
 	stating []*batch.Batch                // those of them that carry statements
@@ -53,8 +53,8 @@ func NewDraft(g *mesh.Genesis, prev *verdict.Table, terms *catalog.Version, cata
 	if d.state, err = docket.LoadShared(prev); err != nil {
 		return nil, err
 	}
-	d.counts, d.tags = tally.NewDraft(setupOf(g, prev, terms.Charter(), d.plan)), docket.NewTags(d.state)
-	d.locator = docket.NewLocator(d.state)
+	d.counts = tally.NewDraft(setupOf(g, prev, terms.Charter(), d.plan))
+	d.ballots, d.locator = docket.NewBallotBox(d.state, d.counts.Seats, d.counts.Slots), docket.NewLocator(d.state)
 	return d, nil
 }
 
@@ -74,7 +74,7 @@ func (d *Draft) Hear(b *batch.Batch) {
 	if int(b.Slot) < d.counts.Next(seat) || early[b.Slot] != nil {
 		return
 	}
-	d.tags.Hear(b)
+	d.ballots.Hear(seat, b)
 	d.locate(b)
 	early[b.Slot] = b
 	for slot := d.counts.Next(seat); slot < len(early) && early[slot] != nil; slot++ {

@@ -118,7 +118,7 @@ func (e *Epoch) Docket() (in docket.Input, err error) {
 		Drawn: e.Plans, Batches: e.Batches, Vouchers: e.Vouchers, AfterThin: e.Prev.Thin(),
 	}
 	if e.Draft != nil {
-		in.Prev, in.Tags, in.Locator = e.Draft.state, e.Draft.tags, e.Draft.locator
+		in.Prev, in.Ballots, in.Locator = e.Draft.state, e.Draft.ballots, e.Draft.locator
 		return in, nil
 	}
 	in.Prev, err = docket.Load(e.Prev)

@@ -44,7 +44,7 @@ func (d *decider) decideClaims() error {
 	ballots, unrefuted, f := d.evidence.Ballots, 0, d.Charter.Roster.Faulty()
 	for _, b := range ballots {
 		for i := range docket.Members(b.Open) {
-			if b.Refuters[i] <= f {
+			if int(b.Refuters[i]) <= f {
 				unrefuted++
 			}
 		}
@@ -148,7 +148,7 @@ func (d *decider) decideFiling(b *docket.Ballot) error {
 	losses := uint32(0) // the claims that need the catalog
 	carried.Open = 0
 	for i := range docket.Members(b.Open) {
-		c, yes, no := &b.Claims[i], b.Confirmers[i], b.Refuters[i]
+		c, yes, no := &b.Claims[i], int(b.Confirmers[i]), int(b.Refuters[i])
 		stands := yes >= d.needed(c) && yes > no
 		if !c.Kind.OfJob() {
 			stands = stands && docket.Stands(c.Kind, yes, no, len(d.Charter.Roster))
@@ -171,7 +171,7 @@ func (d *decider) decideFiling(b *docket.Ballot) error {
 		row := verdict.PlacementRow{Target: t, Lost: standing>>i&1 != 0, Since: b.Epoch, Confirmers: uint32(b.Confirmers[i])}
 		if row.Fails() {
 			row.Since = d.Plan.Epoch
-			if docket.Unavailable(b.Confirmers[i], b.Silent[i], len(d.Charter.Roster)) {
+			if docket.Unavailable(int(b.Confirmers[i]), int(b.Silent[i]), len(d.Charter.Roster)) {
 				row.Lost, row.Unavailable = false, true
 			}
 		}

@@ -34,7 +34,7 @@ func (d *decider) missingParts() map[heldPart]bool {
 	missing := map[heldPart]bool{}
 	for _, b := range d.evidence.Ballots {
 		for i := range docket.Members(b.Open) {
-			if c := &b.Claims[i]; c.Kind == batch.Unserved && b.Silent[i] > max(d.Charter.Roster.Faulty(), b.Refuters[i]) && d.Prev.Holding(c.Job) {
+			if c := &b.Claims[i]; c.Kind == batch.Unserved && int(b.Silent[i]) > max(d.Charter.Roster.Faulty(), int(b.Refuters[i])) && d.Prev.Holding(c.Job) {
 				missing[partOf(c.Job, batch.JobInput)] = true
 			}
 		}
@@ -57,7 +57,7 @@ func (d *decider) listedAsMissing() map[heldPart]bool {
 	for _, b := range d.evidence.Ballots {
 		for i := range docket.Members(b.Open) {
 			if c := &b.Claims[i]; c.Kind == batch.Unserved && d.Prev.Holding(c.Job) {
-				refuters[c.Job.ID()] = max(refuters[c.Job.ID()], b.Refuters[i])
+				refuters[c.Job.ID()] = max(refuters[c.Job.ID()], int(b.Refuters[i]))
 			}
 		}
 	}

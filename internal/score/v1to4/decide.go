@@ -121,7 +121,7 @@ func (d *decider) decideFiling(b *docket.Ballot) error {
 	f, carried, standing := d.Charter.Roster.Faulty(), b.Filing, uint32(0)
 	carried.Open, d.located, d.numbers = 0, d.located[:0], d.numbers[:0]
 	for i := range docket.Members(b.Open) {
-		c, yes, no := &b.Claims[i], b.Confirmers[i], b.Refuters[i]
+		c, yes, no := &b.Claims[i], int(b.Confirmers[i]), int(b.Refuters[i])
 		stands := yes >= d.needed(c) && yes > no
 		if !c.Kind.OfJob() && batch.VersionUnder(d.Charter) >= batch.V2 {
 			stands = stands && docket.Stands(c.Kind, yes, no, len(d.Charter.Roster))
@@ -142,7 +142,7 @@ func (d *decider) decideFiling(b *docket.Ballot) error {
 		row := verdict.PlacementRow{Target: t, Lost: standing>>i&1 != 0, Since: b.Epoch, Confirmers: uint32(b.Confirmers[i])}
 		if row.Fails() {
 			row.Since = d.Plan.Epoch
-			if d.Charter.Rules().MarksUnavailable && docket.Unavailable(b.Confirmers[i], b.Silent[i], len(d.Charter.Roster)) {
+			if d.Charter.Rules().MarksUnavailable && docket.Unavailable(int(b.Confirmers[i]), int(b.Silent[i]), len(d.Charter.Roster)) {
 				row.Lost, row.Unavailable = false, true
 			}
 		}
