@@ -28,10 +28,7 @@ func payForSeen(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cu
 			seen.Bytes += bytes[i]
 		}
 	}
-	slices, served := arith.Apportion(seen.Budget, bytes), make([]uint32, len(findings))
-	if seen.Count() > 0 {
-		served = servedShares(s, rows.Providers, cutOff)
-	}
+	slices, served := arith.Apportion(seen.Budget, bytes), servedShares(s, rows.Providers, cutOff)
 	rows.JobShares = arith.Apportion(forJobs, jobs)
 	rows.JobPays = withholdJobPay(rows.JobShares, findings)
 
@@ -51,19 +48,16 @@ func payForSeen(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Finding, cu
 }
 
 // servedShares returns, by provider, how much of its challenges each unverified pass or disputed failure served. It is 0 for the
-// other rows, and for one on which only f auditors reported.
+// other rows, for one on which only f auditors reported, and if no slot was seen.
 func servedShares(s *tally.Hearing, providers []verdict.ProviderRow, cutOff []int) []uint32 {
-	served := make([]uint32, len(providers))
-	var answers *tally.Answers // A calm epoch never needs them.
+	var wanted []mesh.ProviderID
 	for i := range providers {
-		p := &providers[i]
-		if p.Verified() || !p.Standing.Passes() && !p.Disputed || int(p.Reporters) <= mesh.Faulty(s.Seats) {
-			continue
+		if p := &providers[i]; !p.Verified() && (p.Standing.Passes() || p.Disputed) && int(p.Reporters) > mesh.Faulty(s.Seats) {
+			wanted = append(wanted, mesh.ProviderID(i))
 		}
-		if answers == nil {
-			answers = s.Answers(cutOff)
-		}
-		served[i] = answers.Served(mesh.ProviderID(i), int(p.Reporters))
 	}
-	return served
+	if wanted == nil || s.SeenSlots() == 0 { // A calm epoch never needs the answers.
+		return make([]uint32, len(providers))
+	}
+	return s.Answers(cutOff).Served(providers, wanted)
 }

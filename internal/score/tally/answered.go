@@ -13,15 +13,8 @@ type answered struct {
 
 	slots          int // that are counted
 	unasked, wrong counter
-	ended          plane // the runs that have failed any challenge, planned or not
 	// These have a bit for each slot in which most planned challenges did so.
 	mostPassed, mostFailed uint64
-}
-
-// over adds up so many runs from first on.
-func (a *answered) over(first, runs int) (asked, right int) {
-	asked = a.slots*runs - a.unasked.sumOver(first, first+runs)
-	return asked, asked - a.wrong.sumOver(first, first+runs)
 }
 
 // answerReader is the memory that countAnswers keeps from one report to the next.
@@ -32,7 +25,8 @@ type answerReader struct {
 }
 
 // countAnswers takes an auditor's next report, whose results have been unpacked. It leaves their runs as they are.
-func (c *recorder) countAnswers(a *answered, r *Report, usual batch.Result, groups []batch.Listed) {
+// Ended has the runs that failed any challenge in earlier reports, planned or not.
+func (c *recorder) countAnswers(a *answered, ended plane, r *Report, usual batch.Result, groups []batch.Listed) {
 	first, later := &c.answers.first, &c.answers.later
 	first.read(c, r, r.Results.Runs, usual, groups)
 	c.readLater(r)
@@ -40,9 +34,8 @@ func (c *recorder) countAnswers(a *answered, r *Report, usual batch.Result, grou
 	unasked, wrong, made, passed := c.answers.unasked[:0], c.answers.wrong[:0], 0, 0
 	for tile := range c.tiles {
 		// The results say nothing of a run that has ended, and have the last word on any other.
-		open := first.asked[tile] &^ a.ended.at(tile)
+		open := first.asked[tile] &^ ended.at(tile)
 		asked, right := open|later.asked[tile], open&first.right[tile]|later.right[tile]&^open
-		a.ended.set(c.tiles, batch.Word{Index: tile, Bits: first.failed[tile]})
 		made, passed = made+bits.OnesCount64(asked), passed+bits.OnesCount64(right)
 		if runs := c.Layout.runsIn(tile) &^ asked; runs != 0 {
 			unasked = append(unasked, batch.Word{Index: tile, Bits: runs})
@@ -81,10 +74,7 @@ func (c *recorder) readLater(r *Report) {
 }
 
 // outcomes is what one report says of its slot's planned challenges, by the hearing's runs.
-type outcomes struct {
-	asked, right plane
-	failed       plane // in any challenge, planned or not
-}
+type outcomes struct{ asked, right plane }
 
 // read takes results for so many of the report's runs.
 func (o *outcomes) read(c *recorder, r *Report, runs int, usual batch.Result, groups []batch.Listed) {
@@ -102,11 +92,10 @@ func (o *outcomes) read(c *recorder, r *Report, runs int, usual batch.Result, gr
 
 func (o *outcomes) reset(tiles int) {
 	if o.asked == nil {
-		*o = outcomes{make(plane, tiles), make(plane, tiles), make(plane, tiles)}
+		*o = outcomes{make(plane, tiles), make(plane, tiles)}
 	}
 	clear(o.asked)
 	clear(o.right)
-	clear(o.failed)
 }
 
 // set replaces the result of some runs.
@@ -114,6 +103,5 @@ func (o *outcomes) set(runs []batch.Word, res batch.Result) {
 	for _, w := range runs {
 		o.asked.put(w, res.Challenges() > 0)
 		o.right.put(w, res.Passes > 0)
-		o.failed.put(w, res.End.Failed())
 	}
 }

@@ -113,9 +113,7 @@ func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, 
 	if a.away = a.away || isBreak || skipped; !a.away {
 		return
 	}
-	for _, w := range silent {
-		a.silent.set(tiles, w)
-	}
+	a.silent.setAll(tiles, silent)
 	a.away = isBreak || slot.passed == 0
 }
 

@@ -40,6 +40,13 @@ func (p *plane) set(tiles int, w batch.Word) {
 	(*p)[w.Index] |= w.Bits
 }
 
+// setAll is set for several words.
+func (p *plane) setAll(tiles int, words []batch.Word) {
+	for _, w := range words {
+		p.set(tiles, w)
+	}
+}
+
 // put turns the bits of w on or off, in a plane that is not nil.
 func (p plane) put(w batch.Word, on bool) {
 	if on {
@@ -99,14 +106,6 @@ func (c counter) nonzero(tile int) (runs uint64) {
 func (c counter) sum(tile int, runs uint64) (total int) {
 	for k, p := range c {
 		total += bits.OnesCount64(p[tile]&runs) << k
-	}
-	return total
-}
-
-// sumOver adds up the numbers of the runs from first up to end.
-func (c counter) sumOver(first, end int) (total int) {
-	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
-		total += c.sum(tile, runsBelow(tile, end)&^runsBelow(tile, first))
 	}
 	return total
 }

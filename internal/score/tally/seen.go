@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -33,7 +34,6 @@ func (s *Hearing) SeenSlots() (seen uint64) {
 type Answers struct {
 	layout Layout
 	bySeat []*answered
-	shares []uint32 // scratch
 }
 
 // Answers counts the slots that were not seen too, since each read there had its link.
@@ -50,10 +50,16 @@ func (s *Hearing) Answers(cutOff []int) *Answers {
 		}
 		a.bySeat[seat] = &answered{leftOut: leftOut}
 		s.series.Reset()
+		var ended plane
 		for i := range s.reports[seat] {
 			r := &s.reports[seat][i]
 			usual, groups := s.series.Next(r.Catalog, r.Results)
-			s.countAnswers(a.bySeat[seat], r, usual, groups)
+			s.countAnswers(a.bySeat[seat], ended, r, usual, groups)
+			for _, g := range groups {
+				if g.Result.End.Failed() {
+					ended.setAll(s.tiles, s.translation(r).onHearing(g.Runs))
+				}
+			}
 		}
 	}
 	return a
@@ -81,34 +87,91 @@ func (s *Hearing) troubledSlots(cutOff []int) []uint64 {
 	return troubled
 }
 
-// Served returns the trimmed mean of the auditors' shares of right answers at a provider, of verdict.Unit.
+// servedAtOnce is how many providers Served reads together. Each auditor's counts are in another
+// place in memory, so it reads a stretch of them at a time.
+const servedAtOnce = 512
+
+// Served returns, by provider, the trimmed mean of the auditors' shares of right answers, of verdict.Unit.
+// It does so for the rows with some rising IDs, and leaves the rest 0.
 //
-// If at most half of the auditors reported on it, f liars and one other could decide that mean. It then returns the
+// If at most half of the auditors reported on one, f liars and one other could decide that mean. It then returns the
 // f+1-th highest share, which an honest auditor has seen at least. Liars that keep silent cannot make it nothing.
-func (a *Answers) Served(p mesh.ProviderID, reporters int) uint32 {
-	first, runs := a.layout.Span(p)
-	a.shares = a.shares[:0]
-	for _, seat := range a.bySeat {
-		if asked, right := seat.over(first, runs); asked > 0 {
-			a.shares = append(a.shares, uint32(arith.MulDiv(uint64(right), verdict.Unit, uint64(asked))))
+func (a *Answers) Served(rows []verdict.ProviderRow, wanted []mesh.ProviderID) []uint32 {
+	served, seats, f := make([]uint32, len(rows)), len(a.bySeat), mesh.Faulty(len(a.bySeat))
+	room := make([]uint32, min(len(wanted), servedAtOnce)*seats)
+	var shares [servedAtOnce][]uint32
+	var asked, right [servedAtOnce]int
+	for some := range slices.Chunk(wanted, servedAtOnce) {
+		runs := a.layout.runsOf(some)
+		for i := range some {
+			shares[i] = room[i*seats:][:0]
+		}
+		for _, seat := range a.bySeat {
+			seat.over(runs, asked[:len(some)], right[:len(some)])
+			for i := range some {
+				if asked[i] > 0 {
+					shares[i] = append(shares[i], uint32(uint64(right[i])*verdict.Unit/uint64(asked[i])))
+				}
+			}
+		}
+		for i, p := range some {
+			if n := len(shares[i]); 2*int(rows[p].Reporters) <= seats && n > f {
+				arith.GatherLeast(shares[i], n-f-1)
+				served[p] = slices.Min(shares[i][n-f-1:])
+			} else {
+				served[p] = TrimmedMean(shares[i], f)
+			}
 		}
 	}
-	f := mesh.Faulty(len(a.bySeat))
-	if 2*reporters <= len(a.bySeat) && len(a.shares) > f {
-		slices.Sort(a.shares)
-		return a.shares[len(a.shares)-f-1]
+	return served
+}
+
+// ownedRuns is those runs of a tile that belong to one of some providers.
+type ownedRuns struct {
+	tile, owner int32 // The owner is a place among those providers.
+	bits        uint64
+}
+
+// runsOf returns the runs of some providers.
+func (l Layout) runsOf(providers []mesh.ProviderID) (all []ownedRuns) {
+	for owner, p := range providers {
+		first, runs := l.Span(p)
+		for tile := first / tileRuns; tile*tileRuns < first+runs; tile++ {
+			all = append(all, ownedRuns{int32(tile), int32(owner), runsBelow(tile, first+runs) &^ runsBelow(tile, first)})
+		}
 	}
-	return TrimmedMean(a.shares, f)
+	return all
+}
+
+// over adds up some runs, by their owners.
+func (a *answered) over(runs []ownedRuns, asked, right []int) {
+	clear(asked)
+	for _, r := range runs {
+		asked[r.owner] += a.slots * bits.OnesCount64(r.bits)
+	}
+	a.unasked.subtractFrom(asked, runs)
+	copy(right, asked)
+	a.wrong.subtractFrom(right, runs)
+}
+
+// subtractFrom takes the numbers of some runs from their owners' sums.
+func (c counter) subtractFrom(sums []int, runs []ownedRuns) {
+	for k, p := range c {
+		for _, r := range runs {
+			sums[r.owner] -= bits.OnesCount64(p[r.tile]&r.bits) << (k % 64)
+		}
+	}
 }
 
 // TrimmedMean returns the mean of some shares without the f highest and the f lowest, rounded down. If that leaves
-// none it returns the f+1-th lowest, which f slanderers cannot lower. Of f or fewer it returns 0. It sorts the shares.
+// none it returns the f+1-th lowest, which f slanderers cannot lower. Of f or fewer it returns 0. It reorders the shares.
 func TrimmedMean(shares []uint32, f int) uint32 {
 	if len(shares) <= f {
 		return 0
 	}
-	slices.Sort(shares)
+	arith.GatherLeast(shares, f)
 	kept, sum := shares[f:max(len(shares)-f, f+1)], uint64(0)
+	arith.GatherLeast(shares[f:], len(kept))
 	for _, share := range kept {
 		sum += uint64(share)
 	}

@@ -75,7 +75,9 @@ func TestAnswersAreThoseOfAWalkThroughEveryChallenge(t *testing.T) {
 		answers := hearing.Answers(nil)
 		for seat := range seats {
 			for run := range layout.Total() {
-				if a, b := answers.bySeat[seat].over(run, 1); a != asked[seat][run] || b != right[seat][run] {
+				var a, b [1]int
+				answers.bySeat[seat].over([]ownedRuns{{tile: int32(run / tileRuns), bits: 1 << (run % tileRuns)}}, a[:], b[:])
+				if a[0] != asked[seat][run] || b[0] != right[seat][run] {
 					t.Fatalf("seed %d: run %d of seat %d has %d right of %d, and not %d of %d", seed, run, seat, b, a, right[seat][run], asked[seat][run])
 				}
 			}

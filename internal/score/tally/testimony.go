@@ -70,7 +70,7 @@ func (c *recorder) add(t *testimony, r *Report) {
 		c.slot.undrawn = r.Undrawn
 	}
 	usual, groups := c.series.Next(r.Catalog, r.Results)
-	c.countAnswers(&t.answered, r, usual, groups)
+	c.countAnswers(&t.answered, t.closed, r, usual, groups)
 	plan := c.translation(r)
 	for _, g := range groups {
 		runs := plan.onHearing(g.Runs)
