@@ -25,6 +25,8 @@ type eventful struct {
 	*chain
 	r       *rand.Rand
 	records []job.Record // of recent jobs
+
+	amend func([]*batch.Batch) // if not nil, may replace an epoch's batches before it is closed
 }
 
 const eventfulProviders = 8
@@ -72,6 +74,9 @@ func (e *eventful) play() []verdict.ProviderRow {
 				filed = append(filed, b)
 			}
 		}
+	}
+	if e.amend != nil {
+		e.amend(batches)
 	}
 	return e.finish(batches)
 }

@@ -272,3 +272,27 @@ func TestAHintChangesNoProof(t *testing.T) {
 		}
 	}
 }
+
+func TestAMapIsTheSameWhateverItIsLike(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		rows, like := sample(r.IntN(100)), sample(r.IntN(100))
+		if r.IntN(4) == 0 {
+			like = slices.Clone(rows)
+		}
+		for i := r.IntN(3); i > 0 && len(like) > 0; i-- {
+			if at := r.IntN(len(like)); r.IntN(2) == 0 {
+				like[at].Value = []byte("value !")
+			} else {
+				like = slices.Delete(like, at, at+1)
+			}
+		}
+		var b Builder
+		for _, row := range rows {
+			b.Add(row.Key, row.Value)
+		}
+		if got, want := b.MapLike(build(like)), build(rows); got.Commitment() != want.Commitment() || !bytes.Equal(got.Bytes(), want.Bytes()) {
+			t.Fatalf("a map of %d rows changed by being like one of %d", len(rows), len(like))
+		}
+	}
+}
