@@ -64,7 +64,11 @@ func (n *node) server(listener net.Listener, places int, handler http.Handler) f
 			ConnContext: crowd.ConnContext, // ends the waits for the next verdict
 			ErrorLog:    slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 		}
-		closeUnusedAtShutdown(server)
+		noteUnused := closeUnusedAtShutdown(server)
+		server.ConnState = func(conn net.Conn, state http.ConnState) {
+			crowd.ConnState(conn, state)
+			noteUnused(conn, state)
+		}
 		go func() {
 			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 				n.fail(fmt.Errorf("serving on %v: %w", listener.Addr(), err))
@@ -79,20 +83,21 @@ func (n *node) server(listener net.Listener, places int, handler http.Handler) f
 
 // closeUnusedAtShutdown keeps Shutdown from waiting for connections that have sent no request.
 // A peer leaves one open when two of its requests dial at once, as happens at every start.
-func closeUnusedAtShutdown(server *http.Server) {
+// The server's ConnState must call the result.
+func closeUnusedAtShutdown(server *http.Server) func(net.Conn, http.ConnState) {
 	var unused sync.Map
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
+	server.RegisterOnShutdown(func() {
+		for conn := range unused.Range {
+			_ = conn.(net.Conn).Close() // nothing was being sent
+		}
+	})
+	return func(conn net.Conn, state http.ConnState) {
 		if state == http.StateNew {
 			unused.Store(conn, nil)
 		} else {
 			unused.Delete(conn)
 		}
 	}
-	server.RegisterOnShutdown(func() {
-		for conn := range unused.Range {
-			_ = conn.(net.Conn).Close() // nothing was being sent
-		}
-	})
 }
 
 func (n *node) healthRoutes() *http.ServeMux {

@@ -83,7 +83,7 @@ func (g *Gateway) Serve(ctx context.Context, handlers map[net.Listener]http.Hand
 	for listener, handler := range handlers {
 		server := &http.Server{
 			Handler: handler, MaxHeaderBytes: maxHeaderBytes, ReadTimeout: requestTimeout, WriteTimeout: stallTimeout,
-			ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelWarn),
+			ConnState: crowd.ConnState, ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelWarn),
 		}
 		servers.Go(func() error { return httpd.Serve(ctx, server, crowd.Listen(listener, maxConnections), drainTimeout) })
 	}

@@ -213,6 +213,7 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 		server := &http.Server{
 			Handler:           handler,
 			ConnContext:       pace.WithConnection,
+			ConnState:         crowd.ConnState,
 			MaxHeaderBytes:    maxHeader,
 			ReadHeaderTimeout: headerLimit,
 			IdleTimeout:       headerLimit,

@@ -123,6 +123,10 @@ func (r *Relay) seat(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		r.guests.Store(conn, r.strangers.Admit(conn))
+	case http.StateActive, http.StateIdle:
+		if guest, ok := r.guests.Load(conn); ok {
+			guest.(*crowd.Guest).SetIdle(state == http.StateIdle)
+		}
 	case http.StateHijacked, http.StateClosed:
 		if guest, ok := r.guests.LoadAndDelete(conn); ok {
 			guest.(*crowd.Guest).Leave()

@@ -94,7 +94,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.routes.Se
 
 // Serve answers on l until ctx ends.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
-	server := &http.Server{Handler: s, MaxHeaderBytes: maxRequestBytes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second, ReadTimeout: 3 * hold, WriteTimeout: 3 * hold}
+	server := &http.Server{
+		Handler: s, ConnState: crowd.ConnState, MaxHeaderBytes: maxRequestBytes,
+		ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second, ReadTimeout: 3 * hold, WriteTimeout: 3 * hold,
+	}
 	return httpd.Serve(ctx, server, crowd.Listen(l, maxConnections), 0)
 }
 

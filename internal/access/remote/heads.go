@@ -67,8 +67,11 @@ func (p *Pool) ask(ctx context.Context, s Server, name string, trusted *verdict.
 
 // offer fetches a head that is no older than trusted. It is not verified, and has no path.
 func (s Server) offer(ctx context.Context, name string, trusted *verdict.Header, wait time.Duration) (*Found, error) {
-	body, err := s.do(ctx, http.MethodGet, name, nil, nil, wait)
-	if err != nil {
+	header, expected := expectation(ctx)
+	body, err := s.do(ctx, http.MethodGet, name, header, nil, wait)
+	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Code == http.StatusNotModified && expected != nil {
+		return &Found{Head: expected}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	data, err := body.readAll(verdict.MaxHeadBytes)

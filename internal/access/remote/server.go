@@ -108,6 +108,7 @@ func (s Server) doOnce(ctx context.Context, method, name string, header http.Hea
 	if header != nil {
 		req.Header = header
 	}
+	req.Close = name == layout.Latest && ctx.Value(passingKey{}) != nil
 	r.watchdog = time.AfterFunc(wait, func() { r.cancel(errStalled) })
 	if r.Response, err = s.HTTP.Do(req); err != nil { //nolint:bodyclose // response.Close does
 		r.watchdog.Stop()

@@ -93,6 +93,7 @@ var errUnsettled = errors.New("more servers must be heard")
 // Track returns a search like Latest, for one look of a caller that looks again and again. The caller
 // may repeat the search when it learns of more auditors. Once that has needed Latest, so do its repeats.
 func (p *Pool) Track(ctx context.Context) func(trusted *verdict.Header) (*Found, error) {
+	ctx = inPassing(ctx, nil)
 	thorough := false
 	return func(trusted *verdict.Header) (found *Found, err error) {
 		proved := new([]*Found) // a wider search may not hear the same servers
@@ -138,7 +139,7 @@ func (p *Pool) askFew(ctx context.Context, trusted *verdict.Header, proved *[]*F
 	found, err := p.askOnly(ctx, trusted, leads, due, proved)
 	others := slices.DeleteFunc(p.Servers(), func(s Server) bool { return slices.Contains(leads, s) })
 	if found != nil && len(others) > 0 {
-		found, err = p.askOnly(ctx, trusted, others, due, proved)
+		found, err = p.askOnly(inPassing(ctx, found.Head), trusted, others, due, proved)
 	}
 	switch {
 	case found != nil && found.Head.Epoch >= due && found.Head.Epoch <= announced:

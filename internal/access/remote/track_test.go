@@ -25,8 +25,10 @@ import (
 // publishing is a mesh whose honest auditors publish each verdict 8 s after its cutoff. An answer takes 450 ms.
 type publishing struct {
 	history
-	faults   map[string]string // by URL
-	requests atomic.Int64
+	faults    map[string]string // by URL
+	requests  atomic.Int64
+	kept      atomic.Int64 // requests that leave their connections open
+	headsSent atomic.Int64
 }
 
 func (m *publishing) publishedAt(e mesh.Epoch) time.Time {
@@ -34,7 +36,9 @@ func (m *publishing) publishedAt(e mesh.Epoch) time.Time {
 }
 
 func (m *publishing) RoundTrip(r *http.Request) (*http.Response, error) {
-	m.requests.Add(1)
+	if m.requests.Add(1); !r.Close {
+		m.kept.Add(1)
+	}
 	fault, delay, e := m.faults[fmt.Sprint(r.URL.Scheme, "://", r.URL.Host)], 450*time.Millisecond, mesh.Epoch(1)
 	for !time.Now().Before(m.publishedAt(e + 1)) {
 		e++
@@ -53,7 +57,12 @@ func (m *publishing) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, r.Context().Err()
 	}
 	w := httptest.NewRecorder()
-	_, _ = w.Write(head.Encode())
+	if r.Header.Get("If-None-Match") == `"`+head.Certificate.Root.String()+`"` {
+		w.WriteHeader(http.StatusNotModified)
+	} else {
+		m.headsSent.Add(1)
+		_, _ = w.Write(head.Encode())
+	}
 	return w.Result(), nil
 }
 
@@ -115,6 +124,12 @@ func TestATrackerLearnsEachVerdictInTimeWithFewRequests(t *testing.T) {
 					if time.Now().Before(m.publishedAt(trusted.Epoch)) || time.Since(m.publishedAt(trusted.Epoch+1)) > c.within {
 						t.Fatalf("it has verdict %d at %v", trusted.Epoch, time.Now())
 					}
+				}
+				if kept := m.kept.Load(); kept > 0 {
+					t.Errorf("%d requests left their connections open", kept)
+				}
+				if sent := m.headsSent.Load() - int64(auditors); c.faulty == 0 && c.clock == 0 && sent > 27*epochs {
+					t.Errorf("%d whole heads were sent after the first look", sent)
 				}
 				each := float64(m.requests.Load())/epochs - float64(auditors-8) // all but its sample are asked once, before it takes a verdict
 				if t.Logf("%.1f requests an epoch; the longest delay is %v", each, longest); each > c.most || longest > c.within {

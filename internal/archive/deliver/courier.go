@@ -236,12 +236,16 @@ func (c courier) post(ctx context.Context, seq uint64, limit int64) error {
 	defer giveUp(nil)
 	watchdog := time.AfterFunc(stall, func() { giveUp(fmt.Errorf("the auditor took nothing for %v", stall)) })
 	defer watchdog.Stop()
-	body := io.TeeReader(io.LimitReader(f, size), transfer.OnWrite(func(int) { watchdog.Reset(stall) }))
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/"+layout.Changes, body)
+	body := func() io.Reader {
+		return io.TeeReader(io.NewSectionReader(f, 0, size), transfer.OnWrite(func(int) { watchdog.Reset(stall) }))
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/"+layout.Changes, body())
 	if err != nil {
 		return err
 	}
 	req.ContentLength = size
+	// A full auditor closes idle connections. With these two, net/http then sends the change again on a new one. The empty header is not sent.
+	req.GetBody, req.Header["Idempotency-Key"] = func() (io.ReadCloser, error) { return io.NopCloser(body()), nil }, nil
 	req.Header.Set("Content-Type", "application/octet-stream")
 	resp, err := AuditorClient.Do(req)
 	if err != nil {

@@ -1,8 +1,10 @@
 package deliver_test
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +37,30 @@ func TestAnAuditorThatStallsDoesNotHoldUpDelivery(t *testing.T) {
 	d := must(deliver.Submit(t.Context(), a))
 	if !d.Enough || len(d.Failed) != 1 || d.Failed[0].Why != deliver.ErrStraggler.Error() {
 		t.Errorf("%+v", d)
+	}
+}
+
+func TestAChangeIsSentAgainIfItsIdleConnectionWasClosed(t *testing.T) {
+	_, records := archivetest.NewKeepers(t, 4)
+	for i := range records {
+		store, keeper := archivetest.ServeChanges(t)
+		var used sync.Map // by the sender's address
+		records[i].URL = serveOnly(t, func(w http.ResponseWriter, r *http.Request) {
+			if _, reused := used.LoadOrStore(r.RemoteAddr, nil); reused && r.Method == http.MethodPost {
+				_, _ = io.Copy(io.Discard, r.Body)
+				panic(http.ErrAbortHandler)
+			} else if r.Header.Get("Range") != "" && store.Head().Seq == 0 {
+				w.WriteHeader(http.StatusNotFound) // with no body to read, the sender keeps the connection
+				return
+			}
+			keeper.Config.Handler.ServeHTTP(w, r)
+		})
+	}
+	a := must(archive.Init(t.TempDir(), "", records...))
+	defer a.Close()
+	archivetest.FoundMesh(t, a)
+	if d, err := deliver.Submit(t.Context(), a); err != nil || !d.Enough {
+		t.Errorf("%+v, %v", d, err)
 	}
 }
 

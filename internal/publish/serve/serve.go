@@ -16,6 +16,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish"
+	"github.com/auditmesh/auditmesh/internal/system/crowd"
 )
 
 // MaxWait is the longest that a request for the next verdict is held. It is
@@ -105,6 +106,7 @@ func (d folder) serveLatest(w http.ResponseWriter, r *http.Request, store *catal
 }
 
 func (d folder) await(r *http.Request, after mesh.Epoch) *publish.Announcement {
+	defer crowd.Waiting(r.Context())()
 	timeout := time.After(MaxWait)
 	for {
 		latest := d.Announcement()

@@ -1,8 +1,8 @@
 // Package crowd bounds the connections that strangers hold open.
 //
 // A plain cap lets one host take every place and lock the rest out. Here a
-// newcomer always gets in, and the oldest connection of the source that holds
-// the most is closed to make room.
+// newcomer always gets in, and another connection is closed to make room: an
+// idle one if that is fair, or else the oldest of the source that holds the most.
 package crowd
 
 import (
@@ -19,9 +19,11 @@ type Room struct {
 	mu      sync.Mutex
 	size    int
 	sources map[netip.Prefix]*party
+	// These have guests of all sources, by when they came to rest.
+	idle, waiting party
 }
 
-// party is one source's guests, oldest first.
+// party is some guests, oldest first.
 type party struct {
 	list.List
 	places int
@@ -34,11 +36,13 @@ func NewRoom(limit int) *Room {
 
 // A Guest is one connection in a Room.
 type Guest struct {
-	room   *Room
-	conn   net.Conn
-	source netip.Prefix
-	place  *list.Element // nil once the connection has left
-	places int
+	room    *Room
+	conn    net.Conn
+	source  netip.Prefix
+	place   *list.Element // nil once the connection has left
+	resting *party        // the room's idle or waiting guests, or nil
+	rest    *list.Element // in resting
+	places  int
 }
 
 // Admit gives conn a place, closing another connection if the room is full.
@@ -67,8 +71,37 @@ func (g *Guest) Grow(places int) {
 	closeAll(evicted)
 }
 
+// SetIdle says whether the connection is between requests, so that closing it would waste no work.
+func (g *Guest) SetIdle(idle bool) {
+	if idle {
+		g.restAmong(&g.room.idle)
+	} else {
+		g.restAmong(nil)
+	}
+}
+
+func (g *Guest) restAmong(others *party) {
+	g.room.mu.Lock()
+	defer g.room.mu.Unlock()
+	if g.wake(); others != nil && g.place != nil {
+		g.resting, g.rest = others, others.PushBack(g)
+		others.places += g.places
+	}
+}
+
+func (g *Guest) wake() {
+	if g.resting != nil {
+		g.resting.Remove(g.rest)
+		g.resting.places -= g.places
+		g.resting = nil
+	}
+}
+
 func (r *Room) resize(g *Guest, by int) {
 	g.places += by
+	if g.resting != nil {
+		g.resting.places += by
+	}
 	r.sources[g.source].places += by
 	r.size += by
 }
@@ -76,7 +109,7 @@ func (r *Room) resize(g *Guest, by int) {
 // makeRoom frees places. A connection that has the room to itself may outgrow it.
 func (r *Room) makeRoom(places int) (evicted []*Guest) {
 	for limit := min(r.limit, affordable()); r.size+places > limit; {
-		g := r.largestSource().Front().Value.(*Guest)
+		g := r.nextToGo()
 		if places == 0 && g.places == r.size {
 			break
 		}
@@ -85,6 +118,31 @@ func (r *Room) makeRoom(places int) (evicted []*Guest) {
 	}
 	return evicted
 }
+
+// transferPlaces is the most that one honest upload or download takes.
+const transferPlaces = 8
+
+// nextToGo returns the connection to close. Many callers that each leave one connection idle, or wait on one, must not
+// cut off the one that is sending. Nor may a flood close connections that others wait on, or are about to reuse.
+func (r *Room) nextToGo() *Guest {
+	largest := r.largestSource()
+	own, othersIdle := largest.first(), r.idle.places
+	for e := largest.Back(); e != nil; e = e.Prev() {
+		if g := e.Value.(*Guest); g.resting == &r.idle {
+			own = g
+			othersIdle -= g.places
+		}
+	}
+	switch {
+	case othersIdle >= largest.places:
+		return r.idle.first()
+	case own.resting == nil && largest.places <= transferPlaces && r.waiting.Len() > 0:
+		return r.waiting.first()
+	}
+	return own
+}
+
+func (p *party) first() *Guest { return p.Front().Value.(*Guest) }
 
 func closeAll(evicted []*Guest) {
 	for _, g := range evicted {
@@ -103,6 +161,7 @@ func (r *Room) remove(g *Guest) {
 	if g.place == nil {
 		return
 	}
+	g.wake()
 	queue := r.sources[g.source]
 	queue.Remove(g.place)
 	g.place = nil

@@ -1,9 +1,12 @@
 package crowd
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 )
 
@@ -67,6 +70,103 @@ func TestASourceIsJudgedByItsPlaces(t *testing.T) {
 	}
 }
 
+// guestFrom admits a connection from the address with the given number.
+func guestFrom(room *Room, address int) (*fakeConn, *Guest) {
+	conn := &fakeConn{from: fmt.Sprintf("10.0.%d.%d:1", address/256, address%256)}
+	return conn, room.Admit(conn)
+}
+
+func TestIdleConnectionsMakeRoomForOneThatIsSending(t *testing.T) {
+	room := NewRoom(64)
+	sender, sending := guestFrom(room, 0)
+	var idlers []*fakeConn
+	for address := 1; address <= 1000; address++ {
+		conn, guest := guestFrom(room, address)
+		guest.SetIdle(true)
+		idlers = append(idlers, conn)
+		if address == 500 {
+			sending.Grow(5)
+		}
+	}
+	if sender.closed {
+		t.Error("the sender was cut off")
+	}
+	for i, conn := range idlers {
+		if want := i < len(idlers)-58; conn.closed != want {
+			t.Fatalf("idle connection %d: closed = %v, want %v", i, conn.closed, want)
+		}
+	}
+}
+
+func TestAFloodFromOneSourceSparesOthersIdleConnections(t *testing.T) {
+	for _, floodIdles := range []bool{false, true} {
+		room := NewRoom(16)
+		honest, guest := guestFrom(room, 0)
+		guest.SetIdle(true)
+		for range 100 {
+			_, guest := guestFrom(room, 1)
+			guest.SetIdle(floodIdles)
+		}
+		if honest.closed {
+			t.Errorf("a flood took a connection that was about to be reused; its own were idle: %v", floodIdles)
+		}
+	}
+}
+
+func TestAFloodFromAHundredNetworksEndsNoWait(t *testing.T) {
+	room := NewRoom(1024)
+	var waiters []*fakeConn
+	for address := range 200 {
+		conn, guest := guestFrom(room, 1000+address)
+		guest.restAmong(&room.waiting)
+		waiters = append(waiters, conn)
+	}
+	for i := range 10_000 {
+		guestFrom(room, i%100)
+	}
+	if slices.ContainsFunc(waiters, func(c *fakeConn) bool { return c.closed }) {
+		t.Error("a client that waits lost its place")
+	}
+}
+
+func TestAProxyLosesItsIdleConnectionsBeforeADownload(t *testing.T) {
+	room := NewRoom(16)
+	download, _ := guestFrom(room, 1)
+	for range 100 {
+		_, guest := guestFrom(room, 1)
+		guest.SetIdle(true)
+	}
+	if download.closed {
+		t.Error("the download was cut off")
+	}
+}
+
+func TestTheCountOfIdlePlacesStaysRight(t *testing.T) {
+	room, random := NewRoom(20), rand.New(rand.NewPCG(1, 0))
+	var guests []*Guest
+	for range 5000 {
+		_, guest := guestFrom(room, random.IntN(12))
+		guests = append(guests, guest)
+		switch other := guests[max(0, len(guests)-1-random.IntN(30))]; random.IntN(5) {
+		case 0:
+			other.Grow(random.IntN(3))
+		case 1:
+			other.Leave()
+		case 2:
+			other.restAmong(&room.waiting)
+		default:
+			other.SetIdle(random.IntN(3) > 0)
+		}
+		idle := 0
+		for e := room.idle.Front(); e != nil; e = e.Next() {
+			idle += e.Value.(*Guest).places
+		}
+		if idle != room.idle.places || idle < room.idle.Len() || room.size > 20 {
+			t.Fatalf("%d idle connections have %d places, counted as %d, of %d", room.idle.Len(), idle, room.idle.places, room.size)
+		}
+	}
+}
+
 func TestAnyNumberOfPlacesWorks(t *testing.T) {
 	if l := ListenHTTP(nil, math.MaxInt).(*httpListener); !l.served.TryAcquire(1) {
 		t.Error("no connection can be served")
@@ -76,7 +176,7 @@ func TestAnyNumberOfPlacesWorks(t *testing.T) {
 // This test is expected to fail, and is skipped when it does. See journal/limits/flood-of-connections.md.
 //
 // Limit (flood): A flood from a client's own address, or from over a thousand networks, can take its
-// connection to an auditor.
+// connection to an auditor. One from over a hundred can end its wait for a verdict, and it then asks again.
 // To avoid it: Use a mirror.
 func TestLimitAFloodFromItsOwnAddressEvictsAClient(t *testing.T) {
 	room, honest := NewRoom(4), &fakeConn{from: "192.0.2.1:1"}

@@ -67,7 +67,23 @@ func (l *httpListener) Close() error {
 // ConnContext ends a connection's requests when it loses its place, or the
 // listener closes. By itself, net/http does not notice a closed connection while
 // a body or a further request is unread.
-func ConnContext(_ context.Context, conn net.Conn) context.Context { return conn.(*weighed).ctx }
+func ConnContext(_ context.Context, conn net.Conn) context.Context {
+	w := conn.(*weighed)
+	return context.WithValue(w.ctx, guestKey{}, w.guest)
+}
+
+type guestKey struct{}
+
+// Waiting lets a request's connection make room for an upload or download, until done is called. It is for a request
+// that waits for news, and that its caller can simply make again. Without ConnContext it does nothing.
+func Waiting(ctx context.Context) (done func()) {
+	guest, ok := ctx.Value(guestKey{}).(*Guest)
+	if !ok {
+		return func() {}
+	}
+	guest.restAmong(&guest.room.waiting)
+	return func() { guest.restAmong(nil) }
+}
 
 // weighed keeps as many places as its costliest request has needed.
 type weighed struct {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"syscall"
 )
 
 // Listen returns a listener whose open connections share a Room of limit places.
+// An HTTP server on it must have this package's ConnState.
 func Listen(l net.Listener, limit int) net.Listener { return listener{l, NewRoom(limit)} }
 
 type listener struct {
@@ -27,6 +29,16 @@ type seated struct {
 	net.Conn
 	guest *Guest
 }
+
+// ConnState is an http.Server's, and tells the Room which connections are between requests.
+// It ignores those that no listener of this package accepted.
+func ConnState(conn net.Conn, state http.ConnState) {
+	if s, ok := conn.(interface{ setIdle(bool) }); ok {
+		s.setIdle(state == http.StateIdle)
+	}
+}
+
+func (s *seated) setIdle(idle bool) { s.guest.SetIdle(idle) }
 
 func (s *seated) Close() error {
 	s.guest.Leave()

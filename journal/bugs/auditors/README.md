@@ -50,6 +50,7 @@
 - [A certified head counted as proof only under the founding charter](head-needed-more-files.md)
 - [A true head did not reach the restored peers that could check it](heads-that-only-the-peer-can-check.md)
 - [An auditor whose disk hung stayed ready](hung-auditor-ready.md)
+- [Daemons' idle connections cut off the archive's changes](idle-connections-cut-off-changes.md)
 - [A backup that took the catalog's indexes first could not be used](indexes-copied-first.md)
 - [A kill while a rival change was set aside locked the catalog for good](kill-while-setting-aside.md)
 - [Losses and repairs were later than the cap on load required](late-under-the-tightest-cap.md)
