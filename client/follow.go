@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -97,18 +99,35 @@ func (c *Client) Next(ctx context.Context, after Epoch) (*Verdict, error) {
 // wants of the next verdict. A small answer, such as a provider's row, comes
 // with the verdict, which saves a round trip.
 func (c *Client) NextAnswer(ctx context.Context, after Epoch, q Question) (*Verdict, *Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	v, attached, err := c.next(ctx, after, &q)
 	if err != nil {
 		return nil, nil, err
 	}
-	answer, err := proof.Verifier{Header: &v.head.Header, Scope: c.pool.Scope(v.charter)}.Verify(q, attached)
-	if err != nil {
-		answer, err = v.Ask(ctx, q)
+	// If the first server attached no valid proof, it is a race between the others' and a request of its own.
+	var asking sync.WaitGroup
+	var asked *Answer
+	ask := sync.OnceFunc(func() {
+		asking.Go(func() {
+			defer cancel()
+			asked, err = v.Ask(ctx, q)
+		})
+	})
+	verifier := proof.Verifier{Header: &v.head.Header, Scope: c.pool.Scope(v.charter)}
+	for data := range attached {
+		if answer, err := verifier.Verify(q, data); err == nil {
+			return v, answer, nil
+		}
+		ask()
 	}
-	return v, answer, err
+	ask()
+	asking.Wait()
+	return v, asked, err
 }
 
-func (c *Client) next(ctx context.Context, after Epoch, question *Question) (v *Verdict, attached []byte, err error) {
+func (c *Client) next(ctx context.Context, after Epoch, question *Question) (v *Verdict, attached iter.Seq[[]byte], err error) {
+	attached = slices.Values([][]byte{})
 	c.countWaiting(1)
 	defer c.countWaiting(-1)
 	v, err = c.recorded(ctx)
@@ -117,7 +136,7 @@ func (c *Client) next(ctx context.Context, after Epoch, question *Question) (v *
 		if found, err = c.pool.Next(ctx, c.trusted(v), question); err != nil {
 			return nil, nil, err
 		}
-		attached = found.Attached
+		attached = found.Proofs
 		if c.unheard() && c.pool.Outdated(c.trusted(v)) {
 			before := c.trusted(v).Epoch
 			if v, err = c.catchUp(ctx, c.Latest); err != nil || c.trusted(v).Epoch > before {

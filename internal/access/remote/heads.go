@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ type Found struct {
 	*verdict.Path
 	// Attached is a proof that came with the head, if any. It is not verified.
 	Attached []byte
+	// Proofs yields that one, and then those that other servers attach. Only Next sets it, and it can be used once.
+	Proofs iter.Seq[[]byte]
 }
 
 // Head returns the verdict of one epoch after trusted.
@@ -62,7 +65,7 @@ func (p *Pool) ask(ctx context.Context, s Server, name string, trusted *verdict.
 	if err != nil {
 		return nil, err
 	}
-	return &Found{found.Head, found.Path, offered.Attached}, nil
+	return &Found{Head: found.Head, Path: found.Path, Attached: offered.Attached}, nil
 }
 
 // offer fetches a head that is no older than trusted. It is not verified, and has no path.
