@@ -94,8 +94,8 @@ func TestFollowersOfVerdictsCutOffNoSlowTransfer(t *testing.T) {
 						t.Fatalf("the download was cut off in step %d", step)
 					}
 				}
-				if err := must(http.ReadResponse(bufio.NewReader(upload), nil)).Body.Close(); err != nil {
-					t.Error(err)
+				if status, err := bufio.NewReader(upload).ReadString('\n'); status != "HTTP/1.1 200 OK\r\n" {
+					t.Errorf("the upload got %q: %v", status, err)
 				}
 			})
 		})

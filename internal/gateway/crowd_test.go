@@ -15,6 +15,6 @@ func TestIdleConnectionsMakeRoomFirst(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	served := make(chan error)
 	go func() { served <- g.Serve(ctx, map[net.Listener]http.Handler{listener: http.NotFoundHandler()}) }()
-	defer func() { stop(); <-served }()
+	defer func() { stop(); must(0, <-served) }()
 	crowdtest.IdlersGoFirst(t, listener.Addr().String(), maxConnections)
 }
