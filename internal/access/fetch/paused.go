@@ -73,6 +73,7 @@ func waitOut(ctx context.Context, err error, patience *time.Duration) bool {
 	}
 	sleep := min(max(paused.left, time.Second), *patience)
 	*patience -= max(sleep, DefaultTimeout) // each try can take that long too
+	NotePause(ctx, sleep)
 	wait.For(ctx, sleep)
 	return true // if ctx has ended, the next try says so
 }

@@ -44,7 +44,10 @@ func (s *session) read(path []byte, header string) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if NoteAnswer(s.ctx); s.fetcher.fresh && cmp.Or(resp.Header.Get("Age"), "0") != "0" {
+	if resp.StatusCode/100 == 2 {
+		NoteAnswer(s.ctx)
+	}
+	if s.fetcher.fresh && cmp.Or(resp.Header.Get("Age"), "0") != "0" {
 		return nil, errors.New("a cache answered for it")
 	}
 	return resp, nil

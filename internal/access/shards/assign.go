@@ -25,8 +25,9 @@ const (
 // costs more: it also replaces holders that are late, and tries those that are not sound.
 func (p *plan) assign(now time.Time, review bool) []*transfer {
 	p.starting, p.narrow, p.forRequests.refused, p.forSpare.refused = p.starting[:0], p.width.isNarrow(), false, false
+	p.notePauses(now)
 	for i, b := range p.blocks {
-		if !b.done && (b.direct || p.narrow && b.wanted() < p.code.K) {
+		if !b.done && (b.direct || p.patient() && b.wanted() < p.code.K) {
 			b.direct = p.askDirectly(i, now)
 		}
 		if !p.mayWiden(b) {
@@ -42,11 +43,14 @@ func (p *plan) assign(now time.Time, review bool) []*transfer {
 			}
 		}
 	}
-	if review && len(p.blocks) > 0 && !p.blocks[0].done {
+	if review && !p.paused && len(p.blocks) > 0 && !p.blocks[0].done {
 		p.askEveryone(now)
 		if !p.narrow {
 			p.race(now)
 			p.retry(now)
+		}
+		if !p.forRequests.since.IsZero() && p.width.isCut() {
+			p.overtake(now)
 		}
 	}
 	if !p.forRequests.refused {
@@ -58,23 +62,30 @@ func (p *plan) assign(now time.Time, review bool) []*transfer {
 	return p.starting
 }
 
-func (p *plan) free(h *holder) bool { return h.doing == nil && !p.forRequests.refused }
+func (p *plan) free(h *holder) bool { return h.idle() && !p.forRequests.refused }
+
+// patient reports whether other shards would come no sooner than a block's own.
+func (p *plan) patient() bool { return p.narrow || p.paused }
 
 func (p *plan) lacks(b *block, h *holder) bool { return b.open(h) && !b.expects(h.Shard) }
 
 // start begins a transfer, and reports whether the width has room for it.
 func (p *plan) start(h *holder, blocks []*block, now time.Time) bool {
 	admitted, probe := p.width.admit(&p.forRequests, p.stripe)
-	if !admitted {
-		return false
+	if admitted {
+		p.begin(&transfer{holder: h, counted: true, probe: probe}, blocks, now)
 	}
-	t := &transfer{holder: h, blocks: slices.Clone(blocks), doubtful: !h.sound(), counted: true, probe: probe, quickBefore: p.width.quickCells(), began: now, heard: now}
+	return admitted
+}
+
+func (p *plan) begin(t *transfer, blocks []*block, now time.Time) {
+	h := t.holder
+	t.blocks, t.doubtful, t.quickBefore, t.began, t.heard = slices.Clone(blocks), !h.sound(), p.width.quickCells(), now, now
 	for _, b := range blocks {
 		b.coming = append(b.coming, t)
 	}
 	h.doing, h.asked, h.lastRun = t, true, max(h.lastRun, len(blocks))
 	p.starting = append(p.starting, t)
-	return true
 }
 
 // NextRun returns the most cells that a reader asks of a holder at once, after so many
@@ -111,7 +122,8 @@ func (p *plan) askDirectly(i int, now time.Time) bool {
 			continue
 		}
 		found := slices.IndexFunc(p.holders, func(h *holder) bool {
-			return h.Shard == shard && b.open(h) && h.sound() && (p.narrow || h.latency < slowAnswer && (h.doing == nil || !h.doing.overdue(now)))
+			return h.Shard == shard && b.open(h) && h.sound() && (p.paused || !h.pausesLong(now)) &&
+				(p.patient() || h.latency < slowAnswer && (h.doing == nil || !h.doing.overdue(now)))
 		})
 		if found < 0 {
 			return false
@@ -123,14 +135,16 @@ func (p *plan) askDirectly(i int, now time.Time) bool {
 			p.start(h, p.blocks[i:i+1], now)
 		}
 	}
-	return p.narrow || !slices.ContainsFunc(b.coming, func(t *transfer) bool {
+	return p.patient() || !slices.ContainsFunc(b.coming, func(t *transfer) bool {
 		return (!t.answered && t.overdue(now) || now.Sub(t.began) > slowDirect) && !p.width.starved(t, manySending, now)
 	})
 }
 
 // askEveryone turns to the holders that are not sound, for the first block that the sound ones cannot finish.
 func (p *plan) askEveryone(now time.Time) {
-	reliable := func(h *holder) bool { return h.sound() && (h.doing == nil || !h.doing.overdue(now)) }
+	reliable := func(h *holder) bool {
+		return h.sound() && !h.pausesLong(now) && (h.doing == nil || !h.doing.overdue(now))
+	}
 	i := slices.IndexFunc(p.blocks, func(b *block) bool {
 		return !b.done && !b.direct && count(p.shardsFor(b, reliable)) < p.code.K
 	})
@@ -149,7 +163,7 @@ func (p *plan) askEveryone(now time.Time) {
 // race has idle holders fetch the cells that they should bring well before those that are on their way.
 func (p *plan) race(now time.Time) {
 	guess := p.typical()
-	idle := slices.DeleteFunc(slices.Clone(p.holders), func(h *holder) bool { return h.doing != nil || !h.sound() })
+	idle := slices.DeleteFunc(slices.Clone(p.holders), func(h *holder) bool { return !h.idle() || !h.sound() })
 	needs := func(h *holder, b *block) time.Duration { return h.or(guess).latency + h.or(guess).timeFor(b) }
 	slices.SortStableFunc(idle, func(x, y *holder) int { return cmp.Compare(needs(x, p.blocks[0]), needs(y, p.blocks[0])) })
 	for i, b := range p.blocks {

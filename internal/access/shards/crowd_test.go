@@ -18,7 +18,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 func TestManyReadsOnANarrowLineAllEndAndFetchLittleMore(t *testing.T) {
@@ -184,6 +183,9 @@ func besideASlowStripe(t *testing.T, others int, holder home) (longest time.Dura
 		}
 		cancel()
 		reads.Wait()
+		if r.width.overtakes.all.used != 0 || r.room.spare.used != 0 {
+			t.Error("the reads did not give back all that they took")
+		}
 	})
 	return longest
 }
@@ -194,14 +196,11 @@ func TestReadsOfASlowStripeHoldUpNoOther(t *testing.T) {
 	}
 }
 
-// See journal/bugs/clients/slow-stripe-held-up-others.md.
-//
-// Known issue (delay): While many readers of one program wait for a stripe's slow holders, it takes its own line for full.
-// A small file in another stripe then waits for a slow holder of its own bytes, though quick ones could stand in.
-func TestKnownBugASlowHolderIsNotRacedBesideASlowStripe(t *testing.T) {
+func TestASlowHolderIsRacedBesideASlowStripe(t *testing.T) {
 	slow := home{rate: 5000}
-	alone, beside := besideASlowStripe(t, 0, slow), besideASlowStripe(t, 60, slow)
-	knownbug.Expect(t, beside > 2*alone, "it takes %v, and %v with no other readers", beside, alone)
+	if alone, beside := besideASlowStripe(t, 0, slow), besideASlowStripe(t, 60, slow); beside > 2*alone {
+		t.Errorf("it takes %v, and %v with no other readers", beside, alone)
+	}
 }
 
 // wayward is a world whose reads give too much, too little, or the same bytes twice. A fetch.Fetcher does none of that.

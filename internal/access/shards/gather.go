@@ -110,7 +110,17 @@ func (g *gathering) start(t *transfer) {
 	g.transfers.Go(func() {
 		defer cancel()
 		defer time.AfterFunc(slowAnswer, func() { g.locked(func() { g.plan.passOver(t) }) }).Stop()
+		if t.overtakes != nil {
+			defer time.AfterFunc(overtakeTime, cancel).Stop()
+		}
 		ctx := fetch.OnAnswer(ctx, func() { g.locked(func() { g.plan.beginAnswer(t) }) })
+		ctx = fetch.OnPause(ctx, func(lasts time.Duration) {
+			g.locked(func() {
+				if g.plan.pause(t, lasts, time.Now()) {
+					cancel()
+				}
+			})
+		})
 		in := &receiver{gathering: g, transfer: t}
 		n, err := g.reader.from.Read(ctx, in, t.holder.Source, t.holder.ID, g.shardSize, offset, length)
 		if ctx.Err() != nil {

@@ -24,7 +24,12 @@ type holder struct {
 	asked   bool
 	lastRun int       // cells in its last request
 	doing   *transfer // nil while it is idle
+	// pausedUntil is zero unless it is in a pause, as of the present round of assigning.
+	pausedUntil time.Time
 }
+
+// idle reports whether the holder can be asked now.
+func (h *holder) idle() bool { return h.doing == nil && h.pausedUntil.IsZero() }
 
 // sound reports whether the holder is counted on to send what it is asked for.
 func (h *holder) sound() bool {
@@ -63,6 +68,7 @@ type transfer struct {
 	// sending means that the answer has begun, and answered that some of it has been verified.
 	sending, answered bool
 	counted, probe    bool         // towards the width, and beyond it
+	overtakes         *allowance   // if not nil, it is outside the width, and ends after overtakeTime
 	got               atomic.Int64 // of its next cell
 	quickBefore       int          // the width's count of quick cells when it was last heard
 	began             time.Time

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 const (
@@ -24,6 +26,10 @@ type record struct {
 // memory keeps records by the holder's URL, so that each of many short reads need not find the dead ones again.
 type memory struct {
 	records *lru.Cache[string, datedRecord]
+	// lags has when a holder's last cell took overtakeTime or more, whoever was to blame. Reads share it while they run.
+	lags *lru.Cache[string, time.Time]
+	// pauses has, by a stripe's first shard, until when too many of its holders pause.
+	pauses *lru.Cache[mesh.ItemID, time.Time]
 }
 
 type datedRecord struct {
@@ -33,7 +39,9 @@ type datedRecord struct {
 
 func newMemory() *memory {
 	records, _ := lru.New[string, datedRecord](maxRemembered) // it fails only for a size under 1
-	return &memory{records}
+	lags, _ := lru.New[string, time.Time](maxRemembered)
+	pauses, _ := lru.New[mesh.ItemID, time.Time](maxRemembered)
+	return &memory{records, lags, pauses}
 }
 
 func (m *memory) recall(url string, now time.Time) record {
@@ -44,3 +52,21 @@ func (m *memory) recall(url string, now time.Time) record {
 }
 
 func (m *memory) note(url string, r record, now time.Time) { m.records.Add(url, datedRecord{r, now}) }
+
+func (m *memory) lagged(url string, now time.Time) bool {
+	at, ok := m.lags.Peek(url)
+	return ok && now.Sub(at) < rememberFor
+}
+
+func (m *memory) noteLag(url string, lagged bool, now time.Time) {
+	if lagged {
+		m.lags.Add(url, now)
+	} else {
+		m.lags.Remove(url)
+	}
+}
+
+func (m *memory) pausedUntil(stripe mesh.ItemID) time.Time {
+	until, _ := m.pauses.Peek(stripe)
+	return until
+}

@@ -41,12 +41,16 @@ type plan struct {
 	// The payload from planned to end is in no block yet.
 	planned, end uint64
 
-	width *width
+	width  *width
+	memory *memory
 	// These are the read's places in the queues for requests and for spare cells.
 	forRequests, forSpare ticket
 	// narrow is the width's, as of the present round of assigning.
-	narrow   bool
-	starting []*transfer
+	narrow bool
+	// paused says that too many holders pause, as of that round. pausedSince is when the read first met a pause since its last block.
+	paused      bool
+	pausedSince time.Time
+	starting    []*transfer
 }
 
 // An order says what to fetch of a stripe.
@@ -60,7 +64,7 @@ type order struct {
 }
 
 func newPlan(s Stripe, o order, r *Reader, turn chan struct{}, now time.Time) *plan {
-	p := &plan{code: s.Code, stripe: s.Shards[0], patience: o.patience, spread: o.partOf >= spreadRows*s.Code.RowSize(), planned: o.offset, end: o.end, width: r.width, room: r.room}
+	p := &plan{code: s.Code, stripe: s.Shards[0], patience: o.patience, spread: o.partOf >= spreadRows*s.Code.RowSize(), planned: o.offset, end: o.end, width: r.width, memory: r.memory, room: r.room}
 	p.forRequests.turn, p.forSpare.turn = turn, turn
 	if p.long = o.end-o.offset > leastRows*s.Code.RowSize(); p.long {
 		p.room.longReads.Add(1)
@@ -106,6 +110,7 @@ func (p *plan) take(now time.Time) *block {
 		return nil
 	}
 	p.leaveQueues()
+	p.pausedSince = time.Time{}
 	p.blocks = slices.Delete(p.blocks, 0, 1)
 	p.room.free(b)
 	p.extend()
@@ -118,11 +123,11 @@ func (p *plan) leaveQueues() {
 	p.forRequests.since, p.forSpare.since = time.Time{}, time.Time{}
 }
 
-// mayWiden reports whether a block may be asked of any k shards. It takes the memory for all of those at once, so that every block which has begun can finish.
-func (p *plan) mayWiden(b *block) bool {
-	if b.done || b.direct {
-		return false
-	}
+// mayWiden reports whether a block may be asked of any k shards.
+func (p *plan) mayWiden(b *block) bool { return !b.done && !b.direct && !p.paused && p.takeSpare(b) }
+
+// takeSpare reports whether a block has the memory for any k cells. It takes all at once, so that every block which has begun can finish.
+func (p *plan) takeSpare(b *block) bool {
 	needs := (p.code.K - b.wanted()) * int(b.width())
 	if b.spare < needs && !p.forSpare.refused && p.room.spare.take(&p.forSpare, needs) {
 		b.spare = needs
@@ -167,7 +172,7 @@ func (p *plan) passOver(t *transfer) {
 
 // beginAnswer notes that a transfer's holder has begun to send.
 func (p *plan) beginAnswer(t *transfer) {
-	if !t.sending && t.holder.doing == t {
+	if !t.sending && t.overtakes == nil && t.holder.doing == t {
 		t.sending = true
 		p.width.addSending(1)
 		p.count(t, true)
@@ -187,7 +192,10 @@ func (p *plan) receive(t *transfer, cell []byte, now time.Time) {
 	if len(cell) == stripe.CellSize {
 		h.cellTime = blend(h.cellTime, took, 4)
 	}
-	p.width.noteCell(took + h.latency)
+	p.memory.noteLag(h.URL, took+h.latency >= overtakeTime, now)
+	if t.overtakes == nil {
+		p.width.noteCell(took + h.latency)
+	}
 	h.Bytes, h.strikes = h.Bytes+uint64(len(cell)), 0
 	t.blocks, t.heard = t.blocks[1:], now
 	t.quickBefore = p.width.quickCells()
@@ -219,6 +227,17 @@ func (t *transfer) dropIfUseless() {
 func (p *plan) finish(t *transfer, at uint64, err error, now time.Time) {
 	h := t.holder
 	h.doing = nil
+	waitingSince := t.heard
+	if t.overtakes != nil {
+		waitingSince = t.began
+	}
+	late := len(t.blocks) > 0 && now.Sub(waitingSince) >= overtakeTime
+	if late {
+		p.memory.noteLag(h.URL, true, now)
+	}
+	if t.overtakes != nil {
+		p.width.overtakes.end(t.overtakes, len(t.blocks) == 0, late, now)
+	}
 	defer func() { // a timeout is judged with the transfer still counted
 		if p.count(t, false); t.sending {
 			p.width.addSending(-1)

@@ -33,10 +33,12 @@ type width struct {
 	narrowed time.Time // when most was last cut
 	probes   int
 	byStripe map[mesh.ItemID]int // the requests within the width, by their stripe's first shard
+
+	overtakes *overtakes
 }
 
 func newWidth(limit int) *width {
-	return &width{queue: queue{most: min(firstWidth, limit)}, limit: limit, byStripe: map[mesh.ItemID]int{}}
+	return &width{queue: queue{most: min(firstWidth, limit)}, limit: limit, byStripe: map[mesh.ItemID]int{}, overtakes: newOvertakes()}
 }
 
 // admit reports whether a read of a stripe may make a request, and whether that is a probe.
@@ -73,6 +75,12 @@ func (w *width) isNarrow() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.wasCut() && w.sending > 0 && 2*w.used >= w.most
+}
+
+func (w *width) isCut() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.wasCut()
 }
 
 func (w *width) wasCut() bool { return w.most < min(firstWidth, w.limit) }

@@ -43,7 +43,9 @@ type world struct {
 	homes   []home
 	stripes map[stripe.ID]stripetest.Coded
 	shards  map[mesh.ItemID][]byte
-	line    float64 // the reader's, in bytes a second; zero is no limit
+	// pausedUntil has, by shard, until when an inspection pauses it.
+	pausedUntil map[mesh.ItemID]time.Time
+	line        float64 // the reader's, in bytes a second; zero is no limit
 
 	carrying atomic.Int32
 	mu       sync.Mutex
@@ -104,6 +106,15 @@ func (w *world) Read(ctx context.Context, to io.Writer, from fetch.Source, id me
 		return 0, errRefused
 	case time.Now().Before(h.busyTil):
 		return 0, fmt.Errorf("status 503")
+	}
+	for patience := 2 * longestPause; time.Now().Before(w.pausedUntil[id]); { // as a fetch.Fetcher does
+		lasts := min((time.Until(w.pausedUntil[id]) + time.Second - 1).Truncate(time.Second), patience)
+		if patience -= lasts; lasts == 0 {
+			return 0, &fetch.Paused{}
+		}
+		if fetch.NotePause(ctx, lasts); !wait.For(ctx, lasts+h.latency) {
+			return 0, ctx.Err()
+		}
 	}
 	fetch.NoteAnswer(ctx)
 	for n < length {

@@ -41,6 +41,7 @@
 - [After a mesh was founded anew, the old one's verdicts were accepted again](old-mesh-returns.md)
 - [Liars kept a client on the last verdict, if its clock was slow or a cutoff had just passed](one-answer-believed.md)
 - [Readers of a dead holder waited for trials whose results were ignored](outdated-trials.md)
+- [An inspection of one stripe held up a gateway's other stripes](pause-held-up-other-stripes.md)
 - [A daemon whose clock had stood still could follow a retired quorum](paused-daemon-follows-retired-keys.md)
 - [A paused gateway hung another with the same state folder](paused-lock.md)
 - [A daemon with a wrong clock took the first head that it was given](poll-takes-first-head.md)
