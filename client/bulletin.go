@@ -82,6 +82,14 @@ func (c *Client) PrefetchBulletin() {
 	c.bulletins.Prefetch()
 }
 
+// prefetchForJob begins to ask for the newest bulletin, if a search is about to be made. It asks so many that silent auditors cost no time.
+func (c *Client) prefetchForJob() {
+	if c.lately() == nil {
+		_, _ = c.record(nil) // it has the roster to ask; the search reports the error
+		c.bulletins.PrefetchBesideSearch()
+	}
+}
+
 // Bulletin returns the newest bulletin. With providers, it has only their entries, and a new
 // client fetches a proof in place of a long list. No client of the same state folder
 // returns an older bulletin afterwards. It is cheap to call often: the client asks its

@@ -54,6 +54,7 @@ func (j Job) pack(module Hash) packedJob {
 
 // DatesJobs reports whether the mesh runs a job that has Dated set. That needs rules 8.
 func (c *Client) DatesJobs(ctx context.Context) (bool, error) {
+	c.prefetchForJob()
 	v, err := c.recent(ctx)
 	if err != nil {
 		return false, err

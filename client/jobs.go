@@ -222,7 +222,7 @@ func (c *Client) routeJob(ctx context.Context, j Job) (*Verdict, *Item, Routing,
 	}
 	item := new(Item)
 	_, _ = rand.Read(item.ID[:]) // documented never to fail
-	c.PrefetchBulletin()
+	c.prefetchForJob()
 	v, err := c.recent(ctx)
 	if err != nil {
 		return nil, nil, Routing{}, err

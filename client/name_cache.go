@@ -30,6 +30,9 @@ func (r namesRange) sum(data []byte) Hash {
 }
 
 func (c nameCache) path(r namesRange) string {
+	if r.length == 0 { // the notes have a file of their own, since every look-up needs them
+		return filepath.Join(string(c), "notes")
+	}
 	return filepath.Join(string(c), fmt.Sprintf("%02x", r.sum(nil)[0]))
 }
 
@@ -48,5 +51,13 @@ func (c nameCache) put(r namesRange, data []byte) {
 		sum := r.sum(data)
 		_ = os.Mkdir(string(c), 0o700)
 		_ = os.WriteFile(c.path(r), append(sum[:], data...), 0o600)
+	}
+}
+
+func (c *Client) nameCache() nameCache { return nameCache(filepath.Join(c.options.StateDir, "names")) }
+
+func (c *Client) cacheNames(r namesRange, data []byte) {
+	if check := c.options.CheckStateDir; check == nil || check() == nil {
+		c.nameCache().put(r, data)
 	}
 }

@@ -6,9 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -214,25 +211,14 @@ func (c *Client) treeUnder(ctx context.Context, v *Verdict, head nametree.Public
 	return nametree.Tree{Root: head.Root, Read: read, Cache: nodes}
 }
 
-// searchBesideNames finds the latest verdict, and meanwhile fetches what a look-up of a path needs by a shortcut's.
-// If those are the same verdict, it lets that finish.
+// searchBesideNames finds the latest verdict, and meanwhile fetches what a look-up of a path needs.
 func (c *Client) searchBesideNames(ctx context.Context, path string) error {
-	fetching, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var guess atomic.Pointer[Verdict]
-	var running sync.WaitGroup
-	running.Go(func() {
-		if r, err := c.shortcut(fetching, askPublished); err == nil {
-			guess.Store(r.verdict)
-			c.prefetchName(fetching, r.verdict, path)
-		}
+	ahead := c.readNamesAhead(ctx, path)
+	defer ahead.stop()
+	return c.searchBeside(ctx, askPublished, func(ctx context.Context, r routed) {
+		ahead.finish(ctx, r)
+		c.prefetchName(ctx, r.verdict, path)
 	})
-	latest, err := c.recent(ctx)
-	if v := guess.Load(); err != nil || v == nil || v.Root != latest.Root {
-		cancel()
-	}
-	running.Wait()
-	return err
 }
 
 // prefetchName looks up a path, and throws the answer away. All that stays is in the
@@ -268,8 +254,8 @@ func (c *Client) publicHead(ctx context.Context, v *Verdict) (nametree.PublicHea
 
 // readNames reads part of an item of a verdict's names. Its absence says nothing of any path, so that is not ErrNotFound.
 func (c *Client) readNames(ctx context.Context, v *Verdict, id ItemID, offset, length uint64) ([]byte, error) {
-	cache, key := nameCache(filepath.Join(c.options.StateDir, "names")), namesRange{id, offset, length}
-	if data, ok := cache.get(key); ok {
+	key := namesRange{id, offset, length}
+	if data, ok := c.nameCache().get(key); ok {
 		return data, nil
 	}
 	var data bytes.Buffer
@@ -278,9 +264,8 @@ func (c *Client) readNames(ctx context.Context, v *Verdict, id ItemID, offset, l
 	} else if err != nil {
 		return nil, fmt.Errorf("the published names cannot be read: %s", err.Error())
 	}
-	if check := c.options.CheckStateDir; check == nil || check() == nil {
-		cache.put(key, data.Bytes())
-	}
+	c.cacheNames(key, data.Bytes())
+	c.notePack(v, id)
 	return data.Bytes(), nil
 }
 
@@ -293,6 +278,7 @@ func (c *Client) fetchPublicHead(ctx context.Context, v *Verdict) (nametree.Publ
 	if err != nil {
 		return nametree.PublicHead{}, err
 	}
+	c.noteHead(v, id)
 	return nametree.DecodePublicHead(item)
 }
 

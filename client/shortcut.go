@@ -40,9 +40,14 @@ type routed struct {
 	routing Routing
 }
 
+// A shortcutUse says whether a search runs beside a shortcut.
+type shortcutUse bool
+
+const alone, besideSearch shortcutUse = false, true
+
 // shortcut answers a Read or Record question without a search. The item is nil for a record, whose
 // proof is kept for Verdict.Records. An item that is not listed needs a search.
-func (c *Client) shortcut(ctx context.Context, q Question) (routed, error) {
+func (c *Client) shortcut(ctx context.Context, q Question, use shortcutUse) (routed, error) {
 	// With a fresh verdict there is no search to save. A route still spares an idle reader the whole bulletin.
 	fresh := c.lately()
 	if fresh != nil && (c.bulletins.Recent() || c.proved.items.Contains(provedKey[ItemID]{fresh.Root, q.Item})) {
@@ -60,7 +65,7 @@ func (c *Client) shortcut(ctx context.Context, q Question) (routed, error) {
 		return routed{}, errNoShortcut
 	}
 	for range 2 { // the bulletin may tell of a newer verdict
-		r, err := c.askShortcut(ctx, q, known, oldest)
+		r, err := c.askShortcut(ctx, q, use, known, oldest)
 		if err != nil {
 			return routed{}, err
 		}
@@ -112,14 +117,14 @@ func (c *Client) oldestShortcut(known *Verdict) (Epoch, error) {
 }
 
 // askShortcut goes by the last shortcut's verdict while the client is busy enough to have recent bulletins.
-func (c *Client) askShortcut(ctx context.Context, q Question, known *Verdict, oldest Epoch) (r routed, err error) {
+func (c *Client) askShortcut(ctx context.Context, q Question, use shortcutUse, known *Verdict, oldest Epoch) (r routed, err error) {
 	if last := c.shortcuts.last.Load(); last != nil && last.Epoch >= oldest && (!last.hint || known == nil || last.Epoch > known.Epoch) && c.bulletins.Recent() {
 		if r.verdict = last; q.Kind == AskRead {
 			r.item, err = c.proved.item(ctx, last, q.Item)
 		}
 		return r, err
 	}
-	search := remote.RouteSearch{Question: q, Trusted: c.trusted(known), Charter: c.genesis.Charter, Oldest: oldest}
+	search := remote.RouteSearch{Question: q, Trusted: c.trusted(known), Charter: c.genesis.Charter, Oldest: oldest, BesideSearch: use == besideSearch}
 	if known != nil {
 		search.Charter = known.charter
 	}

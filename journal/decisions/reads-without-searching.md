@@ -9,7 +9,7 @@ The floor is four round trips, two to an auditor and two to a holder: 0.4 s at 1
 `bench/reads.sh` times the real command against 300 addresses that serve real verdicts and proofs, and 80 real daemons. A TUN device delays each packet, so TCP's handshake and slow start count.
 The earlier study delayed requests in the server, and so missed the daemon's window, below. All figures are from a busy machine.
 
-The sections up to [the last](#two-promises-restored) describe the first design. That section changes it for paths, jobs and bulletins.
+The sections up to [the last](#two-promises-restored) describe the first design. That section changes it for paths, jobs and bulletins, and [a later decision](searching-in-waves.md) makes their search quicker.
 
 ## What a read may rest on
 

@@ -12,6 +12,7 @@
 - [An empty founder cannot find a mesh that has left every founding address](founders-that-know-nobody.md)
 - [A wrong job that auditors could not finish was paid](job-too-slow-to-judge.md): A job that auditors cannot finish is not judged.
 - [A seal that a line always delays counts as missing](late-seals.md)
+- [The least that a path or a job must ask and wait](least-search.md): A client that cannot trust its clock must ask over a third of the auditors. Before it takes a new verdict it must ask them all, and wait 2 s if one is silent.
 - [A mark cannot end because an earlier release has run](mark-outlasts-earlier-release.md)
 - [A retired key opens the names that were stored under it](names-under-a-retired-key.md)
 - [What the manifests of earlier releases leave undecidable](old-manifests.md)

@@ -69,8 +69,8 @@ type offers struct {
 
 // refresh begins a round, unless the last one is under way or began just now.
 // A round that asked an earlier roster does not count.
-// If the caller is asking for a route, the round is wide. That will bring the list or a proof, so the others need send only heads.
-func (o *offers) refresh(withRoute bool) {
+// A route will bring the list or a proof, so beside routers the others need send only heads.
+func (o *offers) refresh(d draw) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := o.pool.options.Now()
@@ -87,14 +87,14 @@ func (o *offers) refresh(withRoute bool) {
 			return
 		}
 	}
-	round := newOfferRound(o.pool)
+	round := newOfferRound(o.pool, d)
 	o.round, o.causes = round, map[Server]error{}
 	size := offerBytes
-	if withRoute || o.long {
+	if d.routers > 0 || o.long {
 		size = min(headBytes+(3*o.pool.faultyCount()+10)/8, offerBytes)
 	}
 	var requests sync.WaitGroup
-	for _, s := range o.choose(now, round, withRoute) {
+	for _, s := range o.choose(now, round) {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		o.flying[s] = cancel
 		requests.Go(func() {
@@ -112,11 +112,8 @@ func (o *offers) refresh(withRoute bool) {
 }
 
 // choose gives a round its servers, and returns those to ask for an offer. An auditor that has yet to answer the last round is replaced.
-func (o *offers) choose(now time.Time, round *offerRound, wide bool) []Server {
-	size := maxWatched
-	if wide {
-		size = wideSample
-	}
+func (o *offers) choose(now time.Time, round *offerRound) []Server {
+	size := round.draw.size
 	if now.Sub(o.drawn).Abs() > sampleLifetime {
 		o.sample, o.drawn = nil, now
 	}
@@ -130,7 +127,7 @@ func (o *offers) choose(now time.Time, round *offerRound, wide bool) []Server {
 		}
 	}
 	round.drawn = slices.Clone(o.sample[:min(size, len(o.sample))])
-	asked := round.drawn[:min(wideEnough, len(round.drawn))]
+	asked := round.drawn[:min(size-round.draw.routers, len(round.drawn))]
 	round.routers = round.drawn[len(asked):]
 	round.awaited = slices.DeleteFunc(slices.Clone(named), busy)
 	return slices.Concat(round.awaited, asked)
@@ -168,8 +165,8 @@ func (o *offers) add(got offer) {
 }
 
 // recent reports whether callers can use the offers without waiting.
-func (o *offers) recent(withRoute bool) (*offerRound, bool) {
-	o.refresh(withRoute)
+func (o *offers) recent(d draw) (*offerRound, bool) {
+	o.refresh(d)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.round, o.pool.options.Now().Sub(o.heard).Abs() < roundLifetime
@@ -191,7 +188,7 @@ func (o *offers) reject(s Server, cause error) {
 // await returns once the offers are recent. It leaves a caller with a deadline
 // a quarter of its time, in which to use the earlier offers.
 func (o *offers) await(ctx context.Context) error {
-	round, recent := o.recent(false)
+	round, recent := o.recent(plainDraw)
 	if recent {
 		return ctx.Err()
 	}

@@ -14,12 +14,20 @@ import (
 // The first answer is not enough, since it may be a liar's old bulletin.
 const roundPatience = 750 * time.Millisecond
 
-// A read should not wait for a silent auditor, and liars may be the quickest. So a round that comes with a route draws
-// wideSample auditors, and ends once wideEnough have made an offer. If a third are faulty, that many of
-// them are so for one client in 729, just as all of maxWatched are.
-const (
-	wideSample = wideEnough + routesAtOnce
-	wideEnough = 9
+// A draw says how many random auditors a round asks, and how many of their offers end it. Liars may be the quickest,
+// so each is chosen such that, if a third are faulty, enough of them are so for at most one client in 729.
+type draw struct {
+	size, enough int
+	routers      int // of size, those that are asked only for a route
+}
+
+var (
+	// plainDraw is for rounds that run in the background.
+	plainDraw = draw{size: maxWatched, enough: maxWatched}
+	// readDraw spares a read the wait for one or two silent auditors.
+	readDraw = draw{size: 11, enough: 9, routers: routesAtOnce}
+	// searchDraw spares it the wait for four. Beside a search, five more requests hardly count.
+	searchDraw = draw{size: 16, enough: 12, routers: routesAtOnce}
 )
 
 // An offerRound decides when callers have waited long enough for one round of requests.
@@ -32,9 +40,10 @@ type offerRound struct {
 	answered chan struct{}
 	// enough servers that offer the same bulletin end the round at once.
 	enough int
-	// drawn are the random auditors whose offers count towards wideEnough.
+	// drawn are the random auditors whose offers count towards draw.enough.
 	// The last of them, routers, are asked only for a route, which brings an offer.
 	drawn, routers []Server
+	draw           draw
 
 	mu      sync.Mutex
 	first   time.Time // of the answers
@@ -43,8 +52,10 @@ type offerRound struct {
 	counted int      // offers by the drawn
 }
 
-func newOfferRound(p *Pool) *offerRound {
-	r := &offerRound{began: p.Now(), roster: p.rosterNumber(), enough: p.allButFaulty(), answered: make(chan struct{}), offered: map[Server]bulletin.Serial{}}
+func newOfferRound(p *Pool, d draw) *offerRound {
+	r := &offerRound{
+		began: p.Now(), roster: p.rosterNumber(), draw: d, enough: p.allButFaulty(), answered: make(chan struct{}), offered: map[Server]bulletin.Serial{},
+	}
 	r.ended, r.end = context.WithCancel(context.Background())
 	return r
 }
@@ -71,7 +82,7 @@ func (r *offerRound) hear(s Server, got offer, err error) {
 			}
 		}
 	}
-	if same >= r.enough || r.counted >= wideEnough && len(r.awaited) == 0 {
+	if same >= r.enough || r.counted >= r.draw.enough && len(r.awaited) == 0 {
 		r.end()
 	}
 }

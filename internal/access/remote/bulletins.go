@@ -51,7 +51,12 @@ func NewBulletins(p *Pool) *Bulletins {
 }
 
 // Prefetch begins the requests that Whole and About wait for. It needs no verdict, and does not block.
-func (b *Bulletins) Prefetch() { b.offers.refresh(false) }
+func (b *Bulletins) Prefetch() { b.offers.refresh(plainDraw) }
+
+// PrefetchBesideSearch is Prefetch for a caller that is searching for the latest verdict too, and asks for no route.
+func (b *Bulletins) PrefetchBesideSearch() {
+	b.offers.refresh(draw{size: searchDraw.size, enough: searchDraw.enough})
+}
 
 // Recent reports whether the servers were asked so lately that no call need wait for them.
 func (b *Bulletins) Recent() bool {

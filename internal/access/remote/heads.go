@@ -142,17 +142,17 @@ func (y yielding) Charter(hash mesh.Hash) ([]byte, error) {
 
 // observedSource tells the observer of handovers as they arrive, since the rest of the walk may fail.
 type observedSource struct {
-	source
+	walkSource
 	trusted  *verdict.Header
 	observer Observer
 }
 
 func (p *Pool) observed(ctx context.Context, s Server, trusted *verdict.Header) verdict.Source {
-	return observedSource{source{ctx, s}, trusted, p.options.Observer}
+	return observedSource{p.walkSource(ctx, s), trusted, p.options.Observer}
 }
 
 func (o observedSource) Head(e mesh.Epoch) ([]byte, error) {
-	data, err := o.source.Head(e)
+	data, err := o.walkSource.Head(e)
 	if err != nil {
 		return nil, err
 	}

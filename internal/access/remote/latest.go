@@ -36,8 +36,9 @@ func (p *Pool) Latest(ctx context.Context, trusted *verdict.Header, leads ...Ser
 
 // LatestOfAll is Latest, but asks every server before it takes a newer verdict.
 // A slow clock would hide that trusted is Outdated, and that retired auditors could have signed it.
+// It is for a caller that is waiting, so it begins with all the servers that it must hear.
 func (p *Pool) LatestOfAll(ctx context.Context, trusted *verdict.Header) (*Found, error) {
-	return p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, doubtsClock: true})
+	return p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, doubtsClock: true, inWaves: true})
 }
 
 // Survey is Latest for a caller that will look again, and so loses little by a verdict that
@@ -86,12 +87,31 @@ func (p *Pool) search(outer context.Context, trusted *verdict.Header, o *poll) (
 	for _, found := range o.earlier {
 		o.weigh(found)
 	}
+	servers := slices.Concat(o.leads, slices.DeleteFunc(p.Servers(), func(s Server) bool { return slices.Contains(o.leads, s) }))
+	if o.inWaves {
+		pace.First, o.waves = pace.Width, newWaves(ctx, servers, o.wanted)
+		if o.outdated() {
+			o.waves.askRest()
+		}
+		if o.best != nil {
+			o.waves.endTurns()
+		}
+		go p.Prepare(trusted)
+	}
 
 	hear := func(servers []Server) error {
-		_, err := race(ctx, p, servers, pace, func(ctx context.Context, s Server) (struct{}, error) {
+		_, err := race(ctx, new(Pool), servers, pace, func(ctx context.Context, s Server) (struct{}, error) {
+			if !o.waves.await(s) {
+				<-ctx.Done()
+				return struct{}{}, ctx.Err()
+			}
 			found, err := p.opinion(ctx, s, trusted, o)
 			valid := err == nil || errors.Is(err, ErrNothingNewer)
-			if o.add(s, found, valid); valid {
+			// Requests that run beside the search go to the quickest server with the newest verdict, and not to those that are silent.
+			if place := o.add(s, found, valid); place == 0 || place < 0 && ctx.Err() == nil {
+				p.rank(s, place == 0)
+			}
+			if valid {
 				err = ErrStale // the poll ends the race
 			}
 			return struct{}{}, err
@@ -112,7 +132,7 @@ func (p *Pool) search(outer context.Context, trusted *verdict.Header, o *poll) (
 		}
 		asked.Wait()
 	} else {
-		err = hear(slices.Concat(o.leads, slices.DeleteFunc(p.Servers(), func(s Server) bool { return slices.Contains(o.leads, s) })))
+		err = hear(servers)
 	}
 
 	best, current, conflict := o.result()
@@ -146,6 +166,9 @@ func (p *Pool) opinion(ctx context.Context, s Server, trusted *verdict.Header, o
 	defer cancel(nil)
 	w := &walk{server: s, head: &offered.Head.Header, claim: offered.Head.Epoch, cancel: cancel}
 	o.begin(s, w)
+	if terms := offered.Head.Terms; terms.CharterSince > trusted.Epoch+1 || p.Remembered(terms.Charter) == nil {
+		defer o.waves.takeTurn(ctx)()
+	}
 	found, err := p.check(trusted, offered.Head, &metered{Source: p.observed(ctx, s, trusted), allow: func() bool { return o.step(w) }})
 	if err != nil && errors.Is(err, ctx.Err()) || errors.Is(err, ErrNothingNewer) {
 		return nil, context.Cause(ctx)

@@ -32,6 +32,8 @@ type poll struct {
 	doubtsClock   bool     // any newer verdict may come from a roster that has long retired
 	looksAgain    bool     // the caller goes on from the answer, so none is worth a long wait once there is one
 	sampled       bool     // only the leads are asked, all at once
+	inWaves       bool     // the caller is waiting
+	waves         *waves   // nil unless inWaves
 	due           mesh.Epoch
 	announced     mesh.Epoch // the last epoch whose charter the trusted header names
 	stop          func()
@@ -98,8 +100,8 @@ func (o *poll) step(w *walk) bool {
 	return false
 }
 
-// add notes that a server has answered or failed.
-func (o *poll) add(s Server, found *Found, valid bool) {
+// add notes that a server has answered or failed. It returns its place among those that have the newest verdict, or -1.
+func (o *poll) add(s Server, found *Found, valid bool) (place int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.leads = slices.DeleteFunc(o.leads, func(lead Server) bool { return lead == s })
@@ -114,6 +116,8 @@ func (o *poll) add(s Server, found *Found, valid bool) {
 		o.current = append(o.current, s)
 	}
 	o.review()
+	o.waves.hear(valid, o.outdated())
+	return slices.Index(o.current, s)
 }
 
 // weigh makes best the choice among all answers so far.

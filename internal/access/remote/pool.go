@@ -62,9 +62,10 @@ type Pool struct {
 	checked  lastCheck
 	tracked  tracked
 	searched atomic.Pointer[searched]
-	hung     sync.Map // by URL, the time.Time at which a server timed out
-	roots    sync.Map // by epoch, the mesh.Hash that a later verdict fixes
-	claims   sync.Map // by Server, the epoch that it gave a glance
+	ahead    atomic.Int32 // charters that walks have fetched ahead
+	hung     sync.Map     // by URL, the time.Time at which a server timed out
+	roots    sync.Map     // by epoch, the mesh.Hash that a later verdict fixes
+	claims   sync.Map     // by Server, the epoch that it gave a glance
 
 	mu        sync.Mutex
 	servers   []Server        // best first

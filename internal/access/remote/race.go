@@ -12,6 +12,8 @@ import (
 type Pace struct {
 	Hedge time.Duration
 	Width int
+	// First is how many servers are asked at the start. Zero means one.
+	First int
 	// Needed is how many answers the caller must have. So many servers are asked after the first Hedge.
 	Needed int
 	// Turn, unless 0, is how long a server may keep others waiting. It then goes

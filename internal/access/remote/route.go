@@ -45,6 +45,8 @@ type RouteSearch struct {
 	Charter *mesh.Charter
 	// Oldest is the least epoch that will do.
 	Oldest mesh.Epoch
+	// BesideSearch says that the caller is searching for the latest verdict too.
+	BesideSearch bool
 }
 
 // Route returns the first valid answer of a few servers. The bulletins that come with the answers count as offers.
@@ -56,7 +58,11 @@ func (b *Bulletins) Route(ctx context.Context, search RouteSearch) (Route, error
 		route  Route
 		err    error
 	}
-	round, _ := b.offers.recent(true)
+	sample := readDraw
+	if search.BesideSearch {
+		sample = searchDraw
+	}
+	round, _ := b.offers.recent(sample)
 	// An answer that comes too late for the route still counts as an offer.
 	requests, endRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer func() { context.AfterFunc(round.ended, endRequests) }()
@@ -171,7 +177,7 @@ func (b *Bulletins) follow(ctx context.Context, s Server, trusted *verdict.Heade
 			return nil, ctx.Err()
 		}
 	}
-	return b.pool.check(trusted, head, source{ctx, s})
+	return b.pool.check(trusted, head, b.pool.walkSource(ctx, s))
 }
 
 func (s Server) offerIn(route proof.Route) (offer, error) {
@@ -194,5 +200,5 @@ func (p *Pool) LatestBeside(ctx context.Context, trusted *verdict.Header, seen *
 	} else if err != nil {
 		return nil, err
 	}
-	return p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, doubtsClock: true, earlier: []*Found{found}})
+	return p.search(ctx, trusted, &poll{wanted: mesh.MaxAuditors, doubtsClock: true, inWaves: true, earlier: []*Found{found}})
 }

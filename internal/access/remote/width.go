@@ -7,7 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/fan"
 )
 
-// A width is how many servers are asked at once. It starts at one.
+// A width is how many servers are asked at once.
 type width struct {
 	rule       fan.Rule
 	second     int // the least width after the first
@@ -16,7 +16,7 @@ type width struct {
 }
 
 func newWidth(pace Pace) *width {
-	return &width{rule: fan.Rule{First: 1, Growth: 1, Most: pace.Width}, second: pace.Needed, since: time.Now()}
+	return &width{rule: fan.Rule{First: max(pace.First, 1), Growth: 1, Most: pace.Width}, second: pace.Needed, since: time.Now()}
 }
 
 func (w *width) now() int { return w.rule.Width(w.unanswered) }

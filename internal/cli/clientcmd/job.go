@@ -90,7 +90,7 @@ func (f *jobFlags) sources(cmd *cobra.Command) jobSources {
 }
 
 // prepare returns all that a job needs but its input. noInput says that the job, or one of a batch, will have none.
-func (f *jobFlags) prepare(cmd *cobra.Command, args []string, noInput bool) (c *client.Client, key *client.Key, j client.Job, err error) {
+func (f *jobFlags) prepare(cmd *cobra.Command, args []string, noInput, batch bool) (c *client.Client, key *client.Key, j client.Job, err error) {
 	if key, err = client.LoadKey(f.keyPath); err != nil {
 		return nil, nil, j, err
 	}
@@ -106,6 +106,9 @@ func (f *jobFlags) prepare(cmd *cobra.Command, args []string, noInput bool) (c *
 	sample := j
 	sample.NoInput = noInput
 	hasManifest := !bytes.Equal(sample.Sent(), j.Module)
+	if !hasManifest && !batch { // Run can then look up its input while it searches for the verdict.
+		return c, key, j, nil
+	}
 	switch dated, err := c.DatesJobs(cmd.Context()); {
 	case err != nil && hasManifest: // A job with no manifest is the same either way, and can try again by itself.
 		return nil, nil, j, err

@@ -73,7 +73,7 @@ func (f *jobBatchFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	c, key, j, err := f.prepare(cmd, args, slices.ContainsFunc(list, func(e jobbatch.Entry) bool { return e.NoInput }))
+	c, key, j, err := f.prepare(cmd, args, slices.ContainsFunc(list, func(e jobbatch.Entry) bool { return e.NoInput }), true)
 	if err != nil {
 		return err
 	}

@@ -108,7 +108,7 @@ func (f *jobRunFlags) run(cmd *cobra.Command, args []string) error {
 
 func (f *jobRunFlags) runOnMesh(cmd *cobra.Command, args []string, output io.Writer) (*client.JobRun, error) {
 	own, _ := ownArgs(cmd, args)
-	c, key, j, err := f.prepare(cmd, args, len(own) == 1)
+	c, key, j, err := f.prepare(cmd, args, len(own) == 1, false)
 	if err != nil {
 		return nil, err
 	}
