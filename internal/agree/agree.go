@@ -261,6 +261,14 @@ func (in *Instance) Proposed() (mesh.Hash, bool) {
 	return in.draw.proposed.value, true
 }
 
+// Prevoted returns the value that this auditor has prevoted in the present round, if any.
+func (in *Instance) Prevoted() (mesh.Hash, bool) {
+	if in.prevote == nil {
+		return mesh.Hash{}, false
+	}
+	return in.prevote.value, true
+}
+
 // Round returns the current round, for logs and metrics.
 func (in *Instance) Round() int { return int(in.at.round) }
 

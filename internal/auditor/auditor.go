@@ -121,6 +121,7 @@ type node struct {
 	notices    atomic.Pointer[notices]
 	moves      moves
 	catalogDue chan struct{}
+	pullDue    chan struct{}       // the close waits for a change that peers have
 	download   *semaphore.Weighted // one at a time: a catalog can be a gigabyte
 	prunedTo   uint64              // only keepCatalog touches these two
 	pooled     mesh.Roster
@@ -178,7 +179,7 @@ func newNode(cfg Config, seams Seams, metrics *metrics) *node {
 	}
 	return &node{
 		cfg: cfg, seams: seams, log: cfg.Log, mesh: cfg.Genesis.ID(), schedule: cfg.Genesis.Schedule, began: time.Now(),
-		catalogDue: make(chan struct{}, 1), revocationsDue: make(chan struct{}, 1), replayed: make(chan struct{}),
+		catalogDue: make(chan struct{}, 1), pullDue: make(chan struct{}, 1), revocationsDue: make(chan struct{}, 1), replayed: make(chan struct{}),
 		own:      make(chan *batch.Batch, maxUnsavedBatches),
 		receipts: receiptFolder{dir: filepath.Join(cfg.DataDir, ReceiptsDir), log: cfg.Log, unwritten: make(chan *exchange.Receipt, maxUnwrittenReceipts)},
 		stamp: stamp.File{

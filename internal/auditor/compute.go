@@ -80,9 +80,13 @@ func (n *node) compute(ctx context.Context, base *held, set *inputs.Set, draft *
 	if err := n.requireCatalog(ctx, needed); err != nil {
 		return nil, err
 	}
-	table, err := score.ComputeUntil(ctx, score.Input{
-		Genesis: n.cfg.Genesis, Prev: base.table, Set: set, Catalogs: n.catalog, Vouchers: &n.vouchers, Draft: draft,
-	})
+	var err error
+	table := n.shelf.stagedLike(set)
+	if table == nil {
+		table, err = score.ComputeUntil(ctx, score.Input{
+			Genesis: n.cfg.Genesis, Prev: base.table, Set: set, Catalogs: n.catalog, Vouchers: &n.vouchers, Draft: draft,
+		})
+	}
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}

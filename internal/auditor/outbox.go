@@ -10,6 +10,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/auditor/store"
 	"github.com/auditmesh/auditmesh/internal/exchange/peer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
+	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
 const (
@@ -74,6 +75,9 @@ func (s *session) apply(effects replica.Effects) {
 		s.wake.Reset(effects.Wake - time.Since(s.began))
 	}
 	s.proofs.Store(s.machine.Proofs())
+	if effects.LacksChange {
+		wait.Signal(s.pullDue)
+	}
 	st := step{Effects: effects}
 	if effects.Final != nil {
 		st.final = s.computed.certified(effects.Final.Certificate)
@@ -256,8 +260,8 @@ func (s *session) announce(h *held) {
 	s.announcedAt = s.now().Mono
 	s.connect()
 	s.watch()
-	wait := s.now().Wall.Sub(s.schedule.Cutoff(h.table.Epoch))
-	s.metrics.waitSeconds.Observe(wait.Seconds())
-	s.log.Info("verdict is final", "epoch", h.table.Epoch, "root", h.certificate.Root.String(), "after_cutoff", wait.Round(time.Millisecond))
+	late := s.now().Wall.Sub(s.schedule.Cutoff(h.table.Epoch))
+	s.metrics.waitSeconds.Observe(late.Seconds())
+	s.log.Info("verdict is final", "epoch", h.table.Epoch, "root", h.certificate.Root.String(), "after_cutoff", late.Round(time.Millisecond))
 	s.observe(Event{Step: Final, Epoch: h.table.Epoch, Hash: h.certificate.Root, Traffic: s.Traffic()})
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
 )
@@ -18,6 +20,8 @@ const (
 	// The pause between looks for the archive's next change is a slot, within these bounds.
 	minChangePause = 500 * time.Millisecond
 	maxChangePause = 10 * time.Second
+	// hurriedPause replaces that pause while the close waits for the change.
+	hurriedPause = 250 * time.Millisecond
 	// serversPerLook is all the peers of one auditor among four. In a large mesh with a third down, one look in 27 misses.
 	serversPerLook = 3
 	// The time allowed for pulling a change doubles between these each time it
@@ -49,23 +53,30 @@ func (n *node) pullChanges(ctx context.Context) {
 	close(atOnce)
 	var holders []changeOffer // the quickest first
 	offers, asked, allowed := make(chan changeOffer, 1), map[string]bool{}, minPullTime
+	askMore := func() {
+		for _, server := range n.serversToAsk(asked) {
+			asked[server.URL] = true
+			asking.Go(func() { n.askForChange(ctx, server, offers) })
+		}
+	}
+	hurried := rate.Sometimes{Interval: hurriedPause}
 	for {
-		pull, ask := atOnce, look.C
+		pull, ask, hurry := atOnce, look.C, n.pullDue
 		if len(holders) == 0 || len(offers) > 0 { // a waiting offer may be the quickest
 			pull = nil
 		}
 		if slices.ContainsFunc(holders, func(o changeOffer) bool { return o.took == untriedPull }) {
-			ask = nil // or liars' offers could pile up
+			ask, hurry = nil, nil // or liars' offers could pile up
 		}
 		var offer changeOffer
 		select {
 		case <-ctx.Done():
 			return
 		case <-ask:
-			for _, server := range n.serversToAsk(asked) {
-				asked[server.URL] = true
-				asking.Go(func() { n.askForChange(ctx, server, offers) })
-			}
+			askMore()
+			continue
+		case <-hurry:
+			hurried.Do(askMore)
 			continue
 		case offer = <-offers:
 		case <-pull:

@@ -110,6 +110,7 @@ const (
 	ReceiptObtained Step = "receipt_obtained" // Hash is the batch's ID
 	Sealed          Step = "sealed"
 	Offered         Step = "offered"     // Hash is the root of the input set that it proposes
+	Prevoted        Step = "prevoted"    // Hash is the first input set that it voted for
 	NewRound        Step = "new_round"   // a round of agreement has ended without a decision
 	Decided         Step = "decided"     // Hash is the input set's root
 	Computed        Step = "computed"    // Hash is the input set's root; it may be a guess

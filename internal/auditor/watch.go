@@ -74,7 +74,7 @@ func (s *session) change(good bool, goodNews, badNews string, args ...any) {
 
 var observedSteps = map[replica.EventKind]Step{
 	replica.Recovered: Recovered, replica.Sealed: Sealed, replica.Offered: Offered, replica.NewRound: NewRound,
-	replica.Decided: Decided, replica.Signed: RootSigned,
+	replica.Prevoted: Prevoted, replica.Decided: Decided, replica.Signed: RootSigned,
 }
 
 // note logs and counts one of the machine's events.

@@ -1,6 +1,10 @@
 package exchange
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
 
 // A seal names one change, so seals that name different ones of a chain can adopt
 // none, though a quorum has the oldest of them. Their signers then *amend* them: each
@@ -64,11 +68,17 @@ func (p *Pool) amend(limit uint64) {
 	if p.sealed == nil || p.sealed.Seal.Adopt.Seq <= limit || p.cfg.Adoptable == nil {
 		return
 	}
-	m := *p.sealed
-	if m.Seal.Adopt = p.cfg.Adoptable(limit); m.Seal.Adopt.Seq == 0 {
-		return
+	if change := p.cfg.Adoptable(limit); change.Seq > 0 {
+		m := p.sealedWith(change)
+		p.seals[p.cfg.Seat].amended = &m.Seal
+		p.send(Everyone, m)
 	}
+}
+
+// sealedWith returns another version of our seal.
+func (p *Pool) sealedWith(change mesh.CatalogRef) *Sealed {
+	m := *p.sealed
+	m.Seal.Adopt = change
 	m.Seal.Signature = p.cfg.Secret.Sign(p.SealDigest(&m.Seal))
-	p.seals[p.cfg.Seat].amended = &m.Seal
-	p.send(Everyone, &m)
+	return &m
 }

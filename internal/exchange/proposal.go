@@ -118,24 +118,6 @@ func (p *Pool) Set(value mesh.Hash) *inputs.Set {
 	return set
 }
 
-// Guess returns the set that will be agreed if every seal names what we hold now.
-func (p *Pool) Guess(adopt mesh.CatalogRef) *inputs.Set {
-	set, _, _ := p.unite([]*listing{{positions: p.held}}, p.knownForks(), adopt)
-	return set
-}
-
-// Complete reports whether every author that reported the last slot but one
-// has reported the last, so that nothing more is expected.
-func (p *Pool) Complete() bool {
-	last := mesh.Slot(p.Slots - 1)
-	for seat := range p.Seats() {
-		if !p.settled.Test(p.Position(seat, last)) && (last == 0 || p.held.Test(p.Position(seat, last-1))) {
-			return false
-		}
-	}
-	return !p.syncing
-}
-
 // propose makes our proposal from a quorum of usable seals, unless a wait
 // may give a better one.
 func (p *Pool) propose(seals []Seal) {
@@ -165,27 +147,25 @@ func (p *Pool) propose(seals []Seal) {
 
 // mayAdoptMore reports whether seals that are still to come could complete a quorum for a
 // later change than these adopt. More than f of these must name one, so liars alone cause no wait.
+// Nothing is awaited from a proved forker, or from a seat whose seal is known to name no such change.
 func (p *Pool) mayAdoptMore(seals []Seal) bool {
 	adopt, ahead := p.adoption(seals), 0
+	var in bitset.BitSet
 	for _, s := range seals {
-		if s.Adopt.Seq > adopt.Seq {
+		if in.Set(uint(s.Seat)); s.Adopt.Seq > adopt.Seq {
 			ahead++
 		}
 	}
-	awaited := p.reachable() - len(seals)
+	awaited := -ahead
+	for seat, s := range p.seals {
+		if p.reaches(seat) && (p.forks[seat] == nil || in.Test(uint(seat))) && (s == nil || s.Adopt.Seq > adopt.Seq) {
+			awaited++
+		}
+	}
 	return awaited > 0 && ahead+awaited >= p.quorum
 }
 
-// reachable counts the seats that are connected or have sealed, ours included.
-func (p *Pool) reachable() (count int) {
-	for seat := range p.peers {
-		if p.reaches(seat) {
-			count++
-		}
-	}
-	return count
-}
-
+// reaches reports whether a seat is connected or has sealed, or is ours.
 func (p *Pool) reaches(seat int) bool {
 	return p.peers[seat].up || p.seals[seat] != nil || seat == p.cfg.Seat
 }

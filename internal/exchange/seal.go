@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxReissues is how often a seat may replace a seal that we cannot use.
-	// An honest auditor does so only after losing its disk.
+	// maxReissues is how often a seat may raise its seal, or replace one that we cannot use.
+	// An honest auditor replaces one only after losing its disk.
 	maxReissues = 3
 	// maxBackoff caps the wait, in units of Patience, before a signer is asked
 	// again about its seal.
@@ -157,6 +157,9 @@ func (p *Pool) hearSealed(from int, m *Sealed) error {
 	if old != nil {
 		if m.Seal.amends(&old.Seal) {
 			return p.hearAmendment(old, &m.Seal)
+		}
+		if old.amends(&m.Seal) {
+			return p.hearRaise(old, &m.Seal)
 		}
 		if old.usable || old.Seal == m.Seal || old.reissues == maxReissues {
 			return nil

@@ -107,6 +107,9 @@ type Effects struct {
 	// when busy and need not report failure.
 	CatchUp []mesh.Auditor
 
+	// LacksChange says that the verdict may be waiting for a change that many peers have, and
+	// the host has not imported. It repeats while that is so, and takes effect at once.
+	LacksChange bool
 	// Rest is how long the host should leave unread whatever else comes from the
 	// sender of this event's message. It takes effect at once.
 	Rest time.Duration
@@ -135,6 +138,7 @@ const (
 	Recovered EventKind = "recovered" // a quorum has answered the start-up question
 	Sealed    EventKind = "sealed"
 	Offered   EventKind = "offered"   // it holds a quorum of seals and their union
+	Prevoted  EventKind = "prevoted"  // for the first time
 	NewRound  EventKind = "new round" // it has left a round of agreement without a decision
 	Decided   EventKind = "decided"
 	Signed    EventKind = "signed"

@@ -33,6 +33,7 @@ type epoch struct {
 	voting   bool
 	round    int       // the last that was noted
 	offered  mesh.Hash // zero until there is a value
+	prevoted bool
 	decided  bool
 	holdsNew bool // a value has become held since the agreement last looked
 
@@ -233,6 +234,10 @@ func (m *Machine) runAgreement(e *epoch) {
 	}
 	if at, ok := e.agreement.Wake(); ok {
 		m.wakeAtPaced(at)
+	}
+	if value, ok := e.agreement.Prevoted(); ok && !e.prevoted {
+		e.prevoted = true
+		m.note(Prevoted, e.Epoch, value)
 	}
 	if round := e.agreement.Round(); round > e.round {
 		e.round = round

@@ -21,6 +21,8 @@ const (
 	lagsPerEpoch = 20
 	// lookGap lets a burst of messages share one look at all the clocks.
 	lookGap = 2 * time.Millisecond
+	// raiseGap is the pace of looks for a change that the host has imported since the seal.
+	raiseGap = 100 * time.Millisecond
 )
 
 // The wait for seals that could adopt a change is a share of the epoch, so that the verdict
@@ -121,6 +123,25 @@ func (m *Machine) trySeal(e *epoch) {
 func (m *Machine) seal(e *epoch) {
 	e.pool.Seal(m.paced(), m.adoptable(e))
 	m.note(Sealed, e.Epoch, e.pool.SealOf(e.seat).Digest)
+}
+
+// tryRaise has the host fetch a change that our seal missed and others name, and then raises the seal to it.
+// It does so only while a seal would be timely, so the rules for late seals have nothing to add.
+func (m *Machine) tryRaise(e *epoch) {
+	if !e.sealed() || !e.timely || e.decided || !m.due(e.lookAt) {
+		return
+	}
+	e.lookAt = m.now.Mono + raiseGap
+	m.due(e.lookAt)
+	seq, due := e.pool.Missed(m.paced())
+	if seq == 0 || m.schedule.Upcoming(m.meshTime()) > e.Epoch+2 {
+		return
+	}
+	if change := m.adoptableUpTo(e, seq); change.Seq < seq {
+		m.out.LacksChange = true
+	} else if due {
+		e.pool.Raise(change)
+	}
 }
 
 // awaitsPeers reports whether a seat that we have not heard from may have batches that we lack.

@@ -87,6 +87,14 @@ func (s *Set) Includes(author mesh.AuditorID, slot mesh.Slot, id mesh.Hash) bool
 	return b != nil && b.ID() == id
 }
 
+// ScoresLike reports whether two sets differ at most in which versions of the forkers' batches were sealed.
+// No rule reads those, so their verdicts differ only in the root of the input set.
+func (s *Set) ScoresLike(other *Set) bool {
+	return s.Epoch == other.Epoch && s.Adopt == other.Adopt &&
+		slices.EqualFunc(s.Batches, other.Batches, func(a, b *batch.Batch) bool { return a.ID() == b.ID() }) &&
+		slices.EqualFunc(s.Forks, other.Forks, func(a, b Fork) bool { return a.Author() == b.Author() })
+}
+
 // Observations returns how many challenges the batches report.
 func (s *Set) Observations() (total uint64) {
 	for _, b := range s.Batches {

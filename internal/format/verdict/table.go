@@ -35,6 +35,13 @@ func NewTable(h Header, sections map[SectionName]*merkle.Map) *Table {
 	return t
 }
 
+// WithInputs returns the same verdict on another input set, which must score alike.
+func (t *Table) WithInputs(root mesh.Hash) *Table {
+	other := *t
+	other.Inputs = root
+	return &other
+}
+
 // Origin returns the empty table that stands before a mesh's first epoch.
 func Origin(g *mesh.Genesis) *Table {
 	terms := g.Terms()

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/auditmesh/auditmesh/internal/exchange"
+	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/mesh"
+)
+
+// A basis is a reason to compute a verdict. Each is better than the last. An epoch
+// costs at most maxGuesses + maxLikely + 1 computations, and usually one.
+type basis int
+
+const (
+	guessed basis = iota + 1
+	likelyValue
+	decision
+)
+
+const (
+	// maxGuesses allows for the last batches, some that come late, and a change in the last second.
+	maxGuesses = 4
+	// maxLikely is how many likely values are computed in an epoch: two in round 0, and one later.
+	maxLikely = 3
+	// guessGap is how long the holdings must stay the same before a guess. Late batches come in bursts.
+	guessGap = 50 * time.Millisecond
+	// guessesPerGrace says how long before cutoff a guess stops waiting for batches that are still expected.
+	guessesPerGrace = 5
+)
+
+// computation tracks what the host has been asked to compute.
+type computation struct {
+	basis     basis
+	likely    int        // how many likely values have been acted on
+	computing *mesh.Hash // the input root of the request in progress
+	computed  *Verdict
+
+	guesses          int
+	guessAt          time.Duration // of the next look
+	looked, reckoned outlook       // at the last look, and at the last guess
+}
+
+// An outlook differs whenever a guess might.
+type outlook struct {
+	exchange.Outlook
+	adopt mesh.CatalogRef
+}
+
+// worksOn reports whether the host has computed, or is computing, the verdict on a value.
+func (c *computation) worksOn(value mesh.Hash) bool {
+	return c.computing != nil && *c.computing == value || c.computed != nil && c.computed.Inputs == value
+}
+
+// steerCompute has the host work on the likeliest input set, so that the verdict is usually
+// ready by the time that the set is agreed. Nothing waits for a computation on a worse
+// basis, which may need a change that the host can never get.
+func (m *Machine) steerCompute(e *epoch) {
+	if !e.seated() || !m.recovered || e.basis == decision {
+		return
+	}
+	likely, known := e.likelyValue()
+	value, decided := e.agreement.Decision()
+	switch {
+	case decided:
+		if e.worksOn(value) || e.pool.Holds(value) {
+			m.computeValue(e, decision, value)
+		}
+	case known && (e.basis < likelyValue || e.likely < maxLikely && !e.worksOn(likely)):
+		e.likely++
+		m.computeValue(e, likelyValue, likely)
+	case e.basis < likelyValue && !e.sealed() && e.guesses < maxGuesses:
+		m.guess(e)
+	}
+}
+
+// guess computes the verdict on what the pool holds, from the end of the epoch until the
+// seal, and again when that has changed. Only what comes at the last moment is then scored after cutoff.
+func (m *Machine) guess(e *epoch) {
+	cutoff := m.mono(m.schedule.Cutoff(e.Epoch))
+	if !m.due(m.mono(m.schedule.Start(e.Epoch+1))) || m.now.Mono >= cutoff+exchange.Patience || !m.due(e.guessAt) {
+		return
+	}
+	e.guessAt = m.now.Mono + guessGap
+	m.due(e.guessAt)
+	before := e.looked
+	e.looked = outlook{e.pool.Outlook(), m.adoptable(e)}
+	if e.looked.Outlook != before.Outlook || e.looked == e.reckoned || !e.pool.Complete() && m.now.Mono < cutoff-m.schedule.Grace()/guessesPerGrace {
+		return
+	}
+	e.panel.Prepare()
+	e.reckoned = e.looked
+	if set := e.pool.Guess(e.looked.adopt); !e.worksOn(set.Root()) {
+		e.guesses++
+		m.compute(e, guessed, set)
+	}
+}
+
+// likelyValue returns our offer. When offers may all differ, scoring ours would
+// only take the processor from the agreement, so it waits for the agreement to favour one.
+func (e *epoch) likelyValue() (mesh.Hash, bool) {
+	if !e.pool.Diverse() {
+		return e.pool.Ours()
+	}
+	value, ok := e.agreement.Likely()
+	return value, ok && e.pool.Holds(value)
+}
+
+func (m *Machine) computeValue(e *epoch, why basis, value mesh.Hash) {
+	if e.worksOn(value) {
+		e.basis = why
+	} else if set := e.pool.Set(value); set != nil {
+		m.compute(e, why, set)
+	}
+}
+
+func (m *Machine) compute(e *epoch, why basis, set *inputs.Set) {
+	e.basis, e.computing, e.computed, m.out.Compute = why, new(set.Root()), nil, set
+}
