@@ -1,5 +1,5 @@
 # A bad day with everything on: stripes, daemons that follow verdicts and state losses, a change at each cutoff, and 10,000 clients.
-# Epoch 2 is calm, 99 auditors freeze at the cutoff of epoch 3, and epochs 4 to 6 are bad.
+# Epoch 2 is calm, 99 auditors freeze at the cutoff of epoch 3, and epochs 4 to 6 are bad. In epoch 6 liars show batches at the last moment.
 # An epoch is a thirtieth of an hour. So a thirtieth of the providers are really challenged, and a thirtieth follow
 # verdicts, which gives auditors the requests a second of hourly epochs. Batches, statements and jobs are a whole hour's.
 auditors: 300
@@ -43,7 +43,8 @@ acts:
   - {do: shut_out, providers: teasers, auditors: teased, from: start 4 + 40s}
 
   - {do: cover, auditors: liars, providers: bad, from: start 4 + 40s}
-  - {do: slander, auditors: liars/slanderers, providers: rest, percent: 5, how: late, from: start 4 + 50s}
+  - {do: slander, auditors: liars/slanderers, providers: rest, percent: 5, how: late, from: start 4 + 50s, until: cutoff 5 + 5s}
+  - {do: slander, auditors: liars/slanderers, providers: rest, percent: 5, how: last, from: cutoff 5 + 5s}
   - {do: slander_items, auditors: liars/claimants, providers: rest, from: start 4 + 50s}
   - {do: equivocate, auditors: liars/forkers, from: start 4 + 50s}
   - {do: flood, auditors: liars/forkers, from: start 4 + 50s}

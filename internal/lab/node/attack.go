@@ -19,6 +19,8 @@ const (
 	versions = 8
 	// floodPerSecond is how many messages a flooder sends, to all peers together.
 	floodPerSecond = 1000
+	// lastMoment is how long before cutoff a batch must leave to get into the seals of distant peers.
+	lastMoment = 200 * time.Millisecond
 )
 
 // outgoing applies the attacks that are going on to one message for one peer.
@@ -160,11 +162,14 @@ func (t *traitor) stall(s sending) exchange.Message {
 // holdBack keeps a late slanderer's batches until just before cutoff, when no
 // contest can answer them.
 func (t *traitor) holdBack(s sending) exchange.Message {
-	release := time.Until(t.Schedule.Cutoff(s.Epoch).Add(-t.Schedule.Grace() / 4))
-	if _, _, ok := t.own(s.Message); !ok || s.act.How != scenario.Late || release <= 0 {
+	lead, holds := map[string]time.Duration{scenario.Late: t.Schedule.Grace() / 4, scenario.Last: lastMoment}[s.act.How]
+	release := time.Until(t.Schedule.Cutoff(s.Epoch).Add(-lead))
+	if _, _, ok := t.own(s.Message); !ok || !holds || release <= 0 {
 		return s.Message
 	}
-	time.AfterFunc(release, func() { (*t.handle.Load()).Send(s.to, s.lane, s.Encode()) })
+	if s.act.How == scenario.Late || s.to%2 == 0 {
+		time.AfterFunc(release, func() { (*t.handle.Load()).Send(s.to, s.lane, s.Encode()) })
+	}
 	return nil
 }
 

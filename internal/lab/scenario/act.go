@@ -129,6 +129,7 @@ const (
 	OldDisk     = "old_disk"
 	DamagedDisk = "damaged_disk"
 	Late        = "late" // a slanderer holds its batches back until just before cutoff
+	Last        = "last" // the same until the last moment, and then it shows them to half of its peers
 )
 
 // Role says who performs a verb, and whether that makes them dishonest.
@@ -154,7 +155,7 @@ var verbs = map[Verb]struct {
 	Slow: {role: ByProvider}, Replay: {role: ByProvider}, WrongJobs: {role: ByProvider}, Join: {role: ByProvider},
 	Shirk: {ByProvider, refusals}, ShareLine: {role: ByProvider}, Unserved: {role: ByProvider},
 
-	Slander: {Lie, []string{Late}}, Cover: {role: Lie}, SlanderItems: {role: Lie}, SlanderJobs: {role: Lie},
+	Slander: {Lie, []string{Late, Last}}, Cover: {role: Lie}, SlanderItems: {role: Lie}, SlanderJobs: {role: Lie},
 	Idle: {role: Lie}, Copy: {role: Lie}, Coin: {role: Lie},
 
 	Equivocate: {role: Attack}, Withhold: {role: Attack}, Phantom: {role: Attack},
