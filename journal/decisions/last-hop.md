@@ -2,6 +2,8 @@
 
 > Clients stop searching for a verdict that is not out yet, and get their row with it.
 
+*A client now [waits at several auditors before the cutoff](several-waits-before-the-cutoff.md).*
+
 ## Problem
 
 On 300 machines the median auditor had the certificate 0.75 s after cutoff, and 99% of clients had a row after 3.0 to 3.8 s

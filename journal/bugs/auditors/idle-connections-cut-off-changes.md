@@ -31,6 +31,9 @@ The requests stay. A daemon cannot tell that its clock stood still, and any one 
 | Count a wait as idle | We built this first. A flood from three addresses could then end every client's wait, and 99 lying auditors have 99. |
 | Count connections and not places | 170 networks could fill an auditor with uploads. |
 
+**On real auditors.** A script played 40,000 daemons of the last release: 111 new connections a second to each of four auditors with default settings, each from its own address and then idle for 30 s.
+With `df57152e`, the uploads were cut off and `archive submit` failed. With the fix, all four had it after 23 s on a line of 2 Mbit/s, of which the bytes need 21. Each ran once.
+
 **Cost.** A flood from a few networks can now close other clients' idle connections. One from about a hundred can end their waits, where it took a thousand, and they then ask again within 0.55 s.
 No rule avoids that, since such a flood looks like a hundred uploads. A request for a verdict that is out is answered at once, and never gives way.
 
