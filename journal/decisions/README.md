@@ -150,6 +150,7 @@
 - [Serving proofs](serving-proofs.md): Proofs are built from the mapped file, with nothing decoded ahead.
 - [Reading settings as they were typed](settings.md): A setting is read as it was typed, never through a number.
 - [One hung disk of several](several-disks.md): Each disk has its own lanes, found without touching it, so one that hangs holds up no other.
+- [A client waits at seven auditors, from before the cutoff](several-waits-before-the-cutoff.md)
 - [A million seeds of the real protocol](simulation.md): The real protocol runs in virtual time, for a million seeds.
 - [A batch carries up to 1,024 job records](small-roster-jobs.md)
 - [Names as snapshots](snapshots.md)
