@@ -1,46 +1,32 @@
 package pack
 
 import (
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/auditmesh/auditmesh/internal/system/durable"
-	"github.com/auditmesh/auditmesh/internal/system/osfile"
 )
 
 // Mapped is a Source over one generation's files, each mapped on first use.
-// It is safe for concurrent use. The mappings last until the Mapped is garbage.
+// It is safe for concurrent use. A mapping lasts until every Mapped that has it is garbage.
 // Its nodes are copies, since a mapped page can fail at any read.
 type Mapped struct {
 	path  func(pack int) string
-	files *mappings
+	files [MaxPacks]atomic.Pointer[mapping]
 }
-
-type mappings [MaxPacks]atomic.Pointer[[]byte]
 
 // NewMapped returns a Source that finds each pack at path(number).
-func NewMapped(path func(pack int) string) *Mapped {
-	m := &Mapped{path: path, files: new(mappings)}
-	runtime.AddCleanup(m, func(files *mappings) {
-		for i := range files {
-			if data := files[i].Load(); data != nil {
-				Unmap(*data)
-			}
-		}
-	}, m.files)
-	return m
-}
+func NewMapped(path func(pack int) string) *Mapped { return &Mapped{path: path} }
 
 // Load maps a pack now, after which deleting its file does no harm.
 func (m *Mapped) Load(pack int) error {
 	if m.files[pack].Load() != nil {
 		return nil
 	}
-	data, err := Map(m.path(pack))
-	if err == nil && !m.files[pack].CompareAndSwap(nil, &data) {
-		Unmap(data)
+	file, err := mappingOf(m.path(pack))
+	if err == nil {
+		m.files[pack].CompareAndSwap(nil, file)
 	}
 	return err
 }
@@ -62,7 +48,7 @@ func (m *Mapped) read(buf []byte, r Ref) ([]byte, error) {
 	if err := m.Load(r.Pack()); err != nil {
 		return nil, err
 	}
-	return copyNode(buf, *m.files[r.Pack()].Load(), r)
+	return copyNode(buf, m.files[r.Pack()].Load().data, r)
 }
 
 // A Stepper is a Source for a search, which needs one node at a time. Each node overwrites
@@ -95,8 +81,8 @@ const warmLines = 10
 
 // Warm starts bringing a node into the processor's cache, for a later call of Node.
 func (m *Mapped) Warm(r Ref) {
-	if data := m.files[r.Pack()].Load(); data != nil && r.offset() < int64(len(*data)) {
-		prefetch(&(*data)[r.offset()], warmLines)
+	if file := m.files[r.Pack()].Load(); file != nil && r.offset() < int64(len(file.data)) {
+		prefetch(&file.data[r.offset()], warmLines)
 	}
 }
 
@@ -125,30 +111,4 @@ func copyNode(buf, data []byte, r Ref) ([]byte, error) {
 		}
 	}
 	return unframe(buf, r)
-}
-
-// Map maps a whole file read-only. Read the result only inside durable.ReadMapped.
-func Map(path string) ([]byte, error) {
-	f, err := osfile.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if info.Size() == 0 {
-		return nil, fmt.Errorf("%w: %s is empty", ErrDamaged, path)
-	}
-	data, err := osfile.Map(f, info.Size())
-	if err != nil {
-		return nil, fmt.Errorf("map %s: %w", path, err)
-	}
-	return data, nil
-}
-
-// Unmap releases what Map returned.
-func Unmap(data []byte) {
-	_ = osfile.Unmap(data) // fails only for a slice that Map did not return
 }
