@@ -12,8 +12,16 @@ import (
 // roster is adopted by the auditors that it replaces. It always has the one before newest.
 func rosters(ctx context.Context, a *archive.Archive, newest mesh.Roster) ([]mesh.Roster, error) {
 	rosters, adopted := []mesh.Roster{newest}, uint64(0)
-	for seq := a.Store.Head().Seq; seq >= max(a.Genesis.Catalog.Seq, adopted); seq-- {
-		charter, since, err := a.Store.Charter(seq)
+	spans, err := a.RosterSpans()
+	if err != nil {
+		return nil, err
+	}
+	for _, span := range spans {
+		seq := span.Last
+		if seq < max(a.Genesis.Catalog.Seq, adopted) {
+			break
+		}
+		charter, _, err := a.Store.Charter(span.First)
 		if err != nil {
 			return nil, err
 		}
@@ -29,7 +37,6 @@ func rosters(ctx context.Context, a *archive.Archive, newest mesh.Roster) ([]mes
 			}
 			rosters = append(rosters, charter.Roster)
 		}
-		seq = since
 	}
 	return rosters, nil
 }

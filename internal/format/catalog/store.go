@@ -154,6 +154,7 @@ func (s *Store) Header(seq uint64) (*Header, error) {
 // Charter returns the charter after change seq, even if that version is pruned,
 // and the number of the change that set it.
 func (s *Store) Charter(seq uint64) (_ *mesh.Charter, since uint64, err error) {
+	seq = s.charterChange(seq)
 	for ; ; seq-- {
 		h, err := s.Header(seq)
 		if err != nil {
@@ -164,6 +165,20 @@ func (s *Store) Charter(seq uint64) (_ *mesh.Charter, since uint64, err error) {
 			return charter, seq, err
 		}
 	}
+}
+
+// charterChange returns the change that set the charter after change seq, if that version's index or the newest tells. Otherwise it returns seq.
+func (s *Store) charterChange(seq uint64) uint64 {
+	if s.has(seq) != nil {
+		return seq
+	}
+	for _, version := range []uint64{seq, s.Head().Seq} {
+		var index indexHead
+		if s.readHead(indexDir, version, &index) == nil && index.CharterSeq <= seq && s.Expect(mesh.CatalogRef{Seq: version, Root: index.Root}) == nil {
+			return index.CharterSeq
+		}
+	}
+	return seq
 }
 
 // ChangeFile returns the path of change seq, in the form that Import reads.
@@ -229,9 +244,14 @@ func (s *Store) path(sub string, seq uint64) string {
 
 // list returns the numbers of the files in a folder, rising.
 func (s *Store) list(sub string) (seqs []uint64, err error) {
-	entries, err := os.ReadDir(filepath.Join(s.dir, sub))
-	for _, entry := range entries {
-		if seq, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
+	dir, err := os.Open(filepath.Join(s.dir, sub))
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	for _, name := range names {
+		if seq, err := strconv.ParseUint(name, 10, 64); err == nil {
 			seqs = append(seqs, seq)
 		}
 	}
