@@ -14,6 +14,8 @@
 //	private-folders.json  the folders that it was asked to import as private
 //	names-index/    which paths each item has; it is made anew if it is missing
 //	checked.json, habits.json  caches: which items were short of copies, and when providers sleep
+//	rosters.json    a cache: which changes have each roster
+//	.waiting-*      the commands that wait for a lock
 //	holders.cache   a cache of the shards' holders
 //	damaged/        the copies in which the archive's own reads have met damage
 //	fetching/       the targets of long fetches, so that a later run goes on with them

@@ -19,14 +19,19 @@ const namesLockFile = "manifest.lock"
 // ErrBusy means that another command holds a lock.
 var ErrBusy = errors.New("another command is changing the archive")
 
-func (a *Archive) take(lock *flock.Flock) error {
+// take waits for a lock in the queue that has a name; see lock_queue.go.
+func (a *Archive) take(lock *flock.Flock, queue string) error {
+	ticket := a.ticketFor(queue)
+	defer ticket.leave()
 	for {
-		if locked, err := lock.TryLock(); err != nil {
-			return fmt.Errorf("locking %s: %w", a.Dir, err)
-		} else if locked {
-			return nil
+		if ticket.isNext() {
+			if locked, err := lock.TryLock(); err != nil {
+				return fmt.Errorf("locking %s: %w", a.Dir, err)
+			} else if locked {
+				return nil
+			}
 		}
-		if !a.Wait() {
+		if ticket.renew(); !a.Wait() {
 			return fmt.Errorf("%w in %s", ErrBusy, a.Dir)
 		}
 	}
@@ -44,7 +49,7 @@ func (a *Archive) Close() error {
 // Exclude takes the folder for this process until Close, and reads it afresh.
 func (a *Archive) Exclude() error {
 	lock := osfile.FolderLock(a.Dir)
-	if err := a.take(lock); err != nil {
+	if err := a.take(lock, "folder"); err != nil {
 		return err
 	}
 	a.lock = lock
@@ -60,7 +65,7 @@ func (a *Archive) LockNames() (*flock.Flock, error) {
 		return nil, err
 	}
 	lock := flock.New(a.Path(namesLockFile))
-	return lock, a.take(lock)
+	return lock, a.take(lock, "names")
 }
 
 // Begin starts every change: it takes the folder, checks that it and the key are

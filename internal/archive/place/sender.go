@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,11 +119,17 @@ func (s *Sender) try(ctx context.Context, id mesh.ProviderID, p parcel) error {
 // Signing takes the folder, calls sign, and lets the folder go. Even once the command
 // is interrupted it waits for another to finish its change, so that uploads are not wasted.
 func Signing(a *archive.Archive, sign func() error) error {
-	err := a.Begin()
-	for limit := time.Now().Add(signPatience); errors.Is(err, archive.ErrBusy) && time.Now().Before(limit); err = a.Begin() {
+	usual, limit := a.Wait, time.Time{}
+	a.Wait = func() bool { // it keeps its place in the queue
+		if limit.IsZero() && usual() {
+			return true
+		}
+		limit = cmp.Or(limit, time.Now().Add(signPatience))
 		time.Sleep(signRetry)
+		return time.Now().Before(limit)
 	}
-	if err == nil {
+	err := a.Begin()
+	if a.Wait = usual; err == nil {
 		err = sign()
 	}
 	return errors.Join(err, a.Close())
