@@ -18,7 +18,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// A chore is work on stripes that the service does once after each verdict, and to its end.
+// A chore is work on stripes that the service does to its end, once after each verdict. One that fails is tried again after retryEvery.
 type chore struct {
 	name string
 	// due reports whether there may be work. It asks nobody.
@@ -62,9 +62,10 @@ func (s *Service) repacking() chore {
 
 func (s *Service) keepDoing(ctx context.Context, c chore) {
 	var due time.Time // since when the chore has been left to another folder
+	var retryAt time.Time
 	for done := uint64(s.schedule.First - 1); wait.For(ctx, s.within(0.125, lookEvery)); {
 		epoch := s.Epoch()
-		if epoch == done {
+		if epoch == done && (retryAt.IsZero() || time.Now().Before(retryAt)) {
 			continue
 		}
 		if due.IsZero() {
@@ -73,13 +74,15 @@ func (s *Service) keepDoing(ctx context.Context, c chore) {
 		if s.standby.defers(due) {
 			continue
 		}
-		done, due = epoch, time.Time{}
+		done, due, retryAt = epoch, time.Time{}, time.Time{}
 		err := s.doChore(ctx, c)
 		if ctx.Err() != nil || errors.Is(err, errOvertaken) {
+			retryAt = time.Now()
 			continue
 		}
 		if s.metrics.setTrouble(c.name, err); err != nil {
 			s.Log.Error("repair is incomplete", "work", c.name, "error", err)
+			retryAt = time.Now().Add(retryEvery)
 		}
 	}
 }
