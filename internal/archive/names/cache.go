@@ -100,6 +100,27 @@ func readChecked(path string) ([]byte, error) {
 	return data[n:], nil
 }
 
+// writeTwice is writeChecked for a file that has a spare.
+func writeTwice(path string, data []byte) error {
+	if err := writeChecked(path+spareSuffix, data); err != nil {
+		return err
+	}
+	return writeChecked(path, data)
+}
+
+// readEither is readChecked, which turns to the file's spare.
+func readEither(path string) ([]byte, error) {
+	data, err := readChecked(path)
+	if data == nil && err == nil {
+		return readChecked(path + spareSuffix)
+	}
+	return data, err
+}
+
+func removeBoth(path string) error {
+	return cmp.Or(archive.IgnoreAbsent(os.Remove(path)), archive.IgnoreAbsent(os.Remove(path+spareSuffix)))
+}
+
 // logReader returns a reader of a log in the cache. A log may have very many packs.
 func logReader(a *archive.Archive, packs nametree.Packs) func(into []byte, offset uint64) error {
 	starts := make([]uint64, len(packs)+1)

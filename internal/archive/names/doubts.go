@@ -83,8 +83,7 @@ func (g gap) reaches(prefix string) bool { return g.has(prefix) || strings.HasPr
 // credible returns the snapshots of the history that no undo has disowned by the view's snapshot.
 func (v View) credible() (all []*Snapshot) {
 	undone := map[uint64]bool{}
-	for i := len(v.history) - 1; i >= 0; i-- {
-		s := &v.history[i]
+	for i, s := range v.snapshots {
 		if undone[uint64(i)] {
 			continue
 		}
@@ -189,7 +188,11 @@ func finished(versions []File) []File {
 // Unconfirmed returns a function that reports whether an entry was converted, and no import with a scope has found it.
 // The releases before scopes recorded neither drops nor links nor losses in full, so such an entry may be one that should be gone.
 func (v View) Unconfirmed() func(File) bool {
-	if len(v.history) == 0 || v.history[0].confirmedFrom == 0 {
+	var confirmedFrom uint64 // of the first snapshot
+	for _, s := range v.snapshots {
+		confirmedFrom = s.confirmedFrom
+	}
+	if confirmedFrom == 0 {
 		return func(File) bool { return false }
 	}
 	byRoot := map[string][]scope{}
@@ -199,7 +202,7 @@ func (v View) Unconfirmed() func(File) bool {
 		}
 	}
 	return func(f File) bool {
-		for root := slashed.Clean(f.Path); f.Revision < v.history[0].confirmedFrom; root = slashed.Dir(root) {
+		for root := slashed.Clean(f.Path); f.Revision < confirmedFrom; root = slashed.Dir(root) {
 			if slices.ContainsFunc(byRoot[root], func(s scope) bool { return s.covers(f) }) {
 				return false
 			} else if root == slashed.Dir(root) {

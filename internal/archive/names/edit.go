@@ -73,7 +73,7 @@ func (e *Edit) paths() nametree.Tree {
 
 // View reads the names as the edit has left them so far.
 func (e *Edit) View() View {
-	return View{paths: e.paths(), history: append(slices.Clip(e.next.snapshots), e.snapshot), number: e.snapshot.Number}
+	return View{paths: e.paths(), history: e.next.snapshots, pending: new(e.snapshot), number: e.snapshot.Number}
 }
 
 // Revision returns the File.Revision of what the edit changes.

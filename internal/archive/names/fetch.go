@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,16 +43,39 @@ func loadOpened(a *archive.Archive) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range lacked(a, s.signed().packs()) {
+	if _, err := takeCarried(a, s.absent(s.signed().packs())); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// absent is lacked, which goes only by the names of the files. That is several times quicker, and misses a pack that is cut short.
+func (s *state) absent(packs nametree.Packs) nametree.Packs {
+	has := make(map[string]bool, len(s.files))
+	for _, name := range s.files {
+		has[name] = true
+	}
+	var name []byte
+	return slices.DeleteFunc(packs, func(p nametree.Pack) bool {
+		name = hex.AppendEncode(name[:0], p.ID[:])
+		return has[string(name)]
+	})
+}
+
+// takeCarried writes to the cache those of some packs that changes carry, and returns the others.
+func takeCarried(a *archive.Archive, packs nametree.Packs) (others nametree.Packs, _ error) {
+	for _, p := range packs {
 		data, err := readCarried(a, p.ID)
-		if data != nil && err == nil {
+		if data == nil {
+			others = append(others, p)
+		} else if err == nil {
 			_, err = cacheItem(a, data)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return s, nil
+	return others, nil
 }
 
 func (s *state) open() (*state, error) {
@@ -100,7 +124,11 @@ func fetchNames(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher,
 	if s.old != nil {
 		return fetchOld(f, s.old)
 	}
-	return f.packs(ctx, slices.DeleteFunc(lacked(a, s.base.packs()), func(p nametree.Pack) bool {
+	missing, err := takeCarried(a, lacked(a, s.base.packs()))
+	if err != nil {
+		return err
+	}
+	return f.packs(ctx, slices.DeleteFunc(missing, func(p nametree.Pack) bool {
 		_, listed, err := a.Version.Item(p.ID)
 		return !listed && err == nil // it was lost, and the user has dropped it
 	}))
@@ -130,7 +158,7 @@ func CatchUpAndMend(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetc
 
 // Recover checks the cache, fetches all that it lacks, and makes the displaced drafts again. It signs nothing. The caller holds the names' lock.
 func Recover(ctx context.Context, a *archive.Archive, fetcher *fetch.Fetcher) error {
-	if err := cmp.Or(mendCache(ctx, a), mendDrafts(a), forgetConversion(a)); err != nil {
+	if err := cmp.Or(mendCache(ctx, a), mendSegments(a), mendDrafts(a), forgetConversion(a)); err != nil {
 		return err
 	}
 	missing := Fetch(ctx, a, fetcher)

@@ -69,9 +69,14 @@ func (h *head) includes(s Snapshot) bool {
 }
 
 // log returns the packs of the private names, in order.
-func (h *head) log() (packs nametree.Packs) {
-	for _, s := range h.snapshots {
-		packs = append(packs, s.packs...)
+func (h *head) log() nametree.Packs { return h.logAfter(0) }
+
+// logAfter is log without the packs of the first so many snapshots.
+func (h *head) logAfter(snapshots int) nametree.Packs {
+	later := h.snapshots[snapshots:]
+	packs := make(nametree.Packs, 0, len(later))
+	for i := range later {
+		packs = append(packs, later[i].packs...)
 	}
 	return packs
 }

@@ -22,7 +22,7 @@ func adoptedPath(a *archive.Archive, id mesh.Hash) string {
 func (h *head) keepAdopted(a *archive.Archive) error {
 	short, d := *h, *h.draft
 	short.top, d.topBefore = nil, nil // the packs have them too
-	w := &wire.Writer{Buf: []byte(firstLine(h.newest().ID))}
+	w := &wire.Writer{Buf: []byte(firstLine(wholeFormat, h.newest().ID))}
 	short.write(w)
 	d.write(w)
 	path := adoptedPath(a, h.newest().ID)
@@ -37,7 +37,7 @@ func loadAdopted(a *archive.Archive, snapshots []Snapshot) (*head, error) {
 		return nil, err
 	}
 	r := wire.NewReader(adoptedPath(a, id), data)
-	r.Take(len(firstLine(id)))
+	r.Take(len(firstLine(wholeFormat, id)))
 	h := readHead(r)
 	h.snapshots, h.draft = slices.Clip(snapshots), readDraft(r)
 	return h, r.Close()
@@ -50,8 +50,8 @@ func (s *state) withTakenBack() (*state, error) {
 		return s, nil
 	}
 	earlier := s.displaced()
-	ids, err := cachedIDs(a, headSuffix)
-	for _, id := range slices.DeleteFunc(ids, func(id mesh.ItemID) bool { return mesh.Hash(id) == s.listed }) {
+	var err error
+	for _, id := range slices.DeleteFunc(idsIn(s.files, headSuffix), func(id mesh.ItemID) bool { return mesh.Hash(id) == s.listed }) {
 		h, errHead := loadHead(a, mesh.Hash(id), headSuffix)
 		if err = cmp.Or(err, errHead); h != nil && !isOtherChain(a, h.chain) {
 			earlier = append(earlier, h)

@@ -150,33 +150,38 @@ func TestNoSequenceOfFoldersBackupsCrashesAndOutagesLosesANameOrUndoesADrop(t *t
 	for seed := range *sequences {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := &world{Fixture: archivetest.NewFounded(t), random: rand.New(rand.NewPCG(seed, 0)), dropped: map[string]bool{}}
-			w.safe = map[string]mesh.ItemID{w.DataPath("first"): w.Write("first", []byte("first"))}
-			placeTwoCopies(w.Fixture)
-			must(deliver.Submit(t.Context(), w.Archive))
-			w.backups = []string{w.Dir}
-			w.folders, w.pending = [2]*archive.Archive{w.open(w.Dir), w.open(w.Dir)}, [2]map[string]mesh.ItemID{{}, {}}
-			for range 25 {
-				w.step()
-			}
-			for round, i := range []int{0, 1, 0, 1} {
-				_ = w.recover(i)
-				if !w.place(i) && round > 0 {
-					t.Fatalf("with every provider up, place still fails after %q", w.log)
-				}
-			}
-			w.Archive = w.folders[1]
-			w.compare(must(w.RecoverWith(w.Secret)))
-			named := map[mesh.ItemID]bool{}
-			for _, f := range archivetest.Entries(w.Archive) {
-				if _, unlisted := w.Listed(f.ID); unlisted == nil {
-					named[f.ID] = true
-				}
-			}
-			if w.FileItems() != len(named) {
-				t.Errorf("%d items have a name, and %d are listed, after %q", len(named), w.FileItems(), w.log)
-			}
+			runSequence(t, seed, func() {})
 		})
+	}
+}
+
+func runSequence(t *testing.T, seed uint64, beforeStep func()) {
+	w := &world{Fixture: archivetest.NewFounded(t), random: rand.New(rand.NewPCG(seed, 0)), dropped: map[string]bool{}}
+	w.safe = map[string]mesh.ItemID{w.DataPath("first"): w.Write("first", []byte("first"))}
+	placeTwoCopies(w.Fixture)
+	must(deliver.Submit(t.Context(), w.Archive))
+	w.backups = []string{w.Dir}
+	w.folders, w.pending = [2]*archive.Archive{w.open(w.Dir), w.open(w.Dir)}, [2]map[string]mesh.ItemID{{}, {}}
+	for range 25 {
+		beforeStep()
+		w.step()
+	}
+	for round, i := range []int{0, 1, 0, 1} {
+		_ = w.recover(i)
+		if !w.place(i) && round > 0 {
+			t.Fatalf("with every provider up, place still fails after %q", w.log)
+		}
+	}
+	w.Archive = w.folders[1]
+	w.compare(must(w.RecoverWith(w.Secret)))
+	named := map[mesh.ItemID]bool{}
+	for _, f := range archivetest.Entries(w.Archive) {
+		if _, unlisted := w.Listed(f.ID); unlisted == nil {
+			named[f.ID] = true
+		}
+	}
+	if w.FileItems() != len(named) {
+		t.Errorf("%d items have a name, and %d are listed, after %q", len(named), w.FileItems(), w.log)
 	}
 }
 

@@ -195,7 +195,7 @@ func takesUploads(a *archive.Archive) bool {
 // unheldPacks returns the packs that the unsigned snapshots add, and that only the cache has.
 func (s *state) unheldPacks() (unheld nametree.Packs, err error) {
 	a, public := s.archive, s.signed().public.Items()
-	added := s.current.log()[len(s.signed().log()):]
+	added := s.current.logAfter(len(s.signed().snapshots))
 	for _, p := range append(added, s.current.public.Items()...) {
 		seq, err := carrierOf(a.Version, p.ID)
 		if err != nil {

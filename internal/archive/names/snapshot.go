@@ -1,6 +1,7 @@
 package names
 
 import (
+	"slices"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/archive/sealed"
@@ -111,12 +112,17 @@ func (s *Snapshot) name(text []byte) {
 	s.ID, s.key = mesh.Sum("snapshot", text), sealed.Key(key[:])
 }
 
-// add makes a snapshot the newest. The history may be shared with another head, so it is copied.
+// add makes a snapshot the newest. Other heads that share the history stay as they are.
 func (h *head) add(s Snapshot) {
 	setUnlessZero(reasonField, &s.fields, s.Reason)
 	setUnlessZero(makerField, &s.fields, s.maker)
-	s.name(s.encode(h.newest().link()))
-	h.snapshots = append(h.snapshots[:len(h.snapshots):len(h.snapshots)], s)
+	text := s.encode(h.newest().link())
+	s.name(text)
+	if longer := extendDecoded(h.snapshots, text); longer != nil {
+		h.snapshots = longer
+	} else {
+		h.snapshots = append(slices.Clip(h.snapshots), s)
+	}
 }
 
 // text returns the encoding of the snapshot at an index.

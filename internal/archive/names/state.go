@@ -13,6 +13,8 @@ import (
 // A state is what the catalog and the cache say of the names at one moment.
 type state struct {
 	archive *archive.Archive
+	// files are those that the cache had, before any head was read.
+	files []string
 	// listed is the ID of the catalog's newest snapshot, or zero if it has none.
 	listed mesh.Hash
 	// base is the catalog's head. If the catalog has none, or the folder has not opened it, base is the longest history in the cache.
@@ -49,7 +51,10 @@ func loadAt(a *archive.Archive, version *catalog.Version) (s *state, err error) 
 	if s.listed, _, err = listedHead(version); err != nil {
 		return nil, err
 	}
-	if s.drafts, err = loadHeads(a, draftSuffix); err != nil {
+	if s.files, err = cachedFiles(a); err != nil {
+		return nil, err
+	}
+	if s.drafts, err = loadHeadsIn(a, s.files, draftSuffix); err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(s.drafts, func(x, y *head) int { return cmp.Compare(x.draft.order, y.draft.order) })

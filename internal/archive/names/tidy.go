@@ -2,6 +2,7 @@ package names
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -16,10 +17,13 @@ const staleAfter = time.Hour
 // tidy deletes the drafts that a verdict has adopted, the heads that the catalog has gone on from, and the packs that no head
 // needs. The caller holds the names' lock. A failure costs only space, so it is not reported.
 func tidy(a *archive.Archive) {
-	cached, errCached := Cached(a) // first, since a reader may fetch a newer head and its packs meanwhile
-	heads, errHeads := loadHeads(a, headSuffix)
 	s, err := load(a)
-	if errCached != nil || errHeads != nil || err != nil || s.isUnread() || s.signed().isEmpty() {
+	if err != nil || s.isUnread() || s.signed().isEmpty() {
+		return
+	}
+	files := s.files // and no later ones, since a reader may fetch a newer head and its packs meanwhile
+	heads, err := loadHeadsIn(a, files, headSuffix)
+	if err != nil {
 		return
 	}
 	kept := []*head{s.base}
@@ -33,22 +37,74 @@ func tidy(a *archive.Archive) {
 			_ = h.remove(a)
 		}
 	}
-	needed := map[mesh.ItemID]bool{}
-	for _, h := range kept {
-		for _, p := range h.packs() {
-			needed[p.ID] = true
+	removeNeedless(a, files, neededBy(kept))
+	if slices.ContainsFunc(files, func(name string) bool { return name[0] == '.' }) {
+		durable.RemoveStale(a.Path(CacheDir), ".*", staleAfter)
+	}
+}
+
+// neededBy returns the IDs of the packs and segments of some heads. It visits no snapshot twice.
+func neededBy(heads []*head) map[mesh.Hash]bool {
+	needed, visited := make(map[mesh.Hash]bool, len(heads[0].snapshots)), map[mesh.Hash]bool{}
+	for i, h := range heads {
+		for n := len(h.snapshots); n > 0; n-- {
+			s := &h.snapshots[n-1]
+			if i > 0 && (heads[0].extends(&head{snapshots: h.snapshots[:n]}) || visited[s.ID]) {
+				break
+			} else if i > 0 {
+				visited[s.ID] = true
+			}
+			for _, p := range s.packs {
+				needed[mesh.Hash(p.ID)] = true
+			}
+		}
+		for _, p := range h.public.Items() {
+			needed[mesh.Hash(p.ID)] = true
+		}
+		for _, id := range h.segments() {
+			needed[id] = true
 		}
 	}
-	for id, path := range cached {
-		if carrier, _ := carrierOf(a.Version, id); !needed[id] || carrier > 0 || Holders(a, id) > 0 {
-			_ = os.Remove(path + spareSuffix)
+	return needed
+}
+
+// removeNeedless deletes, of some files of the cache, the packs and segments that are not needed,
+// the spares of packs that the mesh has, and the damaged copies of packs that have been fetched again.
+func removeNeedless(a *archive.Archive, files []string, needed map[mesh.Hash]bool) {
+	for _, name := range files {
+		id, suffix, hasID := cutID(name)
+		var needless bool
+		switch {
+		case !hasID:
+		case suffix == "" || suffix == segmentSuffix || suffix == segmentSuffix+spareSuffix:
+			needless = !needed[mesh.Hash(id)]
+		case suffix == spareSuffix && slices.Contains(files, id.String()):
+			carrier, _ := carrierOf(a.Version, id)
+			needless = !needed[mesh.Hash(id)] || carrier > 0 || Holders(a, id) > 0
+		case suffix == damagedSuffix:
+			needless = needed[mesh.Hash(id)] && slices.Contains(files, id.String())
 		}
-		if needed[id] {
-			path += damagedSuffix // it has been fetched again
+		if needless {
+			_ = os.Remove(filepath.Join(a.Path(CacheDir), name))
 		}
-		_ = os.Remove(path)
 	}
-	durable.RemoveStale(a.Path(CacheDir), ".*", staleAfter)
+}
+
+// manyDrafts is how many drafts make it worth a command's while to ask for a verdict.
+const manyDrafts = 16
+
+// NeedsVerdict reports whether the folder keeps many drafts that a verdict has probably adopted.
+// Every look at the names reads them, until the folder has seen that verdict and makes another edit.
+func NeedsVerdict(a *archive.Archive) bool {
+	if a.Genesis == nil {
+		return false
+	}
+	ids, _ := cachedIDs(a, draftSuffix) // the edit reports what is wrong
+	old := slices.DeleteFunc(ids, func(id mesh.ItemID) bool {
+		info, err := os.Stat(headPath(a, mesh.Hash(id), draftSuffix))
+		return err != nil || a.Now().Sub(info.ModTime()) < a.Genesis.Schedule.EpochLength()
+	})
+	return len(old) >= manyDrafts
 }
 
 // isOnlyOneSeen reports whether readers see the published names of a head, and not yet those of the catalog's.

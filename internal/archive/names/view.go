@@ -18,6 +18,8 @@ type View struct {
 	// history has all the snapshots, and number is that of the view's own.
 	history []Snapshot
 	number  uint64
+	// pending is nil unless the view is an edit's. It then follows the history.
+	pending *Snapshot
 	// old reads the manifest of a folder that has no snapshot yet. Otherwise it is nil.
 	old func(visit func(File) error) error
 	// private is nil unless the view opens private folders; see WithPrivate.
@@ -26,6 +28,14 @@ type View struct {
 	lives func(File) (bool, error)
 	// newest is nil unless the view is that of such a folder's earlier edition.
 	newest *nametree.Tree
+}
+
+// snapshots yields the history by index, newest first, with an edit's snapshot.
+func (v View) snapshots(yield func(int, *Snapshot) bool) {
+	more := v.pending == nil || yield(len(v.history), v.pending)
+	for i := len(v.history) - 1; i >= 0 && more; i-- {
+		more = yield(i, &v.history[i])
+	}
 }
 
 // Newest stands for the newest snapshot.

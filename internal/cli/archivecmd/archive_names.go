@@ -1,9 +1,11 @@
 package archivecmd
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
+	"github.com/auditmesh/auditmesh/internal/cli/connect"
 	"github.com/auditmesh/auditmesh/internal/cli/display"
 	"github.com/auditmesh/auditmesh/internal/cli/exit"
 )
@@ -59,6 +62,9 @@ func (k *nameKeeper) racing(edit changeFunc) changeFunc {
 		if err := names.CatchUp(cmd.Context(), a, k.copies.Fetcher); err != nil && !errors.Is(err, deliver.ErrStale) {
 			return outcome{}, err
 		}
+		if !k.archive.noSubmit && names.NeedsVerdict(a) {
+			k.noteVerdict(cmd, a)
+		}
 		return edit(cmd, a, args)
 	}
 	resume := func(cmd *cobra.Command, a *archive.Archive) (stands bool, err error) {
@@ -74,6 +80,22 @@ func (k *nameKeeper) racing(edit changeFunc) changeFunc {
 		return true, k.afterwards(cmd, a)
 	}
 	return k.archive.racing(run, resume)
+}
+
+// verdictPatience bounds the wait for a verdict that only lets the folder delete drafts.
+const verdictPatience = 5 * time.Second
+
+// noteVerdict notes which change the newest verdict has adopted. If that fails, the drafts are only kept for longer.
+func (k *nameKeeper) noteVerdict(cmd *cobra.Command, a *archive.Archive) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), verdictPatience)
+	defer cancel()
+	auditors, err := k.copies.mesh.Client(cmd, a)
+	if err != nil {
+		return
+	}
+	if v, err := auditors.Latest(ctx); err == nil {
+		_ = connect.CheckAdopted(a, v) // the edit finds out for itself if the folder is out of date
+	}
 }
 
 // store uploads the packs that an edit waits for, if it waits for any.

@@ -58,7 +58,7 @@ func OpensNames(start []byte) bool {
 }
 
 var (
-	openNames = regexp.MustCompile(`^open-names-3 [0-9a-f]{64}\n`)
+	openNames = regexp.MustCompile(`^open-names-[34] [0-9a-f]{64}\n`)
 	indexList = regexp.MustCompile(`^\{"Root":\{"Offset":\d+,"Length":[1-9]\d*,"Key":\[(\d+,){31}\d+\]\},"Runs":`)
 	manifest  = regexp.MustCompile(`^\{"manifest_version":\d[^\n{}]*\}\n\{"path":"/[^\n]*","(id":"[0-9a-f]{64}"|size":0,"mode":)`)
 )
