@@ -96,8 +96,8 @@ func (s *survey) claimsOf(olds []*old) ([]claim, error) {
 			if _, has := byItem[e.Item]; has {
 				continue
 			}
-			err := eachListed(s.version, e.Item[:], func(it catalog.Item, layouts []stripe.Layout) error {
-				if best := s.best(coded{layouts: slices.DeleteFunc(layouts, s.isBroken)}); best != nil {
+			err := s.eachLaidOut(e.Item[:], func(it catalog.Item, layouts []stripe.Layout) error {
+				if best := s.best(coded{layouts: layouts}); best != nil {
 					byItem[it.ID] = claim{it.ID, it.Size, best}
 				}
 				return nil

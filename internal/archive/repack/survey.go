@@ -69,6 +69,12 @@ func falseFirst(x, y bool) int {
 type survey struct {
 	version *catalog.Version
 	uses    map[stripe.ID]*use
+	// partial means that uses has only the stripes that have been asked for; see useOf.
+	partial bool
+	// withdrawn has the shards that notices of the root's name.
+	withdrawn map[mesh.ItemID]bool
+	// itemsIn has, for each stripe that a scan has looked for, the prefixes of the items that layouts put in it.
+	itemsIn map[stripe.ID][]string
 	// more has the items whose folders want whole copies.
 	more *health.Exceptions
 	// stated is the archive's own code, or zero.
@@ -93,33 +99,32 @@ type record struct {
 }
 
 // takeSurvey reads every layout of the archive's version. named, unless nil, has the dropped items whose bytes the caller wants gone.
-// The survey is then several times quicker, and holds only for the stripes that have those bytes.
+// The survey is then far quicker, and holds only for the stripes that have those bytes.
 func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]bool, silent []stripe.ID) (*survey, error) {
 	s := &survey{version: a.Version, uses: map[stripe.ID]*use{}, more: cmp.Or(place.Exceptions(a), new(health.Exceptions))}
 	takenDown, errNames := names.TakenDown(a)
 	log, errLog := withdrawal.ReadLog(s.version)
 	stated, errCode := statedCode(a)
-	s.stated = stated
-	err := stripe.Each(s.version, func(id stripe.ID, listed stripe.Stripe) error {
-		u := &use{id: id, code: listed.Code, least: listed.Code, withdrawn: log.Shards[listed.Shards[0]]}
-		if s.uses[id] = u; u.withdrawn && stated.N > 0 && stated.CompareSafety(u.code) < 0 {
-			u.least = stated
-		}
-		return nil
-	})
-	if err := cmp.Or(err, errNames, errLog, errCode); err != nil {
+	err := cmp.Or(errNames, errLog, errCode)
+	if err != nil {
 		return nil, err
 	}
+	s.stated, s.withdrawn, s.partial, s.itemsIn = stated, log.Shards, named != nil, map[stripe.ID][]string{}
 	isTakenDown, isNamed, mayWait := byPrefix(takenDown), byPrefix(named), sync.OnceValue(func() func(coded) bool { return mayWaitTest(a) })
 	var only map[stripe.ID]bool
-	if named != nil {
-		if only, err = s.around(named); err != nil {
-			return nil, err
-		}
+	if s.partial {
+		only, err = s.around(named)
+	} else {
+		err = stripe.Each(s.version, func(id stripe.ID, listed stripe.Stripe) error { s.add(id, listed); return nil })
+	}
+	if err != nil {
+		return nil, err
 	}
 	err = s.each(only, func(c coded) error {
 		for _, r := range c.records {
-			if u := s.uses[r.Stripe]; u != nil {
+			if u, err := s.useOf(r.Stripe); err != nil {
+				return err
+			} else if u != nil {
 				u.all, u.items, u.named = u.all+r.Length, u.items+1, u.named || isNamed(c)
 				u.overdue = u.overdue || c.ID == (mesh.ItemID{}) && !mayWait()(c)
 				if isTakenDown(c) {
@@ -144,7 +149,9 @@ func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]
 		err = s.markLost(a, how, s.twice)
 	}
 	for _, id := range silent {
-		if u := s.uses[id]; u != nil {
+		if u, errUse := s.useOf(id); errUse != nil {
+			return nil, errUse
+		} else if u != nil {
 			u.lost = true
 		}
 	}
@@ -152,6 +159,25 @@ func takeSurvey(a *archive.Archive, how transfer.Copying, named map[mesh.ItemID]
 		s.addNeed(c)
 	}
 	return s, err
+}
+
+func (s *survey) add(id stripe.ID, listed stripe.Stripe) {
+	u := &use{id: id, code: listed.Code, least: listed.Code, withdrawn: s.withdrawn[listed.Shards[0]]}
+	if s.uses[id] = u; u.withdrawn && s.stated.N > 0 && s.stated.CompareSafety(u.code) < 0 {
+		u.least = s.stated
+	}
+}
+
+// useOf returns the use of a stripe, or nil if that is not listed.
+func (s *survey) useOf(id stripe.ID) (*use, error) {
+	if s.uses[id] == nil && s.partial {
+		if listed, found, err := stripe.Get(s.version, id); err != nil {
+			return nil, err
+		} else if found {
+			s.add(id, listed)
+		}
+	}
+	return s.uses[id], nil
 }
 
 // statedCode returns the code that the archive has stated, or zero. Whole copies are as safe as a stripe with one data shard.
@@ -258,61 +284,6 @@ func (s *survey) compare(x, y stripe.Layout) int {
 		return s.uses[slices.MaxFunc(l, func(x, y stripe.Extent) int { return s.uses[x.Stripe].compare(s.uses[y.Stripe]) }).Stripe]
 	}
 	return worst(x).compare(worst(y))
-}
-
-// each visits every item that some layout speaks of, whether it is listed or not. Unless only is nil,
-// it passes over those that lie in none of some stripes, and so saves nine tenths of its time.
-func (s *survey) each(only map[stripe.ID]bool, visit func(coded) error) error {
-	if only != nil && len(only) == 0 {
-		return nil
-	}
-	var prefix []byte
-	var records []record
-	flush := func() error {
-		if !slices.ContainsFunc(records, func(r record) bool { return only == nil || only[r.Stripe] }) {
-			return nil
-		}
-		// Made-up IDs can share the prefix with a true one. The records go with the first visit.
-		err := eachListed(s.version, prefix, func(it catalog.Item, layouts []stripe.Layout) error {
-			c := coded{prefix, records, it, slices.DeleteFunc(layouts, s.isBroken)}
-			records = nil
-			return visit(c)
-		})
-		if err != nil || records == nil {
-			return err
-		}
-		return visit(coded{prefix: prefix, records: records})
-	}
-	err := stripe.EachExtent(s.version, func(key catalog.RecordKey, e stripe.Extent) error {
-		if next := stripe.ItemPrefix(key); !bytes.Equal(next, prefix) {
-			if err := flush(); err != nil {
-				return err
-			}
-			prefix, records = next, nil
-		}
-		records = append(records, record{key, e})
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
-}
-
-func (s *survey) isBroken(l stripe.Layout) bool {
-	return slices.ContainsFunc(l, func(e stripe.Extent) bool { return s.uses[e.Stripe] == nil })
-}
-
-// eachListed visits the items whose IDs have a prefix, and that have layouts.
-func eachListed(v *catalog.Version, prefix []byte, visit func(catalog.Item, []stripe.Layout) error) error {
-	return v.ItemsWithPrefix(prefix, func(it catalog.Item) error {
-		layouts, err := stripe.Layouts(v, it.ID, it.Size)
-		if len(layouts) == 0 || err != nil {
-			return err
-		}
-		it.Holders = slices.Clone(it.Holders)
-		return visit(it, layouts)
-	})
 }
 
 // where returns the uses that suit, by rising ID.

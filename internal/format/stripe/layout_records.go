@@ -127,7 +127,12 @@ func PrefixOf(item mesh.ItemID) []byte { return item[:itemBytes] }
 // EachExtent calls visit for each extent of every layout, with its key and in the order of the items' IDs, until it returns an error.
 // It is the quick way to add up what the stripes hold. It does not check that the layouts are whole, or their items listed.
 func EachExtent(from catalog.RecordReader, visit func(catalog.RecordKey, Extent) error) error {
-	return from.Records(catalog.LayoutKind, nil, func(record catalog.RecordID, value []byte) error {
+	return EachExtentOf(from, nil, visit)
+}
+
+// EachExtentOf is EachExtent for the items whose IDs begin with some bytes, which are at most those of PrefixOf.
+func EachExtentOf(from catalog.RecordReader, prefix []byte, visit func(catalog.RecordKey, Extent) error) error {
+	return from.Records(catalog.LayoutKind, prefix, func(record catalog.RecordID, value []byte) error {
 		if e, is := DecodeExtent(value); is {
 			return visit(extentKind.Key(record), e)
 		}
