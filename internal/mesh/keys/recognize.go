@@ -34,7 +34,7 @@ func beginsSecret(data []byte, at int) bool { return isPhrase(data, at) || isGro
 // hasUnderscored finds a seed, and a phrase that has its underscore, even if a line ends inside its first word.
 func hasUnderscored(data []byte) bool {
 	return anyAt(data, "_", func(data []byte, at int) bool {
-		if at+1 == len(data) || !hasZeroBeside(data, at) && isSymbol(data[at+1]) && data[at+1]|lowerCase != 's' && data[at+1]|lowerCase != 'r' {
+		if at+1 == len(data) || !hasZeroBeside(data, at) && !mayBeginRootOrSeed(data[at+1:min(at+SeedSpan, len(data))]) {
 			return false
 		}
 		isRoot := func(e encoding) bool { _, found := after(data, at, e, "root"); return found }
@@ -44,6 +44,26 @@ func hasUnderscored(data []byte) bool {
 		near := data[max(at-SeedSpan, 0):min(at+SeedSpan, len(data))]
 		return anyAt(near, "u", isPhrase) || anyAt(near, "U", isPhrase)
 	})
+}
+
+// symbolOf has each symbol in lower case, and 0 for any other byte.
+var symbolOf = func() (table [256]byte) {
+	for b := range table {
+		if isSymbol(byte(b)) {
+			table[b] = byte(b) | lowerCase
+		}
+	}
+	return table
+}()
+
+// mayBeginRootOrSeed looks only at the first symbol of a text. That rules out nearly all underscores, of which random bytes have one in 256.
+func mayBeginRootOrSeed(text []byte) bool {
+	for _, b := range text {
+		if symbol := symbolOf[b]; symbol != 0 {
+			return symbol == 'r' || symbol == 's'
+		}
+	}
+	return false
 }
 
 func hasZeroBeside(data []byte, at int) bool { return data[at+1] == 0 || at > 0 && data[at-1] == 0 }

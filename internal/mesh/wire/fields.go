@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -71,6 +72,21 @@ func (f Fields) search(number uint32) (entries []entry, at int, found bool) {
 	entries = f.entries()
 	at, found = slices.BinarySearchFunc(entries, number, func(e entry, number uint32) int { return cmp.Compare(e.number, number) })
 	return entries, at, found
+}
+
+// has reports whether there is a field with a number. Unlike search it allocates nothing, and most fields that are asked for are absent.
+func (f Fields) has(number uint32) bool {
+	rest := []byte(f.encoded) // which is well formed
+	_, n := binary.Uvarint(rest)
+	for rest = rest[n:]; len(rest) > 0; {
+		tag, tagBytes := binary.Uvarint(rest)
+		if tag>>1 == uint64(number) {
+			return true
+		}
+		size, sizeBytes := binary.Uvarint(rest[tagBytes:])
+		rest = rest[tagBytes+sizeBytes+int(size):]
+	}
+	return false
 }
 
 // entries returns f's entries. Their values alias its string, and must never be changed.
@@ -238,6 +254,9 @@ func (f Field[T]) Get(from Fields) (value T, present bool) {
 
 // Encoded returns the field's bytes without copying or checking them. The caller must not change them.
 func (f Field[T]) Encoded(from Fields) (value []byte, present bool) {
+	if !from.has(f.number) {
+		return nil, false
+	}
 	entries, at, found := from.search(f.number)
 	if !found || entries[at].required != f.required {
 		return nil, false
