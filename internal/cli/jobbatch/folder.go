@@ -3,6 +3,7 @@ package jobbatch
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -35,8 +36,8 @@ type jobFolders struct {
 	results string // the folder that has those
 	// shared has the paths that cannot name a folder, in lower case: several jobs have them, or one lies under another.
 	shared map[string]bool
-	// beforeWrite, if not nil, must succeed before any file goes under the root.
-	beforeWrite func() error
+	// beforeWrite and afterWrite, if not nil, must succeed before and after a job's folder is put under the root.
+	beforeWrite, afterWrite func() error
 }
 
 // newJobFolders uses dir, or if that is empty the folder for large outputs.
@@ -162,7 +163,33 @@ func (f jobFolders) write(e Entry, dir string, files []client.JobFile) error {
 	if err := os.Rename(staged, dir); err != nil {
 		return err
 	}
-	return durable.SyncDir(filepath.Dir(dir))
+	if err := durable.SyncDir(filepath.Dir(dir)); err != nil || f.afterWrite == nil {
+		return err
+	}
+	return f.afterWrite()
+}
+
+// claimPath returns the file by which a batch holds a root from before its first folder until it has recorded that it has written.
+// Any other batch finds that root not empty.
+func (f jobFolders) claimPath() string {
+	return filepath.Join(f.root, stagingFolder, fmt.Sprintf("claim-%.8x", sha256.Sum256([]byte(filepath.Base(f.out)+"\x00"+f.relative(f.root)))))
+}
+
+func (f jobFolders) claim() error {
+	if err := durable.MkdirAll(filepath.Dir(f.claimPath())); err != nil {
+		return err
+	}
+	return durable.WriteFile(f.claimPath(), nil)
+}
+
+// takeUnwritten is for a batch that has not recorded any file under the root. It reports whether a killed run has written some all the same,
+// and fails if the root has another's.
+func (f jobFolders) takeUnwritten(resumed bool) (written bool, err error) {
+	if _, absent := os.Lstat(f.claimPath()); absent != nil || !resumed {
+		return false, f.checkUnused()
+	}
+	strays, err := f.strays(slices.Values([]jobResult{{folder: f.relative(filepath.Dir(f.claimPath()))}}))
+	return len(strays) > 0, err
 }
 
 // tidy removes unfinished folders, which a program that reads the results could count twice. No save may be under way.

@@ -98,17 +98,23 @@ func (b *jobBatch) begin(list []Entry, saved savedBatch) (err error) {
 		}
 		now.OutDir = b.folders.relative(b.folders.root)
 		if b.results.keepFilesIn(now.OutDir) == 0 && (now.OutDir != saved.OutDir || saved.Unwritten) {
-			if err := b.folders.checkUnused(); err != nil {
+			written, err := b.folders.takeUnwritten(now.OutDir == saved.OutDir)
+			if err != nil {
 				return err
 			}
-			now.Unwritten = true
-			b.folders.beforeWrite = sync.OnceValue(func() error {
-				now.Unwritten = false
-				return now.save(b.Out, b.job)
-			})
+			if now.Unwritten = !written; now.Unwritten {
+				b.folders.beforeWrite = sync.OnceValue(b.folders.claim)
+				b.folders.afterWrite = sync.OnceValue(func() error {
+					now.Unwritten = false
+					return now.save(b.Out, b.job)
+				})
+			}
 		}
 	}
-	if err := errors.Join(now.save(b.Out, b.job), b.folders.tidy()); err != nil {
+	if err := now.save(b.Out, b.job); err != nil {
+		return err
+	}
+	if err := b.folders.tidy(); err != nil {
 		return err
 	}
 	if err := b.followList(newRoll(now.Listed)); err != nil {

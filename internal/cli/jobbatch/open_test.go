@@ -90,6 +90,38 @@ func TestABatchThatWasKilledBetweenItsFirstFilesAndTheirLineGoesOn(t *testing.T)
 	}
 }
 
+func TestABatchThatIsKilledAroundItsFirstFolderNeitherLosesItsOutDirNorSharesIt(t *testing.T) {
+	killed := func() error { return errors.New("killed") }
+	for name, kill := range map[string]func(*jobFolders){
+		"before it": func(f *jobFolders) {
+			before := f.beforeWrite
+			f.beforeWrite = func() error { return errors.Join(before(), killed()) }
+		},
+		"after it": func(f *jobFolders) { f.afterWrite = killed },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			first, second := Options{Out: "first", OutDir: "dir"}, Options{Out: "second", OutDir: "dir"}
+			openAndClose(t, client.Job{}, second)
+			b, err := opened(client.Job{}, first)
+			noError(t, err)
+			kill(&b.folders)
+			if _, err := b.folders.save(onlyEntry, []client.JobFile{{Name: "n"}}); err == nil {
+				t.Fatal("it was not killed")
+			}
+			noError(t, b.close())
+			expectRefusal(t, client.Job{}, second, "not empty")
+			for range 2 {
+				openAndClose(t, client.Job{}, first)
+			}
+			if name == "before it" {
+				runOnce(t, client.Job{}, second)
+				expectRefusal(t, client.Job{}, first, "not empty")
+			}
+		})
+	}
+}
+
 func TestAFolderWithOldFilesStaysRefusedAfterStartingOver(t *testing.T) {
 	t.Chdir(t.TempDir())
 	o := Options{Out: "out", OutDir: "dir"}

@@ -35,7 +35,7 @@ type savedBatch struct {
 	OutDir  string `json:"out_dir"`
 	// Listed has the names of the list's jobs. Earlier releases did not write it.
 	Listed []string `json:"listed,omitempty"`
-	// Unwritten says that the batch has put no file in OutDir yet, so any that lie there are another's.
+	// Unwritten says that the batch has put no file in OutDir yet, so any that lie there are another's, unless its claim is there too.
 	Unwritten bool `json:"unwritten,omitzero"`
 
 	Program   client.Hash      `json:"program"`

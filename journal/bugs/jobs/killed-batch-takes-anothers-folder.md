@@ -4,8 +4,11 @@
 
 **Cause.** A batch checked that the folder was empty only on its first run. It could not simply check again, since a kill between a job's files and its line leaves files of its own there.
 
-**Fix.** `OUT.job.zip` says `unwritten` until just before the batch's first file. While it does, each run checks the folder.
+**Fix.** `OUT.job.zip` says `unwritten` until the batch's first folder is in place. While it does, each run checks the folder.
+Before that first folder the batch puts a claim in `--out-dir`. By that a rerun knows its own files, and any other batch finds the folder not empty.
 
-**Cost.** That file is written once more. A kill in the moment between that write and the first file leaves the folder unguarded, as before; the other batch's check then fails, and its folders are in `DIR.replaced`.
+A first fix cleared `unwritten` just before the first file, with no claim. A kill between the two left the folder empty and unguarded.
 
-**Test.** `TestABatchThatHasWrittenNoFileLeavesAFolderThatAnotherHasFilledSince` and `TestABatchThatWasKilledBetweenItsFirstFilesAndTheirLineGoesOn`.
+**Cost.** That file is written once more, and the claim once.
+
+**Tests.** `TestABatchThatHasWrittenNoFileLeavesAFolderThatAnotherHasFilledSince`, `TestABatchThatWasKilledBetweenItsFirstFilesAndTheirLineGoesOn` and `TestABatchThatIsKilledAroundItsFirstFolderNeitherLosesItsOutDirNorSharesIt`.
