@@ -38,8 +38,6 @@ type Entry struct {
 	// Inherited means that the change is from before the journal. The entry then stands for all earlier changes too.
 	Inherited bool `json:"inherited,omitempty"`
 
-	// Distrusted means that the key which signed it has been undone as stolen.
-	Distrusted bool `json:"distrusted,omitempty"`
 	// Settled means that all has been signed again that the program can sign by itself, and that more is missing.
 	Settled bool `json:"settled,omitempty"`
 	// Repeated means that the command has been run again, or that a person no longer wants it.

@@ -92,6 +92,15 @@ var authorityField = wire.Required(charterFields, 45, "archive's keys", Authorit
 // Authority returns the charter's, and whether it has one. It decodes it at each call.
 func (c *Charter) Authority() (Authority, bool) { return authorityField.Get(c.Fields) }
 
+// Stolen returns the keys whose changes the root has undone.
+func (c *Charter) Stolen() (stolen []keys.SignKey) {
+	a, _ := c.Authority()
+	for _, u := range a.Undone {
+		stolen = append(stolen, u.Keys...)
+	}
+	return stolen
+}
+
 // SetAuthority replaces the charter's.
 func (c *Charter) SetAuthority(a Authority) { authorityField.Set(&c.Fields, a) }
 

@@ -69,7 +69,8 @@ func (v View) hasInTheClear(version *catalog.Version, folder string) bool {
 }
 
 // withoutUnfitDrafts deletes the drafts that would publish a file of a private folder, and those of private imports
-// that members could no longer read; see private_unfit.go. It returns the state after that.
+// that members could no longer read; see private_unfit.go. So it does with those that a stolen key has made,
+// since the thief may have used this folder, and the undo may have been made in another. It returns the state after that.
 func (s *state) withoutUnfitDrafts(ctx context.Context, own *ownEdit) (*state, error) {
 	drafts := slices.Concat(s.unsigned, s.displaced())
 	if len(drafts) == 0 {
@@ -80,9 +81,14 @@ func (s *state) withoutUnfitDrafts(ctx context.Context, own *ownEdit) (*state, e
 		return nil, err
 	}
 	var deleted bool
+	stolen := s.archive.Version.Charter().Stolen()
 	for _, h := range drafts {
 		why, err := s.whyUnreadable(h)
-		if why != "" && h.draft.kind == kindImport {
+		isStolen := slices.Contains(stolen, h.newest().maker.key)
+		if isStolen {
+			why, err = "its key has been undone as stolen; run it again if it was yours", nil
+		}
+		if why != "" && h.draft.kind == kindImport || isStolen && h.draft.kind != kindInterrupted {
 			err = tellOvertaken(s.archive, h, own)
 		}
 		if err == nil && why == "" && !own.is(h) {

@@ -57,11 +57,11 @@ func (s *state) withTakenBack() (*state, error) {
 			earlier = append(earlier, h)
 		}
 	}
-	revived := false
+	revived, stolen := false, a.Version.Charter().Stolen()
 	for _, h := range earlier {
 		for n := len(h.snapshots); n > 0 && err == nil && !s.base.extends(&head{snapshots: h.snapshots[:n]}); n-- {
 			var own *head
-			if own, err = loadAdopted(a, h.snapshots[:n]); own != nil && err == nil && !s.current.includes(own.newest()) {
+			if own, err = loadAdopted(a, h.snapshots[:n]); own != nil && err == nil && !s.current.includes(own.newest()) && !slices.Contains(stolen, own.newest().maker.key) {
 				err, revived = own.revive(a), true
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/mesh"
-	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 )
 
 // Losses is what people have done in this folder, and what the chain lacks. It stays until it is done again or forgotten.
@@ -124,15 +123,4 @@ func ForgetLost(a *archive.Archive) (Losses, error) {
 func forgetSetAside(a *archive.Archive) error {
 	entries, err := a.SetAside()
 	return errors.Join(err, Losses{entries: entries}.amend(a, func(e *archive.Entry) { e.Settled, e.Repeated = true, true }))
-}
-
-// Distrust keeps what stolen keys have signed in this folder from being signed again. A person is told of it, and may repeat it.
-// Only the copies of an item that has no other holder are still listed again, since its file may be gone.
-func Distrust(a *archive.Archive, stolen []keys.SignKey) error {
-	entries, err := a.SetAside()
-	entries = slices.DeleteFunc(entries, func(e archive.Entry) bool {
-		h, unread := a.Store.DisplacedHeader(e.Change)
-		return unread == nil && !slices.Contains(stolen, h.Signer)
-	})
-	return errors.Join(err, Losses{entries: entries}.amend(a, func(e *archive.Entry) { e.Distrusted = true }))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
+	"github.com/auditmesh/auditmesh/internal/archive/names"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/recovery"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -59,8 +60,7 @@ func TestAStolenKeysCopiesAreListedAgainOnlyForAnItemThatHasNoOther(t *testing.T
 		other := archivetest.BackUp(t, f.Archive)
 		f.Command, f.Unattended = "place", c.unattended
 		list(both)
-		loseTo(t, other, f.Archive)
-		check(t, recovery.Distrust(f.Archive, []keys.SignKey{f.Secret.Public().Sign}))
+		undoElsewhere(t, other, f)
 		check(t, place.SignAgain(t.Context(), f.Archive, f.How.Fetcher))
 		if got := len(must(f.Listed(id)).Holders); got != c.listed {
 			t.Errorf("%+v: the item has %d holders", c, got)
@@ -68,5 +68,43 @@ func TestAStolenKeysCopiesAreListedAgainOnlyForAnItemThatHasNoOther(t *testing.T
 		if told := recovery.CheckNothingLost(f.Archive) != nil; told == c.unattended {
 			t.Errorf("%+v: a person is told: %t", c, told)
 		}
+	}
+}
+
+// undoElsewhere has another folder sign what an undo of the fixture's key does to the charter. The fixture then catches up, and gets the new key.
+func undoElsewhere(t *testing.T, other *archive.Archive, f *archivetest.Fixture) {
+	var d catalog.Draft
+	next := keys.Generate()
+	check(t, errors.Join(other.Ready(), other.ActAsRoot()))
+	head := other.Store.Head().Seq
+	check(t, other.EditKeys(&d, func(e *archive.KeyEdit) error {
+		e.ReplaceMain(next)
+		e.Undone = append(e.Undone, mesh.Undo{After: head, Change: head + 1, Keys: []keys.SignKey{f.Secret.Public().Sign}})
+		return nil
+	}))
+	check(t, errors.Join(other.Commit(d), other.Close()))
+	must(deliver.Submit(t.Context(), other))
+	f.Secret = next
+	must(recovery.CatchUp(t.Context(), f.Archive, nil))
+}
+
+func TestAThiefsEditOfTheNamesIsNotSignedAgainAfterAnUndoInAnotherFolder(t *testing.T) {
+	t.Parallel()
+	f := archivetest.NewFounded(t)
+	id := f.Write("a", []byte("a"))
+	placeTwoCopies(f)
+	must(deliver.Submit(t.Context(), f.Archive))
+	other := archivetest.BackUp(t, f.Archive)
+	f.Command = "drop"
+	must(names.Drop(t.Context(), f.Archive, f.DataPath("a")))
+	check(t, f.Close())
+	undoElsewhere(t, other, f)
+	check(t, place.SignAgain(t.Context(), f.Archive, f.How.Fetcher))
+	must(place.PlaceWithNames(t.Context(), f.Archive, 2, f.How))
+	if _, err := f.Listed(id); err != nil || f.Names() != "a" {
+		t.Errorf("the names are %q, and the item gives %v", f.Names(), err)
+	}
+	if recovery.CheckNothingLost(f.Archive) == nil {
+		t.Error("nobody is told")
 	}
 }

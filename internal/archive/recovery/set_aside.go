@@ -34,6 +34,9 @@ type ownChange struct {
 	archive.Entry
 	// byHand reports that the change did something that only a person can repeat.
 	byHand bool
+	// distrusted reports that its key has been undone as stolen, in whichever folder. The thief may have used this one, so a person is told
+	// of the change, and may repeat it. Only the copies of an item that has no other holder are listed again, since its file may be gone.
+	distrusted bool
 }
 
 type copyAt struct {
@@ -47,7 +50,7 @@ func (r Rival) IsForeign(id mesh.ItemID, provider mesh.ProviderID) bool {
 }
 
 // IsDistrusted reports whether one of the rival's items was listed with a key that has been undone as stolen.
-func (r Rival) IsDistrusted(id mesh.ItemID) bool { return r.listedBy[id].Distrusted }
+func (r Rival) IsDistrusted(id mesh.ItemID) bool { return r.listedBy[id].distrusted }
 
 // LeaveToPerson notes that something which the rival did to one of its items is not signed again.
 func (r Rival) LeaveToPerson(id mesh.ItemID) { r.listedBy[id].byHand = true }
@@ -80,10 +83,13 @@ func readRival(a *archive.Archive, newest archive.Entry, unread map[mesh.Catalog
 		Items: map[mesh.ItemID]catalog.Item{}, Providers: map[mesh.ProviderID]bool{},
 		listedBy: map[mesh.ItemID]*ownChange{}, foreign: map[copyAt]bool{},
 	}
+	stolen := a.Version.Charter().Stolen()
 	var own *ownChange // of the change that is being read, or nil if that is another folder's
 	begin := func(ref mesh.CatalogRef) {
 		if e, ours := unread[ref]; ours {
-			own = &ownChange{Entry: e, byHand: e.Distrusted}
+			h, err := a.Store.DisplacedHeader(ref)
+			distrusted := err != nil || slices.Contains(stolen, h.Signer)
+			own = &ownChange{Entry: e, byHand: distrusted, distrusted: distrusted}
 			r.entries = append(r.entries, own)
 			delete(unread, ref)
 		} else if own != nil && !own.Inherited {
@@ -116,7 +122,7 @@ func readRival(a *archive.Archive, newest archive.Entry, unread map[mesh.Catalog
 
 // noteItem takes an item as one change lists it. The changes come newest first, and own is nil for another folder's.
 func (r *Rival) noteItem(a *archive.Archive, it catalog.Item, own *ownChange) {
-	if own != nil && own.Distrusted {
+	if own != nil && own.distrusted {
 		if now, _ := a.Listed(it.ID); len(now.Holders) > 0 { // the item is safe without copies that may be a thief's
 			own = nil
 		}

@@ -288,7 +288,7 @@ func (r *run) sign(ctx context.Context) error {
 		return err
 	}
 	// The thief may have used this folder, and the new key must not sign what that left.
-	return errors.Join(names.ForgetDraftsOf(a, r.theft.Keys), recovery.Distrust(a, r.theft.Keys))
+	return names.ForgetDraftsOf(a, r.theft.Keys)
 }
 
 // replaceMain makes a new main key if the present one is stolen, and saves it before any change names it.
