@@ -143,6 +143,7 @@
 - [Computing a verdict in 0.3 s](scoring-speed.md): Scoring a full epoch on one core. *Continued in [scoring-ahead](scoring-ahead.md).*
 - [The daemon reads its whole store once a month](scrubbing.md)
 - [Seals as differences, and proposals that are rarely sent](seals-as-differences.md): Seals travel as differences, and proposals are rarely sent.
+- [Searching compressed data to its end](searching-compressed-data.md)
 - [Searching in waves](searching-in-waves.md): A command asks all the auditors that it must hear at once, and reads the names meanwhile. It hears as many as before, and waits as long for each.
 - [A second verifier, written from the protocol pages](second-verifier.md): A second verifier, written from the protocol pages, tests those pages.
 - [The tests of steady jobs run in lockstep](seeded-steady-jobs.md)

@@ -10,4 +10,4 @@
 | bind mounts | Follow the list of mounts, which needs only strings until a walk meets one. | A mark for every inner folder would be large, and stale after each `mkdir`. |
 | packing that cannot be read | Refuse it unless told otherwise. Bytes that the catalog lists pass, so the flag is needed once. | Decoders for RAR and PPMd would be large, and the next format would still pass. |
 | short signatures | They count only where a file begins. | Four bytes occur by chance in every 4 GB. |
-| compressed data that is no container | Still only its first 256 KiB. | Unpacking it all would cost an import of such data most of its speed, and refusing it would refuse every `.csv.gz`. This stays a known issue. |
+| compressed data that is no container | Still only its first 256 KiB. | Unpacking it all would cost an import of such data most of its speed, and refusing it would refuse every `.csv.gz`. It was [changed later](searching-compressed-data.md). |

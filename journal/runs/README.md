@@ -20,6 +20,7 @@
 - [Figures of earlier commits](earlier-runs.md)
 - [Putting back the tests that were eased](eased-tests.md)
 - [Everyday commands at 40,000 providers](everyday-commands.md)
+- [The close at full size with everything on](everything-on.md)
 - [What 300 separate machines showed](first-300-machines.md): What 300 separate machines showed that virtual time had not.
 - [Five releases through the upgrade](five-releases-upgraded.md): A mesh of each release taken through the changelog's steps under load, and the guides followed from a fresh clone: nothing lost, and four faults found.
 - [Full scale, with every challenge real](full-scale.md): Every challenge real, on shared machines: 6.5 minutes held, and 5 overloaded the providers. *Continued in [thousand-machines](thousand-machines.md).*

@@ -491,7 +491,7 @@ func (im *importer) pair(ctx context.Context, files lister, entries chan<- *entr
 		case im.manifest == nil && im.private == nil && recall(old, &found[0]):
 			if e.found = &found[0]; searchedInPart(old, e.found.ID) {
 				e.hashing.Add(1)
-				hashers.Go(func() error { defer e.hashing.Done(); e.failure = im.searchAgain(ctx, e); return nil })
+				hashers.Go(func() error { defer e.hashing.Done(); e.failure = im.read(ctx, e); return nil })
 			} else {
 				im.count(e.found)
 			}

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -46,6 +45,7 @@ func (im *importer) reportFailure(e *entry) (skipped bool, err error) {
 }
 
 // searchedInPart reports whether an earlier release may have missed a key in the bytes that were recalled for a file.
+// The file is then read again. Unless it is refused, it is recorded anew, so this happens once.
 func searchedInPart(versions []names.File, id mesh.ItemID) (inPart bool) {
 	for _, f := range versions {
 		if f.ID == id && f.IsCurrent() {
@@ -56,16 +56,6 @@ func searchedInPart(versions []names.File, id mesh.ItemID) (inPart bool) {
 		}
 	}
 	return inPart
-}
-
-// searchAgain reads such a file if its start makes that worth while. Unless it is refused, it is then recorded anew, so this happens once.
-func (im *importer) searchAgain(ctx context.Context, e *entry) error {
-	start, err := readStart(onDisk(*e.found), intake.StartBytes)
-	if err != nil || intake.IsWorthSearchingAgain(start, e.found.Size) {
-		return im.read(ctx, e)
-	}
-	im.count(e.found)
-	return nil
 }
 
 func readStart(path string, length int64) ([]byte, error) {

@@ -100,19 +100,16 @@ func TestAFileThatIsWrittenToWhileItIsReadIsNotListed(t *testing.T) {
 	wantError(t, files.HashFile(ctx, &names.File{Path: path, Size: 3}), "changed while it was read")
 }
 
-// importedByAnEarlierRelease returns an archive whose converted names say that two lz4 files were searched. The one of that name has a key.
-func importedByAnEarlierRelease(t *testing.T, name string) *archivetest.Fixture {
+// importedByAnEarlierRelease returns an archive whose converted names say that two files were searched. The second has a key after some text.
+func importedByAnEarlierRelease(t *testing.T, text int, pack func([]byte) []byte) *archivetest.Fixture {
 	f := archivetest.NewFixture(t, 0)
 	manifest := []byte(`{"manifest_version":3}`)
 	for _, file := range []struct {
 		name string
 		data []byte
-	}{{"a.lz4", []byte("no key")}, {name, must(os.ReadFile(f.Path(archive.KeyFile)))}} {
-		var packed bytes.Buffer
-		w := lz4.NewWriter(&packed)
-		must(w.Write(file.data))
-		check(t, w.Close())
-		id, path, size := f.Write(file.name, packed.Bytes()), f.DataPath(file.name), uint64(packed.Len())
+	}{{"a", []byte("no key")}, {"backup", append(bytes.Repeat([]byte("\n"), text), must(os.ReadFile(f.Path(archive.KeyFile)))...)}} {
+		packed := pack(file.data)
+		id, path, size := f.Write(file.name, packed), f.DataPath(file.name), uint64(len(packed))
 		check(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
 		line := names.File{Path: path, ID: id, Size: size, Mode: 0o100644, Modified: 1e18, Stamp: stamp.Of(path, must(os.Stat(path))), Searched: true, Revision: 1}
 		manifest = append(append(manifest, '\n'), must(json.Marshal(line))...)
@@ -123,20 +120,29 @@ func importedByAnEarlierRelease(t *testing.T, name string) *archivetest.Fixture 
 	return f
 }
 
+func inLZ4(data []byte) []byte {
+	var packed bytes.Buffer
+	w := lz4.NewWriter(&packed)
+	must(w.Write(data))
+	must(0, w.Close())
+	return packed.Bytes()
+}
+
 func TestAKeyThatAnEarlierSearchMissedIsReportedByEveryImport(t *testing.T) {
 	t.Parallel()
-	f := importedByAnEarlierRelease(t, "backup")
-	for range 2 {
-		if got := f.Reimport(); got.Refused.Count != 1 || got.Files != 1 {
-			t.Errorf("got %+v", got)
-		}
-	}
-	check(t, names.Read(f.Archive, names.Newest, func(v names.View) error {
-		return v.Under(f.DataPath("a.lz4"), func(file names.File) error {
-			if file.SearchVersion == 0 {
-				t.Error("the file with no key would be read by every import")
+	for _, f := range []*archivetest.Fixture{importedByAnEarlierRelease(t, 0, inLZ4), importedByAnEarlierRelease(t, 2<<20, bytes.Clone)} {
+		for range 2 {
+			if got := f.Reimport(); got.Refused.Count != 1 || got.Files != 1 {
+				t.Errorf("got %+v", got)
 			}
-			return nil
-		})
-	}))
+		}
+		check(t, names.Read(f.Archive, names.Newest, func(v names.View) error {
+			return v.Under(f.DataPath("a"), func(file names.File) error {
+				if file.SearchVersion == 0 {
+					t.Error("the file with no key would be read by every import")
+				}
+				return nil
+			})
+		}))
+	}
 }

@@ -1,6 +1,9 @@
 package intake
 
-import "encoding/base64"
+import (
+	"encoding/base64"
+	"slices"
+)
 
 const (
 	// leastBase64 is the shortest word that is taken for base64. Encoders wrap their lines at 60 letters or more.
@@ -20,15 +23,25 @@ var base64Letter = func() (table [256]byte) {
 
 // base64Words decodes the base64 in a layer, which has no signature. A word is an unbroken run of its letters.
 // Each long word is decoded, and so is the word after it, which may be the last line of wrapped text.
-// The results are joined, and searched as one further layer. That is shorter by a quarter, so it needs no budget.
+//
+// A word whose length is no multiple of four either ends a value, or is a line that was wrapped in the midst of a group of letters.
+// So from such a word on, the lines are decoded in both ways.
 type base64Words struct {
 	word      []byte // the letters that are not decoded yet
-	long      bool   // the present word has leastBase64 letters
-	follows   bool   // the word before it had
+	length    int    // of the present word
+	before    int    // the length of the word before it, if that was long
 	escaped   bool   // a backslash came last, as in a quoted line end
 	afterZero bool   // a zero byte came last; only writeWide needs it
-	decoded   []byte
-	inner     *layer // nil until a word is decoded
+	// apart gets each word by itself. joined gets the lines as one while wrapped is set, and rest has their letters that fill no group yet.
+	apart, joined base64Layer
+	wrapped       bool
+	rest          []byte
+}
+
+// A base64Layer joins what is decoded, and searches that as one further layer. It is shorter by a quarter, so it needs no budget.
+type base64Layer struct {
+	decoded []byte
+	inner   *layer // nil until a word is decoded
 }
 
 func (b *base64Words) write(s *search, p []byte) {
@@ -48,7 +61,7 @@ func (b *base64Words) writeWide(s *search, p []byte) {
 		}
 		zero := p[at] == 0
 		if zero == b.afterZero {
-			b.endWord(s)
+			b.endWord(s, false)
 		}
 		if b.afterZero = zero; !zero {
 			b.take(s, p[at])
@@ -56,17 +69,18 @@ func (b *base64Words) writeWide(s *search, p []byte) {
 	}
 }
 
-func (b *base64Words) isIdle() bool { return len(b.word) == 0 && !b.long && !b.follows && !b.escaped }
+func (b *base64Words) isIdle() bool { return b.length == 0 && b.before == 0 && !b.escaped }
 
 func (b *base64Words) take(s *search, next byte) {
 	switch letter := base64Letter[next]; {
 	case b.escaped && (letter == 'n' || letter == 'r'):
 	case letter == 0:
-		b.endWord(s)
+		b.endWord(s, next == '=')
 	default:
 		b.word = append(b.word, letter)
-		if b.long = b.long || len(b.word) == leastBase64; len(b.word) == base64Chunk {
-			b.decode(s)
+		if b.length++; len(b.word) == base64Chunk {
+			b.apart.decode(s, b.word)
+			b.word = b.word[:0]
 		}
 	}
 	b.escaped = next == '\\'
@@ -102,34 +116,69 @@ func skipShortWords(p []byte, at int) int {
 	return at
 }
 
-func (b *base64Words) endWord(s *search) {
-	if len(b.word) == 0 && !b.long {
+func (b *base64Words) endWord(s *search, padded bool) {
+	if b.length == 0 {
 		return
 	}
-	if b.long || b.follows {
-		b.decode(s)
+	// No encoder begins with a long word that has no small letter, and every line of a genome's sequence is one.
+	long := b.length >= leastBase64 && (b.before > 0 || b.length >= base64Chunk || slices.ContainsFunc(b.word, isSmall))
+	if long || b.before > 0 {
+		b.apart.decode(s, b.word)
+		b.join(s, long && !padded)
 	}
-	b.word, b.long, b.follows = b.word[:0], false, b.long
-}
-
-func (b *base64Words) decode(s *search) {
-	b.decoded, _ = base64.RawStdEncoding.AppendDecode(b.decoded, b.word) // only a lone last letter fails, and it has no whole byte
-	if b.word = b.word[:0]; len(b.decoded) >= base64Chunk {
-		b.flush(s)
+	if b.word, b.before, b.length = b.word[:0], b.length, 0; !long {
+		b.before = 0
 	}
 }
 
-func (b *base64Words) flush(s *search) {
-	if b.inner == nil {
-		b.inner = &layer{search: s}
+func isSmall(letter byte) bool { return letter >= 'a' }
+
+// join takes the word that has ended as a line of wrapped text. goesOn says that it need not be the last.
+func (b *base64Words) join(s *search, goesOn bool) {
+	if b.wrapped && b.length > b.before { // no line is longer than the one before, so this begins another text
+		b.endJoined(s)
 	}
-	b.inner.write(b.decoded)
-	b.decoded = b.decoded[:0]
+	if b.wrapped = b.wrapped || goesOn && b.length%4 != 0 && b.length < base64Chunk; !b.wrapped {
+		return
+	}
+	b.rest = append(b.rest, b.word...)
+	whole := len(b.rest) &^ 3
+	b.joined.decode(s, b.rest[:whole])
+	if b.rest = slices.Delete(b.rest, 0, whole); !goesOn {
+		b.endJoined(s)
+	}
+}
+
+func (b *base64Words) endJoined(s *search) {
+	b.joined.decode(s, b.rest)
+	b.rest, b.wrapped = b.rest[:0], false
 }
 
 func (b *base64Words) end(s *search) {
-	if b.endWord(s); len(b.decoded) > 0 || b.inner != nil {
-		b.flush(s)
-		b.inner.end()
+	b.endWord(s, true)
+	b.endJoined(s)
+	b.apart.end(s)
+	b.joined.end(s)
+}
+
+func (l *base64Layer) decode(s *search, letters []byte) {
+	l.decoded, _ = base64.RawStdEncoding.AppendDecode(l.decoded, letters) // only a lone last letter fails, and it has no whole byte
+	if len(l.decoded) >= base64Chunk {
+		l.flush(s)
+	}
+}
+
+func (l *base64Layer) flush(s *search) {
+	if l.inner == nil {
+		l.inner = &layer{search: s}
+	}
+	l.inner.write(l.decoded)
+	l.decoded = l.decoded[:0]
+}
+
+func (l *base64Layer) end(s *search) {
+	if len(l.decoded) > 0 || l.inner != nil {
+		l.flush(s)
+		l.inner.end()
 	}
 }

@@ -61,6 +61,9 @@ func unpackZip(m *member) bool {
 	}
 	switch method {
 	case zipStored:
+		if next, _ := m.in.Peek(1); string(next) == string(rune(defaultLZMAProperties)) {
+			return unpackLZMAFile(m)
+		}
 		unpackGitObject(m)
 	case zipDeflate:
 		m.copy(m.inflate())
@@ -68,23 +71,11 @@ func unpackZip(m *member) bool {
 		m.copyDeflate64(nil)
 	case zipLZMA:
 		unpackZippedLZMA(m)
-	case zipBzip2:
-		m.unpackWhole(bzip2Format())
-	case zipOldZstd, zipZstd:
-		m.unpackWhole(zstdFormat())
-	case zipXZ:
-		m.unpackWhole(xzFormat())
+	case zipBzip2, zipOldZstd, zipZstd, zipXZ: // these have signatures, by which the outer layer finds them
 	default:
 		m.outer.cannotRead(fmt.Sprintf("a zip archive with compression method %d", method))
 	}
 	return false
-}
-
-// unpackWhole reads a container's data that has a signature of its own. The outer layer would unpack only the start of that.
-func (m *member) unpackWhole(f format) {
-	if m.takeOverNext(f.signature) {
-		m.unpackStreams(f)
-	}
 }
 
 // copyDeflate64 reads data as deflate, from which it differs only in matches of 258 bytes or more, or from over 32 KiB back.

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"compress/zlib"
 	"encoding/base64"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/ulikunitz/xz"
+	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
@@ -26,6 +26,18 @@ func inBase64(data []byte, width int, lineEnd string) []byte {
 func zlibbed(data []byte) []byte {
 	var out bytes.Buffer
 	w := zlib.NewWriter(&out)
+	must(w.Write(data))
+	must(0, w.Close())
+	return out.Bytes()
+}
+
+func lzmaFile(data []byte, withSize bool) []byte {
+	var out bytes.Buffer
+	config := lzma.WriterConfig{DictCap: 4096}
+	if withSize {
+		config.Size = int64(len(data))
+	}
+	w := must(config.NewWriter(&out))
 	must(w.Write(data))
 	must(0, w.Close())
 	return out.Bytes()
@@ -45,11 +57,22 @@ func gitPack(data []byte) []byte {
 func TestAKeyIsFoundInBase64AndGitWhereverAReadEnds(t *testing.T) {
 	key, small := keyFile(t), xz.WriterConfig{DictCap: 4096}
 	for name, encode := range map[string]func([]byte) []byte{
-		"base64":        func(d []byte) []byte { return inBase64(d, 76, "\n") },
-		"base64 twice":  func(d []byte) []byte { return inBase64(inBase64(d, 76, "\n"), 64, "\n") },
-		"a variable":    func(d []byte) []byte { return fmt.Appendf(nil, "A=%065d\nKEY=%s\n", 1, inBase64(d, 999, "")) },
-		"indented YAML": func(d []byte) []byte { return fmt.Appendf(nil, "key: |\n  %s\n", inBase64(d, 60, "\n  ")) },
-		"lines in JSON": func(d []byte) []byte { return must(json.Marshal(string(inBase64(d, 76, "\r\n")))) },
+		"base64":       func(d []byte) []byte { return inBase64(d, 76, "\n") },
+		"base64 at 70": func(d []byte) []byte { return inBase64(d, 70, "\n") },
+		"gzip at 61, after a path": func(d []byte) []byte {
+			return fmt.Appendf(nil, "/home/%045d\n%s\n", 1, inBase64(gzipped(9, d), 61, "\r\n"))
+		},
+		"values with no padding": func(d []byte) []byte {
+			return fmt.Appendf(nil, "%s\n%s\n", base64.RawURLEncoding.EncodeToString(bytes.Repeat([]byte("other"), 200)), base64.RawURLEncoding.EncodeToString(d))
+		},
+		"lzma":                 func(d []byte) []byte { return lzmaFile(d, false) },
+		"tar.lzma with a size": func(d []byte) []byte { return lzmaFile(tarred(d), true) },
+		"lzma in tar":          func(d []byte) []byte { return tarred(lzmaFile(d, false))[:1024] },
+		"lzma in zip":          func(d []byte) []byte { return zipped(zip.Store, lzmaFile(d, false)) },
+		"base64 twice":         func(d []byte) []byte { return inBase64(inBase64(d, 76, "\n"), 64, "\n") },
+		"a variable":           func(d []byte) []byte { return fmt.Appendf(nil, "A=%065d\nKEY=%s\n", 1, inBase64(d, 999, "")) },
+		"indented YAML":        func(d []byte) []byte { return fmt.Appendf(nil, "key: |\n  %s\n", inBase64(d, 60, "\n  ")) },
+		"lines in JSON":        func(d []byte) []byte { return must(json.Marshal(string(inBase64(d, 76, "\r\n")))) },
 		"a mailed zip": func(d []byte) []byte {
 			return fmt.Appendf(nil, "base64\r\n\r\n%s", inBase64(zipped(zip.Deflate, d), 76, "\r\n"))
 		},
@@ -117,12 +140,13 @@ func TestOrdinaryFilesAreNotTakenForPackedOnes(t *testing.T) {
 	}
 }
 
-// Unpacking all compressed data would make an import of it many times slower. See journal/decisions/one-gate.md.
+// No list of encodings is complete. See journal/decisions/searching-compressed-data.md.
 //
-// Known issue (harm): `import` publishes a secret past the first 256 KiB of a compressed file that is no container, such as a log or a disk image, or under compression that has no signature, such as Brotli.
+// Known issue (harm): `import` publishes a secret under compression that has no signature, such as Brotli or bare deflate.
 // So it does if the secret is in the last block of a file that was cut short, or if a Git pack has it only as its difference from a file with no key.
 // That exposes the key of a provider, auditor or client, or a recovery phrase that was saved in a file. An archive's working key is exposed only together with its wrapping secret, and the root can undo what it signs.
 // To avoid it: Keep keys, and backups of them, out of the folders that you import.
-func TestKnownBugAKeyFarIntoCompressedDataIsNotFound(t *testing.T) {
-	knownbug.Expect(t, hash(must(hex.DecodeString(lateKeyInBzip2))) == nil, "the file is accepted")
+func TestKnownBugAKeyUnderCompressionWithNoSignatureIsNotFound(t *testing.T) {
+	const gzipHeader = 10
+	knownbug.Expect(t, hash(gzipped(9, bytes.Repeat(keyFile(t), 2))[gzipHeader:]) == nil, "the file is accepted")
 }

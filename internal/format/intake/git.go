@@ -23,16 +23,6 @@ const (
 // gitBlob begins an object that holds a file.
 var gitBlob = []byte("blob ")
 
-// findGitObjects unpacks the loose objects that begin in p. One byte of signature would match too often,
-// so it looks only where a file may begin. unpackZip looks at the files that a zip file stores.
-func (l *layer) findGitObjects(p []byte) {
-	for at := int(-l.offset % tarBlock); at < len(p) && l.result == nil; at += tarBlock {
-		if p[at] == zlibDeflate {
-			l.unpack(format{unpack: unpackGitObject, container: true}, l.offset+uint64(at), p[at:])
-		}
-	}
-}
-
 // readZlibHeader follows RFC 1950, section 2.2.
 func readZlibHeader(r *bufio.Reader) bool {
 	var header [zlibHeader]byte

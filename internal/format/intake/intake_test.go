@@ -222,7 +222,7 @@ func TestABombIsRefusedAndNeverPassed(t *testing.T) {
 func TestAKeyIsFoundInEachKnownMethodOfZipAndAnyOtherIsRefused(t *testing.T) {
 	// A key file with a seed of zeros, packed by bzip2.
 	bzippedKey := must(hex.DecodeString("425a6839314159265359de208d8400000b1b805000401400008e001c0a20003100000a7a9a6d40fd490b4397748ed84819351f177245385090de208d84"))
-	late := slices.Concat(table(rand.New(rand.NewPCG(1, 1)), 2*dataSample), keyFile(t))
+	late := slices.Concat(table(rand.New(rand.NewPCG(1, 1)), 2*farIn), keyFile(t))
 	var deflatedKey bytes.Buffer
 	z := must(flate.NewWriter(&deflatedKey, flate.HuffmanOnly))
 	must(z.Write(bytes.Repeat(keyFile(t), 9)))
@@ -298,13 +298,20 @@ func FuzzAnyBytesBeforeAKeyDoNotHideIt(f *testing.F) {
 
 func BenchmarkHash(b *testing.B) {
 	r := rand.New(rand.NewPCG(1, 1))
-	random, text := noise(r, 32<<20), table(r, 32<<20)
+	random, text, bases := noise(r, 32<<20), table(r, 32<<20), noise(r, 32<<20)
+	for i, b := range bases {
+		if bases[i] = "ACGT"[b%4]; i%71 == 70 {
+			bases[i] = '\n'
+		}
+	}
 	for _, c := range []struct {
 		name string
 		data []byte
 	}{
 		{"small", text[:4<<10]}, {"random", random}, {"text", text},
 		{"gzip-of-random", gzipped(6, random)}, {"gzip-of-text", gzipped(6, text)},
+		{"fasta", bases}, {"gzip-of-fasta", gzipped(6, bases)}, {"zstd-of-text", zstded(text)}, {"xz-of-text", xzed(xz.WriterConfig{}, text[:8<<20])},
+		{"base64-at-70", inBase64(random[:8<<20], 70, "\n")},
 		{"zip-of-small", zipped(zip.Deflate, slices.Collect(slices.Chunk(text, 4<<10))...)},
 	} {
 		b.Run(c.name+"/only-hash", func(b *testing.B) {

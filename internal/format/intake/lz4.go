@@ -33,7 +33,7 @@ func unpackLZ4(m *member) bool {
 	_, _ = m.in.Discard(1) // the header's checksum
 	maxBlock := 1 << (8 + 2*(header.BlockSize>>4))
 	var packed, buffer, recent []byte
-	for m.inner.result == nil && !m.isData() {
+	for m.inner.result == nil {
 		var word uint32
 		if binary.Read(m.in, binary.LittleEndian, &word) != nil || word&^stored > uint32(maxBlock) {
 			return false

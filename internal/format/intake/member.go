@@ -84,7 +84,7 @@ type member struct {
 }
 
 func openMember(outer *layer, f format, offset uint64) *member {
-	m := &member{outer: outer, offset: offset, sample: sample{whole: f.container}}
+	m := &member{outer: outer, offset: offset, sample: sample{container: f.container}}
 	m.resume, m.stop = iter.Pull(func(wait func(struct{}) bool) {
 		m.wait = wait
 		outer.open++
@@ -115,9 +115,6 @@ func (m *member) Read(p []byte) (int, error) {
 // position returns the offset in the outer layer of the next byte that m.in will give.
 func (m *member) position() uint64 { return m.offset - uint64(m.in.Buffered()) }
 
-// isData reports whether the member has shown itself to be compressed data, of which the rest is not unpacked.
-func (m *member) isData() bool { return m.written >= dataSample && !m.sample.whole }
-
 // isCutShort reports whether the decoder has used up an input that stops before its stated end.
 func (m *member) isCutShort() bool { return m.ranOut && m.in.Buffered() == 0 && m.offset < m.end }
 
@@ -131,17 +128,15 @@ func (m *member) unpack(f format) {
 	m.inner = &layer{search: m.outer.search}
 	defer m.inner.end()
 	start := m.offset
+	m.sample.isFile = start == 0 && m.outer.open == 1
 	m.unpackStreams(f)
-	if m.inner.sampled = m.isData(); start == 0 && m.isData() {
-		m.outer.data = true
-	}
 	m.inner.spend(int(m.position() - start))
 }
 
 // unpackStreams reads the stream that comes next, and those that continue it.
 func (m *member) unpackStreams(f format) {
 	for joined := true; joined; {
-		joined = f.unpack(m) && !m.isData() && m.takeOverNext(f.signature)
+		joined = f.unpack(m) && m.takeOverNext(f.signature)
 	}
 }
 
@@ -154,11 +149,13 @@ func (m *member) inflate() io.Reader {
 // copy writes a stream to the inner layer, and reports whether it reached the end.
 func (m *member) copy(unpacked io.Reader) bool {
 	var err error
-	for err == nil && m.inner.result == nil && !m.isData() {
+	for err == nil && m.inner.result == nil {
 		var n int
 		n, err = unpacked.Read(m.out[:])
 		m.written += uint64(n)
-		m.sample.add(m.out[:n])
+		if m.sample.add(m.out[:n]); m.sample.isDataFile() {
+			m.inner.data = true
+		}
 		m.inner.write(m.out[:n])
 		m.inner.spend(n)
 	}

@@ -5,24 +5,27 @@ import (
 	"slices"
 )
 
-// dataSample is how much is unpacked of a compressed stream that is no container. A key file fits in it many times.
-// It is at most half of minWindow, so such a stream is never refused for the window that it needs.
-const dataSample = 256 << 10
+// A container that is beyond the search's bounds is refused for good, since it may be a backup. A compressed table or image
+// may be beyond them by the way that it was packed, so the user can vouch for it as for a packing that is unknown.
 
 // A sample tells by the first unpacked bytes of a member whether they may hold several files.
 type sample struct {
-	start []byte // up to tarBlock bytes
-	whole bool   // the member is a container, and is unpacked to its end
+	start     []byte // up to tarBlock bytes
+	container bool
+	isFile    bool // the member begins the file itself
 }
 
 // add takes the next unpacked bytes.
 func (s *sample) add(unpacked []byte) {
-	if s.whole || len(s.start) == tarBlock {
+	if s.container || len(s.start) == tarBlock {
 		return
 	}
 	s.start = append(s.start, unpacked[:min(len(unpacked), tarBlock-len(s.start))]...)
-	s.whole = len(s.start) == tarBlock && isContainer(s.start)
+	s.container = len(s.start) == tarBlock && isContainer(s.start)
 }
+
+// isDataFile reports whether the file has shown itself to be compressed data that is no container.
+func (s *sample) isDataFile() bool { return s.isFile && len(s.start) == tarBlock && !s.container }
 
 // containerSignatures begin the formats other than tar that store files as they are: cpio, ar and Git's bundles.
 var containerSignatures = []string{"07070", "\xc7\x71", "!<arch>\n", "# v2 git bundle\n", "# v3 git bundle\n"}
@@ -47,14 +50,4 @@ func isTarHeader(block []byte) bool {
 		stated = 8*stated + rune(digit-'0')
 	}
 	return stated == sum
-}
-
-// StartBytes is how much of a file IsWorthSearchingAgain needs.
-const StartBytes = tarBlock
-
-// IsWorthSearchingAgain reports whether a file that an earlier Version has passed is a container, is packed, or is small enough for a note.
-// The other files are most of an archive's bytes, and every version has searched them for key files.
-func IsWorthSearchingAgain(start []byte, size uint64) bool {
-	const note = 1 << 20
-	return size <= note || len(start) < tarBlock || isContainer(start)
 }

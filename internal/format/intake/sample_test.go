@@ -2,6 +2,7 @@ package intake
 
 import (
 	"archive/zip"
+	"encoding/hex"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -15,7 +16,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
-	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 var compressors = map[string]func([]byte) []byte{
@@ -31,24 +31,37 @@ var compressors = map[string]func([]byte) []byte{
 	},
 }
 
-func TestOnlyTheStartOfCompressedDataIsUnpackedAndItIsNeverRefused(t *testing.T) {
-	text := table(rand.New(rand.NewPCG(1, 1)), 3<<20)
+// farIn is well past the first output of any decoder.
+const farIn = 256 << 10
+
+func TestAKeyIsFoundAtTheEndOfCompressedData(t *testing.T) {
+	text := table(rand.New(rand.NewPCG(1, 1)), 3*farIn)
 	for name, compress := range compressors {
-		s := newSearch(0)
-		s.windows = windowMemory // a container would be refused for the window that it needs
-		l := &layer{search: s}
-		for piece := range slices.Chunk(compress(slices.Concat(text, text[:64<<10])), 32<<10) {
-			l.write(piece)
+		if with, without := hash(compress(slices.Concat(text, keyFile(t)))), hash(compress(text)); !errors.Is(with, ErrSecretKey) || without != nil {
+			t.Errorf("%s: got %v with the key, and %v without", name, with, without)
 		}
-		l.end()
-		if spent := baseBudget - s.budget; s.result != nil || spent > 3*dataSample {
-			t.Errorf("%s: got %v after %d bytes of work", name, s.result, spent)
+	}
+	if err := hash(must(hex.DecodeString(lateKeyInBzip2))); !errors.Is(err, ErrSecretKey) {
+		t.Errorf("bzip2: got %v", err)
+	}
+}
+
+func TestTheUserCanVouchForCompressedDataThatIsBeyondTheBoundsButNotForAContainer(t *testing.T) {
+	text := table(rand.New(rand.NewPCG(1, 1)), 3<<20)
+	text = slices.Concat(text, text[:64<<10])
+	for want, data := range map[error][]byte{ErrUnknownPacking: text, ErrUnsearchable: tarred(text)} {
+		s := newSearch(0)
+		s.windows = windowMemory
+		l := &layer{search: s}
+		l.write(zstded(data))
+		if l.end(); !errors.Is(s.outcome(), want) {
+			t.Errorf("got %v, want %v", s.outcome(), want)
 		}
 	}
 }
 
 func TestAKeyIsFoundAtTheEndOfALargeContainer(t *testing.T) {
-	text, key := table(rand.New(rand.NewPCG(1, 1)), 3*dataSample), keyFile(t)
+	text, key := table(rand.New(rand.NewPCG(1, 1)), 3*farIn), keyFile(t)
 	containers := map[string][]byte{
 		"tar":                    tarred(text, key),
 		"tar after packed data":  tarred(gzipped(1, text), gzipped(9, slices.Concat(key, key))),
@@ -84,17 +97,4 @@ func TestAWrappedKeyTheWrappingSecretAndThePhraseAreEachFound(t *testing.T) {
 	if err := hash([]byte("A phrase looks like auditmesh_root-xxxxx-xxxxx-xxxxx-xxxxx-xxxxx-xxxxx-xxxxx.")); err != nil {
 		t.Errorf("an example of a phrase: %v", err)
 	}
-}
-
-// Reading every file again would take days for a large archive. See journal/bugs/keys/earlier-search-not-repeated.md.
-//
-// Known issue (harm): `import` does not report a secret that an earlier release missed, and may have published, in an unchanged file of over 1 MiB that begins as neither a container nor compressed data.
-// That can be a respaced recovery phrase, a group's key or an invitation in a long log or mailbox.
-// To avoid it: `touch` such files, and import them again.
-func TestKnownBugALargePlainFileThatAnEarlierSearchPassedIsNotSearchedAgain(t *testing.T) {
-	log := slices.Concat(table(rand.New(rand.NewPCG(1, 1)), 2<<20), []byte(strings.ReplaceAll(keys.NewPhrase().Text(), "-", "\u00a0")))
-	if err := hash(log); !errors.Is(err, ErrSecretKey) {
-		t.Fatalf("once it is read: %v", err)
-	}
-	knownbug.Expect(t, !IsWorthSearchingAgain(log[:StartBytes], uint64(len(log))), "the file is not read again")
 }

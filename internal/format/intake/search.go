@@ -12,7 +12,6 @@ import (
 // every other format that stores files as they are. Wherever the bytes look like the start
 // of compressed data, it also unpacks them, and searches the result in the same way.
 // So it needs no file name or index, and a damaged member does not hide the next one.
-// It unpacks containers whole, and only the start of other compressed data; see sample.go.
 
 // The bounds against decompression bombs. A file that exceeds one gets ErrUnsearchable.
 const (
@@ -37,6 +36,8 @@ type search struct {
 	windows uint64 // bytes that their windows take
 	result  error  // nil, ErrSecretKey, ErrUnsearchable or that of a read; the first one ends the search
 	unread  error  // nil, or ErrUnknownPacking for the first part that could not be unpacked
+	// data means that the file is compressed, and is no container; see sample.go.
+	data bool
 	// indexes says of each 7z file whether any layer has read its index.
 	indexes map[sevenZipHeader]bool
 }
@@ -69,10 +70,6 @@ type layer struct {
 	// looks wait for the ends of 7z files. They read the layer from again, if that is not nil.
 	looks []*secondLook
 	again io.ReaderAt
-	// data means that the whole layer is one file of compressed data, so that the later streams in it are only more of that.
-	data bool
-	// sampled means that the layer ends early, since it is the start of such data.
-	sampled bool
 }
 
 // write searches the next bytes. How the stream is cut into calls makes no difference.
@@ -102,7 +99,7 @@ func (l *layer) write(p []byte) {
 		}
 	}
 	l.looks = slices.DeleteFunc(l.looks, func(s *secondLook) bool { return s.pass(l, p) })
-	l.findGitObjects(p)
+	l.findUnsigned(p)
 	l.base64.write(l.search, p)
 	l.wideBase64.writeWide(l.search, p)
 	last := seam
@@ -113,11 +110,21 @@ func (l *layer) write(p []byte) {
 	l.offset += uint64(len(p))
 }
 
+// findUnsigned unpacks the Git objects and .lzma files that begin in p. One byte of signature would match too
+// often, so it looks only where a file may begin. unpackZip looks at the files that a zip file stores.
+func (l *layer) findUnsigned(p []byte) {
+	for at := int(-l.offset % tarBlock); at < len(p) && l.result == nil; at += tarBlock {
+		switch p[at] {
+		case zlibDeflate:
+			l.unpack(format{unpack: unpackGitObject, container: true}, l.offset+uint64(at), p[at:])
+		case defaultLZMAProperties:
+			l.unpack(format{unpack: unpackLZMAFile}, l.offset+uint64(at), p[at:])
+		}
+	}
+}
+
 // unpack opens a member at an offset, and feeds it the bytes that have arrived since.
 func (l *layer) unpack(f format, offset uint64, arrived ...[]byte) {
-	if l.data {
-		return
-	}
 	if l.continued[offset] {
 		delete(l.continued, offset)
 		return
@@ -141,9 +148,7 @@ func (l *layer) end() {
 		m.stop()
 	}
 	for _, s := range l.looks {
-		if !l.sampled {
-			l.noteIndex(s.header, false)
-		}
+		l.noteIndex(s.header, false)
 		s.free(l)
 	}
 	l.members, l.looks = nil, nil

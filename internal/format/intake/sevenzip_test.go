@@ -195,7 +195,7 @@ func sevenZip(coder string, packed []byte, size int) []byte {
 }
 
 func TestAKeyIsFoundLateInA7zFileWhoseIndexIsInLZMA2(t *testing.T) {
-	late := slices.Concat(table(rand.New(rand.NewPCG(1, 1)), 2*dataSample), keyFile(t))
+	late := slices.Concat(table(rand.New(rand.NewPCG(1, 1)), 2*farIn), keyFile(t))
 	var deflated bytes.Buffer
 	w := must(flate.NewWriter(&deflated, 6))
 	must(w.Write(late))

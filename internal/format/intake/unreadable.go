@@ -29,6 +29,9 @@ func (s *search) noteIndex(file sevenZipHeader, read bool) {
 
 // outcome returns what the search has found, once its layers have ended.
 func (s *search) outcome() error {
+	if s.data && errors.Is(s.result, ErrUnsearchable) {
+		return fmt.Errorf("%w, since it unpacks to too much or needs too much memory", ErrUnknownPacking)
+	}
 	for _, read := range s.indexes {
 		if !read {
 			s.cannotRead("a 7z archive that is damaged, or is one of several volumes")

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 
@@ -117,12 +116,8 @@ type hasher struct {
 // trouble writing the store ends the run.
 func (h *hasher) file(ctx context.Context, o storage.Original) error {
 	id, searchVersion, known := h.progress.find(o)
-	if known && h.isReadable(ctx, o) && h.treeIsRight(ctx, id, o.Size) {
-		if searchVersion == intake.Version {
-			return h.serve(ctx, id, o, 0)
-		} else if !h.isWorthSearchingAgain(ctx, o) {
-			return errors.Join(h.progress.add(o, id), h.serve(ctx, id, o, 0))
-		}
+	if known && searchVersion == intake.Version && h.isReadable(ctx, o) && h.treeIsRight(ctx, id, o.Size) {
+		return h.serve(ctx, id, o, 0)
 	}
 	// What an earlier run has served stays, even if it cannot be unpacked.
 	id, tree, err := h.hash(ctx, o, h.AllowUnsearched || known)
@@ -145,17 +140,6 @@ func (h *hasher) file(ctx context.Context, o storage.Original) error {
 		return err
 	}
 	return h.serve(ctx, id, o, o.Size)
-}
-
-// isWorthSearchingAgain is for an original in which an earlier release found no secret key.
-func (h *hasher) isWorthSearchingAgain(ctx context.Context, o storage.Original) bool {
-	data, err := h.Store.Read(ctx, o)
-	if err != nil {
-		return true
-	}
-	defer data.Close()
-	start, err := io.ReadAll(io.LimitReader(data, intake.StartBytes))
-	return err != nil || intake.IsWorthSearchingAgain(start, o.Size)
 }
 
 // treeIsRight reports whether the store has the whole tree file of an item, if it needs one.

@@ -43,7 +43,7 @@ func TestWhatAnEarlierReleaseHasPassedIsSearchedAgainOnce(t *testing.T) {
 	}
 	check(os.WriteFile(config.ProgressFile, earlier, 0o600))
 	config.AllowUnsearched = false
-	for _, hashed := range []int{len(rar), 0} {
+	for _, hashed := range []int{len(rar) + 1_200_000, 0} {
 		if got, err := Run(t.Context(), config); err != nil || got.SecretKeys != 1 || got.Items != 2 || got.BytesHashed != uint64(hashed) {
 			t.Errorf("got %+v, %v; want %d bytes hashed", got, err, hashed)
 		}

@@ -11,6 +11,7 @@
 - [A secret key inside a tar, gzip or zip file was published](key-in-backup.md)
 - [A secret key in base64 or in a Git repository was published](key-in-base64-and-git.md)
 - [A secret key in lz4, 7z or xz with the delta filter was published](key-in-lz4-and-7z.md)
+- [A key passed in base64 of 70 letters a line, and in .lzma files](key-in-odd-base64-and-lzma.md)
 - [Importing a snapshot or a copy of the archive's folder published its secret key](key-in-snapshot.md)
 - [A secret key inside a zstd, xz or bzip2 file was published](key-in-xz-zstd-bzip2.md)
 - [The key search refused whole files](key-search-refused-whole-files.md)
@@ -30,6 +31,7 @@
 - [A theft from before a founding could not be undone](theft-before-a-founding.md)
 - [A thief's link still hid a folder after the undo](thiefs-link-hid-a-folder.md)
 - [An undo called off scheduled parameters](undo-called-off-a-schedule.md)
+- [After an undo on another machine, the robbed folder signed the thief's work again](undo-elsewhere-left-the-thiefs-drafts.md)
 - [An undo kept the thief's number of copies](undo-kept-the-thiefs-fields.md)
 - [After an undo a folder stayed unpublished, and nothing said so](undo-left-a-folder-unpublished.md)
 - [An undo left every copy with the thief](undo-left-copies-with-the-thief.md)

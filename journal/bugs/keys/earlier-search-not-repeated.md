@@ -4,10 +4,10 @@
 
 **Cause.** A record said that its file was searched, but not by which search.
 
-**Fix.** A record has the search's version, in an optional field. A file with an older one is read again if it has up to 1 MiB, or begins as a container or compressed data does.
+**Fix.** A record has the search's version, in an optional field. A file with an older one is read again, once. `provider hash` does the same.
 
-**Not chosen.** Reading every file again would take days for a large archive. So a respaced phrase in a plain file of over 1 MiB is reported only once that file changes. Recording only the files that were read would open the others at every import.
+**A first fix** read only files of up to 1 MiB, and those that begin as a container or compressed data does. It left a phrase in a long log or mailbox unreported. A file's start does not say what is in it.
 
-**Cost.** The first import after the upgrade opens each file, reads those, and writes all their names anew. That was not measured at scale. A record grows by 4 bytes.
+**Cost.** The first import after the upgrade reads every file, and writes all their names anew. That can take days for a large archive, and resumes if it is interrupted. It was not measured at scale. A record grows by 4 bytes.
 
-**Test.** `TestAKeyThatAnEarlierSearchMissedIsReportedByEveryImport`, whose file now has no telling name.
+**Tests.** `TestAKeyThatAnEarlierSearchMissedIsReportedByEveryImport` and `TestWhatAnEarlierReleaseHasPassedIsSearchedAgainOnce`.
