@@ -50,6 +50,7 @@
 - [A gateway for HTTP and S3](gateway.md)
 - [Checking the promises while the mesh changes](history-changes.md): The checker follows changes of roster, parameters and catalog.
 - [Checking the promises from outside](history-checker.md): Separate code checks the promises from outside.
+- [Holders that a thief chose](holders-that-a-thief-chose.md): Once a theft is undone, neither `place` nor repair prefers a stripe that the stolen key listed. Before that, nothing tells a thief's true stripe from a depositor's, and the bug stays open.
 - [Winning tickets show that an auditor read what it reports](idle-auditors.md)
 - [Ways to agree on an input set](input-set-survey.md): Survey of ways to agree on an input set. We take the union of seals.
 - [From a test's outcome to a penalty](inspection-rule.md)

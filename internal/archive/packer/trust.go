@@ -33,6 +33,7 @@ type truster struct {
 	// wanted has the code that each item would get, which is zero if it would get so many whole copies.
 	wanted map[mesh.ItemID]stripe.Code
 	copies int
+	stolen map[stripe.ID]bool
 }
 
 func (p *Packer) newTruster(ids []mesh.ItemID) (*truster, error) {
@@ -45,7 +46,7 @@ func (p *Packer) newTruster(ids []mesh.ItemID) (*truster, error) {
 	if err := cmp.Or(errNames, errReader, errStripes, errCopies); err != nil {
 		return nil, err
 	}
-	t, homes := &truster{reader, stripes, map[mesh.ItemID]stripe.Code{}, copies}, stripes.Homes.InService(a.Version)
+	t, homes := &truster{reader, stripes, map[mesh.ItemID]stripe.Code{}, copies, StolenStripes(a)}, stripes.Homes.InService(a.Version)
 	for _, id := range ids {
 		t.wanted[id] = p.Codes.For(homes, paths[id]...)
 	}
@@ -63,7 +64,7 @@ func (t *truster) hasGoodCode(id mesh.ItemID, layout stripe.Layout) bool {
 	})
 }
 
-// keepSound takes out the layouts that have a stripe with too few holders, or whose shards disagree there.
+// keepSound takes out the layouts that have a stripe which a stolen key has listed, or with too few holders, or whose shards disagree there.
 func (t *truster) keepSound(ctx context.Context, layouts map[mesh.ItemID]stripe.Layout) {
 	byStripe := map[stripe.ID][]stripe.Extent{}
 	for _, layout := range layouts {
@@ -76,7 +77,7 @@ func (t *truster) keepSound(ctx context.Context, layouts map[mesh.ItemID]stripe.
 	checks.SetLimit(stripesAtOnce)
 	for id, extents := range byStripe {
 		checks.Go(func() error {
-			if st, _ := t.stripes.Get(id); st == nil || st.Present() < st.Code.RebuildAt() || !t.shardsAgree(ctx, st, spansOf(st.Code, extents)) {
+			if st, _ := t.stripes.Get(id); st == nil || t.stolen[id] || st.Present() < st.Code.RebuildAt() || !t.shardsAgree(ctx, st, spansOf(st.Code, extents)) {
 				poor.Store(id, true)
 			}
 			return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/archive/packer"
 	"github.com/auditmesh/auditmesh/internal/archive/place"
 	"github.com/auditmesh/auditmesh/internal/archive/settings"
 	"github.com/auditmesh/auditmesh/internal/archive/transfer"
@@ -36,6 +37,8 @@ type use struct {
 	overdue bool
 	// lost means that it has under K shards. That is known only for one that shares an item with another stripe.
 	lost bool
+	// stolen means that a stolen key has listed it. That too is known only for such a one.
+	stolen bool
 	// part means that it has a part of a huge item.
 	part bool
 	// copied means that it is the best for some item that has whole copies too, and that no folder wants those.
@@ -50,7 +53,8 @@ func (u *use) hasDead() bool { return u.live < u.all || u.withdrawn }
 // A stripe that repacking has just written comes before those that it was made from.
 func (u *use) compare(other *use) int {
 	return cmp.Or(
-		falseFirst(u.lost, other.lost), other.least.CompareSafety(u.least), falseFirst(u.withdrawn, other.withdrawn),
+		falseFirst(u.lost, other.lost), falseFirst(u.stolen, other.stolen),
+		other.least.CompareSafety(u.least), falseFirst(u.withdrawn, other.withdrawn),
 		cmp.Compare(u.takenDown, other.takenDown), falseFirst(u.hasDead(), other.hasDead()),
 		cmp.Compare(other.live, u.live), cmp.Compare(u.all, other.all), u.id.Compare(other.id))
 }
@@ -226,7 +230,7 @@ func (s *survey) markLost(a *archive.Archive, how transfer.Copying, items []code
 	if err != nil {
 		return err
 	}
-	seen := map[stripe.ID]bool{}
+	seen, stolen := map[stripe.ID]bool{}, packer.StolenStripes(a)
 	for _, c := range items {
 		for _, e := range slices.Concat(c.layouts...) {
 			if seen[e.Stripe] {
@@ -238,6 +242,7 @@ func (s *survey) markLost(a *archive.Archive, how transfer.Copying, items []code
 				return err
 			}
 			s.uses[e.Stripe].lost = state == nil || state.Present() < state.Code.K
+			s.uses[e.Stripe].stolen = stolen[e.Stripe]
 		}
 	}
 	return nil
