@@ -187,13 +187,13 @@ func (f *jobRunFlags) datesHere(cmd *cobra.Command, j client.Job) (bool, error) 
 	if unusable != nil || genesis.Charter.Params.Row().DatesJobFiles {
 		return true, nil //nolint:nilerr // a local job needs no genesis
 	}
-	c, err := f.sources(cmd).open()
-	if err != nil {
-		return false, err
-	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), rulesPatience)
 	defer cancel()
-	dated, err := c.DatesJobs(ctx)
+	var dated bool
+	c, err := f.sources(cmd).open()
+	if err == nil {
+		dated, err = c.DatesJobs(ctx)
+	}
 	if err != nil {
 		cmd.PrintErrf("warning: the mesh does not answer, so the job runs under the rules of its genesis, and may differ from a run there: %v\n", err)
 	}
