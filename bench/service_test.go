@@ -27,7 +27,7 @@ import (
 var serviceDaemons = flag.Int("service-daemons", 0, "daemons in TestServiceAmongDaemons, at least 160 with -large (default: 12, or 400 with -large)")
 
 // TestServiceAmongDaemons has the archive's service inspect real daemons, and rebuild their stripes once a quarter of them
-// have died. Inspections keep pace with epochs, so with -large the service plans as many a second as for 48,000 providers.
+// have died. With -large it screens each daemon every 40 s, which makes as many tests a second as for 4,800 providers.
 func TestServiceAmongDaemons(t *testing.T) {
 	code, epoch := sized(stripe.Code{K: 2, N: 5}, stripe.Code{K: 32, N: 80}), sized(8*time.Second, 30*time.Second)
 	s := &site{desk: newDesk(t), providerCount: cmp.Or(*serviceDaemons, sized(12, 400)), epoch: epoch.String()}
