@@ -1,6 +1,7 @@
 package format
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -58,5 +59,14 @@ func TestAnUnknownRequiredFieldIsRefused(t *testing.T) {
 		if (r.end() == nil) != valid {
 			t.Errorf("tag %d: %v", tag, r.err)
 		}
+	}
+}
+
+// A mesh of the design's size rents 4.6 PB, which is over the 2^52 that bounds other numbers.
+func TestATableMayCountPetabytes(t *testing.T) {
+	const bytes = 4_600_000_000_000_000
+	r := &reader{data: binary.AppendUvarint([]byte{1, 0, 0, 0}, bytes)}
+	if seen := r.seen(); r.err != nil || seen.Bytes != bytes {
+		t.Errorf("got %d bytes, and %v", seen.Bytes, r.err)
 	}
 }

@@ -46,7 +46,7 @@ func (r *reader) inspection(shown *Shown) (audited Provider, bytes int) {
 	i.LimitedSince, i.CutPercent, i.Cut = r.int(), r.upTo(100), r.int()
 	audited.Standing, audited.Disputed, audited.Unverified = Standings[r.upTo(5)], r.upTo(1) == 1, r.upTo(1) == 1
 	audited.Share += i.Forfeit + i.Cut
-	return audited, r.int()
+	return audited, r.size()
 }
 
 // addPenalties enters those of the providers' records in a change, which come before its typed records.

@@ -78,6 +78,9 @@ func (r *reader) upTo(limit int) int {
 
 func (r *reader) int() int { return r.upTo(1 << 52) }
 
+// size reads a sum of copies' bytes, which a catalog may take to 2^62.
+func (r *reader) size() int { return r.upTo(1 << 62) }
+
 // count reads the length of a list whose members take a byte or more each.
 func (r *reader) count() int { return r.upTo(r.left()) }
 

@@ -25,7 +25,7 @@ func (r *reader) seen() (s Seen) {
 			s.Slots = append(s.Slots, slot)
 		}
 	}
-	s.Budget, s.Unseen, s.Bytes = r.int(), r.int(), r.int()
+	s.Budget, s.Unseen, s.Bytes = r.int(), r.int(), r.size()
 	return s
 }
 

@@ -157,7 +157,7 @@ func (t *Table) add(section string, row row) error {
 		t.Seen = r.seen()
 	case "earned":
 		r.version()
-		t.Earned[key.be32()] = Earned{r.int(), r.int(), r.int(), r.int()}
+		t.Earned[key.be32()] = Earned{r.int(), r.int(), r.int(), r.size()}
 	case "passed":
 		r.version()
 		for id := key.be32(); r.left() > 0 && r.err == nil; id++ {
@@ -207,7 +207,7 @@ func (r *reader) provider() (p Provider, bytes int, inspected bool) {
 	flags := r.upTo(31)
 	p.RunsJobs, p.Disputed, p.Unverified, p.Standing = flags&2 != 0, flags&4 != 0, flags&8 != 0, Standings[r.upTo(7)]
 	p.FailedEpochs, p.BarredUntil, p.Score, p.Share = r.int(), r.int(), r.int(), r.int()
-	bytes, p.Jobs, p.Lost = r.int(), r.int(), r.int()
+	bytes, p.Jobs, p.Lost = r.size(), r.int(), r.int()
 	r.skip(1)
 	p.ShutOutBy, p.Reporters, p.Accusers = r.int(), r.int(), r.int()
 	p.Challenges, p.Silences, p.BadData = r.int(), r.int(), r.int()

@@ -170,6 +170,7 @@
 - [Tests keep their temporary files in memory](tests-in-memory.md): `make quick` takes a quarter less time. The aim was half.
 - [The pause is the test of keeping, and the keyed hash only helps](tests-of-keeping.md)
 - [One service runs the archive](the-archives-service.md)
+- [The laboratory with everything on](the-laboratory-with-everything-on.md)
 - [Times on a job's files](times-on-job-files.md)
 - [Tree files hold every sixth level, not a Bao outboard](tree-files.md)
 - [Measuring agreement between auditors](trust-measure.md): Trust is distance from the median auditor, plus a test for herding.

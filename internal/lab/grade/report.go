@@ -139,18 +139,23 @@ func Grade(w *world.World, dir string) (*Report, error) {
 		OutcomesGenerated: w.Generated, Violations: []Violation{}, Requests: requests(h.entries[record.Requests]),
 	}
 	r.judge()
-	observations := 0
+	observations, reviewed := 0, 0
 	for epoch := w.Schedule.First; epoch <= w.LastEpoch(); epoch++ {
+		var e Epoch
 		if witnessed := h.of(record.Witnessed, epoch); len(witnessed) > 0 {
-			e := h.epoch(witnessed[0])
+			e = h.epoch(witnessed[0])
 			r.countWronged(epoch, witnessed[0].Review)
-			r.Epochs = append(r.Epochs, e)
-			observations += e.Observations
-			r.VerdictWaitMax = max(r.VerdictWaitMax, e.Wait)
-			r.PeerBytesReceivedMax = max(r.PeerBytesReceivedMax, e.PeerBytes)
+			observations, reviewed = observations+e.Observations, reviewed+1
+		} else if final := h.steps(auditor.Final, epoch); len(final) > 0 { // its times do not need the witness
+			e = h.epoch(record.Entry{Epoch: epoch, Hash: final[0].Hash, Review: new(record.Review)})
+		} else {
+			continue
 		}
+		r.Epochs = append(r.Epochs, e)
+		r.VerdictWaitMax = max(r.VerdictWaitMax, e.Wait)
+		r.PeerBytesReceivedMax = max(r.PeerBytesReceivedMax, e.PeerBytes)
 	}
-	r.ObservationsPerEpoch = observations / max(len(r.Epochs), 1)
+	r.ObservationsPerEpoch = observations / max(reviewed, 1)
 	for _, e := range h.entries[record.Usage] {
 		if w.Honest(mesh.AuditorID(e.Who)) {
 			r.MemoryBytesMax = max(r.MemoryBytesMax, e.Cost.MemoryBytes)

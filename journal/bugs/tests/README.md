@@ -7,6 +7,8 @@
 - [Two demos that started together could pick the same port](demos-share-a-port.md)
 - [The test of the daemon's earnings raced with a verdict](earnings-test-races-a-verdict.md)
 - [Four tests of trials had been eased](eased-tests-of-trials.md)
+- [The judge refused the tables of a mesh of full size](judge-refused-petabytes.md)
+- [The laboratory's clients shared too few descriptors and cores](laboratory-clients-shared-too-much.md)
 - [Bugs that were noticed by reading, and now have tests](leads-without-tests.md)
 - [A waiting move held up the rest of a scenario](move-held-up-the-scenario.md)
 - [A new version of the rules changed the seeds of four tests](new-rules-changed-seeds.md)
