@@ -18,7 +18,7 @@ changes:
   - {at: cutoff 2 - 100ms, stripes: 2}
   - {at: cutoff 2 + 5s, stripes: 108, kbit: 2000}
   - {at: cutoff 3 - 100ms, stripes: 2}
-  - {at: cutoff 4 - 100ms, stripes: 2}
+  - {at: cutoff 4 + 200ms, stripes: 2, early: 8}
   - {at: cutoff 5 - 100ms, stripes: 2}
 auditor_groups: {liars/forkers: 1, liars/hoarders: 1, liars/stallers: 1, liars/slanderers: 1, liars/claimants: 1, teased: 1}
 provider_groups: {bad/shy: 30, bad/dead: 18, bad/giant: 1, holed: 12, flaky: 120, teasers: 30, stating/few: 15, stating/most: 3}

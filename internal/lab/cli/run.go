@@ -87,6 +87,7 @@ A real scenario's machines also need a copy of the --setup that --prepare made.`
 	cobra.CheckErr(flags.MarkHidden(sandboxedFlag))
 	flags.StringSliceVar(&hosts.Auditors, "auditor-hosts", nil, "machines that run auditors (default: everything runs here)")
 	flags.StringSliceVar(&hosts.Providers, "provider-hosts", nil, "machines that run providers")
+	flags.StringSliceVar(&hosts.Daemons, "daemon-hosts", nil, "machines that run the providers that follow verdicts (default: the providers' hosts)")
 	flags.StringSliceVar(&hosts.Clients, "client-hosts", nil, "machines that run clients")
 	flags.StringVar(&o.Plan.Self, "self", "", "this machine's `name` in those lists")
 	flags.Int64Var(&start, "start", 0, "when the first epoch that is not skipped begins, in Unix `seconds` (default: after the warm-up)")

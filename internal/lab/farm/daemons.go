@@ -31,6 +31,10 @@ type daemon struct {
 	// begins is when it first looks for a verdict. Real daemons start at all times of a slot.
 	begins time.Time
 	seen   mesh.Epoch
+	// owesNotice says that its checker has asked for a notice. That is sent noticeAfter into an epoch, unless the epoch is notified.
+	owesNotice  bool
+	noticeAfter time.Duration
+	notified    mesh.Epoch
 }
 
 // unheard leaves out what a real daemon does besides: its page, pruning, scrubbing and takedowns.
@@ -53,7 +57,7 @@ func (f *farm) startDaemons(ctx context.Context, g *mesh.Genesis, dataDir string
 			return err
 		}
 		key, begins := world.ProviderKey(p), f.Schedule.Cutoff(f.Schedule.First).Add(f.Daemons.Hold+rand.N(f.Schedule.SlotLength()))
-		d := &daemon{Follower: duty.NewFollower(cl, key, unheard), farm: f, id: p, begins: begins}
+		d := &daemon{Follower: duty.NewFollower(cl, key, unheard), farm: f, id: p, begins: begins, noticeAfter: f.drawNoticeTime()}
 		log := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("provider", name)
 		server := provider.NewServer(provider.Config{Store: storage.Lent(d.kept), Secret: key, Authority: provider.Follow(ctx, g, log, d.look), Log: log})
 		f.daemons[p] = server
@@ -100,11 +104,28 @@ func (d *daemon) report(ctx context.Context, entry record.Entry, began time.Time
 	}
 }
 
-// Notify logs the daemon's notices.
-func (d *daemon) Notify(ctx context.Context) error {
+// A statement counts for one epoch, so short epochs need many times the real rate of notices.
+// To keep that down, a daemon sends only one round in each, and the daemons take turns.
+
+// drawNoticeTime returns a time in an epoch after the daemons' looks, and before its last two slots.
+func (f *farm) drawNoticeTime() time.Duration {
+	slot := f.Schedule.SlotLength()
+	from := f.Schedule.Grace() + f.Daemons.Hold + slot
+	return from + rand.N(max(f.Epoch-2*slot-from, 1))
+}
+
+// Notify leaves the notice to Latest.
+func (d *daemon) Notify(context.Context) error {
+	d.owesNotice = true
+	return nil
+}
+
+// Latest also sends a notice that is due. The checker calls it many times in a slot.
+func (d *daemon) Latest(ctx context.Context) (provider.Duty, bool) {
 	began := time.Now()
-	epoch, _, _ := d.Schedule.At(began)
-	err := d.Follower.Notify(ctx)
-	d.report(ctx, record.Entry{Kind: record.Notified, Epoch: epoch}, began, err)
-	return err
+	if epoch, _, _ := d.Schedule.At(began); d.owesNotice && epoch > d.notified && began.Sub(d.Schedule.Start(epoch)) >= d.noticeAfter {
+		d.owesNotice, d.notified = false, epoch
+		d.report(ctx, record.Entry{Kind: record.Notified, Epoch: epoch}, began, d.Follower.Notify(ctx))
+	}
+	return d.Follower.Latest(ctx)
 }

@@ -29,7 +29,7 @@ const providersPerSocket = 250
 
 // serve answers on every door until ctx ends.
 func (f *farm) serve(ctx context.Context, first world.Address) error {
-	sockets := min(1+f.Providers/f.FarmCount()/providersPerSocket, mostSockets)
+	sockets := min(1+f.Providers/f.PlainFarms()/providersPerSocket, mostSockets)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	doors, ctx := errgroup.WithContext(ctx)

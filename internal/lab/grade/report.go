@@ -72,6 +72,7 @@ type Violation struct {
 type Epoch struct {
 	Epoch        mesh.Epoch `json:"epoch"`
 	Root         mesh.Hash  `json:"root"`
+	Unwitnessed  bool       `json:"unwitnessed,omitzero"`
 	Observations int        `json:"observations"`
 	MadePercent  float64    `json:"planned_challenges_made_percent"`
 	Served       int        `json:"requests_at_providers"`
@@ -148,6 +149,7 @@ func Grade(w *world.World, dir string) (*Report, error) {
 			observations, reviewed = observations+e.Observations, reviewed+1
 		} else if final := h.steps(auditor.Final, epoch); len(final) > 0 { // its times do not need the witness
 			e = h.epoch(record.Entry{Epoch: epoch, Hash: final[0].Hash, Review: new(record.Review)})
+			e.Unwitnessed = true
 		} else {
 			continue
 		}
@@ -268,6 +270,11 @@ func (r *Report) Print(out io.Writer) error {
 	for _, kind := range slices.Sorted(maps.Keys(r.Requests)) {
 		l := r.Requests[kind]
 		fmt.Fprintf(w, "%s: %d done, %d failed; median %.1f ms, slowest 1%% %.1f ms, worst %.1f ms\n", kind, l.Done, l.Failed, l.P50, l.P99, l.Max)
+	}
+	for _, e := range r.Epochs {
+		if e.Unwitnessed {
+			fmt.Fprintf(w, "WARNING: the witness did not recompute epoch %d, so its line has only times and costs.\n", e.Epoch)
+		}
 	}
 	r.printDaemons(w)
 	r.printDeliveries(w)

@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/lab/record"
+	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/lab/world"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -22,6 +23,9 @@ import (
 // surveyTime is how long before its first upload the archive begins to ask the auditors what they hold.
 // So the uploads begin at the scenario's moment on any network.
 const surveyTime = 1500 * time.Millisecond
+
+// earlyTime is how much sooner it begins if some uploads are early.
+const earlyTime = 4 * time.Second
 
 // Archive signs the scenario's changes, and sends each as `auditmesh archive submit` does. Its folder has the founding catalog.
 func Archive(ctx context.Context, w *world.World, g *mesh.Genesis, dir string, log *record.Log) error {
@@ -41,11 +45,14 @@ func Archive(ctx context.Context, w *world.World, g *mesh.Genesis, dir string, l
 		if a.Version, err = a.Store.Commit(world.ArchiveKey(), draft); err != nil {
 			return err
 		}
-		due := change.At.Time(w.Schedule)
-		if !wait.Until(ctx, due.Add(-surveyTime)) {
+		due, ahead := change.At.Time(w.Schedule), surveyTime
+		if change.Early > 0 {
+			ahead += earlyTime
+		}
+		if !wait.Until(ctx, due.Add(-ahead)) {
 			break
 		}
-		uplink.begin(record.Delivery{Change: seq, Due: due}, change.Kbit, g.Charter.Roster.Quorum())
+		uplink.begin(record.Delivery{Change: seq, Due: due}, change, g.Charter.Roster.Quorum())
 		sent, err := deliver.Submit(ctx, a)
 		delivery := uplink.end(sent, err)
 		epoch, _, _ := w.Schedule.At(due)
@@ -59,12 +66,13 @@ type uplink struct {
 	mu                  sync.Mutex
 	delivery            record.Delivery
 	kbit, quorum, taken int
+	early               int // uploads that may yet begin before they are due
 }
 
-func (u *uplink) begin(delivery record.Delivery, kbit, quorum int) {
+func (u *uplink) begin(delivery record.Delivery, change scenario.Change, quorum int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.delivery, u.kbit, u.quorum, u.taken = delivery, kbit, quorum, 0
+	u.delivery, u.kbit, u.early, u.quorum, u.taken = delivery, change.Kbit, change.Early, quorum, 0
 }
 
 func (u *uplink) end(sent *deliver.Delivery, err error) record.Delivery {
@@ -84,9 +92,13 @@ func (u *uplink) RoundTrip(req *http.Request) (*http.Response, error) {
 		return http.DefaultTransport.RoundTrip(req)
 	}
 	u.mu.Lock()
-	due, kbit := u.delivery.Due, u.kbit
+	due, kbit, early := u.delivery.Due, u.kbit, u.early > 0
+	u.early--
 	u.mu.Unlock()
-	if wait.Until(req.Context(), due); kbit > 0 {
+	if !early {
+		wait.Until(req.Context(), due)
+	}
+	if kbit > 0 {
 		req = req.Clone(req.Context())
 		req.Body = &slowBody{ReadCloser: req.Body, ctx: req.Context(), perByte: 8 * time.Millisecond / time.Duration(kbit), next: time.Now()}
 	}

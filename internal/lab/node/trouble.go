@@ -31,7 +31,7 @@ func (n *node) addTroubles(seams *auditor.Seams, reports *audit.Seams) {
 	}
 	if n.Generated {
 		reports.Generate = func(p mesh.ProviderID, at time.Time) (mesh.Outcome, bool) {
-			if int(p)%100 < n.RealPercent {
+			if int(p)%100 < n.RealPercent && !n.IsDaemon(p) { // the daemons' own bursts would make their answers late
 				return mesh.NotAsked, false
 			}
 			return n.generate(p, at)

@@ -116,11 +116,13 @@ type Daemons struct {
 
 // Change lists new stripes, which have no bytes and are never due.
 type Change struct {
-	// At is when the archive's first upload begins.
+	// At is when the archive's uploads begin.
 	At      Moment `yaml:"at"`
 	Stripes int    `yaml:"stripes"`
 	// Kbit caps each upload, each second. Zero is no cap.
 	Kbit int `yaml:"kbit"`
+	// Early is how many uploads begin some seconds sooner, so that only a part of the auditors has the change at At.
+	Early int `yaml:"early"`
 }
 
 // Network spreads auditors over sites in turn, and slows the links between sites.

@@ -23,7 +23,7 @@ func (w *World) CatalogKey() string {
 		}
 	}
 	data, err := json.Marshal([]any{w.Seed, w.Auditors, w.AuditorGroups, w.Providers, w.Founders, w.Items, w.LargePercent, w.Copies,
-		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.Hosts.Providers, w.Hosts.Port, runners, w.ActsOf(scenario.Leave), w.Stripes, w.changeSizes()})
+		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.farmHosts, w.Hosts.Port, runners, w.ActsOf(scenario.Leave), w.Stripes, w.changeSizes()})
 	if err != nil {
 		panic(err) // every field is plain data
 	}

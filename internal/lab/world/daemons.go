@@ -1,6 +1,8 @@
 package world
 
 import (
+	"slices"
+
 	"github.com/auditmesh/auditmesh/internal/lab/scenario"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -28,9 +30,13 @@ func (w *World) chooseDaemons() {
 // IsDaemon reports whether provider p follows verdicts and checks its copies.
 func (w *World) IsDaemon(p mesh.ProviderID) bool { return w.daemons[p] }
 
-// farmsOnHost returns the number of farms on each providers' host, with those that have only daemons.
-func (w *World) farmsOnHost() int {
-	return w.Farms + w.processesFor(w.daemonCount, len(w.Hosts.Providers))
+// placeFarms lists the host of each farm. Those that have only daemons come last.
+func (w *World) placeFarms() {
+	hosts := w.Hosts.Daemons
+	if len(hosts) == 0 {
+		hosts = w.Hosts.Providers
+	}
+	w.farmHosts = slices.Concat(slices.Repeat(w.Hosts.Providers, w.Farms), slices.Repeat(hosts, w.processesFor(w.daemonCount, len(hosts))))
 }
 
 // processesFor returns how many processes each of some hosts needs, so that so many daemons or clients have descriptors enough.

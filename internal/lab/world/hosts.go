@@ -22,6 +22,8 @@ type Hosts struct {
 	Auditors  []string `json:"auditors"`
 	Providers []string `json:"providers"`
 	Clients   []string `json:"clients"`
+	// Daemons has the providers that follow verdicts. If it is empty, Providers has those too.
+	Daemons []string `json:"daemons,omitzero"`
 	// Port is the lowest port used on any host.
 	Port int `json:"port"`
 	// Allow lists the private networks that the hosts are in.
@@ -50,7 +52,10 @@ func (a Address) Listen() string {
 func (a Address) Plus(ports int) Address { return Address{a.Host, a.Port + ports} }
 
 // FarmCount returns the number of processes that host providers.
-func (w *World) FarmCount() int { return w.farmsOnHost() * len(w.Hosts.Providers) }
+func (w *World) FarmCount() int { return len(w.farmHosts) }
+
+// PlainFarms returns the number of farms that have no daemon. They come first.
+func (w *World) PlainFarms() int { return w.Farms * len(w.Hosts.Providers) }
 
 // FarmOf returns the farm that hosts p.
 func (w *World) FarmOf(p mesh.ProviderID) int { return w.farms()[p] }
@@ -71,7 +76,7 @@ func (w *World) spread() (farms []int) {
 		below = upTo
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(runs[b], runs[a]) })
-	farms, load := make([]int, w.Providers), make([]uint64, w.Farms*len(w.Hosts.Providers))
+	farms, load := make([]int, w.Providers), make([]uint64, w.PlainFarms())
 	ofHome, daemons := map[mesh.ProviderID]int{}, 0
 	for _, p := range order {
 		if w.daemons[p] {
@@ -92,9 +97,8 @@ func (w *World) spread() (farms []int) {
 // Farm returns the first of a farm's ports. The one that a request comes to
 // tells its providers who is asking; see Door.
 func (w *World) Farm(farm int) Address {
-	hosts := w.Hosts.Providers
-	round, at := farm/len(hosts), farm%len(hosts)
-	return Address{hosts[at], w.Hosts.Port + (count(hosts[:at], hosts[at])*w.farmsOnHost()+round)*portsPerFarm}
+	host := w.farmHosts[farm]
+	return Address{host, w.Hosts.Port + count(w.farmHosts[:farm], host)*portsPerFarm}
 }
 
 func count(hosts []string, host string) (n int) {
@@ -116,7 +120,7 @@ func (w *World) Peer(a mesh.AuditorID) Address {
 	hosts := w.Hosts.Auditors
 	round, at := int(a)/len(hosts), int(a)%len(hosts)
 	host := hosts[at]
-	farms := w.farmsOnHost() * max(count(w.Hosts.Providers, host), 1)
+	farms := max(count(w.farmHosts, host), w.Farms)
 	earlier := round*count(hosts, host) + count(hosts[:at], host)
 	return Address{host, w.Hosts.Port + farms*portsPerFarm + earlier*3}
 }

@@ -52,7 +52,8 @@ type World struct {
 	// share[p] is the total weight of providers up to and including p.
 	share []float64
 	// farms returns the farm of each provider.
-	farms func() []int
+	farms     func() []int
+	farmHosts []string // by farm
 	// daemons says which providers follow verdicts.
 	daemons     []bool
 	daemonCount int
@@ -100,6 +101,7 @@ func New(s *scenario.Scenario, hosts Hosts, start time.Time) *World {
 	w.indexHomes()
 	w.indexConduct()
 	w.chooseDaemons()
+	w.placeFarms()
 	return w
 }
 
