@@ -61,6 +61,7 @@ func (a *attendance) Made() uint64 { return a.made }
 func (s *Hearing) attend(t *testimony) (work int) {
 	work = s.Layout.Total() * s.Slots
 	made, several, reportedLast := work, s.several, t.next == s.Slots
+	absent := s.scratch[:0]
 	for tile := range s.tiles {
 		if reportedLast && t.missed.nonzero(tile)|t.excused.at(tile) == 0 {
 			continue // Each run passed in every slot, or failed.
@@ -71,7 +72,7 @@ func (s *Hearing) attend(t *testimony) (work int) {
 		work -= s.Slots*bits.OnesCount64(partial) - t.passes.sum(tile, partial)
 		made -= t.missedIn(tile, runs, s.Slots)
 		short := runs & t.missedOver(tile, s.Slots/missedLine, s.Slots)
-		s.absentFromSole.add(s.tiles, []batch.Word{{Index: tile, Bits: short & s.sole[tile]}}, 1)
+		absent = append(absent, batch.Word{Index: tile, Bits: short & s.sole[tile]})
 		for short &^= s.sole[tile]; short != 0; short &= short - 1 {
 			run := tile*tileRuns + bits.TrailingZeros64(short)
 			for len(several) > 0 && run >= several[0].end {
@@ -86,6 +87,7 @@ func (s *Hearing) attend(t *testimony) (work int) {
 			several = several[1:]
 		}
 	}
+	s.absentFromSole.add(s.tiles, absent, 1)
 	s.auditors, s.made = s.auditors+1, s.made+uint64(made)
 	return work
 }

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 )
@@ -62,22 +63,38 @@ type counter []plane
 
 // add adds n to the numbers of the runs in words, in a counter of so many tiles.
 func (c *counter) add(tiles int, words []batch.Word, n int) {
-	for bit := 0; n>>bit != 0; bit++ {
-		if n>>bit&1 == 0 {
-			continue
-		}
-		planes := *c
-		for _, w := range words {
-			for k, carry := bit, w.Bits; carry != 0; k++ {
-				for k >= len(planes) {
-					planes = append(planes, make(plane, tiles))
+	if n == 0 || len(words) == 0 {
+		return
+	}
+	var carries carryList
+	for ; n != 0; n &= n - 1 {
+		for some := range slices.Chunk(words, len(carries)) {
+			for k := bits.TrailingZeros(uint(n)); len(some) > 0; k++ {
+				if k >= len(*c) && !slices.ContainsFunc(some, func(w batch.Word) bool { return w.Bits != 0 }) {
+					break
 				}
-				old := planes[k][w.Index]
-				planes[k][w.Index], carry = old^carry, old&carry
+				for k >= len(*c) {
+					*c = append(*c, make(plane, tiles))
+				}
+				some = carries[:(*c)[k].flip(some, &carries)]
 			}
 		}
-		*c = planes
 	}
+}
+
+// carryList has room for the words that an addition takes through the planes together.
+type carryList [32]batch.Word
+
+// flip adds words to a plane, and counts those with a carry, which it lists. The words may be that list.
+// Whether there is one is a coin toss, so no branch asks.
+func (p plane) flip(words []batch.Word, carries *carryList) (n uint) {
+	for _, w := range words {
+		old := p[w.Index]
+		carry := old & w.Bits
+		p[w.Index], carries[n%uint(len(carries))] = old^w.Bits, batch.Word{Index: w.Index, Bits: carry}
+		n += uint((carry | -carry) >> 63)
+	}
+	return n
 }
 
 // compare returns the runs of a tile whose number is n, and those whose number is larger.

@@ -145,17 +145,19 @@ func (s *Hearing) enter(seat int, reports []Report, t *testimony) {
 
 // markUnusual adds the runs that failed in t, or whose passes are not its usual number.
 func (s *Hearing) markUnusual(t *testimony) {
-	unusual := s.unusual
-	for k := range max(len(t.passes), bits.Len(uint(t.usual))) {
-		usual, passes := -uint64(t.usual>>k&1), plane(nil)
-		if k < len(t.passes) {
-			passes = t.passes[k]
+	if t.usual>>len(t.passes) != 0 { // No run has so many.
+		for tile := range s.unusual {
+			s.unusual[tile] = ^uint64(0)
 		}
-		for tile := range unusual {
-			unusual[tile] |= passes.at(tile) ^ usual
+		return
+	}
+	for k, passes := range t.passes {
+		usual, unusual := -uint64(t.usual>>k&1), s.unusual[:len(passes)]
+		for tile, runs := range passes {
+			unusual[tile] |= runs ^ usual
 		}
 	}
 	for tile := range t.closed {
-		unusual[tile] |= t.failed(tile)
+		s.unusual[tile] |= t.failed(tile)
 	}
 }

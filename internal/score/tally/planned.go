@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"math/bits"
+
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
@@ -12,7 +14,7 @@ type plannedFailures struct {
 
 	// The slots of those failures, but for slot 0, are in lists while they are few. After that all are in the counter.
 	lists  [][]lateFailure // by block
-	listed int
+	listed int             // with those that have moved
 	slot   counter
 }
 
@@ -27,32 +29,34 @@ const (
 	_ = lateFailure(mesh.MaxSlots*blockRuns - 1) // does not compile if the type is too narrow
 )
 
-// add takes the runs that failed a slot's planned challenge.
-func (f *plannedFailures) add(tiles int, runs []batch.Word, slot mesh.Slot) {
+// add takes the runs that failed a slot's planned challenge. Scratch has room for a word of each tile.
+func (f *plannedFailures) add(tiles int, runs []batch.Word, slot mesh.Slot, scratch []batch.Word) {
+	first, count := scratch[:0], 0
 	for _, w := range runs {
-		if w.Bits &^= f.failed.at(w.Index); w.Bits == 0 {
-			continue
-		}
-		f.failed.set(tiles, w)
-		if f.slot != nil {
-			f.slot.add(tiles, []batch.Word{w}, int(slot))
-		} else if slot > 0 {
-			f.list(tiles, w, slot)
-		}
+		w.Bits &^= f.failed.at(w.Index)
+		first, count = append(first, w), count+bits.OnesCount64(w.Bits)
 	}
+	f.failed.setAll(tiles, first)
+	if slot == 0 || count == 0 {
+		return
+	}
+	if f.listed += count; f.listed <= listedPerTile*tiles {
+		f.list(tiles, first, slot)
+		return
+	}
+	f.moveToCounter(tiles)
+	f.slot.add(tiles, first, int(slot))
 }
 
-func (f *plannedFailures) list(tiles int, w batch.Word, slot mesh.Slot) {
+func (f *plannedFailures) list(tiles int, runs []batch.Word, slot mesh.Slot) {
 	if f.lists == nil {
 		f.lists = make([][]lateFailure, (tiles+blockTiles-1)/blockTiles)
 	}
-	list := &f.lists[w.Index/blockTiles]
-	for run := range w.All() {
-		*list = append(*list, lateFailure(int(slot)*blockRuns+run%blockRuns))
-		f.listed++
-	}
-	if f.listed > listedPerTile*tiles {
-		f.moveToCounter(tiles)
+	for _, w := range runs {
+		list := &f.lists[w.Index/blockTiles]
+		for run := range w.All() {
+			*list = append(*list, lateFailure(int(slot)*blockRuns+run%blockRuns))
+		}
 	}
 }
 

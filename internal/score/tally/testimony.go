@@ -35,6 +35,7 @@ type recorder struct {
 	series       batch.Series            // of the seat in hand
 	translations map[uint64]*translation // by catalog version
 	unlisted     []batch.Word
+	scratch      []batch.Word // has room for a word of each tile
 	slot         slotSum      // of the report in hand
 	silent       []batch.Word // its runs that ended in silence
 	answers      answerReader
@@ -50,7 +51,7 @@ func newRecorder(setup Setup) recorder {
 	tiles := (setup.Layout.Total() + tileRuns - 1) / tileRuns
 	return recorder{
 		Setup: setup, tiles: tiles,
-		translations: map[uint64]*translation{}, unlisted: make([]batch.Word, tiles),
+		translations: map[uint64]*translation{}, unlisted: make([]batch.Word, tiles), scratch: make([]batch.Word, tiles),
 	}
 }
 
@@ -75,7 +76,7 @@ func (c *recorder) add(t *testimony, r *Report) {
 	for _, g := range groups {
 		runs := plan.onHearing(g.Runs)
 		if g.Result.End.Failed() && g.Result.Passes == 0 {
-			t.planned.add(c.tiles, runs, r.Slot)
+			t.planned.add(c.tiles, runs, r.Slot, c.scratch)
 			t.failAgain(runs, c.tiles)
 			// A run that failed an extra challenge goes on with the planned ones, for rule 2.
 			for i := 0; i < len(runs) && t.inContest != nil; i++ {
