@@ -22,7 +22,7 @@ type counts struct {
 
 // hold returns the filings that are open in the epoch, oldest first, with their votes.
 func hold(in Input, authors [][]*batch.Batch) []*Ballot {
-	filings := slices.Clone(in.Prev.Filings)
+	filings := append(make([]Filing, 0, len(in.Prev.Filings)+min(len(in.Batches), MaxFilings)), in.Prev.Filings...)
 	account := NewAccount(len(authors))
 	for _, batches := range authors {
 		account.reset(len(authors))

@@ -61,11 +61,11 @@ type CountedJob struct {
 // ProviderFindings sums up the evidence on one provider.
 type ProviderFindings struct {
 	ShutOut     bool   // by more than f auditors
+	Expired     bool   // a claim of loss ran out of time undecided; from rules 5 on
 	ShutOutBy   uint32 // auditors that report it
 	Lost        uint32 // copies
 	Suspect     uint32 // copies, with the unavailable
 	Unavailable uint32 // copies
-	Expired     bool   // a claim of loss ran out of time undecided; from rules 5 on
 	Jobs        uint32 // recorded in this epoch
 	LostBytes   uint64 // with those unavailable, or on trial
 	// JobPay is nil unless its pay for jobs is held or forfeited. Scoring works out the Share.

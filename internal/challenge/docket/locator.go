@@ -26,6 +26,7 @@ type Locator struct {
 	plans  []*lookedUp             // the least recently advanced first
 	parts  map[string][]statedCopy // by StatementPart.Key
 	stated int                     // copies in parts
+	next   int32                   // the place after the last one recalled
 }
 
 // plansKept allows for the plan in force, and for two that the verdict may adopt.
@@ -148,13 +149,21 @@ func (l *Locator) Held(plan *challenge.Plan, count int, at func(i int) Copy, hel
 	return nil
 }
 
+// recall tries the next place first, since copies are mostly asked for in the order in which they were noted.
 func (l *Locator) recall(under *lookedUp, c Copy) listing {
-	if under != nil {
-		if place, noted := l.places[c.shortKey()]; noted && int(place) < len(under.listings) && l.copies[place] == c {
-			return under.listings[place]
-		}
+	if under == nil {
+		return listing{}
 	}
-	return listing{}
+	is := func(place int32) bool { return int(place) < len(under.listings) && l.copies[place] == c }
+	if !is(l.next) {
+		place, noted := l.places[c.shortKey()]
+		if !noted || !is(place) {
+			return listing{}
+		}
+		l.next = place
+	}
+	l.next++
+	return under.listings[l.next-1]
 }
 
 func (l *Locator) remember(under *lookedUp, c Copy, found listing) {

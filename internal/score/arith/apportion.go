@@ -24,17 +24,20 @@ func Apportion(total uint64, claims []uint64) []uint64 {
 		return parts
 	}
 	// The remainders come to left times sum, so more than left of them are positive.
-	ranked := slices.Clone(remainders)
-	GatherLeast(ranked, len(ranked)-int(left))
-	least := slices.Min(ranked[len(ranked)-int(left):])
-	for i, rest := range remainders {
-		if rest > least {
-			parts[i], left = parts[i]+1, left-1
+	GatherLeast(remainders, len(remainders)-int(left))
+	largest := remainders[len(remainders)-int(left):]
+	least, ties := slices.Min(largest), 0
+	for _, rest := range largest {
+		if rest == least {
+			ties++
 		}
 	}
-	for i := 0; left > 0; i++ {
-		if remainders[i] == least {
-			parts[i], left = parts[i]+1, left-1
+	for i, claim := range claims {
+		// A remainder fits 64 bits, so the products' overflows cancel.
+		if rest := total*(claim>>shift) - parts[i]*sum; rest > least {
+			parts[i]++
+		} else if rest == least && ties > 0 {
+			parts[i], ties = parts[i]+1, ties-1
 		}
 	}
 	return parts

@@ -41,10 +41,13 @@ func (e *Epoch) Record(hearing *tally.Hearing, plan *challenge.Plan, release fun
 	reports := make([][]tally.Report, len(e.Charter.Roster))
 	for _, b := range e.Batches {
 		if seat, ok := e.Charter.Roster.Seat(b.Author); ok {
-			r := reportOf(b)
+			if reports[seat] == nil {
+				reports[seat] = make([]tally.Report, 0, hearing.Slots)
+			}
+			reports[seat] = append(reports[seat], reportOf(b))
+			r := &reports[seat][len(reports[seat])-1]
 			r.Layout = others[b.Catalog]
-			release(b, &r)
-			reports[seat] = append(reports[seat], r)
+			release(b, r)
 		}
 	}
 	d := e.Draft

@@ -169,12 +169,11 @@ func (e *scoring) totals(rows *epoch.Rows, settled *docket.Findings) (*merkle.Ma
 
 // passedSection adds one for each verified pass to the last verdict's counts, and takes one off for each verified failure.
 func passedSection(prev *verdict.Table, rows []verdict.ProviderRow, forgotten map[mesh.ProviderID]bool) (*merkle.Map, error) {
-	last, err := prev.PassedEpochs()
+	passed, err := prev.PassedEpochs()
 	if err != nil {
 		return nil, err
 	}
-	passed := make([]uint64, len(rows))
-	copy(passed, last)
+	passed = append(passed, make([]uint64, max(0, len(rows)-len(passed)))...)[:len(rows)]
 	for p := range rows {
 		switch row := &rows[p]; {
 		case forgotten[row.ID]:

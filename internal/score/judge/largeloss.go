@@ -23,11 +23,9 @@ const (
 
 // lossSigns is what a verdict's findings say about further losses at one provider.
 type lossSigns struct {
-	recent uint64 // copies that votes confirmed lost or unavailable. A daemon that owns up has checked the rest.
+	recent uint32 // copies that votes confirmed lost or unavailable. A daemon that owns up has checked the rest.
 	fresh  bool   // some of them in this epoch
 	open   bool   // more were claimed lost, and the votes did not get to them
-	// crowded is how many of those are surely an honest auditor's claims; see crowdedOut.
-	crowded uint64
 }
 
 func lossSignsOf(settled *docket.Findings, epoch mesh.Epoch) []lossSigns {
@@ -47,12 +45,13 @@ func lossSignsOf(settled *docket.Findings, epoch mesh.Epoch) []lossSigns {
 	return signs
 }
 
-func (s lossSigns) begin(copies uint64) bool {
-	return s.open && s.recent > 0 && s.recent+s.crowded >= max(leastLargeLoss, copies/beginsAtOneIn)
+// begin takes how many of the open claims are surely an honest auditor's; see crowdedOut.
+func (s lossSigns) begin(copies, crowded uint64) bool {
+	return s.open && s.recent > 0 && uint64(s.recent)+crowded >= max(leastLargeLoss, copies/beginsAtOneIn)
 }
 
 func (s lossSigns) goOn(copies uint64) bool {
-	return (s.open || s.fresh) && s.recent >= max(1, copies/endsAtOneIn)
+	return (s.open || s.fresh) && uint64(s.recent) >= max(1, copies/endsAtOneIn)
 }
 
 // markLargeLosses returns the section of large losses. It also counts the copies
@@ -69,7 +68,6 @@ func (e *scoring) markLargeLosses(rows []verdict.ProviderRow, settled *docket.Fi
 	}
 	for p, signs := range lossSignsOf(settled, e.Header.Epoch) {
 		row := &rows[p]
-		signs.crowded = crowded[row.ID]
 		began, unlisted := last[row.ID], settled.State.Unlisted[row.ID] != 0
 		if began == 0 && signs.recent == 0 && !unlisted || e.Newest.RunsOf(row.ID) == 0 {
 			continue
@@ -83,7 +81,7 @@ func (e *scoring) markLargeLosses(rows []verdict.ProviderRow, settled *docket.Fi
 		switch {
 		case began != 0 && (!passed || unlisted || signs.goOn(due.Placements)):
 			since[p] = uint64(began)
-		case unlisted || signs.begin(due.Placements):
+		case unlisted || signs.begin(due.Placements, crowded[row.ID]):
 			since[p] = uint64(e.Header.Epoch)
 		default:
 			continue

@@ -35,7 +35,7 @@ func (e *scoring) listSkipped() error {
 	if err != nil {
 		return err
 	}
-	passed = append(slices.Clip(passed), make([]uint64, max(0, e.Newest.Providers()-len(passed)))...)
+	passed = append(passed, make([]uint64, max(0, e.Newest.Providers()-len(passed)))...)
 	now, state := e.Header.Epoch, e.settled.State
 	needed := challenge.AuditEpochs(&e.Charter.Params, e.Genesis.Schedule.Slots)
 	// All these lists are in the order of their keys. The two new ones overwrite those that they are made from.

@@ -39,8 +39,7 @@ func (s *Hearing) leftOwnGaps(t *testimony) bool {
 // neverAsked counts the runs that t's auditor asked in no slot.
 func (s *Hearing) neverAsked(t *testimony) (never int) {
 	for tile := range s.tiles {
-		unpassed, _ := t.passes.compare(tile, 0)
-		never += bits.OnesCount64(unpassed & s.Layout.runsIn(tile) &^ t.closed.at(tile))
+		never += bits.OnesCount64(s.Layout.runsIn(tile) &^ t.passes.nonzero(tile) &^ t.closed.at(tile))
 	}
 	return never
 }
@@ -62,13 +61,16 @@ func (s *Hearing) MostlySilentAway(seat, p int) bool {
 
 // ReturnedLate is MostlySilentAway, unless one of those runs has failed once more.
 func (s *Hearing) ReturnedLate(seat, p int) bool {
+	if !s.MostlySilentAway(seat, p) {
+		return false
+	}
 	again, first, end := s.testimonies[seat].again, s.Layout[p], s.Layout[p+1]
 	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
 		if again.at(tile)&runsBelow(tile, end)&^runsBelow(tile, first) != 0 {
 			return false
 		}
 	}
-	return s.MostlySilentAway(seat, p)
+	return true
 }
 
 // failAgain takes the runs that failed a slot's planned challenge, before follow takes the slot.

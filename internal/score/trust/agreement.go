@@ -125,7 +125,7 @@ func (c *Conduct) comparable() bool {
 // there is at least one. While at most f lie or are missing, it lies between
 // two honest values.
 func (c *Conduct) median(bySeat []uint64) uint64 {
-	var values []uint64
+	values := make([]uint64, 0, len(bySeat))
 	for seat, v := range bySeat {
 		if c.present(seat) {
 			values = append(values, v)
