@@ -16,6 +16,7 @@ type BallotBox struct {
 	tallies []tally        // in the same order
 	filed   int32          // tallies that have been opened
 	voters  []voter        // by seat
+	checks  []tagCheck     // scratch
 }
 
 // tally has the votes on one version of a filing.
@@ -84,8 +85,7 @@ func (box *BallotBox) Hear(seat int, b *batch.Batch) {
 	if len(b.Claims) > 0 {
 		box.open(&Filing{Origin: b.Origin(), Batch: b.ID(), Claims: b.Claims}, false)
 	}
-	var checks []tagCheck
-	next := 0
+	checks, next := box.checks[:0], 0
 	for vote := range b.Votes.All() {
 		check := unchecked
 		if t := box.seek(&next, vote.Origin); t != nil && vote.Confirmed != 0 {
@@ -93,7 +93,7 @@ func (box *BallotBox) Hear(seat int, b *batch.Batch) {
 		}
 		checks = append(checks, check)
 	}
-	v.heard[b.Slot], v.checks[b.Slot] = b, slices.Clone(checks) // The copy has no spare room.
+	v.heard[b.Slot], v.checks[b.Slot], box.checks = b, slices.Clone(checks), checks
 	if all := v.heard[:box.slots]; !slices.Contains(all, nil) {
 		box.recount(v, all)
 	}

@@ -56,7 +56,8 @@ func (c Copy) shortKey() uint64 { return binary.LittleEndian.Uint64(c.Item[:]) +
 
 // NewLocator returns the Locator for the epoch after the one that left prev.
 func NewLocator(prev *State) *Locator {
-	l := &Locator{places: map[uint64]int32{}, parts: map[string][]statedCopy{}}
+	listed := len(prev.Placements) + len(prev.Absences)
+	l := &Locator{copies: make([]Copy, 0, listed), places: make(map[uint64]int32, listed), parts: map[string][]statedCopy{}}
 	for _, f := range prev.Filings {
 		l.noteClaims(f.Claims, f.Open)
 	}

@@ -26,7 +26,7 @@ type answerReader struct {
 
 // countAnswers takes an auditor's next report, whose results have been unpacked. It leaves their runs as they are.
 // Ended has the runs that failed any challenge in earlier reports, planned or not.
-func (c *recorder) countAnswers(a *answered, ended plane, r *Report, usual batch.Result, groups []batch.Listed) {
+func (c *recorder) countAnswers(a *answered, from *stock, ended plane, r *Report, usual batch.Result, groups []batch.Listed) {
 	first, later := &c.answers.first, &c.answers.later
 	first.read(c, r, r.Results.Runs, usual, groups)
 	c.readLater(r)
@@ -53,8 +53,8 @@ func (c *recorder) countAnswers(a *answered, ended plane, r *Report, usual batch
 	}
 	if a.leftOut>>r.Slot&1 == 0 {
 		a.slots++
-		a.unasked.add(c.tiles, unasked, 1)
-		a.wrong.add(c.tiles, wrong, 1)
+		a.unasked.add(from, unasked, 1)
+		a.wrong.add(from, wrong, 1)
 	}
 }
 

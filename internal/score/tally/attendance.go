@@ -87,7 +87,7 @@ func (s *Hearing) attend(t *testimony) (work int) {
 			several = several[1:]
 		}
 	}
-	s.absentFromSole.add(s.tiles, absent, 1)
+	s.absentFromSole.add(s.newStock(), absent, 1)
 	s.auditors, s.made = s.auditors+1, s.made+uint64(made)
 	return work
 }

@@ -74,9 +74,9 @@ func (s *Hearing) ReturnedLate(seat, p int) bool {
 }
 
 // failAgain takes the runs that failed a slot's planned challenge, before follow takes the slot.
-func (a *absence) failAgain(runs []batch.Word, tiles int) {
+func (a *absence) failAgain(runs []batch.Word, from *stock) {
 	for i := 0; i < len(runs) && a.silent != nil; i++ {
-		a.again.set(tiles, batch.Word{Index: runs[i].Index, Bits: runs[i].Bits & a.silent[runs[i].Index]})
+		a.again.set(from, batch.Word{Index: runs[i].Index, Bits: runs[i].Bits & a.silent[runs[i].Index]})
 	}
 }
 
@@ -97,7 +97,7 @@ func (s *slotSum) add(runs []batch.Word, res batch.Result) {
 
 // follow takes a slot of a plan with so many runs, with those that ended in silence
 // there, and whether the batch before it is missing.
-func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, tiles int) {
+func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs int, from *stock) {
 	silences := 0
 	for _, w := range silent {
 		silences += bits.OnesCount64(w.Bits)
@@ -115,7 +115,7 @@ func (a *absence) follow(slot slotSum, silent []batch.Word, skipped bool, runs, 
 	if a.away = a.away || isBreak || skipped; !a.away {
 		return
 	}
-	a.silent.setAll(tiles, silent)
+	a.silent.setAll(from, silent)
 	a.away = isBreak || slot.passed == 0
 }
 

@@ -30,21 +30,21 @@ func (p plane) count() (runs int) {
 	return runs
 }
 
-// set turns on the bits of w, in a plane of so many tiles.
-func (p *plane) set(tiles int, w batch.Word) {
+// set turns on the bits of w.
+func (p *plane) set(from *stock, w batch.Word) {
 	if w.Bits == 0 {
 		return
 	}
 	if *p == nil {
-		*p = make(plane, tiles)
+		*p = from.take()
 	}
 	(*p)[w.Index] |= w.Bits
 }
 
 // setAll is set for several words.
-func (p *plane) setAll(tiles int, words []batch.Word) {
+func (p *plane) setAll(from *stock, words []batch.Word) {
 	for _, w := range words {
-		p.set(tiles, w)
+		p.set(from, w)
 	}
 }
 
@@ -61,8 +61,8 @@ func (p plane) put(w batch.Word, on bool) {
 // addition serves 64 runs, and there are only as many planes as the largest needs.
 type counter []plane
 
-// add adds n to the numbers of the runs in words, in a counter of so many tiles.
-func (c *counter) add(tiles int, words []batch.Word, n int) {
+// add adds n to the numbers of the runs in words.
+func (c *counter) add(from *stock, words []batch.Word, n int) {
 	if n == 0 || len(words) == 0 {
 		return
 	}
@@ -74,7 +74,7 @@ func (c *counter) add(tiles int, words []batch.Word, n int) {
 					break
 				}
 				for k >= len(*c) {
-					*c = append(*c, make(plane, tiles))
+					*c = append(*c, from.take())
 				}
 				some = carries[:(*c)[k].flip(some, &carries)]
 			}

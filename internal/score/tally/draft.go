@@ -23,7 +23,7 @@ type author struct {
 func NewDraft(setup Setup) *Draft {
 	d := &Draft{recorder: newRecorder(setup), authors: make([]author, setup.Seats)}
 	for seat := range d.authors {
-		d.authors[seat].testimony = d.blank(seat)
+		d.authors[seat].testimony = d.blank(seat, d.newStock())
 	}
 	return d
 }
@@ -44,7 +44,7 @@ func (d *Draft) Add(seat int, r *Report) {
 func (d *Draft) Record(s *Hearing, seat int, reports []Report) {
 	a := &d.authors[seat]
 	if len(a.read) > len(reports) || !slices.EqualFunc(a.read, reports[:len(a.read)], func(id mesh.Hash, r Report) bool { return id == r.Batch }) {
-		a.read, a.testimony = nil, d.blank(seat)
+		a.read, a.testimony = nil, d.blank(seat, a.stock.emptied())
 	}
 	for i := len(a.read); i < len(reports); i++ {
 		d.Add(seat, &reports[i])

@@ -107,7 +107,7 @@ func (s *Hearing) Work() []uint64 { return s.work }
 func (s *Hearing) MayExcuse(p mesh.ProviderID) {
 	first, count := s.Layout.Span(p)
 	for run := first; run < first+count; run++ {
-		s.excusable.set(s.tiles, batch.Word{Index: run / tileRuns, Bits: 1 << (run % tileRuns)})
+		s.excusable.set(s.newStock(), batch.Word{Index: run / tileRuns, Bits: 1 << (run % tileRuns)})
 	}
 }
 
@@ -116,7 +116,7 @@ func (s *Hearing) MayExcuse(p mesh.ProviderID) {
 // do runs that the hearing's layout lacks. The hearing keeps the reports, for Answers.
 func (s *Hearing) Record(seat int, reports []Report) {
 	s.series.Reset()
-	t := new(s.blank(seat))
+	t := new(s.blank(seat, s.newStock()))
 	for i := range reports {
 		s.add(t, &reports[i])
 	}

@@ -30,27 +30,27 @@ const (
 )
 
 // add takes the runs that failed a slot's planned challenge. Scratch has room for a word of each tile.
-func (f *plannedFailures) add(tiles int, runs []batch.Word, slot mesh.Slot, scratch []batch.Word) {
+func (f *plannedFailures) add(from *stock, runs []batch.Word, slot mesh.Slot, scratch []batch.Word) {
 	first, count := scratch[:0], 0
 	for _, w := range runs {
 		w.Bits &^= f.failed.at(w.Index)
 		first, count = append(first, w), count+bits.OnesCount64(w.Bits)
 	}
-	f.failed.setAll(tiles, first)
+	f.failed.setAll(from, first)
 	if slot == 0 || count == 0 {
 		return
 	}
-	if f.listed += count; f.listed <= listedPerTile*tiles {
-		f.list(tiles, first, slot)
+	if f.listed += count; f.listed <= listedPerTile*from.tiles {
+		f.list(from, first, slot)
 		return
 	}
-	f.moveToCounter(tiles)
-	f.slot.add(tiles, first, int(slot))
+	f.moveToCounter(from)
+	f.slot.add(from, first, int(slot))
 }
 
-func (f *plannedFailures) list(tiles int, runs []batch.Word, slot mesh.Slot) {
+func (f *plannedFailures) list(from *stock, runs []batch.Word, slot mesh.Slot) {
 	if f.lists == nil {
-		f.lists = make([][]lateFailure, (tiles+blockTiles-1)/blockTiles)
+		f.lists = make([][]lateFailure, (from.tiles+blockTiles-1)/blockTiles)
 	}
 	for _, w := range runs {
 		list := &f.lists[w.Index/blockTiles]
@@ -60,11 +60,11 @@ func (f *plannedFailures) list(tiles int, runs []batch.Word, slot mesh.Slot) {
 	}
 }
 
-func (f *plannedFailures) moveToCounter(tiles int) {
+func (f *plannedFailures) moveToCounter(from *stock) {
 	for block, list := range f.lists {
 		for _, late := range list {
 			w := batch.Word{Index: block*blockTiles + int(late%blockRuns/tileRuns), Bits: 1 << (late % tileRuns)}
-			f.slot.add(tiles, []batch.Word{w}, int(late/blockRuns))
+			f.slot.add(from, []batch.Word{w}, int(late/blockRuns))
 		}
 	}
 	f.lists = nil

@@ -50,14 +50,14 @@ func (s *Hearing) Answers(cutOff []int) *Answers {
 		}
 		a.bySeat[seat] = &answered{leftOut: leftOut}
 		s.series.Reset()
-		var ended plane
+		ended, from := plane(nil), s.newStock()
 		for i := range s.reports[seat] {
 			r := &s.reports[seat][i]
 			usual, groups := s.series.Next(r.Catalog, r.Results)
-			s.countAnswers(a.bySeat[seat], ended, r, usual, groups)
+			s.countAnswers(a.bySeat[seat], from, ended, r, usual, groups)
 			for _, g := range groups {
 				if g.Result.End.Failed() {
-					ended.setAll(s.tiles, s.translation(r).onHearing(g.Runs))
+					ended.setAll(from, s.translation(r).onHearing(g.Runs))
 				}
 			}
 		}

@@ -106,7 +106,7 @@ func TestAProviderSetCountsEachProviderOnce(t *testing.T) {
 			found := false
 			for run := layout[p]; run < layout[p+1]; run++ {
 				if r.IntN(oneIn) == 0 {
-					runs.set(s.tiles, batch.Word{Index: run / tileRuns, Bits: 1 << (run % tileRuns)})
+					runs.set(s.newStock(), batch.Word{Index: run / tileRuns, Bits: 1 << (run % tileRuns)})
 					found = true
 				}
 			}

@@ -8,6 +8,8 @@ import (
 // A testimony is one auditor's reports so far, added up run by run. It depends on
 // no other auditor's, and takes from 5 to 32 bits a run whatever they say.
 type testimony struct {
+	stock *stock
+
 	reports int
 	next    int // the slot after the last report's
 	usual   int // the passes of a run that has always had the usual result
@@ -29,7 +31,7 @@ type testimony struct {
 // A recorder adds reports to testimonies, and keeps its memory from one to the next.
 type recorder struct {
 	Setup
-	tiles     int
+	*slab
 	excusable plane
 
 	series       batch.Series            // of the seat in hand
@@ -42,15 +44,17 @@ type recorder struct {
 }
 
 // blank returns a seat's testimony before its first report.
-func (c *recorder) blank(seat int) testimony {
+func (c *recorder) blank(seat int, from *stock) testimony {
 	away := c.Away != nil && c.Away[seat]
-	return testimony{absence: absence{away: away, beganAway: away}}
+	return testimony{stock: from, absence: absence{away: away, beganAway: away}}
 }
+
+func (c *recorder) newStock() *stock { return &stock{slab: c.slab} }
 
 func newRecorder(setup Setup) recorder {
 	tiles := (setup.Layout.Total() + tileRuns - 1) / tileRuns
 	return recorder{
-		Setup: setup, tiles: tiles,
+		Setup: setup, slab: &slab{tiles: tiles},
 		translations: map[uint64]*translation{}, unlisted: make([]batch.Word, tiles), scratch: make([]batch.Word, tiles),
 	}
 }
@@ -64,20 +68,20 @@ func (c *recorder) add(t *testimony, r *Report) {
 	for i := range c.unlisted {
 		c.unlisted[i] = batch.Word{Index: i, Bits: c.Layout.runsIn(i) &^ t.closed.at(i)}
 	}
-	t.missed.add(c.tiles, c.unlisted, int(r.Slot)-t.next)
+	t.missed.add(t.stock, c.unlisted, int(r.Slot)-t.next)
 
 	c.slot, c.silent = slotSum{number: int(r.Slot)}, c.silent[:0]
 	if !c.UndrawnAreBreaks {
 		c.slot.undrawn = r.Undrawn
 	}
 	usual, groups := c.series.Next(r.Catalog, r.Results)
-	c.countAnswers(&t.answered, t.closed, r, usual, groups)
+	c.countAnswers(&t.answered, t.stock, t.closed, r, usual, groups)
 	plan := c.translation(r)
 	for _, g := range groups {
 		runs := plan.onHearing(g.Runs)
 		if g.Result.End.Failed() && g.Result.Passes == 0 {
-			t.planned.add(c.tiles, runs, r.Slot, c.scratch)
-			t.failAgain(runs, c.tiles)
+			t.planned.add(t.stock, runs, r.Slot, c.scratch)
+			t.failAgain(runs, t.stock)
 			// A run that failed an extra challenge goes on with the planned ones, for rule 2.
 			for i := 0; i < len(runs) && t.inContest != nil; i++ {
 				t.inContest[runs[i].Index] &^= runs[i].Bits
@@ -90,7 +94,7 @@ func (c *recorder) add(t *testimony, r *Report) {
 	c.count(t, c.take(plan.from(r.Results.Runs)), batch.Result{})
 	c.count(t, c.take(plan.lacked()), batch.Result{})
 	c.count(t, c.unlisted, usual)
-	t.follow(c.slot, c.silent, int(r.Slot) > t.next, c.Layout.Total(), c.tiles)
+	t.follow(c.slot, c.silent, int(r.Slot) > t.next, c.Layout.Total(), t.stock)
 	t.reports, t.next, t.usual = t.reports+1, int(r.Slot)+1, t.usual+int(usual.Passes)
 }
 
@@ -112,8 +116,8 @@ func (c *recorder) take(runs []batch.Word) []batch.Word {
 
 func (c *recorder) count(t *testimony, runs []batch.Word, res batch.Result) {
 	c.slot.add(runs, res)
-	if t.passes.add(c.tiles, runs, int(res.Passes)); res.Challenges() == 0 {
-		t.missed.add(c.tiles, runs, 1)
+	if t.passes.add(t.stock, runs, int(res.Passes)); res.Challenges() == 0 {
+		t.missed.add(t.stock, runs, 1)
 	}
 }
 
@@ -125,20 +129,20 @@ func (c *recorder) end(t *testimony, r *Report, runs []batch.Word, res batch.Res
 		c.silent = append(c.silent, runs...)
 	}
 	for _, w := range runs {
-		t.closed.set(c.tiles, w)
+		t.closed.set(t.stock, w)
 		if r.Excused != nil {
 			for run := range (batch.Word{Index: w.Index, Bits: w.Bits & c.excusable.at(w.Index)}).All() {
 				if r.Excused(c.translation(r).inReport(run), int(res.Passes)) {
-					t.excused.set(c.tiles, batch.Word{Index: w.Index, Bits: 1 << (run % tileRuns)})
+					t.excused.set(t.stock, batch.Word{Index: w.Index, Bits: 1 << (run % tileRuns)})
 				}
 			}
 			w.Bits &^= t.excused.at(w.Index)
 		}
 		if res.End == mesh.BadData {
-			t.badData.set(c.tiles, w)
+			t.badData.set(t.stock, w)
 		}
 		if inContest {
-			t.inContest.set(c.tiles, w)
+			t.inContest.set(t.stock, w)
 		}
 	}
 }
