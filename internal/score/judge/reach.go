@@ -154,18 +154,16 @@ func (c *reach) addFailure(p int, row *verdict.ProviderRow, provers []uint64) {
 
 // spareLate removes from each failed provider's accusers the auditors that came back from an
 // outage before it did, since their failures do not show that it is at fault.
-// It goes seat by seat, which reads each auditor's results in the order of their memory.
-func (c *reach) spareLate(late func(seat, p int) bool) {
-	words := len(c.returned)
-	for i, seats := range c.returned {
-		for ; seats != 0; seats &= seats - 1 {
-			bit := bits.TrailingZeros64(seats)
-			for k, p := range c.failedIDs {
-				if accusers := &c.accusers[k*words+i]; *accusers>>bit&1 != 0 && c.mayBeLate[p] && late(64*i+bit, p) {
-					*accusers &^= 1 << bit
-				}
-			}
+func (c *reach) spareLate(unlessAgain bool) {
+	var providers, places []int
+	for k, p := range c.failedIDs {
+		if p < len(c.mayBeLate) && c.mayBeLate[p] {
+			providers, places = append(providers, p), append(places, k)
 		}
+	}
+	words := len(c.returned)
+	for i, seats := range c.hearing.ReturnedLate(providers, c.returned, unlessAgain) {
+		c.accusers[places[i/words]*words+i%words] &^= seats
 	}
 }
 
@@ -191,11 +189,7 @@ func (c *reach) dispute(r rules.Challenges) (cutOff []int) {
 	if r.SparesSmallSides {
 		c.spareSmallSides()
 	}
-	if r.ReadsSecondFailures {
-		c.spareLate(c.hearing.ReturnedLate)
-	} else {
-		c.spareLate(c.hearing.MostlySilentAway)
-	}
+	c.spareLate(r.ReadsSecondFailures)
 	discounted := make([]uint64, (len(c.accused)+63)/64)
 	up := c.reached
 	if !c.witnessed {

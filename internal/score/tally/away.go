@@ -59,18 +59,45 @@ func (s *Hearing) MostlySilentAway(seat, p int) bool {
 	return 2*silent > failed
 }
 
-// ReturnedLate is MostlySilentAway, unless one of those runs has failed once more.
-func (s *Hearing) ReturnedLate(seat, p int) bool {
-	if !s.MostlySilentAway(seat, p) {
-		return false
-	}
-	again, first, end := s.testimonies[seat].again, s.Layout[p], s.Layout[p+1]
-	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
-		if again.at(tile)&runsBelow(tile, end)&^runsBelow(tile, first) != 0 {
-			return false
+// ReturnedLate returns, for each of some rising providers in turn, a bit for each of some seats for which MostlySilentAway
+// holds. If asked, it leaves out a seat for which one of those runs has failed once more.
+// It goes seat by seat, which reads each auditor's results in the order of their memory.
+func (s *Hearing) ReturnedLate(providers []int, seats []uint64, unlessAgain bool) []uint64 {
+	late := make([]uint64, len(providers)*len(seats))
+	firsts := make([]int32, len(providers)) // -1 unless it has one run
+	for k, p := range providers {
+		if firsts[k] = -1; s.Layout[p+1] == s.Layout[p]+1 {
+			firsts[k] = int32(s.Layout[p])
 		}
 	}
-	return true
+	for i, word := range seats {
+		for seat := range (batch.Word{Index: i, Bits: word}).All() {
+			silent, again := s.testimonies[seat].silent, s.testimonies[seat].again
+			if !unlessAgain {
+				again = nil
+			}
+			for k, run := range firsts {
+				var is uint64
+				if p, tile := providers[k], int(run)/tileRuns; run >= 0 { // A branch on the bit would be a coin toss.
+					is = (silent.at(tile) &^ again.at(tile)) >> (uint(run) % tileRuns) & 1
+				} else if s.MostlySilentAway(seat, p) && !again.anyIn(s.Layout[p], s.Layout[p+1]) {
+					is = 1
+				}
+				late[k*len(seats)+i] |= is << (uint(seat) % 64)
+			}
+		}
+	}
+	return late
+}
+
+// anyIn reports whether p has any of the runs from first up to end.
+func (p plane) anyIn(first, end int) bool {
+	for tile := first / tileRuns; tile*tileRuns < end; tile++ {
+		if p.at(tile)&runsBelow(tile, end)&^runsBelow(tile, first) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // failAgain takes the runs that failed a slot's planned challenge, before follow takes the slot.

@@ -122,7 +122,7 @@ func (c counter) nonzero(tile int) (runs uint64) {
 // sum adds up the numbers of some of a tile's runs.
 func (c counter) sum(tile int, runs uint64) (total int) {
 	for k, p := range c {
-		total += bits.OnesCount64(p[tile]&runs) << k
+		total += bits.OnesCount64(p[tile]&runs) << (uint(k) % 64)
 	}
 	return total
 }

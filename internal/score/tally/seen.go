@@ -146,20 +146,11 @@ func (l Layout) runsOf(providers []mesh.ProviderID) (all []ownedRuns) {
 // over adds up some runs, by their owners.
 func (a *answered) over(runs []ownedRuns, asked, right []int) {
 	clear(asked)
+	clear(right)
 	for _, r := range runs {
-		asked[r.owner] += a.slots * bits.OnesCount64(r.bits)
-	}
-	a.unasked.subtractFrom(asked, runs)
-	copy(right, asked)
-	a.wrong.subtractFrom(right, runs)
-}
-
-// subtractFrom takes the numbers of some runs from their owners' sums.
-func (c counter) subtractFrom(sums []int, runs []ownedRuns) {
-	for k, p := range c {
-		for _, r := range runs {
-			sums[r.owner] -= bits.OnesCount64(p[r.tile]&r.bits) << (k % 64)
-		}
+		made := a.slots*bits.OnesCount64(r.bits) - a.unasked.sum(int(r.tile), r.bits)
+		asked[r.owner] += made
+		right[r.owner] += made - a.wrong.sum(int(r.tile), r.bits)
 	}
 }
 
