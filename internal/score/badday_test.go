@@ -84,6 +84,7 @@ func BenchmarkDay(b *testing.B) {
 				{"other-set", in, without(func(b *batch.Batch) bool { return liar(b) && b.Slot == last }), false}, // so every liar is read again
 				{"liars-unheard", without(liar), in, false},
 				{"twenty-unheard", without(func(b *batch.Batch) bool { return b.Author%15 == 0 }), in, false},
+				{"change-unheard", unadopted, in, false},
 				{"again-five-late", fewer, in, true},
 				{"again-unadopted", in, unadopted, true},
 			} {

@@ -32,18 +32,20 @@ type Account struct {
 }
 
 // NumberSection returns a section of numbers by provider ID.
-func NumberSection(numbers []uint64) *merkle.Map {
+func NumberSection(numbers []uint64) *merkle.Map { return NumberSectionLike(numbers, nil) }
+
+// NumberSectionLike is NumberSection, and saves work by another verdict's section as merkle.Builder.MapLike does.
+func NumberSectionLike(numbers []uint64, like *merkle.Map) *merkle.Map {
 	var b merkle.Builder
-	var w wire.Writer
+	b.Grow(like.Len(), len(like.Bytes()))
+	var value []byte
 	for id, n := range numbers {
 		if n > 0 {
-			w.Buf = w.Buf[:0]
-			w.Uint(rowVersion)
-			w.Uint(n)
-			b.Add(ProviderKey(mesh.ProviderID(id)), w.Buf)
+			value = appendRow(value[:0], n)
+			b.Add(ProviderKey(mesh.ProviderID(id)), value)
 		}
 	}
-	return b.Map()
+	return b.MapLike(like)
 }
 
 func decodeNumber(value []byte) (uint64, error) {

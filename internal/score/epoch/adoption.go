@@ -25,7 +25,7 @@ func adopt(prev *verdict.Table, before *catalog.Version, plan *challenge.Plan) (
 		a.Names = verdict.NameSection(a.Names, newNames(named, plan.Catalog.Providers()))
 	}
 	if !unchanged || a.Copies == nil {
-		a.Copies, err = copiesSection(plan.Catalog)
+		a.Copies, err = copiesSection(plan.Catalog, a.Copies)
 	}
 	return a, err
 }
@@ -40,7 +40,7 @@ func newNames(before, after []catalog.Provider) map[string]mesh.ProviderID {
 	return changed
 }
 
-func copiesSection(version challenge.Catalog) (*merkle.Map, error) {
+func copiesSection(version challenge.Catalog, last *merkle.Map) (*merkle.Map, error) {
 	copies := make([]uint64, len(version.Providers()))
 	for p := range copies {
 		held, err := version.Holdings(mesh.ProviderID(p), catalog.Eventually)
@@ -49,7 +49,7 @@ func copiesSection(version challenge.Catalog) (*merkle.Map, error) {
 		}
 		copies[p] = held.Placements
 	}
-	return verdict.NumberSection(copies), nil
+	return verdict.NumberSectionLike(copies, last), nil
 }
 
 // Expect prepares for the verdict to adopt a version, in place of the one expected so far.
@@ -106,6 +106,9 @@ func (e *Epoch) setAdoption() (err error) {
 	plan, err := e.Plan(ref)
 	if err == nil {
 		e.Adoption, err = adopt(e.Prev, e.AdoptedBefore, plan)
+	}
+	if err == nil && e.Draft != nil { // The next computation may adopt it too.
+		e.Draft.prefer(new(e.Adoption))
 	}
 	return err
 }

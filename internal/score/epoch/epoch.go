@@ -68,6 +68,7 @@ func Open(in Input) (*Epoch, error) {
 	if e.Draft != nil {
 		e.Draft.mu.Lock()
 		e.Like = cmp.Or(e.Draft.computed.Value(), e.Like)
+		e.Draft.locator.Advance(e.Newest, 0) // It then remembers what this computation looks up.
 	}
 	return e, nil
 }
