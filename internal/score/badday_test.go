@@ -1,6 +1,7 @@
 package score
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -24,6 +25,7 @@ var dayProviders = flag.Int("providers", 40_000, "providers in BenchmarkDay")
 type generated struct {
 	name     string
 	auditors int
+	second   bool // The day before was the same.
 	day.Day
 }
 
@@ -36,10 +38,11 @@ var badConditions = []int{day.Good: 70, day.ServesOnlyLiars: 5, day.SilentOnATen
 func BenchmarkDay(b *testing.B) {
 	calm, bad := day.Day{Jobs: 21_000}, day.Day{Bad: true, Jobs: 63_000, Losses: 20_000}
 	worst, minute, stating := bad, bad, bad
-	worst.Worst, minute.Jobs, stating.Stated, stating.Later = true, 1050, 36_000, true
+	worst.Worst, minute.Jobs, stating.Stated, stating.Later = true, 1050, verdict.MaxCarried, true
 	for _, d := range []generated{
-		{"calm", 300, calm}, {"bad", 300, bad}, {"worst", 300, worst}, {"bad-minute", 300, minute}, {"stating", 300, stating},
-		{"calm-1000", 1000, calm}, {"bad-1000", 1000, bad},
+		{"calm", 300, false, calm}, {"bad", 300, false, bad}, {"worst", 300, false, worst}, {"bad-minute", 300, false, minute},
+		{"stating-first", 300, false, stating}, {"stating", 300, true, stating},
+		{"calm-1000", 1000, false, calm}, {"bad-1000", 1000, false, bad},
 	} {
 		b.Run(d.name, func(b *testing.B) {
 			in := d.input(b, b.TempDir())
@@ -189,8 +192,10 @@ func (d generated) input(b testing.TB, dir string) Input {
 		}
 		return batches
 	}
-	if d.Stated > 0 { // This day is the second of its kind, and adopts a change.
+	if d.second {
 		c.finish(report())
+	}
+	if d.Stated > 0 {
 		c.Change(b, packing(items, providers))
 	}
 	in := c.input(report())
@@ -198,12 +203,12 @@ func (d generated) input(b testing.TB, dir string) Input {
 	return in
 }
 
-// packing returns a change that releases the copies of one item in a hundred, and places
+// packing returns a change that releases the copies of one item in 512, and places
 // as many new items with one holder each. That is all that scoring sees of new stripes.
 func packing(items, providers int) (change catalog.Draft) {
 	var shards []catalog.Item
 	for old := range catalogtest.Uneven(items, providers, 3) {
-		if old.ID[len(old.ID)-1] < 3 {
+		if binary.BigEndian.Uint16(old.ID[30:]) < 1<<16/512 {
 			holder := catalog.Holder{Provider: old.Holders[0].Provider, Due: 5}
 			change.Drop = append(change.Drop, old.ID)
 			shards = append(shards, catalog.Item{ID: mesh.ItemID(mesh.Sum("shard", old.ID[:])), Size: old.Size, Holders: []catalog.Holder{holder}})

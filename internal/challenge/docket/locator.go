@@ -21,6 +21,8 @@ type Copy struct {
 // those that are claimed lost, stated to be unserved, or listed by the last verdict. It changes only the time
 // taken. A nil Locator remembers nothing. It is not safe for concurrent use.
 type Locator struct {
+	descends func(newer, older mesh.CatalogRef) bool
+
 	copies []Copy
 	places map[uint64]int32        // in copies, by shortKey. Of two copies with one key, the second is not remembered.
 	plans  []*lookedUp             // the least recently advanced first
@@ -54,10 +56,11 @@ type statedCopy struct {
 
 func (c Copy) shortKey() uint64 { return binary.LittleEndian.Uint64(c.Item[:]) + uint64(c.Provider) }
 
-// NewLocator returns the Locator for the epoch after the one that left prev.
-func NewLocator(prev *State) *Locator {
+// NewLocator returns the Locator for the epoch after the one that left prev. Descends reports
+// whether one version of the catalog is surely made of another and later changes.
+func NewLocator(prev *State, descends func(newer, older mesh.CatalogRef) bool) *Locator {
 	listed := len(prev.Placements) + len(prev.Absences)
-	l := &Locator{copies: make([]Copy, 0, listed), places: make(map[uint64]int32, listed), parts: map[string][]statedCopy{}}
+	l := &Locator{descends: descends, copies: make([]Copy, 0, listed), places: make(map[uint64]int32, listed), parts: map[string][]statedCopy{}}
 	for _, f := range prev.Filings {
 		l.noteClaims(f.Claims, f.Open)
 	}
@@ -98,13 +101,39 @@ func (l *Locator) note(c Copy) int32 {
 func (l *Locator) Advance(plan *challenge.Plan, copies int) {
 	under := l.under(plan)
 	if under == nil {
-		under = &lookedUp{plan: plan}
+		under = l.inherit(plan)
 	}
 	l.plans = append(slices.DeleteFunc(l.plans, func(other *lookedUp) bool { return other == under }), under)
 	l.plans = slices.Delete(l.plans, 0, max(0, len(l.plans)-plansKept))
-	next := l.copies[under.done:min(under.done+copies, len(l.copies))]
-	under.done += len(next)
-	_ = l.Held(plan, len(next), func(i int) Copy { return next[i] }, func(int, uint64, mesh.Epoch) {})
+	var next []int
+	for ; under.done < len(l.copies) && len(next) < copies; under.done++ {
+		if under.done >= len(under.listings) || under.listings[under.done].due == 0 {
+			next = append(next, under.done)
+		}
+	}
+	_ = l.Held(plan, len(next), func(i int) Copy { return l.copies[next[i]] }, func(int, uint64, mesh.Epoch) {})
+}
+
+// inherit returns what an older version's listings show of a new plan's. A provider that has
+// released nothing since still has its copies, with their sizes, and none can have fallen due later.
+func (l *Locator) inherit(plan *challenge.Plan) *lookedUp {
+	var from *lookedUp
+	for _, older := range l.plans {
+		ref := older.plan.Catalog.Ref()
+		if (from == nil || ref.Seq > from.plan.Catalog.Ref().Seq) && l.descends(plan.Catalog.Ref(), ref) {
+			from = older
+		}
+	}
+	if from == nil {
+		return &lookedUp{plan: plan}
+	}
+	listings, since := slices.Clone(from.listings), from.plan.Catalog.Ref().Seq
+	for place, found := range listings {
+		if found.due > plan.Epoch+1 || plan.Catalog.ReleasedSince(l.copies[place].Provider, since) {
+			listings[place] = listing{}
+		}
+	}
+	return &lookedUp{plan: plan, listings: listings}
 }
 
 // under returns what has been looked up under a plan, or nil if Advance has not lately had it.
@@ -118,7 +147,7 @@ func (l *Locator) under(plan *challenge.Plan) *lookedUp {
 }
 
 // Held takes so many copies, and calls held in order for those that a plan's catalog has, due or not.
-// It fails only on a damaged catalog.
+// A copy that is due may have fallen due earlier than it says, unless l is nil. It fails only on a damaged catalog.
 func (l *Locator) Held(plan *challenge.Plan, count int, at func(i int) Copy, held func(i int, size uint64, due mesh.Epoch)) error {
 	var copies [catalog.PicksAtOnce]Copy
 	var listings [len(copies)]listing

@@ -27,13 +27,15 @@ func (c *partialCatalog) Find(ids []mesh.ItemID, found func(int, catalog.Item)) 
 	})
 }
 
+func unrelated(_, _ mesh.CatalogRef) bool { return false }
+
 // Claims are of either kind, and name wrong providers and ranges too. Batches share
 // origins, some are never heard, and the plan changes on the way.
 func TestALocatorFindsWhatTheCatalogHas(t *testing.T) {
 	c, r := newCourt(t), rand.New(rand.NewPCG(1, 1))
 	plans := []*challenge.Plan{c.plan(), c.plan()}
 	plans[1].Catalog = &partialCatalog{Catalog: c.Version, hidden: 1}
-	locator := NewLocator(c.state)
+	locator := NewLocator(c.state, unrelated)
 	var filings []Filing
 	for step := range 400 {
 		claims := make([]batch.Claim, 1+r.IntN(batch.MaxClaims))
@@ -66,7 +68,7 @@ func TestClaimsThatWereLookedUpAreSettledWithoutTheCatalog(t *testing.T) {
 	b := c.accuse(0, 0, c.claim(batch.Lost, 1), c.claim(batch.Lost, 2))
 	in, counting := c.input(), &partialCatalog{Catalog: c.Version}
 	in.Charter = new(*in.Charter)
-	in.Charter.Params.Rules, in.Plan.Catalog, in.Locator = mesh.DefaultParams().Rules, counting, NewLocator(c.state)
+	in.Charter.Params.Rules, in.Plan.Catalog, in.Locator = mesh.DefaultParams().Rules, counting, NewLocator(c.state, unrelated)
 	in.Locator.Hear(b)
 	in.Locator.Advance(in.Plan, 2)
 	counting.lookUps = 0
@@ -76,5 +78,30 @@ func TestClaimsThatWereLookedUpAreSettledWithoutTheCatalog(t *testing.T) {
 	}
 	if len(found.State.Placements) != 2 || counting.lookUps > 0 {
 		t.Errorf("%d findings took %d look-ups", len(found.State.Placements), counting.lookUps)
+	}
+}
+
+func TestAChangeVoidsOnlyTheLookUpsAtProvidersThatItReleasesFrom(t *testing.T) {
+	c := newCourt(t)
+	filing, dropped := Filing{Claims: make([]batch.Claim, batch.MaxClaims), Open: batch.AllClaims}, c.items[0]
+	affected := 0
+	for i := range filing.Claims {
+		filing.Claims[i] = c.claim(batch.Lost, i)
+		if _, held := dropped.Holder(filing.Claims[i].Provider); held {
+			affected++
+		}
+	}
+	locator := NewLocator(&State{Filings: []Filing{filing}}, func(newer, older mesh.CatalogRef) bool { return newer.Seq >= older.Seq })
+	locator.Advance(c.plan(), batch.MaxClaims)
+	c.Change(t, catalog.Draft{Drop: []mesh.ItemID{dropped.ID}})
+	after, counting := c.plan(), &partialCatalog{Catalog: c.Version}
+	after.Catalog = counting
+	locator.Advance(after, 0)
+	var owed uint32
+	if err := locator.Locate(after, &filing, filing.Open, func(i int, _ batch.Target) { owed |= 1 << i }); err != nil {
+		t.Fatal(err)
+	}
+	if owed != filing.Open&^1 || counting.lookUps != affected || affected == batch.MaxClaims {
+		t.Errorf("the claims %b are owed, and %d of them at the dropped item's holders took %d look-ups", owed, affected, counting.lookUps)
 	}
 }

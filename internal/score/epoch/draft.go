@@ -54,8 +54,21 @@ func NewDraft(g *mesh.Genesis, prev *verdict.Table, terms *catalog.Version, cata
 		return nil, err
 	}
 	d.counts = tally.NewDraft(setupOf(g, prev, terms.Charter(), d.plan))
-	d.ballots, d.locator = docket.NewBallotBox(d.state, d.counts.Seats, d.counts.Slots), docket.NewLocator(d.state)
+	d.ballots = docket.NewBallotBox(d.state, d.counts.Seats, d.counts.Slots)
+	d.locator = docket.NewLocator(d.state, func(newer, older mesh.CatalogRef) bool { return descends(catalogs, newer, older) })
 	return d, nil
+}
+
+// descends reports whether the changes' headers lead from one version back to another. Either may have lost to a rival.
+func descends(catalogs Catalogs, newer, older mesh.CatalogRef) bool {
+	for newer.Seq > older.Seq {
+		change, err := catalogs.Header(newer.Seq)
+		if err != nil || change.Ref() != newer {
+			return false
+		}
+		newer = mesh.CatalogRef{Seq: newer.Seq - 1, Root: change.Prev}
+	}
+	return newer == older
 }
 
 // Follows reports whether d is a draft of the verdict after prev. It may be nil.
@@ -94,15 +107,15 @@ func (d *Draft) locate(b *batch.Batch) {
 	if d.heard++; b.StatementCount() > 0 {
 		d.stating = append(d.stating, b)
 	}
-	a := d.expected.Load()
-	if a == nil || int(b.Slot) == d.counts.Slots-1 {
+	if int(b.Slot) == d.counts.Slots-1 {
 		return
 	}
 	if d.heard%(2*d.counts.Seats) == 0 { // Counting statements reads all of them again.
 		d.locateStated()
 	}
-	if d.locator.Advance(a.Newest, copiesPerBatch); a.Newest != d.plan {
-		d.locator.Advance(d.plan, copiesPerBatch)
+	d.locator.Advance(d.plan, copiesPerBatch)
+	if a := d.expected.Load(); a != nil && a.Newest != d.plan {
+		d.locator.Advance(a.Newest, copiesPerBatch)
 	}
 }
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/auditmesh/auditmesh/internal/challenge/docket"
@@ -18,10 +19,7 @@ func (d *decider) dropUnowed() error {
 		return err
 	}
 	if len(d.Postponed) > 0 {
-		copyOf := func(i int) docket.Copy { return docket.Copy{Item: rows[i].Item, Provider: rows[i].Provider} }
-		if err := d.Locator.Held(d.Plan, len(rows), copyOf, func(i int, _ uint64, due mesh.Epoch) {
-			void[i] = void[i] || d.Postponed.Due(due) > d.Plan.Epoch
-		}); err != nil {
+		if err := d.findPostponed(void); err != nil {
 			return err
 		}
 	}
@@ -32,6 +30,24 @@ func (d *decider) dropUnowed() error {
 		}
 	}
 	return nil
+}
+
+// findPostponed marks the findings whose copies are due only by a time that has been postponed.
+func (d *decider) findPostponed(void []bool) error {
+	rows, first := d.next.Placements, slices.Min(slices.Collect(maps.Keys(d.Postponed)))
+	copyOf := func(i int) docket.Copy { return docket.Copy{Item: rows[i].Item, Provider: rows[i].Provider} }
+	var recent []int
+	if err := d.Locator.Held(d.Plan, len(rows), copyOf, func(i int, _ uint64, dueBy mesh.Epoch) {
+		if dueBy >= first || dueBy > d.Plan.Epoch {
+			recent = append(recent, i)
+		}
+	}); err != nil {
+		return err
+	}
+	var exactly *docket.Locator // The draft's knows only by when a copy fell due.
+	return exactly.Held(d.Plan, len(recent), func(n int) docket.Copy { return copyOf(recent[n]) }, func(n int, _ uint64, due mesh.Epoch) {
+		void[recent[n]] = void[recent[n]] || d.Postponed.Due(due) > d.Plan.Epoch
+	})
 }
 
 // findReplaced marks the losses whose copies were released and placed again by the changes that
