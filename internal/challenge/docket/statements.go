@@ -135,12 +135,22 @@ func (s *State) eachFinding(yield func(*verdict.PlacementRow) bool) {
 // loadFindings is the inverse of Findings, and also reads the absences.
 func (s *State) loadFindings(t *verdict.Table) error {
 	rows, errRows := verdict.FindFindings(t, nil)
-	s.Placements = slices.DeleteFunc(rows, func(row verdict.PlacementRow) bool {
-		if row.Skipped() {
-			s.Skipped = append(s.Skipped, row)
+	skipped := 0
+	for i := range rows {
+		if rows[i].Skipped() {
+			skipped++
 		}
-		return row.Skipped()
-	})
+	}
+	if s.Placements = rows; skipped > 0 { // Each list gets memory of its own size, since it is held for an epoch.
+		s.Placements, s.Skipped = make([]verdict.PlacementRow, 0, len(rows)-skipped), make([]verdict.PlacementRow, 0, skipped)
+		for _, row := range rows {
+			if row.Skipped() {
+				s.Skipped = append(s.Skipped, row)
+			} else {
+				s.Placements = append(s.Placements, row)
+			}
+		}
+	}
 	absences, errAbsences := verdict.FindAbsences(t)
 	unlisted, errUnlisted := verdict.FindUnlisted(t)
 	s.Absences, s.Unlisted = absences, unlisted

@@ -210,7 +210,7 @@ func readBody(r *wire.Reader, v Version) Body {
 		b.Turns = readTurns(r)
 	}
 	if v >= V5 {
-		b.Fields = bodyFields.Read(r)
+		b.Fields = bodyFields.ReadInPlace(r)
 	}
 	if b.Suspects.Len() > MaxSuspects {
 		r.Failf("%d suspects; the limit is %d", b.Suspects.Len(), MaxSuspects)

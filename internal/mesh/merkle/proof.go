@@ -177,6 +177,9 @@ func (e *Excerpt) Find(q Query) ([]Row, error) {
 // read a Map and an Excerpt alike.
 func (m *Map) Find(q Query) ([]Row, error) {
 	var found []Row
+	if len(q.Key) == 0 && q.Prefix { // It asks for every row.
+		found = slices.Grow(found, m.Len())
+	}
 	for key, value := range m.Scan(q.Key) {
 		if !q.matches(key) {
 			break

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"unsafe"
 )
 
@@ -174,13 +175,19 @@ type declaration struct {
 func NewSchema(container string) *Schema { return &Schema{container, map[uint32]declaration{}} }
 
 // Read is the inverse of Fields.Write. It fails on fields that Check refuses.
-func (s *Schema) Read(r *Reader) Fields {
+func (s *Schema) Read(r *Reader) Fields { return Fields{strings.Clone(s.ReadInPlace(r).encoded)} }
+
+// ReadInPlace is Read without a copy. The input must never change afterwards.
+func (s *Schema) ReadInPlace(r *Reader) Fields {
+	start := r.pos
 	entries := readEntries(r)
 	if err := s.check(entries); err != nil {
 		r.Fail(err)
+	}
+	if len(entries) == 0 || r.Err() != nil {
 		return Fields{}
 	}
-	return fieldsOf(entries)
+	return Fields{unsafe.String(&r.buf[start], r.pos-start)}
 }
 
 // Check refuses a required field that is unknown or malformed. It never refuses an optional
