@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"weak"
@@ -121,8 +122,9 @@ func (d *Draft) locate(b *batch.Batch) {
 
 // locateStated finds the copies of the statements that count so far. An error is left for Compute to meet again.
 func (d *Draft) locateStated() {
-	budget := verdict.MaxAbsences
-	for _, part := range docket.CountStatements(d.plan.Catalog.Charter().Roster, d.stating) {
+	parts, budget := docket.CountStatements(d.plan.Catalog.Charter().Roster, d.stating), verdict.MaxAbsences
+	slices.SortFunc(parts, func(a, b batch.StatementPart) int { return a.Copies.Len() - b.Copies.Len() }) // A full verdict leaves out the longest.
+	for _, part := range parts {
 		if budget -= part.Copies.Len(); budget < 0 {
 			return
 		}
