@@ -143,7 +143,7 @@ func TestOnlyAListingLikeS5cmdsWaitsAndOnlyWhileItsClientDoes(t *testing.T) {
 	}
 }
 
-// A gateway that runs makes s5cmd wait. See journal/bugs/gateway/readers-tools.md.
+// A gateway that runs makes s5cmd wait. One that is down cannot: see journal/limits/s5cmd-without-a-gateway.md.
 //
 // Known issue (harm): `s5cmd sync --delete` takes a listing that fails for an empty bucket, and deletes all of the reader's copies.
 // That happens in s5cmd 2.3.0 if the gateway is down or cannot be reached, or if a proxy before it gives up during an outage.
