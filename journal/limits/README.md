@@ -21,6 +21,7 @@
 - [A record whose auditors all lie, or stay away, is not paid](record-outlasts-paid-list.md)
 - [All of a provider's relays together can fail it](relays-fail-a-provider.md)
 - [Two things that retired keys leave undecidable](retired-keys.md)
+- [No gateway can keep s5cmd from deleting while it is down](s5cmd-without-a-gateway.md)
 - [Full scale is only partly shown](scale-not-shown.md)
 - [A daemon cannot find out a relay that serves only the daemon](selective-relay.md)
 - [Shares that `import` cannot tell apart](shares-that-look-alike.md)

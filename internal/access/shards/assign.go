@@ -35,7 +35,7 @@ func (p *plan) assign(now time.Time, review bool) []*transfer {
 		}
 		lacking := p.code.K - b.expected()
 		for _, h := range p.holders {
-			if lacking <= 0 {
+			if lacking <= 0 || p.forRequests.refused {
 				break
 			}
 			if p.free(h) && h.sound() && p.lacks(b, h) && p.start(h, p.run(i, h), now) {
@@ -44,10 +44,13 @@ func (p *plan) assign(now time.Time, review bool) []*transfer {
 		}
 	}
 	if review && !p.paused && len(p.blocks) > 0 && !p.blocks[0].done {
-		p.askEveryone(now)
-		if !p.narrow {
-			p.race(now)
-			p.retry(now)
+		// A thousand reads may be waiting their turn, or for their own data shards. None of those has a use for other holders.
+		if !p.forRequests.refused && slices.ContainsFunc(p.blocks, p.mayWiden) {
+			p.askEveryone(now)
+			if !p.narrow {
+				p.race(now)
+				p.retry(now)
+			}
 		}
 		if !p.forRequests.since.IsZero() && p.width.isCut() {
 			p.overtake(now)

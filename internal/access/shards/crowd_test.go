@@ -256,3 +256,22 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+// Each waiting read reviews its plan forty times a second, and a gateway may have a thousand.
+func TestAReadThatOnlyWaitsDoesNotRankItsHolders(t *testing.T) {
+	coded := stripetest.Pack(t, wide, stripetest.Bytes(1, 4<<20))
+	s, now := must(newWorld(coded).stripe(t.Context(), coded.ID())), time.Now()
+	for name, c := range map[string]struct {
+		width  int
+		length uint64
+	}{"for its own data shard": {firstWidth, 1000}, "for its turn": {0, wide.RowSize()}} {
+		r := NewReader(nil)
+		r.width.used = r.width.most - c.width
+		p := newPlan(s, order{end: c.length}, r, make(chan struct{}, 1), now)
+		p.take(now)
+		p.assign(now, true)
+		if allocations := testing.AllocsPerRun(10, func() { p.assign(now, true) }); allocations > 0 {
+			t.Errorf("a read that waits %s allocates %v times in each review", name, allocations)
+		}
+	}
+}

@@ -27,11 +27,12 @@ func (p *plan) notePauses(now time.Time) {
 		}
 	}
 	heeds := p.pausedSince.IsZero() || p.heedsPauses(now)
-	for _, h := range p.holders {
+	p.pausing = slices.DeleteFunc(p.pausing, func(h *holder) bool {
 		if !heeds || !now.Before(h.pausedUntil) {
 			h.pausedUntil = time.Time{}
 		}
-	}
+		return h.pausedUntil.IsZero()
+	})
 }
 
 // heedsPauses is called when a read meets a pause.
@@ -47,7 +48,7 @@ func (p *plan) pause(t *transfer, lasts time.Duration, now time.Time) bool {
 	if !p.heedsPauses(now) {
 		return false
 	}
-	t.holder.pausedUntil = now.Add(min(lasts, longestPause))
+	t.holder.pausedUntil, p.pausing = now.Add(min(lasts, longestPause)), append(p.pausing, t.holder)
 	backAt := map[int]time.Time{} // by shard
 	for _, h := range p.holders {
 		if other, held := backAt[h.Shard]; !held || h.pausedUntil.Before(other) {

@@ -11,6 +11,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/format/stripe/stripetest"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
+	"github.com/auditmesh/auditmesh/internal/system/knownbug"
 )
 
 const pauseLength = 20 * time.Second
@@ -90,4 +91,22 @@ func TestHoldersThatClaimAPauseForEverDoNotKeepAReadAlive(t *testing.T) {
 		}
 		t.Log(time.Since(began))
 	})
+}
+
+// If the holders served this read, they would serve a borrower's too. See journal/bugs/clients/pause-held-up-other-stripes.md.
+//
+// Limit (delay): A read of an item or stripe that is being inspected waits until that pause ends, which takes up to 21 s. It may then meet another.
+func TestLimitAReadWaitsForAnInspectionsPause(t *testing.T) {
+	data := stripetest.Bytes(1, 50_000)
+	coded := stripetest.Pack(t, small, data)
+	var took time.Duration
+	bubble.Test(t, func(t *testing.T) {
+		w, began := newWorld(coded), time.Now()
+		w.pause(coded.Shards, pauseLength)
+		if _, _, err := w.get(t.Context(), NewReader(w), w.item(data, coded.Layout(0))); err != nil {
+			t.Error(err)
+		}
+		took = time.Since(began)
+	})
+	knownbug.Expect(t, took >= pauseLength, "it took %v", took)
 }

@@ -50,6 +50,7 @@ type plan struct {
 	// paused says that too many holders pause, as of that round. pausedSince is when the read first met a pause since its last block.
 	paused      bool
 	pausedSince time.Time
+	pausing     []*holder // those with a pausedUntil
 	starting    []*transfer
 }
 
