@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/access/remote"
@@ -229,6 +230,7 @@ func (c courier) post(ctx context.Context, seq uint64, limit int64) error {
 		return err
 	}
 	defer leave()
+	began, sent := time.Now(), new(atomic.Int64)
 	stall := importTimeout + time.Duration(size)*slowestPerByte
 	ctx, cancel := context.WithTimeoutCause(ctx, stall+time.Duration(size)*dripPerByte, errors.New("the auditor took it too slowly"))
 	defer cancel()
@@ -237,7 +239,7 @@ func (c courier) post(ctx context.Context, seq uint64, limit int64) error {
 	watchdog := time.AfterFunc(stall, func() { giveUp(fmt.Errorf("the auditor took nothing for %v", stall)) })
 	defer watchdog.Stop()
 	body := func() io.Reader {
-		return io.TeeReader(io.NewSectionReader(f, 0, size), transfer.OnWrite(func(int) { watchdog.Reset(stall) }))
+		return io.TeeReader(io.NewSectionReader(f, 0, size), transfer.OnWrite(func(n int) { sent.Add(int64(n)); watchdog.Reset(stall) }))
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/"+layout.Changes, body())
 	if err != nil {
@@ -252,7 +254,10 @@ func (c courier) post(ctx context.Context, seq uint64, limit int64) error {
 		return err
 	}
 	defer resp.Body.Close()
-	return statusError(resp)
+	if err = statusError(resp); err == nil && sent.Load() >= size { // an answer that comes sooner says nothing of the link
+		c.places.Widen(seq, time.Since(began))
+	}
+	return err
 }
 
 func statusError(resp *http.Response) error {

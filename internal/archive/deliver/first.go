@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -12,8 +13,14 @@ import (
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
-// firstPatience is how long the other auditors wait for the first to take the changes.
-const firstPatience = 3 * time.Second
+// The other auditors wait firstPatience for the first to take the changes, and as long
+// as the newest may take on a slow link, up to firstUploadTime.
+const firstPatience, firstUploadTime = 3 * time.Second, 10 * time.Second
+
+// FirstWait returns how long that is for a change of so many bytes.
+func FirstWait(size int64) time.Duration {
+	return firstPatience + min(time.Duration(size)*slowestPerByte, firstUploadTime)
+}
 
 // offerFirst sends the changes to the first auditor of the roster that answers, before any other gets them. Two folders
 // that signed at once would otherwise each reach a part of the roster, and neither a quorum until the next verdict.
@@ -26,7 +33,15 @@ func (s *survey) offerFirst(ctx context.Context, a *archive.Archive, upTo uint64
 	if i < 0 || upTo <= a.Genesis.Catalog.Seq {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, firstPatience)
+	path, err := a.Store.ChangeFile(upTo)
+	if err != nil {
+		return err
+	}
+	file, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, FirstWait(file.Size()))
 	defer cancel()
 	first := NewCourier(a, s.rosters[0][i].URL)
 	if first.deliver(ctx, upTo) == nil || !a.GivesWay {

@@ -79,6 +79,50 @@ func TestAuditorsThatStallCannotKeepTheSendersPlaces(t *testing.T) {
 	})
 }
 
+// sendToAll returns how long 300 uploads take, if each takes so long.
+func sendToAll(t *testing.T, took time.Duration) (all time.Duration, mostAtOnce int64) {
+	var sending sync.WaitGroup
+	var mu sync.Mutex
+	var atOnce int64
+	count := func(change int64) {
+		mu.Lock()
+		defer mu.Unlock()
+		atOnce += change
+		mostAtOnce = max(mostAtOnce, atOnce)
+	}
+	places, began := new(deliver.SendingPlaces), time.Now()
+	for range 300 {
+		sending.Go(func() {
+			defer must(places.Take(t.Context(), 1, 1<<20))()
+			count(1)
+			time.Sleep(took)
+			count(-1)
+			places.Widen(1, took)
+		})
+	}
+	sending.Wait()
+	return time.Since(began), mostAtOnce
+}
+
+func TestMoreAuditorsAreSentAChangeAtOnceOnlyIfUploadsAreQuick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const quick = 220 * time.Millisecond
+		if all, _ := sendToAll(t, quick); all > 3*quick {
+			t.Errorf("far auditors and a wide link took %v", all)
+		}
+		if _, most := sendToAll(t, deliver.PlaceTime*3/4); most != deliver.ParallelAuditors {
+			t.Errorf("a full link had %d uploads at once", most)
+		}
+	})
+}
+
+func TestTheFirstAuditorHasTimeToTakeAChangeOverASlowLink(t *testing.T) {
+	const size, atTwoMbit = 1_300_000, 5200 * time.Millisecond
+	if wait := deliver.FirstWait(size); wait < atTwoMbit+time.Second || deliver.FirstWait(catalog.MaxChangeBytes) > 15*time.Second {
+		t.Errorf("the others wait %v, and for the largest change %v", wait, deliver.FirstWait(catalog.MaxChangeBytes))
+	}
+}
+
 func TestAServerThatIsNoAuditorDoesNotCountAsOne(t *testing.T) {
 	t.Parallel()
 	for _, status := range []int{http.StatusServiceUnavailable, http.StatusNotFound} {

@@ -112,6 +112,7 @@
 - [Settings that were read in another way than they were meant](settings-misread.md)
 - [A shard over `--max-bytes` was never rebuilt, in silence](shard-over-the-limit.md)
 - [`withdraw` exited with 3 when nothing was taken down](shortfall-outranked-failure.md)
+- [A small change took seconds to reach far auditors](slow-delivery-to-far-auditors.md)
 - [Items whose last holder had a thin uplink were never repaired](slow-holder-never-repaired.md)
 - [The service deleted a private item's only copy](spool-deleted-the-only-copy.md)
 - [Commands that only read an out-of-date folder gave wrong answers in silence](stale-folder-answers.md)
