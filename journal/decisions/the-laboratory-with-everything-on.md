@@ -15,7 +15,9 @@ idle connections cut off the archive's changes, and statements filled auditors' 
 The daemons are `provider.Follow`, `duty.Follower` and `Server.CheckCopies`, each with its own client. `duty` was part of the command until the laboratory needed it.
 A real daemon waits a twelfth of a slot after a cutoff. Scaled, that is 1 s, and the daemons would arrive during a slow close, which no real one does. So the laboratory skips their looks for the real 30 s.
 
-A statement counts for one epoch, so all 1,200 stating daemons must tell all auditors twice in two minutes. That is 30 times the real rate, and most of the providers' load: 1.4 million of 1.8 million connections an epoch (calculated).
+A statement counts for one epoch, so all 1,200 stating daemons must tell all auditors in each. Left to themselves they did so twice, the first time just after their looks: 1.1 million connections in 18 s.
+We calculated that 16 four-core hosts would carry that beside the challenges, and were wrong. In the first run at full scale their listen queues overflowed from the first such burst on, and trials kept some overloaded. A host's network took as much of it as its processes.
+Daemons now have hosts of their own, and send one round of notices an epoch, each at its own time. That run had epochs of two minutes, whose second slot began 2 s after the cutoff, with 42,000 generated outcomes and a batch. They now last 150 s, with 1,667 daemons.
 
 An auditor shares its places and its time by address. With all callers on a few hosts, it evicts the laboratory's daemons and never the archive. So its listener gives each connection an address of its own.
 
@@ -24,7 +26,8 @@ An auditor shares its places and its time by address. With all callers on a few 
 A synthetic item is a shared filler and a short tail, so its ID takes a few compressions. A shard is the same with 256 MB of filler. Its 341 numbers of rows and 48 lengths of tail give as many sizes as real shards have, so finding a shard's stripe costs the same.
 The shards are no code words. Making them so would need real items inside, and hashing 2 PB.
 
-A benchmark builds such a catalog in one draft, with 9 GB. Here the records come in eight more changes, each for one range of IDs, and the collector runs at 20%: 1.4 GB. The price is one more rewrite of the whole catalog, about 30 s of 157.
+A benchmark builds such a catalog in one draft, with 9 GB. Here the layouts come in eight more changes, each for one range of IDs, and the collector runs at 20%.
+At first the stripes' own records were dealt over those changes too. Each change then wrote nearly all of them again, and one wrote the whole catalog: 157 s and 9.5 GB of disk. With them in the first change, a quarter of the size takes 31 s and 1.5 GB.
 
 ## Clients
 

@@ -39,9 +39,6 @@ func prepare(w *world.World, work string) (catalogs, error) {
 	if err != nil {
 		return c, err
 	}
-	if err := store.Prune(founding.Ref().Seq); err != nil {
-		return c, err
-	}
 	if err := world.LinkTree(c.founding, c.complete); err != nil {
 		return c, err
 	}

@@ -23,7 +23,7 @@ func (w *World) CatalogKey() string {
 		}
 	}
 	data, err := json.Marshal([]any{w.Seed, w.Auditors, w.AuditorGroups, w.Providers, w.Founders, w.Items, w.LargePercent, w.Copies,
-		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.farmHosts, w.Hosts.Port, runners, w.ActsOf(scenario.Leave), w.Stripes, w.changeSizes()})
+		w.Params, w.Farms, w.farms(), w.Hosts.Auditors, w.farmHosts, w.Hosts.Port, runners, w.ActsOf(scenario.Leave), w.Stripes, w.layoutParts(), w.changeSizes()})
 	if err != nil {
 		panic(err) // every field is plain data
 	}
@@ -47,19 +47,27 @@ func (w *World) charter() (*mesh.Charter, error) {
 }
 
 // Found commits the changes before the genesis to an empty store. The first has the charter, the founding
-// providers and all items. The records of stripes follow in parts, since a draft keeps those in memory.
+// providers, the items and the stripes. The layouts follow in parts, since a draft keeps its records in memory.
+// Together they are smaller than the first, so no later change makes a store write the whole catalog again.
 func (w *World) Found(store *catalog.Store) (*catalog.Version, error) {
 	charter, err := w.charter()
 	if err != nil {
 		return nil, err
 	}
 	all := w.allItems()
-	version, err := store.Commit(ArchiveKey(), catalog.Draft{Charter: charter, Providers: w.providers(0, w.Founders), Items: all.placed(0, w.Founders)})
-	for draft := range all.stripeRecords {
-		if err != nil {
-			break
+	first := catalog.Draft{Charter: charter, Providers: w.providers(0, w.Founders), Items: all.placed(0, w.Founders)}
+	stripes, later := all.putStripes(&first), make(chan catalog.Draft)
+	go func() { // it drafts each change while the one before is committed
+		defer close(later)
+		for part := range w.layoutParts() {
+			later <- w.layouts(part, stripes)
 		}
-		version, err = store.Commit(ArchiveKey(), draft)
+	}()
+	version, err := store.Commit(ArchiveKey(), first)
+	for draft := range later {
+		if err == nil {
+			version, err = store.Commit(ArchiveKey(), draft)
+		}
 	}
 	return version, err
 }
@@ -94,7 +102,7 @@ func (w *World) Genesis(root mesh.Hash) (*mesh.Genesis, error) {
 		Name:     "meshlab",
 		Test:     true,
 		Schedule: w.Schedule,
-		Catalog:  mesh.CatalogRef{Seq: uint64(1 + w.recordParts()), Root: root},
+		Catalog:  mesh.CatalogRef{Seq: uint64(1 + w.layoutParts()), Root: root},
 		Charter:  charter,
 	}, err
 }

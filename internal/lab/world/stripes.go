@@ -16,7 +16,7 @@ import (
 // The shards of the founding stripes are synthetic items, so their challenges have real proofs.
 // The coded items in those stripes have records and layouts, but no bytes have their IDs.
 
-// stripesInPart bounds how many stripes' records, with their items' layouts, one change lists.
+// stripesInPart is for how many stripes' items one change has layouts.
 const stripesInPart = 28_000
 
 // Shards returns the number of shards in the founding catalog.
@@ -51,7 +51,7 @@ func (w *World) Coded(n int) (it catalog.Item, offset uint64) {
 	return it, stripe.CellSize + uint64(n%stripetest.ItemsInStripe)*room
 }
 
-func (w *World) recordParts() int { return (w.Stripes + stripesInPart - 1) / stripesInPart }
+func (w *World) layoutParts() int { return (w.Stripes + stripesInPart - 1) / stripesInPart }
 
 func (all *itemList) stripe(number int) stripe.Stripe {
 	rows, trailer := all.Content.StripeShape(number)
@@ -61,23 +61,22 @@ func (all *itemList) stripe(number int) stripe.Stripe {
 	return s
 }
 
-// stripeRecords yields changes that together list all stripes and layouts.
-// Each has the layouts of one range of IDs, so that little of the tree is written twice.
-func (all *itemList) stripeRecords(yield func(catalog.Draft) bool) {
-	parts, names := all.recordParts(), make([]stripe.ID, all.Stripes)
+// putStripes makes a draft list all stripes, and returns their IDs.
+func (all *itemList) putStripes(draft *catalog.Draft) []stripe.ID {
+	names := make([]stripe.ID, all.Stripes)
 	onAllCores(all.Stripes, func(s int) { names[s] = all.stripe(s).ID() })
-	for part := range parts {
-		var draft catalog.Draft
-		for s := part; s < all.Stripes; s += parts {
-			stripe.Put(&draft, all.stripe(s))
-		}
-		for n := range all.CodedItems() {
-			if it, offset := all.Coded(n); int(it.ID[0])*parts/256 == part {
-				stripe.PutLayout(&draft, it.ID, stripe.Layout{{Stripe: names[n/stripetest.ItemsInStripe], Offset: offset, Length: stripe.StoredSize(it.Size)}})
-			}
-		}
-		if !yield(draft) {
-			return
+	for s := range all.Stripes {
+		stripe.Put(draft, all.stripe(s))
+	}
+	return names
+}
+
+// layouts returns a change with the layouts of one range of IDs, so that no part of the tree is written twice.
+func (w *World) layouts(part int, stripes []stripe.ID) (draft catalog.Draft) {
+	for n := range w.CodedItems() {
+		if it, offset := w.Coded(n); int(it.ID[0])*w.layoutParts()/256 == part {
+			stripe.PutLayout(&draft, it.ID, stripe.Layout{{Stripe: stripes[n/stripetest.ItemsInStripe], Offset: offset, Length: stripe.StoredSize(it.Size)}})
 		}
 	}
+	return draft
 }
