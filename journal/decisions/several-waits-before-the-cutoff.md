@@ -38,6 +38,9 @@ One in twenty is up to 1 s later, and on a bad day one in ten is up to 8 s later
 The runs with three and five also had no more than that once the verdict was overdue, which is why some are worse than before. A client whose auditors are all silent waits until a request expires, 3 to 10 s after the cutoff.
 More waits made the omitted proof worse at first, since nine clients in ten then meet a liar that is quicker than the rest: the median rose from 0.11 to 0.64 s.
 
+With real processes and no delay, 5 of 16 auditors were frozen 2 s before a cutoff. Of 100 clients, 99 had the verdict 0.50 s after `meshlab`'s "final" at `df57152e`, and 0.10 s after it now.
+That is one run each on a crowded machine, where the calm epochs' gaps were 0.09 to 0.20 s with either program.
+
 ## Cost
 
 For each verdict a client opens six more connections and gets up to six more answers. With 10,000 clients and 300 auditors, an auditor holds 233 waits in place of 33, for a few seconds.
