@@ -135,8 +135,8 @@ func (v *vigil) untilCutoff() time.Duration {
 // nextBeat begins a beat and returns its length.
 func (v *vigil) nextBeat() time.Duration {
 	clear(v.asked)
-	if early := v.untilCutoff(); early > v.lead {
-		return early - v.lead
+	if early := v.schedule.Cutoff(v.trusted.Epoch + 1).Sub(v.options.Now()); early > v.lead {
+		return min(early-v.lead, longPoll)
 	} else if early > 0 {
 		v.mu.Lock()
 		defer v.mu.Unlock()
