@@ -184,6 +184,11 @@ func (st *Stripe) IsLost() bool {
 
 // Survey is Stripes.Survey. It also makes Of quick, for a caller that is about to judge most items.
 func (s *Storage) Survey() (StripeSurvey, error) {
-	s.Judge.Policy.Coding.ExpectScan()
+	var indexing sync.WaitGroup
+	defer indexing.Wait()
+	if coding := s.Judge.Policy.Coding; coding != nil { // it takes one core, and every later look would wait for it
+		coding.ExpectScan()
+		indexing.Go(func() { coding.indexed() })
+	}
 	return s.Stripes.survey(func(st *Stripe) { s.note(st) })
 }

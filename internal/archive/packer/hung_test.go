@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -107,11 +106,11 @@ func TestLaterStripesAvoidAProviderThatANewVerdictFails(t *testing.T) {
 	w := packertest.New(t, 8)
 	w.Add("data", slices.Repeat([]int{fullStripe}, 24)...)
 	var began atomic.Bool
-	var heard sync.Once
+	var looks, asked atomic.Int64
 	news := make(chan struct{})
 	w.Now = func() time.Time {
 		if began.Load() {
-			return time.Now().Add(2 * time.Minute)
+			return time.Now().Add(time.Duration(looks.Add(1)) * time.Minute)
 		}
 		return time.Now()
 	}
@@ -119,7 +118,9 @@ func TestLaterStripesAvoidAProviderThatANewVerdictFails(t *testing.T) {
 		failed := make([]uint32, 8)
 		if began.Load() {
 			failed[0] = 1
-			heard.Do(func() { close(news) })
+			if asked.Add(1) == 2 { // so the first answer has been taken up
+				close(news)
+			}
 		}
 		return archivetest.NewHealth(failed...)
 	}

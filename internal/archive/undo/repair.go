@@ -99,8 +99,10 @@ type repair struct {
 }
 
 // repair returns the change that follows v, the newest version, and can take force from an epoch on.
+// It uses the history up, since a thief may have edited millions of items.
 func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, error) {
 	r := &repair{Restored: Restored{Changes: h.changes}, first: h.takings.first}
+	h.takings = nil
 	for key, t := range h.records {
 		if names.IsRecord(key.Kind) {
 			r.ofNames = true
@@ -127,6 +129,7 @@ func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, erro
 	}
 	var items []catalog.Item
 	for id, t := range h.items {
+		delete(h.items, id)
 		if withdrawn.Shards[id] && !t.listed {
 			r.WithdrawnShards++
 		}
@@ -139,7 +142,8 @@ func (h *history) repair(v *catalog.Version, earliest mesh.Epoch) (*repair, erro
 			return nil, err
 		}
 	}
-	r.Draft.Items = catalog.Sorted(items...)
+	slices.SortFunc(items, func(x, y catalog.Item) int { return catalog.CompareIDs(x.ID, y.ID) })
+	r.Draft.Items = slices.Values(items)
 	return r, nil
 }
 
