@@ -9,7 +9,7 @@ import (
 // rostersFile is a cache of the last result of RosterSpans, which would otherwise read every change before the newest charter.
 const rostersFile = "rosters.json"
 
-// leastCachedChanges is how many changes RosterSpans must have read to write that cache.
+// leastCachedChanges is how many changes must come before the newest charter for that cache to be worth a file.
 const leastCachedChanges = 32
 
 // A RosterSpan is a run of changes that all leave the same roster.
@@ -55,7 +55,7 @@ func (a *Archive) RosterSpans() (spans []RosterSpan, err error) {
 		add(noted.Spans[0], charter.Roster)
 		spans = append(spans, noted.Spans[1:]...)
 	}
-	if _, since, err := a.Store.Charter(head.Seq); err == nil && since > noted.UpTo.Seq+leastCachedChanges {
+	if _, since, err := a.Store.Charter(head.Seq); err == nil && since > max(noted.UpTo.Seq, leastCachedChanges) {
 		_ = a.WriteNote(rostersFile, notedSpans{head, spans}) // a folder that cannot be written is only slower
 	}
 	return spans, nil
