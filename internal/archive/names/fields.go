@@ -2,6 +2,7 @@ package names
 
 import (
 	"github.com/auditmesh/auditmesh/internal/format/encrypted"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/mesh/wire"
 )
@@ -54,6 +55,12 @@ func cutField[T any](field wire.Field[T], from *wire.Fields) T {
 	return value
 }
 
+// usualFields are those of nearly every version of a path, which has only been searched. An import reads each version three times, so they are encoded once.
+var usualFields = func() (fields wire.Fields) {
+	searchField.Set(&fields, intake.Version)
+	return fields
+}()
+
 // tagged returns the tagged fields of f.
 func (f *File) tagged() wire.Fields {
 	fields := f.unknown
@@ -62,13 +69,22 @@ func (f *File) tagged() wire.Fields {
 	setUnlessZero(depositedField, &fields, f.Deposited)
 	setUnlessZero(privateField, &fields, f.Private)
 	setUnlessZero(encryptedField, &fields, f.Encrypted)
-	setUnlessZero(searchField, &fields, f.SearchVersion)
+	if fields.IsZero() && f.SearchVersion == intake.Version {
+		fields = usualFields
+	} else {
+		setUnlessZero(searchField, &fields, f.SearchVersion)
+	}
 	setUnlessZero(publicField, &fields, f.Public)
 	return fields
 }
 
 // setTagged is the inverse of tagged.
 func (f *File) setTagged(fields wire.Fields) {
+	if fields == usualFields {
+		f.setTagged(wire.Fields{})
+		f.SearchVersion = intake.Version
+		return
+	}
 	f.Source, f.SHA256, f.Deposited = cutField(sourceField, &fields), cutField(sha256Field, &fields), cutField(depositedField, &fields)
 	f.Private, f.Encrypted = cutField(privateField, &fields), cutField(encryptedField, &fields)
 	f.SearchVersion, f.Public = cutField(searchField, &fields), cutField(publicField, &fields)
