@@ -1,6 +1,8 @@
 package names_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -13,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/intake"
 )
 
 // deposit imports so many further files, each by a command of its own.
@@ -115,4 +118,17 @@ func TestADraftOutlivesTheSegmentsOfItsHistory(t *testing.T) {
 func TestRandomCommandsLoseNoNameWithShortSegments(t *testing.T) {
 	names.ShortSegments(t, 2)
 	runSequence(t, 1, names.ForgetHistories)
+}
+
+func TestNoHeadOrSegmentCanBeImportedInsideAnotherFile(t *testing.T) {
+	names.ShortSegments(t, 2)
+	f := archivetest.NewFounded(t)
+	deposit(f, 3)
+	for _, path := range append(inCache(f, "*.draft"), inCache(f, "*.history")...) {
+		data := must(os.ReadFile(path))
+		backup := slices.Concat(make([]byte, 512), data)
+		if _, err := intake.Hash(bytes.NewReader(backup), uint64(len(backup)), nil); !errors.Is(err, intake.ErrSecretKey) || !intake.OpensNames(data) {
+			t.Errorf("%s is not known to open the names: %v", path, err)
+		}
+	}
 }

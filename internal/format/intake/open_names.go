@@ -21,7 +21,7 @@ var secretTexts = []struct {
 	before int
 	begins func([]byte) bool
 }{
-	{[]byte(`-names-3 `), len(`open`), openNames.Match},
+	{[]byte(`-names-`), len(`open`), openNames.Match},
 	{[]byte(`Root":{"Offset":`), 2, indexList.Match},
 	{[]byte(`_version":`), len(`{"manifest`), manifest.Match},
 	{[]byte(invitation.Prefix[1:]), 1, beginsInvitation},
