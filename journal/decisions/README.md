@@ -153,6 +153,7 @@
 - [Reading settings as they were typed](settings.md): A setting is read as it was typed, never through a number.
 - [One hung disk of several](several-disks.md): Each disk has its own lanes, found without touching it, so one that hangs holds up no other.
 - [A client waits at seven auditors, from before the cutoff](several-waits-before-the-cutoff.md)
+- [How heads share the history of the names](shared-history-of-the-names.md)
 - [A million seeds of the real protocol](simulation.md): The real protocol runs in virtual time, for a million seeds.
 - [A batch carries up to 1,024 job records](small-roster-jobs.md)
 - [Names as snapshots](snapshots.md)

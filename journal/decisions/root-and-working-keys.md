@@ -61,4 +61,4 @@ A zip file with LZMA was refused. Letting it pass unsearched would have publishe
 
 - Leaving takes a week longer, and `provider prune` reads up to 168 verdicts.
 - After an upgrade, a rotation or an undo, uploads wait two to three epochs for the new key.
-- An undo reads the whole chain, and holds every item that the thief edited in memory. It has been run on small archives only.
+- An undo reads the whole chain, and holds every item that the thief edited in memory. [At full size](../runs/long-histories-and-large-undos.md#an-undo) that took up to 9 GB.

@@ -29,6 +29,7 @@
 - [Do knocks hold a struggling machine down?](knocks-on-real-machines.md)
 - [What the last records under load showed](last-records.md)
 - [Two untraced late verdicts, tried in simulation](late-verdicts-in-simulation.md)
+- [Long histories, takedowns and undos at full size](long-histories-and-large-undos.md)
 - [Three hundred auditors on one machine](one-machine.md): 300 auditors fit on 32 threads once timers stop talking to everyone and closing comes first.
 - [What pings and probes cost](ping-cost.md)
 - [Quick reads, jobs with files and confirmed batches under faults](quick-reads-and-jobs-under-faults.md): Three faults that gave a wrong answer or leaked a key were found and fixed. Of 335 reproductions of earlier bugs, 332 were right, and three show documented limits.

@@ -26,12 +26,14 @@
 - [Dropped bytes could stay in their stripe for good](dropped-bytes-stayed-in-their-stripe.md)
 - [Dropped files were still uploaded, and leavers still filled](dropped-still-uploaded.md)
 - [Starting again made assigned copies due](export-finishes-assigned-copies.md)
+- [Packing and repacking that failed waited for the next verdict](failed-packing-waited-an-epoch.md)
 - [Newer rules froze an auditor of the first release](first-release-left-behind.md)
 - [`fixity` passed over the files of an interrupted import](fixity-skipped-unfinished-files.md)
 - [Another archive at the former auditors' addresses stopped every edit](former-auditors-froze-the-archive.md)
 - [Founding anew dropped confirmed deposits](founding-anew-dropped-deposits.md)
 - [An item with 64 holders was not repaired](full-list-of-holders.md)
 - [An upgrade in the middle of a move raised the number of copies](half-done-move-raises-copies.md)
+- [`place` chose hung daemons again for every stripe](hung-daemons-chosen-again.md)
 - [Inspections blamed honest daemons for others' trouble](inspections-blamed-honest-daemons.md)
 - [The inspector took a lost change for a pardon, and crashed on a lost newcomer](inspector-and-rival-changes.md)
 - [A copy that was put right at a daemon without its key was replaced](keyless-copy-stays-lost.md)
@@ -39,11 +41,13 @@
 - [Shards that auditors could not ask for counted for ever](lapsed-shards-counted-for-ever.md)
 - [A last copy waited out the whole patience](last-copy-waited.md)
 - [Other commands between the two runs of a late `move` upset it](late-moves-interfere.md)
+- [A command could starve at the folder's locks](locks-had-no-queue.md)
 - [A copy that was deleted during a move stayed unavailable](loss-in-move-stays-unavailable.md)
 - [Marking nearly stopped when many copies were gone, and losses and repairs were late](losses-and-repairs-late.md)
 - [An auditor that came back read copies that were lost and released](lost-and-released-copies-read.md)
 - [One command hid that another's change was lost](lost-change-was-hushed.md)
 - [A lost stripe beside whole copies was never replaced](lost-stripe-beside-copies.md)
+- [The service's memory mappings piled up](mappings-piled-up.md)
 - [`move` and `repair` gave up copies by a late verdict](move-by-late-verdict.md)
 - [A provider that moved as the manual says could fail](move-fails.md)
 - [Moving auditors to new machines with `archive update` stopped the mesh](move-hosts.md)

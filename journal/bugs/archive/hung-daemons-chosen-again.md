@@ -19,8 +19,8 @@ The pool then also calls the next 512 providers that it would choose. A provider
 | | before | now |
 |---|---|---|
 | 96 stripes of 3-of-6, with 2 of 12 hung | 7 to 10 stripes after 120 s, in the finder's runs | 14 s |
-| 160 files in stripes of 16-of-40, with 36 of 120 hung | not run | 26 s |
-| 300 files as whole copies, with 36 of 120 hung | not run | 27 s |
+| 160 files in stripes of 16-of-40, with 36 of 120 hung | not run | 26 s, against 3 with none hung |
+| 300 files as whole copies, with 36 of 120 hung | not run | 27 s, against 4 |
 
 **Cost.** A few small requests, and a look at the verdict every minute of a long round. While providers are avoided, a copy may go to one that shares a payee or a network with another holder. Repair mends that later.
 A daemon that answers calls and hangs only in uploads still costs 30 s once in each round, or two minutes for a whole copy.

@@ -4,5 +4,5 @@
 - **Showed:** `repair list` and the service each failed once with "catalog file is damaged", and nothing was.
 - **Cause:** readers take no lock. A store knew that a change may be absent if it had set that aside itself, but not if another process had.
 - **Fix:** the store looks for the change among the rivals, and reports `ErrDisplaced`. The archive then reads the folder again. A command that meets it later fails, and says to try again.
-- **Left:** in the same runs, with about a second for each write, three commands waited over two minutes for the folder's locks. Those are polled, with no queue. Who held them was not found.
+- **Left:** in the same runs, with about a second for each write, three commands waited over two minutes for the folder's locks. Those [now have a queue](locks-had-no-queue.md). Who held them was not found.
 - **Test:** `TestAChangeThatAnotherProcessHasSetAsideIsNotDamage`. The second reading has no test.

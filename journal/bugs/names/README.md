@@ -14,6 +14,7 @@
 - [An unmounted bind mount marked every file as deleted](bind-mount-marked-all-deleted.md)
 - [A damaged line of an old manifest became a name](damaged-line-of-an-old-manifest.md)
 - [With `..` after a link, `get -o` replaced another file and `provider hash` published another folder](dotdot-through-link.md)
+- [An import's time and memory grew with the snapshots times the hour's edits](drafts-had-the-whole-history.md)
 - [`drop PATH` on an old manifest destroyed an item that had another name in the mesh](drop-after-partial-recover.md)
 - [`drop` went by the names that were left after a loss](drop-among-lost-names.md)
 - [`drop ../x` dropped another file, in a folder entered through a link](drop-dotdot.md)

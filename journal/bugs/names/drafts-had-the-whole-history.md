@@ -7,8 +7,10 @@ Behind that, every command read all changes back to the last charter several tim
 
 **Fix.** [Heads share their history](../../decisions/shared-history-of-the-names.md), on disk and in memory. An edit asks for the verdict once 16 drafts are over an epoch old.
 
-**Result.** After 20,000 snapshots and with 110 drafts, an import takes 0.46 to 0.55 s and 95 to 102 MB; see [the runs](../../runs/long-histories-and-large-undos.md).
+**Result.** After 20,000 snapshots and with 110 drafts, an import takes 0.43 to 0.55 s and 93 to 102 MB; see [the runs](../../runs/long-histories-and-large-undos.md).
 
 **Cost.** A head with over 64 snapshots has a new format, which earlier releases refuse. Their own files open as they are.
+
+**A slip on the way.** The search for secrets first knew the new format only as a whole file, and not inside another. `TestNoHeadOrSegmentCanBeImportedInsideAnotherFile` failed on that. It was in no release.
 
 **Tests.** `TestDraftsShareTheirHistoryOnDiskAndInMemory` fails with the sharing switched off. `TestHeadsThatHaveTheirWholeHistoryGoOnWithSegments`, `TestADraftOutlivesTheSegmentsOfItsHistory` and `TestRandomCommandsLoseNoNameWithShortSegments` guard the new files.
