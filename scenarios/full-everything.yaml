@@ -11,7 +11,7 @@ grace: 10s
 epochs: 6
 skip_first_epoch: true
 warmup: 60s
-patience: 70s
+patience: 90s
 outcomes_generated: true
 real_percent: 2 # and the 2% that lose copies
 farms: 1

@@ -20,7 +20,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/system/wait"
 )
 
-// sourceTime is how long one auditor may take to give an epoch's files.
+// sourceTime is how long one auditor may take to give an epoch's files, or with long epochs up to a minute.
 const sourceTime = 15 * time.Second
 
 type witness struct {
@@ -95,7 +95,7 @@ func (t *witness) review(ctx context.Context, epoch mesh.Epoch) (entry record.En
 // fetch returns an epoch's files from the first source that gives them in time.
 func (t *witness) fetch(ctx context.Context, epoch mesh.Epoch) (files *watch.Verdict, err error) {
 	for range t.sources {
-		limited, cancel := context.WithTimeout(ctx, sourceTime)
+		limited, cancel := context.WithTimeout(ctx, max(sourceTime, min(t.Epoch/3, time.Minute)))
 		files, err = t.sources[0].Verdict(limited, int(epoch))
 		if cancel(); err == nil {
 			break
