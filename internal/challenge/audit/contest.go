@@ -143,6 +143,9 @@ func (t *tally) hear(seat int, b *batch.Batch) {
 			t.unasked++
 		}
 	}
+	if a.credited == t.slots { // No further batch of the seat's is read, and the close needs the memory.
+		a.ended = nil
+	}
 }
 
 // add adds to the counts of each run's provider.

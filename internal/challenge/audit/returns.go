@@ -73,7 +73,7 @@ func (w *returns) settle(s *Sheet, schedule mesh.Schedule) (results []batch.Resu
 	}
 	for run, result := range results {
 		waits := s.runs.state[run] == awaited
-		if (waits || w.calm == 0) && result.Passes > 0 && s.marks[run].lot.Phase() >= resumed {
+		if (waits || w.calm == 0) && result.Passes > 0 && s.marks[run].phase >= resumed {
 			w.answered[s.plan.Provider(run)] = true
 		}
 		if waits && result.Passes > 0 {
@@ -112,7 +112,7 @@ func (w *returns) noteBreak(s *Sheet, results []batch.Result, schedule mesh.Sche
 	unasked := 0
 	for run, result := range results {
 		if m := &s.marks[run]; result.Challenges() == 0 && s.runs.state[run] == clean && !m.undrawn {
-			unasked, resumed = unasked+1, max(resumed, m.lot.Phase())
+			unasked, resumed = unasked+1, max(resumed, m.phase)
 		}
 	}
 	if broke = isBreak(unasked, len(results)); !broke {

@@ -31,7 +31,7 @@ type Sheet struct {
 	warmed      uint8         // keeps the compiler from dropping warm's loads
 }
 
-// mark is what one run has met in the slot.
+// mark is what one run has met in the slot. It takes half of a cache line, and has no room for the lot.
 type mark struct {
 	quota
 	made      uint8 // a bit for each attempt that has begun
@@ -42,11 +42,10 @@ type mark struct {
 	end       mesh.Outcome
 	ticket    challenge.Ticket
 	began     [LoadFactor]int32 // by attempt, in milliseconds from the slot's start
-	lot       challenge.Lot     // of the planned challenge
+	phase     uint32            // of the planned challenge
 	pursued   bool              // before the slot was closed
 	generated bool              // by Seams.Generate, so with no lookup
 	undrawn   bool              // the planned challenge had nothing to ask for
-	_         [5]byte           // so that each mark is one cache line
 }
 
 // met returns the run's first failure as the examiner is to take it.
@@ -80,11 +79,11 @@ func (d *Desk) newSheet(origin batch.Origin, quotas []quota) *Sheet {
 		s.queue = make([]uint64, 0, len(quotas))
 	}
 	for run, q := range quotas {
-		if q.challenges > 0 {
-			s.marks[run] = mark{quota: q, lot: s.drawing.Lot(run, 0)}
-		}
 		for attempt := range int(q.challenges) {
-			lot := s.Lot(Ask{Run: run, Attempt: attempt})
+			lot := s.drawing.Lot(run, attempt)
+			if attempt == 0 {
+				s.marks[run] = mark{quota: q, phase: lot.Phase()}
+			}
 			if d.generate == nil || !d.settle(s, Ask{run, attempt, t.plan.Provider(run), s.window.Moment(lot.Phase())}, lot) {
 				s.queue = append(s.queue, uint64(lot.Phase())<<32|uint64(run)<<8|uint64(attempt))
 			}
@@ -138,12 +137,7 @@ func (s *Sheet) Next(now time.Time) (Ask, bool) {
 }
 
 // Lot returns the randomness of a challenge that the slot has.
-func (s *Sheet) Lot(a Ask) challenge.Lot {
-	if a.Attempt == 0 {
-		return s.marks[a.Run].lot
-	}
-	return s.drawing.Lot(a.Run, a.Attempt)
-}
+func (s *Sheet) Lot(a Ask) challenge.Lot { return s.drawing.Lot(a.Run, a.Attempt) }
 
 // Target draws the range to ask for.
 func (s *Sheet) Target(a Ask) (batch.Target, error) { return s.draw(a, s.Lot(a)) }
