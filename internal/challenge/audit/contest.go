@@ -197,6 +197,8 @@ func (t *tally) contests(slot mesh.Slot, longest int) (contests []contest) {
 			contests = append(contests, contest{id, need, min(contestLength(need, len(t.authors)), longest), longest})
 		}
 	}
-	slices.SortStableFunc(contests, func(a, b contest) int { return cmp.Compare(b.need, a.need) })
+	slices.SortFunc(contests, func(a, b contest) int {
+		return cmp.Or(cmp.Compare(b.need, a.need), cmp.Compare(a.provider, b.provider))
+	})
 	return contests
 }
