@@ -113,7 +113,8 @@ func (h *History) derive(v *verdict, p format.Provider) format.Provider {
 	}
 	if !p.Unverified && v.Fifth() {
 		failsAsPlanned := read.TenPercentAsPlanned || 100*read.Ended > 45*v.N()*p.Runs || shutOut
-		p.Disputed = p.Failed() && (!failsAsPlanned || read.CountedAsPlanned <= v.F() || read.OnSmallSide || read.RestsOnCutOff && !shutOut)
+		doubted := read.CountedAsPlanned <= v.F() || read.OnSmallSide || read.RestsOnCutOff && !shutOut
+		p.Disputed = p.Failed() && (!failsAsPlanned || doubted && !read.StillDead)
 	}
 	return p
 }

@@ -40,6 +40,7 @@ type Reading struct {
 	SteadyAtEnd         int  // honest auditors that passed all its runs in each of the LastSlots
 	OnSmallSide         bool // from rules 6 on: a split explains its silence
 	RestsOnCutOff       bool // from rules 7 on: the planned challenges of the auditors that were not cut off do not fail it
+	StillDead           bool // from rules 8 on: the last verdict proved it failed, it was not reached, and no late return explains what more than f met
 	Served              int  // from rules 7 on: the trimmed mean of the shares of right answers, in millionths
 	HonestInMean        int  // the honest auditors among those whose shares that takes
 	TenPercent          bool // for some choice of up to f auditors to disbelieve, the rest saw a tenth fail
@@ -157,7 +158,9 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 		}
 	})
 	among := shouldAnswer(h.Charter, table, last, all)
+	returned := make([]bool, h.N())
 	for seat, silent := range silences {
+		returned[seat] = askedHalf[seat] && slices.ContainsFunc(silent, func(runs int) bool { return runs > 0 })
 		if h.Verifies() && widespread(silent, among) {
 			in.CutOff = append(in.CutOff, seat)
 		}
@@ -169,7 +172,7 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 	}
 	for id, tallies := range all {
 		r := Reading{SteadyAtEnd: steady[id]}
-		planned := g.Schedule.Slots * table.Providers[id].Runs
+		witnesses, planned := 0, g.Schedule.Slots*table.Providers[id].Runs
 		asPlanned := make([]Tally, len(tallies))
 		for seat, t := range tallies {
 			asPlanned[seat] = Tally{Passes: planned - g.Schedule.Slots*t.Ended + t.BeforeEnd, Silences: t.Ended}
@@ -182,12 +185,14 @@ func (g *Genesis) Read(h *Head, table, last *Table, in *Inputs, lying []int) {
 			late := askedHalf[seat] && mayBeLate(h.Charter, last, id) && 2*excusable[seat][id] > t.Failures()
 			r.Counted += oneIf(t.Failures() > 0 && !late && !slices.Contains(in.CutOff, seat))
 			r.CountedAsPlanned += oneIf(t.Ended > 0 && !late && !slices.Contains(in.CutOff, seat))
+			witnesses += oneIf(returned[seat] && t.Ended > 0 && 2*excusable[seat][id] <= t.Failures())
 			r.Thorough += thorough
 			r.Doubters += oneIf(t.Failures() > 0 || t.Passes < planned)
 		}
 		r.OnSmallSide = h.Sixth() && r.BadData == 0 && !provenFailed(last, id) &&
 			slices.ContainsFunc(sides, func(s division) bool { return s.mayHide(h.Charter, tallies) })
 		r.RestsOnCutOff = h.PaysForSeen() && len(in.CutOff) > 0 && !in.failsAmong(asPlanned, table.Providers[id].Runs, h.F())
+		r.StillDead = h.Params["rules"] >= 8 && provenFailed(last, id) && content(tallies) <= h.F() && witnesses > h.F()
 		r.TenPercent = r.Accusers > 0 && tenPercent(tallies, h.F())
 		r.TenPercentAsPlanned = r.Ended > 0 && tenPercent(asPlanned, h.F())
 		in.Readings = append(in.Readings, r)

@@ -46,6 +46,8 @@ type Challenges struct {
 	SparesSmallSides bool
 	// DisputesByCutOffReads disputes a failure that the auditors which were not cut off do not bear out by themselves.
 	DisputesByCutOffReads bool
+	// ConfirmsStillDead lets auditors that were cut off after a break prove that a provider is still dead.
+	ConfirmsStillDead bool
 }
 
 // Copies are the differences in how single copies are lost and restored.
@@ -201,6 +203,7 @@ var table = build(
 		r.DatesJobFiles = true
 		r.KeepsSkips = true
 		r.BoundsAbsences = true
+		r.ConfirmsStillDead = true
 	},
 )
 

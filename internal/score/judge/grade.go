@@ -46,6 +46,9 @@ func (r Rules) Grade(s *tally.Hearing, rows *epoch.Rows, findings []epoch.Findin
 	if r.DisputesByCutOffReads {
 		disputeByCutOffReads(s, rows.Providers, findings, cutOff)
 	}
+	if r.ConfirmsStillDead {
+		reach.confirmStillDead()
+	}
 	for p, last := range emptied {
 		excuseSilence(&rows.Providers[p], &last, findings[p], s.Seats)
 	}

@@ -5,7 +5,7 @@
 - [A dead provider was spared after an epoch with no reported pass](away-with-no-reported-pass.md)
 - [Liars could delay the flag for a large loss by crowding its votes](crowded-large-loss.md)
 - [A provider that died just after a break was paid in full](dead-paid-after-break.md)
-- [A dead provider was only disputed after a split (open)](dead-provider-only-disputed.md)
+- [A dead provider was only disputed after a split](dead-provider-only-disputed.md)
 - [A dead provider was only disputed while most runs were unasked](dead-spared.md)
 - [`explain` and the explorer gave a false reason for a dispute](disputed-false-reason.md)
 - [Emptying a provider cleared its failure](emptied-excused.md)
