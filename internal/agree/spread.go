@@ -25,6 +25,8 @@ import (
 const (
 	// maxSought is how many proposals an auditor fetches for one round.
 	maxSought = 15
+	// builtAtOnce is how many of the best do not wait for their turn, if they need no fetch.
+	builtAtOnce = 3
 	// keptSought is how many of those it may go on fetching in the next.
 	keptSought = 4
 	// maxHeld adds its offer.
@@ -163,7 +165,9 @@ func (in *Instance) seekMore() {
 			continue
 		}
 		in.seekAt = min(in.seekAt, in.now)
-		if place++; len(in.sought) == maxSought || place > 1 && !in.due(in.seekAt+time.Duration(place)*in.cfg.Timing.Step) {
+		place++
+		free := place <= builtAtOnce && in.diverse() && in.build(c.value)
+		if len(in.sought) == maxSought || place > 1 && !free && !in.due(in.seekAt+time.Duration(place)*in.cfg.Timing.Step) {
 			return
 		}
 		if !includes(in.sought, c.value) {

@@ -101,6 +101,7 @@ func (s *session) hearFetched(h *held) {
 		s.history.tried.Store(false)
 	}
 	s.stopComputing()
+	s.endScoring()
 	s.report(troubleCompute, nil)
 	namesOthers := h.summary().NamesOthers(s.final.summary())
 	s.final, s.computed, s.requested = h.resting(), nil, nil

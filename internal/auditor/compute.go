@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/inputs"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/score"
 	"github.com/auditmesh/auditmesh/internal/system/wait"
@@ -16,7 +17,29 @@ import (
 // computeRetry is the pause after a computation that lacked a change or disk space.
 const computeRetry = 500 * time.Millisecond
 
-// takeTurn stops the computation in progress, and runs work off the loop once that has ended.
+// A scoring is the part of a computation that all sets share which score alike. It
+// outlasts a request, so that the agreed set need not start again where a guess has got to.
+type scoring struct {
+	ctx   context.Context
+	stop  context.CancelFunc
+	set   *inputs.Set
+	table *verdict.Table // nil until it is done. Computations take turns, so it needs no lock.
+}
+
+func newScoring(ctx context.Context, set *inputs.Set) *scoring {
+	ctx, stop := context.WithCancel(ctx)
+	return &scoring{ctx: ctx, stop: stop, set: set}
+}
+
+// endScoring stops the scoring in progress, and forgets its result.
+func (s *session) endScoring() {
+	if s.scoring != nil {
+		s.scoring.stop()
+		s.scoring = nil
+	}
+}
+
+// takeTurn stops the computation in progress, apart from its scoring, and runs work off the loop once that has ended.
 func (s *session) takeTurn(work func(context.Context)) {
 	s.stopComputing()
 	ctx, stop := context.WithCancel(s.ctx)
@@ -35,12 +58,17 @@ func (s *session) takeTurn(work func(context.Context)) {
 // trying until it succeeds, or another request or a fetched verdict makes it
 // needless. Computations take turns, so the last result is that of the last request.
 func (s *session) startCompute(base *held, set *inputs.Set) {
+	if s.scoring == nil || !s.scoring.set.ScoresLike(set) {
+		s.endScoring()
+		s.scoring = newScoring(s.ctx, set)
+	}
+	shared := s.scoring
 	s.takeTurn(func(ctx context.Context) {
 		if ctx.Err() == nil {
 			s.tasks.Go(func() { _ = s.shelf.Prepare(set.Root(), set.Pieces()...) }) // Staging writes the set if this fails.
 		}
 		for ctx.Err() == nil {
-			h, err := s.compute(ctx, base, set, s.drafter.draft.Load())
+			h, err := s.compute(ctx, shared, base, set, s.drafter.draft.Load())
 			if ctx.Err() != nil {
 				return
 			}
@@ -66,7 +94,7 @@ func (s *session) hearComputed(h *held) {
 
 // compute returns the verdict once it is stored, so that a signature on its
 // root is a promise that a copy exists.
-func (n *node) compute(ctx context.Context, base *held, set *inputs.Set, draft *score.Draft) (*held, error) {
+func (n *node) compute(ctx context.Context, shared *scoring, base *held, set *inputs.Set, draft *score.Draft) (*held, error) {
 	began := time.Now()
 	if rules := base.next.Params.Rules; !n.supports(rules) {
 		return nil, fmt.Errorf("%w: epoch %d is scored under version %d; upgrade this program", score.ErrUnknownRules, set.Epoch, rules)
@@ -81,15 +109,15 @@ func (n *node) compute(ctx context.Context, base *held, set *inputs.Set, draft *
 		return nil, err
 	}
 	var err error
-	table := n.shelf.stagedLike(set)
-	if table == nil {
-		table, err = score.ComputeUntil(ctx, score.Input{
+	if shared.table == nil {
+		shared.table, err = score.ComputeUntil(shared.ctx, score.Input{
 			Genesis: n.cfg.Genesis, Prev: base.table, Set: set, Catalogs: n.catalog, Vouchers: &n.vouchers, Draft: draft,
 		})
 	}
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}
+	table := shared.table.WithInputs(set.Root())
 	h := &held{table: table, next: base.after, after: base.after, set: set}
 	if table.After.Charter != table.Next.Charter {
 		if h.after, err = n.charterAt(table.After.Catalog); err != nil {

@@ -82,6 +82,7 @@ func (s *session) apply(effects replica.Effects) {
 	if effects.Final != nil {
 		st.final = s.computed.certified(effects.Final.Certificate)
 		s.final, s.computed, s.requested = st.final.resting(), nil, nil
+		s.endScoring()
 		if s.findings != nil { // The verdict may name the signers of a head that the search could not check.
 			s.heads.offerAgain(s.final.table.Epoch)
 		}

@@ -117,7 +117,7 @@ func (n *node) recompute(ctx context.Context, base *held, head *verdict.Head) (*
 	if err := n.requireCatalog(ctx, catalog.Goal{Ref: head.After.Catalog, Displace: true}); err != nil {
 		return nil, err
 	}
-	h, err := n.compute(ctx, base, set, nil)
+	h, err := n.compute(ctx, &scoring{ctx: ctx}, base, set, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,7 @@ type session struct {
 	requested       *inputs.Set // what the machine last asked to have computed
 	drafter         *drafter
 	results         chan *held
+	scoring         *scoring // nil until the first request of an epoch
 	stopComputing   context.CancelFunc
 	computingEnded  <-chan struct{} // closed when the last computation has; nil before the first
 	fetched         chan *held      // nil after a failure

@@ -126,16 +126,6 @@ func (s *shelf) doubted(name string) bool {
 	return doubted
 }
 
-// stagedLike returns the verdict on a set if the staged one is on a set that scores alike, or nil.
-func (s *shelf) stagedLike(set *inputs.Set) *verdict.Table {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.staged == nil || s.staged.set == nil || !s.staged.set.ScoresLike(set) {
-		return nil
-	}
-	return s.staged.table.WithInputs(set.Root())
-}
-
 // stagedWith returns the staged verdict if it has the given root.
 func (s *shelf) stagedWith(root mesh.Hash) *held {
 	s.mu.Lock()

@@ -18,6 +18,14 @@ func (p *Pool) Guess(adopt mesh.CatalogRef) *inputs.Set {
 	return set
 }
 
+// SealedSoFar returns the set of all usable seals, which must be a quorum. It is a
+// guess at the agreed set, while our offer waits for seals that most auditors have.
+func (p *Pool) SealedSoFar() *inputs.Set {
+	seals := p.usableSeals()
+	set, _, _ := p.unite(p.listingsOf(&Proposal{Seals: seals}), p.knownForks(), p.adoption(seals))
+	return set
+}
+
 // lastWord returns the usable seal or else the usable draft of a seat, if that can add to a guess.
 func (p *Pool) lastWord(seat int) *heardSeal {
 	for _, s := range [...]*heardSeal{p.seals[seat], p.drafts[seat]} {

@@ -204,18 +204,23 @@ func (p *Pool) examineSeals() {
 	if p.usable < p.quorum {
 		return
 	}
-	usable := make([]Seal, 0, p.usable)
-	for _, s := range p.seals {
-		if s != nil && s.usable {
-			usable = append(usable, s.Seal)
-		}
-	}
+	usable := p.usableSeals()
 	if wanted {
 		p.propose(usable)
 	}
 	if p.echoing {
 		p.echo(usable)
 	}
+}
+
+func (p *Pool) usableSeals() []Seal {
+	usable := make([]Seal, 0, p.usable)
+	for _, s := range p.seals {
+		if s != nil && s.usable {
+			usable = append(usable, s.Seal)
+		}
+	}
+	return usable
 }
 
 // examine reports whether a seal or draft is usable, and if not asks for what it lacks.

@@ -9,18 +9,19 @@ import (
 )
 
 // A basis is a reason to compute a verdict. Each is better than the last. An epoch
-// costs at most maxGuesses + maxLikely + 1 computations, and usually one.
+// costs at most maxGuesses + maxLikely + 2 computations, and usually one.
 type basis int
 
 const (
 	guessed basis = iota + 1
+	sealedSoFar
 	likelyValue
 	decision
 )
 
 const (
 	// maxGuesses allows for the last batches, some that come late, and a change in the last second.
-	maxGuesses = 4
+	maxGuesses = 5
 	// maxLikely is how many likely values are computed in an epoch: two in round 0, and one later.
 	maxLikely = 3
 	// guessGap is how long the holdings must stay the same before a guess. Late batches come in bursts.
@@ -36,6 +37,7 @@ type computation struct {
 	computing *mesh.Hash // the input root of the request in progress
 	computed  *Verdict
 
+	guess            *inputs.Set // the last
 	guesses          int
 	guessAt          time.Duration // of the next look
 	looked, reckoned outlook       // at the last look, and at the last guess
@@ -69,7 +71,13 @@ func (m *Machine) steerCompute(e *epoch) {
 	case known && (e.basis < likelyValue || e.likely < maxLikely && !e.worksOn(likely)):
 		e.likely++
 		m.computeValue(e, likelyValue, likely)
-	case e.basis < likelyValue && !e.sealed() && e.guesses < maxGuesses:
+	case e.basis >= sealedSoFar:
+	case e.sealed() && e.pool.QuorumHasSealed() && !e.pool.Syncing():
+		if set := e.pool.SealedSoFar(); e.guess == nil || !e.guess.ScoresLike(set) {
+			m.compute(e, sealedSoFar, set)
+		}
+		e.basis = sealedSoFar
+	case !e.sealed() && e.guesses < maxGuesses:
 		m.guess(e)
 	}
 }
@@ -89,15 +97,13 @@ func (m *Machine) guess(e *epoch) {
 		return
 	}
 	e.panel.Prepare()
-	e.reckoned = e.looked
-	if set := e.pool.Guess(e.looked.adopt); !e.worksOn(set.Root()) {
+	e.reckoned, e.guess = e.looked, e.pool.Guess(e.looked.adopt)
+	if m.compute(e, guessed, e.guess) {
 		e.guesses++
-		m.compute(e, guessed, set)
 	}
 }
 
-// likelyValue returns our offer. When offers may all differ, scoring ours would
-// only take the processor from the agreement, so it waits for the agreement to favour one.
+// likelyValue returns our offer, or when offers may differ, the one that the agreement favours.
 func (e *epoch) likelyValue() (mesh.Hash, bool) {
 	if !e.pool.Diverse() {
 		return e.pool.Ours()
@@ -114,6 +120,12 @@ func (m *Machine) computeValue(e *epoch, why basis, value mesh.Hash) {
 	}
 }
 
-func (m *Machine) compute(e *epoch, why basis, set *inputs.Set) {
-	e.basis, e.computing, e.computed, m.out.Compute = why, new(set.Root()), nil, set
+// compute asks for the verdict on a set unless the host works on that already, and reports whether it did.
+func (m *Machine) compute(e *epoch, why basis, set *inputs.Set) bool {
+	root := set.Root()
+	if e.basis = why; e.worksOn(root) {
+		return false
+	}
+	e.computing, e.computed, m.out.Compute = &root, nil, set
+	return true
 }

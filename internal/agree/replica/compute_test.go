@@ -66,3 +66,25 @@ func TestLiarsThatDribbleTheirBatchesCauseFewComputations(t *testing.T) {
 		}
 	}
 }
+
+// With hourly epochs the usual reports are minutes apart, and the drafts go out before the last batches.
+func TestALastBatchThatOneAuditorWasShownIsScoredBeforeCutoff(t *testing.T) {
+	defer func(usual time.Duration) { epochLength = usual }(epochLength)
+	epochLength = time.Hour
+	w := newWorld(t, 7, 1).startAll()
+	w.batchDelay = w.genesis.Schedule.Grace() / 2
+	honest := w.mount(func(w *world, liars, honest []*node) {
+		w.edit(liars, func(_, to *node, p Packet) exchange.Message {
+			if p.Message.Kind() == KindReport || p.Message.Kind() == exchange.KindBatch && to != honest[0] {
+				return nil
+			}
+			return p.Message
+		})
+	})
+	w.runUntil(w.cutoff(1))
+	for _, n := range honest {
+		if n.set == nil || len(n.set.Batches) != 7 {
+			t.Fatalf("at cutoff auditor %d has not scored all seven batches", n.id)
+		}
+	}
+}

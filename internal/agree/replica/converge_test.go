@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,5 +66,28 @@ func TestMissingAndFalseOutlinesOnlyCostTime(t *testing.T) {
 			return p.Message
 		})
 		w.expectFinal(1, w.cutoff(1)+4*time.Second)
+	}
+}
+
+// Round 0 fails whenever one of these liars wins the lottery. The next best value can be built, and needs no turn.
+func TestAProposalThatIsShownToHalfCostsAboutASecond(t *testing.T) {
+	var waits []time.Duration
+	for seed := range uint64(16) {
+		w := busyWorld(t, seed)
+		w.mount(func(w *world, liars, _ []*node) {
+			w.edit(liars, func(_, to *node, p Packet) exchange.Message {
+				if _, votes := p.Message.(*Vote); votes && to.id%2 == 1 || p.Message.Kind() == exchange.KindProposal {
+					return nil
+				}
+				return p.Message
+			})
+		})
+		w.expectFinal(1, w.cutoff(1)+4*time.Second)
+		if n := w.nodes[7]; n.saw(NewRound) {
+			waits = append(waits, n.finalAt[1]-w.cutoff(1))
+		}
+	}
+	if slices.Sort(waits); len(waits) < 3 || waits[(len(waits)-1)/2] > 2200*time.Millisecond {
+		t.Errorf("the verdicts that needed a second round took %v", waits)
 	}
 }

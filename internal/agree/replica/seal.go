@@ -41,6 +41,11 @@ func (m *Machine) adoptWait() time.Duration {
 // period, but after the last batches of a day on which all providers answer.
 func (m *Machine) draftLead() time.Duration { return m.schedule.Grace() * 7 / 8 }
 
+// lastReportLead is how long before cutoff the last report goes out. That is after the batches that waited for a
+// silent provider. Peers then fetch and score what liars have shown to only a few, without waiting for the seals.
+// With short epochs the usual reports are frequent enough.
+func (m *Machine) lastReportLead() time.Duration { return m.schedule.Grace() * 3 / 10 }
+
 // settling tracks whether the mesh has been together for a while.
 type settling struct {
 	starved  bool // the last look found no quorum
@@ -49,11 +54,12 @@ type settling struct {
 
 // sealTiming tracks one epoch's wait to be sealed.
 type sealTiming struct {
-	ripe   bool // our clock and a quorum's have passed cutoff
-	ripeAt time.Duration
-	late   bool // it was long past cutoff by then, or we have lost state
-	lookAt time.Duration
-	timely bool // this start chose the seal's change before the epoch that it governs was planned
+	compared bool // the last report before cutoff has gone out
+	ripe     bool // our clock and a quorum's have passed cutoff
+	ripeAt   time.Duration
+	late     bool // it was long past cutoff by then, or we have lost state
+	lookAt   time.Duration
+	timely   bool // this start chose the seal's change before the epoch that it governs was planned
 }
 
 func (t *sealTiming) syncTime() time.Duration {
@@ -79,6 +85,9 @@ func (m *Machine) trySeal(e *epoch) {
 			m.seal(e)
 		} else if m.due(m.mono(cutoff.Add(-m.draftLead()))) {
 			e.pool.Draft(m.paced())
+			if !e.compared && m.calm() > m.lastReportLead() && m.due(m.mono(cutoff.Add(-m.lastReportLead()))) {
+				e.compared, m.announce = true, true
+			}
 		}
 		return
 	}

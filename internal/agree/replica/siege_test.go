@@ -39,6 +39,32 @@ func badDay(w *world, liars, _ []*node) {
 	w.reportLate(slanderers)
 }
 
+// worstDay is badDay with offers that differ, and a set that nobody can guess. Each forker shows a few auditors
+// versions that no other gets, and the last fifth of the liars show their last batches to half, just before the seals.
+func worstDay(w *world, liars, honest []*node) {
+	badDay(w, liars, honest)
+	rng, fifth := rand.New(rand.NewChaCha8(w.id)), (len(liars)+4)/5
+	w.at(2*w.genesis.Schedule.SlotLength(), func() {
+		for _, liar := range liars[:fifth] {
+			for rare := range uint64(3) {
+				w.inject(liar, honest[rng.IntN(len(honest))], 1, &exchange.Batch{Raw: w.sign(liar, 1, 1, 8+rare).Bytes()})
+			}
+		}
+	})
+	last := liars[len(liars)-fifth+1:]
+	w.at(epochLength, func() { mute(last) })
+	w.at(w.cutoff(1)-2*oneWay, func() {
+		for _, liar := range last {
+			raw := w.sign(liar, 1, w.lastSlot(), 0).Bytes()
+			for _, n := range honest {
+				if n.id%2 == 0 {
+					w.inject(liar, n, 1, &exchange.Batch{Raw: raw})
+				}
+			}
+		}
+	})
+}
+
 // withhold gives data to one peer in ten, and goes on claiming to hold it.
 func (w *world) withhold(liars []*node) {
 	w.edit(liars, func(from, to *node, p Packet) exchange.Message {
