@@ -21,14 +21,16 @@ type auditedLosses struct {
 // auditedLosses takes the last verdict, and the docket before and after this one.
 func (e *scoring) auditedLosses(prev *verdict.Table, before, after *docket.State) (auditedLosses, error) {
 	out := auditedLosses{bytes: make([]uint64, e.Newest.Providers())}
-	releases := func(p mesh.ProviderID) bool { return e.Newest.Catalog.ReleasedSince(p, e.usual.Catalog.Ref().Seq) }
+	releases, changed := make([]bool, len(out.bytes)), make([]bool, len(out.bytes)) // from the usual plan to the newest
+	for p := range mesh.ProviderID(len(out.bytes)) {
+		releases[p] = e.Newest.Catalog.ReleasedSince(p, e.usual.Catalog.Ref().Seq)
+		changed[p] = releases[p] || e.Newest.Holdings(p) != e.usual.Holdings(p)
+	}
 	unsure := slices.DeleteFunc(failing(after.Placements, after.Trials, after.Skipped), func(row *verdict.PlacementRow) bool {
-		p := row.Provider
-		sure := !releases(p) && e.Newest.Holdings(p) == e.usual.Holdings(p)
-		if sure {
-			out.bytes[p] += row.Size
+		if !changed[row.Provider] {
+			out.bytes[row.Provider] += row.Size
 		}
-		return sure
+		return !changed[row.Provider]
 	})
 	unsure, err := e.keepByDue(e.usual, unsure, true)
 	if err != nil {
@@ -43,7 +45,7 @@ func (e *scoring) auditedLosses(prev *verdict.Table, before, after *docket.State
 		}
 	}
 	released := failing(before.Placements, before.Trials, before.Skipped, earlier, e.stated)
-	released = slices.DeleteFunc(released, func(row *verdict.PlacementRow) bool { return !releases(row.Provider) })
+	released = slices.DeleteFunc(released, func(row *verdict.PlacementRow) bool { return !releases[row.Provider] })
 	if released, err = e.keepByDue(e.Newest, released, false); err != nil { // Those that are still due are restored, or on trial.
 		return out, err
 	}
