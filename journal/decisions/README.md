@@ -142,6 +142,7 @@
 - [Scheduling parameters without holding up repairs](scheduled-parameters.md): A later change may name an earlier epoch, so a schedule holds up no repair.
 - [A verdict in 0.3 s on a bad day](scoring-ahead.md): Batches are scored as they arrive, so claims and votes add little to the close.
 - [Computing a verdict in 0.3 s](scoring-speed.md): Scoring a full epoch on one core. *Continued in [scoring-ahead](scoring-ahead.md).*
+- [Scoring a day with statements, and scoring it twice](scoring-statements.md): Statements made a verdict three times as dear as the benchmark's bad day. It now takes 0.25 s instead of 0.85, and the bad day 0.2 instead of 0.3.
 - [The daemon reads its whole store once a month](scrubbing.md)
 - [Seals as differences, and proposals that are rarely sent](seals-as-differences.md): Seals travel as differences, and proposals are rarely sent.
 - [Searching compressed data to its end](searching-compressed-data.md)

@@ -1,5 +1,7 @@
 # A sixth less work for a bad day's verdict
 
+*Continued in [scoring-statements](scoring-statements.md).*
+
 **Problem.** Computing the verdict lies on the close's critical path. In the stand-in it took 0.6 s on a bad day, and with ten times the providers scoring took 0.6 to 1.3 s, against a target of 0.5.
 An auditor also missed its targets for memory, for its core and for a challenge. **All of these are still missed.** This entry continues [scoring-ahead](scoring-ahead.md) and [tenfold](../runs/tenfold.md).
 
