@@ -27,7 +27,7 @@ A synthetic item is a shared filler and a short tail, so its ID takes a few comp
 The shards are no code words. Making them so would need real items inside, and hashing 2 PB.
 
 A benchmark builds such a catalog in one draft, with 9 GB. Here the layouts come in eight more changes, each for one range of IDs, and the collector runs at 20%.
-At first the stripes' own records were dealt over those changes too. Each change then wrote nearly all of them again, and one wrote the whole catalog: 157 s and 9.5 GB of disk. With them in the first change, a quarter of the size takes 31 s and 1.5 GB.
+At first the stripes' own records were dealt over those changes too. Each change then wrote nearly all of them again, and one wrote the whole catalog: 157 s and 9.5 GB of disk. With them in the first change, it takes 137 s, 5.5 GB of disk and 2.2 GB of memory (single runs on a busy machine).
 
 ## Clients
 
