@@ -23,6 +23,23 @@ Each added key makes a charter, and every survey of the auditors decoded them al
 `rosters.json` now has the spans of the rosters, and the newest charter is found by the catalog's index. An import of one file went from 2.2 to 2.8 s of processor time to 0.55 to 0.72 s, in three alternating runs.
 That cache was then still up to 32 charters behind. It is now rewritten at each, which was not measured with 255 keys.
 
+## `withdraw` and `repair status`
+
+These are on the [made-up catalog](stripes-at-full-size.md) of 224,000 stripes and 12 million items, or a tenth of it. They time the commands' work on the catalog, and no real command.
+
+| | before | now |
+|---|---|---|
+| finding a dropped item's stripe and its other items, at a tenth | 2.64 s, on one core | 0.32 s, and 0.47 s of processor time |
+| the same at full size | not run | 1.7 s, and 4.5 s of processor time |
+| the counts of `repair status` at a tenth, four alternating runs | 2.3 to 2.4 s | 1.7 to 2.2 s |
+| the same at full size, one run each | 25 s | 20 s, with the same 77 s of processor time |
+
+A takedown's survey now reads only the stripes that it meets, scans the layouts in sixteen parts side by side, and remembers what it found. A withdrawal takes three surveys, so about 5 s by calculation, where it took 40.
+The limit without an index from stripes to items is one scan for each survey, or 3.9 s of processor time.
+
+`repair status` now makes its index of the stripes beside their survey. What stands in the way is processor time: 42% goes to looking up 18 million shards, and 37% to reading and checking each item's layout.
+Merely reading those records takes 11 s. Getting there needs the shards' holders in the order of their stripes, which the catalog does not have.
+
 ## An undo
 
     go test ./internal/archive/undo -v -run Large -items 12000000 -dropped 12000000
