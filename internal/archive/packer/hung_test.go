@@ -13,6 +13,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/health"
 	"github.com/auditmesh/auditmesh/internal/archive/packer"
 	"github.com/auditmesh/auditmesh/internal/archive/packer/packertest"
+	"github.com/auditmesh/auditmesh/internal/archive/transfer"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
@@ -85,6 +86,17 @@ func TestASilentProviderIsAwaitedIfNoOtherCanTakeItsShard(t *testing.T) {
 		}
 		return false
 	})
+	placeInTime(w, packertest.Coded())
+	w.WantCoded(0)
+}
+
+func TestAProviderThatAnEarlierStepFoundSilentIsUsedOnceItAnswers(t *testing.T) {
+	t.Parallel()
+	w := packertest.New(t, packertest.Code.N)
+	w.Add("data", 100_000)
+	w.How.Verdict = func() *health.Health { return archivetest.NewHealth(0, 0, 0, 0) }
+	w.How.Silent = new(transfer.SilentProviders)
+	w.How.Silent.Note(w.Version.Providers()[0].URL)
 	placeInTime(w, packertest.Coded())
 	w.WantCoded(0)
 }

@@ -38,13 +38,19 @@ func (c *copier) probeIdle(ctx context.Context) {
 	for _, id := range c.pool.inUse {
 		holders = append(holders, c.provider(id).URL)
 	}
-	for _, url := range line.Absent(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(idle)), c.Silent.Has), holders, c.isMute) {
-		c.Silent.Note(url)
+	mute := func(ctx context.Context, url string) bool {
+		limit := c.pool.callTime
+		if c.Silent.Has(url) { // an earlier step has waited for it
+			limit = c.pool.quietAfter()
+		}
+		return c.isMute(ctx, url, limit)
 	}
+	absent := line.Absent(ctx, slices.Collect(maps.Keys(idle)), holders, mute)
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	for _, id := range c.pool.idle {
-		if c.Silent.Has(c.pool.providers[id].URL) {
+	for _, url := range absent {
+		c.Silent.Note(url)
+		for _, id := range idle[url] {
 			c.pool.strikeOut(id, errors.New("it holds nothing, and does not answer"))
 		}
 	}

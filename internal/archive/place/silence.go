@@ -211,7 +211,7 @@ func (c *copier) callRoll(ctx context.Context) {
 				note(doubtLate, true)
 			}
 		})
-		silent := c.isMute(ctx, url)
+		silent := c.isMute(ctx, url, p.callTime)
 		ended()
 		late.Wait()
 		if !silent && ctx.Err() == nil {
@@ -233,8 +233,8 @@ func (c *copier) callRoll(ctx context.Context) {
 }
 
 // isMute reports whether a provider neither answers nor refuses a call.
-func (c *copier) isMute(ctx context.Context, url string) bool {
-	ctx, cancel := context.WithTimeout(ctx, c.pool.callTime)
+func (c *copier) isMute(ctx context.Context, url string, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	return transfer.Silence(ctx, c.uploader.HTTP, url) != nil
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// silentFor is how long a provider that has missed a call is taken to be silent without another.
+// silentFor is how long a provider that has missed a call is chosen last, and gets less time for the next.
 const silentFor = 2 * time.Minute
 
 // SilentProviders remembers by their URLs the providers that have lately missed a call, so that the steps of
