@@ -93,4 +93,5 @@ These are bad days with 400,000 providers (`-providers 400000`), side by side, i
 | the draft holds, MB | 226 | 360 | 330 |
 
 So the counts of served challenges, from [answers-in-the-draft](answers-in-the-draft.md), explain about 130 of the 230 MB that a tenfold auditor had gained. 30 of them are gone.
-`581b1067` scores under older rules, which pay no served shares and list no earnings or counted jobs. **Tenfold is still slower and larger than it was there.**
+`581b1067` scores under older rules, which pay no served shares and make no second count without the auditors that were cut off. By the profiles those take 0.22 and about 0.1 s, which is most of the difference.
+**Tenfold is still slower and larger than it was there.**
