@@ -118,3 +118,19 @@ func TestAJobLooksUpItsInputBesideItsSearch(t *testing.T) {
 	w.watch(mux)
 	must(w.open(client.Options{}).Run(t.Context(), w.Archive, client.Job{Module: job.WordCount, Input: content.ID(w.small)}))
 }
+
+// A folder that keeps no names stands for one in which two nodes of a path have the same file.
+func TestAClientFetchesNoRangeOfTheNamesTwice(t *testing.T) {
+	w := newCodedWorld(t)
+	_, path := manyNames(w)
+	o := client.Options{StateDir: t.TempDir()}
+	must(0, os.WriteFile(filepath.Join(o.StateDir, "names"), nil, 0o600))
+	c := w.open(o)
+	must(c.Lookup(t.Context(), path))
+	for _, p := range w.providers {
+		p.stop()
+	}
+	w.pass(1) // so that it reads the head of the names again
+	must(c.Latest(t.Context()))
+	must(c.Lookup(t.Context(), path))
+}

@@ -141,6 +141,7 @@ func New(genesis *Genesis, o Options) (*Client, error) {
 	c := &Client{genesis: genesis, options: o, kept: fetch.NewPool(maxKept, keptFor), refreshing: make(chan struct{}, 1)}
 	c.proved, c.names.fetching = newProvedItems(), semaphore.NewWeighted(1)
 	c.names.heads, _ = lru.New[Epoch, publishedHead](keptHeads) // it fails only for a size under 1
+	c.names.ranges, _ = lru.New[namesRange, []byte](keptRanges)
 	c.fetcher = fetch.New(fetch.Config{Allow: o.Allow}).Keeping(c.kept)
 	c.stripes = shards.NewReader(c.fetcher)
 	c.guarded = c.fetcher.HTTPClientFor(callsAtOnce)

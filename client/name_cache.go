@@ -56,7 +56,24 @@ func (c nameCache) put(r namesRange, data []byte) {
 
 func (c *Client) nameCache() nameCache { return nameCache(filepath.Join(c.options.StateDir, "names")) }
 
+// keptRanges is how many ranges a Client also has in memory. A look-up passes over the same ones up to three
+// times, and in about one of fifty, two of them have the same file.
+const keptRanges = 16
+
+func (c *Client) cachedNames(r namesRange) ([]byte, bool) {
+	data, ok := c.names.ranges.Get(r)
+	if !ok {
+		if data, ok = c.nameCache().get(r); ok {
+			c.names.ranges.Add(r, data)
+		}
+	}
+	return data, ok
+}
+
 func (c *Client) cacheNames(r namesRange, data []byte) {
+	if len(data) <= maxCachedNames {
+		c.names.ranges.Add(r, data)
+	}
 	if check := c.options.CheckStateDir; check == nil || check() == nil {
 		c.nameCache().put(r, data)
 	}

@@ -166,6 +166,7 @@ const keptHeads = 4
 type publishedNames struct {
 	heads    *lru.Cache[Epoch, publishedHead]
 	nodes    nametree.Cache
+	ranges   *lru.Cache[namesRange, []byte]
 	fetching *semaphore.Weighted // is held while the head is fetched
 }
 
@@ -255,7 +256,7 @@ func (c *Client) publicHead(ctx context.Context, v *Verdict) (nametree.PublicHea
 // readNames reads part of an item of a verdict's names. Its absence says nothing of any path, so that is not ErrNotFound.
 func (c *Client) readNames(ctx context.Context, v *Verdict, id ItemID, offset, length uint64) ([]byte, error) {
 	key := namesRange{id, offset, length}
-	if data, ok := c.nameCache().get(key); ok {
+	if data, ok := c.cachedNames(key); ok {
 		return data, nil
 	}
 	var data bytes.Buffer

@@ -34,7 +34,7 @@ func notesKey(v *Verdict) namesRange { return namesRange{id: ItemID(v.Root)} }
 
 // namesNotes returns empty notes unless the last that were written are of this verdict.
 func (c *Client) namesNotes(v *Verdict) (notes namesNotes) {
-	if data, ok := c.nameCache().get(notesKey(v)); !ok || json.Unmarshal(data, &notes) != nil {
+	if data, ok := c.cachedNames(notesKey(v)); !ok || json.Unmarshal(data, &notes) != nil {
 		return namesNotes{}
 	}
 	return notes
@@ -94,14 +94,14 @@ func (c *Client) readNamesAhead(ctx context.Context, path string) *namesAhead {
 
 func (c *Client) lookUpAhead(ctx context.Context, a *namesAhead, path string) {
 	notes := c.namesNotes(a.verdict)
-	encoded, _ := c.nameCache().get(namesRange{notes.Head, 0, nametree.MaxPublicHead})
+	encoded, _ := c.cachedNames(namesRange{notes.Head, 0, nametree.MaxPublicHead})
 	head, err := nametree.DecodePublicHead(encoded)
 	if err != nil {
 		return
 	}
 	read := head.Packs.Reader(func(p nametree.Pack, into []byte, offset uint64) error {
 		key := namesRange{p.ID, offset, uint64(len(into))}
-		data, ok := c.nameCache().get(key)
+		data, ok := c.cachedNames(key)
 		if !ok {
 			if data, err = c.readNotedNames(ctx, a, notes.holders(p.ID), p.Size, key); err != nil {
 				return err
