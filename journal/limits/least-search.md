@@ -39,9 +39,9 @@ A new client has no verdict on record, so this always binds it. With round trips
 
 ## What the proofs leave open
 
-- They say nothing of time if the recorded verdict is the latest. That read takes five round trips or so.
+- They say nothing of time if the recorded verdict is the latest. That read takes six round trips.
 - The second needs an answer that differs from the recorded verdict's. A returning client could skip the wait if a new verdict has the same names, and it does not record that verdict.
-- Each falls if a promise is eased: "never" to "once in 30 million", or `D` to half a second. Both were built and measured.
+- Each falls if a promise is eased: "never" to "once in hundreds of millions", or `D` to half a second. Both were built and measured.
 - Each falls if the client has something else to trust, such as a clock that keeps running, or a recent checkpoint from [the archive](retired-keys.md).
 
 **Tests.** `TestTheFirstWaveDoesNotEndASearchWithLiarsAlone`, `TestANewVerdictWaitsForOneSlowAuditorWhereverItIsRanked` and `TestRetiredAuditorsDoNotMisleadOneCommandWithASlowClock` play worlds like B against the real client.
