@@ -53,6 +53,18 @@ The suspensions that are left are right, since the machine did not answer. An au
 
 The crowds gain, probably because fewer knocks take the auditors' 500 reads a second. A provider that has an address to itself is tried exactly as before.
 
+### Real sockets
+
+One machine ran 24 real auditors at the hourly rate, and two farms of 1,000 providers on two loopback addresses. One farm's process was stopped for 25 s. Nobody lied. Each build ran once.
+
+| | `df57152e` | now |
+|---|---|---|
+| connections a second from all auditors: before the stall; in its first 20 s | 2,200; 5,600 to 7,400 | 2,000; 2,300 |
+| packets sent again a second, at most | 21,400 | 2,300 |
+| providers suspended | 999 | 36 |
+
+With so few auditors each challenges a provider every 29 s, so challenges and second reads alone come close to a suspension.
+
 ## Costs
 
 | homes that die with one machine | 2 | 20 | 100 | 1,000 |

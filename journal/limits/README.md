@@ -15,6 +15,7 @@
 - [The least that a path or a job must ask and wait](least-search.md): A client that cannot trust its clock must ask over a third of the auditors. Before it takes a new verdict it must ask them all, and wait 2 s if one is silent.
 - [A mark cannot end because an earlier release has run](mark-outlasts-earlier-release.md)
 - [A retired key opens the names that were stored under it](names-under-a-retired-key.md)
+- [Old catalog versions fill an auditor's disk during ingest](old-catalog-versions.md)
 - [What the manifests of earlier releases leave undecidable](old-manifests.md)
 - [An auditor's own trouble can be the same as a provider's fault](own-trouble.md)
 - [While the reception is down](reception-down.md)

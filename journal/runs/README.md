@@ -3,6 +3,7 @@
 <!-- Written by `go test ./journal -update`. -->
 
 - [This version against the last release and the baseline](against-earlier-versions.md)
+- [Where an auditor's memory goes](an-auditors-memory.md)
 - [Rules 3 beside other methods, under attack](attack-results.md): Rules 3 beside the mean, the median, EigenTrust and Yuma, under attack.
 - [The baseline](baseline.md): Commit `a74802c`, which later versions are measured against.
 - [What bulletins cost an auditor's processor](bulletin-table-cost.md)

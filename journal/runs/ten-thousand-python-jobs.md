@@ -66,6 +66,10 @@ Meeting 100 MB needs under 2,300 bytes a run. Leaving out `User-Agent` would sav
 ## Auditors and inspections
 
 The four auditors re-ran 1,387 of about 43,000 runs, or 3%, where the parameters ask for 9%. Each runs one job at a time, and so small a roster cannot keep up with such a batch.
+
+We later ran the real state machine on that batch, in virtual time (`rerun/backlog_test.go`). One auditor draws about 1,390 samples, and with runs of 3 s it makes 829 before they are too old to claim, at epochs of 90 s.
+That is 7.7% from four. With hourly epochs it makes them all. So short epochs explain a shortfall, but not 3%. The figure above is almost exactly one auditor's draw, and may have been one auditor's count. The run's record is gone.
+
 After both batches the service had nothing against any of the 98 daemons, and only the four cheats were barred.
 
 ## The power cut
