@@ -98,6 +98,7 @@ func (p *Pool) hold(pos uint, b *batch.Batch) {
 		p.unsealed++
 	}
 	p.held.Set(pos)
+	p.heldIDs.set(pos, b.ID())
 	p.settle(pos)
 }
 

@@ -251,15 +251,27 @@ func (p *Pool) freeSuppliers() (free []int) {
 	}
 	for seat := range p.peers {
 		pr := &p.peers[seat]
-		if !pr.up || pr.claims == nil || pr.claims.IntersectionCardinality(p.missing) == 0 {
+		if !pr.up || pr.claims == nil || !overlap(pr.claims, p.missing) {
 			continue
 		}
-		p.syncing = p.syncing || !pr.failed && pr.claims.IntersectionCardinality(expected) > 0
+		p.syncing = p.syncing || !pr.failed && overlap(pr.claims, expected)
 		if pr.load < window && p.rested(pr) {
 			free = append(free, seat)
 		}
 	}
 	return free
+}
+
+// overlap reports whether a peer claims one of some positions. It is asked of every peer at
+// every pass, so it reads only those words of the claims that could matter.
+func overlap(claims, positions *bitset.BitSet) bool {
+	claimed := claims.Words()
+	for i, word := range positions.Words() {
+		if word != 0 && i < len(claimed) && claimed[i]&word != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // rested reports whether a peer may be asked again. Until we seal nothing is

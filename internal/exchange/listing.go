@@ -48,14 +48,9 @@ func (s spelling) digest() mesh.Hash { return mesh.Sum("1/listing", s) }
 
 // spell returns a listing in full, which is valid until the next call. An attacked close has hundreds.
 func (p *Pool) spell(l *listing) spelling {
-	if p.spelt == nil {
-		p.spelt = make(spelling, p.Positions()*idSize)
-	}
-	clear(p.spelt)
-	for pos := range l.positions.EachSet() {
-		if b := p.batches[pos]; b != nil {
-			p.spelt.set(pos, b.ID())
-		}
+	p.spelt = append(p.spelt[:0], p.heldIDs...)
+	for pos := range p.held.Difference(l.positions).EachSet() {
+		p.spelt.set(pos, mesh.Hash{})
 	}
 	for _, v := range l.others {
 		p.spelt.set(v.Position, v.ID)
@@ -117,7 +112,7 @@ func (p *Pool) prints(salt mesh.Hash, ids spelling) []byte {
 }
 
 func (p *Pool) heldPrints(salt mesh.Hash) []byte {
-	return p.prints(salt, p.spell(&listing{positions: p.held}))
+	return p.prints(salt, p.heldIDs)
 }
 
 func (p *Pool) query(seat int, digest mesh.Hash) { p.send(seat, &Query{digest, p.heldPrints(digest)}) }

@@ -67,6 +67,7 @@ type Pool struct {
 	// changes, so seals and listings can be kept as differences from it.
 	batches   []*batch.Batch
 	held      *bitset.BitSet
+	heldIDs   spelling
 	forks     []*Fork // by seat
 	forkCount int
 	proofs    []ration // by seat: requests for the proof that it forked
@@ -116,6 +117,7 @@ func New(cfg Config) *Pool {
 		quorum:    cfg.Charter.Roster.Quorum(),
 		batches:   make([]*batch.Batch, size),
 		held:      bitset.New(size),
+		heldIDs:   make(spelling, cfg.Positions()*idSize),
 		forks:     make([]*Fork, cfg.Seats()),
 		proofs:    make([]ration, cfg.Seats()),
 		settled:   bitset.New(size),
