@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditmesh/auditmesh/internal/format/batch"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
+	"github.com/auditmesh/auditmesh/internal/mesh"
 )
 
 // The draft hears batches in any order, some twice, some never and some in a version
@@ -46,6 +47,48 @@ func TestPromise3ADraftNeverChangesTheRoot(t *testing.T) {
 			if in.Prev, in.Set, in.Draft = c.last, c.input(nil).Set, draft; must(Compute(in)).Root() != must(Compute(c.input(nil))).Root() {
 				t.Fatalf("seed %d, epoch %d: the last epoch's draft changed the root", seed, epoch)
 			}
+		}
+	}
+}
+
+// A version opens its files by number when it first reads them. So while a rival has
+// that number, the version that a draft expects reads the rival's files, and keeps them open.
+func TestPromise3AChangeThatComesBackAfterARivalIsReadAfresh(t *testing.T) {
+	for _, hearsUnderRival := range []bool{true, false} {
+		c := newChain(t)
+		held := c.heldBy(1)
+		var claims []batch.Claim
+		for _, item := range held[:2] {
+			claims = append(claims, batch.Claim{Kind: batch.Lost, Provider: 1, Item: item, Chunks: 1})
+		}
+		batches := c.audit(1, always, everyone...)
+		body := batches[0].Body
+		body.Claims = claims
+		batches[0] = batch.Sign(c.Auditors[0], c.last.Mesh, batches[0].Header, body)
+
+		draft := must(NewDraft(c.Genesis, c.last, c.Store))
+		replaceChange := func(drop mesh.ItemID) *catalog.Version {
+			if err := c.Store.GoBack(1); err != nil {
+				t.Fatal(err)
+			}
+			return c.Change(t, catalog.Draft{Drop: []mesh.ItemID{drop}})
+		}
+		first := replaceChange(held[0])
+		draft.Expect(first)
+		rival := replaceChange(held[1])
+		if hearsUnderRival {
+			draft.Hear(batches[0])
+		} else { // Whoever else has the version may read it too.
+			_, _, _ = first.Item(held[0])
+		}
+		draft.Expect(rival)
+		replaceChange(held[0])
+
+		in := c.input(batches)
+		want := must(Compute(in)).Root()
+		in.Draft = draft
+		if got, err := Compute(in); err != nil || got.Root() != want {
+			t.Errorf("with a batch heard under the rival %v, the draft changed the root or gave the error %v", hearsUnderRival, err)
 		}
 	}
 }

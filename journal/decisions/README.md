@@ -48,6 +48,7 @@
 - [A deposit is checked whole, and the report says only what was seen](fixity.md)
 - [A daemon follows one signed head](following-one-head.md)
 - [A gateway for HTTP and S3](gateway.md)
+- [Scoring a bad day before its cutoff](guessing-before-cutoff.md)
 - [Checking the promises while the mesh changes](history-changes.md): The checker follows changes of roster, parameters and catalog.
 - [Checking the promises from outside](history-checker.md): Separate code checks the promises from outside.
 - [Holders that a thief chose](holders-that-a-thief-chose.md): Once a theft is undone, neither `place` nor repair prefers a stripe that the stolen key listed. Before that, nothing tells a thief's true stripe from a depositor's, and the bug stays open.

@@ -114,6 +114,11 @@ func (l *Locator) Advance(plan *challenge.Plan, copies int) {
 	_ = l.Held(plan, len(next), func(i int) Copy { return l.copies[next[i]] }, func(int, uint64, mesh.Epoch) {})
 }
 
+// Forget drops what has been looked up under a plan, so that no other plan inherits it.
+func (l *Locator) Forget(plan *challenge.Plan) {
+	l.plans = slices.DeleteFunc(l.plans, func(under *lookedUp) bool { return under.plan == plan })
+}
+
 // inherit returns what an older version's listings show of a new plan's. A provider that has
 // released nothing since still has its copies, with their sizes, and none can have fallen due later.
 func (l *Locator) inherit(plan *challenge.Plan) *lookedUp {

@@ -1,6 +1,8 @@
 package epoch
 
 import (
+	"sync/atomic"
+
 	"github.com/auditmesh/auditmesh/internal/challenge"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/verdict"
@@ -55,6 +57,7 @@ func copiesSection(version challenge.Catalog, last *merkle.Map) (*merkle.Map, er
 // Expect prepares for the verdict to adopt a version, in place of the one expected so far.
 // An error is left for Compute to meet again.
 func (d *Draft) Expect(version *catalog.Version) {
+	defer d.forgetOusted()
 	if version.Ref().Seq <= d.adoptedBefore.Ref().Seq || version.NotBefore() > d.plan.Epoch+2 {
 		version = d.adoptedBefore
 	}
@@ -77,6 +80,26 @@ func (d *Draft) Expect(version *catalog.Version) {
 func (d *Draft) prefer(a *Adoption) {
 	if last := d.expected.Swap(a); last != a {
 		d.displaced.Store(last)
+	}
+}
+
+// stands reports whether the catalog still has the version of an adoption.
+func (d *Draft) stands(a *Adoption) bool {
+	ref := a.Newest.Catalog.Ref()
+	if ref == d.adoptedBefore.Ref() {
+		return true
+	}
+	_, err := VersionAt(d.catalogs, ref)
+	return err == nil
+}
+
+// forgetOusted drops the adoptions of changes that have been set aside. A version opens its files by number
+// when it first reads them, so it may by now have a rival's, and must not be used if its change comes back.
+func (d *Draft) forgetOusted() {
+	for _, kept := range [...]*atomic.Pointer[Adoption]{&d.expected, &d.displaced} {
+		if a := kept.Load(); a != nil && !d.stands(a) {
+			kept.CompareAndSwap(a, nil)
+		}
 	}
 }
 

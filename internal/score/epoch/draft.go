@@ -27,6 +27,7 @@ type Draft struct {
 	plan  *challenge.Plan // under the epoch's terms, which is nearly always the usual one
 	state *docket.State   // of prev
 
+	catalogs      Catalogs
 	adoptedBefore *catalog.Version // by prev
 	// The adoption that it expects, and the one that it expected before, which a set without the newest change needs.
 	expected, displaced atomic.Pointer[Adoption]
@@ -44,7 +45,7 @@ type Draft struct {
 
 // NewDraft returns an empty draft of the verdict after prev, whose epoch has the given terms.
 func NewDraft(g *mesh.Genesis, prev *verdict.Table, terms *catalog.Version, catalogs Catalogs) (d *Draft, err error) {
-	d = &Draft{prev: prev, early: make([][mesh.MaxSlots]*batch.Batch, len(terms.Charter().Roster))}
+	d = &Draft{prev: prev, catalogs: catalogs, early: make([][mesh.MaxSlots]*batch.Batch, len(terms.Charter().Roster))}
 	if d.plan, err = challenge.NewPlan(terms, prev.Epoch+1); err != nil {
 		return nil, err
 	}
@@ -117,6 +118,10 @@ func (d *Draft) locate(b *batch.Batch) {
 	d.locator.Advance(d.plan, copiesPerBatch)
 	if a := d.expected.Load(); a != nil && a.Newest != d.plan {
 		d.locator.Advance(a.Newest, copiesPerBatch)
+		if !d.stands(a) { // A rival has taken its place, perhaps during the look-ups.
+			d.locator.Forget(a.Newest)
+			d.forgetOusted()
+		}
 	}
 }
 

@@ -108,6 +108,7 @@
 - [Two small faults of the archive's commands that are open](small-open-faults.md)
 - [Daemons refused the sound parts of damaged copies](sound-parts-refused.md)
 - [No read counted if the source addresses could not reach the peers](source-cannot-reach-peers.md)
+- [A change that was still spreading held the verdict for 10 s](spreading-change-held-the-verdict.md)
 - [Clients and daemons went by a charter that was an epoch old](stale-charter.md)
 - [A fetcher that won a narrow line gave it up after one turn](starved-fetcher-gives-up-the-line.md)
 - [`repair status` passed over items in trouble](status-hid-items.md)

@@ -3,6 +3,7 @@
 <!-- Written by `go test ./journal -update`. -->
 
 - [A dead provider was spared after an epoch with no reported pass](away-with-no-reported-pass.md)
+- [A draft read a rival's files for a change that came back](change-back-after-rival.md)
 - [Liars could delay the flag for a large loss by crowding its votes](crowded-large-loss.md)
 - [A provider that died just after a break was paid in full](dead-paid-after-break.md)
 - [A dead provider was only disputed after a split](dead-provider-only-disputed.md)
