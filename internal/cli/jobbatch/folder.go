@@ -179,7 +179,11 @@ func (f jobFolders) claim() error {
 	if err := durable.MkdirAll(filepath.Dir(f.claimPath())); err != nil {
 		return err
 	}
-	return durable.WriteFile(f.claimPath(), nil)
+	// It has no bytes to lose, and a temporary file that a kill left would count as another batch's.
+	if err := os.WriteFile(f.claimPath(), nil, 0o600); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(f.claimPath()))
 }
 
 // takeUnwritten is for a batch that has not recorded any file under the root. It reports whether a killed run has written some all the same,

@@ -8,6 +8,7 @@
 Before that first folder the batch puts a claim in `--out-dir`. By that a rerun knows its own files, and any other batch finds the folder not empty.
 
 A first fix cleared `unwritten` just before the first file, with no claim. A kill between the two left the folder empty and unguarded.
+The second wrote the claim through a temporary file, and a rerun took one that a kill had left for another batch's. An independent test by a model met that in 5 of 40 kills. The claim is now created under its own name.
 
 **Cost.** That file is written once more, and the claim once.
 
