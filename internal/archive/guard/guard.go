@@ -85,8 +85,11 @@ func Marks(folder string) []string {
 			marks = append(marks, mountMark(point))
 		}
 	}
-	return marks
+	return append(marks, mountsNotedMark(resolved))
 }
+
+// mountsNotedMark says that a folder's marks include its mounts. Those of the sixth release do not, so its imports may have had any mount.
+func mountsNotedMark(resolved string) string { return "mounts noted " + resolved }
 
 // mountMark says that a folder was mounted in a private one when that was imported. Folders with no time of birth share one.
 func mountMark(point string) string { return "mounted " + stamp.Birth(point) }
@@ -188,7 +191,7 @@ func (g *Guard) throughMounts(resolved string) (other, group string) {
 			if group == "" {
 				continue
 			}
-			isNewMount := above != other && g.mounts.at[other] != nil && g.groups[mountMark(other)] == ""
+			isNewMount := above != other && g.mounts.at[other] != nil && g.groups[mountMark(other)] == "" && g.groups[mountsNotedMark(above)] != ""
 			if !isNewMount || g.IsPublic == nil || !g.IsPublic(resolved) {
 				return other, group
 			}

@@ -78,7 +78,7 @@ func TestAFolderThatIsMountedInAPrivateOneStaysPublicUntilAPrivateImportHasIt(t 
 		marks    []string
 		isPublic bool
 		want     string
-	}{{before, true, ""}, {before, false, "trial"}, {Marks(at("ward")), true, "trial"}} {
+	}{{before, true, ""}, {before, false, "trial"}, {Marks(at("ward")), true, "trial"}, {ownMarks(at("ward")), true, "trial"}} { // the sixth release kept only the last
 		g := &Guard{IsPublic: func(string) bool { return c.isPublic }}
 		g.Add("trial", c.marks...)
 		if _, got := g.Around(at("data/ref")); got != c.want {

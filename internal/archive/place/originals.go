@@ -87,8 +87,13 @@ func (o Originals) At(path string, item catalog.Item, patience time.Duration) tr
 
 // outsidePrivateFolders returns a transfer.Original.Permit. If the marks cannot be read, it permits nothing, and holders still serve a repair.
 func outsidePrivateFolders(a *archive.Archive) func(path string) error {
-	private, err := names.GuardOf(a)
+	first, err := names.GuardOf(a)
+	if err != nil {
+		return func(string) error { return err }
+	}
+	current := first.Follow(a.Dir)
 	return func(path string) error {
+		private, err := current()
 		if err != nil {
 			return err
 		}

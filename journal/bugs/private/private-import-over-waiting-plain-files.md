@@ -17,3 +17,6 @@ All three had one cause: uploads never asked the guard. Now every read of an imp
 That costs a few system calls for each folder above each uploaded file, and only in an archive with a private folder. A file that `df57152e` imported with `--public` has no such record, so it must be imported again before it is read from a private folder.
 
 `TestPlainFilesAreUploadedFromAPrivateFolderOnlyAfterAnImportWithPublic` and `TestASecondFolderWhosePlainFilesWaitDoesNotGoUnderAPrivateName` show these.
+
+**The second fix loaded the marks once for a round,** as a third independent test, by a model, found. A `place` that had uploaded one file when the folder was marked went on to upload the other 119.
+Now each read first looks whether the file of marks has changed, which costs one more system call. A file that is open already is still sent. `TestARoundThatHasBegunOpensNoFileOfAFolderThatBecomesPrivate` shows it.
