@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
@@ -23,12 +24,28 @@ type scoring struct {
 	ctx   context.Context
 	stop  context.CancelFunc
 	set   *inputs.Set
-	table *verdict.Table // nil until it is done. Computations take turns, so it needs no lock.
+	table atomic.Pointer[verdict.Table] // nil until it is done
+	// before is the last scoring, if that adopted another change. A change that
+	// comes just before cutoff often misses its quorum, and that result is then needed.
+	before *scoring
 }
 
-func newScoring(ctx context.Context, set *inputs.Set) *scoring {
-	ctx, stop := context.WithCancel(ctx)
-	return &scoring{ctx: ctx, stop: stop, set: set}
+// scoringOf returns the scoring that a set shares, and stops any other.
+func (s *session) scoringOf(set *inputs.Set) *scoring {
+	last := s.scoring
+	if last != nil && last.set.ScoresLike(set) {
+		return last
+	}
+	s.endScoring()
+	s.scoring = &scoring{set: set}
+	s.scoring.ctx, s.scoring.stop = context.WithCancel(s.ctx)
+	if last != nil && last.set.Adopt != set.Adopt {
+		if last.before != nil && last.before.set.ScoresLike(set) {
+			s.scoring.table.Store(last.before.table.Load())
+		}
+		s.scoring.before, last.before = last, nil
+	}
+	return s.scoring
 }
 
 // endScoring stops the scoring in progress, and forgets its result.
@@ -57,14 +74,10 @@ func (s *session) takeTurn(work func(context.Context)) {
 // startCompute works out the verdict after base, off the loop, and keeps
 // trying until it succeeds, or another request or a fetched verdict makes it
 // needless. Computations take turns, so the last result is that of the last request.
-func (s *session) startCompute(base *held, set *inputs.Set) {
-	if s.scoring == nil || !s.scoring.set.ScoresLike(set) {
-		s.endScoring()
-		s.scoring = newScoring(s.ctx, set)
-	}
-	shared := s.scoring
+func (s *session) startCompute(base *held, set *inputs.Set, guess bool) {
+	shared := s.scoringOf(set)
 	s.takeTurn(func(ctx context.Context) {
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !guess { // A set takes tens of megabytes, and guesses often give way.
 			s.tasks.Go(func() { _ = s.shelf.Prepare(set.Root(), set.Pieces()...) }) // Staging writes the set if this fails.
 		}
 		for ctx.Err() == nil {
@@ -109,15 +122,17 @@ func (n *node) compute(ctx context.Context, shared *scoring, base *held, set *in
 		return nil, err
 	}
 	var err error
-	if shared.table == nil {
-		shared.table, err = score.ComputeUntil(shared.ctx, score.Input{
+	table := shared.table.Load()
+	if table == nil {
+		table, err = score.ComputeUntil(shared.ctx, score.Input{
 			Genesis: n.cfg.Genesis, Prev: base.table, Set: set, Catalogs: n.catalog, Vouchers: &n.vouchers, Draft: draft,
 		})
+		shared.table.Store(table)
 	}
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}
-	table := shared.table.WithInputs(set.Root())
+	table = table.WithInputs(set.Root())
 	h := &held{table: table, next: base.after, after: base.after, set: set}
 	if table.After.Charter != table.Next.Charter {
 		if h.after, err = n.charterAt(table.After.Catalog); err != nil {

@@ -226,7 +226,7 @@ func (s *session) release(st *step) {
 		s.startJoining(st.base, st.Favoured)
 	}
 	if st.Compute != nil && st.base == s.final {
-		s.startCompute(st.base, st.Compute)
+		s.startCompute(st.base, st.Compute, st.Guess)
 	}
 	if len(st.CatchUp) > 0 {
 		s.startCatchUp(st.CatchUp)

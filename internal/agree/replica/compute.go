@@ -24,10 +24,9 @@ const (
 	maxGuesses = 5
 	// maxLikely is how many likely values are computed in an epoch: two in round 0, and one later.
 	maxLikely = 3
-	// guessGap is how long the holdings must stay the same before a guess. Late batches come in bursts.
-	guessGap = 50 * time.Millisecond
-	// guessesPerGrace says how long before cutoff a guess stops waiting for batches that are still expected.
-	guessesPerGrace = 5
+	// guessGap is the pace of looks at the holdings. They must stay the same that long before the first
+	// guess, and for reguessGap before another, since liars can stream batches up to the cutoff.
+	guessGap, reguessGap = 50 * time.Millisecond, 300 * time.Millisecond
 )
 
 // computation tracks what the host has been asked to compute.
@@ -40,6 +39,7 @@ type computation struct {
 	guess            *inputs.Set // the last
 	guesses          int
 	guessAt          time.Duration // of the next look
+	changedAt        time.Duration // when the holdings last differed from the look before
 	looked, reckoned outlook       // at the last look, and at the last guess
 }
 
@@ -91,9 +91,11 @@ func (m *Machine) guess(e *epoch) {
 	}
 	e.guessAt = m.now.Mono + guessGap
 	m.due(e.guessAt)
-	before := e.looked
-	e.looked = outlook{e.pool.Outlook(), m.adoptable(e)}
-	if e.looked.Outlook != before.Outlook || e.looked == e.reckoned || !e.pool.Complete() && m.now.Mono < cutoff-m.schedule.Grace()/guessesPerGrace {
+	now := outlook{e.pool.Outlook(), m.adoptable(e)}
+	if now.Outlook != e.looked.Outlook {
+		e.changedAt = m.now.Mono
+	}
+	if e.looked = now; !m.worthGuessing(e, cutoff) {
 		return
 	}
 	e.panel.Prepare()
@@ -101,6 +103,19 @@ func (m *Machine) guess(e *epoch) {
 	if m.compute(e, guessed, e.guess) {
 		e.guesses++
 	}
+}
+
+// worthGuessing reports whether a guess is due. The first does not wait long for missing batches,
+// since it leaves look-ups and hashes that later ones use, and the core is idle until the late batches come.
+func (m *Machine) worthGuessing(e *epoch, cutoff time.Duration) bool {
+	quiet := m.now.Mono - e.changedAt
+	switch {
+	case e.guess == nil:
+		return quiet > 0 && e.pool.Complete() || m.now.Mono >= cutoff-m.schedule.Grace()*2/5
+	case e.looked.Outlook == e.reckoned.Outlook: // Either change may be adopted, so the first is finished.
+		return e.looked.adopt != e.reckoned.adopt && e.computing == nil
+	}
+	return quiet >= reguessGap
 }
 
 // likelyValue returns our offer, or when offers may differ, the one that the agreement favours.
@@ -126,6 +141,6 @@ func (m *Machine) compute(e *epoch, why basis, set *inputs.Set) bool {
 	if e.basis = why; e.worksOn(root) {
 		return false
 	}
-	e.computing, e.computed, m.out.Compute = &root, nil, set
+	e.computing, e.computed, m.out.Compute, m.out.Guess = &root, nil, set, why < likelyValue
 	return true
 }

@@ -48,14 +48,14 @@ func TestLiarsThatDribbleTheirBatchesCauseFewComputations(t *testing.T) {
 	w := newWorld(t, 19, 4).startAll()
 	honest := w.mount(func(w *world, liars, honest []*node) {
 		mute(liars)
-		at := epochLength + time.Second
+		at := epochLength
 		for slot := range w.lastSlot() + 1 {
 			for _, liar := range liars {
 				raw := w.sign(liar, 1, w.lastSlot()-slot, 0).Bytes()
 				for _, n := range honest {
 					w.at(at, func() { w.inject(liar, n, 1, &exchange.Batch{Raw: raw}) })
 				}
-				at += 5 * guessGap / 2
+				at += reguessGap + 2*guessGap
 			}
 		}
 	})

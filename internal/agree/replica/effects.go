@@ -101,6 +101,8 @@ type Effects struct {
 	// another request. It need keep only the latest result, and may start
 	// before Save is durable.
 	Compute *inputs.Set
+	// Guess says that no auditor is known to have offered that set.
+	Guess bool
 	// CatchUp lists servers that may have newer verdicts, likeliest first. The
 	// host fetches and checks the newest that it can, with its table, and calls
 	// CaughtUp. The request repeats while it is needed, so the host ignores it
