@@ -44,6 +44,8 @@ type Config struct {
 	// Build tries to make the value that a seat has proposed held, without a fetch, and
 	// reports whether it is. It is called often, but only while Diverse reports true.
 	Build func(value mesh.Hash, seat int) bool
+	// Heard, unless nil, reports whether most auditors are known to hear a seat. It is called like Build.
+	Heard func(seat int) bool
 }
 
 // Everyone addresses an Envelope to all seats but the sender's.

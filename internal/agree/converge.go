@@ -33,7 +33,7 @@ func (in *Instance) firstChoice() *mesh.Hash {
 	if available := in.ownHolding().available; in.offer == nil && len(available) > 0 {
 		return new(available[0])
 	}
-	offer, candidates := in.ifHeld(in.offer), in.draw.candidates
+	offer, candidates := in.ifHeld(in.offer), in.firstCandidates()
 	switch {
 	case offer == nil || !in.diverse():
 		return offer
@@ -52,12 +52,19 @@ func (in *Instance) firstChoice() *mesh.Hash {
 	return offer
 }
 
-// firstProposal returns our offer, unless half of the expected winners have proposed already. Our
-// proposal would then reach some auditors after their prevote, so it repeats the best of theirs.
+// firstCandidates returns the proposals that count in round 0, best first. One that
+// only some auditors get would divide the vote, so its sender must be widely heard.
+func (in *Instance) firstCandidates() []*candidate {
+	if in.cfg.Heard == nil || !in.diverse() {
+		return in.draw.candidates
+	}
+	return slices.DeleteFunc(slices.Clone(in.draw.candidates), func(c *candidate) bool { return !in.cfg.Heard(c.from) })
+}
+
+// firstProposal returns our offer, unless another winner's proposal has come already. Ours
+// might then reach some auditors after their prevote, so it repeats the best of theirs.
 func (in *Instance) firstProposal() mesh.Hash {
-	candidates := in.draw.candidates
-	winners := slices.CompactFunc(slices.Clone(candidates), func(a, b *candidate) bool { return a.from == b.from })
-	if in.at.round == 0 && in.diverse() && 2*len(winners) >= proposersPerRound && in.build(candidates[0].value) {
+	if candidates := in.firstCandidates(); in.at.round == 0 && in.diverse() && len(candidates) > 0 && in.build(candidates[0].value) {
 		return candidates[0].value
 	}
 	return *in.offer

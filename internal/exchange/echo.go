@@ -134,6 +134,15 @@ func (p *Pool) cheap(seals []Seal) bool {
 // holdersOf counts the seats that can use the listing of a usable seal, ours included.
 func (p *Pool) holdersOf(s Seal) int { return p.echoers[tagOf(s.Digest)] + 1 }
 
+// enoughHolders is well over half of the seats. Liars may echo nothing, and
+// asking for a whole quorum would then make everyone wait for the slowest auditor.
+func (p *Pool) enoughHolders() int { return (p.Seats()/2 + 1 + p.quorum) / 2 }
+
+// WidelyHeard reports whether well over half of the seats can use a seat's seal, and it is no proved forker.
+func (p *Pool) WidelyHeard(seat int) bool {
+	return p.HasUsableSeal(seat) && p.forks[seat] == nil && p.holdersOf(p.seals[seat].Seal) >= p.enoughHolders()
+}
+
 // widelyHeld returns the seals whose listings well over half of the seats can use, counting us, and
 // the next best until they are a quorum. wait is how long better ones are worth.
 func (p *Pool) widelyHeld(seals []Seal) (best []Seal, wait time.Duration) {
@@ -142,8 +151,7 @@ func (p *Pool) widelyHeld(seals []Seal) (best []Seal, wait time.Duration) {
 		counts[i] = p.holdersOf(s)
 	}
 	slices.Sort(counts)
-	// Liars may echo nothing. Asking for a whole quorum would then make everyone wait for the slowest auditor.
-	enough := (p.Seats()/2 + 1 + p.quorum) / 2
+	enough := p.enoughHolders()
 	least := min(counts[len(seals)-p.quorum], enough)
 	switch {
 	case 2*least <= p.Seats():

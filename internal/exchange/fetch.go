@@ -23,6 +23,8 @@ const (
 	maxStall = 5 * Patience
 	// urgentSources is how many peers are asked at once for an urgent batch. As many again are asked a round trip later.
 	urgentSources = 3
+	// lastFew missing batches are all urgent, since asking several peers for each then costs little.
+	lastFew = 16
 	// goldenStep is the golden ratio of goldenTurn. Such steps spread any run of seats evenly.
 	goldenStep, goldenTurn = 633, 1024
 )
@@ -88,10 +90,10 @@ func (p *Pool) Hurry(now time.Duration) {
 	p.stir()
 }
 
-// urgent reports whether our offer may be waiting for a batch of the last slot. Those can
-// come to light as late as the seals, and then one lapse at one auditor can delay the verdict.
+// urgent reports whether our offer may be waiting for a batch of the last slot, or for one of the last few.
+// Those can come to light as late as the seals, and then one lapse at one auditor can delay the verdict.
 func (p *Pool) urgent(pos uint) bool {
-	return p.hurried && p.ours == nil && int(pos)/p.Seats() == p.Slots-1
+	return p.hurried && p.ours == nil && (int(pos)/p.Seats() == p.Slots-1 || p.missing.Count() <= lastFew)
 }
 
 // offer notes that a seat claims some positions. Those newly missing are

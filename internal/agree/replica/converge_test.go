@@ -91,3 +91,23 @@ func TestAProposalThatIsShownToHalfCostsAboutASecond(t *testing.T) {
 		t.Errorf("the verdicts that needed a second round took %v", waits)
 	}
 }
+
+// Floods and full lines have this effect too. Such a liar's seal shows that it does not reach everyone.
+func TestALiarThatOnlyHalfCanHearDoesNotDivideRoundZero(t *testing.T) {
+	for seed := range uint64(24) {
+		w := busyWorld(t, seed)
+		honest := w.mount(func(w *world, liars, _ []*node) {
+			w.signPhantoms(liars[:3])
+			w.edit(liars[:3], func(_, to *node, p Packet) exchange.Message {
+				if _, votes := p.Message.(*Vote); votes && to.id%2 == 1 {
+					return nil
+				}
+				return p.Message
+			})
+		})
+		w.expectFinal(1, w.cutoff(1)+4*time.Second)
+		if slices.ContainsFunc(honest, func(n *node) bool { return n.saw(NewRound) }) {
+			t.Errorf("lottery %d needed a second round", seed)
+		}
+	}
+}

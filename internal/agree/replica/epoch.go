@@ -115,7 +115,7 @@ func (m *Machine) newEpoch(number mesh.Epoch, charter *mesh.Charter, neighbours 
 	})
 	e.agreement = agree.New(agree.Config{
 		Mesh: m.mesh, Epoch: number, Roster: charter.Roster, Seat: e.seat, Secret: e.secret,
-		Timing: m.cfg.Timing, Holds: e.pool.Holds, Diverse: e.pool.Diverse, Build: e.pool.Build,
+		Timing: m.cfg.Timing, Holds: e.pool.Holds, Diverse: e.pool.Diverse, Build: e.pool.Build, Heard: e.pool.WidelyHeard,
 	})
 	e.shares, e.authored = make([]heardShare, len(e.ids)), map[int][]mesh.Slot{}
 	for _, other := range neighbours {
