@@ -27,6 +27,8 @@ type monitor struct {
 	promised map[mesh.Epoch][]*version
 	// said has the seal and root signature that each intact auditor has sent.
 	said map[utterance]string
+	// sealed has every version of a seal that an honest auditor has sent.
+	sealed map[mesh.Epoch][]exchange.Seal
 	// named has the changes that an honest auditor has been ready to adopt.
 	named map[mesh.CatalogRef]bool
 	// signers has who has sent a signature on each root, and roots the first that a quorum signed.
@@ -63,6 +65,7 @@ func newMonitor(w *world) *monitor {
 		versions: map[place][]*version{},
 		promised: map[mesh.Epoch][]*version{},
 		said:     map[utterance]string{},
+		sealed:   map[mesh.Epoch][]exchange.Seal{},
 		named:    map[mesh.CatalogRef]bool{},
 		signers:  map[signing][]mesh.AuditorID{},
 		roots:    map[mesh.Epoch]mesh.Hash{},
@@ -151,7 +154,8 @@ func (m *monitor) sent(p *process, e replica.Envelope) replica.Packet {
 		m.acknowledged(p, place{packet.Epoch, e.To[0], msg.Slot}, msg)
 	case *exchange.Sealed, *replica.Share:
 		key, data := utterance{p.id, packet.Epoch, msg.Kind()}, e.Data
-		if sealed, ok := msg.(*exchange.Sealed); ok && m.w.Chains != NoChain { // an amendment may alter only the change
+		if sealed, ok := msg.(*exchange.Sealed); ok { // another version may alter only the change
+			m.checkChange(p, packet.Epoch, sealed.Seal)
 			bare := *sealed
 			bare.Seal = exchange.Seal{Seat: sealed.Seal.Seat, Digest: sealed.Seal.Digest}
 			data = replica.Packet{Epoch: packet.Epoch, Message: &bare}.Encode()
@@ -163,6 +167,29 @@ func (m *monitor) sent(p *process, e replica.Envelope) replica.Packet {
 		}
 	}
 	return packet
+}
+
+// checkChange fails a seal that names another change than its signer's first did, unless it may be an
+// amendment, which takes a chain of changes, or a raise, which takes more than f seats that reach the later one.
+func (m *monitor) checkChange(p *process, e mesh.Epoch, s exchange.Seal) {
+	sent := m.sealed[e]
+	if p.liar || slices.Contains(sent, s) {
+		return
+	}
+	m.sealed[e] = append(sent, s)
+	first := slices.IndexFunc(sent, func(old exchange.Seal) bool { return old.Seat == s.Seat })
+	if first < 0 || !p.intact() || m.w.Chains != NoChain {
+		return
+	}
+	reach := map[int]bool{}
+	for _, other := range sent {
+		if other.Adopt.Seq >= s.Adopt.Seq {
+			reach[other.Seat] = true
+		}
+	}
+	if s.Adopt.Seq <= sent[first].Adopt.Seq || len(reach)+len(m.w.Liars) <= mesh.Faulty(m.w.Auditors) {
+		m.w.failf("%v signed seals for changes %d and %d in epoch %d", p, sent[first].Adopt.Seq, s.Adopt.Seq, e)
+	}
 }
 
 // acknowledged counts an acknowledgement when it is sent, whether or not it
