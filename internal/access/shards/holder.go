@@ -26,6 +26,7 @@ type holder struct {
 	doing   *transfer // nil while it is idle
 	// pausedUntil is zero unless it is in a pause, as of the present round of assigning.
 	pausedUntil time.Time
+	pauses      int // that it has claimed in this read
 }
 
 // idle reports whether the holder can be asked now.

@@ -49,6 +49,7 @@ func (p *plan) pause(t *transfer, lasts time.Duration, now time.Time) bool {
 		return false
 	}
 	t.holder.pausedUntil, p.pausing = now.Add(min(lasts, longestPause)), append(p.pausing, t.holder)
+	t.holder.pauses++
 	backAt := map[int]time.Time{} // by shard
 	for _, h := range p.holders {
 		if other, held := backAt[h.Shard]; !held || h.pausedUntil.Before(other) {
@@ -62,5 +63,7 @@ func (p *plan) pause(t *transfer, lasts time.Duration, now time.Time) bool {
 }
 
 // pausesLong reports whether a holder's pause is worth going round. Pauses are told in whole seconds, so
-// those of one stripe's holders seem to end up to a second apart.
-func (h *holder) pausesLong(now time.Time) bool { return h.pausedUntil.Sub(now) > slowAnswer }
+// those of one stripe's holders seem to end up to a second apart. One that claims a second pause may go on doing so.
+func (h *holder) pausesLong(now time.Time) bool {
+	return h.pausedUntil.Sub(now) > slowAnswer || h.pauses > 1 && h.pausedUntil.After(now)
+}

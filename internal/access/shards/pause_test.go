@@ -78,6 +78,19 @@ func TestHoldersThatClaimAPauseCostNoTimeWhileKOthersServe(t *testing.T) {
 	}
 }
 
+func TestAHolderThatKeepsClaimingShortPausesCostsOnlyOne(t *testing.T) {
+	data := stripetest.Bytes(1, 50_000)
+	coded := stripetest.Pack(t, wide, data)
+	bubble.Test(t, func(t *testing.T) {
+		w, began := newWorld(coded), time.Now()
+		w.pause(coded.Shards[:wide.N-wide.K], time.Hour)
+		w.toldPause = time.Second
+		if got, _, err := w.get(t.Context(), NewReader(w), w.item(data, coded.Layout(0))); !bytes.Equal(got, data) || time.Since(began) > 2*time.Second {
+			t.Errorf("it took %v: %v", time.Since(began), err)
+		}
+	})
+}
+
 func TestHoldersThatClaimAPauseForEverDoNotKeepAReadAlive(t *testing.T) {
 	data := stripetest.Bytes(1, 50_000)
 	coded := stripetest.Pack(t, small, data)

@@ -45,7 +45,8 @@ type world struct {
 	shards  map[mesh.ItemID][]byte
 	// pausedUntil has, by shard, until when an inspection pauses it.
 	pausedUntil map[mesh.ItemID]time.Time
-	line        float64 // the reader's, in bytes a second; zero is no limit
+	toldPause   time.Duration // the longest pause that a holder tells of at once; zero is no limit
+	line        float64       // the reader's, in bytes a second; zero is no limit
 
 	carrying atomic.Int32
 	mu       sync.Mutex
@@ -109,6 +110,9 @@ func (w *world) Read(ctx context.Context, to io.Writer, from fetch.Source, id me
 	}
 	for patience := 2 * longestPause; time.Now().Before(w.pausedUntil[id]); { // as a fetch.Fetcher does
 		lasts := min((time.Until(w.pausedUntil[id]) + time.Second - 1).Truncate(time.Second), patience)
+		if w.toldPause > 0 {
+			lasts = min(lasts, w.toldPause)
+		}
 		if patience -= lasts; lasts == 0 {
 			return 0, &fetch.Paused{}
 		}
