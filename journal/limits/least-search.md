@@ -45,3 +45,5 @@ A new client has no verdict on record, so this always binds it. With round trips
 - Each falls if the client has something else to trust, such as a clock that keeps running, or a recent checkpoint from [the archive](retired-keys.md).
 
 **Tests.** `TestTheFirstWaveDoesNotEndASearchWithLiarsAlone`, `TestANewVerdictWaitsForOneSlowAuditorWhereverItIsRanked` and `TestRetiredAuditorsDoNotMisleadOneCommandWithASlowClock` play worlds like B against the real client.
+
+Checked by an independent review, by a model: both proofs hold under their assumptions, but the client itself broke Guard when 16 + `f` addresses were silent, which is [fixed](../bugs/clients/silent-auditors-hid-the-rest.md).

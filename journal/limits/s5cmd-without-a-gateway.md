@@ -22,3 +22,5 @@ No code of this project ran. So the fix can only be in s5cmd, or in what the rea
 | Have systemd hold the port while the gateway restarts. | Not built. The default retries already outlast the unit's restart of 2 s, and it does nothing for a machine or a network that is down. |
 
 `TestKnownBugS5cmdDeletesAllCopiesWhenTheGatewayIsDown` stays, and will tell when a release of s5cmd has mended it.
+
+Checked by an independent review, by a model: the argument holds for a gateway that lists only the archive's files, and the first row repeats; with `--exit-on-error` and a refused port, 60 of 60 runs kept the files, but [that flag has failed](../bugs/gateway/readers-tools.md) after a 503.

@@ -71,7 +71,8 @@ func (p *Pool) search(outer context.Context, trusted *verdict.Header, o *poll) (
 	p.Forget(trusted)
 	ctx, stop := context.WithCancel(outer)
 	defer stop()
-	o.stop = stop
+	all, askAll := context.WithCancel(context.Background())
+	o.stop, o.askAll = stop, askAll
 	p.mu.Lock()
 	faulty := p.faulty
 	p.mu.Unlock()
@@ -80,7 +81,7 @@ func (p *Pool) search(outer context.Context, trusted *verdict.Header, o *poll) (
 	o.faulty, o.chosen = faulty, p.Named()
 	o.newest, o.due, o.walks, o.cut = trusted.Epoch, max(o.due, p.Due()), map[Server]*walk{}, map[Server]mesh.Epoch{}
 
-	pace := Pace{Hedge: Small.Hedge / 2, Width: Small.Width + faulty} // faulty auditors cannot take all the places
+	pace := Pace{Hedge: Small.Hedge / 2, Width: Small.Width + faulty, All: all.Done()} // faulty auditors cannot take all the places
 	if !o.believesClock {
 		pace.Needed = o.wanted
 	}

@@ -37,6 +37,7 @@ type poll struct {
 	due           mesh.Epoch
 	announced     mesh.Epoch // the last epoch whose charter the trusted header names
 	stop          func()
+	askAll        func() // keeps silent servers from holding up the requests to others
 
 	mu          sync.Mutex
 	leads       []Server // those that have yet to answer
@@ -117,6 +118,9 @@ func (o *poll) add(s Server, found *Found, valid bool) (place int) {
 	}
 	o.review()
 	o.waves.hear(valid, o.outdated())
+	if o.best != nil && o.outdated() && !o.believesClock {
+		o.askAll()
+	}
 	return slices.Index(o.current, s)
 }
 

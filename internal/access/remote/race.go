@@ -16,6 +16,8 @@ type Pace struct {
 	First int
 	// Needed is how many answers the caller must have. So many servers are asked after the first Hedge.
 	Needed int
+	// All, once it is closed, has all the remaining servers asked at once, whatever Width is.
+	All <-chan struct{}
 	// Turn, unless 0, is how long a server may keep others waiting. It then goes
 	// to the back of the queue, and turns double each time that Width servers
 	// have run out. So servers that drip cannot block a download, and a slow
@@ -67,13 +69,13 @@ func race[T any](ctx context.Context, p *Pool, waiting []Server, pace Pace, atte
 		err    error
 		cutOff bool
 	}
-	results := make(chan result, pace.Width)
+	results := make(chan result, len(waiting))
 	hedge := time.NewTimer(pace.Hedge)
 	defer hedge.Stop()
 	failures := new(Unserved)
-	width := newWidth(pace)
+	width, least := newWidth(pace), 0
 	for flying, cutOff := 0, 0; ; {
-		for ; flying < width.now() && len(waiting) > 0; flying, waiting = flying+1, waiting[1:] {
+		for ; flying < max(width.now(), least) && len(waiting) > 0; flying, waiting = flying+1, waiting[1:] {
 			s := waiting[0]
 			turn, end := pace.turn(ctx, cutOff, len(waiting)-1)
 			go func() {
@@ -101,6 +103,8 @@ func race[T any](ctx context.Context, p *Pool, waiting []Server, pace Pace, atte
 			} else {
 				failures.add(r.server, r.err)
 			}
+		case <-pace.All:
+			pace.All, least = nil, flying+len(waiting)
 		case due := <-hedge.C:
 			width.double(due)
 			hedge.Reset(pace.Hedge)

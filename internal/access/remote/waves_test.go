@@ -14,6 +14,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/access/remote"
 	"github.com/auditmesh/auditmesh/internal/format/catalog/catalogtest"
 	"github.com/auditmesh/auditmesh/internal/format/layout"
+	"github.com/auditmesh/auditmesh/internal/format/verdict"
 	"github.com/auditmesh/auditmesh/internal/mesh"
 	"github.com/auditmesh/auditmesh/internal/publish/publishtest"
 	"github.com/auditmesh/auditmesh/internal/system/bubble"
@@ -81,7 +82,7 @@ func TestTheFirstWaveDoesNotEndASearchWithLiarsAlone(t *testing.T) {
 	}
 }
 
-// One slow auditor may be all that shows the others to have retired. See journal/decisions/least-search.md.
+// One slow auditor may be all that shows the others to have retired. See journal/limits/least-search.md.
 func TestANewVerdictWaitsForOneSlowAuditorWhereverItIsRanked(t *testing.T) {
 	const auditors = 100
 	h := newHistory(auditors, 3)
@@ -91,6 +92,29 @@ func TestANewVerdictWaitsForOneSlowAuditorWhereverItIsRanked(t *testing.T) {
 			hosts[rank] = &host{latest: 3, delay: 700 * time.Millisecond} // for each of its two answers
 			if found, err := h.pool(t, 2, hosts...).LatestOfAll(t.Context(), &h.heads[1].Header); err != nil || found.Head.Epoch != 3 {
 				t.Errorf("at rank %d it is not heard: %v", rank, err)
+			}
+		})
+	}
+}
+
+// Just enough servers answer to start the time limit. All others but the last are silent.
+func TestSilentAuditorsDoNotKeepAnotherFromBeingAskedAboutANewVerdict(t *testing.T) {
+	const auditors, faulty = 100, 33
+	h := newHistory(auditors, 3)
+	for _, waiting := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			hosts := seats(rand.New(rand.NewPCG(1, 1)), auditors, auditors, 2)
+			for i := range faulty + 1 {
+				hosts[i] = &host{latest: 2}
+			}
+			hosts[auditors-1] = &host{latest: 3, delay: near}
+			p := h.pool(t, 2, hosts...)
+			search := p.Track(t.Context())
+			if waiting {
+				search = func(trusted *verdict.Header) (*remote.Found, error) { return p.LatestOfAll(t.Context(), trusted) }
+			}
+			if found, err := search(&h.heads[1].Header); err != nil || found.Head.Epoch != 3 {
+				t.Errorf("the last auditor is not heard (the caller is waiting: %v): %v", waiting, err)
 			}
 		})
 	}

@@ -52,7 +52,9 @@
 - [A new client took an old verdict for the latest](search-by-old-roster.md)
 - [A stale answer, or a slow one, kept auditors and clients from the newest verdict](search-cut-short.md)
 - [A chosen server could redirect a client to any address](server-redirects.md)
+- [A holder that kept claiming short pauses held a read for 32 s](short-pauses-held-a-read.md)
 - [A short read that was asked for again gave its first bytes twice](short-read-written-twice.md)
+- [Silent auditors kept a search from asking the rest](silent-auditors-hid-the-rest.md)
 - [Readers of one slow stripe held up a gateway's other stripes](slow-stripe-held-up-others.md)
 - [A read never ended if holders fell silent within a cell](stalling-holders-hung-a-read.md)
 - [Reads of stripes starved each other on a slow line, and took twice a gateway's memory](stripe-readers-starved-each-other.md)
