@@ -36,6 +36,9 @@ type base64Words struct {
 	apart, joined base64Layer
 	wrapped       bool
 	rest          []byte
+	// held has the last lines if they have no small letter, and heldWidth the length of each.
+	held      []byte
+	heldWidth int
 }
 
 // A base64Layer joins what is decoded, and searches that as one further layer. It is shorter by a quarter, so it needs no budget.
@@ -69,7 +72,9 @@ func (b *base64Words) writeWide(s *search, p []byte) {
 	}
 }
 
-func (b *base64Words) isIdle() bool { return b.length == 0 && b.before == 0 && !b.escaped }
+func (b *base64Words) isIdle() bool {
+	return b.length == 0 && b.before == 0 && b.heldWidth == 0 && !b.escaped
+}
 
 func (b *base64Words) take(s *search, next byte) {
 	switch letter := base64Letter[next]; {
@@ -120,11 +125,18 @@ func (b *base64Words) endWord(s *search, padded bool) {
 	if b.length == 0 {
 		return
 	}
-	// No encoder begins with a long word that has no small letter, and every line of a genome's sequence is one.
+	if b.length != b.heldWidth {
+		b.held, b.heldWidth = b.held[:0], 0
+	}
 	long := b.length >= leastBase64 && (b.before > 0 || b.length >= base64Chunk || slices.ContainsFunc(b.word, isSmall))
 	if long || b.before > 0 {
+		b.release(s)
 		b.apart.decode(s, b.word)
 		b.join(s, long && !padded)
+	} else if b.length >= leastBase64 && !padded {
+		b.hold()
+	} else {
+		b.held, b.heldWidth = b.held[:0], 0
 	}
 	if b.word, b.before, b.length = b.word[:0], b.length, 0; !long {
 		b.before = 0
@@ -132,6 +144,26 @@ func (b *base64Words) endWord(s *search, padded bool) {
 }
 
 func isSmall(letter byte) bool { return letter >= 'a' }
+
+// hold puts off a line with no small letter. Every line of a genome's sequence is one, but so are those of leading zeros.
+// It keeps only the last lines, and drops letters in whole blocks of tar, so that all that follows stays in step.
+func (b *base64Words) hold() {
+	const threeBlocks = 4 * tarBlock
+	if len(b.held) >= 2*threeBlocks {
+		b.held = slices.Delete(b.held, 0, (len(b.held)/threeBlocks-1)*threeBlocks)
+	}
+	b.held, b.heldWidth = append(b.held, b.word...), b.length
+}
+
+// release takes the held lines as the start of the text that the present word continues.
+func (b *base64Words) release(s *search) {
+	if b.heldWidth%4 == 0 {
+		b.apart.decode(s, b.held)
+	} else {
+		b.rest, b.wrapped, b.before = append(b.rest, b.held...), true, b.heldWidth
+	}
+	b.held, b.heldWidth = b.held[:0], 0
+}
 
 // join takes the word that has ended as a line of wrapped text. goesOn says that it need not be the last.
 func (b *base64Words) join(s *search, goesOn bool) {

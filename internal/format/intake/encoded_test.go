@@ -5,12 +5,15 @@ import (
 	"bytes"
 	"compress/zlib"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ulikunitz/xz"
@@ -95,6 +98,60 @@ func TestAKeyIsFoundInBase64AndGitWhereverAReadEnds(t *testing.T) {
 		}
 		if err := hash(encode(bytes.ReplaceAll(key, []byte("secret"), []byte("public")))); err != nil {
 			t.Errorf("%s with no key: %v", name, err)
+		}
+	}
+}
+
+// Zeros give lines with no small letter, and the key may begin in one of those.
+func TestAKeyIsFoundInBase64AfterAnyNumberOfZeros(t *testing.T) {
+	key := keyFile(t)
+	packed := gzipped(9, key)
+	for _, width := range []int{64, 70, 75, 76, 78} {
+		for zeros := range 180 {
+			for _, more := range []int{0, base64Chunk / 2} {
+				for _, data := range [][]byte{key, packed} {
+					if err := hash(inBase64(append(make([]byte, zeros+more), data...), width, "\n")); !errors.Is(err, ErrSecretKey) {
+						t.Fatalf("%d letters a line, after %d zeros: got %v", width, zeros+more, err)
+					}
+				}
+			}
+		}
+		for _, before := range []string{strings.Repeat("A", width+1), strings.Repeat("A", width) + "\n> a note of the key"} {
+			if err := hash(fmt.Appendf(nil, "%s\n%s\n", before, inBase64(packed, width, "\n"))); !errors.Is(err, ErrSecretKey) {
+				t.Errorf("%d letters a line, after %q: got %v", width, before, err)
+			}
+		}
+	}
+}
+
+func TestNoWindowIsAllocatedForWhatOnlyLooksLikeAnLZMAFileOrIsASmallOne(t *testing.T) {
+	const window, blocks = 8 << 20, 32
+	var table, small []byte
+	for row := range int32(blocks * tarBlock / 32) {
+		table = must(binary.Append(table, binary.LittleEndian, []int32{defaultLZMAProperties, 1, row%100 + 9, 0, 1, 0, 0, 0}))
+	}
+	for range blocks {
+		file := append(lzmaFile([]byte("a note"), false), make([]byte, tarBlock)...)[:tarBlock]
+		binary.LittleEndian.PutUint32(file[1:], window)
+		small = append(small, file...)
+	}
+	for name, data := range map[string][]byte{"a table": table, "small files": small} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := hash(data)
+		if runtime.ReadMemStats(&after); err != nil || after.TotalAlloc-before.TotalAlloc > window*blocks/8 {
+			t.Errorf("%s: got %v, with %d bytes allocated", name, err, after.TotalAlloc-before.TotalAlloc)
+		}
+	}
+}
+
+func TestAKeyIsFoundAtAnyDepthOfAnLZMAFile(t *testing.T) {
+	text := noise(rand.New(rand.NewPCG(4, 4)), 3*lzma.MinDictCap)
+	for length := 0; length < len(text); length += 97 {
+		for _, start := range [][]byte{text[:length], bytes.Repeat([]byte("a"), length)} {
+			if err := hash(lzmaFile(slices.Concat(start, keyFile(t)), length%2 == 0)); !errors.Is(err, ErrSecretKey) {
+				t.Fatalf("a key after %d bytes: got %v", length, err)
+			}
 		}
 	}
 }

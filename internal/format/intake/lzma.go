@@ -1,8 +1,11 @@
 package intake
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"io"
 	"math"
 	"math/bits"
 
@@ -24,9 +27,26 @@ func unpackLZMAFile(m *member) bool {
 		return false
 	}
 	_, _ = m.in.Discard(length) // it has been peeked at
+	switch err := tryLZMA(m.in, size); {
+	case errors.Is(err, io.EOF):
+		wanted = lzma.MinDictCap
+	case err != nil && !errors.Is(err, io.ErrUnexpectedEOF):
+		return false
+	}
 	m.withWindow(min(wanted, size), func(window uint64) bool {
 		stream, err := newLZMAReader(m.in, defaultLZMAProperties, window, size)
 		return err == nil && m.copy(stream)
 	})
 	return false
+}
+
+// tryLZMA decodes the start of a stream with the smallest window, and consumes nothing. The stated window takes up to 128 MiB,
+// which is too much for each row of a table that looks like a header. It returns io.EOF if the whole stream fits the small one.
+func tryLZMA(in *bufio.Reader, size uint64) error {
+	start, _ := in.Peek(tarBlock) // the file may be shorter
+	stream, err := newLZMAReader(bufio.NewReader(bytes.NewReader(start)), defaultLZMAProperties, lzma.MinDictCap, size)
+	if err == nil {
+		_, err = io.CopyN(io.Discard, stream, lzma.MinDictCap/2) // the decoder reads ahead, but not past its window
+	}
+	return err
 }

@@ -9,6 +9,7 @@
 - [`provider hash` published a secret key that lay in the folder](hash-publishes-key.md)
 - [After `rotate-key`, other folders could not read names that had not changed](head-refused-after-rotation.md)
 - [A secret key inside a tar, gzip or zip file was published](key-in-backup.md)
+- [A key passed in base64 after leading zeros](key-in-base64-after-zeros.md)
 - [A secret key in base64 or in a Git repository was published](key-in-base64-and-git.md)
 - [A secret key in lz4, 7z or xz with the delta filter was published](key-in-lz4-and-7z.md)
 - [A key passed in base64 of 70 letters a line, and in .lzma files](key-in-odd-base64-and-lzma.md)
@@ -16,6 +17,7 @@
 - [A secret key inside a zstd, xz or bzip2 file was published](key-in-xz-zstd-bzip2.md)
 - [The key search refused whole files](key-search-refused-whole-files.md)
 - [`keys --out PATH` overwrote any `PATH.json`](keys-overwrite-file.md)
+- [A table that looked like .lzma headers imported very slowly](lzma-guess-slowed-import.md)
 - [The search for keys refuses two kinds of harmless file](packed-files-refused.md)
 - [`recover` refused a backup after a new key and a new genesis](recover-after-rotation.md)
 - [An auditor that lacked its new key counted as ready, and the next change stopped the mesh](rekey-twice.md)
