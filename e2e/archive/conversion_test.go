@@ -25,7 +25,8 @@ func TestAFolderGoesFromCopiesToStripesAndATakedownLeavesNoBytes(t *testing.T) {
 
 	const gone = 5
 	takenDown, kept := s.items[gone], append(s.items[:gone:gone], s.items[gone+1:]...)
-	if code, said, why := s.try("archive", "drop", "--now", takenDown.String()); code != 3 || !strings.Contains(said, "Packed 7 items") {
+	code, said, why := s.try("archive", "drop", "--now", takenDown.String())
+	if code != 3 || !strings.Contains(said, "1 old stripes stay listed") {
 		t.Fatalf("drop --now exited with %d:\n%s%s", code, said, why)
 	}
 	readAll := func() {
@@ -46,6 +47,11 @@ func TestAFolderGoesFromCopiesToStripesAndATakedownLeavesNoBytes(t *testing.T) {
 	})
 	s.run("archive", "drop", "--now", takenDown.String())
 	s.untilMetricsShow("repair", "stripes 1", "dropped_items_total 1", "repair_incomplete 0")
+	// The drop is signed first, so repair may pack the other items before the command does, or beside it. One stripe of four shards must come of that.
+	log := string(must(os.ReadFile(s.path("repair.log"))))
+	if !strings.Contains(said, "Packed 7 items") && !strings.Contains(log, " stripes=1 items=7 ") {
+		t.Fatalf("drop --now said:\n%s\nand repair:\n%s", said, log)
+	}
 
 	s.until("the providers keep only the new shards", func(*client.Verdict, *client.Table) bool {
 		files, secret := 0, bytes.Repeat([]byte{gone}, 1000)

@@ -260,7 +260,7 @@ func TestAPrivateFolderIsReadByItsGroupAndIsOnNoOtherDisk(t *testing.T) {
 		t.Errorf("the snapshots are:\n%s", said)
 	}
 	s.giveDaemonsTheGenesis(5)
-	s.run("archive", "withdraw", "ward/"+list, "--reason", "consent", "--phrase-file", "phrase")
+	s.withdraw(func(string) {}, "ward/"+list, "--reason", "consent", "--phrase-file", "phrase")
 	s.untilAdopted()
 	delete(s.files, list)
 	s.elsewhere("restore", "trial/ward", s.path("by-ada"), "--member-key", s.path("ada.key"))

@@ -78,24 +78,11 @@ func TestAWithdrawnFileIsServedByNobodyAndLeavesEveryDisk(t *testing.T) {
 	if said := s.run("archive", "withdraw", "study/patients", "--dry-run"); !strings.Contains(said, "twin") || !strings.Contains(said, "2 items, with 3 names") || len(s.run("archive", "withdrawals")) > 0 {
 		t.Fatalf("a dry run says:\n%s", said)
 	}
-	// The old stripe rightly waits while the newest verdict is late, or has verified too few holders. Nothing else may be left undone.
-	// TestAWithdrawalTakesEveryVersionTwinAndFormerStripeAndNeedsNoAudit allows no wait, since no verdict can be late there.
-	const stripeWaits = "auditmesh: the dropped bytes are in no new stripe, but the old ones stay listed until enough holders of the new ones have passed\n"
-	for code, waits := 3, 0; code != 0; {
-		var said, why string
-		mayWait := s.doubtsDuring(func() {
-			code, said, why = s.try("archive", "withdraw", "study/patients", "--reason", "consent revoked")
-		})
-		if code == 3 {
-			s.until("a verdict verifies every provider", verifiesAllInTime)
-		}
-		if waits++; code != 0 && (code != 3 || !mayWait || waits > 3 || !strings.HasSuffix(why, stripeWaits)) {
-			t.Fatalf("withdraw exited with %d:\n%s%s", code, said, why)
-		}
-		if record := s.run("archive", "withdrawals"); waits == 1 && (strings.Count(record, "consent revoked") != 2 || !strings.Contains(said, "Readers see the change once")) {
+	s.withdraw(func(said string) {
+		if record := s.run("archive", "withdrawals"); strings.Count(record, "consent revoked") != 2 || !strings.Contains(said, "Readers see the change once") {
 			t.Errorf("the first run says:\n%s\nand the record is:\n%s", said, record)
 		}
-	}
+	}, "study/patients", "--reason", "consent revoked")
 	signed := regexp.MustCompile(`"seq": ?(\d+)`).FindStringSubmatch(s.run("archive", "withdraw", "study/patients", "--reason", "again", "--json"))[1]
 	if said := s.run("archive", "withdrawals"); strings.Count(said, "consent revoked") != 2 || strings.Contains(said, "again") {
 		t.Errorf("the record is:\n%s", said)
@@ -159,6 +146,30 @@ func TestAWithdrawnFileIsServedByNobodyAndLeavesEveryDisk(t *testing.T) {
 			return err == nil
 		})
 	})
+}
+
+// withdraw runs that command until it exits with 0. afterFirst gets the output of the first run.
+//
+// The old stripe rightly waits while the newest verdict is late, or has verified too few holders. Nothing else may be left undone.
+// TestAWithdrawalTakesEveryVersionTwinAndFormerStripeAndNeedsNoAudit allows no wait, since no verdict can be late there.
+func (s *site) withdraw(afterFirst func(said string), args ...string) {
+	s.Helper()
+	const stripeWaits = "auditmesh: the dropped bytes are in no new stripe, but the old ones stay listed until enough holders of the new ones have passed\n"
+	for code, waits := 3, 0; code != 0; {
+		var said, why string
+		mayWait := s.doubtsDuring(func() {
+			code, said, why = s.try(append([]string{"archive", "withdraw"}, args...)...)
+		})
+		if code == 3 {
+			s.until("a verdict verifies every provider", verifiesAllInTime)
+		}
+		if waits++; code != 0 && (code != 3 || !mayWait || waits > 3 || !strings.HasSuffix(why, stripeWaits)) {
+			s.Fatalf("withdraw exited with %d:\n%s%s", code, said, why)
+		}
+		if waits == 1 {
+			afterFirst(said)
+		}
+	}
 }
 
 // giveDaemonsTheGenesis restarts the first daemons so that they follow the verdicts, as they must to learn of a takedown.

@@ -19,4 +19,5 @@
 - [A test of private folders raced its restarted daemons](takedown-test-raced-restarted-daemons.md)
 - [The tests of real meshes failed now and then](test-meshes-starved.md)
 - [Three tests could fail by chance](three-tests-failed-by-chance.md)
+- [Two tests of takedowns failed under load](two-takedown-tests-under-load.md)
 - [Wine failed to start now and then](wine-fails-to-start.md)
