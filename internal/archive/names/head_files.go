@@ -44,11 +44,12 @@ func firstLine(format int, id mesh.Hash) string { return fmt.Sprintf("open-names
 
 // save writes a head to the cache, after its segments. A draft is written twice, since it is the only copy.
 func (h *head) save(a *archive.Archive) error {
-	if err := h.saveSegments(a); err != nil {
-		return err
-	}
-	w, before := &wire.Writer{Buf: []byte(firstLine(wholeFormat, h.newest().ID))}, h.inSegments()
-	if before > 0 {
+	w, before := &wire.Writer{Buf: []byte(firstLine(wholeFormat, h.newest().ID))}, 0
+	if h.inSegments() > 0 && a.Version != nil && a.Version.Charter().Rules().SharesHistory {
+		if err := h.saveSegments(a); err != nil {
+			return err
+		}
+		before = h.inSegments()
 		w.Buf = []byte(firstLine(sharedFormat, h.newest().ID))
 		w.Uint(uint64(before))
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive/deliver"
 	"github.com/auditmesh/auditmesh/internal/archive/files"
 	"github.com/auditmesh/auditmesh/internal/archive/names"
+	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/format/intake"
 )
 
@@ -84,6 +85,30 @@ func TestHeadsThatHaveTheirWholeHistoryGoOnWithSegments(t *testing.T) {
 	wantSnapshots(f, 7)
 	if drafts, segments := len(inCache(f, "*.draft")), len(inCache(f, "*.history")); drafts != 7 || segments != 3 {
 		t.Errorf("the cache has %d drafts and %d segments", drafts, segments)
+	}
+}
+
+// The last release's service may still run in the folder, and it repairs nothing if it cannot read a head.
+func TestHeadsStayReadableForTheLastReleaseUntilTheRulesChange(t *testing.T) {
+	names.ShortSegments(t, 2)
+	f := archivetest.NewFixture(t, 1)
+	setRules := func(version uint64) {
+		d := catalog.Draft{Charter: new(*f.Version.Charter())}
+		d.Charter.Params.Rules = version
+		check(t, f.Sign(d))
+	}
+	setRules(7)
+	archivetest.FoundMesh(t, f.Archive)
+	deposit(f, 5)
+	for _, path := range append(inCache(f, "*.draft"), inCache(f, "*.history")...) {
+		if !bytes.Contains(must(os.ReadFile(path)), []byte("open-names-3 ")) {
+			t.Errorf("the last release cannot read %s", path)
+		}
+	}
+	setRules(8)
+	deposit(f, 1)
+	if wantSnapshots(f, 6); len(inCache(f, "*.history")) != 2 {
+		t.Errorf("under rules 8 the segments are %v", inCache(f, "*.history"))
 	}
 }
 

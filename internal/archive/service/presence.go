@@ -11,8 +11,11 @@ import (
 	"github.com/auditmesh/auditmesh/internal/archive"
 )
 
-// runningLock is held, shared, by each service that uploads what the folder imports.
-const runningLock = "service.lock"
+// runningLock is held, shared, by each service that uploads what the folder imports. Those of earlier releases hold earlierLock.
+const (
+	runningLock = "running.lock"
+	earlierLock = "service.lock"
+)
 
 // announce makes IsRunning report true, until end is called or the process ends.
 func announce(ctx context.Context, dir string) (end func()) {
@@ -24,11 +27,16 @@ func announce(ctx context.Context, dir string) (end func()) {
 }
 
 // IsRunning reports whether a service is running in the archive's folder.
-func IsRunning(a *archive.Archive) bool {
-	if _, err := os.Stat(a.Path(runningLock)); err != nil {
+func IsRunning(a *archive.Archive) bool { return isHeld(a.Path(runningLock)) || EarlierIsRunning(a) }
+
+// EarlierIsRunning is IsRunning for the service of an earlier release.
+func EarlierIsRunning(a *archive.Archive) bool { return isHeld(a.Path(earlierLock)) }
+
+func isHeld(path string) bool {
+	if _, err := os.Stat(path); err != nil {
 		return false
 	}
-	lock := flock.New(a.Path(runningLock))
+	lock := flock.New(path)
 	defer lock.Close()
 	free, err := lock.TryLock()
 	return !free && err == nil

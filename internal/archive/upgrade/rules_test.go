@@ -4,13 +4,15 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/gofrs/flock"
+
 	"github.com/auditmesh/auditmesh/internal/archive/archivetest"
 	"github.com/auditmesh/auditmesh/internal/format/catalog"
 	"github.com/auditmesh/auditmesh/internal/mesh/keys"
 	"github.com/auditmesh/auditmesh/internal/mesh/rules"
 )
 
-func TestAMeshOnRules7WaitsOnlyForItsAuditorsAndKeepsItsKeys(t *testing.T) {
+func TestAMeshOnRules7WaitsOnlyForItsAuditorsAndItsServiceAndKeepsItsKeys(t *testing.T) {
 	m := &oldMesh{Fixture: archivetest.NewFixture(t, 5)}
 	keepers, records := archivetest.NewKeepers(t, 4)
 	m.keepers = keepers
@@ -30,6 +32,11 @@ func TestAMeshOnRules7WaitsOnlyForItsAuditorsAndKeepsItsKeys(t *testing.T) {
 	m.refuses(Options{}, records[2].Name+earlierRelease)
 
 	m.knows(2, rules.Newest)
+	earlier := flock.New(m.Path("service.lock"))
+	must(0, earlier.RLock())
+	m.refuses(Options{}, "the service of an earlier release")
+
+	must(0, earlier.Close())
 	want := *m.Version.Charter()
 	want.Params.Rules = rules.Newest
 	_, err := Run(t.Context(), m.Archive, Options{Fetcher: m.How.Fetcher, ShowPhrase: func(keys.Phrase) error { return errors.New("a new phrase was made") }})

@@ -1,7 +1,7 @@
 package upgrade
 
 // rulesSteps lead up to the switch of a mesh that has the newest formats already. Only auditors need to know the rules.
-var rulesSteps = []step{unsentStep, auditorsStep}
+var rulesSteps = []step{unsentStep, auditorsStep, serviceStep}
 
 // steps are run in this order, phase by phase.
 var steps = []step{

@@ -37,8 +37,8 @@ clients and gateways see no new verdict. Stop the earlier release's service
 first. If this command is interrupted, run it again.
 
 An archive on rules 7 has its root key and the formats already. For it only the
-auditors must upgrade first. The command then needs the recovery phrase, changes
-the rules, and makes no phrase and no key.`,
+auditors and the service must upgrade first. The command then needs the recovery
+phrase, changes the rules, and makes no phrase and no key.`,
 		Example: "  auditmesh archive upgrade --dry-run\n  auditmesh archive upgrade --remove-auditor north",
 		Args:    cobra.NoArgs,
 		RunE: f.changing(func(cmd *cobra.Command, a *archive.Archive, _ []string) (_ outcome, err error) {

@@ -21,6 +21,9 @@ type Row struct {
 	CountsCrowdedClaims bool
 	// ScoredByJudge means that package judge computes the verdicts. Package v1to4 computes the others.
 	ScoredByJudge bool
+	// SharesHistory means that the archive's folders keep their names in a form that the sixth release cannot read.
+	// Until then that release's service may still run in them. No verdict depends on it.
+	SharesHistory bool
 
 	Challenges
 	Copies
@@ -204,6 +207,7 @@ var table = build(
 		r.KeepsSkips = true
 		r.BoundsAbsences = true
 		r.ConfirmsStillDead = true
+		r.SharesHistory = true
 	},
 )
 

@@ -62,6 +62,7 @@
 - [`place --copies 1` cut all the archive's names to one copy](names-lose-copies.md)
 - [With only stock servers, the names were lost with the archive's folder](names-with-only-stock-servers.md)
 - [`place` skipped files that `archive files` lists](names-without-items.md)
+- [One import by the new program stopped the repairs of the last release's service](new-head-stopped-the-old-service.md)
 - [A wrong import could not be taken back while names were unread](no-take-back-while-names-unread.md)
 - [No message said how to get rid of the packs of a lost head](packs-of-a-lost-head.md)
 - [The page's command showed another provider's pay](page-names-another.md)

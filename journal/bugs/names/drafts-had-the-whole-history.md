@@ -9,7 +9,7 @@ Behind that, every command read all changes back to the last charter several tim
 
 **Result.** After 20,000 snapshots and with 110 drafts, an import takes 0.43 to 0.55 s and 93 to 102 MB; see [the runs](../../runs/long-histories-and-large-undos.md).
 
-**Cost.** A head with over 64 snapshots has a new format, which earlier releases refuse. Their own files open as they are.
+**Cost.** A head with over 64 snapshots has a new format, which earlier releases refuse, so it is [written only under rules 8](new-head-stopped-the-old-service.md). Their own files open as they are.
 
 **A slip on the way.** The search for secrets first knew the new format only as a whole file, and not inside another. `TestNoHeadOrSegmentCanBeImportedInsideAnotherFile` failed on that. It was in no release.
 
