@@ -45,6 +45,6 @@ The figures are seconds from the fault's end until the machine received under 60
 The 28 machines with no fault had no sound provider suspended, and took 1,538 connections a second with knocks and 1,535 without.
 
 We keep knocks. They are capped for each home as reads are, and save 39 s for a dead stock server. Providers that shared a machine under different names each got a whole cap, until [they shared that of their address](../decisions/a-cap-for-each-address.md).
-**Still not shown:** a run at full scale with knocks in which no sound provider is suspended. It needs providers' machines that keep their cores, or fewer providers on each.
+[A later run](stalled-machines.md) with that cap suspended no sound provider.
 
 The two runs held 492 cores for 32 minutes.
