@@ -170,7 +170,7 @@ func (m *monitor) sent(p *process, e replica.Envelope) replica.Packet {
 }
 
 // checkChange fails a seal that names another change than its signer's first did, unless it may be an
-// amendment, which takes a chain of changes, or a raise, which takes more than f seats that reach the later one.
+// amendment, which takes a chain of changes, or a raise, which takes more than f other seats that reach the later one.
 func (m *monitor) checkChange(p *process, e mesh.Epoch, s exchange.Seal) {
 	sent := m.sealed[e]
 	if p.liar || slices.Contains(sent, s) {
@@ -187,7 +187,7 @@ func (m *monitor) checkChange(p *process, e mesh.Epoch, s exchange.Seal) {
 			reach[other.Seat] = true
 		}
 	}
-	if s.Adopt.Seq <= sent[first].Adopt.Seq || len(reach)+len(m.w.Liars) <= mesh.Faulty(m.w.Auditors) {
+	if reach[s.Seat] || len(reach)+len(m.w.Liars) <= mesh.Faulty(m.w.Auditors) {
 		m.w.failf("%v signed seals for changes %d and %d in epoch %d", p, sent[first].Adopt.Seq, s.Adopt.Seq, e)
 	}
 }
