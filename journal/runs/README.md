@@ -43,6 +43,7 @@
 - [Reading across the seams](seams-review.md): Faults found where the parts meet.
 - [Figures of the second and third versions](second-and-third-version-runs.md)
 - [Twenty-one minutes with sixteen auditors](sixteen-auditors.md): 21 one-minute epochs at each auditor's full rate, and the leak that only a long run showed.
+- [Two providers' machines stall at full scale](stalled-machines.md)
 - [Stripes and inspections at full size](stripes-at-full-size.md)
 - [Stripes under faults](stripes-under-faults.md): A mesh of 100 daemons on shaped lines went from copies to stripes while every party was killed. No byte was wrong or lost. That held with the real wait for audits too. A takedown and conversion were late, and smaller meshes found five more faults; all are fixed.
 - [Takedown and private folders under faults](takedown-and-private-folders-under-faults.md): Real meshes met kills, races and a stolen key while files were withdrawn, encrypted and checked. No read gave a wrong byte. The faults were nearly all where two features met.
