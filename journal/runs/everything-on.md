@@ -37,7 +37,9 @@ Seconds from cutoff until the median honest auditor had the verdict; until 99% o
 | an auditor's memory, at most, MB | 602 | 445 | **433** | | 300 | |
 
 The [limits](where-the-time-goes.md) are calculated. **No target is met for all 10,000 clients.** The first two are met where clients did not share twelve machines: there the last hop took 0.13 to 0.18 s, and elsewhere 1.2 to 2.2 s.
-In runs 2 and 3 no promise was broken, no good provider failed, and no perfect one was suspended. In run 3, 42 of about 90,500 reads failed, which we did not trace.
+In runs 2 and 3 no promise was broken, no good provider failed, and no perfect one was suspended.
+In run 3, 42 of about 90,500 reads failed, and in run 2, 23. For 56 of those the scenario had every holder fail. In the other nine, the only working holder was one that ignores 1% of requests.
+A client does not ask a holder twice for the same byte, which is a [known issue](../../docs/reference/known-issues.md). Asking again would also double the time that a read of a lost item takes to fail.
 A change of 1.3 MB, at 2 Mbit/s for each upload, reached a quorum in 33 to 36 s in runs 1 and 3.
 
 ### Phases of run 3

@@ -36,6 +36,8 @@ type server struct {
 	delay   time.Duration
 	damaged []uint64 // numbers of groups
 	busy    int      // how many requests it refuses first
+	ignored int64    // how many it then leaves unanswered
+	asked   atomic.Int64
 	sent    atomic.Uint64
 }
 
@@ -56,7 +58,7 @@ func (all servers) Read(ctx context.Context, w io.Writer, from fetch.Source, _ m
 		s.busy--
 		return 0, errors.New("busy")
 	}
-	if s.rate == 0 {
+	if s.asked.Add(1) <= s.ignored || s.rate == 0 {
 		return 0, errors.Join(sleep(fetch.DefaultTimeout), os.ErrDeadlineExceeded)
 	}
 	for err = sleep(s.delay); n < length && err == nil; {
